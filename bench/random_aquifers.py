@@ -15,7 +15,7 @@ from freewheel.groundwater import Aquifer, Barriers, Plan, Storage, Stresses
 
 WIDE = np.longdouble
 assert np.finfo(WIDE).eps < 1e-18, "these checks need a long double that is longer than a double"
-LEAST_WET, NEARLY_DRY, DOWN = (1e-14, 1e-6), 1e-3, 2
+LEAST_WET, NEARLY_DRY, DOWN = 1e-14, 1e-3, 2
 
 
 @dataclass
@@ -33,11 +33,12 @@ class Problem:
     def free(self):
         return self.aquifer.active & np.isnan(self.stresses.fixed_heads)
 
-    def balance(self, x):
+    def balance(self, x, is_supported=True):
         """What each free cell gains in all, which should be nothing; and what it gains from all but free cells."""
         fixed, faces, free = self.stresses.fixed_heads, self.aquifer.faces, self.free
         heads = np.where(np.isnan(fixed), x, fixed).astype(WIDE)
         outer, inner, flow = self._stresses(heads), np.zeros_like(heads), self._flows(heads)
+        outer += self._support(heads) * is_supported
         for cells, others, gain in (faces.first, faces.second, -flow), (faces.second, faces.first, flow):
             np.add.at(inner, cells, gain * free[others])
             np.add.at(outer, cells, gain * ~free[others])
@@ -50,7 +51,7 @@ class Problem:
         links = sparse.coo_matrix((inner[inner], (faces.first[inner], faces.second[inner])), (free.size,) * 2)
         _, part = connected_components(links, directed=False)
         lowest, highest = (
-            np.bincount(part, np.float64(self.balance(np.full(free.size, it))[1])) for it in (-1e18, 1e18)
+            np.bincount(part, np.float64(self.balance(np.full(free.size, it), False)[1])) for it in (-1e18, 1e18)
         )
         return bool((lowest < 0).any() or (highest > 0).any())
 
@@ -63,10 +64,7 @@ class Problem:
         ground, faces, wall = self.aquifer, self.aquifer.faces, self.stresses.walls(self.aquifer)[0]
         one, other, is_vertical, k = faces.first, faces.second, faces.axis == DOWN, np.array(ground.k, WIDE)
         thickness = WIDE(ground.top - ground.bottom)
-        ties = {"newton": True, "standard": ground.convertible, "perched": ~ground.convertible}[ground.formulation]
-        seals = np.isin(np.arange(heads.size), one[is_vertical & (ground.active & ties)[other] & (faces.size > 0)])
-        seals &= ground.convertible & self.free
-        if_sealed, if_not = (np.where(ground.convertible, self._wet(heads, it), thickness) for it in LEAST_WET)
+        wet = np.where(ground.convertible, self._wet(heads, LEAST_WET), thickness)
 
         def conductance(here, there):
             here, there = np.where(is_vertical, 1, here), np.where(is_vertical, 1, there)
@@ -80,15 +78,37 @@ class Problem:
 
         drop = heads[one] - heads[other]
         if ground.formulation == "newton":
-            wet = np.where(seals, if_sealed, if_not)
             wet_part = np.where(is_vertical, 1, (wet / thickness)[np.where(drop > 0, one, other)])
             return conductance(thickness[one], thickness[other]) * wet_part * drop
         falls = is_vertical & (ground.formulation == "perched") & ground.convertible[other]
         fall, dries = heads[one] - ground.bottom[one], ground.convertible[one]
         free = fall * np.where(fall >= 0, 1, np.where(dries, 0, self._given_part(heads)[other]))
         full = np.where(dries, np.maximum(heads[one], ground.top[other]) - heads[other], drop)
-        wet = (np.where(seals[one] & seals[other], if_sealed[cells], if_not[cells]) for cells in (one, other))
-        return conductance(*wet) * np.where(falls, np.where((heads < ground.top)[other], free, full), drop)
+        return conductance(wet[one], wet[other]) * np.where(
+            falls, np.where((heads < ground.top)[other], free, full), drop
+        )
+
+    def _support(self, heads):
+        """What holds up a dry cell that no other cell and no general head does."""
+        ground, faces = self.aquifer, self.aquifer.faces
+        level = ground.bottom - (0 if ground.formulation == "newton" else 0.01) * (ground.top - ground.bottom)
+        is_down = (faces.axis == DOWN) & ground.active[faces.first] & ground.active[faces.second] & (faces.size > 0)
+        upper, lower, is_held = faces.first[is_down], faces.second[is_down], ~ground.convertible
+        falls = (ground.formulation == "perched") & ground.convertible[lower]
+        while not is_held[reached := lower[is_held[upper] & ~falls]].all():
+            is_held[reached] = True
+        is_held[upper[~falls]] = True
+        np.minimum.at(level, upper[falls], ground.top[lower[falls]])
+        for kind, table in self.stresses.tables.items():
+            cells = table[:, 0].astype(int)
+            if kind == "general_heads":
+                is_held[cells] = True
+            elif kind in ("rivers", "drains"):
+                np.minimum.at(level, cells, table[:, 1])
+            elif kind == "evapotranspiration":
+                np.minimum.at(level, cells, table[:, 1] - table[:, 3])
+        conductance = 1e-6 * np.minimum(*ground.k[:2]) * (ground.top - ground.bottom)
+        return np.where(is_held, 0, conductance * np.maximum(level - heads, 0))
 
     def _given_part(self, heads):
         return np.minimum(self._wet(heads, 0) / (WIDE(NEARLY_DRY) * (self.aquifer.top - self.aquifer.bottom)), 1)

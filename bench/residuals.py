@@ -89,9 +89,8 @@ def groundwater(system, h, only_outer=False):
 
     cell, entry, fixed_head, bottom, thickness, near, far, wall = tagged(2)
     other = beyond(cell, entry, fixed_head)
-    seals = (entry >= 0) & (fixed_head == 1)
-    t = conducting(h[cell], own_bottom[cell], own_thickness[cell], seals)
-    u = conducting(other, bottom, thickness, seals)
+    t = own_part[cell] * own_thickness[cell]
+    u = conducting(other, bottom, thickness, (entry >= 0) & (fixed_head == 1))
     cross(cell, entry, (h[cell] - other) / (near / t + far / u + 2 * wall / (t + u)))
 
     cell, entry, fixed_head, conductance, is_upper, top, lip, sort = tagged(3)
@@ -120,6 +119,9 @@ def groundwater(system, h, only_outer=False):
 
     cell, rate, surface, depth, *_ = tagged(7)
     np.add.at(out, cell, rate * np.clip(1 - (surface - h[cell]) / depth, 0, 1))
+
+    cell, conductance, level, *_ = tagged(8)
+    np.add.at(out, cell, conductance * np.minimum(h[cell] - level, 0))
 
     cell = system.rows[unnamed]
     cross(cell, system.indices[unnamed], -system.data[unnamed] * (h[cell] - h[system.indices[unnamed]]))

@@ -6,7 +6,9 @@ import xarray as xr
 from flopy import mf6
 
 import freewheel
+from aquifer_trials import Ending, trial
 from freewheel import layered, modflow
+from open_bugs import Breach, promised
 
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
 
@@ -24,14 +26,8 @@ def section(folder, dis, npf, fixed, start, recharge=None, rtol=None, **model):
     return modflow.solve(folder, rtol=rtol).steps[0].heads.reshape(dis["nlay"], -1)
 
 
-OPEN = pytest.mark.xfail(
-    reason="M3: a dry cell that does not seal still keeps a millionth of its thickness", strict=True
-)
-
-
-@pytest.mark.parametrize(
-    ("newton", "lowest"), [("NEWTON", 1), ("NEWTON", 0), (None, 1), pytest.param(None, 0, marks=OPEN)]
-)
+@pytest.mark.parametrize("newton", ["NEWTON", None])
+@pytest.mark.parametrize("lowest", [0, 1])
 @pytest.mark.parametrize(("gravel", "rock"), [(100, 1e-3), (1000, 1e-4), (1000, 1e-5)])
 def test_dry_gravel_does_not_drain_the_tight_rock_beneath_it(tmp_path, gravel, rock, newton, lowest):
     def water_table(k):
@@ -54,14 +50,59 @@ def test_nor_does_it_in_a_layered_model_with_a_layer_that_is_passed_through():
     assert float(heads.max()) == pytest.approx(79.8, abs=0.1)
 
 
-@OPEN
-def test_a_dry_ridge_of_gravel_holds_back_a_basin_of_tight_rock(tmp_path):
-    def basin(gravel):
-        dis = dict(nlay=1, ncol=10, delr=50.0, delc=50.0, top=150.0, botm=[[0.0] * 5 + [100.0] * 3 + [0.0] * 2])
-        npf, fixed = dict(k=[[1e-4] * 5 + [gravel] * 5], icelltype=1), {(0, 0): 80.0, (0, 9): 40.0}
-        return section(tmp_path / str(gravel), dis, npf, fixed, 80.0, newtonoptions="NEWTON")[0, :5]
+OPEN = pytest.mark.xfail(
+    raises=Breach, strict=True, reason="M3: a top layer on a confined one keeps the province's millionth by default"
+)
 
-    assert basin(1000.0) == pytest.approx(80, abs=2e-3)
+
+@pytest.mark.parametrize("flags", [{"dry_cells_seal": True}, pytest.param({}, marks=OPEN)])
+def test_nor_does_a_top_layer_that_lies_on_confined_rock(flags):
+    model = xr.Dataset(coords={"layer": [1, 2], "y": [0.0, 50.0], "x": 50.0 * np.arange(21)})
+    model = model.assign(top=150.0, bottom=("layer", [100.0, 0]), k=("layer", [1000, 1e-4]), recharge=2e-6)
+    model["fixed_head"] = xr.where((model.x % 1000 == 0) & (model.layer == 2), 40.0, np.nan)
+    heads = layered.solve(model.assign(convertible=model.layer == 1, **flags), progress=False)["head"].sel(layer=2)
+    with promised():
+        assert float(heads.max()) == pytest.approx(40 + 0.02 * 500**2 / 200, abs=2e-3)
+
+
+def ridge(folder, gravel, layers, **options):
+    """A basin of tight rock that is held at 80 m, behind a ridge of gravel whose bottom is at 100 m."""
+    bottom = np.array([[0.0] * 5 + [100.0] * 3 + [0.0] * 2])
+    dis = dict(nlay=layers, ncol=10, delr=50.0, delc=50.0, top=150.0, botm=[0 * bottom + 120, bottom][-layers:])
+    npf = dict(k=[np.array([[1e-4] * 5 + [gravel] * 5])] * layers, icelltype=1, perched=options.pop("perched", None))
+    return section(folder, dis, npf, {(layers - 1, 0): 80.0, (layers - 1, 9): 40.0}, 80.0, **options)
+
+
+@pytest.mark.parametrize("options", [{"newtonoptions": "NEWTON"}, {}, {"perched": True}], ids=str)
+@pytest.mark.parametrize("layers", [1, 2])
+def test_a_dry_ridge_of_gravel_holds_back_a_basin_of_tight_rock(tmp_path, layers, options):
+    assert ridge(tmp_path, 1000.0, layers, **options)[-1, :5] == pytest.approx(80, abs=2e-3)
+
+
+def test_so_does_one_that_is_perched_over_a_water_table(tmp_path):
+    dis = dict(nlay=2, ncol=10, delr=50.0, delc=50.0, top=150.0, botm=[[[0.0] * 5 + [100.0] * 3 + [0.0] * 2], -50.0])
+    npf = dict(k=[np.array([[1e-4] * 5 + [1000] * 5]), 1.0], k33=1e-14, icelltype=1, perched=True)
+    heads = section(tmp_path, dis, npf, {(0, 0): 80.0, (0, 9): 40.0, (1, 0): -20.0}, 80.0)
+    assert heads[0, :5] == pytest.approx(80, abs=2e-3)
+
+
+def test_the_error_is_bounded_in_a_dry_ridge_too(tmp_path):
+    model = xr.Dataset(coords={"layer": [1], "y": [0.0, 50.0], "x": 50.0 * np.arange(10)})
+    model = model.assign(top=150.0, bottom=("x", [0.0] * 5 + [100] * 3 + [0] * 2), k=("x", [1e-4] * 5 + [1000] * 5))
+    model = model.assign(fixed_head=("x", [80] + [np.nan] * 8 + [40]), convertible=True, upstream_weighting=True)
+    model.to_zarr(tmp_path / "ridge.zarr", consolidated=False)
+    heads = freewheel.solve(tmp_path / "ridge.zarr", max_error=1e-3).x[:10]
+    assert heads == pytest.approx([80] * 5 + [100] * 3 + [40] * 2, abs=2e-3)
+
+
+@pytest.mark.parametrize("seed", [255, 364])
+def test_a_film_of_water_on_high_ground_is_not_taken_for_divergence(seed):
+    """At 3,000 m one rounding of a head is deeper than what a sealed cell keeps."""
+    assert trial(seed).ending == Ending.CERTIFIED
+
+
+def test_a_step_that_blows_up_beside_sealed_cells_is_given_up():
+    assert trial(264).ending == Ending.CERTIFIED
 
 
 def perched(folder, is_perched, ground, icelltype, heads):

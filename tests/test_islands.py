@@ -1,4 +1,4 @@
-"""Cells whose level nothing holds get heads that mean nothing, so a load must say where they are."""
+"""Cells whose level nothing holds stay where they began, and a load says where they are."""
 
 import re
 import shutil
@@ -10,7 +10,6 @@ from scipy import ndimage
 
 import freewheel
 from freewheel import layered, series
-from open_bugs import Breach, promised
 from test_zarr import CELL, write
 
 
@@ -70,11 +69,60 @@ def test_every_way_of_loading_a_store_passes_its_warnings_on(connected, tmp_path
         assert [it.filename for it in heard if warning in str(it.message)] == [__file__]
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="N4: a layered model's islands are not pinned")
-@pytest.mark.filterwarnings("ignore::RuntimeWarning")
-def test_an_island_at_rest_stays_at_its_initial_head():
+def with_islands(convertible):
+    """Beyond the mainland lie an island at rest, one whose two wells balance, and one of a single cell."""
     active = np.ones((2, 24, 24), bool)
-    active[:, 15] = False
-    heads = layered.solve(still(active).assign(initial_head=20.0))["head"].values
-    with promised():
-        assert heads[:, 16:] == pytest.approx(20, abs=0.5)
+    active[:, 10], active[:, 11:, 12], active[:, 22:, 22:], active[0, 23, 23] = False, False, False, True
+    model = still(active).assign(top=30.0, convertible=convertible)
+    model["initial_head"] = xr.where(model.x < 600, 20.0, 14.0)
+    wells = dict(well_y=("well", [960.0, 1600]), well_x=("well", [700.0, 1000]), well_rate=("well", [1.0, -1]))
+    return model.assign(well_layer=2, **wells)
+
+
+def islands_of(x):
+    heads = x.reshape(24, 24, 2)
+    return heads[11:, :12], heads[11:22, 13:], heads[23, 23, 0]
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.parametrize("convertible", [False, True], ids=["confined", "water table"])
+@pytest.mark.parametrize("blocks", [1, 9])
+def test_an_island_stays_at_its_guess_or_else_at_its_initial_head(connected, tmp_path, convertible, blocks):
+    store, name = (
+        write(with_islands(convertible), tmp_path / "m.zarr", encoding={"k": {}}),
+        f"isles{convertible}{blocks}",
+    )
+    for _ in "loaded", "loaded again":
+        connected.load(name, store, blocks=blocks)
+
+    def solved(**options):
+        return connected.fetch(connected.watch(connected.submit(name, **options)))
+
+    for method in None, "tiers":
+        west, east, lone = islands_of(solved(method=method))
+        assert west == pytest.approx(20, abs=1e-3) and east == pytest.approx(14, abs=0.5) and lone == pytest.approx(14)
+        west, east, _ = islands_of(solved(method=method, x0=np.full(24 * 24 * 2, 7.0)))
+        assert west == pytest.approx(7, abs=1e-3) and east == pytest.approx(7, abs=0.5)
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.parametrize("send", [False, True])
+def test_so_does_one_that_stores_no_water_in_a_simulation(connected, tmp_path, send):
+    days = with_islands(False).assign(specific_storage=0.0).assign_coords(time=[1.0, 2.0])
+    last = connected._run(
+        "simulate", write(days, tmp_path / "m.zarr", encoding={"k": {}}), name=f"days{send}", send=send
+    )
+    west, east, _ = islands_of(connected.fetch(last["id"]))
+    assert west == pytest.approx(20, abs=1e-3) and east == pytest.approx(14, abs=0.5)
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+def test_a_pin_takes_no_water_and_gives_way_to_a_lake(connected, tmp_path):
+    model = connected.load("pinned", write(with_islands(False), tmp_path / "m.zarr", encoding={"k": {}}), blocks=4)
+    cell = {"row": 12, "column": 3, "layer": 1}
+    with pytest.raises(freewheel.NotCertified, match="inconsistent"):
+        series.scenarios(model, {"well": [cell | {"add": 1}]}, cluster=connected)
+    edits = {"lake": [cell | {"add_diagonal": 2}, cell | {"add": 6}]}
+    outcomes = series.scenarios(model, edits, cluster=connected, fetch=True)
+    west, east, _ = islands_of(outcomes["lake"].x)
+    assert west == pytest.approx(3, abs=1e-3) and east == pytest.approx(14, abs=0.5)

@@ -1,12 +1,10 @@
 """One odd cell in a layered model is solved or refused. It never makes a job that cannot end."""
 
 import numpy as np
-import pytest
 import xarray as xr
 
-from freewheel import BadInput, layered
+from freewheel import layered
 from local_cluster import LocalCluster
-from open_bugs import Breach, promised
 from support import BAD_INPUT
 
 
@@ -35,11 +33,11 @@ def test_a_value_that_overflows_is_refused_with_its_cell(tmp_path):
             assert "overflows" in message and "y 550.0, x 550.0" in message
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="G18: a cell's extent is taken from its row, which has none")
 def test_a_lone_water_table_cell_may_lose_water_in_a_later_step():
     model = valley().assign(initial_head=25.0, specific_storage=1e-5, specific_yield=0.2)
     model = model.assign_coords(time=[30.0, 60.0, 90.0]).assign(convertible=model.layer == 1)
     model["active"] = (model.layer == 2) | (model.x < 1000) | ((model.x == 1550) & (model.y == 550))
     layered.solve(model, progress=False)
-    with promised(BadInput):
-        layered.solve(model.assign(recharge=model.recharge * xr.DataArray([1, -0.2, 1], dims="time")), progress=False)
+    model = model.assign(recharge=model.recharge * xr.DataArray([1, -0.2, 1], dims="time"))
+    lone = layered.solve(model, progress=False)["head"].sel(layer=1, x=1550, y=550).values
+    assert lone[0] > lone[1] < lone[2]

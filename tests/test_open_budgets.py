@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 import xarray as xr
 
+import freewheel
 from freewheel import NotCertified, layered
 
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
@@ -43,6 +44,18 @@ def test_a_stiff_lake_does_not_excuse_a_small_well_on_an_island():
     """The well takes a fiftieth of all the flows, which is less than the lake's rounding may leave the budget open by."""
     with pytest.raises(NotCertified):
         solve(pumped_island(1500, -0.05, 1e10, recharge=5e-7))
+
+
+@pytest.mark.parametrize("blocks", [1, 6])
+def test_nor_does_it_from_a_guess_that_spreads_the_well_over_the_whole_island(tmp_path, blocks):
+    """Each cell is then short of next to nothing, and only the island's own budget shows the well."""
+    pumped = pumped_island(1500, -0.01, 1e10, recharge=5e-7).assign(initial_head=1520.0)
+    fed = pumped.assign(recharge=pumped.recharge.where(pumped.x < 600, 0.01 / (33 * 40 * 1e4)))
+    for name, model in ("pumped", pumped), ("fed", fed):
+        model.to_zarr(tmp_path / f"{name}.zarr", consolidated=False)
+    guess = freewheel.solve(tmp_path / "fed.zarr", blocks=blocks).x
+    with pytest.raises(NotCertified, match="singular and inconsistent"):
+        freewheel.solve(tmp_path / "pumped.zarr", x0=guess, method="gauss-seidel", blocks=blocks, time_limit_s=60)
 
 
 @pytest.mark.parametrize("conductance", [1e18, 1e20])

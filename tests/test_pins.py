@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 from scipy import sparse
 
+import freewheel
 from freewheel import series
 from lab import wait_until
-from open_bugs import Breach, promised
 from operated_cluster import OperatedCluster
 from support import aquifer, save_system
 
@@ -38,13 +38,32 @@ def test_a_successor_that_starts_from_a_checkpoint_pins_closed_parts_where_they_
     assert np.load(tmp_path / "x.npy")[: -wells.size] == pytest.approx(20, abs=1)
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="N14: an edit of any diagonal takes out every pin")
-def test_a_closed_part_keeps_its_level_when_a_diagonal_elsewhere_is_edited(connected):
+def beside_an_open_part(scales=1.0):
+    """A closed part of 36 unknowns, whose columns are scaled, and whose wells balance."""
     (a, _), (beside, b) = aquifer(6), aquifer()
-    a = sparse.block_diag([a - sparse.diags(np.ravel(a.sum(axis=1))), beside])
-    model = connected.load("island", a, np.r_[0.01, np.zeros(34), -0.01, b], blocks=6)
+    closed = (a - sparse.diags(np.ravel(a.sum(axis=1)))) @ sparse.diags(scales * np.ones(36))
+    return sparse.block_diag([closed, beside]), np.r_[0.01, np.zeros(34), -0.01, b]
+
+
+def test_a_closed_part_keeps_its_level_unless_its_own_diagonal_is_edited(connected):
+    a, b = beside_an_open_part()
+    model = connected.load("island", a, b, blocks=6)
     start = connected.submit(model, x0=np.full(a.shape[0], 20.0))
-    edits = {"lake": [{"unknown": (105, 109), "add_diagonal": 3}]}
+    edits = {"elsewhere": [{"unknown": (105, 109), "add_diagonal": 3}]}
+    edits |= {f"in {row}": [{"unknown": row, "add_diagonal": 3}, {"unknown": row, "add": 15}] for row in (0, 35)}
     outcomes = series.scenarios(model, edits, cluster=connected, start=start, fetch=True)
-    with promised():
-        assert outcomes["lake"].x[:36] == pytest.approx(20, abs=0.5)
+    for name, level in zip(edits, (20, 5, 5)):
+        assert outcomes[name].x[:36] == pytest.approx(level, abs=0.5)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_closed_part_whose_columns_are_scaled_ends_near_its_guess(connected, tmp_path, seed):
+    scales = np.random.default_rng(seed).lognormal(0, 1, 36)
+    a, b = beside_an_open_part(scales)
+    guess = np.r_[20 / scales, np.zeros(b.size - 36)]
+    found = freewheel.solve(save_system(tmp_path / "scaled", a, b), x0=guess, blocks=6).x
+    assert found[:36] * scales == pytest.approx(20, abs=0.5)
+    # Other couplings with the same sums of rows leave the part with one solution.
+    edits = {"tighter": [{"unknown": (0, 18), "scale_couplings": 0.5}]}
+    model = connected.load(f"scaled-island-{seed}", a, b, blocks=6)
+    assert series.scenarios(model, edits, cluster=connected)["tighter"].certificate

@@ -27,7 +27,7 @@ fn values(numbers: [Number; 4]) -> [f64; 4] {
 fn cell(([flags], numbers): Row<1>) -> Option<Cell> {
     let ([top, bottom, k, head], is_set) = (values(numbers), |bit: u8| flags >> bit & 1 == 1);
     let fixed_head = is_set(1).then_some(head);
-    Some(Cell { top, bottom, area: 1.0, k: [k; 3], is_convertible: is_set(0), beneath: Default::default(), fixed_head }).filter(|_| !is_set(2))
+    Some(Cell { top, bottom, area: 1.0, k: [k; 3], is_convertible: is_set(0), fixed_head, ..Cell::default() }).filter(|_| !is_set(2))
 }
 
 fn face(([first, second, direction], numbers): Row<3>) -> Connection {

@@ -16,7 +16,7 @@ Tests: `tests/test_solver_object.py::test_a_closed_part_beside_an_open_one_stays
 - A load pins every closed part whose own pattern is symmetric. Every method but Gauss-Seidel, which does not drift, draws the pin to the guess.
 - `import` gives each balanced island of a steady model one fixed head, at the mean of its initial heads, and warns of that.
 
-Each test fails on 9350df9, in some or all of its cases. The review's reproduction is gone, with 6.2.1 and with 6.7. Layered models that were not imported are [N4](N4-layered-islands-get-any-level.md).
+Each test fails on 9350df9, in some or all of its cases. The review's reproduction is gone, with 6.2.1 and with 6.7. Layered models that were not imported were [N4](N4-layered-islands-get-any-level.md).
 
 **Cost.** A pass over the matrix for each new set of values in `Solver`, and at the load of a matrix. The blocks of a scaled or pinned system exchange their right-hand sides once as a run begins.
 A successor that starts from a checkpoint also fetches its block of the run's guess.
@@ -25,6 +25,6 @@ A successor that starts from a checkpoint also fetches its block of the run's gu
 
 - A successor that started from a checkpoint pinned at another level than its neighbours had heard of, and the run stalled, at up to 3e-5. It now pins at the run's own guess. By reading, it can still stall if that guess is no longer stored.
 - One link that acted one way, anywhere in the matrix, took away every pin, and the command certified a closed part 1,800 m from its guess. Each part's pattern is now judged by itself.
-- An edit of a diagonal takes away every pin too: [N14](N14-an-edit-unpins-closed-parts.md).
+- An edit of a diagonal took away every pin too: [N14](N14-an-edit-unpins-closed-parts.md).
 
 Scaled rows and stored zeros did no harm, and 150 more random basins and islands stayed where MODFLOW 6.7 leaves them.

@@ -2,40 +2,44 @@
 
 Status: open
 
-Tests: `tests/test_dry_cells.py::test_dry_gravel_does_not_drain_the_tight_rock_beneath_it`, `tests/test_dry_cells.py::test_nor_does_it_in_a_layered_model_with_a_layer_that_is_passed_through`, `tests/test_dry_cells.py::test_a_dry_ridge_of_gravel_holds_back_a_basin_of_tight_rock`
+Tests: `tests/test_dry_cells.py::test_dry_gravel_does_not_drain_the_tight_rock_beneath_it`, `tests/test_dry_cells.py::test_nor_does_it_in_a_layered_model_with_a_layer_that_is_passed_through`, `tests/test_dry_cells.py::test_nor_does_a_top_layer_that_lies_on_confined_rock`, `tests/test_dry_cells.py::test_a_dry_ridge_of_gravel_holds_back_a_basin_of_tight_rock`, `tests/test_dry_cells.py::test_so_does_one_that_is_perched_over_a_water_table`, `tests/test_dry_cells.py::test_the_error_is_bounded_in_a_dry_ridge_too`, `tests/test_dry_cells.py::test_a_film_of_water_on_high_ground_is_not_taken_for_divergence`, `tests/test_dry_cells.py::test_a_step_that_blows_up_beside_sealed_cells_is_given_up`
 
 **How it showed.** Under `NEWTON`, with dry gravel over tight rock, the water table in the rock was certified at 50.3 m where MODFLOW has 79.8 m.
 
 **Cause.** A dry cell kept a millionth of its transmissivity, which can exceed all of the rock's.
 
-**Fix.** Where the cell beneath defines a dry cell's head, it [*seals*](../../docs/groundwater.md#dry-cells), and keeps 1e-14. The assembler decides that, for every door, and
-notes it in numbers of the terms that were 0. So a model that was stored earlier is read, and keeps its old equations until it is loaded again.
-The tests that are not expected to fail do fail on 9350df9, and the review's reproduction is gone.
+**Fix.** A dry cell [*seals*](../../docs/groundwater.md#dry-cells), and keeps 1e-14. One whose head nothing else defines is *supported* at its bottom, by a new term that carries nothing at rest.
+The assembler decides both, for every door. A model that was stored earlier is read, and keeps its old equations until it is loaded again.
+The tests of gravel and of ridges fail without it, and the review's reproduction is gone. Sealing uncovered two faults, which the last two tests hold:
 
-**What is left.** A dry cell that does not seal still leaks a millionth. The error is about that times the contrast in transmissivity times the relief of the heads: 3 cm at 1e3 and 30 m. The first two cases have an expected failure.
+- At 3,000 m the bound on the rounding of `h − bottom` exceeded a sealed film's depth, so a face's bound was infinite, and the method was said to diverge.
+- A Newton step that had both blown up and stalled was forgiven for ever.
 
-1. *Nothing lies beneath*, as in a dry ridge of gravel beside a basin of tight rock.
-2. *The standard formulation, over a confined cell.* That is the province, whose reference states the millionth. A window of it has 713 dry cells, so other equations
-   would not pass the reference's check. If the reference changes, this is one line in `Cell::extent`.
-3. *`PERCHED`, over a convertible cell*, by reading.
+The last resort also stood still on [N6](N6-the-last-resort-stands-still-in-blocks.md)'s valley, and under load it did so without sealing too: an owner fed a well only because its neighbour's copy of it kept drying. A copy that is wetted is now held for some sweeps.
 
-**Attempts that failed.** One small floor for every cell cures both. But on one-layer hills with no recharge, 1e-10 and 1e-14 lost every bound by `--max-error` that 1e-6 proves,
-and with 1e-14 one of two hills was not solved in its 4 s: nothing else holds those heads, so a fence's trace of water moves them by metres.
-Sealing over every cell broke the match with the province's reference, and lost the solution of one perched random aquifer and of one small MODFLOW model.
-Those two are solved again now that a perched cell seals only over a confined one, and a face only between two that seal.
+**What is left, and why it cannot be fixed.** In a layered store under the standard formulation, a dry cell of the top layer that lies on a confined one keeps the millionth, unless the store has `dry_cells_seal`.
+The error is about a millionth of the contrast in transmissivity times the relief of the heads: 3 cm at 1e3 and 30 m. MODFLOW's models, by `modflow.solve` and by `import`, and every `aquifer.npz`, always seal.
 
-**An attempt that worked, and is not built.** Let a dry cell with nothing beneath it seal too, and gain `1e-6 · T · (bottom − h)`. It then rests at its bottom, where that carries nothing, and yet is held firmly enough for fences.
-An independent review wrote this out under Newton as a `terms.npz`, with an Evapotranspiration term for the pull. The ridge's basin stood at 80.00 m, for 48.4 m now. On it and on three hills with no recharge, `--max-error 1e-3`
-was proved, which sealing alone lost on all four, and every run was faster than now. The assembler does not do it yet, for want of time to settle three things. The pull is water from nowhere where a boundary lies under the cell's bottom,
-and needs a line in the budget. A dry head would lie on the very line between wet and dry, for reports and for `nonlinear-tiers`. And the standard formulation, where a dry cell also shuts water out, was not tried.
+Such a store is the province, whose reference states the millionth and checks the residual to 1e-8. On a window of its coast the sealed solution misses that check at 1.5e-4.
+A floor that depends on the contrast does no better. For 2 mm it would have to fall from a contrast of about 100. But 31 of the window's 712 dry cells are over 100 times as transmissive as the cell beneath, and one is 6,000 times.
+So the reference demands the millionth of the very ground in which it is wrong, and no rule that looks at the ground around a cell can meet both. If the reference changes, `top_layer_leaks` goes.
+The window's rows have the same hash as before, and pass its check.
 
-**Why the proofs still hold.** Only the constant in `t = clip(h − bottom, least · thickness, thickness)` has changed. It is still positive, and both rows of a face read the same one,
-so flows cancel. `Rounded` bounds the same operations. `reach` uses it only for the range in which the cell beyond is dry, and the argument for a gentle face holds for any `t > 0`.
-`crates/model/tests/reach.rs` draws both floors. Leeways are only advice. `bench/residuals.py`, `bench/random_aquifers.py` and the simulator's exact arithmetic have the new rule.
+**Attempts that failed.** One small floor with no support lost every bound by `--max-error` on one-layer hills with no recharge: nothing held the dry heads, so a fence's trace of water moved them by metres.
+A support at the very bottom made such hills take 2 to 7 s for 0.1 under the standard formulation, whose dry cells then traded films of water. One a hundredth lower lost the bounds under Newton. So each has its own.
 
-**Cost.** In MODFLOW's examples `bcf2ss`, `bump`, `nwt-p02a` and `zaidel`, wet heads moved by 1.1e-4 at most, and the runs took no longer. A dry cell that seals, in a column that is dry to its base, is held only through that base.
+**Why the proofs still hold.** Only the constant in `t = clip(h − bottom, least · thickness, thickness)` has changed. It is still positive, and both rows of a face read the same one for each cell,
+so flows cancel. `reach` uses it only for the range in which the cell beyond is dry, and the argument for a gentle face holds for any `t > 0`. A support is continuous and reads only its own head, so it limits no reach.
+The bound on the rounding of `t` is now at most `t / 4`. The true error is under `2 ε t`, since `t` is one difference of given numbers, clipped, or one product.
+`bench/residuals.py`, `bench/random_aquifers.py` and the simulator's exact arithmetic have the new rule and the new term.
 
-**Attempt to break it.** An independent review drew 400 models of dry layers over tight rock, at up to 3,000 m. Under Newton all 183 that MODFLOW 6.7 finishes match it to 2e-3 m in wet cells.
+**Cost.** Of seeds 0 to 600 of `bench/aquifers`, with 8 s each, 590 are certified for 595 before, and none falsely. The five had been certified by the leak, with heads from 964 m above the land to 39,000 km below it.
+So had one awkward MODFLOW model, at 3,525 m, whose rain is shut in by dry cells. Such jobs now fail, and say that heads have run away where rounding would otherwise be blamed.
+Of 200 models of dry layers over tight rock, MODFLOW 6.7 finishes 192. All 92 under Newton match it to 2e-3 m. Of the other 100, 45 match for 42 before, none differs for 2 before, and in 50 MODFLOW takes out cells that are wet here.
+But 5 were not certified in 6 s, for 2 before, and all are models that MODFLOW finishes. Under the standard formulation a supported dry cell is not at one head, so `--max-error` may find no bound there.
+A dry head with nothing beneath it now lies at the cell's bottom. The rows of a water table with nothing beneath it have one more term.
+
+**Attempt to break it.** Not yet made of the support, nor of sealing in the other formulations. Before those, an independent review drew 400 models of dry layers over tight rock, at up to 3,000 m. Under Newton all 183 that MODFLOW 6.7 finishes match it to 2e-3 m in wet cells.
 Of 100 standard ones, 47 match, and in 50 MODFLOW takes out cells that are wet here. Started from our heads, it stays there in all 20 that were tried with convertible rock, and in 1 of 6 with confined rock.
-The five, at up to 2.3 m, and the other 3, at 0.1 m, all lie over confined rock, as in case 2. For the perched ones see [R1](R1-a-dry-perched-cell-gave-water.md), and for exact arithmetic too.
+The five, at up to 2.3 m, and the other 3, at 0.1 m, all lie over confined rock, which did not then seal. For the perched ones see [R1](R1-a-dry-perched-cell-gave-water.md), and for exact arithmetic too.
 It read `reach` and `Rounded` with both floors, and found that the proofs hold. On 600 new seeds of `bench/aquifers`, 592 were certified, as on 9350df9, though two needed more than 15 s on a loaded machine, and none falsely. The wetland's terms are unchanged.

@@ -275,7 +275,7 @@ def _result(dataset: xr.Dataset, line: dict[str, Any]) -> xr.Dataset:
     coordinates = {name: values.compute() for name, values in dataset.coords.items() if set(values.dims) <= set(AXES)}
     heads = xr.DataArray(np.load(line["out"]).reshape([dataset.sizes[axis] for axis in AXES]), coordinates, AXES)
     heads = heads.where(dataset.get("active", 1) > 0)
-    dry = int(((dataset.get("convertible", 0) > 0) & (heads < dataset["bottom"])).sum())
+    dry = int(((dataset.get("convertible", 0) > 0) & (heads < dataset["bottom"] + 1e-6)).sum())
     if dry and not dataset.get("upstream_weighting", False):
         message = f"{dry} cells have heads below their bottoms; water hardly enters them from the side without upstream_weighting"
         warnings.warn(message, RuntimeWarning, stacklevel=4)

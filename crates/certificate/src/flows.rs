@@ -12,12 +12,12 @@
 use freewheel_model::{Equation, Patch, kind::Rounded};
 use serde::{Deserialize, Serialize};
 
-use crate::{Demand, Equations, Quantity, Residual, Size, norm::SumOfSquares, sums::raise};
+use crate::{Demand, Equations, Quantity, Residual, Size, islands::IslandBudgets, norm::SumOfSquares, sums::raise};
 
 /// A flow is no doubt real if it is this many times what one rounding of its cell's head would move.
 const REAL_FLOW: f64 = 1e6;
 /// Rounding may leave the water budget open by this part of all that enters and leaves.
-const OPEN_BUDGET: f64 = 1e-4;
+pub(crate) const OPEN_BUDGET: f64 = 1e-4;
 /// Or by this part, as far as the last digit of the heads under a stiff boundary explains it.
 const OPEN_BUDGET_AT_STIFF_BOUNDARIES: f64 = 5e-2;
 /// Heads that are this many times further from the datum than any level of the model may have run away.
@@ -33,6 +33,8 @@ pub struct OuterFlows {
     /// It is for the verdict on a fresh tally, and is not recorded. A certificate shows the tolerance that came of it.
     #[serde(skip)]
     setting: Option<Setting>,
+    #[serde(skip)]
+    pub(crate) on_islands: Option<Demand>,
 }
 
 impl PartialEq for OuterFlows {
@@ -64,7 +66,8 @@ pub(crate) struct FlowSums {
 
 impl FlowSums {
     /// Over a block's own rows, which have these heads.
-    pub fn of(patch: &Patch, rhs: &[f64], heads: &[f64]) -> Self {
+    pub fn of(patch: &Patch, rhs: &[f64], heads: &[f64]) -> (Self, IslandBudgets) {
+        let (mut islands, labels) = (IslandBudgets::default(), patch.remedy.as_ref().map_or(&[][..], |it| &it.islands));
         let (mut sums, mut even, mut rows) = (Self::default(), Vec::new(), patch.equations());
         for (point, (&rhs, &head)) in rhs.iter().zip(heads).enumerate() {
             let Equation { entries, nonlinear, .. } = rows.at(point);
@@ -80,6 +83,12 @@ impl FlowSums {
                     (Rounded::exact(rhs) - kind.outer_loss(row, &even), kind.start(row))
                 }
             };
+            if let Some(&island @ 1..) = labels.get(point) {
+                let rounding = flow.error() + f64::EPSILON * size * head.abs().max(level.abs());
+                if rhs != 0.0 || flow.value().abs() > rounding {
+                    islands.include(island, Rounded::within(flow.value(), rounding));
+                }
+            }
             let flow = flow.least_size();
             sums.squares.include(flow);
             raise(&mut sums.largest, flow);
@@ -87,7 +96,7 @@ impl FlowSums {
             let grain = f64::EPSILON * f64::abs(sum * head);
             sums.setting.merge(Setting { turnover: flow, grain, is_stirred, level: level.abs() });
         }
-        sums
+        (sums, islands)
     }
 
     pub fn merge(&mut self, other: Self) {
@@ -97,7 +106,7 @@ impl FlowSums {
     }
 
     pub fn norms(self) -> OuterFlows {
-        OuterFlows { norm: self.squares.root(), largest: self.largest, setting: Some(self.setting) }
+        OuterFlows { norm: self.squares.root(), largest: self.largest, setting: Some(self.setting), on_islands: None }
     }
 }
 
@@ -136,6 +145,11 @@ impl Residual {
         Some(Demand { on: Quantity::Imbalance, size, limit })
     }
 
+    /// Whether the flows of some island of a layered model are far from balancing.
+    pub fn has_an_open_island(&self) -> bool {
+        self.outer_flows.is_some_and(|flows| flows.on_islands.is_some())
+    }
+
     /// Whether it is of an aquifer, some of whose heads are far beyond all of its levels.
     pub fn may_have_run_away(&self) -> bool {
         let furthest = self.least_value.abs().max(self.greatest_value.abs());
@@ -157,6 +171,6 @@ impl Equations {
 
     /// This block's part of the squared norm of the outer flows, if its own rows had these heads.
     pub fn outer_flows_squared(&self, heads: &[f64]) -> f64 {
-        FlowSums::of(&self.patch, &self.rhs, heads).norms().norm.powi(2)
+        FlowSums::of(&self.patch, &self.rhs, heads).0.norms().norm.powi(2)
     }
 }

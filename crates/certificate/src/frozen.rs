@@ -121,7 +121,10 @@ impl Frozen {
 
         let (outside, tailored) = (&outsides[0], tailoring.as_ref().map(|tailoring| tailoring.rhs(rhs, &outsides[1])));
         tally.sums = Rows::new(patch, tailored.as_deref().unwrap_or(rhs), &self.values, outside).sums();
-        tally.flows = is_water_balance.then(|| FlowSums::of(patch, rhs, &self.values));
+        if *is_water_balance {
+            let (flows, islands) = FlowSums::of(patch, rhs, &self.values);
+            (tally.flows, tally.islands) = (Some(flows), islands);
+        }
         tally.standing = fencing.as_ref().map(|fencing| fencing.standing(&self.equations, &self.values, outside));
         Ok(tally)
     }

@@ -32,6 +32,7 @@ mod dominance;
 mod enclosure;
 mod flows;
 mod frozen;
+mod islands;
 mod norm;
 mod ownership;
 mod residual;

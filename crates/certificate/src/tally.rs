@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Dominance, Equations, Miscut, Residual, Weighed, checksum::Checksum, enclosure::Standing, flows::FlowSums,
-    ownership::Ownership, sums::Sums,
+    islands::IslandBudgets, ownership::Ownership, sums::Sums,
 };
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -20,6 +20,7 @@ pub struct Tally {
     pub(crate) borders_used: Checksum,
     pub(crate) sums: Sums,
     pub(crate) flows: Option<FlowSums>,
+    pub(crate) islands: IslandBudgets,
     pub(crate) dominance: Dominance,
     pub(crate) standing: Option<Standing>,
 }
@@ -67,6 +68,7 @@ impl Tally {
         if let Some(theirs) = other.flows {
             self.flows.get_or_insert_default().merge(theirs);
         }
+        self.islands.merge(&other.islands);
         self.dominance.merge(other.dominance);
         if let Some(theirs) = other.standing {
             match &mut self.standing {
@@ -81,7 +83,9 @@ impl Tally {
     pub fn residual(&self, layout: &Layout, rows: &[Hash], rhs: &[Hash]) -> Result<Residual, Void> {
         self.check(layout, rows, rhs)?;
         let hashes = [Hash::of_list(rows), Hash::of_list(rhs), Hash::of_list(self.frozen.values())];
-        Ok(Residual::of(self.sums, self.flows.map(FlowSums::norms), hashes))
+        let mut flows = self.flows.map(FlowSums::norms);
+        flows.iter_mut().for_each(|flows| flows.on_islands = self.islands.unmet_demand());
+        Ok(Residual::of(self.sums, flows, hashes))
     }
 
     /// Whether some row might also balance higher up, as a dry cell may.

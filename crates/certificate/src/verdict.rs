@@ -66,12 +66,14 @@ impl Criterion {
         // The floor is one norm over all rows, and the rounding of a few huge ones must not excuse the others.
         let on_each_row = (tolerance.absolute > self.tolerance.absolute).then(|| residual.at_its_own_floor());
         let on_budget = on_each_row.and_then(|_| residual.closing_its_budget(tolerance.relative));
+        let on_islands = on_each_row.and_then(|_| residual.outer_flows?.on_islands);
         tolerance
             .limits_residual()
             .then_some(on_residual)
             .into_iter()
             .chain(on_each_row)
             .chain(on_budget)
+            .chain(on_islands)
             .chain(on_error)
     }
 

@@ -133,7 +133,9 @@ impl Method {
     pub fn unit(self, layout: Arc<Layout>, id: UnitId, patch: Option<Arc<Patch>>) -> Box<dyn Unit> {
         match patch {
             Some(patch) if self.linearises(&layout) => {
-                Box::new(Linearised::new(patch, move |slopes| self.bare_unit(Arc::clone(&layout), id, Some(slopes))))
+                // Pinning the slopes keeps each pin where its step began.
+                let bare = move |slopes| self.bare_unit(Arc::clone(&layout), id, Some(slopes));
+                Box::new(Linearised::new(patch, move |slopes| Remedied::wrap(slopes, &bare)))
             }
             Some(patch) if self.takes_remedy(&layout) => {
                 Remedied::wrap(patch, |patch| self.bare_unit(layout, id, Some(patch)))

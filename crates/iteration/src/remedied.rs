@@ -19,12 +19,12 @@ pub(crate) struct Remedied {
 impl Remedied {
     /// Wraps the block that `make` builds, if the patch has a remedy.
     pub fn wrap(patch: Arc<Patch>, make: impl FnOnce(Arc<Patch>) -> Box<dyn Unit>) -> Box<dyn Unit> {
-        let Some(remedy) = patch.remedy.clone() else { return make(patch) };
+        let Some(remedy) = patch.remedy.clone().filter(|it| !it.does_nothing()) else { return make(patch) };
         let (mut values, mut scaled_size, mut given_size) = (Vec::with_capacity(patch.sparse().values.len()), 0.0, 0.0);
-        for (i, &row_scale) in remedy.row_scales.iter().enumerate() {
-            let (columns, given) = patch.row(i);
+        for i in 0..patch.stored_rows() {
+            let (row_scale, (columns, given)) = (remedy.row_scale(i), patch.row(i));
             for (&j, value) in columns.iter().zip(given) {
-                let mut value = row_scale * value * remedy.column_scales[j as usize];
+                let mut value = row_scale * value * remedy.column_scale(j as usize);
                 if j as usize == i {
                     scaled_size += value.abs();
                     given_size += value.abs() / (row_scale * row_scale);
@@ -33,16 +33,17 @@ impl Remedied {
                 values.push(value);
             }
         }
-        let block = make(Arc::new(Patch { remedy: None, ..patch.with_values(values) }));
+        let block =
+            make(Arc::new(Patch { remedy: None, terms: remedy.pinned_terms(&patch), ..patch.with_values(values) }));
         Box::new(Self { block, remedy, residual_factor: given_size / scaled_size })
     }
 }
 
 impl Unit for Remedied {
     fn begin(&mut self, start: Start) {
-        let Remedy { row_scales, column_scales, .. } = &self.remedy;
-        let scale = |b: Slab<f64>| b.iter().zip(row_scales.iter()).map(|(b, scale)| b * scale).collect();
-        let unscale = |x: Slab<f64>| x.iter().zip(column_scales.iter()).map(|(x, scale)| x / scale).collect();
+        let remedy = &self.remedy;
+        let scale = |b: Slab<f64>| b.iter().enumerate().map(|(i, b)| b * remedy.row_scale(i)).collect();
+        let unscale = |x: Slab<f64>| x.iter().enumerate().map(|(i, x)| x / remedy.column_scale(i)).collect();
         self.block.begin(Start { rhs: start.rhs.map(scale), guess: start.guess.map(unscale), ..start });
     }
 
@@ -72,6 +73,6 @@ impl Unit for Remedied {
     }
 
     fn values(&mut self) -> Vec<f64> {
-        self.block.values().into_iter().zip(self.remedy.column_scales.iter()).map(|(y, scale)| y * scale).collect()
+        self.block.values().into_iter().enumerate().map(|(i, y)| y * self.remedy.column_scale(i)).collect()
     }
 }

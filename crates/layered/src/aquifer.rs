@@ -32,13 +32,14 @@ const WELLS: [&str; 4] = ["well_y", "well_x", "well_layer", "well_rate"];
 const BYTES_PER_WELL: u64 = 80;
 
 /// Variables that come all together or not at all, and the dimensions along which they may vary.
-const VARIABLES: [(&[&str], &[&str]); 18] = [
+const VARIABLES: [(&[&str], &[&str]); 19] = [
     (&["top"], OF_COLUMNS),
     (&["bottom", "k"], OF_CELLS),
     (&["k_vertical"], OF_CELLS),
     (&["active"], OF_CELLS),
     (&["convertible"], OF_CELLS),
     (&["upstream_weighting"], &[]),
+    (&["dry_cells_seal"], &[]),
     (&["initial_head"], OF_CELLS),
     (&["specific_storage"], OF_CELLS),
     (&["specific_yield"], OF_CELLS),
@@ -62,6 +63,8 @@ pub struct Aquifer {
     /// The end of each step. A steady model has none.
     times: Vec<f64>,
     pub(crate) formulation: Formulation,
+    /// Whether a dry cell of the top layer that lies on a confined one keeps a millionth of its thickness, as in the province.
+    pub(crate) top_layer_leaks: bool,
     /// Of the other stores that have been read for its sake: the fields that multiply its conductivities.
     pub(crate) fields_read: Mutex<Vec<Reading>>,
 }
@@ -131,10 +134,11 @@ impl Aquifer {
                 "nothing holds the level of the water: give a fixed or general head, a river or a drain"
             ));
         };
-        let upstream_weighting = store.get("upstream_weighting").map(|flag| flag.list("layer", 1)).transpose()?;
-        let is_newton = upstream_weighting.is_some_and(|flag| flag[0] > 0.0);
+        let is_set = |name| store.get(name).map_or(Ok(false), |flag| flag.list("layer", 1).map(|flag| flag[0] > 0.0));
+        let is_newton = is_set("upstream_weighting")?;
+        let top_layer_leaks = !is_newton && !is_set("dry_cells_seal")?;
         let formulation = if is_newton { Formulation::Newton } else { Formulation::Standard };
-        Ok(Self { store, y, x, layers, times, formulation, fields_read: Mutex::default() })
+        Ok(Self { store, y, x, layers, times, formulation, top_layer_leaks, fields_read: Mutex::default() })
     }
 
     /// A store of which only the recharge and the wells will be read, for the model with this origin.
@@ -147,8 +151,8 @@ impl Aquifer {
         let numbers_its_layers = store.get("layer").is_some_and(|layer| layer.length("layer").is_some());
         let layers = if numbers_its_layers { coordinate(&store, "layer")? } else { origin.layers.clone() };
         let (y, x) = (Axis::read(&store, "y")?, Axis::read(&store, "x")?);
-        let (times, formulation, fields_read) = Default::default();
-        let stresses = Self { store, y, x, layers, times, formulation, fields_read };
+        let (times, formulation, top_layer_leaks, fields_read) = Default::default();
+        let stresses = Self { store, y, x, layers, times, formulation, top_layer_leaks, fields_read };
         if !stresses.has_grid_of(origin) {
             return Err(invalid!(
                 "{path} has other coordinates y, x or layer than the model, or other widths dy or dx"

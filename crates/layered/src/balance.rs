@@ -18,6 +18,9 @@ impl Window<'_> {
             |axis, step| self.neighbour(cell, &own, axis, step),
         );
         let made = self.meet_stresses(cell, &own, balance).and_then(|()| balance.end_layered(stencil));
+        if balance.is_isolated() {
+            balance.hold_if_isolated(self.initial_head(cell).unwrap_or(0.0));
+        }
         made.map_err(|flaw| self.refuse(cell, &flaw))
     }
 

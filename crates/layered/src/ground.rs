@@ -1,9 +1,6 @@
 //! What a window's cells are made of, gathered once, since each is looked at again by all six of its neighbours.
 
-use freewheel_model::{
-    Result, Tile,
-    groundwater::{self, Beneath},
-};
+use freewheel_model::{Result, Tile, groundwater};
 
 use crate::{Aquifer, scaling::Scaling, store::Field, window::Cell};
 
@@ -26,7 +23,8 @@ struct Packed {
     is_active: bool,
     is_passed_through: bool,
     is_convertible: bool,
-    beneath: Beneath,
+    leaks_when_dry: bool,
+    is_under_confined: bool,
 }
 
 impl<'a> Ground<'a> {
@@ -59,20 +57,15 @@ impl<'a> Ground<'a> {
                     k_vertical,
                     fixed_head,
                     is_active: true,
-                    is_passed_through: false,
                     is_convertible,
-                    beneath: Beneath::default(),
+                    ..Packed::default()
                 };
                 let cell = [row, column, layer as u32];
                 packed.unpack(ground.widths(cell)).check().map_err(|flaw| aquifer.refuse(cell, flaw))?;
                 ground.cells.push(packed);
             }
-            let mut beneath = Beneath::default();
-            for cell in ground.cells.iter_mut().rev().take(layers).filter(|cell| !cell.is_passed_through) {
-                let own =
-                    Beneath { confined: cell.is_active && !cell.is_convertible, convertible: cell.is_convertible };
-                cell.beneath = std::mem::replace(&mut beneath, own);
-            }
+            let first = ground.cells.len() - layers;
+            mark_column(&mut ground.cells[first..], aquifer.top_layer_leaks);
         }
         Ok(ground)
     }
@@ -97,10 +90,22 @@ impl<'a> Ground<'a> {
     }
 }
 
+/// Notes what each cell of a column needs to know of the others.
+fn mark_column(column: &mut [Packed], top_layer_leaks: bool) {
+    let is_confined = |cell: &Packed| cell.is_active && !cell.is_convertible;
+    column[0].leaks_when_dry = top_layer_leaks && column.get(1).is_some_and(is_confined);
+    let mut is_under_confined = false;
+    for cell in column.iter_mut().filter(|cell| !cell.is_passed_through) {
+        cell.is_under_confined = is_under_confined;
+        is_under_confined = is_confined(cell) || (is_under_confined && cell.is_active);
+    }
+}
+
 impl Packed {
     #[inline(always)]
     fn unpack(&self, [height, width]: [f64; 2]) -> groundwater::Cell {
-        let Self { top, bottom, k, k_vertical, fixed_head, is_convertible, beneath, .. } = *self;
+        let Self { top, bottom, k, k_vertical, fixed_head, is_convertible, leaks_when_dry, is_under_confined, .. } =
+            *self;
         let fixed_head = Some(fixed_head).filter(|head| !head.is_nan());
         groundwater::Cell {
             top,
@@ -108,7 +113,8 @@ impl Packed {
             area: height * width,
             k: [k, k, k_vertical],
             is_convertible,
-            beneath,
+            leaks_when_dry,
+            is_under_confined,
             fixed_head,
         }
     }

@@ -185,8 +185,11 @@ impl Intake {
             return Ok(rows);
         }
         let patch = Patch::decode(rows)?;
-        let lone =
-            || invalid!("a new well pumps from a water table one cell wide; load the model again with that well");
+        let lone = || {
+            invalid!(
+                "a new well pumps from a water table one cell wide, which an earlier version stored; load the model again"
+            )
+        };
         let (mut equations, mut terms) = (patch.equations(), Folding::new(&Groundwater, patch.stored_rows()));
         let (mut pumps, mut pump_outlets) = (night.pumps.iter().peekable(), Outlets::default());
         for point in 0..patch.stored_rows() {

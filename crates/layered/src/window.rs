@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use freewheel_model::{
-    BlockId, Error, Grid, Layout, Patch, Result, Slab, Stencil, Tile, TilePoints,
-    groundwater::{Balance, Exchange, IslandSearch, LoosePiece},
+    BlockId, Error, Grid, Layout, Patch, Remedy, Result, Slab, Stencil, Tile, TilePoints,
+    groundwater::{Balance, Exchange, IslandMark, IslandSearch, LoosePiece},
     kind::{Folding, groundwater::Groundwater},
 };
 
@@ -79,13 +79,14 @@ impl<'a> Window<'a> {
         Ok(window)
     }
 
-    pub fn stored(&self) -> Result<Stored> {
+    /// `marks` are those of all the model's islands, which are known only once every block has been made without them.
+    pub fn stored(&self, marks: &[IslandMark]) -> Result<Stored> {
         let (mut intake, mut sources) = (Intake::new(&self.points, self.grid.layers), Sources::default());
         let mut search = IslandSearch::new(self.own_tile.clone(), self.grid.layers);
         let (patch, rhs) = self.assemble_telling(|cell, point, stencil, balance| {
             let (mut rest, is_own) = (balance.unstressed(), point < intake.own_rows);
             if is_own {
-                search.meet(cell, stencil, balance);
+                search.meet(cell, stencil, balance, self.at(&self.fields.initial_head, cell));
             }
             if self.duration.is_some() {
                 let reservoir = balance.reservoir();
@@ -103,10 +104,33 @@ impl<'a> Window<'a> {
             intake.record(cell, point as u32, self.role(cell, balance), rest, balance);
         })?;
         Ok(Stored {
-            rows: intake.stored_with(&patch),
+            rows: intake.stored_with(&Patch { remedy: self.remedy(&patch, marks), ..patch }),
             rhs: sources.stored_with(&rhs),
             loose_pieces: search.loose_pieces(),
         })
+    }
+
+    /// All blocks have one or none has, since they tell each other where a guess puts the pins.
+    fn remedy(&self, patch: &Patch, marks: &[IslandMark]) -> Option<Remedy> {
+        marks.first()?;
+        let cells = || (0..).zip(self.points.stored_cells().map(Cell::from));
+        let pins = BTreeMap::from_iter(marks.iter().filter_map(|mark| Some((mark.pin?, mark))));
+        let here = Vec::from_iter(cells().filter_map(|(point, cell)| Some((point, cell, *pins.get(&cell)?))));
+        let seeds = (1..).zip(marks).flat_map(|(island, mark)| mark.seeds.iter().map(move |&seed| (seed, island)));
+        let seeds = BTreeMap::from_iter(seeds);
+        let own_seeds = cells().take(patch.own_rows()).filter_map(|(point, cell)| Some((point, *seeds.get(&cell)?)));
+        let level = |cell| self.initial_head(cell).or(self.ground.at(cell).map(|it| it.top)).unwrap_or(0.0);
+        Some(Remedy {
+            pins: here.iter().map(|&(point, ..)| point).collect(),
+            levels: here.iter().map(|&(_, cell, _)| level(cell)).collect(),
+            parts: here.iter().map(|(.., mark)| mark.part(self.grid)).collect(),
+            islands: flood(patch, own_seeds.collect()).into(),
+            ..Remedy::default()
+        })
+    }
+
+    pub(crate) fn initial_head(&self, cell: Cell) -> Option<f64> {
+        Some(self.at(&self.fields.initial_head, cell)).filter(|head| head.is_finite())
     }
 
     /// The block's rows and its right-hand side.
@@ -170,6 +194,18 @@ impl<'a> Window<'a> {
         }
         Ok(())
     }
+}
+
+/// Gives each own row the label of the seed that it is joined to, or 0. With no seeds there are no labels.
+fn flood(patch: &Patch, mut seeds: Vec<(u32, u32)>) -> Vec<u32> {
+    let mut labels = vec![0; if seeds.is_empty() { 0 } else { patch.own_rows() }];
+    while let Some((point, label)) = seeds.pop() {
+        if let Some(own @ 0) = labels.get_mut(point as usize) {
+            *own = label;
+            seeds.extend(patch.row(point as usize).0.iter().map(|&other| (other, label)));
+        }
+    }
+    labels
 }
 
 fn cells(tile: &Tile, grid: Grid) -> impl Iterator<Item = Cell> + use<> {

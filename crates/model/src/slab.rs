@@ -37,6 +37,12 @@ impl<T: Pod + Send> Slab<T> {
     }
 }
 
+impl<T: Pod + Send> Default for Slab<T> {
+    fn default() -> Self {
+        Vec::new().into()
+    }
+}
+
 impl<T: Pod + Send> From<Vec<T>> for Slab<T> {
     fn from(numbers: Vec<T>) -> Self {
         struct Owner<T>(Vec<T>);

@@ -26,6 +26,7 @@ fn terms(mut draw: impl FnMut(f64, f64) -> f64, is_confined: bool, wall: f64) ->
         Term::Upstream { beyond: Beyond::Entry(2), extent: third, conductance: draw(0.1, 2.0) },
         Term::Fall { beyond: Beyond::Entry(2), is_upper: true, fall },
         Term::Boundary { conductance: draw(0.1, 9.0), stage, floor: stage - draw(0.1, 1.0), label: 3.0 },
+        Term::Support { conductance: draw(0.1, 1.0), level: draw(-1.0, 2.0) },
         Term::Evapotranspiration { rate: draw(0.1, 1.0), surface: draw(0.0, 2.0), depth: draw(0.5, 2.0) },
         Term::Store { extent: own, elastic: draw(0.0, 0.1), pores: draw(0.1, 1.0), past: draw(0.0, 3.0) },
         Term::Well { rate: draw(0.1, 1.0) },

@@ -6,6 +6,8 @@ use freewheel_certificate::{Demand, Norm, Quantity, Residual};
 const NEAR_THE_FLOOR: f64 = 10.0;
 /// Sweeps of Gauss-Seidel would be slow to win back more than this.
 const FAR_FROM_THE_FLOOR: f64 = 1e3;
+/// No head is so far from the datum, in any unit of length that is in use.
+const ABSURD_HEAD: f64 = 1e8;
 
 /// For a system in which no `x` changes the sum of the residuals.
 pub(crate) fn inconsistency(residual: &Residual, demands: &[Demand]) -> Option<String> {
@@ -35,7 +37,16 @@ pub(crate) fn below_rounding(residual: &Residual, demands: &[Demand], radius: Op
     };
     let demand = demands.iter().find(is_beyond)?;
     let least = 2.0 * demand.size.rounding;
+    let furthest = residual.least_value.abs().max(residual.greatest_value.abs());
     let advice = match demand.on {
+        // A looser tolerance would only certify such heads.
+        Quantity::Residual(_) if residual.may_have_run_away() && furthest > ABSURD_HEAD => {
+            return Some(
+                "some heads have run away until rounding in float64 hides their flows, so the equations may have no \
+                 solution. If dry cells shut water in or out, use upstream weighting"
+                    .into(),
+            );
+        }
         Quantity::Residual(norm) if residual.scale(norm) > least => {
             format!("a relative tolerance of {:.0e} or more can be certified", least / residual.scale(norm))
         }

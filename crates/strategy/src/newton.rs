@@ -73,7 +73,8 @@ impl<V: Copy + PartialEq> Strategy<V> {
         match verdict {
             Verdict::Hopeless(_) => self.follow(verdict),
             _ if self.ends_step(sighting) => self.step_on(),
-            Verdict::CarryOn if self.is_last_of_step(sighting) => self.follow(Verdict::Diverged),
+            // It has blown up. To forgive it a stall would only call for the same vector again.
+            Verdict::CarryOn | Verdict::Stalled(_) if self.is_last_of_step(sighting) => self.follow(Verdict::Diverged),
             _ => self.follow(verdict),
         }
     }

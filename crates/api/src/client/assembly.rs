@@ -4,7 +4,10 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use freewheel_layered::{Aquifer, Intake, Reading, Stored, Stresses, Window};
-use freewheel_model::{BlockId, Forcing, Layout, Origin, groundwater::LoosePiece};
+use freewheel_model::{
+    BlockId, Forcing, Layout, Origin,
+    groundwater::{IslandMark, LoosePiece},
+};
 
 use super::{Client, Reader};
 use crate::{Error, Result, blocking, json::LoosePieces};
@@ -14,19 +17,20 @@ pub(crate) struct Assembly {
     layout: Arc<Layout>,
     /// If the right-hand side is to start from a job's heads: those, and the stresses of its time step.
     past: Option<(Reader, Stresses)>,
+    marks: Vec<IslandMark>,
     /// Of the blocks that have been made.
     loose_pieces: Mutex<LoosePieces>,
 }
 
 impl Assembly {
-    pub async fn open(client: &Client, layout: Arc<Layout>) -> Result<Arc<Self>> {
+    pub async fn open(client: &Client, layout: Arc<Layout>, marks: Vec<IslandMark>) -> Result<Arc<Self>> {
         let past = client.result_to_follow(origin(&layout)?.after, &layout).await?;
         blocking(move || {
             let origin = origin(&layout)?;
             let aquifer = Aquifer::reopen(origin)?;
             let step = Forcing::TimeStep(origin.step.unwrap_or(0));
             let past = past.map(|past| Stresses::open(&layout, &step).map(|stresses| (past, stresses))).transpose()?;
-            Ok(Arc::new(Self { aquifer, layout, past, loose_pieces: Mutex::default() }))
+            Ok(Arc::new(Self { aquifer, layout, past, marks, loose_pieces: Mutex::default() }))
         })
         .await
     }
@@ -35,7 +39,7 @@ impl Assembly {
     pub async fn block(self: Arc<Self>, block: BlockId) -> Result<[Bytes; 2]> {
         let this = self.clone();
         let Stored { rows, rhs, loose_pieces } =
-            blocking(move || Ok(Window::read(&this.aquifer, &this.layout, block)?.stored()?)).await?;
+            blocking(move || Ok(Window::read(&this.aquifer, &this.layout, block)?.stored(&this.marks)?)).await?;
         self.loose_pieces.lock().expect("no panic holds it").insert(block, loose_pieces);
         let Some((past, _)) = &self.past else { return Ok([rows, rhs]) };
         let this = self.clone();
@@ -65,9 +69,13 @@ impl Assembly {
     }
 }
 
-/// What to tell the user if some cells' heads would mean nothing.
-pub(super) fn warn_of_islands(layout: &Layout, pieces: LoosePieces) -> Option<String> {
-    let islands = LoosePiece::islands(pieces.into_values().flatten().collect());
+/// The islands that the loose pieces of all the blocks make, the largest first.
+pub(super) fn islands(pieces: LoosePieces) -> Vec<LoosePiece> {
+    LoosePiece::islands(pieces.into_values().flatten().collect())
+}
+
+/// What to tell the user if the equations leave some cells' level open.
+pub(super) fn warn_of_islands(layout: &Layout, islands: &[LoosePiece]) -> Option<String> {
     let (largest, cells) = (islands.first()?, islands.iter().map(|island| island.cells).sum::<u64>());
     let [row, column, layer] = largest.first_cell;
     let layer = layout.origin.as_ref()?.layers.get(layer as usize)?;
@@ -77,8 +85,8 @@ pub(super) fn warn_of_islands(layout: &Layout, pieces: LoosePieces) -> Option<St
         format!("{} groups, of which the largest", islands.len())
     };
     Some(format!(
-        "nothing holds the level of the water in {cells} of the active cells, so their heads will be arbitrary, or there \
-         will be no solution if they get water. They lie in {groups} begins in layer {layer} at y[{row}], x[{column}]. \
+        "nothing holds the level of the water in {cells} of the active cells, so they will stay near the guess or their \
+         initial_head, or there will be no solution if they get water. They lie in {groups} begins in layer {layer} at y[{row}], x[{column}]. \
          Give them a boundary, or make them inactive"
     ))
 }

@@ -3,13 +3,17 @@
 use std::collections::BTreeMap;
 
 use freewheel_layered::Reading;
-use freewheel_model::{BlockId, Hash, Layout};
+use freewheel_model::{BlockId, Hash, Layout, groundwater::LoosePiece};
 use freewheel_node::containment::Suspect;
 use futures::{StreamExt, future::try_join_all, stream};
 use serde_json::json;
 
 use super::{
-    Call, Client, Progress, ReadBy, assembly::warn_of_islands, derived::Label, homes::Homes, pinning::Sources,
+    Call, Client, Progress, ReadBy,
+    assembly::{islands, warn_of_islands},
+    derived::Label,
+    homes::Homes,
+    pinning::Sources,
     upload::Reservation,
 };
 use crate::{
@@ -141,18 +145,26 @@ impl Client {
         let layout = begin.layout.clone().into();
         let reservation = Reservation { client: self.clone(), layout, call, answer: json!(loading) };
         let mut commission = Commission::new(&reservation, recipe, [loading.rows, loading.rhs]);
+        let mut made = commission.fulfil(progress).await?;
+        let islands = islands(std::mem::take(&mut commission.loose_pieces));
+        let marks = Vec::from_iter(islands.iter().filter_map(LoosePiece::mark));
+        let marking = (!marks.is_empty()).then(|| Recipe::Layered(reservation.layout.clone(), marks));
+        if let Some(recipe) = &marking {
+            commission.hold_to(sources).await?;
+            commission = Commission::new(&reservation, recipe, [loading.rows, loading.rhs]);
+            made = commission.fulfil(progress).await?;
+        }
         let mut patience = None;
         loop {
-            let [rows, rhs] = commission.fulfil(progress).await?.map(Some);
+            let [rows, rhs] = made.map(Some);
             commission.hold_to(sources).await?;
             let finish = Call::post(format!("/v1/loads/{}/finish", loading.model), &FinishLoad { rows, rhs });
             match self.ask_once(&finish).await {
                 // A worker may have died with the only copy of a block.
                 Err(error) => patience.get_or_insert_with(|| self.patience()).endure(error).await?,
-                Ok(model) => {
-                    return Ok(Model { warning: warn_of_islands(&begin.layout, commission.loose_pieces), ..model });
-                }
+                Ok(model) => return Ok(Model { warning: warn_of_islands(&begin.layout, &islands), ..model }),
             }
+            made = commission.fulfil(progress).await?;
         }
     }
 }

@@ -4,12 +4,12 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use freewheel_layered::Seals;
-use freewheel_model::{BlockId, Cutting, Gallery, Input, Layout, System};
+use freewheel_model::{BlockId, Cutting, Gallery, Input, Layout, System, groundwater::LoosePiece};
 use serde_json::json;
 
 use super::{
     Assembly, Call, Client, Cut, Layered, Patience, Progress, ReadBy, Transport,
-    assembly::warn_of_islands,
+    assembly::{islands, warn_of_islands},
     derived::Label,
     pinning::Sources,
     upload::{Contents, Reservation},
@@ -134,12 +134,11 @@ impl Client {
         match read_by {
             ReadBy::Workers => {
                 let sources = Sources::of_model(&layout);
-                self.store_made(label, layout, &Recipe::Layered(shared), &sources, progress).await
+                self.store_made(label, layout, &Recipe::Layered(shared, Vec::new()), &sources, progress).await
             }
             ReadBy::Client => {
-                let assembly = Assembly::open(self, shared.clone()).await?;
-                let model = self.store(label.begin(layout), Some(Sent::Layered(assembly.clone())), progress).await?;
-                Ok(Model { warning: warn_of_islands(&shared, assembly.take_loose_pieces()), ..model })
+                let assembly = Assembly::open(self, shared, Vec::new()).await?;
+                self.store(label.begin(layout), Some(Sent::Layered(assembly)), progress).await
             }
         }
     }
@@ -155,14 +154,25 @@ impl Client {
         let finish = |sent: &FinishLoad| Call::post(format!("/v1/loads/{}/finish", loading.model), sent);
         // Nothing shows whether workers are still generating and copying, so a large model is given longer.
         let allowance = self.patience + Duration::from_micros(layout.unknowns);
-        let Some(sent) = sent else {
+        let Some(mut sent) = sent else {
             return self.clone().with_patience(allowance).ask(finish(&FinishLoad::default())).await;
         };
 
         let reservation = Reservation { client: self.clone(), layout, call, answer: json!(loading) };
-        let source = sent.clone();
-        let mut rows = reservation.parcel(loading.rows, Contents::Rows, move |block| source.clone().rows(block));
-        let pinned = rows.deliver(progress).await?;
+        let rows_of =
+            |source: Sent| reservation.parcel(loading.rows, Contents::Rows, move |it| source.clone().rows(it));
+        let mut rows = rows_of(sent.clone());
+        let (mut pinned, mut warning) = (rows.deliver(progress).await?, None);
+        if let Sent::Layered(assembly) = &sent {
+            let islands = islands(assembly.take_loose_pieces());
+            warning = warn_of_islands(&begin.layout, &islands);
+            let marks = Vec::from_iter(islands.iter().filter_map(LoosePiece::mark));
+            if !marks.is_empty() {
+                sent = Sent::Layered(Assembly::open(self, reservation.layout.clone(), marks).await?);
+                rows = rows_of(sent.clone());
+                pinned = rows.deliver(progress).await?;
+            }
+        }
         let contents = Contents::Vector { rows: pinned.clone(), extent: Extent::Stored };
         let mut rhs = reservation.parcel(loading.rhs, contents, {
             let source = sent.clone();
@@ -179,7 +189,7 @@ impl Client {
         loop {
             match self.ask_once(&finish).await {
                 Err(error) => patience.endure(error).await?,
-                stored => return stored,
+                Ok(model) => return Ok(Model { warning, ..model }),
             }
             // A worker may have died with the only copy of a block.
             rows.deliver(progress).await?;

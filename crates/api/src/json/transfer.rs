@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use freewheel_certificate::{Tally, Territory};
 use freewheel_layered::Reading;
-use freewheel_model::{BlockId, Edit, Forcing, Hash, Layout, TimeStep, groundwater::LoosePiece};
+use freewheel_model::{
+    BlockId, Edit, Forcing, Hash, Layout, TimeStep,
+    groundwater::{IslandMark, LoosePiece},
+};
 use freewheel_protocol::{BlobName, DatasetId, Derivation, Location, Upload, WorkerId};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -133,8 +136,8 @@ pub enum Recipe {
     Repumped(Forced, Vec<Edit>),
     /// Its rows and its own right-hand side, edited, if the edits change those wells.
     EditedWells { model: u64, edits: Vec<Edit> },
-    /// The rows and the right-hand side of a layered model, from the store that its layout names.
-    Layered(Arc<Layout>),
+    /// The rows and the right-hand side of a layered model, from the store that its layout names, with its islands' marks.
+    Layered(Arc<Layout>, Vec<IslandMark>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

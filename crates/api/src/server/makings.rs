@@ -63,10 +63,10 @@ async fn follow(gateway: Arc<Gateway>, client: Client, recipe: Recipe, batch: Ba
             let forcer = Forcer::open(&gateway, forced, edits).await?;
             forcer.clone().vouch(batch.each(&forcer.edited.layout, |block| forcer.clone().model(block)).await?).await
         }
-        Recipe::Layered(layout) => {
+        Recipe::Layered(layout, marks) => {
             layout.validate()?;
             let make = async {
-                let assembly = Assembly::open(&client, layout.clone()).await?;
+                let assembly = Assembly::open(&client, layout.clone(), marks).await?;
                 // One at a time, while those before are being saved. A worker has one core, and fresh memory is dear.
                 let turn = Mutex::new(());
                 let in_turn = async |block| {

@@ -9,17 +9,23 @@ pub(crate) mod frozen_slopes;
 mod linearised;
 
 pub(crate) use continuation::{Continuation, Settling};
-use freewheel_model::Patch;
+use freewheel_model::{Patch, Remedy};
 use freewheel_numerics::Csr;
 pub(crate) use linearised::Linearised;
 
 use crate::{Start, patches::rows_of};
 
-/// The guess for the own rows, or else where their kind would have them start.
+/// The guess for the own rows, or else where their kind or a pin would have them start.
 pub(crate) fn first_values(patch: &Patch, start: &Start) -> Vec<f64> {
+    if let Some(guess) = &start.guess {
+        return guess.to_vec();
+    }
     let mut equations = patch.equations();
     let unguessed = |point| equations.at(point).nonlinear.map_or(0.0, |(kind, row)| kind.start(row));
-    start.guess.as_deref().map_or_else(|| (0..patch.own_rows()).map(unguessed).collect(), <[f64]>::to_vec)
+    let mut values = Vec::from_iter((0..patch.own_rows()).map(unguessed));
+    let levels = patch.remedy.iter().flat_map(Remedy::levels);
+    levels.filter(|&(pin, _)| pin < patch.own_rows()).for_each(|(pin, level)| values[pin] = level);
+    values
 }
 
 /// The slopes of the stored rows, less those that are zero, and the rows' residuals.

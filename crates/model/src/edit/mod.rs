@@ -12,7 +12,7 @@ pub use supply::Supply;
 pub use zone::{Bounds, Span, Zone};
 
 use crate::{
-    BlockId, Layout, Patch, Remedy, Result, Slab,
+    BlockId, ClosedPart, Layout, Patch, Remedy, Result, Slab,
     error::{ensure, invalid},
 };
 
@@ -163,8 +163,11 @@ impl<'a> Editor<'a> {
             ensure!(is_sound, "the edits leave row {} with no diagonal, or with an entry out of range", ids[point]);
         }
         // A pin chooses among the solutions of a singular system, and would change that of any other.
-        let unpinned = |remedy: &Remedy| Remedy { pins: Vec::new().into(), ..remedy.clone() };
-        let remedy = if self.adds_to_diagonal() { patch.remedy.as_ref().map(unpinned) } else { patch.remedy.clone() };
+        let stays = |part: &ClosedPart| {
+            self.step.is_none() && self.edits.iter().all(|(bounds, change)| part.survives(bounds, *change))
+        };
+        let may_unpin = |remedy: &Remedy| self.adds_to_diagonal() || !remedy.parts.is_empty();
+        let remedy = patch.remedy.as_ref().map(|it| if may_unpin(it) { it.keeping(stays) } else { it.clone() });
         Ok((values != *given.values || remedy != patch.remedy).then(|| Patch { remedy, ..patch.with_values(values) }))
     }
 

@@ -53,8 +53,7 @@ fn read(archive: &Archive) -> Result<Unstructured> {
     };
     let cell = |[active, top, bottom, area, k_x, k_y, k_z, convertible, fixed_head, initial_head]: [f64; 10]| {
         let (k, fixed_head) = ([k_y, k_x, k_z], Some(fixed_head).filter(|head| !head.is_nan()));
-        let cell =
-            Cell { bottom, top, area, k, is_convertible: convertible != 0.0, beneath: Default::default(), fixed_head };
+        let cell = Cell { bottom, top, area, k, is_convertible: convertible != 0.0, fixed_head, ..Cell::default() };
         (Some(cell).filter(|_| active != 0.0), initial_head)
     };
     let (cells, initial_heads): (Vec<_>, Vec<_>) = table(archive, "cells")?.into_iter().map(cell).unzip();

@@ -1,19 +1,22 @@
 //! One cell's equation: what flows out through its faces and its boundaries balances what its wells and recharge bring.
 //!
-//! Every flow but that between two confined cells is first written as a [`Term`]. If all of a cell's terms turn out to
-//! be linear they are folded into its row, so that a confined model is a plain linear system.
+//! Every flow but that between two confined cells is first written as a [`Term`]. If all of a confined cell's terms turn
+//! out to be linear they are folded into its row, so that a confined model is a plain linear system.
 
 use super::{Cell, Direction, Exchange, Face, Flaw, Formulation, Outlets, Reservoir, Storage, Stress};
 use crate::{
     Stencil,
     kind::{
         Row,
-        groundwater::{Beyond, Extent, Fall, Term, Upper},
+        groundwater::{Beyond, Extent, Fall, LEAST_WET, Term, Upper},
     },
 };
 
 /// The floor of a boundary that never switches off.
 const NO_FLOOR: f64 = f64::NEG_INFINITY;
+/// Where wet parts conduct in series, dry cells that hover at their bottoms trade films of water and never settle. So they are
+/// supported only this part of their thickness further down. Under upstream weighting that would only loosen the fences.
+const SLACK: f64 = 0.01;
 
 /// A cell's equation while it is being made. One serves for cell after cell, which saves allocating.
 ///
@@ -28,6 +31,10 @@ pub struct Balance {
     terms: Vec<(Option<Exchange>, Term)>,
     /// The flows that do not.
     sources: Vec<(Exchange, f64)>,
+    /// Whether water passes to and from a cell beneath, whatever their heads.
+    is_tied_beneath: bool,
+    /// Where the cell is held if it is joined to nothing.
+    level: f64,
 }
 
 impl Balance {
@@ -43,7 +50,7 @@ impl Balance {
     pub fn begin(&mut self, cell: Cell) {
         self.terms.clear();
         self.sources.clear();
-        (self.cell, self.diagonal) = (cell, 0.0);
+        (self.cell, self.diagonal, self.is_tied_beneath, self.level) = (cell, 0.0, false, 0.0);
     }
 
     /// Begins a cell that takes no part. Where it has a row at all, that holds it at 0.
@@ -161,6 +168,12 @@ impl Balance {
         Ok(1.0)
     }
 
+    /// The same, but at this head.
+    #[inline]
+    pub fn hold_if_isolated(&mut self, level: f64) {
+        self.level = level;
+    }
+
     /// Ends a cell of a layered grid, and completes its stencil.
     #[inline]
     pub fn end_layered(&mut self, mut stencil: Stencil) -> Result<Stencil, Flaw> {
@@ -179,9 +192,10 @@ impl Balance {
         if let Some(inflow) = self.folded() {
             return sources + inflow;
         }
-        let needs_extent = self.terms.iter().any(|(_, term)| term.needs_extent());
-        let extent = needs_extent.then_some(Term::Cell(self.cell.extent(self.formulation)));
-        extent.into_iter().chain(self.terms.iter().map(|&(_, term)| term)).for_each(|term| term.write(numbers));
+        // Even a cell with no face at its side has its extent, since another night may bring it a well.
+        let needs_extent = self.cell.is_convertible || self.terms.iter().any(|(_, term)| term.needs_extent());
+        let first = needs_extent.then_some(Term::Cell(self.cell.extent())).into_iter().chain(self.support());
+        first.chain(self.terms.iter().map(|&(_, term)| term)).for_each(|term| term.write(numbers));
         sources
     }
 
@@ -212,10 +226,8 @@ impl Balance {
         for &(exchange, term) in &self.terms {
             match (exchange, term) {
                 (None | Some(Exchange::Storage), _) => {}
-                (Some(exchange), Term::Well { .. }) => {
-                    withdrawals.push(point, exchange, self.cell.extent(self.formulation), term)
-                }
-                (Some(exchange), _) => boundaries.push(point, exchange, self.cell.extent(self.formulation), term),
+                (Some(exchange), Term::Well { .. }) => withdrawals.push(point, exchange, self.cell.extent(), term),
+                (Some(exchange), _) => boundaries.push(point, exchange, self.cell.extent(), term),
             }
         }
     }
@@ -238,6 +250,12 @@ impl Balance {
     #[inline]
     pub fn is_isolated(&self) -> bool {
         self.diagonal == 0.0
+    }
+
+    /// About how much more the cell would lose for each unit that it rose from this head. NaN counts as full.
+    pub(super) fn firmness(&self, head: f64) -> f64 {
+        let Extent { bottom, thickness, .. } = self.cell.extent();
+        self.diagonal * if head < bottom + thickness { ((head - bottom) / thickness).max(0.0) } else { 1.0 }
     }
 
     /// What the cell gains at this head from each thing that is not a free cell.
@@ -273,14 +291,12 @@ impl Balance {
         let (upper, lower) = if is_upper { (own, other) } else { (other, own) };
         let thins = !face.is_vertical() && (own.is_convertible || other.is_convertible);
         let falls = face.is_vertical() && self.formulation == Formulation::Perched && lower.is_convertible;
+        self.is_tied_beneath |= is_upper && !falls;
         let term = if thins && self.formulation == Formulation::Newton {
-            Term::Upstream { beyond, extent: other.extent(self.formulation), conductance }
+            Term::Upstream { beyond, extent: other.extent(), conductance }
         } else if thins {
             let [near, far, wall] = face.resistances(&own, &other);
-            // Here a dry cell also shuts water out, and a neighbour with no cell beneath may have no other way to be rid of it.
-            let [here, there] = [own, other].map(|cell| cell.extent(self.formulation));
-            let extent = Extent { seals: here.seals && there.seals && other.fixed_head.is_none(), ..there };
-            Term::Face { beyond, extent, near, far, wall }
+            Term::Face { beyond, extent: other.extent(), near, far, wall }
         } else if falls {
             let (top, lip, thickness_below) = (lower.top, upper.bottom, lower.thickness());
             let upper = if upper.is_convertible { Upper::Convertible } else { Upper::Confined { thickness_below } };
@@ -293,9 +309,35 @@ impl Balance {
         self.terms.push((other.fixed_head.map(|_| Exchange::FixedHeads), term));
     }
 
-    /// What the terms add to the right-hand side, if they are all linear.
+    /// What holds the cell's head when it is dry, if nothing else does. At its level the cell gives no water to anything.
+    fn support(&self) -> Option<Term> {
+        let (cell, falls) = (self.cell, self.formulation == Formulation::Perched);
+        if !cell.extent().seals || self.is_tied_beneath || (cell.is_under_confined && !falls) {
+            return None;
+        }
+        let slack = if self.formulation == Formulation::Newton { 0.0 } else { SLACK };
+        let mut level = cell.bottom - slack * cell.thickness();
+        for &(_, term) in &self.terms {
+            level = level.min(match term {
+                Term::Boundary { conductance: 0.0, .. } => continue,
+                Term::Boundary { floor: NO_FLOOR, .. } => return None,
+                Term::Boundary { stage, .. } => stage,
+                Term::Evapotranspiration { surface, depth, .. } => surface - depth,
+                Term::Fall { is_upper: true, fall, .. } => fall.top,
+                _ => continue,
+            });
+        }
+        Some(Term::Support { conductance: LEAST_WET * cell.k[0].min(cell.k[1]) * cell.thickness(), level })
+    }
+
+    /// What the terms add to the right-hand side, if the row is linear.
     #[inline]
     fn folded(&self) -> Option<f64> {
+        if self.is_isolated() {
+            return Some(self.level);
+        } else if self.cell.is_convertible {
+            return None;
+        }
         let folded = |(_, term): &(_, Term)| match *term {
             Term::Boundary { conductance, stage, floor: NO_FLOOR, .. } => Some(conductance * stage),
             _ => None,
@@ -334,7 +376,7 @@ impl Balance {
     /// What the cell loses at this head by a term that leads to no other free cell.
     fn loss(&self, term: Term, head: f64) -> f64 {
         let mut terms = Vec::new();
-        Term::Cell(self.cell.extent(self.formulation)).write(&mut terms);
+        Term::Cell(self.cell.extent()).write(&mut terms);
         term.flow(Row { entries: &[1.0], own: 0, terms: &terms }, &[head]).out.value()
     }
 }

@@ -1,6 +1,6 @@
 //! The ground: cells, the faces between them, and how much water a face lets through.
 
-use crate::kind::groundwater::Extent;
+use crate::kind::groundwater::{Extent, LEAST_WET};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Cell {
@@ -11,15 +11,11 @@ pub struct Cell {
     pub k: [f64; 3],
     /// Whether it may hold a water table, and then passes water sideways only through its wet part.
     pub is_convertible: bool,
-    pub beneath: Beneath,
+    /// Whether it keeps a millionth of its thickness when dry, as the province's stated equations have it. Otherwise it seals.
+    pub leaks_when_dry: bool,
+    /// Whether a chain of faces leads straight up from it to a confined cell.
+    pub is_under_confined: bool,
     pub fixed_head: Option<f64>,
-}
-
-/// Which sorts of active cell a cell has a face with at its bottom.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Beneath {
-    pub confined: bool,
-    pub convertible: bool,
 }
 
 /// Where the neighbour across a face lies.
@@ -80,19 +76,16 @@ impl Cell {
         }
     }
 
-    pub(super) fn extent(&self, formulation: Formulation) -> Extent {
-        let Beneath { confined, convertible } = self.beneath;
-        let seals = match formulation {
-            Formulation::Newton => confined || convertible,
-            // Water that falls freely ties no heads together.
-            Formulation::Perched => confined,
-            // A water table over confined layers is the province, whose stated equations keep the millionth.
-            Formulation::Standard => convertible,
-        };
+    /// A cell that seals comes to rest at its bottom, give or take what the tolerance allows.
+    pub fn is_dry_at(&self, head: f64) -> bool {
+        self.is_convertible && head <= self.bottom + LEAST_WET * self.thickness()
+    }
+
+    pub(super) fn extent(&self) -> Extent {
         Extent {
             bottom: if self.is_convertible { self.bottom } else { f64::NEG_INFINITY },
             thickness: self.thickness(),
-            seals: seals && self.is_convertible,
+            seals: self.is_convertible && !self.leaks_when_dry,
         }
     }
 }

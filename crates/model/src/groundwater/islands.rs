@@ -1,4 +1,4 @@
-//! Finding the *islands* of a layered grid: groups of cells whose level nothing holds, so that their heads mean nothing.
+//! Finding the *islands* of a layered grid: groups of cells whose level nothing holds, and which are therefore pinned.
 //!
 //! The block that is being assembled labels its connected pieces as the cells go by (Hoshen and Kopelman, 1976). It keeps
 //! only those that have no boundary of their own, each with the faces through which it leaves the block. Pieces that
@@ -8,8 +8,8 @@ use std::{collections::BTreeMap, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use super::Balance;
-use crate::{Stencil, Tile, inspection::Forest};
+use super::{Balance, Flow};
+use crate::{ClosedPart, Grid, Stencil, Tile, inspection::Forest};
 
 /// A connected group of free cells, none of which touches a boundary or stores water.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -17,7 +17,39 @@ pub struct LoosePiece {
     pub cells: u64,
     /// By row, column and layer.
     pub first_cell: [u32; 3],
+    /// The least rectangle around it.
+    around: Tile,
+    /// How firmly the best cell for a pin is tied to the others, in a number that is exact in JSON, and that cell.
+    firmest: (u32, [u32; 3]),
+    /// What its recharge and wells give and take, and whether any of the latter would fail as its cell dried.
+    flows: Flow,
+    may_dry: bool,
+    /// Of a whole island: the first cells of its pieces.
+    #[serde(skip)]
+    seeds: Vec<[u32; 3]>,
     openings: Vec<Opening>,
+}
+
+/// What the blocks are told of an island, once it is known to be one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct IslandMark {
+    /// The cell by which a [`Remedy`](crate::Remedy) holds it. That is only advice to the method, so an island whose flows do
+    /// not balance, on this night or on another, is never certified for it.
+    pub pin: Option<[u32; 3]>,
+    /// A cell of each piece into which the blocks cut it.
+    pub seeds: Vec<[u32; 3]>,
+    around: Tile,
+}
+
+/// Gains and losses balance if they differ by no more than this part of them, which is under the usual tolerance.
+const BALANCE: f64 = 1e-9;
+
+impl IslandMark {
+    pub fn part(&self, grid: Grid) -> ClosedPart {
+        let Tile { rows, columns } = self.around.clone();
+        let run = |row| grid.span(&Tile { rows: row..row + 1, columns: columns.clone() });
+        ClosedPart { rows_sum_to_zero: true, runs: rows.map(run).collect() }
+    }
 }
 
 /// A run of faces on the border between two tiles, through which water can pass.
@@ -46,9 +78,15 @@ impl IslandSearch {
         Self { tile, layers, labels, latest_label: 0, forest: Forest::new(0), pieces: Vec::new() }
     }
 
-    /// `balance` is the cell's finished equation, and `stencil` its row.
+    /// `balance` is the cell's finished equation, `stencil` its row, and `initial_head` NaN if it has none.
     #[inline]
-    pub fn meet(&mut self, cell @ [row, column, layer]: [u32; 3], stencil: &Stencil, balance: &Balance) {
+    pub fn meet(
+        &mut self,
+        cell @ [row, column, layer]: [u32; 3],
+        stencil: &Stencil,
+        balance: &Balance,
+        initial_head: f64,
+    ) {
         if !balance.is_free() {
             return;
         }
@@ -62,15 +100,18 @@ impl IslandSearch {
         ];
         let mut earlier = earlier.into_iter().flatten();
         let label = earlier.next().unwrap_or_else(|| {
-            self.pieces.push((LoosePiece { cells: 0, first_cell: cell, openings: Vec::new() }, false));
+            self.pieces.push((LoosePiece::empty(cell), false));
             self.forest.add()
         });
         earlier.filter(|&other| other != label).for_each(|other| self.forest.join(label, other));
         (self.labels[place], self.latest_label) = (label, label);
 
         let (piece, is_anchored) = &mut self.pieces[label];
-        piece.cells += 1;
         *is_anchored = *is_anchored || balance.is_anchored();
+        if *is_anchored {
+            return;
+        }
+        piece.absorb(LoosePiece::of_cell(cell, balance, initial_head));
         let faces = [
             (north && row == rows.start, [0, row, layer], column),
             (south && row + 1 == rows.end, [0, row + 1, layer], column),
@@ -88,6 +129,52 @@ impl IslandSearch {
 }
 
 impl LoosePiece {
+    fn empty(first_cell @ [row, column, _]: [u32; 3]) -> Self {
+        let (around, firmest) = (Tile { rows: row..row + 1, columns: column..column + 1 }, (0, first_cell));
+        Self {
+            cells: 0,
+            first_cell,
+            around,
+            firmest,
+            flows: Flow::default(),
+            may_dry: false,
+            seeds: Vec::new(),
+            openings: Vec::new(),
+        }
+    }
+
+    fn of_cell(cell: [u32; 3], balance: &Balance, initial_head: f64) -> Self {
+        // The logarithm keeps any units within single precision, and the bits of positive numbers are in order.
+        let firmness = (libm::log2(balance.firmness(initial_head)) as f32 + 2048.0).max(0.0).to_bits();
+        let mut piece = Self { cells: 1, firmest: (firmness, cell), ..Self::empty(cell) };
+        balance.sources().iter().for_each(|&(_, rate)| piece.flows.include(rate));
+        for (_, rate) in balance.withdrawals() {
+            piece.flows.include(-rate);
+            piece.may_dry = true;
+        }
+        piece
+    }
+
+    fn absorb(&mut self, part: Self) {
+        let hull = |one: &Range<u32>, other: &Range<u32>| one.start.min(other.start)..one.end.max(other.end);
+        let (Tile { rows, columns }, Flow { inflow, outflow }) = (&self.around, self.flows);
+        self.around = Tile { rows: hull(rows, &part.around.rows), columns: hull(columns, &part.around.columns) };
+        // JSON has no infinity.
+        let sum = |one: f64, other: f64| (one + other).min(f64::MAX);
+        self.flows = Flow { inflow: sum(inflow, part.flows.inflow), outflow: sum(outflow, part.flows.outflow) };
+        (self.cells, self.first_cell) = (self.cells + part.cells, self.first_cell.min(part.first_cell));
+        (self.firmest, self.may_dry) = (self.firmest.max(part.firmest), self.may_dry || part.may_dry);
+        self.seeds.extend(part.seeds);
+        self.openings.extend(part.openings);
+    }
+
+    /// Of an island. A lone cell's own row holds it, and a water table that is overdrawn falls until its wells fail.
+    pub fn mark(&self) -> Option<IslandMark> {
+        let runs_dry = self.may_dry && self.flows.outflow > (1.0 + BALANCE) * self.flows.inflow;
+        let pin = (!runs_dry).then_some(self.firmest.1);
+        (self.cells > 1).then(|| IslandMark { pin, seeds: self.seeds.clone(), around: self.around.clone() })
+    }
+
     /// The islands that all the blocks' loose pieces make, the largest first.
     pub fn islands(pieces: Vec<Self>) -> Vec<Self> {
         let openings = pieces.iter().enumerate().flat_map(|(at, piece)| piece.openings.iter().map(move |it| (it, at)));
@@ -106,7 +193,7 @@ impl LoosePiece {
         // A face that no other loose piece has leads to an anchored one.
         let judge = |(piece, shared_faces): (Self, usize)| {
             let is_anchored = piece.openings.iter().map(|opening| opening.along.len()).sum::<usize>() > shared_faces;
-            (Self { openings: Vec::new(), ..piece }, is_anchored)
+            (Self { seeds: vec![piece.first_cell], openings: Vec::new(), ..piece }, is_anchored)
         };
         let groups = joined(pieces.into_iter().zip(shared_faces).map(judge).collect(), forest).into_values();
         let mut islands = Vec::from_iter(groups.filter(|(_, is_anchored)| !is_anchored).map(|(island, _)| island));
@@ -129,10 +216,9 @@ impl LoosePiece {
 fn joined(parts: Vec<(LoosePiece, bool)>, mut forest: Forest) -> BTreeMap<usize, (LoosePiece, bool)> {
     let mut wholes = BTreeMap::<_, (LoosePiece, bool)>::new();
     for (label, (part, is_anchored)) in parts.into_iter().enumerate() {
-        let empty = LoosePiece { cells: 0, first_cell: part.first_cell, openings: Vec::new() };
+        let empty = LoosePiece::empty(part.first_cell);
         let (whole, whole_is_anchored) = wholes.entry(forest.root(label)).or_insert((empty, false));
-        (whole.cells, whole.first_cell) = (whole.cells + part.cells, whole.first_cell.min(part.first_cell));
-        whole.openings.extend(part.openings);
+        whole.absorb(part);
         *whole_is_anchored |= is_anchored;
     }
     wholes

@@ -5,7 +5,7 @@
 //! of the water [`Budget`]. A layered grid does that window by window, and an [`Unstructured`] one all at once.
 //!
 //! **Dry cells.** No cell is ever taken out of the equations. One whose head falls below its bottom keeps its head, passes
-//! next to no water sideways, and still passes it up and down, so recharge reaches the water table beneath. Whatever is
+//! no water sideways, and still passes it up and down, so recharge reaches the water table beneath. Whatever is
 //! withdrawn from a cell falls to nothing as it dries. The cell is wet again as soon as its head rises.
 
 mod balance;
@@ -19,8 +19,8 @@ mod unstructured;
 
 pub use balance::Balance;
 pub use budget::{Budget, Exchange, Flow};
-pub use ground::{Beneath, Cell, Direction, Face, Formulation};
-pub use islands::{IslandSearch, LoosePiece};
+pub use ground::{Cell, Direction, Face, Formulation};
+pub use islands::{IslandMark, IslandSearch, LoosePiece};
 pub use outlets::Outlets;
 pub use reservoirs::Reservoirs;
 pub use stress::{Reservoir, Storage, Stress};

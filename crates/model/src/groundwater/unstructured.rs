@@ -37,7 +37,7 @@ pub struct Account {
 }
 
 impl Unstructured {
-    /// The faces say what lies beneath each cell. `initial_heads` matter only where nothing else holds the level of the water.
+    /// The faces say what lies above each cell. `initial_heads` matter only where nothing else holds the level of the water.
     pub fn new(
         formulation: Formulation,
         mut cells: Vec<Option<Cell>>,
@@ -72,12 +72,7 @@ impl Unstructured {
             |&it: &Connection| [it, Connection { cells: [it.cells[1], it.cells[0]], face: it.face.reversed() }];
         let mut connections = Vec::from_iter(connections.iter().filter(is_open).flat_map(both_sides));
         connections.sort_by_key(|connection| connection.cells);
-        for Connection { cells: pair, .. } in connections.iter().filter(|it| it.face.direction == Direction::Below) {
-            if let Ok([Some(Cell { beneath, .. }), Some(lower)]) = cells.get_disjoint_mut(*pair) {
-                beneath.confined |= !lower.is_convertible;
-                beneath.convertible |= lower.is_convertible;
-            }
-        }
+        mark_what_is_under_confined(&mut cells, &connections);
         let mut aquifer = Self { formulation, cells, connections, stresses };
         aquifer.hold_what_is_adrift(initial_heads)?;
         Ok(aquifer)
@@ -106,7 +101,7 @@ impl Unstructured {
         self.for_each_cell(|index, balance, _| {
             let (Some(cell), head) = (self.cells[index], heads[index]) else { return };
             balance.gains(head).for_each(|(exchange, gain)| account.budget.include(exchange, gain));
-            account.dry_cells.extend((cell.is_convertible && head <= cell.bottom).then_some(index));
+            account.dry_cells.extend(cell.is_dry_at(head).then_some(index));
             account.failing_cells.extend(balance.falls_short(head).then_some(index));
         })?;
         Ok(account)
@@ -162,6 +157,21 @@ impl Unstructured {
             visit(index, &balance, &row);
         }
         Ok(())
+    }
+}
+
+/// `connections` are in order of their cells.
+fn mark_what_is_under_confined(cells: &mut [Option<Cell>], connections: &[Connection]) {
+    let mut uppers = Vec::from_iter((0..cells.len()).filter(|&cell| cells[cell].is_some_and(|it| !it.is_convertible)));
+    while let Some(upper) = uppers.pop() {
+        let from = &connections[connections.partition_point(|it| it.cells[0] < upper)..];
+        for down in from.iter().take_while(|it| it.cells[0] == upper).filter(|it| it.face.direction == Direction::Below)
+        {
+            if let Some(lower) = cells[down.cells[1]].as_mut().filter(|it| it.is_convertible && !it.is_under_confined) {
+                lower.is_under_confined = true;
+                uppers.push(down.cells[1]);
+            }
+        }
     }
 }
 

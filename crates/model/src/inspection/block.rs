@@ -35,7 +35,7 @@ impl BlockFindings {
     pub fn of(patch: &Patch) -> Self {
         let (own, remedy) = (patch.own_rows(), patch.remedy.as_ref());
         let weight = |row: usize, column: usize, entry: f64| {
-            (entry * remedy.map_or(1.0, |remedy| remedy.row_scales[row] * remedy.column_scales[column])).abs()
+            (entry * remedy.map_or(1.0, |remedy| remedy.row_scale(row) * remedy.column_scale(column))).abs()
         };
         let (group_of, groups) = group(patch);
         let is_rescaled =

@@ -55,11 +55,17 @@ impl Patch {
     }
 
     fn check_remedy(&self) -> Result<()> {
-        let Some(Remedy { row_scales, column_scales, pins }) = &self.remedy else { return Ok(()) };
+        let Some(Remedy { row_scales, column_scales, pins, levels, parts, islands }) = &self.remedy else {
+            return Ok(());
+        };
         ensure!(
-            (row_scales.len(), column_scales.len()) == (self.stored_rows(), self.ids.len())
+            [(self.stored_rows(), self.ids.len()), (0, 0)].contains(&(row_scales.len(), column_scales.len()))
                 && row_scales.iter().chain(column_scales.iter()).all(|scale| scale.is_normal())
-                && ascends(pins),
+                && ascends(pins)
+                && pins.last().is_none_or(|&pin| (pin as usize) < self.stored_rows())
+                && [levels.len(), parts.len()].iter().all(|count| [0, pins.len()].contains(count))
+                && [0, self.own_rows()].contains(&islands.len())
+                && levels.iter().all(|level| level.is_finite()),
             "its remedy does not fit it"
         );
         Ok(())

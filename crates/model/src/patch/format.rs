@@ -4,7 +4,8 @@
 //! to a multiple of 8 bytes: the blocks (this one, then its neighbours), `within`, `cells` (empty if there are none), then
 //! the two arrays of [`Stencils`], from which the `ids` follow, or else an empty one, `ids` and the three of [`Sparse`] rows,
 //! then each neighbour's imports and exports, the name of the kind (empty if linear), the two arrays of any [`Listed`]
-//! terms or else an empty one and the three of [`Folded`] terms, and any remedy's three arrays. Equal patches have equal bytes.
+//! terms or else an empty one and the three of [`Folded`] terms, and any remedy's three arrays, with three more for its pins'
+//! levels and parts and its islands. Equal patches have equal bytes.
 //!
 //! A stored patch may begin with an *annex*: one more array, of bytes that whoever made the patch wants kept as safely as
 //! its rows. It is no part of the equations, and neither the iteration nor the certificate reads it.
@@ -14,7 +15,7 @@ use bytes::Bytes;
 
 use super::stencils::{Stack, Stencils};
 use crate::{
-    BlockId, Entries, Error, Layout, Neighbour, Patch, Remedy, Result, Slab, Sparse,
+    BlockId, ClosedPart, Entries, Error, Layout, Neighbour, Patch, Remedy, Result, Slab, Sparse,
     error::{ensure, invalid},
     kind::{self, Folded, Listed, Numbers, Terms},
 };
@@ -55,8 +56,12 @@ impl Patch {
             }
             None => arrays.push(array::<u8>(&[])),
         }
-        if let Some(Remedy { row_scales, column_scales, pins }) = &self.remedy {
+        let parts = self.remedy.as_ref().map_or_else(Vec::new, |remedy| ClosedPart::encode(&remedy.parts));
+        if let Some(Remedy { row_scales, column_scales, pins, levels, islands, .. }) = &self.remedy {
             arrays.extend([array(row_scales), array(column_scales), array(pins)]);
+            if !(parts.is_empty() && islands.is_empty()) {
+                arrays.extend([array(levels), array(&parts), array(islands)]);
+            }
         }
 
         let mut bytes = Vec::with_capacity(8 + arrays.iter().map(|(_, bytes)| 16 + bytes.len()).sum::<usize>());
@@ -127,11 +132,22 @@ impl Arrays {
         };
         let remedy = match self.0.is_empty() {
             true => None,
-            false => Some(Remedy { row_scales: self.next()?, column_scales: self.next()?, pins: self.next()? }),
+            false => Some(self.remedy()?),
         };
         let patch =
             Patch { block: BlockId(block), within: within.to_vec(), ids, cells, entries, neighbours, remedy, terms };
         self.0.is_empty().then_some(Ok(patch))
+    }
+
+    fn remedy(&mut self) -> Option<Remedy> {
+        let (row_scales, column_scales, pins) = (self.next()?, self.next()?, self.next()?);
+        let mut remedy = Remedy { row_scales, column_scales, pins, ..Remedy::default() };
+        if !self.0.is_empty() {
+            (remedy.levels, remedy.parts, remedy.islands) =
+                (self.next()?, ClosedPart::decode(&self.next()?)?, self.next()?);
+            (!(remedy.parts.is_empty() && remedy.islands.is_empty())).then_some(())?;
+        }
+        Some(remedy)
     }
 
     fn numbers(&mut self) -> Option<Result<Numbers>> {

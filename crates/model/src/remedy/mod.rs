@@ -1,32 +1,45 @@
 //! Turning an awkward system into an equivalent one that suits multigrid.
 //!
 //! Multigrid takes errors to be smooth, which they are if the matrix's rows and columns sum to little or more. A matrix
-//! whose equations or unknowns are in odd units lacks that, and is given [`Scales`] that restore it. A matrix whose rows
-//! all sum to zero is singular, and is given a *pin* in each of its parts.
+//! whose equations or unknowns are in odd units lacks that, and is given [`Scales`] that restore it. A part whose rows,
+//! or whose columns, all sum to zero is singular, and is given a *pin*. So is an island of a layered model.
 //!
-//! The stored rows stay exactly as they were given. A remedy is only advice to the method: no certificate reads it.
+//! The stored rows stay exactly as they were given. A remedy is only advice to the method: no certificate rests on it.
+//! One only asks more of a vector for it, namely that each island's water budget closes.
 
+mod part;
 mod pins;
 mod sample;
 mod scales;
 
+pub use part::ClosedPart;
 pub(crate) use sample::{is_advective, is_diffusive};
 pub(crate) use scales::Scales;
 
 use crate::{
     Patch, Slab,
+    kind::{
+        Folding, Terms,
+        groundwater::{Groundwater, Term},
+    },
     matrix::{Matrix, Survey},
 };
 
 /// What a block knows of the remedy. With `W` and `V` for the scales, it may solve `(W A V) y = W b` for `x = V y`.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Remedy {
-    /// A factor for each stored row.
+    /// A factor for each stored row, or none.
     pub row_scales: Slab<f64>,
-    /// A factor for each point.
+    /// A factor for each point, or none.
     pub column_scales: Slab<f64>,
     /// Stored rows whose diagonals may be doubled. If the system has solutions, that picks the one that is 0 there.
     pub pins: Slab<u32>,
+    /// Where each pin is held in a run that has no guess. If there are none, at 0.
+    pub levels: Slab<f64>,
+    /// The part that each pin holds. Earlier versions stored none.
+    pub parts: Vec<ClosedPart>,
+    /// For each own row, the number of its island, or 0. Empty if the block has no part of any.
+    pub islands: Slab<u32>,
 }
 
 impl Remedy {
@@ -34,7 +47,52 @@ impl Remedy {
     pub fn unsigned(&self) -> Self {
         let unsigned = |scales: &[f64]| scales.iter().map(|scale| scale.abs()).collect();
         let (row_scales, column_scales) = (unsigned(&self.row_scales), unsigned(&self.column_scales));
-        Self { row_scales, column_scales, pins: self.pins.clone() }
+        Self { row_scales, column_scales, ..self.clone() }
+    }
+
+    pub fn row_scale(&self, row: usize) -> f64 {
+        self.row_scales.get(row).copied().unwrap_or(1.0)
+    }
+
+    pub fn column_scale(&self, point: usize) -> f64 {
+        self.column_scales.get(point).copied().unwrap_or(1.0)
+    }
+
+    /// A block may have such a one only because others have pins.
+    pub fn does_nothing(&self) -> bool {
+        self.row_scales.is_empty() && self.pins.is_empty()
+    }
+
+    /// The pins that have a level, each with that.
+    pub fn levels(&self) -> impl Iterator<Item = (usize, f64)> {
+        self.pins.iter().map(|&pin| pin as usize).zip(self.levels.iter().copied())
+    }
+
+    /// With only the pins whose parts are known, and pass this test.
+    pub(crate) fn keeping(&self, stays: impl Fn(&ClosedPart) -> bool) -> Self {
+        let kept = Vec::from_iter((0..self.parts.len()).filter(|&at| stays(&self.parts[at])));
+        Self {
+            pins: kept.iter().map(|&at| self.pins[at]).collect(),
+            levels: kept.iter().filter_map(|&at| self.levels.get(at).copied()).collect(),
+            parts: kept.iter().map(|&at| self.parts[at].clone()).collect(),
+            ..self.clone()
+        }
+    }
+
+    /// A patch's terms with the pins in them. A cell that has terms makes no use of its diagonal, so it gets a general head.
+    pub fn pinned_terms(&self, patch: &Patch) -> Option<Terms> {
+        patch.terms.as_ref()?;
+        let (mut equations, mut terms) = (patch.equations(), Folding::new(&Groundwater, patch.stored_rows()));
+        for (point, conductance) in patch.diagonals().enumerate() {
+            terms.push(|numbers| {
+                let Some((_, row)) = equations.at(point).nonlinear else { return };
+                numbers.extend(row.terms);
+                if self.pins.binary_search(&(point as u32)).is_ok() {
+                    Term::Boundary { conductance, stage: 0.0, floor: f64::NEG_INFINITY, label: 0.0 }.write(numbers);
+                }
+            });
+        }
+        Some(terms.finish())
     }
 }
 
@@ -59,7 +117,7 @@ impl Prescription {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.scales.is_none() && self.pins.rows.is_empty()
+        self.scales.is_none() && self.pins.parts.is_empty()
     }
 
     pub fn is_all_closed(&self) -> bool {
@@ -71,11 +129,15 @@ impl Prescription {
         let gather = |ids: &[u64], side: fn(&Scales) -> &[f64]| {
             ids.iter().map(|&id| self.scales.as_ref().map_or(1.0, |scales| side(scales)[id as usize])).collect()
         };
-        let is_pinned = |&point: &u32| self.pins.rows.binary_search(&(stored[point as usize] as u32)).is_ok();
+        let pinned = |(point, &row)| Some((point, self.pins.parts.get(&(row as u32))?.clone()));
+        let (pins, parts): (Vec<u32>, _) = (0..).zip(stored).filter_map(pinned).unzip();
         (!self.is_empty()).then(|| Remedy {
             row_scales: gather(stored, |scales| &scales.rows),
             column_scales: gather(points, |scales| &scales.columns),
-            pins: (0..stored.len() as u32).filter(is_pinned).collect(),
+            pins: pins.into(),
+            levels: Slab::default(),
+            parts,
+            islands: Slab::default(),
         })
     }
 }

@@ -2,16 +2,17 @@
 
 use std::collections::BTreeMap;
 
+use super::ClosedPart;
 use crate::{inspection::Forest, matrix::Matrix, mix};
 
-/// A row whose sum is this part of its size leaks nothing but rounding.
+/// A row or a column whose sum is this part of its size leaks nothing but rounding.
 const ROUNDING: f64 = 4.0 * f64::EPSILON;
 
 #[derive(Default)]
 pub(super) struct Pins {
-    /// The firmest row of each connected part whose rows all sum to zero, in order.
-    pub rows: Vec<u32>,
-    /// Whether every part is such a one.
+    /// The connected parts whose rows or whose columns all sum to zero, each under its firmest row.
+    pub parts: BTreeMap<u32, ClosedPart>,
+    /// Whether all rows do.
     pub is_all_closed: bool,
 }
 
@@ -20,34 +21,42 @@ struct Part {
     firmest: (f64, u32),
     /// Each link's hash is added one way and taken away the other, so this is 0 if every link acts both ways.
     one_way: u64,
+    closed: ClosedPart,
 }
 
 /// A part with a link that acts only one way may have several levels, and is not pinned.
 pub(super) fn of(matrix: &Matrix) -> Pins {
-    let is_closed = |row| {
-        let (sum, size) = matrix.row(row).fold((0.0, 0.0), |(sum, size), (_, value)| (sum + value, size + value.abs()));
-        f64::abs(sum) <= ROUNDING * size
-    };
     let rows = 0..matrix.rows() as u32;
-    if !rows.clone().any(is_closed) {
+    let leaks = |[sum, size]: [f64; 2]| !(sum.abs() <= ROUNDING * size);
+    let add = |[sum, size]: [f64; 2], value: f64| [sum + value, size + value.abs()];
+    let mut columns = vec![[0.0; 2]; matrix.rows()];
+    for (column, value) in rows.clone().flat_map(|row| matrix.row(row)) {
+        columns[column as usize] = add(columns[column as usize], value);
+    }
+    let own_leaks =
+        |row| [matrix.row(row).map(|(_, value)| value).fold([0.0; 2], add), columns[row as usize]].map(leaks);
+    if rows.clone().all(|row| own_leaks(row) == [true; 2]) {
         return Pins::default();
     }
-    let (mut forest, mut is_open) = (Forest::new(matrix.rows()), vec![false; matrix.rows()]);
+    // By a part's root: whether any of its rows leaks, and whether any of its columns does.
+    let (mut forest, mut is_open) = (Forest::new(matrix.rows()), vec![[false; 2]; matrix.rows()]);
     for row in rows.clone() {
         let root = forest.root(row as usize);
         matrix.row(row).fold(root, |root, (column, _)| forest.join_root(root, column as usize));
     }
     for row in rows.clone() {
-        let root = forest.root(row as usize);
-        is_open[root] = is_open[root] || !is_closed(row);
+        let ([by_row, by_column], part) = (own_leaks(row), &mut is_open[forest.root(row as usize)]);
+        *part = [part[0] || by_row, part[1] || by_column];
     }
     let mut parts = BTreeMap::<_, Part>::new();
     for row in rows {
         let root = forest.root(row as usize);
-        if is_open[root] {
+        if is_open[root] == [true; 2] {
             continue;
         }
-        let part = parts.entry(root).or_insert(Part { firmest: (0.0, row), one_way: 0 });
+        let closed = ClosedPart { rows_sum_to_zero: !is_open[root][0], runs: Vec::new() };
+        let part = parts.entry(root).or_insert(Part { firmest: (0.0, row), one_way: 0, closed });
+        part.closed.include(row.into());
         for (column, value) in matrix.row(row) {
             if column == row && value.abs() > part.firmest.0 {
                 part.firmest = (value.abs(), row);
@@ -57,7 +66,7 @@ pub(super) fn of(matrix: &Matrix) -> Pins {
             part.one_way = part.one_way.wrapping_add(sign.wrapping_mul(link));
         }
     }
-    let mut pins = Vec::from_iter(parts.values().filter(|part| part.one_way == 0).map(|part| part.firmest.1));
-    pins.sort_unstable();
-    Pins { rows: pins, is_all_closed: !is_open.contains(&true) }
+    parts.values_mut().for_each(|part| part.closed.abridge());
+    let pinned = parts.into_values().filter(|part| part.one_way == 0).map(|part| (part.firmest.1, part.closed));
+    Pins { parts: pinned.collect(), is_all_closed: !is_open.iter().any(|&[by_row, _]| by_row) }
 }

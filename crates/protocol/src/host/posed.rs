@@ -50,14 +50,14 @@ impl Posed {
         Ok(Self { patch, start: Start { rhs: Some(rhs), guess, late, is_braked: false }, aside })
     }
 
-    /// A pinned row is drawn to 0, and its closed part with it. This draws the block's own pins to the run's guess instead.
-    pub fn pin_at(&mut self, guess: &[f64]) {
+    /// A pinned row is drawn to 0, and its closed part with it. This draws the block's own pins to the run's guess instead,
+    /// or with none to their own levels.
+    pub fn pin_at(&mut self, guess: Option<&[f64]>) {
         let (Some(remedy), Some(rhs)) = (&self.patch.remedy, &mut self.start.rhs) else { return };
         let mut values = rhs.to_vec();
-        for (row, diagonal) in self.patch.diagonals().enumerate().take(guess.len()) {
-            if remedy.pins.binary_search(&(row as u32)).is_ok() {
-                values[row] += diagonal * guess[row];
-            }
+        for (at, row) in remedy.pins.iter().map(|&row| row as usize).enumerate() {
+            let level = guess.map_or(remedy.levels.get(at), |guess| guess.get(row));
+            values[row] += level.map_or(0.0, |level| self.patch.diagonal(row) * level);
         }
         *rhs = values.into();
     }

@@ -206,8 +206,8 @@ impl Beginning {
         let mut posed = Posed::new(aim, &equations, guess, centre, late)?;
         // All blocks have a remedy or none does, so they agree on whether to tell each other of their pins' levels.
         let may_have_pins = aim == Aim::Solution && method.takes_remedy(&layout) && posed.patch.remedy.is_some();
-        if let Some(levels) = levels.filter(|_| may_have_pins) {
-            posed.pin_at(&levels);
+        if may_have_pins {
+            posed.pin_at(levels.as_deref());
         }
         posed.start.is_braked = is_braked;
         let Posed { patch, start, aside } = posed;

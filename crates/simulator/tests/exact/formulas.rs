@@ -58,7 +58,7 @@ impl Equation<'_> {
             1.0 if c.is_infinite() => exactly(a) * (head - exactly(b)),
             1.0 => exactly(a) * (exactly(c).max(head.clone()) - exactly(b)),
             2.0 => {
-                let (here, there) = (wet(head, bottom, thickness, least), wet(&beyond(), c, d, least));
+                let (here, there) = (wet(head, bottom, thickness, own_least), wet(&beyond(), c, d, least));
                 (head - beyond()) / (exactly(e) / &here + exactly(f) / &there + exactly(2.0 * g) / (here + there))
             }
             3.0 => {
@@ -88,6 +88,7 @@ impl Equation<'_> {
                 exactly(e) * wet(head, bottom, thickness, own_least) / exactly(thickness) * (head - beyond())
             }
             6.0 => exactly(e) * wet(&beyond(), c, d, least) / exactly(d) * (head - beyond()),
+            8.0 => exactly(a) * (head - exactly(b)).min(RBig::ZERO),
             _ => exactly(a) * (RBig::ONE - (exactly(b) - head) / exactly(c)).clamp(RBig::ZERO, RBig::ONE),
         }
     }

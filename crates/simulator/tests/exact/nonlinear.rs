@@ -153,6 +153,9 @@ impl Aquifer {
             self.terms[cell].push(Term::Evapotranspiration { rate, surface, depth: dice.scale(0.3, 3.0) });
         }
         let extent = self.extents[cell];
+        if extent.seals && extent.bottom.is_finite() && !has_head {
+            self.terms[cell].push(Term::Support { conductance: 1e-6 * self.units, level: extent.bottom });
+        }
         if extent.bottom.is_finite() && dice.chance(stored) {
             let pores = self.conductance(dice);
             let past = pores * (self.level - extent.bottom).min(extent.thickness);

@@ -2,8 +2,12 @@
 
 use freewheel_model::Patch;
 
-use super::Continuation;
+use super::{Continuation, FIRST_INERTIA};
 use crate::nonlinear::disputes::Roots;
+
+/// The inertia of a dry row that takes its owner's wet value. The owner may be able to feed it only because this block does not.
+/// So it must stay wet for some sweeps, until this block has been drawn down and the owner has heard of that.
+const WHEN_WETTED: f64 = 1e9;
 
 pub(crate) struct Settling<'a> {
     pub patch: &'a Patch,
@@ -33,8 +37,12 @@ impl Roots for Settling<'_> {
     }
 
     fn move_to(&mut self, x: &[f64]) {
+        let were_in_doubt = self.doubts();
         self.x[..x.len()].copy_from_slice(x);
-        // It began from the old values, and would bring them back.
-        self.continuation.attempt = None;
+        let (are_in_doubt, mut inertia) = (self.doubts(), vec![FIRST_INERTIA; x.len()]);
+        let wetted = were_in_doubt.into_iter().filter(|point| are_in_doubt.binary_search(point).is_err());
+        wetted.for_each(|point| inertia[point as usize] = WHEN_WETTED);
+        // An attempt that is under way began from the old values, and would bring them back.
+        *self.continuation = Continuation { inertia, ..Continuation::default() };
     }
 }

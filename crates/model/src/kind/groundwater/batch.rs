@@ -80,7 +80,7 @@ fn in_lanes(numbers: Numbers, mut visit: impl FnMut(usize, Term)) {
             }
         };
     }
-    by_tag!(0, 1, 2, 4, 6, 7)
+    by_tag!(0, 1, 2, 4, 6, 7, 8)
 }
 
 #[inline(always)]

@@ -18,8 +18,7 @@ impl Term {
         };
         Some(match self {
             Self::Face { extent, near, far, wall, .. } => {
-                let own = Extent { seals: extent.seals, ..own_extent(row)? };
-                let [(own, own_rise), (beyond, rise_beyond)] = [wet(own, head), wet(extent, other)];
+                let [(own, own_rise), (beyond, rise_beyond)] = [wet(own_extent(row)?, head), wet(extent, other)];
                 let conductance = 1.0 / (near / own + far / beyond + 2.0 * wall / (own + beyond));
                 let by_thickness = |half: f64, wet: f64| {
                     conductance * (conductance * (half / wet.powi(2) + 2.0 * wall / (own + beyond).powi(2)))
@@ -38,6 +37,7 @@ impl Term {
                 [-by_lower, -by_upper]
             }
             Self::Boundary { floor, .. } if head < floor => [0.0; 2],
+            Self::Support { level, .. } if head > level => [0.0; 2],
             Self::Evapotranspiration { surface, depth, .. } if !(surface - depth..=surface).contains(&head) => [0.0; 2],
             Self::Store { extent, elastic, .. } if !extent.holds(head, 0.0..1.0) => {
                 [if head < extent.bottom { 0.0 } else { elastic }, 0.0]

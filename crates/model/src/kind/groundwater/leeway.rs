@@ -22,6 +22,7 @@ impl Term {
                 if head < dry { f64::NEG_INFINITY..dry } else { lowest..highest }
             }
             (Self::Boundary { floor, .. }, _) => between(&[floor], head),
+            (Self::Support { level, .. }, _) => between(&[level.next_up()], head),
             (Self::Evapotranspiration { surface, depth, .. }, _) => between(&[surface - depth, surface], head),
             (Self::Fall { is_upper, fall, .. }, _) => between(&fall.switches(is_upper), head),
             (Self::Store { extent, .. }, _) => between(&levels(extent, [0.0, 1.0]), head),

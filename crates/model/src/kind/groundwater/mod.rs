@@ -21,10 +21,9 @@ use super::{Batch, HigherRoot, Kind, Lanes, Rounded, Row, rounded::Summing};
 
 pub struct Groundwater;
 
-/// A cell whose head is below its bottom keeps this part of its thickness, so that its head stays defined.
-const LEAST_WET: f64 = 1e-6;
-/// A millionth of dry gravel may carry more than all the tight rock beneath. Where the cell beneath defines the head, it keeps
-/// only enough not to divide by.
+/// A dry cell that does not seal keeps this part of its thickness. With no more water than that, any cell counts as dry.
+pub const LEAST_WET: f64 = 1e-6;
+/// A millionth of dry gravel may carry more than all the tight rock near it. A cell that seals keeps only enough not to divide by.
 const LEAST_WET_IF_SEALED: f64 = 1e-14;
 /// A well's rate falls from all to nothing over this lowest part of its cell.
 pub const NEARLY_DRY: f64 = 1e-3;
@@ -104,7 +103,7 @@ impl Term {
             }
             Self::Boundary { conductance, stage, .. } => ((exact(head) - stage) * conductance, conductance, 0.0),
             Self::Face { extent, near, far, wall, .. } => {
-                let own = Extent { seals: extent.seals, ..own.expect("a cell with a face has an extent") };
+                let own = own.expect("a cell with a face has an extent");
                 let (wet, wet_beyond) = (own.conducting(head), extent.conducting(other));
                 let of_cells = exact(near) / wet + exact(far) / wet_beyond;
                 let resistance = if wall == 0.0 { of_cells } else { of_cells + exact(wall) * 2.0 / (wet + wet_beyond) };
@@ -125,6 +124,13 @@ impl Term {
                 let part = ((exact(head) - surface) / depth + 1.0).min(1.0).max(0.0);
                 let is_limited = (surface - depth..=surface).contains(&head);
                 (part * rate, rate / depth * if is_limited { 1.0 } else { SEEPAGE }, 0.0)
+            }
+            Self::Support { conductance, level } if head <= level => {
+                ((exact(head) - level) * conductance, conductance, 0.0)
+            }
+            Self::Support { conductance, .. } => {
+                let is_dry = own.is_some_and(|own| own.holds(head, f64::NEG_INFINITY..LEAST_WET));
+                (exact(0.0), conductance * if is_dry { 1.0 } else { SEEPAGE }, 0.0)
             }
             Self::Well { rate } => {
                 let own = own.expect("a cell with a well has an extent");
@@ -168,7 +174,10 @@ impl Extent {
     /// The thickness through which water passes sideways.
     #[inline(always)]
     fn conducting(self, head: f64) -> Rounded {
-        self.wet(head, self.least_wet())
+        // A difference is charged by its terms, and on high ground that can exceed a film's whole depth, which is divided by. But
+        // one of two given numbers is truly out by only a rounding of itself, and clipping it makes that no worse.
+        let wet = self.wet(head, self.least_wet());
+        Rounded::within(wet.value(), wet.error().min(wet.value() / 4.0))
     }
 
     /// Whether that follows the head.
@@ -332,7 +341,7 @@ impl Kind for Groundwater {
             Term::Boundary { stage, .. } => stage,
             Term::Fall { fall, .. } => fall.top,
             Term::Evapotranspiration { surface, .. } => surface,
-            Term::Face { .. } | Term::Upstream { .. } | Term::Well { .. } => f64::NEG_INFINITY,
+            Term::Face { .. } | Term::Upstream { .. } | Term::Well { .. } | Term::Support { .. } => f64::NEG_INFINITY,
         };
         Term::all(row).map(level).filter(|level| level.is_finite()).reduce(f64::max).unwrap_or(0.0)
     }

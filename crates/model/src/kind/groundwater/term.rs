@@ -8,7 +8,7 @@ use crate::kind::{Row, index_below};
 pub struct Extent {
     pub bottom: f64,
     pub thickness: f64,
-    /// When dry it passes nothing sideways, since a cell beneath defines its head.
+    /// When dry it passes nothing sideways. Another cell, a boundary or a [`Term::Support`] must then define its head.
     pub seals: bool,
 }
 
@@ -37,7 +37,7 @@ pub enum Term {
     /// head if the floor is −∞. The label is the author's own, to tell them apart.
     Boundary { conductance: f64, stage: f64, floor: f64, label: f64 },
     /// A face between cells side by side, with wet thicknesses `t` and `t'`. Its resistance is
-    /// `near / t + far / t' + 2 wall / (t + t')`. Whether its `extent` seals goes for both cells.
+    /// `near / t + far / t' + 2 wall / (t + t')`.
     Face { beyond: Beyond, extent: Extent, near: f64, far: f64, wall: f64 },
     /// A face between cells above each other, through which water may fall freely.
     Fall { beyond: Beyond, is_upper: bool, fall: Fall },
@@ -50,6 +50,9 @@ pub enum Term {
     Upstream { beyond: Beyond, extent: Extent, conductance: f64 },
     /// Takes `rate` while the head is above the surface, and less in proportion down to nothing at `depth` below it.
     Evapotranspiration { rate: f64, surface: f64, depth: f64 },
+    /// Gives `conductance · (level − h)` while the head is under that level. It holds up a dry cell that nothing else does, and
+    /// whose head a trace of water would otherwise move by metres. No water leaves such a cell, so at rest this carries none.
+    Support { conductance: f64, level: f64 },
 }
 
 impl Term {
@@ -85,6 +88,7 @@ impl Term {
                 terms.extend([6.0, entry, head, bottom, thickness, conductance]);
             }
             Self::Evapotranspiration { rate, surface, depth } => terms.extend([7.0, rate, surface, depth]),
+            Self::Support { conductance, level } => terms.extend([8.0, conductance, level]),
         }
         terms.resize(end, 0.0);
     }
@@ -96,7 +100,7 @@ impl Term {
 
     #[inline(always)]
     fn read([tag, fields @ ..]: [f64; Self::WIDTH], row: Row) -> Option<Self> {
-        let (tag, [entry, head, ..]) = (index_below(tag, 8)? as u8, fields);
+        let (tag, [entry, head, ..]) = (index_below(tag, 9)? as u8, fields);
         let beyond = match Self::leads_beyond(tag) && entry != -1.0 {
             true => Beyond::Entry(index_below(entry, row.entries.len()).filter(|&entry| entry != row.own)?),
             false => Beyond::Fixed(head),
@@ -126,7 +130,8 @@ impl Term {
             4 => Self::Store { extent: Extent::new(a, b), elastic: c, pores: d, past: e },
             5 => Self::Well { rate: a },
             6 => Self::Upstream { beyond, extent, conductance: e },
-            _ => Self::Evapotranspiration { rate: a, surface: b, depth: c },
+            7 => Self::Evapotranspiration { rate: a, surface: b, depth: c },
+            _ => Self::Support { conductance: a, level: b },
         }
     }
 
@@ -142,6 +147,7 @@ impl Term {
         match self {
             Self::Cell(extent) => is_solid(extent),
             Self::Well { rate } => amount(rate),
+            Self::Support { conductance, level } => amount(conductance) && level.is_finite(),
             Self::Boundary { conductance, stage, floor, .. } => {
                 amount(conductance) && stage.is_finite() && floor <= stage
             }
