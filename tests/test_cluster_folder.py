@@ -93,3 +93,10 @@ def test_an_etcd_that_another_user_planted_above_the_program_is_not_run(tmp_path
     where = {"PATH": str(installed.parent), "FREEWHEEL_HOME": str(tmp_path / "home")}
     done = subprocess.run([installed, "cluster", "up", "--sites=1"], env=where, capture_output=True, text=True)
     assert not (tmp_path / "ran").exists() and "etcd is not on the path" in done.stderr
+
+
+def test_the_logs_in_a_folder_that_is_open_are_closed_to_others(tmp_path):
+    (tmp_path / "cluster").mkdir(mode=0o755)
+    with LocalCluster(tmp_path, "--sites", 1) as cluster:
+        assert cluster.folder.stat().st_mode & 0o005
+        assert {log.parent.stat().st_mode & 0o077 for log in cluster.folder.glob("*/log")} == {0}

@@ -92,6 +92,13 @@ def test_output_that_cannot_be_written_is_a_failure_and_costs_no_result(tmp_path
         assert process.returncode == 0
 
 
+@pytest.mark.parametrize("arguments", [["--help"], ["--version"], ["fetch", "--help"]])
+def test_help_that_cannot_be_written_is_a_failure(arguments):
+    assert run(*arguments, stdout=subprocess.DEVNULL).returncode == 0
+    with open("/dev/full", "w") as full:
+        assert run(*arguments, stdout=full).returncode == 1
+
+
 @pytest.mark.parametrize("name", ["etcd.key", "token", "authority.key"])
 def test_a_new_authority_replaces_no_key(tmp_path, name):
     (tmp_path / name).write_text("another service's")

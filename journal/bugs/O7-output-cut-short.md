@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_writing.py::test_output_that_cannot_be_written_is_a_failure_and_costs_no_result`
+Tests: `tests/test_writing.py::test_output_that_cannot_be_written_is_a_failure_and_costs_no_result`, `tests/test_writing.py::test_help_that_cannot_be_written_is_a_failure`
 
 **How it showed.** `fetch JOB > x.txt` on a disk that filled wrote 1,122 of 7,200 values, and exited with 0.
 
@@ -12,4 +12,4 @@ Tests: `tests/test_writing.py::test_output_that_cannot_be_written_is_a_failure_a
 
 **Cost.** None.
 
-**Attempt to break it.** An independent review sent seven commands' output to `/dev/full`, and each ended with 1. Only `--help` and `--version`, which the parser prints, still end with 0.
+**Attempt to break it.** An independent review sent seven commands' output to `/dev/full`, and each ended with 1. Only `--help` and `--version`, which the parser prints, still ended with 0. They now end with 1 too.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `crates/node/src/storage/tests.rs::a_folder_is_closed_to_other_users_even_if_it_was_open`
+Tests: `crates/node/src/storage/tests.rs::a_folder_is_closed_to_other_users_even_if_it_was_open`, `tests/test_cluster_folder.py::test_the_logs_in_a_folder_that_is_open_are_closed_to_others`
 
 **How it showed.** `nobody` read every blob, and took a folder's lock while its worker was down.
 
@@ -14,4 +14,4 @@ Tests: `crates/node/src/storage/tests.rs::a_folder_is_closed_to_other_users_even
 **Cost.** Whatever reads a data folder must run as the worker's user. A folder that another user owns cannot be closed, and the worker's log says so.
 
 **Attempt to break it.** An independent review gave a worker a data folder that `nobody` owned. Its owner could still enter it, and read every blob. `blobs` is now closed too, and `nobody` reads none.
-Such an owner can still move or remove what is there. In a cluster's folder that was made open, others can still read the logs.
+Such an owner can still move or remove what is there. In a cluster's folder that was made open, others could still read the logs, so each process's own folder is now closed too.

@@ -8,6 +8,8 @@ mod exit;
 mod local_cluster;
 mod logs;
 
+use std::io::Write;
+
 use clap::Parser;
 use commands::Command;
 use display::Output;
@@ -44,7 +46,14 @@ pub fn main() -> ! {
     freewheel_node::containment::abort_on_uncontained_panic();
     freewheel_node::tune_allocator();
     freewheel_layered::limit_memory(freewheel_node::memory_limit(None));
-    let Cli { command, json } = Cli::parse();
+    let Cli { command, json } = Cli::try_parse().unwrap_or_else(|said| {
+        // The parser ignores a failure to print the help or the version.
+        if !said.use_stderr() {
+            display::end_if_cut_short(said.print().and_then(|()| std::io::stdout().flush()));
+            std::process::exit(0);
+        }
+        said.exit()
+    });
     let output = Output { json };
     if !command.is_service() {
         logs::start(logs::Format::Text, LevelFilter::ERROR);

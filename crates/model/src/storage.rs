@@ -8,6 +8,7 @@ use std::{
     os::unix::fs::{FileExt, MetadataExt},
     path::Path,
     sync::LazyLock,
+    time::Duration,
 };
 
 use bytemuck::Pod;
@@ -34,6 +35,7 @@ pub(crate) fn read_file(path: &Path) -> Result<Bytes> {
     if !before.is_file() {
         return Err(Error::io(path)(io::Error::other("this is not an ordinary file")));
     }
+    await_earlier_writes(&file, &before);
     let mut copy = Scratch::<u8>::new(before.len() as usize)?;
     let read = parallel::try_map(parallel::all_cores(), copy.chunks_mut(PIECE_BYTES).enumerate(), |(piece, bytes)| {
         file.read_exact_at(bytes, (piece * PIECE_BYTES) as u64).map_err(Error::io(path))
@@ -45,6 +47,18 @@ pub(crate) fn read_file(path: &Path) -> Result<Bytes> {
         path.display()
     );
     read.map(|_| copy.freeze().bytes)
+}
+
+/// A write sets the file's time as it begins, by a clock that ticks coarsely. So that time shows neither one that is under
+/// way, nor another within the same tick.
+fn await_earlier_writes(file: &File, about: &Metadata) {
+    const LONGEST_TICK: Duration = Duration::from_millis(20);
+    if let Some(age) = about.modified().ok().and_then(|time| time.elapsed().ok()) {
+        std::thread::sleep(LONGEST_TICK.saturating_sub(age));
+    }
+    // Unlike a read, this waits for the lock that a write holds.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::seek(file, rustix::fs::SeekFrom::Data(0));
 }
 
 /// Maps a temporary file of our own.
@@ -180,4 +194,26 @@ pub(crate) fn tabulate<T: Pod + Send>(
         (piece * PIECE..).zip(elements).for_each(|(index, element)| *element = number(index));
     });
     Ok(array.freeze())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_is_being_written_over_is_refused_or_read_as_one_version() {
+        const BYTES: usize = 32 << 20;
+        let file = tempfile::NamedTempFile::new().unwrap();
+        file.as_file().set_len(BYTES as u64).unwrap();
+        for version in 1..=8 {
+            let (bytes, mut first) = (vec![version; BYTES], [0]);
+            std::thread::scope(|scope| {
+                scope.spawn(|| file.as_file().write_all_at(&bytes, 0).unwrap());
+                while first != [version] {
+                    file.as_file().read_exact_at(&mut first, 0).unwrap();
+                }
+                assert!(read_file(file.path()).ok().is_none_or(|copy| copy == bytes));
+            });
+        }
+    }
 }

@@ -91,4 +91,13 @@ mod tests {
         let error = patience.endure(Error::unavailable("unreachable")).await.unwrap_err();
         assert!(error.to_string().ends_with("unreachable. Before that: no room"), "{error}");
     }
+
+    #[tokio::test]
+    async fn a_first_try_that_outlasts_all_patience_is_followed_by_another() {
+        let (mut patience, error) = (Patience::new(Duration::from_secs(60)), Error::unavailable(""));
+        patience.since -= Duration::from_secs(240);
+        assert!(patience.endure(error.clone()).await.is_ok());
+        patience.since -= Duration::from_secs(60);
+        assert!(patience.endure(error).await.is_err());
+    }
 }

@@ -56,9 +56,13 @@ fn json_line(value: &impl Serialize) -> String {
     serde_json::to_string(value).expect("results have a JSON form") + "\n"
 }
 
-/// A result that cannot be written ends the command at once, before it can go on to delete what it believes it has told.
 fn print(text: &str) {
-    if let Some(error) = write(text).err().filter(|error| error.kind() != ErrorKind::BrokenPipe) {
+    end_if_cut_short(write(text));
+}
+
+/// A result that cannot be written ends the command at once, before it can go on to delete what it believes it has told.
+pub fn end_if_cut_short(written: io::Result<()>) {
+    if let Some(error) = written.err().filter(|error| error.kind() != ErrorKind::BrokenPipe) {
         complain(format_args!("cannot write to standard output, so what is there is cut short: {error}"));
         freewheel_model::Draft::abandon_all();
         std::process::exit(Exit::Failed as i32);

@@ -2,7 +2,7 @@
 
 use std::{
     fs, io,
-    os::unix::process::CommandExt,
+    os::unix::{fs::PermissionsExt, process::CommandExt},
     path::{Path, PathBuf},
     process::{Command, Stdio},
     time::{Duration, Instant},
@@ -33,6 +33,8 @@ impl Process {
     pub fn start(&self, program: &Path, arguments: Vec<String>) -> Result<()> {
         let start = || -> io::Result<()> {
             fs::create_dir_all(&self.folder)?;
+            // The cluster's folder may be open to others, and a log names models and stores.
+            fs::set_permissions(&self.folder, fs::Permissions::from_mode(0o700))?;
             let log = fs::File::options().create(true).append(true).open(self.folder.join("log"))?;
             let mut command = Command::new(program);
             // In a group of its own, it does not hear the terminal's Ctrl-C.
