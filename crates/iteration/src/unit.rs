@@ -95,8 +95,8 @@ pub struct Start {
     pub guess: Option<Slab<f64>>,
     /// The run is under way and this unit succeeds a lost one. So may some of its neighbours, or all of them.
     pub late: bool,
-    /// The tiers ran away in an earlier run, so they take short steps from the start of this one.
-    pub is_braked: bool,
+    /// How often the tiers halve their steps from the start, since they ran away in earlier runs.
+    pub halvings: u8,
 }
 
 /// How much good a step would do now.

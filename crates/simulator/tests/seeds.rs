@@ -112,7 +112,8 @@ fn and_so_do_jobs_side_by_side() {
 /// `tiers` ran away on one cut of a wet basin, or Newton's steps were slow, or a bound was staked on the floor.
 #[test]
 fn the_seeds_in_which_a_job_once_stepped_down_or_stalled_are_clean() {
-    let crowded = [52703080, 52721040, 72002440, 72012050, 440, 72004260, 52726050, 52733130, 72005150, 71000855];
+    let crowded =
+        [52703080, 52721040, 72002440, 72012050, 440, 72004260, 52726050, 52733130, 72005150, 71000855, 90002540];
     assert_clean(simulate_crowd, crowded.into(), &[]);
     assert_clean(simulate, vec![74010510, 74038560, 38850, 26087, 48500, 2056370, 1200530, 1376280], &[]);
     assert_clean(simulate_switches, vec![8360023, 9600095], &[]);

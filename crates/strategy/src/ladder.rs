@@ -12,6 +12,8 @@ pub(crate) const REFINEMENT_GAIN: f64 = 0.1;
 const MOST_POLISHINGS: u32 = 3;
 /// How often the nonlinear tiers may start again from a stored vector, before the job turns to Newton's steps.
 const MOST_RECONCILIATIONS: u32 = 2;
+/// With steps shorter than an eighth, the next method would be the quicker.
+const MOST_HALVINGS: u8 = 3;
 
 /// The second chances that a job has used.
 #[derive(Default)]
@@ -121,14 +123,14 @@ impl<V: Copy + PartialEq> Strategy<V> {
     }
 
     fn can_brake(&self) -> bool {
-        self.stage.method == Method::Tiers && self.layout.symmetric && !self.stage.is_braked
+        self.stage.method == Method::Tiers && self.layout.symmetric && self.stage.halvings < MOST_HALVINGS
     }
 
     /// On a cut where the tiers only just cope, timing decides whether they run away. With short steps they do not.
     fn brake(&mut self) -> Next {
         self.news.push("the tiers method ran away, so it started again with shorter steps".into());
         self.chances.has_failed = true;
-        self.begin(Stage { is_braked: true, ..self.stage }, false)
+        self.begin(Stage { halvings: self.stage.halvings + 1, ..self.stage }, false)
     }
 
     fn fail(&mut self, how: &str) -> Next {

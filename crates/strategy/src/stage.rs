@@ -12,8 +12,8 @@ pub struct Stage<V> {
     pub method: Method,
     /// The job's own method, while Gauss-Seidel only puts the worst rows of its vector right.
     pub polishes: Option<Method>,
-    /// The tiers have run away in this job, and take short steps from now on.
-    pub is_braked: bool,
+    /// How often the tiers have run away in this job. Each time halves their steps from then on.
+    pub halvings: u8,
 }
 
 /// What a run solves for.
@@ -120,7 +120,7 @@ pub enum Next {
 
 impl<V> Stage<V> {
     pub fn solving_by(method: Method) -> Self {
-        Self { aim: Aim::Solution, method, polishes: None, is_braked: false }
+        Self { aim: Aim::Solution, method, polishes: None, halvings: 0 }
     }
 }
 

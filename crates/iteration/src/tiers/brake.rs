@@ -28,9 +28,10 @@ impl Default for Brake {
 }
 
 impl Brake {
-    /// Each unit finds a runaway out for itself, and the last may be too late. The next run has them all `applied` at once.
-    pub fn new(applied: bool) -> Self {
-        Self { part: if applied { 0.5 } else { 1.0 }, ..Self::default() }
+    /// Each unit finds a runaway out for itself, and the last may be too late. So in the next run all begin with
+    /// so many `halvings`.
+    pub fn new(halvings: u8) -> Self {
+        Self { part: 0.5_f64.powi(halvings.into()), ..Self::default() }
     }
 
     /// Takes the squared residual of a sweep, once the unit has had news from all of its circle.

@@ -178,7 +178,7 @@ impl Circle {
         self.contacts.iter_mut().for_each(|contact| contact.run = Heard::default());
         self.revision.take().into_iter().for_each(|revision| self.revise(revision));
         (self.standing, self.announced, self.is_cold) = (Standing::Waiting, None, is_cold);
-        self.brake.iter_mut().for_each(|brake| *brake = Brake::new(start.is_braked));
+        self.brake.iter_mut().for_each(|brake| *brake = Brake::new(start.halvings));
         self.settling = start.late.then_some(Settling {
             sweeps: 0,
             flat_sweeps: 0,

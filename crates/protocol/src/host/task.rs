@@ -61,7 +61,7 @@ pub(super) struct Beginning {
     pub blobs: Option<BlockBlobs>,
     pub last_step: Option<LastStep>,
     pub late: bool,
-    pub is_braked: bool,
+    pub halvings: u8,
 }
 
 pub(super) struct BlockBlobs {
@@ -173,7 +173,7 @@ fn generate(&Make { dataset, block, ref recipe, .. }: &Make, layout: &Layout) ->
 
 impl Beginning {
     fn begin(self) -> Result<Begun, String> {
-        let Self { run, id, method, aim, layout, unit, patch, blobs, last_step, late, is_braked } = self;
+        let Self { run, id, method, aim, layout, unit, patch, blobs, last_step, late, halvings } = self;
         let Some(BlockBlobs { rows: (patch_hash, rows), rhs: (rhs_hash, rhs), past, guess, centre, began_at_zero }) =
             blobs
         else {
@@ -181,7 +181,7 @@ impl Beginning {
                 return Err(format!("the {method} method has no such unit"));
             }
             let mut unit = unit.unwrap_or_else(|| Deferred::new(method.unit(layout, id, None)).into());
-            unit.begin(Start { late, is_braked, ..Start::default() });
+            unit.begin(Start { late, halvings, ..Start::default() });
             return Ok(Begun { run, unit, equations: None, inputs: None, step: None, aside: None, rhs_squared: 0.0 });
         };
         let patch = patch.map_or_else(|| open(rows.clone(), id, &layout), Ok)?;
@@ -209,7 +209,7 @@ impl Beginning {
         if may_have_pins {
             posed.pin_at(levels.as_deref());
         }
-        posed.start.is_braked = is_braked;
+        posed.start.halvings = halvings;
         let Posed { patch, start, aside } = posed;
 
         let tailoring = match (aim, aside.as_ref().and_then(Equations::centre)) {

@@ -88,8 +88,8 @@ pub(crate) struct RunOrder {
     pub method: Method,
     /// The job's own method, while Gauss-Seidel only puts the worst rows of its vector right.
     pub polishes: Option<Method>,
-    /// See [`Stage::is_braked`](freewheel_strategy::Stage::is_braked).
-    pub is_braked: bool,
+    /// See [`Stage::halvings`](freewheel_strategy::Stage::halvings).
+    pub halvings: u8,
     pub setup: SetupId,
     pub run: RunId,
     pub rows: DatasetId,

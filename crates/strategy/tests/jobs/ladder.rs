@@ -29,11 +29,14 @@ fn a_method_that_diverges_gives_way_to_the_next_which_starts_from_its_best_vecto
 }
 
 #[test]
-fn tiers_that_run_away_or_swing_about_are_tried_once_with_short_steps() {
+fn tiers_that_run_away_or_swing_about_are_tried_with_ever_shorter_steps() {
     for residuals in [RUNAWAY.to_vec(), vec![30.0; 500]] {
         let mut job = job();
-        assert_eq!((job.runs(RUNAWAY), job.method(), job.strategy.stage().is_braked), (AGAIN, Method::Tiers, false));
-        assert_eq!((job.runs(residuals), job.method(), job.strategy.stage().is_braked), (AGAIN, Method::Tiers, true));
+        assert_eq!((job.runs(RUNAWAY), job.method()), (AGAIN, Method::Tiers));
+        for halvings in 1..=3 {
+            assert_eq!((job.runs(residuals.clone()), job.method()), (AGAIN, Method::Tiers));
+            assert_eq!(job.strategy.stage().halvings, halvings);
+        }
         assert_eq!((job.runs(RUNAWAY), job.method()), (AGAIN, Method::Plain));
     }
 }

@@ -25,8 +25,11 @@ impl Coordinator {
         let inherited = self.tracks.latest_run_of(job).filter(|run| run.track == track);
         let (model, was_running) = (&self.ledger.wanted.models[&job.model], is_old && job.state != JobState::Queued);
         let stage =
-            inherited.map_or(Stage::solving_by(job.method), |RunOrder { aim, method, polishes, is_braked, .. }| {
-                Stage { is_braked, aim, method, polishes }
+            inherited.map_or(Stage::solving_by(job.method), |RunOrder { aim, method, polishes, halvings, .. }| Stage {
+                halvings,
+                aim,
+                method,
+                polishes,
             });
         let (tolerance, chosen) = (job.options.tolerance, job.options.method);
         let strategy = Strategy::new(layout.clone(), model.rows.hash, tolerance, chosen, job.findings(model), stage);
@@ -74,7 +77,7 @@ impl Coordinator {
         let job = self.job(id).expect("only a known job runs");
         let (model, rows, rhs) = (job.model, self.ledger.wanted.models[&job.model].rows.id, job.rhs.id);
         let past = job.past().map(|past| past.id);
-        let Stage { aim, method, polishes, is_braked } = strategy.stage();
+        let Stage { aim, method, polishes, halvings } = strategy.stage();
         let matrix = |model, aim| (model, aim == Aim::WitnessByComparison);
         let fits = |last: &RunOrder| {
             !last.is_vacant && (matrix(last.model, last.aim), last.method) == (matrix(model, aim), method)
@@ -90,7 +93,7 @@ impl Coordinator {
             model,
             method,
             polishes,
-            is_braked,
+            halvings,
             setup,
             run,
             rows,
