@@ -261,7 +261,9 @@ impl Host {
         self.troupes.values_mut().for_each(|troupe| troupe.tend_cuts(now, &mut self.shelf, out));
         self.shelf.offer(now, copies, out);
         filings.iter().for_each(|(dataset, manifest)| self.shelf.file(now, *dataset, manifest, out));
-        self.shelf.discard_dead(live, review, out);
+        if self.shelf.discard_dead(live, review, out) {
+            (self.holdings.surprises, self.changed) = (self.holdings.surprises + 1, true);
+        }
         self.scrub.poll(now, self.shelf.on_disk(), out);
         self.shelf.keep_in_memory(warm, out, |name| self.troupes.values().any(|troupe| troupe.uses(name)));
         if *released && self.drain == Drain::Asked {

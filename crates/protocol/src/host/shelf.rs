@@ -31,6 +31,8 @@ pub(super) struct Shelf {
     /// How many of that history's confirmations the disk has.
     pub witnessed: u64,
     is_new: bool,
+    /// It has been asked about a window of the archive while it could delete nothing.
+    has_missed_a_review: bool,
     /// The horizon of the latest list that included that history. A list with a higher one is later, and must include it too.
     horizon: Option<u64>,
     saving: BTreeSet<BlobName>,
@@ -51,6 +53,7 @@ impl Shelf {
             doubts: Doubts::default(),
             lineage: Arc::new(lineage),
             horizon: None,
+            has_missed_a_review: false,
             saving: Default::default(),
             loading: Default::default(),
             in_memory: Default::default(),
@@ -187,22 +190,34 @@ impl Shelf {
     }
 
     /// A list from earlier in this disk's history is old news, and one from another history is no licence at all.
-    pub fn discard_dead(&mut self, live: &Live, review: &Review, out: &mut Outputs) {
+    /// Returns whether the archive must be reviewed again, for what could not be collected the last time.
+    pub fn discard_dead(&mut self, live: &Live, review: &Review, out: &mut Outputs) -> bool {
+        if self.follow_history(live, out) {
+            self.collect(live, review, out);
+            return std::mem::take(&mut self.has_missed_a_review);
+        }
+        self.has_missed_a_review |= !review.window.is_empty();
+        false
+    }
+
+    /// Returns whether this list is a licence to delete.
+    fn follow_history(&mut self, live: &Live, out: &mut Outputs) -> bool {
         if !live.lineage.includes(&self.lineage) {
             if !self.lineage.includes(&live.lineage) || self.horizon.is_some_and(|horizon| live.horizon > horizon) {
                 out.push(Output::StoreRolledBack);
             }
-            return;
+            return false;
         }
         self.horizon = self.horizon.max(Some(live.horizon));
         if live.lineage != self.lineage {
             self.lineage = live.lineage.clone();
             out.push(Output::Remember(live.lineage.clone()));
         }
-        // Its coordinator does not trust the store yet.
-        if live.horizon == 0 {
-            return;
-        }
+        // Otherwise its coordinator does not trust the store yet.
+        live.horizon > 0
+    }
+
+    fn collect(&mut self, live: &Live, review: &Review, out: &mut Outputs) {
         let files =
             |numbers: Range<u64>| self.numbered(numbers.clone()).chain(numbered(&self.doubts.unreadable, numbers));
         let recent = files(live.archived_below..live.horizon).filter(|name| live.omits(name.dataset.0));

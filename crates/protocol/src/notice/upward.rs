@@ -91,7 +91,8 @@ pub(crate) struct Holdings {
     pub unreadable: Arc<BTreeSet<BlobName>>,
     /// It has no file of a later dataset, within the scope or outside it.
     pub newest: Option<DatasetId>,
-    /// Counts the blobs that it has lost, and archived ones that it was sent unasked. The lead does not see those come and go.
+    /// Counts the blobs that it has lost, archived ones that it was sent unasked, and reviews in which it could delete nothing.
+    /// The lead does not see those come and go.
     pub surprises: u64,
 }
 

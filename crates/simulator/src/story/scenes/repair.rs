@@ -332,3 +332,34 @@ fn a_worker_that_was_written_off_under_an_earlier_lead_holds_no_verdict_back() {
         Ok(())
     });
 }
+
+/// The archive is first reviewed while the coordinator waits for more machines, when nothing may be deleted.
+#[test]
+fn what_could_not_be_collected_in_one_review_of_the_archive_is_in_another() {
+    play(0..2, &[4], async |simulation, client, _| {
+        let (cube, mut jobs) = (problem(simulation, "cube:side=4,seed=1", 4), Vec::new());
+        for key in 0..7 {
+            jobs.push(see_certified(client, submit(client, &order(&key.to_string(), &cube)).await?).await?);
+        }
+        let dead = simulation.auditor().names(jobs[0].result.expect("it is certified").id)[0];
+        let bytes = (0..4).find_map(|node| simulation.world()[Node(node)].disk.synced.get(&dead).cloned());
+        client.delete_job(jobs[0].id).await?;
+        simulation.sleep(BOUND).await;
+        (0..4).for_each(|node| simulation.world().crash(Node(node), Death::Killed));
+        // The two that start lack nothing, or the archive would be reviewed again for that.
+        let all = Vec::from_iter((0..4).flat_map(|node| simulation.world()[Node(node)].disk.synced.clone()));
+        (0..2).for_each(|node| simulation.world()[Node(node)].disk.synced.extend(all.clone()));
+        // A deletion is not synced, so a crash can undo it.
+        simulation.world()[Node(0)].disk.synced.insert(dead, bytes.expect("it had a copy"));
+        (0..2).for_each(|node| simulation.world().start(Node(node)));
+        simulation.sleep(2 * BOUND).await;
+        let is_kept = || simulation.world()[Node(0)].disk.synced.contains_key(&dead);
+        assert!(is_kept(), "it was deleted on the word of a store that nobody has vouched for");
+
+        let forget = Transaction { writes: vec![(keys::worker(Node(3).id()), None)], ..Transaction::default() };
+        simulation.world().store.contents.transact(forget);
+        simulation.sleep(2 * BOUND).await;
+        assert!(!is_kept());
+        Ok(())
+    });
+}
