@@ -3,13 +3,11 @@
 An answer is of the copy at the site that was asked, or is refused with the name of what differs.
 """
 
-import contextlib
 import os
 import shutil
 
 import pytest
 
-from open_bugs import Breach, promised
 from operated_cluster import OperatedCluster
 from random_changes import Sequence
 from seeds import seeds
@@ -104,8 +102,7 @@ class SequenceAtTwoSites(Sequence):
 
     def simulate(self):
         self.needed = self.excuses("days")
-        with promised() if self.stores["days"].seal == "broken" and self.differs("days") else contextlib.nullcontext():
-            super().simulate()
+        super().simulate()
         self.needed = []
         if self.names["days"] not in {model["name"] for model in self.cluster.ask("GET", "/v1/models")}:
             self.loaded.pop("days", None)
@@ -121,13 +118,6 @@ def cluster(tmp_path_factory):
         yield cluster
 
 
-# Not strict: it depends on the draws, and on which site gets the blocks.
-UNCHECKED = pytest.mark.xfail(
-    raises=Breach, reason="N24: a seal's word is taken for the copy at the site that is asked"
-)
-
-
-@UNCHECKED
 def test_a_sealed_copy_that_was_changed_at_the_site_which_is_asked_is_not_passed_over(cluster, monkeypatch):
     monkeypatch.chdir(cluster.home)
     for site in (0, 1):
@@ -136,11 +126,9 @@ def test_a_sealed_copy_that_was_changed_at_the_site_which_is_asked_is_not_passed
         shutil.copytree(store, cluster.copies(1 - site) / os.path.basename(store))
         write(valley(rain=2e-3)[["recharge"]], store, mode="r+")
         line = cluster.run("simulate", store).lines[-1]
-        with promised():
-            assert "recharge has got other contents" in refusal(line)
+        assert "recharge has got other contents" in refusal(line)
 
 
-@UNCHECKED
 @pytest.mark.parametrize("seed", seeds(range(2)))
 def test_every_answer_is_of_the_copy_that_was_meant_whatever_the_other_site_has(cluster, monkeypatch, seed):
     monkeypatch.chdir(cluster.home)

@@ -1,6 +1,6 @@
 # N24 A sealed copy that was changed at the site which is asked gives the old answer
 
-Status: open
+Status: fixed
 
 Tests: `tests/test_identity_across_sites.py::test_a_sealed_copy_that_was_changed_at_the_site_which_is_asked_is_not_passed_over`, `tests/test_identity_across_sites.py::test_every_answer_is_of_the_copy_that_was_meant_whatever_the_other_site_has`
 
@@ -11,4 +11,10 @@ It is what [G11](G11-a-changed-sealed-store-gave-old-answers.md) left, where sit
 **Cause.** A load compares sealed copies by their seals, and checks only the chunks that it reads (`Seals::Trusted` in `client/load.rs`). A small model is read at one site, so nobody opened the changed chunk.
 By reading, the same holds for a large model, if the change lies in windows that only other sites read.
 
-**Fix.** None has been tried. Proposed: the site that is asked holds every file that it has against the seal, shared among its workers as for a night. That costs a load one more reading of that copy.
+**Fix.** If any other site may read the store, the site that is asked holds every file that it has against the seal, shared among its workers as for a night. The first test fails without it.
+
+**Limits.** A site's copy may lack chunks that only other sites read. So a chunk that was *deleted* there, and nowhere else, is not taken for a change.
+
+**Cost.** On a cluster of several sites, a load of a sealed store reads the copy at the asked site once more, with all its times, while the model is being cut.
+
+**Attempt to break it.** Not yet made.

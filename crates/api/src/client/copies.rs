@@ -130,6 +130,9 @@ impl Client {
             if workers.is_empty() {
                 return Err(Error::unavailable(format!("no worker at {site} can read the store")));
             }
+            // The chunks that other sites read are checked only in their copies, which the user may not have changed.
+            let is_meant = with_asked_site && site == cluster.asked_site && sites.iter().any(|&other| other != site);
+            let seals = if is_meant { Seals::Checked } else { seals };
             for (part, worker) in workers.iter().enumerate() {
                 let (part, may_be_absent) = ([part as u32, workers.len() as u32], Some(site) == asked);
                 let take = TakeInventory { path: store.into(), tiles: tiles.clone(), part, seals, may_be_absent };
