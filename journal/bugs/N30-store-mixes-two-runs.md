@@ -1,0 +1,13 @@
+# N30 A store that is taken up again can mix two runs of a simulation
+
+Status: open
+
+Tests: `tests/test_taking_up.py::test_a_simulation_that_begins_anew_does_not_leave_a_step_of_the_last_run_in_its_store`
+
+**How it showed.** In the outside check at `ce2a59e`, `blackout` 27011215, against promises Z1 and Z2. `simulate --out X.zarr` had written its first step when a site went away. Run again, it loaded the model anew,
+solved every step again and ended with 0. It named job 14515 for step 0, and the store as that job's `out`. But the store had the heads of the first run's job, 8527.
+Those are certified too, and the store's attributes name them truly. Yet the store's step 1 did not go on from its step 0, and the command did not say so.
+
+**Cause.** `Claim::open_state` (`layered/src/export/state.rs`) keeps a state that is recorded, whatever vector it is now offered. That came with [G8](G8-export-held-other-heads.md), so that a store can be taken up whose steps were deleted.
+
+**Fix.** None has been tried. Proposed: while the store is unfinished, another vector takes over a recorded state as it does a half-written one. A step whose job has gone is still kept.
