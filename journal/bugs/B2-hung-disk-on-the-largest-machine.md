@@ -10,7 +10,7 @@ Tests: `crates/simulator/src/story/scenes/sickness.rs::a_hung_disk_is_not_waited
 
 **Fix.** Whatever is usual at a site is now a median over its machines (`median_over_machines` in `lead/lateness.rs`): a disk's wait, a processor's slowdown, lateness, and the price of a move.
 A disk that has hung for 20 s has stalled whatever the others do. Workers that crawl may be set aside though they are most of the site, if most of its machines are well.
-Both tests fail on `6996431`, so the processor's case was real too.
+Both tests fail on `6996431`, so the processor's case was real too. In the review's reproduction the six workers are now set aside, and the job and the load end.
 
 **Cost.** A large machine that turns over 2.5 times slower than the small ones beside it now has units moved off it, where before it set the measure.
 

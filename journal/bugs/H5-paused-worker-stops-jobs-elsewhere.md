@@ -9,7 +9,7 @@ Tests: `tests/test_bystanders.py::test_a_paused_worker_keeps_no_job_at_another_s
 **Cause.** A job that cannot store its result is `running`, and keeps its full claim, which only a `paused` job loses (`coordinator/queue.rs`).
 
 **Fix.** Once a site has been unable to store for two seconds, the jobs that use it have no claim, acknowledged or not (`Sites::are_stuck`). Like paused jobs, they give their tracks and memory to any job
-that can end, and compute at the lowest priority. Both tests fail on `6996431`.
+that can end, and compute at the lowest priority. Both tests fail on `6996431`. In the review's reproduction the small job now converges after 1 s.
 
 **Cost.** Where there is no room for both, such a job loses what it had done since its checkpoint, even to one of a lower priority.
 
