@@ -13,7 +13,7 @@ When memory that workers share runs short, those do so that are far over their e
 The job is set up anew with less on that worker. If its site cannot hold it alone, with nobody down, it ends with that reason. The estimates of fill and of convertible layers are as they were.
 The tests fail without the fix. In the review's reproduction the job now ends with no kill.
 A first try kept only a tenth of a small limit in reserve, and workers of 35 MB passed that limit between two looks. The reserve is now 8 MB there. It is a margin and no proof: one array that is larger than the reserve can still pass a limit.
-A limit that nobody has told the worker of can still be learnt only from kills.
+A limit that nobody has told the worker of can still be learnt only from kills, and a very low one is [N31](N31-untold-limit-too-low-to-store-data.md).
 
 **Cost.** A job that passed a `--memory-mb` which nothing enforced now ends. Other jobs on a worker that sheds go back to their checkpoints. A job is not stepped down for memory, though its message names `plain`.
 A worker that has once been over half of its limit, or has a ulimit, keeps no freed memory for reuse, and one with under a gigabyte has one heap for all its threads. Neither was timed. Workers' notices have new fields.
