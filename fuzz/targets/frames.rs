@@ -61,7 +61,7 @@ impl Cluster {
                 shares_memory: false,
                 checkpoint_interval: 20 * TICK,
                 scrub_interval: 100 * TICK,
-                recent_jobs: Config::RECENT_JOBS, one_job_at_a_time: false, nonce: index.into(),
+                recent_jobs: Config::RECENT_JOBS, one_job_at_a_time: false, folder: Default::default(), nonce: index.into(),
             };
             Worker::new(config, Vec::new(), Lineage::default())
         };
@@ -154,6 +154,7 @@ impl Cluster {
                     audit: false, priority: Default::default(), keep_last: None,
                 };
                 Request::Submit(JobSpec {
+                    replaces: None,
                     key: "job".into(),
                     model: model.id,
                     rhs: Rhs::Model,
