@@ -149,6 +149,14 @@ def resubmit(story, before=None, after=None, kind="not-found"):
         story.call("delete", {}, model=after)
 
 
+def repeat_late(story, why="a late repeat", is_deleted=False):
+    """Is refused, after a request to delete its job that has or has not been answered."""
+    story.another_job()
+    story.call("cancel", job := story.job(3, 2, "cancelled"), job=3)
+    story.call("delete", *[job] * is_deleted, job=3, status=0 if is_deleted else 1)
+    story.call("submit", {"error": {"kind": "conflict", "message": why}}, status=2, key="job-3")
+
+
 def simulate(story, fetched=(0, 1, 2), stored=(11, 12, 13), **last):
     """Three months of a province, all to be kept. `fetched` says whose heads come back for each."""
     province = {"side": 24, "seed": 3, "physics": "table"}
@@ -212,6 +220,7 @@ FORGERIES = [
     ("status_is_linearizable", lambda s: s.call("status", s.halfway, job=1)),
     ("reported_residuals_are_those_of_their_snapshots", lambda s: s.fetch(0.99900001 * s.exact, snapshot=5)),
     ("a_key_names_one_job", lambda s: s.call("submit", s.started | {"id": 9}, key="job-1")),
+    ("a_key_names_one_job", lambda s: s.call("submit", s.cancelled, s.queued | {"id": 9}, key="job-2")),
     ("a_key_with_other_options_is_refused", lambda s: s.call("submit", s.converged, key="job-1", misuse=True)),
     ("jobs_on_one_model_start_in_order", overtaken),
     ("cancelled_and_deleted_jobs_stay_so", lambda s: s.call("status", s.cancelled, job=2)),
@@ -220,6 +229,8 @@ FORGERIES = [
     ("sound_requests_are_not_called_wrong", lambda s: resubmit(s, before="another")),
     ("sound_requests_are_not_called_wrong", lambda s: resubmit(s, after="pipes")),
     ("sound_requests_are_not_called_wrong", lambda s: resubmit(s, before="pipes", kind="conflict")),
+    ("sound_requests_are_not_called_wrong", lambda s: repeat_late(s, is_deleted=True)),
+    ("sound_requests_are_not_called_wrong", lambda s: repeat_late(s, why="the key is taken")),
     ("commands_neither_hang_nor_crash", lambda s: s.call("jobs", status=101)),
     ("commands_neither_hang_nor_crash", lambda s: s.call("jobs", status=None, hung=True)),
     ("the_record_is_complete", lambda s: s.lines.pop()),
@@ -243,6 +254,11 @@ def test_so_does_an_honest_simulation(tmp_path):
 
 def test_a_model_that_was_deleted_may_be_called_missing(tmp_path):
     resubmit(story := Story(tmp_path), before="pipes")
+    assert story.breaches() == set()
+
+
+def test_a_submission_that_a_deletion_overtakes_may_be_refused(tmp_path):
+    repeat_late(story := Story(tmp_path))
     assert story.breaches() == set()
 
 

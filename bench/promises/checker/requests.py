@@ -15,6 +15,9 @@ def a_key_names_one_job(history):
         for earlier, later in pairwise(ids):
             if history.sights[later][0].at < history.first_sent("delete", job=earlier):
                 yield f"the key {key} gave job {earlier} and job {later}"
+            calls = [{s.call.id for s in history.sights[job] if s.call.verb == "submit"} for job in (earlier, later)]
+            if calls[0] & calls[1]:
+                yield f"one submission of the key {key} brought job {earlier} back as job {later}"
 
 
 def a_key_with_other_options_is_refused(history):
@@ -58,10 +61,14 @@ def sound_requests_are_not_called_wrong(history):
         return history.first_sent("delete", model=history.requests[call.about["key"]]["model"]) < call.ended
 
     def repeats_a_deleted_job(call):
-        if call.verb != "submit" or call.refusal != "conflict":
+        """Only one that was under way during the deletion: a command that is begun afterwards may use the key again."""
+        if call.verb != "submit" or call.refusal != "conflict" or "late repeat" not in str(call.value):
             return False
         jobs = [job for job in history.sights if history.request(job)["key"] == call.about["key"]]
-        return any(history.first_sent("delete", job=job) < call.ended for job in jobs)
+        return any(history.first_sent("delete", job=job) < call.ended and call.sent < gone(job) for job in jobs)
+
+    def gone(job):
+        return min((call.ended for call in history.calls_of("delete", job=job) if call.succeeded), default=math.inf)
 
     for call in history.calls:
         is_too_late = names_a_deleted_model(call) or repeats_a_deleted_job(call)
