@@ -117,7 +117,7 @@ fn the_seeds_in_which_a_job_once_stepped_down_or_stalled_are_clean() {
     assert_clean(simulate_crowd, crowded.into(), &[]);
     assert_clean(simulate, vec![74010510, 74038560, 38850, 26087, 48500, 2056370, 1200530, 1376280], &[]);
     assert_clean(simulate_switches, vec![8360023, 9600095], &[]);
-    assert_clean(simulate_sickness, vec![7070010], &[]);
+    assert_clean(simulate_sickness, vec![7070010, 92000803], &[]);
 }
 
 #[test]

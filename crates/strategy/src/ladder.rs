@@ -93,8 +93,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
                 self.start_over(method, 2.0 * norm)
             }
             Verdict::Stalled(_) if self.is_linearised() && self.newton.forgives_stall() => Next::CarryOn,
-            // It swings about with a residual above that of no guess at all, which is a runaway that has yet to grow.
-            Verdict::Stalled(norm) if norm > self.live.rhs && self.can_brake() => self.brake(),
+            Verdict::Stalled(norm) if self.is_swinging(norm) && self.can_brake() => self.brake(),
             Verdict::Stalled(_) => {
                 self.refine().or_else(|| self.reconcile()).unwrap_or_else(|| self.condemn(|it| it.fail("stalled")))
             }
@@ -120,6 +119,12 @@ impl<V: Copy + PartialEq> Strategy<V> {
         } else {
             self.fail("diverged")
         }
+    }
+
+    /// Whether a stall is a runaway that has yet to grow: it is above the residual of no guess at all, or it follows a
+    /// runaway and is far from the floor.
+    fn is_swinging(&self, norm: f64) -> bool {
+        norm > self.live.rhs * if self.stage.halvings > 0 { REFINED_BELOW } else { 1.0 }
     }
 
     fn can_brake(&self) -> bool {

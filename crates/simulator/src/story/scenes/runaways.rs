@@ -6,7 +6,7 @@ use freewheel_certificate::Tolerance;
 use freewheel_protocol::JobOptions;
 use futures::future::try_join_all;
 
-use super::{order, problem, see_certified};
+use super::{order, problem, see_certified, submit, tells_of};
 use crate::{Client, Dice, Fleet, Order, Simulation};
 
 /// The fleet and the basin are those of the seed that found it.
@@ -28,5 +28,24 @@ fn no_timing_makes_the_tiers_step_down_on_a_cut_where_they_run_away() {
             });
         let setbacks = ending.unwrap_or_else(|breach| panic!("seed {seed}: {breach}")).setbacks;
         assert!(setbacks.is_empty(), "seed {seed}: {}", setbacks[0]);
+    }
+}
+
+/// It runs away by many digits within seconds, with no fault and no other job.
+#[test]
+// N32: every patch is the whole model, and the tiers are then unstable.
+#[should_panic(expected = "ran away")]
+fn the_tiers_do_not_run_away_where_every_patch_is_the_whole_model() {
+    for seed in 0..12 {
+        let ending =
+            Simulation::run(&Fleet::draw(&mut Dice::new(92000803)), Dice::new(seed), async move |simulation| {
+                let client = Client::new(&simulation, Dice::new(seed));
+                client.await_cluster().await?;
+                let basin = problem(&simulation, "basin:side=5,seed=840235,climate=wet", 6);
+                let job = client.see_through(submit(&client, &order("tiny", &basin)).await?).await?;
+                assert!(!tells_of(&job, "ran away"), "the tiers ran away");
+                Ok(())
+            });
+        ending.unwrap_or_else(|breach| panic!("seed {seed}: {breach}"));
     }
 }
