@@ -24,6 +24,7 @@ READS |= dict.fromkeys(["open", "stat", "lstat", "readlink", "access"], (None, 0
 FILLS = dict.fromkeys(["write", "pwrite64", "writev", "fallocate", "ftruncate"], (0, None))
 NAMES = {"open": (None, 0), "openat": (0, 1), "openat2": (0, 1), "mkdir": (None, 0), "mkdirat": (0, 1)}
 NAMES |= {"link": (None, 1), "linkat": (2, 3), "rename": (None, 1), "renameat": (2, 3), "renameat2": (2, 3)}
+NAMES |= {"symlink": (None, 1), "symlinkat": (1, 2)}
 SYNCS = dict.fromkeys(["fsync", "fdatasync"], (0, None))
 WRITES = FILLS | NAMES | SYNCS | {"unlink": (None, 0), "unlinkat": (0, 1)}
 

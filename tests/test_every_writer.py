@@ -21,7 +21,6 @@ import pytest
 from lab import wait_until
 from lab.build import ROOT, program
 from object_store import ObjectStore
-from open_bugs import Breach, promised
 from operated_cluster import OperatedCluster, contents
 from seeds import seeds, some
 from support import freewheel
@@ -172,7 +171,7 @@ def moments(workshop, kind):
 
 IN_FOLDERS = list(WRITERS)
 EVERYWHERE = IN_FOLDERS + [f"{kind} at S3" for kind, writer in WRITERS.items() if writer.is_store]
-PYTHONS = ["modflow.solve(hds=)", "Nonlinear.save"]
+PYTHONS = ["modflow.solve(hds=)", "Nonlinear.save", "DecisionProcess.save", "groundwater.save"]
 # A longer run has these too, where CI has not the time.
 SLOW = (
     []
@@ -180,18 +179,10 @@ SLOW = (
     else [*PYTHONS, "import", "fetch --zone --out", "simulate --out .zarr", "fetch --out .zarr at S3"]
 )
 QUICK = [kind for kind in EVERYWHERE if kind not in SLOW]
-WITH_NEW_FOLDERS = ["series --out", "simulate --out", "gallery --out", "gallery web --out", "authority", "import"]
-
-MIXES = pytest.mark.xfail(raises=Breach, strict=True, reason="N20: the files of a system are replaced one by one")
-IN_PLACE = pytest.mark.xfail(raises=Breach, strict=True, reason="N21: Python writes in place, and syncs nothing")
-UNSYNCED = pytest.mark.xfail(raises=Breach, strict=True, reason="N22: the name of a new folder is not synced")
-HALF_A_SET = pytest.mark.xfail(raises=Breach, strict=True, reason="N23: half a set of files is left in the way")
 
 
-def each(kinds, *open_bugs, strict=True):
-    """An open bug is the mark of its expected failure, and the writers that have it."""
-    marks = {kind: mark(strict=strict) for mark, having in open_bugs for kind in having}
-    return pytest.mark.parametrize("kind", [pytest.param(kind, marks=marks.get(kind, ())) for kind in kinds])
+def each(kinds):
+    return pytest.mark.parametrize("kind", kinds)
 
 
 @pytest.fixture(autouse=True)
@@ -207,7 +198,7 @@ def test_the_table_has_every_option_that_writes():
     assert options == {(kind.split()[0], it) for kind in WRITERS for it in re.findall("--out|--table", kind)}
 
 
-@each(IN_FOLDERS, (UNSYNCED, WITH_NEW_FOLDERS), (IN_PLACE, PYTHONS))
+@each(IN_FOLDERS)
 def test_status_0_means_that_every_byte_and_every_name_is_synced(workshop, kind):
     calm(workshop, kind)
     place, unsynced = Place(workshop, kind), set()
@@ -224,8 +215,7 @@ def test_status_0_means_that_every_byte_and_every_name_is_synced(workshop, kind)
     assert place.write(1) == 0 and place.holds() == place.whole(1)
     # Receipts only spare work.
     paths = [path for path in place.path.parent.rglob("*") if path.name != ".freewheel-receipts"]
-    with promised():
-        assert not [it for it in paths if {(it.stat().st_ino, None), (it.parent.stat().st_ino, it.name)} & unsynced]
+    assert not [it for it in paths if {(it.stat().st_ino, None), (it.parent.stat().st_ino, it.name)} & unsynced]
 
 
 @each(QUICK)
@@ -240,14 +230,13 @@ def test_what_is_there_is_replaced_whole_or_left_alone_by_whatever_path_it_is_na
         before = contents(place.path.parent)
         way = way.format(name=place.path.name).replace("link", f"link{place.path.suffix}")
         status = place.write(1, None if place.is_bucket else f"{place.path.parent}/{way}")
-        with promised():
-            assert "new" in way or (status == 0) == place.writer.replaces, place.said
-            assert place.holds() == place.whole(1) if status == 0 else contents(place.path.parent) == before
-            assert status or place.writer.replaces
-            assert place.is_bucket or (place.path.parent / f"link{place.path.suffix}").is_symlink()
+        assert "new" in way or (status == 0) == place.writer.replaces, place.said
+        assert place.holds() == place.whole(1) if status == 0 else contents(place.path.parent) == before
+        assert status or place.writer.replaces
+        assert place.is_bucket or (place.path.parent / f"link{place.path.suffix}").is_symlink()
 
 
-@each(EVERYWHERE, (MIXES, ["gallery --out"]), (IN_PLACE, PYTHONS))
+@each(EVERYWHERE)
 def test_a_disk_that_fills_costs_nothing_that_was_there(workshop, kind):
     for moment, place, before in moments(workshop, kind):
 
@@ -260,16 +249,15 @@ def test_a_disk_that_fills_costs_nothing_that_was_there(workshop, kind):
         place.watch(be_full)
         status = place.write(1)
         place.watch()
-        with promised():
-            place.check(status, before)
+        place.check(status, before)
 
 
-@each(QUICK, (IN_PLACE, PYTHONS), strict=False)
+@each(QUICK)
 def test_ctrl_c_leaves_the_old_or_the_new_and_no_other_file(workshop, kind):
     stop_at_each_moment(workshop, kind, signal.SIGINT)
 
 
-@each(QUICK, (MIXES, ["gallery --out"]), (IN_PLACE, PYTHONS), (HALF_A_SET, ["authority"]))
+@each(QUICK)
 def test_a_command_that_is_killed_leaves_the_old_or_the_new(workshop, kind):
     stop_at_each_moment(workshop, kind, signal.SIGKILL)
 
@@ -289,11 +277,10 @@ def stop_at_each_moment(workshop, kind, how):
             has_begun.set()
             status = place.status_of(process)
         place.watch()
-        with promised():
-            if how == signal.SIGINT and not place.writer.is_store:
-                last = calm(workshop, kind)[1].path.parent
-                assert all((last / name).exists() for name in contents(place.path.parent)), "a file is left over"
-            place.check(status, before)
+        if how == signal.SIGINT and not place.writer.is_store:
+            last = calm(workshop, kind)[1].path.parent
+            assert all((last / name).exists() for name in contents(place.path.parent)), "a file is left over"
+        place.check(status, before)
 
 
 @contextlib.contextmanager
@@ -315,7 +302,7 @@ def held(place, moment):
             may_go_on.set()
 
 
-@each(QUICK, (MIXES, ["gallery --out"]), (IN_PLACE, ["Nonlinear.save"]), strict=False)
+@each(QUICK)
 def test_of_two_writers_at_once_the_place_has_the_whole_output_of_one(workshop, kind):
     for moment, place, _ in moments(workshop, kind):
         with held(place, moment) as (late, _, may_go_on):
@@ -326,10 +313,9 @@ def test_of_two_writers_at_once_the_place_has_the_whole_output_of_one(workshop, 
                 may_go_on.set()
                 statuses = [place.status_of(rival), place.status_of(late)]
         winners = [version for version in (0, 1) if statuses[version] == 0]
-        with promised():
-            assert len(winners) == 1 or winners and place.writer.replaces, place.said
-            holds = place.holds()
-            assert holds.keys() == place.whole(1).keys() and set(holds.values()) <= set(winners)
+        assert len(winners) == 1 or winners and place.writer.replaces, place.said
+        holds = place.holds()
+        assert holds.keys() == place.whole(1).keys() and set(holds.values()) <= set(winners)
 
 
 @each([kind for kind in QUICK if re.match("(fetch|simulate) --out .zarr", kind)])
@@ -351,15 +337,13 @@ def test_a_worker_that_wakes_after_its_export_has_ended_changes_nothing(workshop
         assert place.holds() == place.whole(1)
 
 
-@HALF_A_SET
 def test_a_store_that_could_not_be_sealed_for_want_of_space_is_still_solved(workshop):
     """`seal` adds to its input, and so has no place in the table."""
     disk, calls = workshop.disk, itertools.count()
     store = write(valley(), disk.folder / "unsealed.zarr")
     disk.fault = lambda call: -errno.ENOSPC if call.name in FILLS and next(calls) >= 2 else None
     assert subprocess.run([*disk.prefix, program("freewheel"), "seal", store], capture_output=True).returncode in (1, 2)
-    with promised():
-        assert freewheel("solve", store).status == 0
+    assert freewheel("solve", store).status == 0
 
 
 def is_of(workshop, worker, change):

@@ -17,6 +17,10 @@ from support import freewheel
 from valley import WELL, through, valley, write
 
 PYTHON = "import sys, pathlib, numpy as np, freewheel as fw; out, n = pathlib.Path(sys.argv[1]), int(sys.argv[2]); "
+ONE_CELL = (
+    "import freewheel.groundwater as g; one, none = np.ones(1), np.zeros(0, int); "
+    "aquifer = g.Aquifer(one > 0, one, -one, one, (one, one, one), one < 0, g.Faces(*[none] * 6))"
+)
 
 
 @dataclass(frozen=True)
@@ -152,5 +156,13 @@ WRITERS = {
     "Nonlinear.save": python(
         lambda it, n: "out.mkdir(exist_ok=True); fw.Nonlinear('groundwater', [[n + 1.0]], [0, 1], [n]).save(out)",
         together("A.npz", "terms.npz"),
+    ),
+    "DecisionProcess.save": python(
+        lambda it, n: "out.mkdir(exist_ok=True); fw.DecisionProcess([[[1 - n / 2]]], [[n]], n / 2).save(out)",
+        together("transitions.npz", "rewards.npy", "discount.npy"),
+    ),
+    "groundwater.save": python(
+        lambda it, n: f"out.mkdir(exist_ok=True); {ONE_CELL}; g.save(out, aquifer, g.Stresses(one * n), one)",
+        lambda place: file(lambda path: np.load(path)["cells"].ravel())(place / "aquifer.npz"),
     ),
 }

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 from scipy import sparse
 
-from . import arrays
+from . import arrays, drafts
 from .errors import BadInput
 
 
@@ -32,9 +32,13 @@ class DecisionProcess:
 
     def save(self, folder: Path) -> None:
         """Writes the files that `freewheel solve FOLDER` reads."""
-        sparse.save_npz(folder / "transitions.npz", self._pairs(), compressed=False)
-        np.save(folder / "rewards.npy", np.ascontiguousarray(arrays.real("rewards", self.rewards)))
-        np.save(folder / "discount.npy", arrays.real("discount", self.discount))
+        pairs, rewards = self._pairs(), np.ascontiguousarray(arrays.real("rewards", self.rewards))
+        fills: dict[str, drafts.Fill] = {
+            "rewards.npy": lambda file: np.save(file, rewards),
+            "discount.npy": lambda file: np.save(file, arrays.real("discount", self.discount)),
+            "transitions.npz": lambda file: sparse.save_npz(file, pairs, compressed=False),
+        }
+        drafts.write_together(folder, fills)
 
     def _pairs(self) -> Any:
         if sparse.issparse(self.transitions):
@@ -64,6 +68,9 @@ class Nonlinear:
 
     def save(self, folder: Path) -> None:
         """Writes all but `b.npy` of the files that `freewheel solve FOLDER` reads."""
-        sparse.save_npz(folder / "A.npz", sparse.csr_matrix(arrays.matrix(self.A)), compressed=False)
-        numbers = arrays.real("numbers", self.numbers).ravel()
-        np.savez(folder / "terms.npz", kind=self.kind, starts=self.starts, numbers=numbers)
+        matrix, numbers = sparse.csr_matrix(arrays.matrix(self.A)), arrays.real("numbers", self.numbers).ravel()
+        fills: dict[str, drafts.Fill] = {
+            "terms.npz": lambda file: np.savez(file, kind=self.kind, starts=self.starts, numbers=numbers),
+            "A.npz": lambda file: sparse.save_npz(file, matrix, compressed=False),
+        }
+        drafts.write_together(folder, fills)

@@ -7,7 +7,7 @@ use std::{
 };
 
 use freewheel_api::{Access, Client};
-use freewheel_model::Draft;
+use freewheel_model::{Draft, create_folder};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -121,7 +121,7 @@ impl Address {
 
     pub fn remember(&self) -> Result<()> {
         let json = serde_json::to_vec_pretty(self).trying_to("write the cluster's address")?;
-        fs::create_dir_all(home()).trying_to(format_args!("create {}", home().display()))?;
+        create_folder(&home(), 0o777).trying_to(format_args!("create {}", home().display()))?;
         Draft::write(&Self::file(), &json).trying_to("write the cluster's address")
     }
 

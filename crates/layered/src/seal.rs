@@ -4,6 +4,9 @@
 //! from one that was never written. A seal says which exist, and what they hold. Each variable has its own, in its own
 //! folder, where other readers of Zarr do not look. Each also names all the variables, so that the loss of a whole
 //! variable, or of one seal, is noticed too.
+//!
+//! So a store with only some of its seals is refused. To seal one in a single step, every variable first gets a provisional
+//! seal. These count for nothing until the first of them is replaced by a final one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,6 +22,8 @@ pub(crate) struct Seal {
     variables: BTreeSet<String>,
     /// By their paths within the variable's folder.
     files: BTreeMap<String, Hash>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_provisional: bool,
     /// Of the whole variable.
     #[serde(skip)]
     pub hash: Hash,
@@ -37,12 +42,21 @@ pub struct Sealed {
 pub fn seal(store: &str) -> Result<Sealed> {
     let location = Location::open(store)?;
     let variables = location.top()?.folders;
+    let mut seals = Vec::new();
     for variable in &variables {
         let (mut files, listed) = (BTreeMap::new(), files_of(&location, variable)?);
         for file in &listed {
             files.extend(hash_of_listed(&location, variable, file, &listed)?.map(|hash| (file.clone(), hash)));
         }
-        location.write(&format!("{variable}/{SEAL_FILE}"), Seal::contents(&variables, files))?;
+        seals.push((format!("{variable}/{SEAL_FILE}"), Seal::new(&variables, files)));
+    }
+    // A store that has seals, if only damaged ones, must never pass for one without.
+    let is_unsealed = Seal::of_all(&location, &variables).is_ok_and(|seals| seals.is_empty());
+    for is_provisional in is_unsealed.then_some(true).into_iter().chain([false]) {
+        for (file, seal) in &mut seals {
+            seal.is_provisional = is_provisional;
+            location.write(file, seal.bytes())?;
+        }
     }
     Sealed::of(&Folder::open(store, None)?)
 }
@@ -71,8 +85,15 @@ impl Sealed {
 impl Seal {
     /// What the seal's file holds, for a variable with these files in a store of these variables.
     pub fn contents(variables: &BTreeSet<String>, files: BTreeMap<String, Hash>) -> Vec<u8> {
-        let seal = Self { variables: variables.clone(), files, hash: Hash::default() };
-        serde_json::to_vec(&seal).expect("its keys are strings")
+        Self::new(variables, files).bytes()
+    }
+
+    fn new(variables: &BTreeSet<String>, files: BTreeMap<String, Hash>) -> Self {
+        Self { variables: variables.clone(), files, is_provisional: false, hash: Hash::default() }
+    }
+
+    fn bytes(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("its keys are strings")
     }
 
     pub fn read(location: &Location, variable: &str) -> Result<Option<Self>> {
@@ -82,13 +103,13 @@ impl Seal {
         Ok(Some(Self { hash: hash_of_variable(&seal.files), ..seal }))
     }
 
-    /// Those that these variables have.
+    /// Those that these variables have, unless all are provisional.
     pub fn of_all(location: &Location, variables: &BTreeSet<String>) -> Result<BTreeMap<String, Self>> {
         let mut seals = BTreeMap::new();
         for (variable, found) in location.for_each(variables, |variable| Self::read(location, variable)) {
             seals.extend(found?.map(|seal| (variable, seal)));
         }
-        Ok(seals)
+        Ok(if seals.values().all(|seal| seal.is_provisional) { BTreeMap::new() } else { seals })
     }
 
     /// A store must have a seal for every variable, or none at all.

@@ -42,7 +42,7 @@ mod storage;
 mod stored_rhs;
 mod system;
 
-pub use draft::Draft;
+pub use draft::{Draft, FileSet, create_folder, sync_name};
 pub use edit::{Bounds, Capacity, Change, Changes, Edit, Editor, Span, Supply, TimeStep, Zone};
 pub use error::{Error, Result};
 pub use fixed_point::Links;

@@ -15,11 +15,12 @@ use bytemuck::Pod;
 use bytes::Bytes;
 use memmap2::{Mmap, MmapMut};
 
-use crate::{Error, Result, error::ensure, parallel};
+use crate::{Error, Result, draft::is_switched, error::ensure, parallel};
 
 /// Whether a folder has an entry of this name, if only a link that leads nowhere. No failure to look is taken for absence.
 pub fn is_present(path: &Path) -> Result<bool> {
     match path.symlink_metadata() {
+        Ok(found) if found.is_symlink() && is_switched(path) => path.try_exists().map_err(Error::io(path)),
         Ok(_) => Ok(true),
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(false),
         Err(error) => Err(Error::io(path)(error)),

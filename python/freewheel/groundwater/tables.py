@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 
+from .. import drafts
 from ..errors import BadInput
 from ..records import Vector
 from .aquifer import Aquifer
@@ -45,7 +46,7 @@ def save(
         tables["storage"] = cells, *(column[cells] for column in columns), np.full(cells.size, duration)
     tables = {name: np.ascontiguousarray(np.column_stack(columns), np.float64) for name, columns in tables.items()}
     tables |= {kind: np.ascontiguousarray(rows) for kind, rows in stresses.tables.items()}
-    np.savez(Path(folder, "aquifer.npz"), formulation=aquifer.formulation, **tables)
+    drafts.write(Path(folder, "aquifer.npz"), lambda file: np.savez(file, formulation=aquifer.formulation, **tables))
 
 
 def first_guess(aquifer: Aquifer, stresses: Stresses, heads: Vector) -> Vector:

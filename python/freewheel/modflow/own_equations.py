@@ -6,10 +6,11 @@ import os
 import struct
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 import numpy as np
 
+from .. import drafts
 from ..cluster import Cluster
 from ..errors import BadInput
 from ..extras import needing
@@ -111,7 +112,7 @@ def solve(
             shaped: dict[str, Any] = vars(state) | {name: grid.shaped(getattr(state, name)) for name in BY_CELL}
             steps.append(Step(**shaped, period=period, step=step, period_time=period_time, time=time))
     if hds is not None:
-        _write_heads(Path(hds), steps, grid)
+        drafts.write(hds, lambda file: _write_heads(file, steps, grid))
     return Solution(steps, files.set_aside, given)
 
 
@@ -122,14 +123,13 @@ def _folder(path: Path) -> Path:
     return folder.absolute()
 
 
-def _write_heads(path: Path, steps: list[Step], grid: Grid) -> None:
+def _write_heads(file: BinaryIO, steps: list[Step], grid: Grid) -> None:
     """A record for each layer of each step. A layer of DISV, and the whole of DISU, is one row."""
     marks_dry_cells = grid.aquifer.formulation != "newton"
     rows, columns = grid.shape[1:] if grid.kind == "dis" else (1, grid.shape[-1])
-    with path.open("wb") as file:
-        for step in steps:
-            when = step.step + 1, step.period + 1, step.period_time, step.time
-            marked = np.where(step.dry & marks_dry_cells, DRY_HEAD, np.nan_to_num(step.heads, nan=INACTIVE_HEAD))
-            for layer, heads in enumerate(marked.reshape(-1, rows * columns), 1):
-                file.write(struct.pack("<2i2d16s3i", *when, b"HEAD".ljust(16), columns, rows, layer))
-                file.write(heads.astype("<f8").tobytes())
+    for step in steps:
+        when = step.step + 1, step.period + 1, step.period_time, step.time
+        marked = np.where(step.dry & marks_dry_cells, DRY_HEAD, np.nan_to_num(step.heads, nan=INACTIVE_HEAD))
+        for layer, heads in enumerate(marked.reshape(-1, rows * columns), 1):
+            file.write(struct.pack("<2i2d16s3i", *when, b"HEAD".ljust(16), columns, rows, layer))
+            file.write(heads.astype("<f8").tobytes())

@@ -1,13 +1,13 @@
 //! The folder of a local cluster. It holds the credentials, so nobody else may have a hand in it.
 
 use std::{
-    fs::{self, DirBuilder, File, TryLockError},
-    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt},
+    fs::{self, File, TryLockError},
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     time::Duration,
 };
 
-use freewheel_model::is_present;
+use freewheel_model::{create_folder, is_present};
 use freewheel_node::Credentials;
 
 use super::plan;
@@ -17,13 +17,9 @@ const LOCK: &str = "up.lock";
 
 /// Makes the folder if need be, so that it outlasts a power cut, and refuses one in which another user may have planted files.
 pub fn claim(folder: &Path) -> Result<PathBuf> {
-    let made = DirBuilder::new().recursive(true).mode(0o700).create(folder).and_then(|()| folder.canonicalize());
+    let made = create_folder(folder, 0o700).and_then(|()| folder.canonicalize());
     let folder = made.trying_to(format_args!("create {}", folder.display()))?;
     check_is_ours(&folder)?;
-    for above in folder.ancestors().skip(1) {
-        // One that we may not read is not one that we have just made.
-        File::open(above).and_then(|above| above.sync_all()).ok();
-    }
     Ok(folder)
 }
 

@@ -70,7 +70,7 @@ impl Links {
     /// Writes a NumPy array with two columns, in a folder that is made if need be.
     pub fn save(&self, path: impl AsRef<Path>) -> Result<()> {
         let path = path.as_ref();
-        path.parent().map_or(Ok(()), std::fs::create_dir_all).map_err(Error::io(path))?;
+        path.parent().map_or(Ok(()), |folder| crate::create_folder(folder, 0o777)).map_err(Error::io(path))?;
         let links = (0..self.count()).map(|link| self.get(link));
         crate::Draft::filled(path, |file| formats::write_links(links, file))?.finish()
     }

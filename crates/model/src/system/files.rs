@@ -1,7 +1,7 @@
 //! Finding a system's files, reading it from them, and saving it.
 
 use std::{
-    fmt, fs,
+    fmt,
     path::{Path, PathBuf},
 };
 
@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use super::System;
 use crate::{
-    Draft, Error, Result, Vector, VectorWriter,
+    Draft, Error, FileSet, Result, Vector, VectorWriter, create_folder,
     error::{ensure, invalid},
     fixed_point, formats,
     groundwater::Unstructured,
@@ -111,7 +111,8 @@ impl System {
     /// Writes `A.npz`, `b.npy` and any `terms.npz`, as SciPy and NumPy would, in a folder that is made if need be.
     pub fn save(&self, folder: impl AsRef<Path>) -> Result<()> {
         let folder = folder.as_ref();
-        fs::create_dir_all(folder).map_err(Error::io(folder))?;
+        create_folder(folder, 0o777).map_err(Error::io(folder))?;
+        let set = FileSet::begin(folder)?;
         let matrix = Draft::filled(&folder.join("A.npz"), |file| formats::write_npz(&self.matrix, file))?;
         let (terms, terms_path) = (self.terms.as_deref(), folder.join(TERMS));
         let terms = terms.map(|(terms, _)| Draft::filled(&terms_path, |file| formats::terms::write(terms, file)));
@@ -119,14 +120,8 @@ impl System {
         for piece in parallel::pieces(self.matrix.rows(), CHUNK) {
             rhs.write_at(piece.start as u64, &self.rhs.window(piece.start as u64..piece.end as u64))?;
         }
-        // All are whole before any is named, so that a failure leaves the earlier system as it was.
-        // The terms of an earlier system would be read as this one's.
-        let are_terms_stale = terms.is_none() && is_present(&terms_path)?;
-        let drafts = [matrix, rhs.filled()?].into_iter().chain(terms).collect();
-        Draft::finish_together(drafts, || match are_terms_stale {
-            true => fs::remove_file(&terms_path).map_err(Error::io(&terms_path)),
-            false => Ok(()),
-        })
+        // The terms of an earlier system go too, since they would be read as this one's.
+        set.finish(vec![(TERMS, terms), ("b.npy", Some(rhs.filled()?)), ("A.npz", Some(matrix))])
     }
 
     /// The system of a folder that describes a problem, and not its matrix.

@@ -7,6 +7,7 @@ use std::{
 };
 
 use freewheel_layered::{ModelWriter, seal};
+use freewheel_model::sync_name;
 
 use super::{Ground, History, ground::Storage, stresses::Kind};
 use crate::{Error, Result, interruption};
@@ -24,7 +25,7 @@ pub(super) fn write(path: &Path, ground: &Ground, storage: Option<Storage>, hist
     let written = write_variables(draft, ground, storage, history).and_then(|()| seal(draft));
     written.map_err(|error| failed(&error))?;
     interruption::check().map_err(|error| failed(&error))?;
-    fs::rename(draft, path).map_err(|error| failed(&error))
+    fs::rename(draft, path).and_then(|()| sync_name(path)).map_err(|error| failed(&error))
 }
 
 fn write_variables(

@@ -1,13 +1,12 @@
 //! Making a new authority, and the certificates that it signs.
 
 use std::{
-    fs,
     io::Write,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::Path,
 };
 
+use freewheel_model::{FileSet, create_folder};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
 };
@@ -20,24 +19,25 @@ impl Credentials {
     /// other programs will call the API.
     pub fn create(folder: &Path, hosts: &[IpAddr]) -> Result<Self> {
         let files = issue(hosts).trying_to("make certificates")?;
-        if let Some((name, _)) = files.iter().rev().find(|(name, _)| folder.join(name).symlink_metadata().is_ok()) {
+        create_folder(folder, 0o700).trying_to(format_args!("create {}", folder.display()))?;
+        let writing = format!("write the credentials in {}", folder.display());
+        let set = FileSet::begin(folder).trying_to(&writing)?;
+        let is_there = |name: &str| folder.join(name).symlink_metadata().is_ok();
+        if let Some((name, _)) = files.iter().rev().find(|(name, _)| is_there(name)) {
+            let advice = match is_there("authority.pem") {
+                true => "use them, or another folder",
+                false => "without authority.pem they are no whole set, so remove them, or use another folder",
+            };
             let folder = folder.display();
-            return Err(Error::Invalid(format!(
-                "{folder} already holds credentials, such as {name}; use them, or another folder"
-            )));
+            return Err(Error::Invalid(format!("{folder} already holds credentials, such as {name}; {advice}")));
         }
-        let mut private = fs::DirBuilder::new();
-        private.recursive(true).mode(0o700).create(folder).trying_to(format_args!("create {}", folder.display()))?;
-        let mut made = Vec::new();
-        let written = files.iter().try_for_each(|(name, text)| {
-            let mut file = fs::File::options().write(true).create_new(true).mode(0o600).open(folder.join(name))?;
-            made.push(folder.join(name));
-            file.write_all(text.as_bytes()).and_then(|()| file.sync_all())
-        });
-        let written = written.and_then(|()| fs::File::open(folder)?.sync_all());
-        // Half a set would be in the way of the next try.
-        made.iter().filter(|_| written.is_err()).for_each(|path| drop(fs::remove_file(path)));
-        written.trying_to(format_args!("write the credentials in {}", folder.display()))?;
+        let mut drafts = Vec::new();
+        for (name, text) in &files {
+            let draft = set.secret(name).trying_to(&writing)?;
+            draft.file().write_all(text.as_bytes()).trying_to(&writing)?;
+            drafts.push((name.as_str(), Some(draft)));
+        }
+        set.finish(drafts).trying_to(&writing)?;
         Self::load(folder)
     }
 }

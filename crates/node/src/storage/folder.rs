@@ -60,7 +60,7 @@ impl Folder {
     /// A folder that is refused is left as it was.
     pub fn open(path: &Path, authority: Hash, site: &str) -> Result<Self> {
         let opening = format!("use {} as a data folder", path.display());
-        fs::create_dir_all(path).trying_to(&opening)?;
+        freewheel_model::create_folder(path, 0o777).trying_to(&opening)?;
         if read_label(path, authority, site)?.is_none() && !is_a_workers(path).trying_to(&opening)? {
             return Err(Error::OccupiedFolder(path.into()));
         }

@@ -1,12 +1,9 @@
 //! What becomes of each result, where one command runs many jobs.
 
-use std::{
-    fs::{self, File},
-    path::PathBuf,
-};
+use std::{fs::File, path::PathBuf};
 
 use freewheel_api::{Afterwards, JobName, Progress, Reader, json::Job};
-use freewheel_model::{Hash, VectorWriter};
+use freewheel_model::{Hash, VectorWriter, create_folder};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -36,7 +33,7 @@ impl Keeping {
     /// Before any job runs, so that a wrong path costs no work.
     pub fn create_folder(&self) -> Result<()> {
         let Some(folder) = &self.out else { return Ok(()) };
-        fs::create_dir_all(folder).trying_to(format_args!("create {}", folder.display()))
+        create_folder(folder, 0o777).trying_to(format_args!("create {}", folder.display()))
     }
 
     /// Embedded workers hold everything in memory, and nobody can come back to them for it.

@@ -1,5 +1,8 @@
 //! The one way to write a file: as a draft beside its place, which is synced and only then given the name.
 
+mod folder;
+mod set;
+
 use std::{
     fs::{self, File, Permissions},
     io::{self, ErrorKind, Write},
@@ -11,7 +14,10 @@ use std::{
     sync::{Mutex, MutexGuard, PoisonError},
 };
 
+pub use folder::{create_folder, sync_name};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags};
+pub use set::FileSet;
+pub(crate) use set::is_switched;
 use tempfile::{Builder, TempPath};
 
 use crate::{Error, Result, error::invalid};
@@ -62,23 +68,13 @@ impl Draft {
     }
 
     pub fn finish(self) -> Result<()> {
-        Self::finish_together(vec![self], || Ok(()))
-    }
-
-    /// For files that make sense only as a set. No [orderly exit](Self::abandon_all) comes between `first` and the last name.
-    pub fn finish_together(drafts: Vec<Self>, first: impl FnOnce() -> Result<()>) -> Result<()> {
-        drafts.iter().try_for_each(|draft| draft.file.sync_all().map_err(Error::io(&draft.place)))?;
-        let (folders, mut named) = (Vec::from_iter(drafts.iter().map(|it| folder_of(&it.place).to_owned())), named());
-        first()?;
-        for Self { file, name, place } in drafts {
-            named.retain(|other| Some(&**other) != name.as_deref());
-            let link =
-                |name: &Path| Ok(rustix::fs::linkat(CWD, descriptor(&file), CWD, name, AtFlags::SYMLINK_FOLLOW)?);
-            let name = name.map_or_else(|| hidden().make_in(folder_of(&place), link).map(|it| it.into_temp_path()), Ok);
-            name.and_then(|name| Ok(name.persist(&place)?)).map_err(Error::io(&place))?;
-        }
+        let place = self.place.clone();
+        self.file.sync_all().map_err(Error::io(&place))?;
+        let mut named = named();
+        named.retain(|other| Some(&**other) != self.name.as_deref());
+        self.into_hidden().and_then(|name| Ok(name.persist(&place)?)).map_err(Error::io(&place))?;
         drop(named);
-        folders.iter().try_for_each(|folder| File::open(folder).and_then(|it| it.sync_all()).map_err(Error::io(folder)))
+        folder::sync(folder_of(&place)).map_err(Error::io(folder_of(&place)))
     }
 
     /// For a process that is about to exit without waiting for its threads. No draft is begun or finished after this.
@@ -88,9 +84,34 @@ impl Draft {
         std::mem::forget(named);
     }
 
+    /// Gives the draft one more name, which must be free.
+    fn link(&self, name: &Path) -> io::Result<()> {
+        match &self.name {
+            Some(own) => fs::hard_link(own, name),
+            None => Ok(rustix::fs::linkat(CWD, descriptor(&self.file), CWD, name, AtFlags::SYMLINK_FOLLOW)?),
+        }
+    }
+
+    /// A name beside its place, since only a file that has one can be put over another.
+    fn into_hidden(self) -> io::Result<TempPath> {
+        match self.name {
+            Some(name) => Ok(name),
+            None => Ok(hidden().make_in(folder_of(&self.place), |name| self.link(name))?.into_temp_path()),
+        }
+    }
+
     fn beside(place: PathBuf) -> io::Result<Self> {
-        let old = place.metadata().ok();
-        let mode = old.as_ref().map_or(0o666, |old| old.mode() & 0o777);
+        let Ok(old) = place.metadata() else { return Self::with_mode(place, 0o666) };
+        let mode = old.mode() & 0o777;
+        let draft = Self::with_mode(place, mode)?;
+        let file = &draft.file;
+        // Only root may give a file away, and some file systems have no modes. The draft is no more open than the old file.
+        fchown(file, Some(old.uid()), Some(old.gid())).or_else(|_| fchown(file, None, Some(old.gid()))).ok();
+        file.set_permissions(Permissions::from_mode(mode)).ok();
+        Ok(draft)
+    }
+
+    fn with_mode(place: PathBuf, mode: u32) -> io::Result<Self> {
         let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
         let unnamed = rustix::fs::open(folder_of(&place), flags, Mode::from_raw_mode(mode)).map(File::from);
         let (file, name) = match unnamed.ok().filter(|file| descriptor(file).exists()) {
@@ -103,11 +124,6 @@ impl Draft {
                 (file, Some(name))
             }
         };
-        if let Some(old) = old {
-            // Only root may give a file away, and some file systems have no modes. The draft is no more open than the old file.
-            fchown(&file, Some(old.uid()), Some(old.gid())).or_else(|_| fchown(&file, None, Some(old.gid()))).ok();
-            file.set_permissions(Permissions::from_mode(mode)).ok();
-        }
         Ok(Self { file, name, place })
     }
 }
