@@ -1,6 +1,6 @@
 # N22 The name of a new folder is not synced
 
-Status: open
+Status: fixed
 
 Tests: `tests/test_every_writer.py::test_status_0_means_that_every_byte_and_every_name_is_synced`
 
@@ -9,4 +9,9 @@ but never the folder in which they had made their own. After a loss of power the
 
 **Cause.** They use `create_dir_all` or, in `import`, a rename, with no sync of the folder above. Only exports to Zarr do that.
 
-**Fix.** None has been tried. Proposed: one way to make a folder, beside `Draft`, that syncs each one above it; and a sync after the rename of `import`.
+**Fix.** `create_folder`, beside `Draft`, syncs every folder above the new one on its file system, and `import` does the same after its rename. It also makes the folders of `cluster up`, of the cluster's address and of a worker's data.
+The test was an expected failure for each of these commands until this fix.
+
+**Cost.** One sync for each folder in the path.
+
+**Attempt to break it.** Not yet made.

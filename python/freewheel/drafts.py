@@ -28,6 +28,7 @@ def write(path: str | os.PathLike[str], fill: Fill) -> None:
             fill(stream)
         return
     with _drafted(Path(path), fill) as (draft, place):
+        _sync_name(place.parent)
         draft.replace(place)
     _sync(place.parent)
 
@@ -37,6 +38,7 @@ def write_together(folder: str | os.PathLike[str], fills: Mapping[str, Fill]) ->
     folder = Path(folder)
     with _turn_at(folder), contextlib.ExitStack() as stack:
         drafts = {name: stack.enter_context(_drafted(folder / name, fill)) for name, fill in fills.items()}
+        _sync_name(folder.resolve())
         # A user's link is written through, and may lead to where no hard link can reach.
         if not any((folder / name).is_symlink() for name in fills):
             try:
@@ -150,6 +152,15 @@ def _settle(folder: Path) -> None:
     finally:
         with contextlib.suppress(FileNotFoundError):
             shutil.rmtree(folder / SWITCH)
+
+
+def _sync_name(folder: Path) -> None:
+    """Syncs each folder above this one on its file system, since the caller may just have made it."""
+    for above in folder.parents:
+        # A folder that we may not read leaves us nothing to do.
+        with contextlib.suppress(PermissionError):
+            if above.stat().st_dev == folder.stat().st_dev:
+                _sync(above)
 
 
 def _sync(folder: Path) -> None:
