@@ -129,6 +129,19 @@ def test_a_sealed_copy_that_was_changed_at_the_site_which_is_asked_is_not_passed
         assert "recharge has got other contents" in refusal(line)
 
 
+def test_nor_is_one_in_which_the_change_has_deleted_a_chunk(cluster, monkeypatch):
+    """Zarr does that to a chunk which is set to the fill value."""
+    monkeypatch.chdir(cluster.home)
+    for site in (0, 1):
+        cluster.go_to(site)
+        encoding = {"recharge": {"fill_value": 0.0}}
+        store = write(valley(), f"/proc/self/cwd/dry{site}.zarr", seal=True, encoding=encoding)
+        shutil.copytree(store, cluster.copies(1 - site) / os.path.basename(store))
+        write(valley(rain=0.0)[["recharge"]], store, mode="r+")
+        line = cluster.run("simulate", store).lines[-1]
+        assert "recharge has lost its file" in refusal(line), line
+
+
 @pytest.mark.parametrize("seed", seeds(range(2)))
 def test_every_answer_is_of_the_copy_that_was_meant_whatever_the_other_site_has(cluster, monkeypatch, seed):
     monkeypatch.chdir(cluster.home)

@@ -13,6 +13,7 @@ from support import aquifer, save_system
 from test_exports import opened, transient
 from test_nights import varied, write_stresses
 from test_repeats import with_a_new_well
+from test_room import PROGRAM_MB
 from test_zarr import plain, write
 
 
@@ -72,6 +73,31 @@ def test_no_copy_is_short_once_a_moved_job_is_cancelled_and_its_site_is_back(clu
     for job in (stays, moved_by_repeat, moves):
         cluster.run("cancel", job).json()
     wait_until(is_whole, "every copy to be in place")
+
+
+def test_a_job_that_the_other_sites_cannot_hold_stays_and_resumes_when_its_site_returns(tmp_path, monkeypatch):
+    with LocalCluster(tmp_path, "--sites=2", "--workers=4") as cluster:
+
+        def status():
+            return cluster.ask("GET", f"/v1/jobs/{job}")
+
+        def memory():
+            return {site["memory_bytes"] for site in cluster.ask("GET", "/v1/cluster")["sites"]}
+
+        load = ["load", "basin:side=80", "--blocks", 16]
+        submit = ["submit", "basin", "--method", "plain", "--rtol", 1e-30, "--status-share", 0, "--key", "large"]
+        model, job = cluster.run(*load).json()["id"], cluster.run(*submit).json()["id"]
+        # The whole model takes about 70 MB by this method, and half of that by the usual one.
+        monkeypatch.setenv("FREEWHEEL_MEMORY_MB", str(PROGRAM_MB + 28))
+        cluster.run("cluster", "down").json(), cluster.run("cluster", "up").json()
+        wait_until(lambda: memory() == {56_000_000}, "the limits")
+        cluster.kill("worker2"), cluster.kill("worker3")
+        assert cluster.run(*load).json()["id"] != model
+        wait_until(lambda: status()["model"] != model or "no room for this job" in str(status()["message"]), "advice")
+        assert status()["model"] == model, status()
+        assert cluster.run(*submit).json(1)["error"]["kind"] == "too-large"
+        cluster.run("cluster", "up").json()
+        assert wait_until(lambda: (it := status())["state"] == "running" and it, "it to resume")["model"] == model
 
 
 def test_a_batch_goes_on_once_its_model_is_loaded_again(cluster, tmp_path):

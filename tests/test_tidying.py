@@ -14,7 +14,7 @@ from lab import wait_until
 from lab.build import program
 from local_cluster import LocalCluster
 from support import aquifer, save_system
-from valley import STRESSES, WELL, head_of, refusal, scenarios, through, true_head, valley, write
+from valley import STRESSES, WELL, field, head_of, refusal, scenarios, through, true_head, valley, write
 
 MONTH = {"duration": 30}
 PUMPED = MONTH | {"edits": [{"row": 5, "column": 7, "layer": 3, "add": -500}]}
@@ -113,6 +113,35 @@ def test_a_batch_that_discards_leaves_none_of_the_models_that_its_wells_needed(c
     members = [night, off, half | {"conductivity": tight}, night | {"conductivity": tight}, off, {}]
     assert all(line["certified"] for line in scenarios(cluster, name, members, "--discard"))
     assert stored(cluster, name)[1] == {model["id"]}
+
+
+def test_a_batch_that_discards_solves_again_only_the_member_that_failed(cluster, name, tmp_path):
+    cluster.run("load", write(valley(), tmp_path / "valley.zarr"), "--name", name).json()
+    # No aquifer has a negative conductivity.
+    unsound = {"conductivity": [{"field": write(field(-1.0), tmp_path / "field.zarr")}]}
+    members = [{"edits": [WELL | {"add": -100}]}, unsound, {"conductivity": [{"factor": 2}]}]
+    first, before = scenarios(cluster, name, members, "--discard"), stored(cluster, name)
+    assert [line.get("certified") for line in first] == [True, None, True]
+    for _ in range(2):
+        again = scenarios(cluster, name, members, "--discard")
+        assert [(it.get("id"), it["observed"], refusal(it)) for it in again] == [
+            (it.get("id"), it["observed"], refusal(it)) for it in first
+        ]
+        assert stored(cluster, name) == before
+    # Whoever wants the results kept has them solved.
+    assert head_of(cluster, scenarios(cluster, name, members)[0]) == pytest.approx(true_head(valley(), added=-100))
+
+
+def test_the_sweep_for_a_batchs_earlier_attempts_takes_no_certified_job(cluster, basin):
+    plan = {"each": {"model": basin, "method": "gauss-seidel", "rtol": 1e-30}, "members": [{}]}
+    for _ in range(2):
+        path = f"/v1/batches/{(batch := cluster.ask('POST', '/v1/batches', plan))['id']}"
+        wait_until(lambda path=path: cluster.ask("GET", path)["members"][0], "the member to be acknowledged")
+        cluster.ask("POST", f"{path}/cancel")
+        wait_until(lambda path=path: cluster.ask("GET", path)["members"][0]["outcome"], "the member to end")
+    kept = cluster.run("submit", basin, "--key", f"series-{batch['id']}-0-member-7", "--wait").json()["id"]
+    cluster.ask("DELETE", path)
+    assert stored(cluster, basin)[0] == {kept}
 
 
 def test_a_batch_does_not_delete_the_model_that_was_loaded_again_under_it(tmp_path):

@@ -12,4 +12,5 @@ Tests: `crates/simulator/src/story/scenes/uploads.rs::a_key_whose_upload_was_aba
 
 **Cost.** A client that is still sending to those datasets begins its upload again.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review reran the reproduction (gone), and read each place where a draft or a reservation is dropped. It found nothing.
+The auditor's forgetting of the abandoned order is right, and no less strict: it then judges the job against the second vector.

@@ -14,4 +14,5 @@ The first step of a simulation no longer moves without the others, and a draft t
 
 **Cost.** A job with audited vectors now needs a repeat to move. A job's record has a new field, `former_guess`, which older records may lack.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review read every way in which a job moves, and reran the reproductions (gone). It found that a job could move to sites that cannot hold it: [N35](N35-job-moves-where-it-does-not-fit.md).
+The test that was an expected failure now waits the usual 60 s, not 6. It asks the same, and no time is promised.

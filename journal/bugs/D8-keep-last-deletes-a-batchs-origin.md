@@ -14,4 +14,5 @@ A batch whose start has gone can still be run again, or collected, by the same c
 **Cost.** Members that are submitted after the deletion start from zero. `--keep-last` leaves a job that such a batch needs to the next night's rule. A new batch whose `from_job` has no result is refused at once, and not member by member.
 The record of a series has a new field, `start`. A batch that an earlier version began lacks it until it is run again.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review began two batches of 200 on `9350df9`, one with `keep_only`, upgraded at once, and deleted their start. Every member was certified, and those that it compared with NumPy were right.
+The reproductions say gone. It only read the case of `reduction`.

@@ -16,4 +16,5 @@ what helps. `simulate` again begins anew at the other sites. The tests fail with
 
 **Cost.** The record of a series has a new field, `moved_to`. The members that were certified before the move have blocks at the absent site, like any result. `series` on the new model is another batch, which solves them again.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review lost a site in the middle of a `keep_only` batch of 90 members, and held every value to NumPy's. All were right, and deleting the batch left none of its jobs or models. The reproduction says gone.
+By reading, a batch moves even if the other sites have no room for its `--method`. Its later members are then refused, with that reason. No member was caught between its certificate and its extract.

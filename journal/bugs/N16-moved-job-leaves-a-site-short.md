@@ -16,4 +16,5 @@ is made at the new sites even if the job is cancelled first. The test's job used
 
 **Cost.** A job that moves starts from zero, where it had the part of its guess or checkpoint that was at the other sites.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review lost a site under a batch of 90 members with edits and conductivities, loaded the model again, brought the site back and deleted the batch. No site stayed short of a copy.
+The changed test is as strict: the job that must now stay is still cancelled and counted, and two that move are added.

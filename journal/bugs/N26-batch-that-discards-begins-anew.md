@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_interruptions.py::test_a_command_that_is_killed_and_repeated_does_what_it_does_in_peace`
+Tests: `tests/test_interruptions.py::test_a_command_that_is_killed_and_repeated_does_what_it_does_in_peace`, `tests/test_tidying.py::test_a_batch_that_discards_solves_again_only_the_member_that_failed`
 
 **How it showed.** That test kills twenty forms of `submit`, `series` and `simulate`, and repeats them. Both forms of `series --discard` on scenarios solved their first member a second time.
 By reading, a repeat that found the batch still running gave no values for the deleted members, and ended with 3.
@@ -10,9 +10,10 @@ By reading, a repeat that found the batch still running gave no values for the d
 **Cause.** The client deletes each member's job once it has read it, and kept nothing of what it had read. [D12](D12-commands-that-delete-could-not-be-repeated.md) had mended that for time steps alone.
 
 **Fix.** A batch that discards keeps the same notes. A member is told from its note if that is of the very job in its place, or if the batch has gone with its last job and every member has a note.
-Those two rows of the test fail without the fix.
+Those two rows of the test fail without the fix. If some member has no answer, the next attempt is told which others have notes, and leaves their places filled.
 
 **Cost.** A few kB of notes and one sync for each member. The same command on the same data gives the same lines until its notes are removed.
-If some member has failed or was cancelled, the next attempt still solves the deleted ones too.
+A plan in the API, and a series on the wire, have a new field, `spared`.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review showed that one failed member had all the deleted ones solved again, at every repeat. It added `spared` and the second test, which failed before. Nobody else has tried that part.
+It then ran the six forms with `--discard` on two more seeds, and they passed. See also [P9](P9-batch-leaves-jobs.md).

@@ -13,4 +13,4 @@ a Zarr store, which a repeat refuses to write again.
 
 **Cost.** One more listing of the models.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review read the new order: a step goes only once it has been heard and the next is certified, and the sweep takes no model that a job uses. It ran the three forms of `simulate --discard` on two more seeds, and found nothing.

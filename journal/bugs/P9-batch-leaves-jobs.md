@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_repeats.py::test_a_batch_that_was_cancelled_and_finished_leaves_nothing_once_deleted`
+Tests: `tests/test_repeats.py::test_a_batch_that_was_cancelled_and_finished_leaves_nothing_once_deleted`, `tests/test_tidying.py::test_the_sweep_for_a_batchs_earlier_attempts_takes_no_certified_job`
 
 **How it showed.** The cancelled jobs of the first attempt stay, and so do the models that were made for them. No fault is needed.
 
@@ -14,4 +14,6 @@ Deleting them when the next attempt begins was tried first. The simulator rightl
 
 **Cost.** Deleting a batch that was run again lists every job since it began.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review found that the sweep went by key alone, and would take a certified job that nobody had read: by reading, a member of a later attempt, or of another cluster's batch with the number in [the notes](N26-batch-that-discards-begins-anew.md).
+It now takes only jobs that ended without a certificate. The second test stages that with a key of its own, and failed before.
+A batch that `9350df9` had cancelled and run again left no job. The three models which that build had made for it stayed, since nothing records whose they are. The reproduction says gone.

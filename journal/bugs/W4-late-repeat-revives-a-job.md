@@ -14,4 +14,7 @@ The client reads the tombstone once, before its first try. So a command that is 
 **Cost.** A submission with a key of the user's own begins with one more read of etcd. A program that calls the API itself must send `replaces` to use a key again, since nothing else tells that from a late repeat.
 A tombstone lasts six hours, or until there are 10,000 newer ones. A repeat that is held up for longer than that would still make a job. The catalog has a new kind of entry, and a submission a new field on the wire.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review used keys again after `delete` with `--rhs`, columns, edits and stresses, after `--keep-last`, in Python, after an upgrade, and for series and simulations whose jobs it had deleted. None was refused.
+The checker of the promises had been made less strict: it excused any conflict after a deletion, and one of its own forgeries went unnoticed, which failed that test. It now excuses only a command that the deletion overtook,
+and with this reason, and it objects if one command gets two jobs. The simulator's auditor only lets a tombstone go.
+By reading, each new coordinator counts the six hours afresh, so on a cluster that is restarted more often a tombstone lasts longer. The documents now say so.

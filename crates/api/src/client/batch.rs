@@ -23,8 +23,13 @@ struct Notes(BTreeMap<u32, Extract>);
 
 impl Notes {
     fn of(&self, index: usize, member: Option<BatchMember>) -> Option<&Extract> {
-        let job = member?.job?;
-        self.0.get(&(index as u32)).filter(|note| note.job.as_ref().is_some_and(|noted| noted.id == job))
+        let note = self.0.get(&(index as u32))?;
+        match member? {
+            BatchMember { job: Some(job), .. } => note.job.as_ref().is_some_and(|noted| noted.id == job),
+            // It was spared.
+            BatchMember { outcome, .. } => outcome == Some(JobState::Converged),
+        }
+        .then_some(note)
     }
 }
 
@@ -58,8 +63,7 @@ impl Client {
         self.delete(format!("/v1/batches/{id}")).await.map(|()| batch)
     }
 
-    /// Starts a batch and follows it. `notes` are what earlier runs heard before they deleted it, which is not solved again
-    /// unless some other member has to be.
+    /// Starts a batch and follows it. `notes` are what earlier runs heard before they deleted it, which is not solved again.
     pub(super) async fn run_batch<E: From<Error>>(
         &self,
         plan: &BatchPlan,
@@ -87,7 +91,10 @@ impl Client {
                 return Ok(self.discard_remains(batch, attempt).await?);
             }
             Some(batch) if batch.state == SimulationState::Running => batch,
-            _ => self.start_batch(plan).await?,
+            _ => {
+                let spared = notes.0.keys().copied().filter(|_| plan.keep_only.is_empty()).collect();
+                self.start_batch(&BatchPlan { spared, ..plan.clone() }).await?
+            }
         };
         self.follow_with_notes(batch, plan, afterwards, &notes, hear).await
     }
@@ -155,8 +162,11 @@ impl Client {
     /// Deletes what a batch leaves besides its members: the jobs of the attempts before this one, and models that no job uses.
     pub(crate) async fn discard_remains(&self, batch: u64, attempt: u32) -> Result<()> {
         if attempt > 0 {
-            let earlier =
-                |job: Job| MemberKey::of(&job).filter(|it| it.series == batch && it.attempt < attempt).map(|_| job.id);
+            // A certified one still has its place, and goes only once it has been read.
+            let earlier = |job: Job| {
+                let is_earlier = MemberKey::of(&job).is_some_and(|it| it.series == batch && it.attempt < attempt);
+                (is_earlier && job.state.has_ended() && !job.certified).then_some(job.id)
+            };
             for job in self.pick_jobs_after(batch, earlier).await? {
                 self.discard_job(job).await?;
             }

@@ -72,7 +72,10 @@ impl Client {
         let early = async { if survey.seals == Seals::Trusted { early.await } else { None } };
         let (layout, early) = tokio::join!(self.cut_layered(model, cutting), early);
         let layout = layout?;
-        let contents = match early {
+        // Zarr deletes a chunk that is set to the fill value. A site with no blocks has no share of the chunks to keep to,
+        // so what the user's copy lacks there is a change.
+        let has_blocks_here = layout.distinct_sites().contains(self.cluster().await?.asked_site.as_str());
+        let contents = match early.filter(|_| has_blocks_here) {
             Some(contents) => contents,
             None => self.compare_copies(&layout, &store, survey).await?,
         };

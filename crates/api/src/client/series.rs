@@ -91,7 +91,7 @@ impl Series {
 
     fn as_batch(&self, each: Submission) -> BatchPlan {
         let keep_only = if self.keep_only_observed { self.observe.clone() } else { Vec::new() };
-        BatchPlan { each, members: self.scenarios.clone(), keep_only, stores: BTreeMap::new() }
+        BatchPlan { each, members: self.scenarios.clone(), keep_only, stores: BTreeMap::new(), spared: Vec::new() }
     }
 }
 

@@ -29,6 +29,10 @@ pub struct BatchPlan {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schema(value_type = Object)]
     pub stores: BTreeMap<String, Hash>,
+    /// The places of members whose answers the caller has kept from an earlier run. An attempt that this begins counts them
+    /// as certified and deleted, with no job. It is the same batch whichever they are.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub spared: Vec<u32>,
 }
 
 /// One member of a batch, or one time step. Its changes are to the model as it was stored, and not to the member before.
@@ -63,7 +67,7 @@ pub struct Batch {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct BatchMember {
-    /// Absent if it was refused. Its extract then says why.
+    /// Absent if it was refused, when its extract says why, or was spared.
     pub job: Option<u64>,
     /// How it ended, once it has.
     pub outcome: Option<JobState>,
@@ -161,6 +165,8 @@ impl BatchPlan {
             Err(Error::invalid("all members of a batch share only a model, tolerances, options and `from_job`"))
         } else if self.members.iter().any(|member| member.duration.is_some()) {
             Err(Error::invalid("no member of a batch has a `duration`"))
+        } else if self.spared.iter().any(|&index| index as usize >= self.members.len() || !self.keep_only.is_empty()) {
+            Err(Error::invalid("`spared` must have places of members, from 0, and cannot go with `keep_only`"))
         } else if kept > Self::MOST_VALUES_KEPT {
             let most = Self::MOST_VALUES_KEPT;
             Err(Error::invalid(format!("at most {most} values of each member can be kept; keep the whole results")))

@@ -45,6 +45,7 @@ async fn start(State(gateway): Worker, Json(mut plan): Json<Plan>) -> Result<Jso
         length: steps as u32,
         is_chain: true,
         start: None,
+        spared: Vec::new(),
     };
     if let Some(old) = old {
         let has_last_step = old.certified().last().is_some_and(|last| !last.is_deleted);

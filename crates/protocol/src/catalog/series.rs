@@ -50,6 +50,9 @@ pub struct SeriesSpec {
     /// What the plan of a batch has all members start from.
     #[serde(default)]
     pub start: Option<Start>,
+    /// The members of a batch that this attempt need not solve, since their answers are kept elsewhere. It is not recorded.
+    #[serde(default)]
+    pub spared: Vec<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,7 +102,7 @@ impl SeriesSpec {
     /// As the catalog has it.
     pub(crate) fn as_recorded(&self) -> Self {
         let plan = if self.is_chain { self.plan.clone() } else { String::new() };
-        Self { name: self.name.clone(), plan, ..*self }
+        Self { name: self.name.clone(), plan, spared: Vec::new(), ..*self }
     }
 
     /// Whether the two ask for the same members, at whatever attempt.
@@ -140,6 +143,9 @@ impl Member {
     /// One that could not even be made into a job. No job has the number 0.
     pub const REFUSED: Self =
         Self { job: JobId(0), outcome: Some(JobState::NotCertified), is_deleted: true, has_extract: true };
+    /// One whose answer is [kept elsewhere](SeriesSpec::spared).
+    pub const SPARED: Self = Self { outcome: Some(JobState::Converged), has_extract: false, ..Self::REFUSED };
+
     /// Whether it was certified, and its result or an extract of it is still there.
     pub fn has_answer(&self) -> bool {
         self.is_certified() && (!self.is_deleted || self.has_extract)

@@ -16,7 +16,7 @@ use super::{
     requests::Answer,
     sites::Sites,
 };
-use crate::{Catalog, Event, Guess, JobId, JobRecord, JobSpec, ModelId, Rhs, Time};
+use crate::{Catalog, Event, Guess, JobId, JobRecord, JobSpec, ModelId, Refusal, Rhs, Time};
 
 impl Coordinator {
     pub(super) fn relocate_jobs(&mut self, sites: &Sites) {
@@ -24,11 +24,25 @@ impl Coordinator {
             return;
         }
         let free = self.ledger.wanted.jobs.values().filter(|job| self.may_move(job) && !self.has_own_vectors(job));
-        for (job, twin) in Vec::from_iter(free.filter_map(|job| Some((job.id, self.refuge(job.model, sites)?)))) {
+        let moves = free.filter_map(|job| {
+            let twin = self.refuge(job.model, sites)?;
+            self.check_room_on(twin, job, sites).ok().map(|()| (job.id, twin))
+        });
+        for (job, twin) in Vec::from_iter(moves) {
             if self.ledger.has_room() {
                 self.relocate(job, twin);
             }
         }
+    }
+
+    /// A twin was admitted for the usual method only. A job that it cannot hold must stay, to resume if its site returns.
+    fn check_room_on(&self, twin: ModelId, job: &JobRecord, sites: &Sites) -> Result<(), Refusal> {
+        let layout = &self.ledger.wanted.layouts[&twin];
+        job.options.method.map_or(Ok(()), |method| sites.check_room_for_job(layout, method, self.copies))
+    }
+
+    pub(super) fn lacks_room_to_move(&self, job: &JobRecord, sites: &Sites) -> bool {
+        self.refuge(job.model, sites).is_some_and(|twin| self.check_room_on(twin, job, sites).is_err())
     }
 
     /// Whether it could go on without its site, given its own vectors. It cannot if its equations or its tolerance depend on
@@ -63,6 +77,7 @@ impl Coordinator {
             let verdict = draft.wait.check(now, sites, &layout, &draft.needs, self.copies);
             return verdict.map(|()| None).inspect_err(|_| self.drafts.give_up(|draft| draft.record.id == id));
         }
+        self.check_room_on(repeat.model, &self.ledger.wanted.jobs[&id], sites)?;
         let mut record =
             JobRecord { model: repeat.model, guess: None, ..JobRecord::clone(&self.ledger.wanted.jobs[&id]) };
         let manifests = self.uploads_of(repeat, &layout)?;

@@ -24,7 +24,7 @@ impl Coordinator {
     pub(super) fn begin_series(&mut self, spec: &SeriesSpec) -> Answer {
         check_spec(spec)?;
         self.model(spec.model)?;
-        let (plan, spec) = (&spec.plan, &spec.as_recorded());
+        let (plan, spared, spec) = (&spec.plan, &spec.spared, &spec.as_recorded());
         let former = self.ledger.wanted.series.values().find(|series| series.spec.name == spec.name).cloned();
         if let Some(start) = spec.start.filter(|_| former.is_none()) {
             if !self.ledger.has_at_hand(start.job) {
@@ -51,6 +51,9 @@ impl Coordinator {
             _ => (SeriesId(self.ledger.take_number()), Vec::new()),
         };
         members.resize(spec.length as usize, None);
+        for &index in spared.iter().filter(|&&index| index < spec.length && !spec.is_chain) {
+            members[index as usize].get_or_insert(Member::SPARED);
+        }
         let record =
             SeriesRecord { id, spec: spec.clone(), state: SeriesState::Running, note: None, members, moved_to: None };
         self.ledger.count_bytes(record.most_stored_bytes());

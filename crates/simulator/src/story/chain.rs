@@ -23,8 +23,16 @@ pub(super) async fn step_through(simulation: &Simulation, mut dice: Dice) -> Res
     client.await_cluster().await?;
     let steps = draw_steps(simulation, &client, &mut dice).await?;
     let (model, length) = (steps[0].0, steps.len() as u32);
-    let mut spec =
-        SeriesSpec { name: "run".into(), attempt: 0, model, plan: String::new(), length, is_chain: true, start: None };
+    let mut spec = SeriesSpec {
+        name: "run".into(),
+        attempt: 0,
+        model,
+        plan: String::new(),
+        length,
+        is_chain: true,
+        start: None,
+        spared: Vec::new(),
+    };
     let (feeders, discards) = (dice.pick(&[1, 1, 2]), dice.chance(0.5));
     let mut cancels_after = dice.chance(0.3).then(|| dice.count(0..=steps.len() - 1));
     let id = client.begin_series(&spec).await?.id;

@@ -20,6 +20,7 @@ impl Coordinator {
             return self.end(now, id, JobState::NotCertified, Some(why));
         }
         let may_move = self.job(id).is_some_and(|job| self.may_move(job));
+        let lacks_room = may_move && self.job(id).is_some_and(|job| self.lacks_room_to_move(job, sites));
         let sharers = self.runs.len() as u32;
         let Some(run) = self.runs.get_mut(&id) else { return };
         // Whatever a job does takes as many times longer as there are jobs to share the workers.
@@ -42,7 +43,8 @@ impl Coordinator {
         }
         let (state, message, missing) = match run.vigil.lasting_hold_up(now).cloned() {
             Some(HoldUp::Missing(blocks)) => {
-                (JobState::Paused, Some(advice_on(job, may_move, &blocks, sites.unreachable(&run.layout))), blocks)
+                let advice = advice_on(job, may_move, lacks_room, &blocks, sites.unreachable(&run.layout));
+                (JobState::Paused, Some(advice), blocks)
             }
             Some(HoldUp::Waiting(what)) => (JobState::Running, Some(what), Vec::new()),
             None if run.vigil.is_short_of_blocks() && job.state == JobState::Paused => {
@@ -83,6 +85,7 @@ impl Coordinator {
 fn advice_on(
     job: &JobRecord,
     may_move: bool,
+    lacks_room: bool,
     missing: &[freewheel_model::BlockId],
     silent_site: Option<&str>,
 ) -> String {
@@ -94,6 +97,12 @@ fn advice_on(
         return format!(
             "no copy of {} can be reached{remedy}. This job cannot move, since it or its series depends on earlier results. \
              If the site is gone for good, cancel it, and solve it or its series anew on the model loaded again",
+            name_blocks(missing)
+        );
+    } else if lacks_room {
+        return format!(
+            "no copy of {} can be reached{remedy}. The other sites have no room for this job by its method. Give them \
+             more workers, or cancel it and submit it without a method",
             name_blocks(missing)
         );
     } else if job.member.is_some() && job.is_time_step() {
