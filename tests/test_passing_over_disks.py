@@ -3,9 +3,13 @@
 import contextlib
 import json
 import os
+import shutil
+
+import pytest
 
 from backed_up_cluster import FORGOTTEN, BackedUp
 from lab import wait_until
+from open_bugs import Breach, promised
 from operated_cluster import contents
 
 AWAITING = "waiting for more machines to start"
@@ -71,3 +75,43 @@ def test_a_cluster_starts_without_one_machine_and_without_more_once_they_are_for
         )
         cluster.run("forget", "worker2").json()
         assert cluster.run("status", job).json()["state"] == "converged"
+
+
+def test_a_cluster_starts_with_most_of_a_sites_machines_and_until_then_does_not_blame_etcd(tmp_path):
+    with BackedUp(tmp_path, "--sites=1", "--workers=5") as cluster:
+        cluster.run("load", "basin:side=20").json()
+        job = cluster.run("submit", "basin", "--wait").json()["id"]
+        cluster.stop(*cluster.workers)
+        cluster.start("worker0"), cluster.start("worker1")
+        wait_until(lambda: "is ready at" in cluster.log("worker0"), "it to start")
+        wait_until(lambda: b"`freewheel forget`" in cluster.call("GET", f"/v1/jobs/{job}")[1], "a refusal that helps")
+        cluster.start("worker2")
+        assert cluster.run("status", job).json()["state"] == "converged"
+
+
+@pytest.mark.xfail(raises=Breach, strict=True, reason="X9: it follows a worker that was down and accepts the backup")
+def test_a_worker_whose_disk_was_sick_takes_nothing_back_on_the_word_of_a_site_that_was_down(tmp_path):
+    with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
+        cluster.run("drain", "worker2").json()
+        cluster.stop("worker2")
+        cluster.run("load", "basin:side=20").json()
+        job = cluster.run("submit", "basin", "--wait").json()["id"]
+        shutil.rmtree(cluster.data("worker2"))
+        cluster.start("worker2", site="far")
+        wait_until(lambda: "leading site far" in cluster.log("worker2"), "the other site to join")
+        cluster.stop("worker2")
+        draft = sicken_lineage(cluster, "worker1", os.mkfifo)
+        cluster.back_up()
+        cluster.run("delete", "--job", job).json()
+
+        cluster.stop(*cluster.workers)
+        draft.unlink()
+        cluster.restore()
+        cluster.start("worker2", site="far")
+        worker = cluster.start("worker1")
+        wait_until(
+            lambda: worker.poll() or cluster.answer(f"/v1/jobs/{job}", cluster.apis[1]) == 200,
+            "it to stop or to answer",
+        )
+        with promised():
+            assert FORGOTTEN in cluster.log("worker1")

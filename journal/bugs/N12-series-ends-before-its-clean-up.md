@@ -14,4 +14,5 @@ The first test needs luck to fail. The second leaves such a model by deleting it
 
 **Cost.** One read of the models at the end of a simulation. The model of a step whose job somebody has deleted goes then too.
 
-**Attempt to break it.** An independent review only read the first fix. The feeder looks again every 50 ms, and a clean-up that has failed is not under way, so the wait ends when the clean-up does. It found nothing beyond the model that a coordinator's death left. The clean-up for that came later, and has not been tried.
+**Attempt to break it.** An independent review only read the first fix. The feeder looks again every 50 ms, and a clean-up that has failed is not under way, so the wait ends when the clean-up does. It found nothing beyond the model that a coordinator's death left.
+Another tried the clean-up for that: it killed the coordinator nine times in three simulations of 24 steps of different lengths. Each ended with 0, and left only the base model and the last step's. The kills were not aimed between the two deletions.

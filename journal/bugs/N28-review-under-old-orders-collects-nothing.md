@@ -12,4 +12,5 @@ Tests: `crates/simulator/src/story/scenes/repair.rs::what_could_not_be_collected
 
 **Cost.** One more round of the archive in that case.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review only read it, looking for a review that repeats itself for ever on a busy cluster. The lineage that a worker compares moves only with its orders, not with what it tells clients,
+so it asks for another round only after a restart or under stale orders, and once each time. It found nothing.

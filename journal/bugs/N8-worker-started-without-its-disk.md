@@ -23,4 +23,5 @@ A disk that is away cannot be told from one that was replaced, so the blocks are
 **Cost.** A worker whose disk was really replaced is not drained until what was lost before that is deleted or loaded again, or until it is stopped and forgotten. The label, the roster and the profile on the wire have new fields.
 A disk that comes back under another device number needs a restart of its workers, which the shipped unit does by itself.
 
-**Attempt to break it.** Nobody but its author has tried yet.
+**Attempt to break it.** An independent review tried drains that must still succeed: with a disk that was really replaced, beside an archive and a running job; with a damaged label; and after an upgrade from `9350df9`.
+Each ended with 0 within two seconds, and the result was verified. It found nothing.

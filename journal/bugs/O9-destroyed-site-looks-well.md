@@ -15,4 +15,5 @@ Both tests fail on `6996431`, and the review's reproduction finds the bug gone.
 
 **Cost.** A request for the losses reads the roster, and names its sites on the wire. The list holds about 260,000 blocks of absent sites, and leaves out the oldest results beyond that; a read of one still says that it is lost.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review forgot a site and restarted the rest of the cluster. Archived and recent results were all called lost, `fetch` and `verify` said so in about a second, and a model at another site was not named and was verified.
+When the forgotten workers returned with their disks, the losses went and a result was verified. It found nothing.

@@ -1,18 +1,22 @@
 # X9 A client heard of an end before any worker's disk had it
 
-Status: fixed
+Status: open
 
 Tests: `tests/test_backups.py::test_a_client_hears_of_nothing_that_no_workers_disk_has`, `crates/simulator/src/story/scenes/identity.rs::an_end_is_witnessed_only_once_it_is_on_every_disk`, `tests/test_backups.py::test_a_worker_whose_disk_was_sick_takes_back_nothing_that_a_client_was_told`,
 `tests/test_passing_over_disks.py::test_a_worker_that_was_not_waited_for_does_nothing_with_a_backup_until_others_have_started`, `tests/test_passing_over_disks.py::test_a_deletion_is_confirmed_though_no_disk_can_take_a_new_file`,
-`tests/test_passing_over_disks.py::test_a_cluster_starts_without_one_machine_and_without_more_once_they_are_forgotten`, `crates/simulator/src/story/scenes/identity.rs::a_worker_whose_disk_hung_waits_for_the_others_before_it_trusts_the_store`
+`tests/test_passing_over_disks.py::test_a_cluster_starts_without_one_machine_and_without_more_once_they_are_forgotten`, `crates/simulator/src/story/scenes/identity.rs::a_worker_whose_disk_hung_waits_for_the_others_before_it_trusts_the_store`,
+`tests/test_passing_over_disks.py::test_a_cluster_starts_with_most_of_a_sites_machines_and_until_then_does_not_blame_etcd`, `crates/simulator/src/story/scenes/identity.rs::nothing_is_witnessed_while_most_of_a_sites_disks_hang`,
+`tests/test_passing_over_disks.py::test_a_worker_whose_disk_was_sick_takes_nothing_back_on_the_word_of_a_site_that_was_down`
+
+The review's case is fixed. The last test is expected to fail, for the part that is left.
 
 **How it showed.** The workers died just after a client had heard `converged`. A backup from before the end was accepted, the result was deleted, and the job converged again with another vector.
 
 **Cause.** The client was answered as soon as etcd had the write. Nobody waited for the workers to write the lineage, and a write that failed was not tried again.
 
 **Fix.** A worker holds back every answer and every read of the catalog until the lineage in it is *witnessed*. Two rules meet, in `lead/witnesses.rs`.
-- Every worker that is well and in reach must have synced it, and two machines of each site. One will do if the site has only one up, or two and there are other sites. With no coordinator nothing new is told.
-- After a stop of the whole cluster, the coordinator trusts the store only once all but one of some site's machines have started, and two if there are other sites. One of them is a witness, and would have refused a backup instead.
+- Every worker that is well and in reach must have synced it, and half of each site's machines, or all but one of those that are up. The only site of a cluster needs two, if two are up. With no coordinator nothing new is told.
+- After a stop of the whole cluster, the coordinator trusts the store only once more than half of some site's machines have started, or one if the cluster has only two. One of them is a witness, and would have refused a backup instead.
   Until then it writes nothing, nothing is deleted, and only `workers` and the losses are answered (`coordinator/trust.rs`). It need not wait if some worker has kept running, to whose count it then holds the store, or if all of a site's disks are new.
 
 A machine that joins is a confirmation, so that an older roster is refused. A disk that cannot make a file takes the lineage in place, in `lineage.spare`. A write that fails is tried again each second.
@@ -22,14 +26,27 @@ The fourth test fails on `6996431`, which has the first fix: the sick worker ans
 **Cost.** The first answer after each confirmation waits for a sync and one or two round trips between sites, for about a second if a worker has just hung, and for the next coordinator if there is none.
 With 40 ms between sites, a small `submit --wait` took a median of 0.43 s, against 0.28 s (12 jobs, twice in turn, on a loaded machine, before the second rule). Two messages more on the wire, in version 4.
 If too few disks of a site can be written, no request about the catalog is answered anywhere, until they are mended or their workers are stopped.
-A cluster that restarts with two machines missing at every site runs no job and answers nothing about jobs until they return or are forgotten. `doctor` still names the missing blocks.
+A cluster that restarts with half of the machines missing at every site runs no job and answers nothing about jobs until they return or are forgotten. `doctor` still names the missing blocks.
 In 15 of the simulator's first 1,000 storms, the new wait kept the cluster from going on. Six were traced: machines had been destroyed, and no worker was left that had had orders. Its operator now forgets such machines after 8 s of that.
 
-**What cannot be had.** A worker that was down or cut off can still accept a backup, as docs/guarantees.md says, and one whose disk was sick then follows it. The two see exactly what they would if the witnesses had died, when they must go on.
-The same holds of a machine that was added while the disk was already sick, with a backup from before that. The witnesses still refuse, and keep their copies.
+**What is left.** A worker that was down or cut off can still accept a backup, as docs/guarantees.md says. But one whose disk was sick then follows it, which no limit excuses: it answers from the backup, and by reading it deletes what that lacks.
+The witnesses still refuse, and keep their copies. It takes a restored etcd, a sick disk, and no witness among the first to start, who are one of these:
+a site that was down; a site's workers with new disks; or most of the sick worker's own site, if about half of it was down (one of three will do where there are other sites).
+The same holds of a machine that was added while the disk was already sick, with a backup from before that.
+
+This is not shown to be impossible. Those workers see what they would if the witnesses had died, but no promise makes them go on when several have.
+Still to be tried: a site that has restarted deletes nothing until most of its own machines are back. That would save the copies in the first case. To hold back its answers too would leave a site of two unreadable with one machine down.
 
 **Attempt to break it.** An independent review broke the first fix, which had neither the least number of machines nor the second rule, and took a worker's own disk as enough after a second. It hung one disk, and then made all fail.
-Both times a deletion was confirmed, and a worker then served the job from a backup. Those are the third test. Nobody but its author has tried the second fix yet.
+Both times a deletion was confirmed, and a worker then served the job from a backup. Those are the third test.
 A first form of the second rule had nobody coordinate meanwhile. A scene showed that nobody could then learn what was missing.
 A mark that a refusing worker leaves in etcd was not made: one that had run on a backup would have stopped the true cluster with it.
 The new messages moved which play of `a_job_that_has_lost_a_block_of_the_vector_to_be_polished_goes_back_to_its_method` reaches its case, so it goes on to further seeds until one does. It judges the same twelve plays and every further one, and fails if none reaches the case, so it asks as much of the system.
+
+Another independent review tried the second fix on real processes: `cluster down` and `up`, a restart with one of two machines, without a whole site, after two drains and after `forget`, an upgrade from `9350df9`, and both disks of one site of two hung. It found three things.
+- Both waits were reported as "no majority of etcd answers", by `status`, `submit` and `doctor`, which might lead an operator to restore a sound etcd. The refusal now names the real cause and its cures.
+- The restart needed all but one of some site's machines, so by reading two dead ones at each site kept a cluster of any size from starting. Most will now do, and half must witness. That widens what is left at a site of five or more, of which about half is down.
+- The part that is left, which this page had called impossible to prevent while calling the bug fixed. The limits in docs/guarantees.md now state only the wait, which costs availability and excuses no worker.
+
+A site whose disks all hang still keeps every site from answering, until its workers are stopped. It could start alone, so it cannot be passed over.
+The review also read the changed tests. The queue's scene has the same seeds and assertions. The simulator's operator forgets only machines that are gone for good, and only while nobody writes, so it excuses that wait and no other.

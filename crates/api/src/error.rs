@@ -97,7 +97,9 @@ impl From<Refusal> for Error {
             Refusal::TooLarge(_) => ErrorKind::TooLarge,
             Refusal::Defect(_) => ErrorKind::Defect,
             Refusal::UploadExpired => ErrorKind::UploadExpired,
-            Refusal::Unavailable | Refusal::OutOfReach(_) | Refusal::ManifestWanted(_) => ErrorKind::Unavailable,
+            Refusal::Unavailable | Refusal::Unwitnessed | Refusal::OutOfReach(_) | Refusal::ManifestWanted(_) => {
+                ErrorKind::Unavailable
+            }
         };
         Self::new(kind, refusal)
     }

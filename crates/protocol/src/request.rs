@@ -245,6 +245,13 @@ pub enum Refusal {
     /// The dataset is gone for good, so no other worker need be asked for it.
     #[error("the job or the model that was being read has been deleted")]
     Deleted,
+    /// As `Unavailable`, but the store has answered: it is the workers' disks that are waited for.
+    #[error(
+        "etcd answers, but too few workers have confirmed that their disks have what it says; it is safe to ask again. \
+         If this lasts, see `freewheel workers`: start the silent ones or `freewheel forget` them, and stop those whose \
+         disks are sick"
+    )]
+    Unwitnessed,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -106,8 +106,7 @@ impl Gateway {
 
     /// The same for several prefixes, all at one revision.
     pub(super) async fn read_together(&self, prefixes: Vec<String>) -> Result<Catalog> {
-        let read = tokio::time::timeout(PATIENCE, self.handle.read(prefixes)).await;
-        read.unwrap_or(Err(Refusal::Unavailable)).map_err(|refusal| match refusal {
+        self.handle.read(prefixes, PATIENCE).await.map_err(|refusal| match refusal {
             Refusal::Unavailable => Error::unavailable("no majority of etcd answers, and an old answer might be wrong"),
             refusal => refusal.into(),
         })

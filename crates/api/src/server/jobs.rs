@@ -130,7 +130,9 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
     if let Some(Ok(spec)) = gateway.models.get(&submission.model).map(|model| spec(submission.clone(), &model)) {
         match gateway.handle.request(Request::Submit(spec), PATIENCE).await {
             Ok(Reply::Job(job)) => return Ok(Job::from(&*job)),
-            Err(refusal @ (Refusal::Unavailable | Refusal::Storage(_) | Refusal::UploadExpired)) => {
+            Err(
+                refusal @ (Refusal::Unavailable | Refusal::Unwitnessed | Refusal::Storage(_) | Refusal::UploadExpired),
+            ) => {
                 return Err(refusal.into());
             }
             _ => {}

@@ -14,7 +14,7 @@ use freewheel_protocol::{
 };
 use tokio::{
     sync::{mpsc, oneshot, watch},
-    time::timeout,
+    time::{Instant, timeout, timeout_at},
 };
 
 use super::{
@@ -86,16 +86,17 @@ impl Handle {
     /// The records under these key prefixes, read linearizably and all at one revision.
     ///
     /// A store that has forgotten something of which this worker knew when it asked ends the worker.
-    pub async fn read(&self, mut prefixes: Vec<String>) -> Result<Catalog, Refusal> {
-        let shelf = &self.0.services.shelf;
+    pub async fn read(&self, mut prefixes: Vec<String>, patience: Duration) -> Result<Catalog, Refusal> {
+        let (shelf, deadline) = (&self.0.services.shelf, Instant::now() + patience);
         let known = shelf.lineage();
         prefixes.push(keys::LINEAGE.into());
-        let catalog = self.read_catalog(Transaction { reads: prefixes, ..Transaction::default() }).await?;
+        let read = self.read_catalog(Transaction { reads: prefixes, ..Transaction::default() });
+        let catalog = timeout_at(deadline, read).await.unwrap_or(Err(Refusal::Unavailable))?;
         if !catalog.lineage.includes(&known) || shelf.remember(catalog.lineage.clone()).is_err() {
             self.0.commands.send(Command::Fail(Error::StoreRolledBack)).ok();
             return Err(Refusal::Unavailable);
         }
-        self.await_witnesses().await.map(|()| catalog)
+        timeout_at(deadline, self.await_witnesses()).await.unwrap_or(Err(Refusal::Unwitnessed)).map(|()| catalog)
     }
 
     /// The same as the nearest member of etcd has them, which may be out of date but takes no trip between sites.

@@ -17,7 +17,7 @@ impl Handle {
         if matches!(self.0.services.store, Store::Memory(_)) || witnessed.load(Relaxed) >= count {
             return Ok(());
         }
-        self.ask(Request::Witness(count), LONGEST_WAIT).await?;
+        self.ask(Request::Witness(count), LONGEST_WAIT).await.map_err(|_| Refusal::Unwitnessed)?;
         witnessed.fetch_max(count, Relaxed);
         Ok(())
     }

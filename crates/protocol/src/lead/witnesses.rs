@@ -29,7 +29,7 @@ impl Lead {
         post.tell(coordinator, Notice::SiteWitnessed(SiteWitnessed { synced, heard, vouches }));
     }
 
-    /// How many confirmations are on every disk that is well, and on two machines.
+    /// How many confirmations are on every disk that is well, and on so many machines that no restart can miss them all.
     fn synced_enough(&self, is_only_site: bool, post: &Post) -> u64 {
         let is_prompt = |id: WorkerId| {
             let pulse = post.heard(id).and_then(|heard| heard.pulse.as_ref());
@@ -45,16 +45,22 @@ impl Lead {
         }
         let mut counts = Vec::from_iter(machines.into_values());
         counts.sort_by_key(|&count| Reverse(count));
-        // Of a pair one will do where there are other sites, since the other may not then start alone.
-        let enough = if counts.len() > 2 || is_only_site { 2.min(counts.len()) } else { 1 };
+        let enrolled = self.attendance.roster().map_or(0, |roster| BTreeSet::from_iter(roster.values()).len());
+        let enough = match counts.len() {
+            // One sick machine is not waited for, however many are down.
+            up @ 3.. => enrolled.max(up).div_ceil(2).min(up - 1),
+            up if is_only_site => up,
+            // Of a pair one will do where there are other sites, since the other may not then start alone.
+            _ => 1,
+        };
         on_well_disks.min(counts[enough - 1])
     }
 
-    /// Whether all but one of the machines on the roster are here, and two if there are other sites.
+    /// Whether most of the machines on the roster are here, or one of a pair if there is no other site.
     fn has_enough_machines(&self, is_only_site: bool) -> bool {
         let Some(roster) = self.attendance.roster() else { return false };
         let here = roster.iter().filter(|(id, _)| self.members.alive.contains_key(id));
         let (present, all) = (BTreeSet::from_iter(here.map(|(_, it)| it)), BTreeSet::from_iter(roster.values()));
-        all.len() - present.len() <= usize::from(present.len() > 1 || is_only_site)
+        2 * present.len() > all.len() || all.len() - present.len() <= usize::from(is_only_site)
     }
 }

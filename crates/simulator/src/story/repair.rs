@@ -70,8 +70,6 @@ pub(super) async fn lose_a_machine(simulation: &Simulation, client: &Client, mut
         victims.iter().for_each(|&node| destroy(simulation, node, true));
     }
     client.cancel(endless).await?;
-    // Plain sweeps barely move a basin, and may be given up. A retrial could not tell why, since its user cancels them.
-    simulation.auditor().setbacks.retain(|(key, _), _| key != "endless");
     Ok(())
 }
 

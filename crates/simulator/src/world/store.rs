@@ -58,7 +58,7 @@ impl World {
         }
     }
 
-    /// After a stop of the whole cluster, nothing is written while two machines of each site are missing.
+    /// After a stop of the whole cluster, nothing is written while each site lacks half of its machines.
     pub(super) fn forget_the_retired_if_they_are_awaited(&mut self) {
         let (claimant, seen_at) = self.store.reign;
         if claimant.is_some_and(|(node, life)| self.life(node) == Some(life)) {

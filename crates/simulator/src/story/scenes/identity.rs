@@ -87,6 +87,30 @@ fn a_worker_whose_disk_hung_waits_for_the_others_before_it_trusts_the_store() {
     }
 }
 
+/// Most of a site's machines may start the cluster by themselves.
+#[test]
+fn nothing_is_witnessed_while_most_of_a_sites_disks_hang() {
+    play(0..2, &[5], async |simulation, client, _| {
+        let cube = problem(simulation, "cube:side=4,seed=1", 3);
+        let job = see_certified(client, submit(client, &order("deleted", &cube)).await?).await?;
+        let never = simulation.now() + Duration::from_secs(1000);
+        let hang = |node| simulation.world()[Node(node)].disk.stalled_until = never;
+        let witness = || Request::Witness(catalog(simulation).lineage.confirmations());
+        (0..2).for_each(hang);
+        client.delete_job(job.id).await?;
+        assert!(client.ask(witness()).await?.is_ok());
+        assert!(simulation.now() < Duration::from_secs(20), "two disks of five were waited for");
+
+        hang(2);
+        client.delete_model(job.model).await?;
+        let until = simulation.now() + Duration::from_secs(10);
+        while simulation.now() < until {
+            assert!(client.ask_once(witness()).await?.is_err(), "two disks of five were enough");
+        }
+        Ok(())
+    });
+}
+
 #[test]
 fn blobs_of_another_history_are_not_taken_for_what_a_recipe_makes() {
     play(0..4, &[2], async |simulation, client, _| {
