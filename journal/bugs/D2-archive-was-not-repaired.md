@@ -26,3 +26,6 @@ and after the first 5 the site may not say that they are until they are. Planted
 
 **Attempt to break it.** An independent review ran both reproductions again, and the outside check's `archive` scenario on seed 27010817, which lost results before, and on two new seeds. All were clean.
 It also drained both leads of two sites under a running batch, with an archive that `9350df9` had begun, and found every result on two other machines. It read the curator for a dataset that could go unseen, and found none.
+
+`--repair` at first excused its endless job from the rule that no fault may make a job give up, since seed 81 had given it up as stalled after a disk hung, before [K1](K1-bad-link-steps-a-job-down.md) and K2 were fixed.
+An independent review took that excuse out. Seeds 0 to 399 are clean without it, 81 among them. The play has moved since, so that does not show why it stalled then.

@@ -93,6 +93,8 @@ fn nothing_is_witnessed_while_most_of_a_sites_disks_hang() {
     play(0..2, &[5], async |simulation, client, _| {
         let cube = problem(simulation, "cube:side=4,seed=1", 3);
         let job = see_certified(client, submit(client, &order("deleted", &cube)).await?).await?;
+        // A simulated disk shows no wait if a write from before its hang ends meanwhile.
+        simulation.sleep(Duration::from_secs(1)).await;
         let never = simulation.now() + Duration::from_secs(1000);
         let hang = |node| simulation.world()[Node(node)].disk.stalled_until = never;
         let witness = || Request::Witness(catalog(simulation).lineage.confirmations());
