@@ -99,14 +99,18 @@ class Problem:
             is_held[reached] = True
         is_held[upper[~falls]] = True
         np.minimum.at(level, upper[falls], ground.top[lower[falls]])
+        outlets = np.fmin(ground.bottom, self.stresses.fixed_heads)
         for kind, table in self.stresses.tables.items():
             cells = table[:, 0].astype(int)
-            if kind == "general_heads":
-                is_held[cells] = True
-            elif kind in ("rivers", "drains"):
-                np.minimum.at(level, cells, table[:, 1])
+            is_held[cells] |= kind == "general_heads"
+            if kind in ("general_heads", "rivers", "drains"):
+                np.minimum.at(outlets, cells, table[:, 1])
             elif kind == "evapotranspiration":
-                np.minimum.at(level, cells, table[:, 1] - table[:, 3])
+                np.minimum.at(outlets, cells, table[:, 1] - table[:, 3])
+        above, below = upper[~falls], lower[~falls]
+        while (outlets[above] < outlets[below]).any():
+            np.minimum.at(outlets, below, outlets[above])
+        level = np.minimum(level, outlets)
         conductance = 1e-6 * np.minimum(*ground.k[:2]) * (ground.top - ground.bottom)
         return np.where(is_held, 0, conductance * np.maximum(level - heads, 0))
 

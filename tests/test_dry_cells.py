@@ -95,6 +95,30 @@ def test_the_error_is_bounded_in_a_dry_ridge_too(tmp_path):
     assert heads == pytest.approx([80] * 5 + [100] * 3 + [40] * 2, abs=2e-3)
 
 
+@pytest.mark.parametrize("formulation", ["newton", "standard"])
+@pytest.mark.parametrize("convertible", [0, 1])
+def test_dry_gravel_gives_no_water_to_rock_that_lies_under_the_same_cell(tmp_path, formulation, convertible):
+    """The only water is that of a fixed head of 40 m, far under the gravel's bottom."""
+    rock = [1, 120, 0, 2500, 1e-4, 1e-4, 1e-4, convertible]
+    cover, gravel = [1, 150, 120, 5000, 1, 1, 1, 1], [1, 120, 100, 2500, 1000, 1000, 1000, 1]
+    cells = [cover + [np.nan, 60], gravel + [np.nan, 60], rock + [np.nan, 60], rock + [40, 40]]
+    faces = [[0, 1, 2, 2500, 15, 10, 0], [0, 2, 2, 2500, 15, 60, 0], [2, 3, 1, 50, 25, 25, 0]]
+    np.savez(tmp_path / "aquifer.npz", cells=cells, faces=faces, formulation=formulation)
+    assert freewheel.solve(tmp_path, atol=1e-8, rtol=0).x == pytest.approx(40, abs=1e-3)
+
+
+@pytest.mark.parametrize("is_newton", [False, True])
+def test_roots_that_reach_under_a_dry_hill_find_no_water_there(is_newton):
+    """So they draw its heads down to where they end."""
+    model = xr.Dataset(coords={"layer": [1, 2], "y": [0.0, 50.0], "x": 50.0 * np.arange(4)})
+    hill = model.x > 0
+    model = model.assign(top=20.0, bottom=xr.where(hill | (model.layer == 1), 20.0 - model.layer, 0.0), k=1000.0)
+    model = model.assign(fixed_head=xr.where(hill | (model.layer == 1), np.nan, 10.0), convertible=True)
+    roots = dict(evapotranspiration_surface=20.0, evapotranspiration_depth=5.0, upstream_weighting=is_newton)
+    model = model.assign(evapotranspiration_rate=xr.where(hill, 1e-6, np.nan), **roots)
+    assert layered.solve(model, progress=False)["head"].sel(x=slice(50, None)).values == pytest.approx(15, abs=0.05)
+
+
 @pytest.mark.parametrize("seed", [255, 364])
 def test_a_film_of_water_on_high_ground_is_not_taken_for_divergence(seed):
     """At 3,000 m one rounding of a head is deeper than what a sealed cell keeps."""

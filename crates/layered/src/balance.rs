@@ -1,5 +1,7 @@
 //! Describes one cell of a window to the assembler, which makes its equation.
 
+use std::convert::Infallible;
+
 use freewheel_model::{
     Result, Stencil,
     groundwater::{self, Balance, Face, Flaw, Storage, Stress},
@@ -17,6 +19,9 @@ impl Window<'_> {
             #[inline(always)]
             |axis, step| self.neighbour(cell, &own, axis, step),
         );
+        if balance.may_need_support() {
+            self.tell_of_outlets_above(cell, balance);
+        }
         let made = self.meet_stresses(cell, &own, balance).and_then(|()| balance.end_layered(stencil));
         if balance.is_isolated() {
             balance.hold_if_isolated(self.initial_head(cell).unwrap_or(0.0));
@@ -51,27 +56,53 @@ impl Window<'_> {
         Some((face, other))
     }
 
-    #[inline]
-    fn meet_stresses(&self, cell: Cell, own: &groundwater::Cell, balance: &mut Balance) -> Result<(), Flaw> {
+    fn tell_of_outlets_above(&self, [row, column, layer]: Cell, balance: &mut Balance) {
+        let above = (0..layer).rev().map(|layer| [row, column, layer]).filter(|&it| !self.ground.is_passed_through(it));
+        for (cell, ground) in above.map_while(|cell| Some((cell, self.ground.at(cell)?))) {
+            balance.keep_support_under(ground.fixed_head.unwrap_or(f64::INFINITY));
+            let Ok(()) = self.try_each_boundary::<Infallible>(cell, self.is_surface(cell), |stress| {
+                balance.keep_support_under(stress.draws_down_to());
+                Ok(())
+            });
+        }
+    }
+
+    #[inline(always)]
+    fn is_surface(&self, [row, column, layer]: Cell) -> bool {
+        !(0..layer).rev().any(|above| self.is_active([row, column, above]))
+    }
+
+    #[inline(always)]
+    fn try_each_boundary<E>(
+        &self,
+        cell: Cell,
+        is_surface: bool,
+        mut meet: impl FnMut(Stress) -> Result<(), E>,
+    ) -> Result<(), E> {
         let (fields, at) = (&self.fields, |field| self.at(field, cell));
         // The first variable of each kind of stress is NaN where there is none.
         let given = |field| Some(at(field)).filter(|value| !value.is_nan());
-        let [row, column, layer] = cell;
-        let is_surface = !(0..layer).rev().any(|above| self.is_active([row, column, above]));
         if let Some(rate) = given(&fields.evapotranspiration_rate).filter(|_| is_surface) {
             let (surface, depth) = (at(&fields.evapotranspiration_surface), at(&fields.evapotranspiration_depth));
-            balance.meet(Stress::Evapotranspiration { rate, surface, depth })?;
+            meet(Stress::Evapotranspiration { rate, surface, depth })?;
         }
         if let Some(stage) = given(&fields.river_stage) {
             let (conductance, bottom) = (at(&fields.river_conductance), at(&fields.river_bottom));
-            balance.meet(Stress::River { stage, conductance, bottom })?;
+            meet(Stress::River { stage, conductance, bottom })?;
         }
         if let Some(elevation) = given(&fields.drain_elevation) {
-            balance.meet(Stress::Drain { elevation, conductance: at(&fields.drain_conductance) })?;
+            meet(Stress::Drain { elevation, conductance: at(&fields.drain_conductance) })?;
         }
         if let Some(head) = given(&fields.general_head) {
-            balance.meet(Stress::GeneralHead { head, conductance: at(&fields.general_head_conductance) })?;
+            meet(Stress::GeneralHead { head, conductance: at(&fields.general_head_conductance) })?;
         }
+        Ok(())
+    }
+
+    #[inline]
+    fn meet_stresses(&self, cell: Cell, own: &groundwater::Cell, balance: &mut Balance) -> Result<(), Flaw> {
+        let (fields, at, is_surface) = (&self.fields, |field| self.at(field, cell), self.is_surface(cell));
+        self.try_each_boundary(cell, is_surface, |stress| balance.meet(stress))?;
         if let Some(duration) = self.duration {
             balance.meet(Stress::Storage(Storage {
                 coefficient: at(&fields.specific_storage) * own.thickness(),
@@ -81,7 +112,7 @@ impl Window<'_> {
             }))?;
         }
         // Recharge and wells come last, which is where an `Intake` puts another night's.
-        if let Some(rate) = given(&fields.recharge).filter(|_| is_surface) {
+        if let Some(rate) = Some(at(&fields.recharge)).filter(|rate| is_surface && !rate.is_nan()) {
             balance.meet(Stress::Recharge { rate })?;
         }
         self.wells.get(&cell).into_iter().flatten().try_for_each(|&rate| balance.meet(Stress::Well { rate }))

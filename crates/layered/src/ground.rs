@@ -24,7 +24,7 @@ struct Packed {
     is_passed_through: bool,
     is_convertible: bool,
     leaks_when_dry: bool,
-    is_under_confined: bool,
+    is_tied_to_confined: bool,
 }
 
 impl<'a> Ground<'a> {
@@ -94,18 +94,19 @@ impl<'a> Ground<'a> {
 fn mark_column(column: &mut [Packed], top_layer_leaks: bool) {
     let is_confined = |cell: &Packed| cell.is_active && !cell.is_convertible;
     column[0].leaks_when_dry = top_layer_leaks && column.get(1).is_some_and(is_confined);
-    let mut is_under_confined = false;
+    let mut is_tied_to_confined = false;
     for cell in column.iter_mut().filter(|cell| !cell.is_passed_through) {
-        cell.is_under_confined = is_under_confined;
-        is_under_confined = is_confined(cell) || (is_under_confined && cell.is_active);
+        cell.is_tied_to_confined = is_tied_to_confined;
+        is_tied_to_confined = is_confined(cell) || (is_tied_to_confined && cell.is_active);
     }
 }
 
 impl Packed {
     #[inline(always)]
     fn unpack(&self, [height, width]: [f64; 2]) -> groundwater::Cell {
-        let Self { top, bottom, k, k_vertical, fixed_head, is_convertible, leaks_when_dry, is_under_confined, .. } =
-            *self;
+        let Self {
+            top, bottom, k, k_vertical, fixed_head, is_convertible, leaks_when_dry, is_tied_to_confined, ..
+        } = *self;
         let fixed_head = Some(fixed_head).filter(|head| !head.is_nan());
         groundwater::Cell {
             top,
@@ -114,7 +115,7 @@ impl Packed {
             k: [k, k, k_vertical],
             is_convertible,
             leaks_when_dry,
-            is_under_confined,
+            is_tied_to_confined,
             fixed_head,
         }
     }

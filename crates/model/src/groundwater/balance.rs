@@ -35,6 +35,8 @@ pub struct Balance {
     is_tied_beneath: bool,
     /// Where the cell is held if it is joined to nothing.
     level: f64,
+    /// The lowest level at which water can leave the cells that its top leads to.
+    lowest_outlet: f64,
 }
 
 impl Balance {
@@ -51,6 +53,7 @@ impl Balance {
         self.terms.clear();
         self.sources.clear();
         (self.cell, self.diagonal, self.is_tied_beneath, self.level) = (cell, 0.0, false, 0.0);
+        self.lowest_outlet = f64::INFINITY;
     }
 
     /// Begins a cell that takes no part. Where it has a row at all, that holds it at 0.
@@ -172,6 +175,22 @@ impl Balance {
     #[inline]
     pub fn hold_if_isolated(&mut self, level: f64) {
         self.level = level;
+    }
+
+    /// Whether, with the faces that it has crossed, no other cell defines its head when it is dry.
+    #[inline]
+    pub fn may_need_support(&self) -> bool {
+        let is_tied = self.cell.is_tied_to_confined && self.formulation != Formulation::Perched;
+        self.cell.extent().seals && !self.is_tied_beneath && !is_tied
+    }
+
+    /// Tells it of a level down to which a cell that is tied to it through tops and bottoms can lose water. A support that
+    /// stood any higher would feed that outlet from nowhere. Water that falls freely ties no cells.
+    #[inline]
+    pub fn keep_support_under(&mut self, outlet: f64) {
+        if self.formulation != Formulation::Perched && outlet.is_finite() {
+            self.lowest_outlet = self.lowest_outlet.min(outlet);
+        }
     }
 
     /// Ends a cell of a layered grid, and completes its stencil.
@@ -311,12 +330,11 @@ impl Balance {
 
     /// What holds the cell's head when it is dry, if nothing else does. At its level the cell gives no water to anything.
     fn support(&self) -> Option<Term> {
-        let (cell, falls) = (self.cell, self.formulation == Formulation::Perched);
-        if !cell.extent().seals || self.is_tied_beneath || (cell.is_under_confined && !falls) {
+        if !self.may_need_support() {
             return None;
         }
-        let slack = if self.formulation == Formulation::Newton { 0.0 } else { SLACK };
-        let mut level = cell.bottom - slack * cell.thickness();
+        let (cell, slack) = (self.cell, if self.formulation == Formulation::Newton { 0.0 } else { SLACK });
+        let mut level = self.lowest_outlet.min(cell.bottom - slack * cell.thickness());
         for &(_, term) in &self.terms {
             level = level.min(match term {
                 Term::Boundary { conductance: 0.0, .. } => continue,

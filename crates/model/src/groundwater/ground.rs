@@ -13,8 +13,8 @@ pub struct Cell {
     pub is_convertible: bool,
     /// Whether it keeps a millionth of its thickness when dry, as the province's stated equations have it. Otherwise it seals.
     pub leaks_when_dry: bool,
-    /// Whether a chain of faces leads straight up from it to a confined cell.
-    pub is_under_confined: bool,
+    /// Whether a chain of tops and bottoms leads from it to a confined cell. It matters only in a cell with none beneath it.
+    pub is_tied_to_confined: bool,
     pub fixed_head: Option<f64>,
 }
 

@@ -84,6 +84,17 @@ impl Stress {
         }
     }
 
+    /// The lowest level to which it could draw a dry cell's head, or +∞. Wells fail before that.
+    pub fn draws_down_to(&self) -> f64 {
+        match *self {
+            Self::River { stage: level, .. }
+            | Self::Drain { elevation: level, .. }
+            | Self::GeneralHead { head: level, .. } => level,
+            Self::Evapotranspiration { surface, depth, .. } => surface - depth,
+            Self::Recharge { .. } | Self::Well { .. } | Self::Storage(_) => f64::INFINITY,
+        }
+    }
+
     /// The error says what its values must be.
     #[inline]
     pub(super) fn check(&self) -> Result<(), &'static str> {

@@ -25,6 +25,8 @@ pub struct Unstructured {
     connections: Vec<Connection>,
     /// In order of cell.
     stresses: Vec<(usize, Stress)>,
+    /// For each cell, the lowest level at which water can leave its [stack](mark_stacks).
+    outlets: Vec<f64>,
 }
 
 /// Where the water goes at some heads.
@@ -72,8 +74,8 @@ impl Unstructured {
             |&it: &Connection| [it, Connection { cells: [it.cells[1], it.cells[0]], face: it.face.reversed() }];
         let mut connections = Vec::from_iter(connections.iter().filter(is_open).flat_map(both_sides));
         connections.sort_by_key(|connection| connection.cells);
-        mark_what_is_under_confined(&mut cells, &connections);
-        let mut aquifer = Self { formulation, cells, connections, stresses };
+        let outlets = mark_stacks(&mut cells, &connections, &stresses);
+        let mut aquifer = Self { formulation, cells, connections, stresses, outlets };
         aquifer.hold_what_is_adrift(initial_heads)?;
         Ok(aquifer)
     }
@@ -142,6 +144,7 @@ impl Unstructured {
                 Some(cell) => balance.begin(cell),
                 None => balance.begin_inactive(),
             }
+            balance.keep_support_under(self.outlets[index]);
             row.clear();
             while let Some(shared) = pairs.next_if(|shared| shared[0].cells[0] == index) {
                 let (other, faces) = (shared[0].cells[1], shared.iter().map(|connection| connection.face));
@@ -160,19 +163,30 @@ impl Unstructured {
     }
 }
 
-/// `connections` are in order of their cells.
-fn mark_what_is_under_confined(cells: &mut [Option<Cell>], connections: &[Connection]) {
-    let mut uppers = Vec::from_iter((0..cells.len()).filter(|&cell| cells[cell].is_some_and(|it| !it.is_convertible)));
-    while let Some(upper) = uppers.pop() {
-        let from = &connections[connections.partition_point(|it| it.cells[0] < upper)..];
-        for down in from.iter().take_while(|it| it.cells[0] == upper).filter(|it| it.face.direction == Direction::Below)
-        {
-            if let Some(lower) = cells[down.cells[1]].as_mut().filter(|it| it.is_convertible && !it.is_under_confined) {
-                lower.is_under_confined = true;
-                uppers.push(down.cells[1]);
-            }
-        }
+/// A *stack* is a group of cells that touch at tops and bottoms, through which even dry ones pass water. On a layered grid it is a
+/// column, but here a cell may lie on several. Tells each cell whether its stack has a confined one, and returns its stack's lowest outlet.
+fn mark_stacks(cells: &mut [Option<Cell>], connections: &[Connection], stresses: &[(usize, Stress)]) -> Vec<f64> {
+    let count = cells.len();
+    let (mut stacks, mut lowest, mut has_confined) =
+        (Forest::new(count), vec![f64::INFINITY; count], vec![false; count]);
+    for &Connection { cells: [upper, lower], .. } in
+        connections.iter().filter(|it| it.face.direction == Direction::Below)
+    {
+        stacks.join(upper, lower);
     }
+    for (index, cell) in cells.iter().enumerate() {
+        let (Some(cell), stack) = (cell, stacks.root(index)) else { continue };
+        lowest[stack] = lowest[stack].min(cell.bottom).min(cell.fixed_head.unwrap_or(f64::INFINITY));
+        has_confined[stack] |= !cell.is_convertible;
+    }
+    for &(cell, stress) in stresses {
+        let stack = stacks.root(cell);
+        lowest[stack] = lowest[stack].min(stress.draws_down_to());
+    }
+    for (index, cell) in cells.iter_mut().enumerate() {
+        cell.iter_mut().for_each(|cell| cell.is_tied_to_confined = has_confined[stacks.root(index)]);
+    }
+    (0..count).map(|cell| lowest[stacks.root(cell)]).collect()
 }
 
 fn refuse(cell: usize, flaw: Flaw) -> Error {

@@ -92,7 +92,7 @@ impl Coordinator {
             if manifest.len() != blocks {
                 return Err(Refusal::Invalid(format!("{} hashes were given for {blocks} blocks", manifest.len())));
             } else if self.manifest(dataset).is_some_and(|pinned| *pinned != manifest) {
-                return Err(name_is_taken(&name));
+                return Err(has_other_bytes(&name));
             }
         }
         let Some(load) = self.drafts.loads.get_mut(&id) else {
@@ -148,5 +148,13 @@ impl Coordinator {
 fn name_is_taken(name: &str) -> Refusal {
     Refusal::Conflict(format!(
         "the model called {name} has other data, or is cut differently; delete it, or choose another name"
+    ))
+}
+
+/// Only hashes are known here, and they do not tell other data from the same data that another version has assembled.
+fn has_other_bytes(name: &str) -> Refusal {
+    Refusal::Conflict(format!(
+        "the model called {name} has other data, or else an earlier version stored it, and made other rows of its dry cells, \
+         islands or closed parts. Load this under another name, and submit unfinished jobs there: the old model keeps its results"
     ))
 }
