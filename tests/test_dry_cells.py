@@ -1,5 +1,7 @@
 """No cell is ever taken out, so a dry one must neither carry water sideways nor give any that it has not got."""
 
+import shutil
+
 import numpy as np
 import pytest
 import xarray as xr
@@ -8,6 +10,7 @@ from flopy import mf6
 import freewheel
 from aquifer_trials import Ending, trial
 from freewheel import layered, modflow
+from lab.build import ROOT
 from open_bugs import Breach, promised
 
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
@@ -127,6 +130,13 @@ def test_a_film_of_water_on_high_ground_is_not_taken_for_divergence(seed):
 
 def test_a_step_that_blows_up_beside_sealed_cells_is_given_up():
     assert trial(264).ending == Ending.CERTIFIED
+
+
+@pytest.mark.xfail(raises=Breach, reason="N34: ponds that dry cells dam do not settle")
+def test_perched_ponds_of_gravel_on_tight_rock_are_certified(tmp_path):
+    shutil.copy(ROOT / "tests/data/perched-ponds.npz", tmp_path / "aquifer.npz")
+    with promised(freewheel.NotCertified):
+        freewheel.solve(tmp_path, time_limit_s=10, progress=False)
 
 
 def perched(folder, is_perched, ground, icelltype, heads):

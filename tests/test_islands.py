@@ -10,6 +10,7 @@ from scipy import ndimage
 
 import freewheel
 from freewheel import layered, series
+from open_bugs import Breach, promised
 from test_zarr import CELL, write
 
 
@@ -126,3 +127,12 @@ def test_a_pin_takes_no_water_and_gives_way_to_a_lake(connected, tmp_path):
     outcomes = series.scenarios(model, edits, cluster=connected, fetch=True)
     west, east, _ = islands_of(outcomes["lake"].x)
     assert west == pytest.approx(3, abs=1e-3) and east == pytest.approx(14, abs=0.5)
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.xfail(raises=Breach, strict=True, reason="N4: gauss-seidel takes no pin")
+def test_the_last_resort_leaves_an_island_at_its_initial_head_too(tmp_path):
+    store = write(with_islands(False), tmp_path / "m.zarr", encoding={"k": {}})
+    west, _, _ = islands_of(freewheel.solve(store, method="gauss-seidel", blocks=1).x)
+    with promised():
+        assert west == pytest.approx(20, abs=0.5)

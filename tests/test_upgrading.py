@@ -11,7 +11,7 @@ from lab import wait_until
 from lab.build import ROOT
 from operated_cluster import OperatedCluster, contents
 from stored_cluster import SCENARIOS, SIZE, STEPS, put_back
-from support import aquifer, relative_residual
+from support import aquifer, relative_residual, save_system
 
 FORMAT_2 = ROOT / "tests/data/format-2.zip"
 """Written by 9350df9."""
@@ -114,3 +114,15 @@ def test_a_worker_that_cannot_read_the_catalog_stops_and_says_so(cluster):
     cluster.stop(*cluster.workers)
     cluster.put(f"catalog/layout/{model:020}", LAYOUT_OF_55860E6)
     assert "use the build that wrote it" in cluster.refusal("worker0")
+
+
+def test_a_model_that_cannot_be_restored_is_left_as_it_is_and_the_cure_is_named(cluster, tmp_path):
+    """Other numbers in the same places stand for the rows that a later version makes: a cluster knows only their hashes."""
+    said = put_back(cluster, FORMAT_2)
+    cluster.up().json()
+    a, b = aquifer(8)
+    other = save_system(tmp_path / "matrix", 2 * a, b)
+    message = cluster.run("load", other, "--name", "matrix").json(2)["error"]["message"]
+    assert "an earlier version" in message and "another name" in message and "delete" not in message
+    cluster.run("load", other, "--name", "anew").json()
+    assert cluster.run("verify", said["jobs"][0]["id"]).json()["verified"]

@@ -28,4 +28,6 @@ The same coast at 1,520 m was still refused before that was allowed: one roundin
 A second review tried to pass under that 1%, at 1,500 m. Fifteen confined islands, pumped at 1 to 30 a day beside lakes of 1e10 to 1e15, were all called inconsistent. Of twelve with a water table none was certified, but they had only 3 s; two of them were given 25 s, and one was then still running.
 A sound valley with a boundary of 1e11 to 1e13 was within 4e-9 m of its heads under a fixed one. At 1e14 and 1e15 it was not certified.
 A third review, by reading, saw that the 5% is of the whole model, so that only the solver's own path keeps a small well on an island from passing under it. Of 48 such islands, given 4 s each, none was certified, and one is now a test.
-That gap was real, and each island now has its own budget. No attempt has yet been made to break that.
+That gap was real, and each island now has its own budget.
+A fourth review gave an island two wells that differed by a thousandth, beside a mainland with rain, confined and with a water table. Neither was certified in 6 s, nor was a confined part with only a drain and a well of 0.001.
+Balanced islands at 3,000 m were still certified. By reading, the budget only adds a demand.

@@ -2,7 +2,7 @@
 
 Status: open
 
-Tests: `tests/test_dry_cells.py::test_dry_gravel_does_not_drain_the_tight_rock_beneath_it`, `tests/test_dry_cells.py::test_nor_does_it_in_a_layered_model_with_a_layer_that_is_passed_through`, `tests/test_dry_cells.py::test_nor_does_a_top_layer_that_lies_on_confined_rock`, `tests/test_dry_cells.py::test_a_dry_ridge_of_gravel_holds_back_a_basin_of_tight_rock`, `tests/test_dry_cells.py::test_so_does_one_that_is_perched_over_a_water_table`, `tests/test_dry_cells.py::test_the_error_is_bounded_in_a_dry_ridge_too`, `tests/test_dry_cells.py::test_a_film_of_water_on_high_ground_is_not_taken_for_divergence`, `tests/test_dry_cells.py::test_a_step_that_blows_up_beside_sealed_cells_is_given_up`
+Tests: `tests/test_dry_cells.py::test_dry_gravel_does_not_drain_the_tight_rock_beneath_it`, `tests/test_dry_cells.py::test_nor_does_it_in_a_layered_model_with_a_layer_that_is_passed_through`, `tests/test_dry_cells.py::test_nor_does_a_top_layer_that_lies_on_confined_rock`, `tests/test_dry_cells.py::test_a_dry_ridge_of_gravel_holds_back_a_basin_of_tight_rock`, `tests/test_dry_cells.py::test_so_does_one_that_is_perched_over_a_water_table`, `tests/test_dry_cells.py::test_the_error_is_bounded_in_a_dry_ridge_too`, `tests/test_dry_cells.py::test_dry_gravel_gives_no_water_to_rock_that_lies_under_the_same_cell`, `tests/test_dry_cells.py::test_roots_that_reach_under_a_dry_hill_find_no_water_there`, `tests/test_upgrading.py::test_a_model_that_cannot_be_restored_is_left_as_it_is_and_the_cure_is_named`, `tests/test_dry_cells.py::test_a_film_of_water_on_high_ground_is_not_taken_for_divergence`, `tests/test_dry_cells.py::test_a_step_that_blows_up_beside_sealed_cells_is_given_up`
 
 **How it showed.** Under `NEWTON`, with dry gravel over tight rock, the water table in the rock was certified at 50.3 m where MODFLOW has 79.8 m.
 
@@ -39,7 +39,17 @@ Of 200 models of dry layers over tight rock, MODFLOW 6.7 finishes 192. All 92 un
 But 5 were not certified in 6 s, for 2 before, and all are models that MODFLOW finishes. Under the standard formulation a supported dry cell is not at one head, so `--max-error` may find no bound there.
 A dry head with nothing beneath it now lies at the cell's bottom. The rows of a water table with nothing beneath it have one more term.
 
-**Attempt to break it.** Not yet made of the support, nor of sealing in the other formulations. Before those, an independent review drew 400 models of dry layers over tight rock, at up to 3,000 m. Under Newton all 183 that MODFLOW 6.7 finishes match it to 2e-3 m in wet cells.
+**Attempt to break it.** Before there were supports, an independent review drew 400 models of dry layers over tight rock, at up to 3,000 m. Under Newton all 183 that MODFLOW 6.7 finishes match it to 2e-3 m in wet cells.
 Of 100 standard ones, 47 match, and in 50 MODFLOW takes out cells that are wet here. Started from our heads, it stays there in all 20 that were tried with convertible rock, and in 1 of 6 with confined rock.
 The five, at up to 2.3 m, and the other 3, at 0.1 m, all lie over confined rock, which did not then seal. For the perched ones see [R1](R1-a-dry-perched-cell-gave-water.md), and for exact arithmetic too.
 It read `reach` and `Rounded` with both floors, and found that the proofs hold. On 600 new seeds of `bench/aquifers`, 592 were certified, as on 9350df9, though two needed more than 15 s on a loaded machine, and none falsely. The wetland's terms are unchanged.
+
+A second review **broke the support**. Where one cell lay on two, as DISU allows, the support of dry gravel fed the rock beside it through the cell above: a model at rest at 40 m was certified at up to 64.6 m.
+Evapotranspiration from a cell above also drew on it. A support now lies under every outlet of its stack, and a stack with a confined cell has none. The two tests of that fail without it.
+On 400 new seeds of `bench/aquifers` none was then certified falsely, and in none did supports give 1e-7 of the flows. Five were missed that had been certified, four of them with heads over 500 m above the land or far below it.
+Of 300 models of dry layers against MODFLOW 6.7, none differed unless MODFLOW had taken cells out. Of the last 100, 5 differed on 9350df9. Three perched ones no longer settle: see [N34](N34-perched-ponds-do-not-settle.md).
+It read `reach`, the rounding of `t` and the support, and found that the proofs hold. The checkers share no code with the solver and are as strict as before, but they have the same rule for supports, so they could not have seen this.
+`drying_ss_dis_150` must now fail, where it had to differ with a warning. MODFLOW 6.7 ends it with the two rained-on cells taken out, and 9350df9 had them at 3,525 m and the rest 1.5 m out. Every case that had to match still must.
+
+Of six models that 9350df9 stored, a confined one, one like the province and the wetland were restored by a load under their names. One of two convertible layers, one with islands and a closed matrix were refused, and still solved afterwards.
+The refusal advised deleting them. It now names the cause, and a cure that loses nothing.

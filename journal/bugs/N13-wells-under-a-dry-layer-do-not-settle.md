@@ -15,4 +15,5 @@ Of 12 runs at 0.97 and 2.5, 7 were not certified before. Now 98 of 98 are, on ei
 
 **Cost.** A sort of the cells that crossed a switch, where columns have several. A window of the province and a wetland take as many sweeps as before: 33 to 42 for 38 to 41, and 28 for 25 to 29.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review tried three new valleys at 0.9, 1.3 and 3 of the most, under one dry layer, under two, and over confined rock, in 2 and 7 blocks. All 18 were certified, and none stood still or stepped down.
+One over confined rock had a dry cell that could be wet, as it sometimes had before this fix: [N36](N36-a-cell-over-a-well-was-certified-dry.md).

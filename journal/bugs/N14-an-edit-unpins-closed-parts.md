@@ -18,4 +18,5 @@ Twelve such parts, of 36 and 1,600 unknowns, all ended at their guess's level.
 
 **Cost.** A load sums the columns, in one more pass and 16 bytes a row. A block with a pin stores three more arrays. Pins that were stored earlier lack them, and all go at an edit of any diagonal until the model is deleted and loaded again.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review shuffled the unknowns of eight such matrices, four with scaled columns, so that each part lay in many runs. From a guess, in five blocks, every closed part ended within 0.02 of its level.
+An edit of any one of its diagonals gave it the right level, and edits elsewhere, or that cancelled, were certified. It found nothing.

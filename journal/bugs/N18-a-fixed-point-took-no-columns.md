@@ -12,4 +12,4 @@ Tests: `tests/test_every_form.py::test_the_command_solves_for_each_of_several_ri
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review gave three columns, in either order of storage, with the matrix as `.npz`, as `.mtx` and in a folder, in three blocks. All matched NumPy to 4e-15. A transposed array, and no right-hand side, are refused. It found nothing.

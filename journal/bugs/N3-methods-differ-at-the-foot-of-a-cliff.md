@@ -26,4 +26,5 @@ That breaks a greater promise than it keeps, so the rule was measured in this wa
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review worked the three cells through by hand, and the proof holds: two solutions, and none as wet as both. It does not prove that the coast has no wettest one.
+Nor does it excuse a dry answer where a wetter one exists everywhere, and the review found one: [N36](N36-a-cell-over-a-well-was-certified-dry.md).

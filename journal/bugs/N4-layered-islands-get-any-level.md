@@ -1,8 +1,8 @@
 # N4 Islands of a steady layered model got any level
 
-Status: fixed
+Status: open
 
-Tests: `tests/test_islands.py::test_an_island_stays_at_its_guess_or_else_at_its_initial_head`, `tests/test_islands.py::test_so_does_one_that_stores_no_water_in_a_simulation`, `tests/test_islands.py::test_a_pin_takes_no_water_and_gives_way_to_a_lake`
+Tests: `tests/test_islands.py::test_an_island_stays_at_its_guess_or_else_at_its_initial_head`, `tests/test_islands.py::test_so_does_one_that_stores_no_water_in_a_simulation`, `tests/test_islands.py::test_a_pin_takes_no_water_and_gives_way_to_a_lake`, `tests/test_islands.py::test_the_last_resort_leaves_an_island_at_its_initial_head_too`
 
 **How it showed.** While [M2](M2-closed-parts-got-any-level.md) was being fixed, steady stores with a balanced island whose initial heads were 20 m were certified at 0 m, at 1,649 m and once at -3.8e6 m.
 
@@ -14,10 +14,14 @@ The nonlinear tiers see it as a general head, and Newton's steps have it in thei
 A fixed head, as `import` writes, would have taken whatever a later night or edit left unbalanced, and that would have been certified. A pin is only advice to the method, and the certificate reads the true equations.
 Even so, pins at first got three pumped islands of the existing tests certified, since their heads no longer ran away. So each island now closes [a budget of its own](G10-runaway-heads-were-certified.md).
 
-**Limits.** A water table that is overdrawn at the load has no pin, since it must fall until its wells fail. Dry cells may part an island into ponds, of which one is pinned. `gauss-seidel` takes no pin.
+**Limits.** A water table that is overdrawn at the load has no pin, since it must fall until its wells fail. Dry cells may part an island into ponds, of which one is pinned.
 An `add_diagonal` anywhere in the rectangle round an island takes its pin out.
+
+**What is left.** `gauss-seidel` takes no pin, and certifies an island at any level. It cannot simply be given one: it is what solves a later night that overdraws a pinned water table, whose pin would feed the wells.
 
 **Cost.** A model with an island of more than one cell is assembled and stored twice at its load, and its blocks exchange their right-hand sides as a run begins. A block with a pin keeps a second copy of its rows.
 Its stored rows have other bytes than before, so one that was loaded earlier cannot be restored by loading it again under its name.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review tried islands at 3,000 m, under Newton, with initial heads that were missing or dry, and overdrawn by a later edit, which dried them as it should. A model with islands whose blocks were all lost was restored.
+It found what is left. An island with 3 m of water and two wells was certified at 228 m or at 52,597 m for -2, in 3 of 11 runs in four blocks. The two whose events were read had stepped down to `gauss-seidel`. By that method a confined one ended at 0.1 m for 20.
+A water table that only a drain holds has no pin, and ended 30 m under the drain.

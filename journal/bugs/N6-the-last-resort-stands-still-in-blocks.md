@@ -14,4 +14,5 @@ Of 12 runs in 4 and 9 blocks, on two valleys at 0.5, 0.9 and 2 of the most, 1 wa
 
 **Cost.** Each sweep looks at every row for dry cells. A block solves its border only once each neighbour has spoken, as it already did from a guess.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review tried three new valleys at 0.9, 1.3 and 3 of the most, in one layer and under a dry one, in 3 and 7 blocks. Of 12 runs 10 were certified in 15 s, and those at 0.9 were wet.
+The other two, in 7 blocks on crowded cores, were not certified by then. None said that it had stood still.

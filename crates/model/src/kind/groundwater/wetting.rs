@@ -13,13 +13,25 @@ const GREATEST_INFLOW: f64 = std::f64::consts::SQRT_2 - 1.0;
 pub(super) fn trial_head(row: Row, x: &[f64]) -> Option<f64> {
     let (head, own) = (x[row.own], own_extent(row)?);
     (head - own.bottom < NEARLY_DRY * own.thickness).then_some(())?;
-    let beyond_faces = Term::all(row).filter_map(|term| match term {
+    let height = GREATEST_INFLOW * (heads_beside(row, x).reduce(f64::max)? - own.bottom).min(own.thickness);
+    Some(if height > NEARLY_DRY * own.thickness { own.bottom + height } else { head })
+}
+
+fn heads_beside(row: Row, x: &[f64]) -> impl Iterator<Item = f64> {
+    Term::all(row).filter_map(|term| match term {
         Term::Face { beyond: Beyond::Entry(entry), .. } => Some(x[entry]),
         Term::Face { beyond: Beyond::Fixed(head), .. } => Some(head),
         _ => None,
-    });
-    let height = GREATEST_INFLOW * (beyond_faces.reduce(f64::max)? - own.bottom).min(own.thickness);
-    Some(if height > NEARLY_DRY * own.thickness { own.bottom + height } else { head })
+    })
+}
+
+/// Whether the head is under the cell's bottom, though water stands above that on every side. Only a sink beneath can do that, such
+/// as a well in confined rock, which never fails. At the foot of a cliff, where cells are dry every night, one side is lower.
+fn is_in_a_pit(row: Row, x: &[f64]) -> bool {
+    own_extent(row).is_some_and(|own| {
+        let margin = NEARLY_DRY * own.thickness;
+        x[row.own] < own.bottom - margin && heads_beside(row, x).all(|head| head > own.bottom + margin)
+    })
 }
 
 /// The trial holds the cells above and beneath where they are, though they would rise with this one. So in a model of several
@@ -31,7 +43,7 @@ pub(super) fn higher_root(row: Row, rhs: f64, x: &mut [f64]) -> HigherRoot {
     // A time step is meant to start from its past.
     let is_steady = !Term::all(row).any(|term| matches!(term, Term::Store { .. }));
     let has_failed_well = is_steady && Term::all(row).any(|term| matches!(term, Term::Well { rate } if rate > 0.0));
-    if has_failed_well || Groundwater.under_higher_root(row, rhs, x).is_some() {
+    if has_failed_well || (is_steady && is_in_a_pit(row, x)) || Groundwater.under_higher_root(row, rhs, x).is_some() {
         HigherRoot::Likely
     } else if is_steady {
         HigherRoot::Possible
