@@ -14,4 +14,4 @@ The tests fail without it, and the review's reproduction is gone. Of 200,000 fur
 **Cost.** A solve that seeks a witness reports those steps too, and under PETSc they count against `-ksp_max_it`. A set-up or a factorisation is still one step, which is bounded beforehand by its price.
 
 **Attempt to break it.** An independent review ran 15,000 more hostile systems. None hung, and all 1,069 bounds held. By reading, each pass must lower one of three bests by a fixed factor, which float64 allows only so often,
-and a search for a witness that was stopped is not remembered. It found nothing.
+and a search for a witness that was stopped is not remembered. It found nothing, and the reproduction is still gone.

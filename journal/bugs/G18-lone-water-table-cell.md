@@ -12,4 +12,4 @@ Tests: `tests/test_odd_cells.py::test_a_lone_water_table_cell_may_lose_water_in_
 
 **Cost.** Such a cell's row is no longer linear. A model that was stored earlier still refuses the well, and says to load it again.
 
-**Attempt to break it.** An independent review tried both formulations, one convertible layer and two, and a loss that dries the cell. Every step was certified, and none refused. It found nothing.
+**Attempt to break it.** An independent review tried both formulations, one convertible layer and two, and a loss that dries the cell. Every step was certified, and none refused. It found nothing, and the reproduction is still gone.

@@ -14,4 +14,5 @@ Four tests in Python also let go of a port before a server took it. They now kee
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review read the changes, and found them as strict: no assertion or limit has gone, and a peer that kept its port for good would still fail the test.
+The test passed 40 of 40 runs by itself on a loaded machine. With 200 ports reserved, none of 20,000 other sockets was given one, and a server could still listen on one.

@@ -12,4 +12,4 @@ Tests: `tests/test_stalls_and_kills.py::test_pagerank_certifies_after_a_worker_i
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review read the change, and found it as strict: the victim has still made over five sweeps, is not the coordinator, and is killed while the job runs. Both tests passed in one run on crowded cores.
