@@ -1,16 +1,12 @@
 """A store that is taken up again has the very steps that its command names."""
 
-import pytest
-
 from local_cluster import LocalCluster
 from object_store import ObjectStore
-from open_bugs import Breach, promised
 from test_exports import opened, transient
 from test_zarr import plain, write
 
 
 # Not strict: a step that is solved again may come out the same to the last digit.
-@pytest.mark.xfail(raises=Breach, reason="N30: a whole step of an earlier run is kept, and the new job is named for it")
 def test_a_simulation_that_begins_anew_does_not_leave_a_step_of_the_last_run_in_its_store(tmp_path, monkeypatch):
     store = write(transient(plain(24), [5, 15]), tmp_path / "model.zarr")
     simulate = ["simulate", store, "--out", "s3://results/heads.zarr", "--chunk", 8]
@@ -24,5 +20,4 @@ def test_a_simulation_that_begins_anew_does_not_leave_a_step_of_the_last_run_in_
         # The model is cut anew, as after the loss of a site.
         with LocalCluster(tmp_path / "second", "--sites=1", "--workers=3") as cluster:
             (outcome := cluster.run(*simulate)).json()
-    with promised():
-        assert opened(server.folder / "results/heads.zarr").vector_hash == [it["vector_hash"] for it in outcome.lines]
+    assert opened(server.folder / "results/heads.zarr").vector_hash == [it["vector_hash"] for it in outcome.lines]

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_claims.py::test_of_two_exports_to_one_folder_just_one_succeeds`, `tests/test_claims.py::test_an_export_that_found_a_place_empty_leaves_the_store_that_was_finished_there_since`, `tests/test_claims.py::test_a_writer_that_wakes_after_its_store_was_replaced_changes_nothing`, `tests/test_claims.py::test_a_request_that_reaches_the_object_store_late_leaves_no_trace`, `tests/test_claims.py::test_what_another_model_left_unfinished_is_not_taken_up`, `tests/test_claims.py::test_a_command_that_was_killed_takes_its_store_up_again_though_it_solves_the_steps_anew`, `crates/layered/src/export/tests.rs::a_rival_that_comes_after_the_place_was_found_empty_keeps_it`, `crates/layered/src/export/tests.rs::a_writer_that_sleeps_after_it_has_seen_its_claim_writes_nothing_in_the_next_store`, `crates/layered/src/export/tests.rs::a_half_written_state_is_taken_over_and_a_recorded_one_is_kept`, `tests/test_claims.py::test_a_server_that_cannot_write_conditionally_is_refused_with_the_cure`
+Tests: `tests/test_claims.py::test_of_two_exports_to_one_folder_just_one_succeeds`, `tests/test_claims.py::test_an_export_that_found_a_place_empty_leaves_the_store_that_was_finished_there_since`, `tests/test_claims.py::test_a_writer_that_wakes_after_its_store_was_replaced_changes_nothing`, `tests/test_claims.py::test_a_request_that_reaches_the_object_store_late_leaves_no_trace`, `tests/test_claims.py::test_what_another_model_left_unfinished_is_not_taken_up`, `tests/test_claims.py::test_a_command_that_was_killed_takes_its_store_up_again_though_it_solves_the_steps_anew`, `crates/layered/src/export/tests.rs::a_rival_that_comes_after_the_place_was_found_empty_keeps_it`, `crates/layered/src/export/tests.rs::a_writer_that_sleeps_after_it_has_seen_its_claim_writes_nothing_in_the_next_store`, `crates/layered/src/export/tests.rs::a_state_is_taken_over_and_its_earlier_writers_are_fenced_off`, `tests/test_claims.py::test_a_server_that_cannot_write_conditionally_is_refused_with_the_cure`
 
 **How it showed.** Two exports to one path both ended with 0 (also found as D7). A paused worker woke, and wrote over the next store at that path. `simulate --here --out` took up what another model had left. Each store opened, and said `certified`.
 
@@ -11,7 +11,7 @@ Tests: `tests/test_claims.py::test_of_two_exports_to_one_folder_just_one_succeed
 **Fix.** One protocol, for folders and object stores (`export/claim.rs` and `state.rs`).
 - A place is claimed by creating one lock exclusively, and is listed again before the marker is written.
 - Every write is fenced. In a folder the draft is made before the claim is checked, and whoever ends a claim removes the drafts. At an object store a write creates, or replaces only the version that it saw before the check. A writer that finds afterwards that it was late takes back the file that it made.
-- Each state names the vector that it is written from. A later run takes over a half-written state, and keeps a whole one.
+- Each state names the vector that it is written from. A later run takes over a state that it has solved again (see [N30](N30-store-mixes-two-runs.md)).
 - The token has the hashes of the model's variables.
 
 The first five tests fail on `9350df9`; the sixth holds what must go on working, and the Rust tests are of the new code. The reproductions of G8 and D7 now find every store sound.

@@ -1,8 +1,8 @@
 # N30 A store that is taken up again can mix two runs of a simulation
 
-Status: open
+Status: fixed
 
-Tests: `tests/test_taking_up.py::test_a_simulation_that_begins_anew_does_not_leave_a_step_of_the_last_run_in_its_store`
+Tests: `tests/test_taking_up.py::test_a_simulation_that_begins_anew_does_not_leave_a_step_of_the_last_run_in_its_store`, `crates/layered/src/export/tests.rs::a_store_is_finished_with_a_state_or_that_is_taken_over_and_never_both`
 
 **How it showed.** In the outside check at `ce2a59e`, `blackout` 27011215, against promises Z1 and Z2. `simulate --out X.zarr` had written its first step when a site went away. Run again, it loaded the model anew,
 solved every step again and ended with 0. It named job 14515 for step 0, and the store as that job's `out`. But the store had the heads of the first run's job, 8527.
@@ -10,4 +10,10 @@ Those are certified too, and the store's attributes name them truly. Yet the sto
 
 **Cause.** `Claim::open_state` (`layered/src/export/state.rs`) keeps a state that is recorded, whatever vector it is now offered. That came with [G8](G8-export-held-other-heads.md), so that a store can be taken up whose steps were deleted.
 
-**Fix.** None has been tried. Proposed: while the store is unfinished, another vector takes over a recorded state as it does a half-written one. A step whose job has gone is still kept.
+**Fix.** While the store is unfinished, another vector takes over a recorded state as it does a half-written one. A step whose job has gone is offered by nobody, and is kept.
+The description is written only while every state has the vector that was read for it, and whoever opens a state then asks whether the store is finished. So of two commands that race, one gives way.
+The first test fails without this. The test of G8 that demanded the old behaviour now demands only that the *same* vector keeps its record.
+
+**Cost.** Steps that were solved again are written again. Finishing reads each state's file once more in a folder, and twice more at an object store.
+
+**Attempt to break it.** Not yet made.

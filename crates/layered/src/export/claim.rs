@@ -105,15 +105,21 @@ impl Claim {
         Err(self.lost())
     }
 
-    /// Writes the description of the whole, which makes it a store. `seal` is the hash of the file that seals the heads.
-    pub fn finish(&self, mut root: Value, seal: Hash) -> Result<()> {
+    /// Writes the description of the whole, which makes it a store. `seal` is the hash of the file that seals the heads,
+    /// and `vectors` are those from which the states were written.
+    pub fn finish(&self, mut root: Value, seal: Hash, vectors: &[Hash]) -> Result<()> {
         root["attributes"][TOKEN_ATTRIBUTE] = json!(self.token);
         let root = root.to_string();
         let hash = Hash::of(root.as_bytes());
-        if self.location.write_while(DESCRIPTION, root, || self.stands())? {
+        if self.location.write_while(DESCRIPTION, root, || Ok(self.has_states(vectors)? && self.stands()?))? {
             return Ok(());
         }
-        self.take_back(DESCRIPTION, hash, || Ok(self.location.hash(&format!("{HEAD}/{SEAL_FILE}"))? == Some(seal)))?;
+        // The states' files also go once another worker has finished the very same store.
+        let is_taken_over = |(state, &vector)| Ok(self.state(state)?.is_some_and(|it| it.vector != vector));
+        self.take_back(DESCRIPTION, hash, || {
+            let taken_over = vectors.iter().enumerate().map(is_taken_over).collect::<Result<Vec<_>>>()?;
+            Ok(!taken_over.contains(&true) && self.location.hash(&format!("{HEAD}/{SEAL_FILE}"))? == Some(seal))
+        })?;
         Err(self.lost())
     }
 

@@ -72,7 +72,7 @@ impl Export {
         Ok(Claim::stake(&self.store, self.token, || coordinates(layout, self.grid).map(drop))?.nonce)
     }
 
-    /// Lets a state be written from this vector. Returns false if an earlier attempt has written all of it from another.
+    /// Lets a state be written from this vector. Returns false if an earlier attempt has finished the store.
     pub fn open(&self, nonce: u64, state: usize, vector: Hash) -> Result<bool> {
         self.claim(nonce)?.open_state(state, vector)
     }
@@ -108,12 +108,12 @@ impl Export {
     }
 
     fn describe(&self, claim: &Claim, layout: &Layout) -> Result<()> {
-        let read = |state| match claim.state(state)?.and_then(|state| state.record) {
+        let read = |state| match claim.state(state)?.and_then(|state| Some((state.vector, state.record?))) {
             Some(record) => Ok(record),
             None if !claim.stands()? => Err(claim.lost()),
             None => Err(invalid!("{} cannot be finished: its state {state} was deleted unwritten", self.store)),
         };
-        let records: Vec<Record> = (0..self.states()).map(read).collect::<Result<_>>()?;
+        let (vectors, records): (Vec<Hash>, Vec<Record>) = (0..self.states()).map(read).collect::<Result<_>>()?;
         let mut lists = coordinates(layout, self.grid)?;
         lists.extend(self.times.clone().map(|times| ("time", "time", times)));
 
@@ -145,7 +145,7 @@ impl Export {
         let root = json!({
             "zarr_format": 3, "node_type": "group", "attributes": attributes, "consolidated_metadata": consolidated,
         });
-        claim.finish(root, seals[HEAD])
+        claim.finish(root, seals[HEAD], &vectors)
     }
 
     /// The place must have each chunk that was written to it, and nothing that a reader would take for another.

@@ -1,7 +1,7 @@
 //! What an unfinished store says of one of its states: which vector it is being written from, and whether all of it is.
 //!
 //! A command that is run again may have solved a step again, and its heads then differ in their last digits. It takes
-//! over a state that is half written, which fences off the earlier writers. A state that is recorded stays as it is.
+//! over the state, which fences off the earlier writers, and anybody who was about to finish the store with it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -40,17 +40,25 @@ impl Claim {
         Ok(self.state(state)?.is_some_and(|state| state.vector == vector))
     }
 
-    /// Lets a state's chunks be written from this vector. Returns false if the store has that state already, from another.
-    pub fn open_state(&self, state: usize, vector: Hash) -> Result<bool> {
-        // In this order, since the states' files are removed once the store is finished.
-        let is_open = || Ok(self.state(state)?.is_none_or(|it| it.record.is_none()) && !self.is_finished()?);
-        if self.is_writing(state, vector)? || self.set(state, State { vector, record: None }, is_open)? {
-            return Ok(true);
+    /// Whether each state is still being written from, or was written from, the vector that is given for it.
+    pub fn has_states(&self, vectors: &[Hash]) -> Result<bool> {
+        for (state, &vector) in vectors.iter().enumerate() {
+            if !self.is_writing(state, vector)? {
+                return Ok(false);
+            }
         }
-        match self.state(state)? {
-            Some(state) if state.record.is_some() => Ok(state.vector == vector),
-            _ if self.is_finished()? => Ok(false),
-            _ => Err(self.lost()),
+        Ok(true)
+    }
+
+    /// Lets a state's chunks be written from this vector. Returns false if the store has been finished without it.
+    pub fn open_state(&self, state: usize, vector: Hash) -> Result<bool> {
+        let is_set = self.is_writing(state, vector)?
+            || self.set(state, State { vector, record: None }, || Ok(!self.is_finished()?))?;
+        // Asked last. Whoever finishes the store later than this sees the state, and gives up.
+        match self.is_finished()? {
+            true => Ok(self.state(state)?.is_some_and(|it| it.vector == vector && it.record.is_some())),
+            false if is_set => Ok(true),
+            false => Err(self.lost()),
         }
     }
 

@@ -47,7 +47,7 @@ fn a_writer_that_sleeps_after_it_has_seen_its_claim_writes_nothing_in_the_next_s
 }
 
 #[test]
-fn a_half_written_state_is_taken_over_and_a_recorded_one_is_kept() {
+fn a_state_is_taken_over_and_its_earlier_writers_are_fenced_off() {
     let folder = tempfile::tempdir().unwrap();
     let (claim, [earlier, later]) = (stake(folder.path().to_str().unwrap(), MINE), [Hash([3; 32]), Hash([4; 32])]);
     assert!(claim.open_state(0, earlier).unwrap());
@@ -59,6 +59,19 @@ fn a_half_written_state_is_taken_over_and_a_recorded_one_is_kept() {
     assert!(written.is_err() && !folder.path().join("head/c/0").exists());
     assert!(claim.record_state(0, earlier, nothing()).is_err());
     claim.record_state(0, later, nothing()).unwrap();
-    assert!(!claim.open_state(0, earlier).unwrap());
+    assert!(claim.open_state(0, later).unwrap() && claim.state(0).unwrap().unwrap().record.is_some());
+}
+
+#[test]
+fn a_store_is_finished_with_a_state_or_that_is_taken_over_and_never_both() {
+    let folder = tempfile::tempdir().unwrap();
+    let (claim, [earlier, later]) = (stake(folder.path().to_str().unwrap(), MINE), [Hash([3; 32]), Hash([4; 32])]);
+    let finish = |vector| claim.finish(serde_json::json!({}), MINE, &[vector]);
+    assert!(claim.open_state(0, earlier).unwrap());
+    claim.record_state(0, earlier, nothing()).unwrap();
     assert!(claim.open_state(0, later).unwrap());
+    assert!(finish(earlier).is_err() && !claim.is_finished().unwrap());
+    claim.record_state(0, later, nothing()).unwrap();
+    finish(later).unwrap();
+    assert!(!claim.open_state(0, earlier).unwrap() && claim.is_writing(0, later).unwrap());
 }
