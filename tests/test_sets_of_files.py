@@ -14,6 +14,7 @@ import pytest
 from lab import wait_until
 from lab.build import ROOT, program
 from operated_cluster import contents
+from seeds import seeds
 from support import freewheel
 from system_calls import SYNCS, WRITES, Interposer
 from valley import valley, write
@@ -92,9 +93,12 @@ def upset(disk, words, mishap, moment, otherwise=skip_syncs):
     return status, has_met.is_set()
 
 
-def at_each_moment(disk, words, before, mishap, **options):
-    """A place that held the files `before`, and the status of the command that was given it."""
-    for moment in itertools.count():
+def at_each_moment(disk, words, before, mishap, stride=1, **options):
+    """A place that held the files `before`, and the status of the command that was given it.
+
+    CI takes the moments at this `stride`, and a long run takes them all.
+    """
+    for moment in itertools.count(0, stride if len(seeds([0])) == 1 else 1):
         place = filled(disk.folder / f"place{moment}", before)
         status, has_met = upset(disk, [*words, place], mishap, moment, **options)
         yield place, status
@@ -108,7 +112,7 @@ def at_each_moment(disk, words, before, mishap, **options):
 def test_a_reader_finds_all_the_old_files_or_all_the_new_and_the_next_writer_clears_up(disk, writer, mishap):
     old, new = versions(disk, writer)
     [other] = WRITERS.keys() - {writer}
-    for place, status in at_each_moment(disk, WRITERS[writer](1), old, mishap):
+    for place, status in at_each_moment(disk, WRITERS[writer](1), old, mishap, 1 if mishap == "kill" else 3):
         assert seen(place) == new or status and seen(place) == old
         if mishap != "kill":
             assert is_tidy(place) and contents(place) == seen(place)
@@ -119,7 +123,7 @@ def test_a_reader_finds_all_the_old_files_or_all_the_new_and_the_next_writer_cle
 def test_whatever_a_kill_leaves_is_solved_although_the_terms_of_the_old_system_were_to_go(disk):
     old, new = versions(disk, "gallery")
     old[Path("terms.npz")] = b"of an earlier system"
-    for place, _ in at_each_moment(disk, WRITERS["gallery"](1), old, "kill"):
+    for place, _ in at_each_moment(disk, WRITERS["gallery"](1), old, "kill", 2):
         assert seen(place) == old or seen(place) == new and freewheel("solve", place).status == 0
 
 
@@ -127,7 +131,7 @@ def test_whatever_a_kill_leaves_is_solved_although_the_terms_of_the_old_system_w
 def test_where_there_are_no_symbolic_links_a_kill_leaves_no_matrix_beside_the_wrong_files(disk, writer):
     old, new = versions(disk, writer)
     options = {"otherwise": lambda call: -errno.EPERM if call.name.startswith("symlink") else skip_syncs(call)}
-    for place, status in at_each_moment(disk, WRITERS[writer](1), old, "kill", **options):
+    for place, status in at_each_moment(disk, WRITERS[writer](1), old, "kill", 2, **options):
         assert seen(place) == new or status and (seen(place) == old or not (place / "A.npz").exists())
 
 
@@ -181,7 +185,7 @@ def test_of_two_writers_the_second_waits_for_its_turn(disk, writer):
 @pytest.mark.parametrize("mishap", ["kill", "full disk"])
 def test_credentials_appear_whole_and_private_or_can_be_made_again(disk, mishap):
     words = [program("freewheel"), "authority", "--host=192.0.2.1"]
-    for place, status in at_each_moment(disk, words, {}, mishap):
+    for place, status in at_each_moment(disk, words, {}, mishap, 7):
         assert credentials(place) or status and not seen(place) and run([*disk.prefix, *words, place]) == 0
         assert list(credentials(place)[""]) == [0, 7]
         assert all(path.stat().st_mode & 0o077 == 0 for path in place.rglob("*") if path.is_file())
