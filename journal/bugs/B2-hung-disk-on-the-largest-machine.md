@@ -14,4 +14,5 @@ Both tests fail on `6996431`, so the processor's case was real too. In the revie
 
 **Cost.** A large machine that turns over 2.5 times slower than the small ones beside it now has units moved off it, where before it set the measure.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review reran the reproduction, and simulated machines of 3, 6 and 12 slots whose disk hung, whose syncs hung, or whose processor was 30 or 100 times slower, on three seeds each. No job waited.
+With 6 or 12 slots all paused at once, jobs ended within 3.4 s. Nothing was found. The scene that was generalised keeps its seeds and its limit.

@@ -13,4 +13,5 @@ that can end, and compute at the lowest priority. Both tests fail on `6996431`. 
 
 **Cost.** Where there is no room for both, such a job loses what it had done since its checkpoint, even to one of a lower priority.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review reran the reproduction, which says that the bug is gone, and read when a site counts as stuck: only with too few machines, or with a sick disk that cannot be set aside.
+The claim decides only who has a track, and nothing of what must be stored. Nothing was found. The test lost only its mark as an expected failure.

@@ -24,4 +24,6 @@ The review also proposed to try a condemned job once with no other on its worker
 
 **Cost.** A byte or two in each letter (wire 4). A method that really stalls is given up later behind a slow link, in proportion to the time that news takes to cross it. A step of Newton's lasts at least three crossings.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review ran eleven hopeless jobs at once on real processes, beside `9350df9`. They stalled, diverged, had a part at rest, or asked for less than rounding.
+All ended within 45 s in peace, with a worker paused for good, with one paused for 1.5 s in every 4.5, and on a busy cluster. With a worker stopped nine tenths of the time they took up to 69 s, against 34 s, and some attempts were made five times.
+In `pace.rs` the rounds that were added equal the sweeps that the tests gave before, and no assertion changed, so they are as strict.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `crates/strategy/tests/jobs/faults.rs::a_centre_that_was_taken_while_a_successor_caught_up_does_not_end_the_job`, `crates/strategy/tests/jobs/faults.rs::steps_of_newtons_that_faults_spoilt_are_not_counted_as_futile`, `crates/strategy/tests/jobs/faults.rs::any_number_of_steps_may_be_ruined_by_faults`, `crates/strategy/tests/jobs/faults.rs::polishing_that_faults_interrupt_is_no_reason_to_step_down`
+Tests: `crates/strategy/tests/jobs/faults.rs::a_centre_that_was_taken_while_a_successor_caught_up_does_not_end_the_job`, `crates/strategy/tests/jobs/faults.rs::steps_of_newtons_that_faults_spoilt_are_not_counted_as_futile`, `crates/strategy/tests/jobs/faults.rs::any_number_of_steps_may_be_ruined_by_faults`, `crates/strategy/tests/jobs/faults.rs::polishing_that_faults_interrupt_is_no_reason_to_step_down`, `crates/strategy/tests/jobs/descent.rs::a_night_on_which_wells_really_fail_ends_though_no_solve_is_calm`, `crates/strategy/tests/jobs/ladder.rs::a_swing_that_a_fault_has_touched_does_not_shorten_the_steps`
 
 **How it showed.** Four counts went on running on snapshots that a fault had spoilt: the lenience for a centre, the 20 futile steps of Newton's, the 3 excuses for a ruined step, and the 3 polishings. The first is the likely cause of `bench/faults --exacting --seed 5270008`. All four were shown only at the level of the strategy.
 
@@ -18,4 +18,7 @@ A checkpoint that has lost a block is still a case of its own (`handle_spoilt_gu
 
 **Cost.** After a fault, a method that really fails does so twice before it is left. While faults come more often than an attempt lasts, such a job neither steps down nor ends, but by its time limit.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review found that a *sound* job could be kept from ending. On a night when wells really fail, each solve that any fault or move had touched was thrown away and begun again, without limit.
+One valley was solved three times with no fault staged, and four times under pauses. `nonlinear-tiers` is now excused once, and the job then comes down by Newton's steps, as it does with no fault. So two faults in two solves may still bring that about.
+It also found that K7's shorter steps could be used up by a fault, and they now go through the rule. Both tests failed before. For hopeless jobs, see [K1](K1-bad-link-steps-a-job-down.md).
+The deleted unit test of Newton's had two halves. That a calm step is not excused is still tested, in `newton.rs`. That excuses run out was this bug, and has no replacement: the cost above follows from it.

@@ -16,4 +16,5 @@ Two runs in peace may still differ on a tolerance that is within a small factor 
 
 **Cost.** A loose `max_error` may get a looser bound than it did. One that is out of reach is refused after two pairs of fences, and not one.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review solved twelve wetlands by Newton's steps on real processes, for 1 m and for the error that a refusal had named. All 24 jobs by `tiers` were certified.
+No two answers to one model differed by more than 0.5% of the sum of their bounds. By reading, an early centre changes only where the fences stand, and not what proves them. Nothing was found.

@@ -19,4 +19,6 @@ The simulated user's minute is now of the speed that the faults have left, and a
 
 **Cost.** A system on which `tiers` cannot work has up to three more runs before it steps down. A run's order has one more byte on the wire.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review found that a stall which a fault had touched used up a halving for good, against [K2](K2-faults-use-up-chances.md)'s rule. That is mended. The seeds in the suite are unchanged, and pass.
+Two changes to the simulated user are looser than before: its minute grows when drains leave slower machines, and slowness is explained by any failure of that method in peace.
+The review accepts them, since no promise is of speed, and a job that does not end, which used to be cancelled and could be excused, now always fails its seed.

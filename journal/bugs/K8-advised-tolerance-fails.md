@@ -13,4 +13,5 @@ On `channels`, `contrast` and `basin`, 9 of 9 jobs with the advised error were c
 
 **Cost.** The advice is looser: 2e-4 for 2e-5 on that model. A refusal takes about one more solve.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review took the advice on over twenty random grids of high contrast, by three methods, and every job that took it was certified.
+But a job whose polishing failed named no error at all, only a residual. It now names what its witness has proved ([K3](K3-second-job-cannot-prove.md)'s last test).

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `crates/simulator/src/story/scenes/sickness.rs::a_cut_between_sites_holds_no_job_up_for_long_on_many_seeds`, `crates/simulator/tests/seeds.rs::and_so_do_jobs_side_by_side`, `crates/simulator/tests/seeds.rs::the_seeds_in_which_a_job_once_stepped_down_or_stalled_are_clean`, `tests/test_nonlinear.py::test_a_saved_gallery_model_is_certified_on_its_true_residual`
+Tests: `crates/simulator/src/story/scenes/sickness.rs::a_cut_between_sites_holds_no_job_up_for_long_on_many_seeds`, `crates/simulator/tests/seeds.rs::and_so_do_jobs_side_by_side`, `crates/simulator/tests/seeds.rs::the_seeds_in_which_a_job_once_stepped_down_or_stalled_are_clean`, `tests/test_nonlinear.py::test_a_saved_gallery_model_is_certified_on_its_true_residual`, `crates/simulator/tests/seeds.rs::the_seeds_that_the_checks_once_misjudged_are_clean`
 
 **How it showed.** A review compared the fault tests with those of `55860e6`.
 
@@ -27,4 +27,6 @@ The check that bulk data never crosses sites excused an address's former site fo
 
 **Cost.** On a detour, an update may be up to 25 ms older. The 60 seeds take about a minute of one core.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review read every change to the checks and scenes. All are as strict or stricter, but for the two that [K7](K7-open-seeds.md) tells of. Two new seeds failed, and both times the check was wrong.
+In `--crowd` 93000064 the new check of priorities did not count runs that were not yet acknowledged, which held the queued job's places. It now counts those sent in the last 10 s.
+In 93005847 a user repeated another's job just as that was deleted, and took the right refusal for a breach. It now accepts that one, if the job is really gone. Nobody else has checked these two changes.

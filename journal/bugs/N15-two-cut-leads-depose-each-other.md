@@ -16,4 +16,5 @@ it hands its seat to that member. That needs no third site. A site that is cut o
 
 **Cost.** A lead reads the roster once each time that a site falls silent, and sends a few more pings. The wire is unchanged.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review simulated every lead losing its route out, inwards, outwards or both, at staggered moments and twice over, on two and three sites: 36 runs.
+Every job ended within 20 s, and the seats then stayed put. By reading, the seat still changes only by the store's comparison, so there cannot be two leads of one term. Nothing was found. The test lost only its mark as an expected failure.

@@ -12,4 +12,4 @@ Tests: `crates/simulator/tests/exact/main.rs::an_aquifer_of_one_cell_is_told_to_
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review read the change, and ran nothing but its test. The refusal is the documented one, and the check accepts it only for one cell, with only an `rtol`, and with that advice. For every other job it is as strict.

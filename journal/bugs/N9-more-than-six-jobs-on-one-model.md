@@ -17,4 +17,4 @@ Both tests fail on `6996431`, with nine and twelve jobs.
 
 **Cost.** A job that gives way loses what it had done since its checkpoint.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review simulated 27 jobs of mixed priorities on three models, with five kills, mostly of the coordinator, on 12 seeds. The auditor's limits held, and every job was certified. Nothing was found.

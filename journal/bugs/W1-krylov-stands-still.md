@@ -18,3 +18,5 @@ That needed no change. It is all that promise 3 says.
 - The others already run plain relaxation's sweeps, on the equation for their correction. Adding that to their values would lower their residuals only where relaxation converges, and there `krylov` is not needed.
 - Where it is needed, a change to the values outside a step can raise the residual and voids the directions that are kept. [Starting again without them stalls.](../krylov.md#why-a-million-unknowns-did-not-certify)
 - Showing the residual that the correction would give passes the test, but changes only an estimate.
+
+An independent review read this page against its two scenes. The passing one shows what is claimed under "What holds", and the expected failure is unchanged.

@@ -109,6 +109,13 @@ fn and_so_do_jobs_side_by_side() {
     assert_clean(simulate_crowd, (0..30).chain([185, 765, 779, 828, 52705005, 52706004]).collect(), &having);
 }
 
+/// In the first, jobs that were not yet acknowledged had a queued one's places. In the second, a user repeated a deleted job.
+#[test]
+fn the_seeds_that_the_checks_once_misjudged_are_clean() {
+    assert_clean(simulate_crowd, vec![93000064], &[]);
+    assert_clean(simulate, vec![93005847], &[]);
+}
+
 /// `tiers` ran away on one cut of a wet basin, or Newton's steps were slow, or a bound was staked on the floor.
 #[test]
 fn the_seeds_in_which_a_job_once_stepped_down_or_stalled_are_clean() {

@@ -20,6 +20,8 @@ pub(crate) enum Descent {
     NotBegun,
     /// The nonlinear tiers have started again, and may yet have to make way.
     WithoutGuess,
+    /// The same, since a fault had come between. They will not be excused again.
+    AfterAFault,
     InPlaceOfTiers,
     Begun,
 }
@@ -29,7 +31,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
     pub fn distrusts(&self, sighting: &Sighting) -> bool {
         match self.descent {
             Descent::NotBegun if self.findings.guess.is_some() => sighting.higher_root != HigherRoot::Absent,
-            Descent::NotBegun | Descent::WithoutGuess => {
+            Descent::NotBegun | Descent::WithoutGuess | Descent::AfterAFault => {
                 sighting.higher_root == HigherRoot::Likely && self.ladder[0] == Method::NonlinearTiers
             }
             Descent::InPlaceOfTiers | Descent::Begun => false,
@@ -42,8 +44,11 @@ impl<V: Copy + PartialEq> Strategy<V> {
             self.ladder.iter().copied().find(|&it| it != Method::NonlinearTiers).unwrap_or(Method::GridTiers);
         let (method, descent) = match (self.stage.method, higher_root) {
             (Method::NonlinearTiers, HigherRoot::Possible) => (Method::NonlinearTiers, Descent::WithoutGuess),
-            // A successor that started low may have dried them, and [only a calm attempt can fail](crate::calm).
-            (Method::NonlinearTiers, _) if self.chances.is_upset => (Method::NonlinearTiers, Descent::WithoutGuess),
+            // A successor that started low may have dried them. But wells also really fail, and each new start throws a
+            // whole solve away, so on a cluster that is never calm for so long a sound job would never end.
+            (Method::NonlinearTiers, _) if self.chances.is_upset && self.descent != Descent::AfterAFault => {
+                (Method::NonlinearTiers, Descent::AfterAFault)
+            }
             (Method::NonlinearTiers, _) => (accurate, Descent::InPlaceOfTiers),
             // The last resort may be able to finish what Newton's steps began, and yet not to start from above by itself.
             _ => (accurate, Descent::Begun),

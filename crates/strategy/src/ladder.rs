@@ -2,7 +2,7 @@
 
 use freewheel_iteration::Method;
 
-use crate::{Checkpoint, Next, Stage, Strategy, supervisor::Verdict, tailoring::Tailoring};
+use crate::{Checkpoint, Next, Stage, Strategy, hopeless, supervisor::Verdict, tailoring::Tailoring};
 
 /// A method that stalls with a residual this far below `b` has met rounding, and can gain more on the error that is left.
 const REFINED_BELOW: f64 = 1e-4;
@@ -93,7 +93,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
                 self.start_over(method, 2.0 * norm)
             }
             Verdict::Stalled(_) if self.is_linearised() && self.newton.forgives_stall() => Next::CarryOn,
-            Verdict::Stalled(norm) if self.is_swinging(norm) && self.can_brake() => self.brake(),
+            Verdict::Stalled(norm) if self.is_swinging(norm) && self.can_brake() => self.condemn(Self::brake),
             Verdict::Stalled(_) => {
                 self.refine().or_else(|| self.reconcile()).unwrap_or_else(|| self.condemn(|it| it.fail("stalled")))
             }
@@ -149,7 +149,10 @@ impl<V: Copy + PartialEq> Strategy<V> {
         }
         let method = self.stage.method;
         let Some(&next) = self.methods_left().first() else {
-            let advice = self.diagnosis.likely_cause(self.findings.best, self.layout.nonlinear.is_some());
+            let mut advice = self.diagnosis.likely_cause(self.findings.best, self.layout.nonlinear.is_some());
+            if let Some(radius) = self.chances.tailoring.radius {
+                advice += &format!("; {}", hopeless::advice_on_error(radius));
+            }
             return self.give_up(format!("the {method} method {how}, and none is left to try; {advice}"));
         };
         self.news.push(format!("the {method} method {how}, so the job stepped down to {next}"));

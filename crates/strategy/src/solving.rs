@@ -76,6 +76,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         } else if self.turns_to_tailoring(&verdict, &residual, &demands) {
             Next::CarryOn
         } else {
+            let verdict = self.spare_for_tailoring(verdict, &residual);
             self.follow_step(verdict, sighting)
         }
     }

@@ -18,6 +18,8 @@ pub(crate) struct Tailoring {
     wanted_at: Option<f64>,
     /// The least error that a tailored witness has proved, though that was not enough.
     pub radius: Option<f64>,
+    /// The job's own method has taken the vector back from a polishing that failed.
+    has_taken_back: bool,
 }
 
 impl<V: Copy + PartialEq> Strategy<V> {
@@ -37,11 +39,31 @@ impl<V: Copy + PartialEq> Strategy<V> {
         is_at_its_end
     }
 
+    /// Polishing may drift off the floor and fail there, on a vector that is no centre or a poor one. That is a scratch,
+    /// once: the job's own method goes back to the best vector, and a witness is tailored there.
+    pub(crate) fn spare_for_tailoring(&mut self, verdict: Verdict, residual: &Residual) -> Verdict {
+        let has_failed = match verdict {
+            Verdict::Stalled(_) => self.vector_to_refine().is_none(),
+            _ => verdict == Verdict::Diverged,
+        };
+        let may_take_back = self.stage.polishes.is_some() && !self.chances.tailoring.has_taken_back;
+        if !(has_failed && may_take_back && self.rests_on_a_witness()) {
+            return verdict;
+        }
+        (self.chances.tailoring.has_taken_back, self.chances.tailoring.is_wanted) = (true, true);
+        self.diagnosis.handle_trouble();
+        Verdict::Scratched(residual.norm)
+    }
+
+    fn rests_on_a_witness(&self) -> bool {
+        let is_by_witness = self.findings.amplification.is_some_and(|it| it.proof == Proof::Witness);
+        is_by_witness && self.tolerance.max_error.is_some() && self.stage.aim.is_solution()
+    }
+
     /// Whether the vector lacks only a bound that a witness could give, and is far better than any for which one was tried.
     fn may_tailor(&self, residual: &Residual, demands: &[Demand]) -> bool {
-        let is_by_witness = self.findings.amplification.is_some_and(|it| it.proof == Proof::Witness);
         let lacks_only_a_bound = demands.iter().all(|&demand| demand.on == Quantity::Error || residual.meets(demand));
-        (is_by_witness && self.tolerance.max_error.is_some() && self.stage.aim.is_solution())
+        self.rests_on_a_witness()
             && (lacks_only_a_bound && residual.norm <= limit_on_centre(residual))
             && self.chances.tailoring.wanted_at.is_none_or(|norm| residual.norm < REFINEMENT_GAIN * norm)
     }

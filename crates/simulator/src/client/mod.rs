@@ -108,14 +108,29 @@ impl Client {
 
     /// Returns once the job is acknowledged.
     pub async fn submit(&self, model: ModelId, order: &Rc<Order>) -> Result<JobRecord, Breach> {
+        self.try_to_submit(model, order).await?.map_err(|refusal| unexpected("a submission", Err(refusal)))
+    }
+
+    /// Its owner may have seen the job end meanwhile, and deleted it. Then the repeat is rightly refused.
+    async fn submit_again(&self, order: &Rc<Order>) -> Result<(), Breach> {
+        let answer = self.try_to_submit(self.load(&order.problem).await?, order).await?;
+        let is_deleted = self.simulation.auditor().catalog.jobs.values().all(|job| job.key != order.key);
+        match answer {
+            Err(Refusal::Conflict(why)) if is_deleted && why.contains("has been deleted") => Ok(()),
+            answer => answer.map(drop).map_err(|refusal| unexpected("a submission", Err(refusal))),
+        }
+    }
+
+    async fn try_to_submit(&self, model: ModelId, order: &Rc<Order>) -> Result<Result<JobRecord, Refusal>, Breach> {
         self.simulation.auditor().expect_job(order, self.simulation.now());
         let mut manifest = None;
         loop {
             match self.ask_once(Request::Submit(self.specify(model, order, manifest.clone()).await?)).await? {
-                Ok(Reply::Job(job)) => return Ok(*job),
+                Ok(Reply::Job(job)) => return Ok(Ok(*job)),
                 Err(Refusal::ManifestWanted(guess)) => manifest = self.filed_manifest(&order.problem, guess).await?,
                 Err(Refusal::Unavailable | Refusal::UploadExpired) => {}
                 Err(Refusal::Storage(_)) => _ = self.load(&order.problem).await?,
+                Err(refusal) => return Ok(Err(refusal)),
                 other => return Err(unexpected("a submission", other)),
             }
         }
@@ -228,7 +243,7 @@ impl Client {
             }
             let paused = self.simulation.auditor().paused_order();
             if let Some(order) = paused.filter(|_| job.state != JobState::Running) {
-                self.submit(self.load(&order.problem).await?, &order).await?;
+                self.submit_again(&order).await?;
             }
             job = self.watch(&job).await?.unwrap_or(job);
         }

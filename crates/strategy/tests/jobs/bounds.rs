@@ -1,6 +1,6 @@
 //! The premises of a tolerance: the starting residual, the amplification, witnesses and fences.
 
-use freewheel_certificate::{Amplification, Dominance, Enclosure, Proof, Side, Tolerance};
+use freewheel_certificate::{Amplification, Dominance, Enclosure, Proof, Residual, Side, Tolerance};
 use freewheel_iteration::Method;
 use freewheel_model::Hash;
 use freewheel_strategy::{Aim, Findings, Next, Purpose, Sighting, Subject};
@@ -214,4 +214,28 @@ fn a_refusal_names_an_error_that_has_been_proved() {
         job.strategy.adopt_amplification(later_job(None, 1.0).strategy.findings().amplification, None);
         assert!(gives_up(stay_at_the_floor(&mut job), advice));
     }
+}
+
+#[test]
+fn a_polishing_that_drifts_off_the_floor_is_no_reason_to_fail_without_a_witness() {
+    let mut job = later_job(Some(Method::Tiers), 3e-3);
+    // The model is so stiff that no vector off the floor can be a centre.
+    let stiff = |norm| Residual { rhs_norm: 1e-5, ..residual(norm) };
+    let go_on = |job: &mut Job| {
+        let mut decide = || {
+            let norm = if job.strategy.stage().polishes.is_some() { 300.0 } else { 5.0 } * ROUNDING;
+            (job.shows(stiff(norm), Purpose::Checkpoint), job.strategy.stage().aim.is_solution())
+        };
+        let mut decisions = std::iter::repeat_with(&mut decide).take(5000);
+        decisions.find(|(next, is_solving)| !is_solving || matches!(next, Next::GiveUp(_))).expect("it stood still").0
+    };
+    assert_eq!(go_on(&mut job), AGAIN);
+    assert!(matches!(job.strategy.stage().aim, Aim::TailoredWitness { .. }));
+
+    // That centre was the first vector that would do. It may try one more, once it has stayed at the floor.
+    assert_eq!((job.sights(witness_of_radius(4e-3)), go_on(&mut job)), (AGAIN, AGAIN));
+
+    // If that is not enough either, it ends, and names what it has proved.
+    assert_eq!(job.sights(witness_of_radius(2e-3)), AGAIN);
+    assert!(gives_up(go_on(&mut job), "an error of 6e-3 or more can be certified"));
 }

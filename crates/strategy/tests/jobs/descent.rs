@@ -72,3 +72,14 @@ fn cells_that_a_fault_may_have_dried_are_not_held_against_the_nonlinear_tiers() 
     assert!(job.strategy.distrusts(&dry()));
     assert_eq!((job.sights(dry()), job.method()), (AGAIN, Method::GridTiers));
 }
+
+#[test]
+fn a_night_on_which_wells_really_fail_ends_though_no_solve_is_calm() {
+    let mut job = job(None, None);
+    for method in [Method::NonlinearTiers, Method::GridTiers] {
+        job.strategy.handle_takeover();
+        assert_eq!((job.sights(dry()), job.method()), (AGAIN, method));
+    }
+    job.strategy.handle_takeover();
+    assert!(!job.strategy.distrusts(&dry()));
+}

@@ -42,6 +42,16 @@ fn tiers_that_run_away_or_swing_about_are_tried_with_ever_shorter_steps() {
 }
 
 #[test]
+fn a_swing_that_a_fault_has_touched_does_not_shorten_the_steps() {
+    let mut job = job();
+    assert_eq!((job.runs(RUNAWAY), job.method()), (AGAIN, Method::Tiers));
+    job.strategy.handle_takeover();
+    for halvings in [0, 1] {
+        assert_eq!((job.runs([30.0; 500]), job.strategy.stage().halvings), (AGAIN, halvings));
+    }
+}
+
+#[test]
 fn a_method_that_would_not_fit_in_memory_is_passed_over() {
     let mut job = job();
     job.strategy = job.strategy.without(|method| method <= Method::Tiers);
