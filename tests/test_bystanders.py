@@ -19,11 +19,15 @@ def test_a_job_that_is_deleted_during_its_export_holds_up_no_other_fetch(tmp_pat
         store, fetch = tmp_path / "heads.zarr", [program("freewheel"), "fetch", str(small), "--out", tmp_path / "x.npy"]
         export = [program("freewheel"), "fetch", str(large), "--out", store, "--chunk", "8"]
         export = subprocess.Popen(export, stderr=subprocess.PIPE, text=True)
+
+        def has_ended_after_a_fetch():
+            subprocess.run(fetch, timeout=5, check=True, capture_output=True)
+            return export.poll() is not None
+
         try:
             wait_until(lambda: any(store.glob("head/*/*")), "the first chunk", pause=0.002)
             cluster.call("DELETE", f"/v1/jobs/{large}")
-            while export.poll() is None:
-                subprocess.run(fetch, timeout=5, check=True, capture_output=True)
+            wait_until(has_ended_after_a_fetch, "the export to end", pause=0)
         finally:
             export.kill()
             said = export.communicate()[1]

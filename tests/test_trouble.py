@@ -79,6 +79,9 @@ def test_the_doctor_finds_cuts_and_crawlers_that_no_job_has_met(cluster):
     mute.isolate(incoming=False, other=deaf.address)
     crawler.throttle(20)
     coordinator.throttle(20)
+    # A worker that loses half its core to other programs is not twenty times as fast as these, nor even ten.
+    for worker in cluster.workers:
+        worker.go_first()
     said = doctor(cluster)
     cuts = re.findall(r"(\S+) \S+ cannot connect to (\S+)", said)
     assert sorted(map(sorted, cuts)) == sorted(sorted(worker.name for worker in pair) for pair in pairs[:2]), said

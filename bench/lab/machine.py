@@ -87,6 +87,10 @@ class Machine:
         self._cgroup.slow_down(slow_down)
         self.slow_down = slow_down
 
+    def go_first(self):
+        """Until it is next throttled, programs outside the lab take none of its processor. Its quota still holds."""
+        self._cgroup.go_first()
+
     def isolate(self, outgoing=True, incoming=True, other="all"):
         """Silently drops the machine's packets until `rejoin`: all, or those with one `other` address or network."""
         if outgoing:

@@ -44,7 +44,8 @@ class Cgroup:
         (self.path / "tasks").write_text(str(thread))
 
     def go_first(self):
-        (self.path / "cpu.shares").write_text("262144")
+        name, most = ("cpu.shares", "262144") if self.path.parent == V1 else ("cpu.weight", "10000")
+        (self.path / name).write_text(most)
 
     def joining(self, command):
         """The command, run in this group from its first instruction."""

@@ -13,4 +13,5 @@ Plain reads from a worker's own disk have turns of their own, so they queue behi
 
 **Cost.** A worker may hold four more blocks for its clients. The wire has one more refusal.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review looked for a live result that is called deleted. It read 114 results 784 times, as files and as Zarr, while others were made and deleted and each of six workers was paused in turn. No read failed.
+Both tests fail on `6996431`. The first is stricter than it was, but would have run for ever beside an export that never ends, and could pass without one fetch. It now has a limit, and always fetches.

@@ -13,3 +13,4 @@ Tests: `tests/test_writing.py::test_output_that_cannot_be_written_is_a_failure_a
 **Cost.** None.
 
 **Attempt to break it.** An independent review sent seven commands' output to `/dev/full`, and each ended with 1. Only `--help` and `--version`, which the parser prints, still ended with 0. They now end with 1 too.
+A second review tried eight ways of asking for help, the version or completions. Each ends with 1 on `/dev/full` and with 0 otherwise, and a closed pipe is still no failure.

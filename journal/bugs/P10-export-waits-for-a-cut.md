@@ -12,4 +12,5 @@ Tests: `tests/test_detours.py::test_an_export_goes_round_a_cut_between_two_sites
 
 **Cost.** As for P4.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review exported 28 times while cuts, lost routes and pauses moved about ([P4](P4-series-wait-for-a-cut.md)). Each store had the right heads and whole seals, the slowest after 5 s.
+With a cut within every site, an export sent about as much between sites as in peace.

@@ -12,4 +12,4 @@ Tests: `tests/test_detours.py::test_a_load_from_zarr_goes_round_a_worker_that_ha
 
 **Cost.** As for P4.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review loaded a store 21 times while cuts, lost routes and pauses moved about ([P4](P4-series-wait-for-a-cut.md)). Each load succeeded, the slowest in 7 s.

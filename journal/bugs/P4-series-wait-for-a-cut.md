@@ -19,4 +19,7 @@ The first version sent a waiting call again only when a new detour was found. Wh
 **Cost.** The first call across a cut takes about two seconds more, and one with a body of over a megabyte nine. A call that takes over 0.3 s causes up to one more request for health a second.
 A direct path that is silent for over a second, while another answers, is left too, so on a link that is badly overloaded some bulk may cross a third site.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review asked a relay for etcd's two ports, the peers' ports, misspelt APIs and itself in five disguises, with odd methods and paths, and without the token. None got through, and no answer held the token.
+200 stalled calls cost the relay 18 MB and three descriptors each, which it gave back. Of an endless body for a paused worker it took 3 MB. On links of 8 Mbit/s that were full, no upload or download was seen to cross a third site.
+For a minute, while cuts in one or both directions and pauses moved every few seconds, 21 loads, 21 uploads, 28 exports and 156 fetches all succeeded, the values were right, and no model was there twice.
+By reading, a relay remembers an address after its worker has left the roster. It would still ask there only for paths under `/v1/`, and only of a holder of the cluster's certificates.

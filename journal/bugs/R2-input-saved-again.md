@@ -15,3 +15,4 @@ Tests: `tests/test_solve.py::test_a_file_that_is_saved_again_during_a_run_does_n
 **Attempt to break it.** An independent review reran the reproduction, and then had a thread overwrite `b.npy` all the time, without truncating it as `numpy.save` does. Of 30 solves 13 were refused, 15 had one version, and 2 had parts of two.
 A write that had begun before the file was opened moves neither its size nor its time. So the copy now waits for the lock that such a write holds, and until the file's time is 20 ms old, since its clock is coarse.
 A writer that has paused between two writes, or writes through a mapping, leaves a file that is itself a mixture, and a `.npy` has no checksum to show it.
+A second review overwrote `b.npy` in place, with pauses of 0 to 60 ms, on a disk and in memory. Of 50 solves 3 were refused and 47 had one version.

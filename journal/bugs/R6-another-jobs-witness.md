@@ -13,4 +13,4 @@ The test fails on `9350df9`, and the review's reproduction now passes.
 
 **Cost.** Such a job stores one vector more. A job's record has a new field, which older records do without. The witnesses that an earlier build replaced are gone.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review ran 24 jobs, eight at a time on three new models, and they had 12 witnesses among them. Each job's proved its bound, and still did after later jobs, a restart of the whole cluster and the deletion of one of them. It found nothing.

@@ -15,3 +15,4 @@ Tests: `crates/node/src/storage/tests.rs::a_folder_is_closed_to_other_users_even
 
 **Attempt to break it.** An independent review gave a worker a data folder that `nobody` owned. Its owner could still enter it, and read every blob. `blobs` is now closed too, and `nobody` reads none.
 Such an owner can still move or remove what is there. In a cluster's folder that was made open, others could still read the logs, so each process's own folder is now closed too.
+A second review only read that last change, and found nothing.

@@ -15,4 +15,4 @@ It has another folder for `/data`, which it could make only in the computer's ow
 
 **Cost.** A worker may write under `/data`, wherever its user may. Its temporary files go to `/var/lib/freewheel`.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review reran the test and the reproduction under systemd, and otherwise only read the unit and the advice in errors. It found nothing. The rewritten test is stricter: the export must succeed, where before one message had to be absent.

@@ -18,4 +18,5 @@ By hand, with a quick clock, a `solve` whose read of one chunk never returned en
 
 **Cost.** A worker whose way to the store hangs is passed over after 240 s, and no longer 120. A file of over 4 MB is synced as it is written.
 
-**Attempt to break it.** An independent review read the first part for an order that could be given back for ever, and ran the tests. An order that gets its turn always writes a chunk. It found nothing. The first test lost only its mark of an expected failure. No attempt has yet been made on the second part.
+**Attempt to break it.** An independent review read the first part for an order that could be given back for ever, and ran the tests. An order that gets its turn always writes a chunk. It found nothing. The first test lost only its mark of an expected failure. Another review looked in the second part for a call that never ends, with a quick clock. A store that stops in the middle of a chunk ended `solve` after 87 s, and one that never answers a write
+ended `simulate` after 68 s. A relayed call to a paused worker ended after 9 s. By reading, an export's work, which goes on after its answer has begun, is watched too. The third and fourth tests fail on `6996431`, and the proxy's new delay loosens nothing.

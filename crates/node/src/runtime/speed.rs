@@ -15,6 +15,11 @@ use super::{
 
 const CALIBRATION: Duration = Duration::from_millis(200);
 const PROBE: Duration = Duration::from_millis(60);
+const LONGEST_PROBE: Duration = Duration::from_millis(600);
+/// The kernel gives out a processor, and enforces a quota, by ticks of up to 10 ms.
+const SEVERAL_TURNS: Duration = Duration::from_millis(30);
+/// After this long, [`present_speed`] begins no more probes.
+const EXAMINATION: Duration = Duration::from_secs(1);
 /// Short while the share is in doubt, and in the end 0.05% of a processor.
 const FIRST_PROBE_GAP: Duration = Duration::from_secs(1);
 const LAST_PROBE_GAP: Duration = Duration::from_secs(120);
@@ -109,13 +114,26 @@ pub fn probe(mut interrupted: impl FnMut() -> bool) -> Option<f64> {
 
 /// How fast this process can compute just now. It keeps this thread busy for a while, and for longer if the answer is poor.
 pub fn present_speed() -> f64 {
-    let mut share: f64 = 0.0;
-    for _ in 0..2 * READINGS {
-        if share * NOTABLE_RATIO < 1.0 {
-            share = share.max(probe(|| false).expect("nothing interrupts it"));
-        }
+    let (began, mut share) = (Instant::now(), steady_share());
+    while share * NOTABLE_RATIO < 1.0 && began.elapsed() < EXAMINATION {
+        // All workers are examined at once.
+        std::thread::sleep(in_about(2 * PROBE).saturating_duration_since(Instant::now()));
+        share = share.max(steady_share());
     }
     rate() * share
+}
+
+fn steady_share() -> f64 {
+    let (kernel, stopwatch) = (Kernel::new(), Stopwatch::start());
+    while !is_long_enough(stopwatch.wall.elapsed(), stopwatch.cpu_time()) {
+        kernel.timed_pass();
+    }
+    stopwatch.share()
+}
+
+/// In a short probe a single turn more may double a small share, so it goes on until it has had several.
+fn is_long_enough(elapsed: Duration, cpu_time: Duration) -> bool {
+    elapsed >= if cpu_time < SEVERAL_TURNS { LONGEST_PROBE } else { PROBE }
 }
 
 /// Billions of multiplications for each second that this thread is given a processor, from a glance at it.
@@ -168,8 +186,12 @@ impl Stopwatch {
     }
 
     /// The time is the whole process's, so that a worker does not look slow for storing a model meanwhile.
+    fn cpu_time(&self) -> Duration {
+        process_cpu_time().saturating_sub(self.cpu)
+    }
+
     fn share(&self) -> f64 {
-        process_cpu_time().saturating_sub(self.cpu).div_duration_f64(self.wall.elapsed()).clamp(1e-3, 1.0)
+        self.cpu_time().div_duration_f64(self.wall.elapsed()).clamp(1e-3, 1.0)
     }
 }
 
@@ -185,6 +207,17 @@ mod tests {
     #[test]
     fn a_fall_is_believed_once_it_has_lasted_and_a_rise_at_once() {
         assert_eq!(speeds([0.2, 0.2, 0.2, 0.2, 1.0]), [None, None, None, Some(0.2), Some(1.0)]);
+    }
+
+    #[test]
+    fn a_twentieth_of_a_processor_is_not_taken_for_much_more_wherever_its_turns_fall() {
+        for first_turn in 0..60 {
+            let cpu_ms = |until| (0..until).filter(|ms| (ms + 60 - first_turn) % 60 < 3).count() as u64;
+            let is_over = |&ms: &u64| is_long_enough(Duration::from_millis(ms), Duration::from_millis(cpu_ms(ms)));
+            // It can end only during a turn, and the kernel lets the first overrun by a tick.
+            let end = (1..).filter(|&ms| cpu_ms(ms) > cpu_ms(ms - 1)).find(is_over).unwrap();
+            assert!((cpu_ms(end) + 4) as f64 / (end as f64) < 0.065, "{first_turn}");
+        }
     }
 
     #[test]
