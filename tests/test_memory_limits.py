@@ -138,7 +138,7 @@ def test_small_workers_keep_within_what_they_were_told(lab, tmp_path):
     with ThreadPoolExecutor() as threads:
         nights = [["submit", model, "--rtol", 1e-4, "--wait"] for model in 3 * models]
         list(threads.map(lambda night: unless_outgrown(client, *night), nights))
-    most = max(it.resident_bytes("VmHWM") - it.resident_bytes("RssFile") for it in cluster.workers) / 1e6
+    most = max(it.own_bytes() for it in cluster.workers) / 1e6
     assert most <= 1.1 * (PROGRAM_MB + told)
 
 

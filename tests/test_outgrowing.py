@@ -49,7 +49,7 @@ def test_a_job_that_outgrows_some_workers_is_finished_by_the_others(lab, tmp_pat
     client("load", plane_with_conduits(tmp_path, 400), "--name", "hog", "--blocks", 18)
     job = client("submit", "hog", "--method", "tiers", "--rtol", 0.01, "--wait")
     assert job["certified"] and any("keep within its memory" in event["text"] for event in job["events"])
-    assert max(worker.resident_bytes("VmHWM") - worker.resident_bytes("RssFile") for worker in small) < 35e6
+    assert max(worker.own_bytes() for worker in small) < 35e6
 
 
 def test_kills_by_a_limit_that_nobody_has_told_of_are_held_only_against_the_job_that_caused_them(lab, tmp_path):
@@ -94,4 +94,4 @@ def test_a_set_up_makes_way_for_a_large_chunk(tmp_path):
 def peak_bytes(process):
     with open(f"/proc/{process.pid}/status") as lines:
         kib = {name: value.split()[0] for name, value in (line.split(":", 1) for line in lines) if "kB" in value}
-    return 1024 * (int(kib["VmHWM"]) - int(kib["RssFile"]))
+    return 1024 * (int(kib["VmHWM"]) - int(kib["RssFile"]) - int(kib["RssShmem"]))

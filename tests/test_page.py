@@ -107,8 +107,12 @@ def test_a_running_job_is_shown_live_and_a_paused_one_says_what_to_do(cluster, p
     page.locator(f"#jobs a[href='#job={job['id']}']").click()
 
     rows = cluster.ask("POST", "/v1/uploads", {"model": str(job["model"]), "key": "to find the rows"})["rows"]
-    for copy in cluster.ask("GET", f"/v1/datasets/{rows['dataset']}/sites/site1")[0]["copies"][:2]:
-        cluster.kill(copy["machine"])
+    # On crowded cores a block may have moved to the third worker, which then has it too.
+    hosts = {block: it["machine"] for it in cluster.run("workers").json()["workers"] for block in it["blocks"]}
+    blocks = cluster.ask("GET", f"/v1/datasets/{rows['dataset']}/sites/site1")
+    holders = [{copy["machine"] for copy in it["copies"]} | {hosts.get(it["block"])} for it in blocks]
+    for machine in next(pair for it in holders if len(pair := it - {None}) == 2):
+        cluster.kill(machine)
     expect(page.locator("#headline")).to_contain_text("paused")
     expect(page.locator("#message")).to_contain_text("load")
     expect(page.locator("#blocks")).to_contain_text("No copy of the red blocks")

@@ -88,7 +88,7 @@ def estimates_over_use(cluster, jobs):
         cluster.wait_for_workers()
 
     def private_bytes(kind):
-        return sum(worker.resident_bytes(kind) - worker.resident_bytes("RssFile") for worker in cluster.workers)
+        return sum(worker.own_bytes(kind) for worker in cluster.workers)
 
     idle = private_bytes("VmRSS")
     names = {source: cluster.client("load", source, "--blocks", 18)["name"] for source, _ in jobs}

@@ -129,6 +129,10 @@ class Machine:
         found = self.alive and re.search(rf"{kind}:\s*(\d+) kB", self._proc("status"))
         return 1024 * int(found[1]) if found else 0
 
+    def own_bytes(self, kind="VmHWM"):
+        """Less the program's code, which counts as shared memory if it lies on a tmpfs."""
+        return self.resident_bytes(kind) - self.resident_bytes("RssFile") - self.resident_bytes("RssShmem")
+
     def sockets(self):
         """How many the service has open: its connections in either direction, and a few of its own."""
         with suppress(OSError):
