@@ -1,10 +1,14 @@
 """Work that takes more memory than its estimate is dropped, moved or ended, and nothing else is held to blame."""
 
 import os
+from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
+from scipy import sparse
 
 from lab import Cluster, Fleet, Lab, Link, wait_until
+from support import save_system
 from test_containment import WatchedCluster, night_of_one_large_chunk
 from test_memory_limits import has_ended, held_to, plane_with_conduits
 from test_zarr import plain, write
@@ -61,22 +65,43 @@ def test_kills_by_a_limit_that_nobody_has_told_of_are_held_only_against_the_job_
         assert end_of(client, client("submit", "sound"))["certified"]
 
 
+def shown_a_machine(folder, total_kb, available_kb):
+    """A prefix for a worker's command."""
+    (table := folder / "meminfo").write_text(f"MemTotal: {total_kb} kB\nMemAvailable: {available_kb} kB\n")
+    script = f'mount --bind {table} /proc/meminfo && exec "$@"'
+    return ["unshare", *["--map-root-user"] * (os.geteuid() != 0), "--mount", "sh", "-c", script, "sh"]
+
+
 def test_on_a_machine_that_is_short_of_memory_only_the_work_that_is_over_its_estimate_gives_way(tmp_path):
     """The workers have no limit of their own. They are shown a machine of which nearly all has been taken."""
-    (table := tmp_path / "meminfo").write_text("MemTotal: 8000000 kB\nMemAvailable: 1000 kB\n")
-    shown = [
-        "unshare",
-        *["--map-root-user"] * (os.geteuid() != 0),
-        "--mount",
-        "sh",
-        "-c",
-        f'mount --bind {table} /proc/meminfo && exec "$@"',
-        "sh",
-    ]
-    with WatchedCluster(tmp_path, *shown) as cluster:
+    with WatchedCluster(tmp_path, *shown_a_machine(tmp_path, 8_000_000, 1000)) as cluster:
         load_a_hog_and_a_sound_model(lambda *command: cluster.run(*command).json(), tmp_path)
         assert "takes more than was estimated" in cluster.end_of(model="hog", key="hog", method="tiers")["message"]
         assert cluster.end_of(model="sound", key="sound")["certified"] and cluster.deaths == 0
+
+
+def test_a_large_machine_is_not_short_of_memory_while_plenty_is_left(tmp_path):
+    """It has a twenty-fifth of a terabyte."""
+    with WatchedCluster(tmp_path, "--data=3000000000", *shown_a_machine(tmp_path, 10**9, 4 * 10**7)) as cluster:
+        cluster.run("load", plane_with_conduits(tmp_path, 400), "--name", "hog", "--blocks", 18).json()
+        assert cluster.end_of(model="hog", key="hog", method="tiers", rtol=0.01)["certified"]
+
+
+def test_a_job_that_fits_is_not_ended_for_the_memory_of_a_model_that_is_loaded_beside_it(tmp_path):
+    """It takes about 55 MB on each worker, and is dropped while the other is made."""
+    line = sparse.diags([-1.0, 2.0, -1.0], [-1, 0, 1], (640, 640))
+    a, b = sparse.kronsum(line, line), np.ones(640**2)
+    with WatchedCluster(tmp_path, "env", "FREEWHEEL_MEMORY_MB=90") as cluster, ThreadPoolExecutor(1) as loader:
+        cluster.run("load", save_system(tmp_path / "plane", a, b), "--name", "plane", "--blocks", 6).json()
+        loads = [loader.submit(cluster.run, "load", "cube:side=70", "--name", name, "--blocks", 3) for name in "abcd"]
+        jobs = []
+        while not (jobs and loads[-1].done()):
+            jobs.append(cluster.end_of(model="plane", key=str(len(jobs)), rtol=1e-7))
+            assert jobs[-1]["certified"], jobs[-1]["message"]
+        assert all(load.result().json() for load in loads) and cluster.deaths == 0
+        most_dropped = max(jobs, key=lambda job: len(job["events"]))
+        cluster.run("fetch", most_dropped["id"], "--out", tmp_path / "x.npy").json()
+        assert np.linalg.norm(b - a @ np.load(tmp_path / "x.npy")) <= 1e-7 * np.linalg.norm(b)
 
 
 def test_a_set_up_makes_way_for_a_large_chunk(tmp_path):
@@ -92,6 +117,7 @@ def test_a_set_up_makes_way_for_a_large_chunk(tmp_path):
 
 
 def peak_bytes(process):
+    """Less the program's file, which counts as shared memory if it lies in a tmpfs."""
     with open(f"/proc/{process.pid}/status") as lines:
         kib = {name: value.split()[0] for name, value in (line.split(":", 1) for line in lines) if "kB" in value}
     return 1024 * (int(kib["VmHWM"]) - int(kib["RssFile"]) - int(kib["RssShmem"]))

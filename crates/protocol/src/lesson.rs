@@ -21,7 +21,9 @@ const MARGIN: f64 = 0.8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Workload {
     pub model: ModelId,
-    pub method: Method,
+    /// It has none while it is only read ahead. A worker may then be killed for storing any model, which says nothing of
+    /// a job on this one.
+    pub method: Option<Method>,
 }
 
 /// What one worker has been given.
@@ -62,7 +64,7 @@ impl Lesson {
 
 impl RunOrder {
     pub(crate) fn workload(&self) -> Workload {
-        Workload { model: self.model, method: self.method }
+        Workload { model: self.model, method: Some(self.method) }
     }
 }
 

@@ -110,6 +110,21 @@ impl SiteRoom {
         self.is_everybody_here && !self.is_anybody_aside
     }
 
+    pub fn workers(&self) -> u32 {
+        self.memory.values().sum()
+    }
+
+    /// What the kills under this workload have taught, if they were of half of its workers, and of more than one.
+    pub fn kills_of_many(&self, workload: Workload) -> Option<Taught> {
+        let kills = self.taught.get(&(workload, Teacher::Kills)).copied();
+        kills.filter(|kills| kills.workers >= 2 && 2 * kills.workers >= self.workers())
+    }
+
+    /// Whether no other worker is here, or could come back.
+    pub fn is_all_of_it(&self, taught: Taught) -> bool {
+        self.is_everybody_here && taught.workers == self.workers()
+    }
+
     pub fn total_memory(&self) -> u64 {
         self.memory.iter().fold(0, |sum, (&bytes, &workers)| sum.saturating_add(bytes.saturating_mul(workers.into())))
     }

@@ -23,13 +23,18 @@ use freewheel_protocol::{Input, Worker};
 use rustix::process::{Resource, getrlimit};
 
 use super::{commons::Commons, limits, memory};
-use crate::containment;
+use crate::containment::{self, Suspect};
 
 const SMALL_LIMIT_BYTES: u64 = 1 << 30;
 /// It is within its plan up to so many times the estimate of its work, and this much for the program.
 const LEEWAY: f64 = 1.25;
 const UNPLANNED_BYTES: u64 = 64 << 20;
+/// Shared memory is not short while so many times its own size is left, however small a part of the whole that is.
+const PLENTY: u64 = 4;
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
+/// A request that takes an array of one of so many parts of the limit may be what fills it, for so long afterwards.
+const PARTS_IN_BULK: u64 = 128;
+const BULK_LINGERS: Duration = Duration::from_secs(1);
 /// Several idle beats, since only those wake an idle worker.
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
 
@@ -40,9 +45,12 @@ static PLANNED_BYTES: AtomicU64 = AtomicU64::new(UNPLANNED_BYTES);
 static WANTED_BYTES: AtomicU64 = AtomicU64::new(0);
 /// The size at which there last was no room. A task that is given up has freed its part before anybody is told.
 static FULL_AT_BYTES: AtomicU64 = AtomicU64::new(0);
+/// In milliseconds from the start.
+static BULK_LINGERS_UNTIL: AtomicU64 = AtomicU64::new(0);
 static HAS_SOMETHING_TO_SHED: AtomicBool = AtomicBool::new(false);
 
 struct Allowance {
+    started: Instant,
     statm: File,
     most: Sizes,
     commons: Vec<Commons>,
@@ -59,7 +67,7 @@ pub fn keep_within(given: Option<u64>) {
         memory::share_one_heap();
     }
     if let Ok(statm) = File::open("/proc/self/statm") {
-        _ = ALLOWANCE.set(Allowance { statm, most, commons: limits::commons() });
+        _ = ALLOWANCE.set(Allowance { started: Instant::now(), statm, most, commons: limits::commons() });
     }
 }
 
@@ -86,7 +94,8 @@ impl Allowance {
     fn fullness(&self, more_bytes: u64) -> f64 {
         let sizes = self.sizes().unwrap_or_default().map(|size| size.saturating_add(more_bytes));
         let is_short = |it: &Commons| {
-            it.left_bytes().is_some_and(|left| left.saturating_sub(more_bytes) < reserve(it.limit_bytes))
+            let needed = reserve(it.limit_bytes).min(sizes[0].saturating_mul(PLENTY));
+            it.left_bytes().is_some_and(|left| left.saturating_sub(more_bytes) < needed)
         };
         if sizes[0] > PLANNED_BYTES.load(Relaxed) && self.commons.iter().any(is_short) {
             return f64::INFINITY;
@@ -112,6 +121,11 @@ pub fn has_room(bytes: u64) -> bool {
 /// To be called by the allocator before anything large. A request cannot be given up halfway, so the jobs make way for it.
 pub fn make_room_for(bytes: usize) {
     let bytes = bytes as u64;
+    if let (Some(allowance), Suspect::Request(_)) = (ALLOWANCE.get(), Suspect::of_this_thread())
+        && bytes >= allowance.most[0] / PARTS_IN_BULK
+    {
+        BULK_LINGERS_UNTIL.store((allowance.started.elapsed() + BULK_LINGERS).as_millis() as u64, Relaxed);
+    }
     if has_room(bytes) || !containment::is_huge_for_a_request(bytes) {
         return;
     }
@@ -126,7 +140,10 @@ pub fn make_room_for(bytes: usize) {
 /// What to tell a worker that has no room.
 pub fn outgrown() -> Input {
     let at_bytes = FULL_AT_BYTES.load(Relaxed);
-    Input::Outgrown { at_bytes, is_for_a_request: WANTED_BYTES.load(Relaxed) > 0 || containment::has_pledges() }
+    let until = Duration::from_millis(BULK_LINGERS_UNTIL.load(Relaxed));
+    let has_bulk = ALLOWANCE.get().is_some_and(|allowance| allowance.started.elapsed() < until);
+    let is_for_a_request = has_bulk || WANTED_BYTES.load(Relaxed) > 0 || containment::has_pledges();
+    Input::Outgrown { at_bytes, is_for_a_request }
 }
 
 /// Watches what grows outside the tasks, such as letters and blobs, and what the tasks leave behind them.

@@ -4,14 +4,15 @@
 //! as soon as it is given the same work. So a worker leaves a note while it grows, for its next start to read.
 //! Mistaking other deaths for these costs little: the worker takes less of that same work for a few minutes.
 //!
-//! What it learns is a [`Lesson`], about the work that it had at every one of those deaths.
+//! What it learns is a [`Lesson`], about the work that it had at every one of those deaths. Deaths under other work are counted
+//! apart, so they neither add to that lesson nor put it off.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
-use freewheel_protocol::{Lesson, Load, Teacher, Workload};
+use freewheel_protocol::{Lesson, Load, Teacher};
 use serde::{Deserialize, Serialize};
 
-/// It is growing for this long after each new peak, and its deaths are no longer in a row once it has lived without one
+/// It is growing for this long after each new peak, and its deaths are no longer in a row once it has had their work without one
 /// for the second time.
 const GROWING: Duration = Duration::from_secs(2);
 const STEADY: Duration = Duration::from_secs(10);
@@ -23,91 +24,127 @@ const DEATHS: u32 = 3;
 /// A load is at most this many times the memory that it takes, as `tests/test_room.py` checks. So a worker that was
 /// killed long before it had set up its load need not find its limit by many more deaths.
 const MOST_OVERESTIMATE: u64 = 2;
+const MOST_STREAKS: usize = 16;
 const LIMIT_LASTS: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Note {
-    /// How many times in a row it was killed while it grew, before this start, and the work that it had each time.
+    /// Of its deaths before this start, the latest last.
+    streaks: Vec<Streak>,
+    /// The death that it would be, while it is growing.
+    growing: Option<Streak>,
+}
+
+/// Deaths while it grew, that had some work in common.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Streak {
     deaths: u32,
-    suspects: BTreeSet<Workload>,
-    /// The most that it has grown by, in this start and those.
-    growth_bytes: u64,
-    /// The greatest load of the latest start in which it grew.
+    /// That work, and the greatest load before the latest of them.
     load: Load,
-    is_growing: bool,
+    /// The most that it had grown by.
+    growth_bytes: u64,
 }
 
 #[derive(Clone)]
 pub struct Growth {
-    inherited: Note,
+    inherited: Vec<Streak>,
     idle_bytes: u64,
     peak_bytes: u64,
     /// With the mix that it last had.
     greatest_load: Load,
     /// Times are from its start.
     grew_at: Option<Duration>,
-    streak_has_ended: bool,
+    /// When it last grew, or was given other work.
+    changed_at: Duration,
+    /// Those of the `inherited` that it has not lived down.
+    streaks: Vec<Streak>,
 }
 
 impl Note {
     /// The same, if its last death is not to count.
     pub fn excused(self) -> Self {
-        Self { is_growing: false, ..self }
+        Self { growing: None, ..self }
     }
 
-    fn with_its_last_death(self) -> Self {
-        if !self.is_growing {
-            return if self.deaths > 0 { self } else { Self::default() };
+    /// Adds its last death to the longest streak that could explain it.
+    fn with_its_last_death(self) -> Vec<Streak> {
+        let mut streaks = self.streaks;
+        let Some(mut latest) = self.growing else {
+            // Whoever stopped it at rest may have given it more memory, so it takes one more death to show otherwise.
+            streaks.iter_mut().for_each(|streak| streak.deaths = streak.deaths.min(DEATHS - 1));
+            return streaks;
+        };
+        if latest.load.mix.is_empty() {
+            return streaks;
         }
-        let common = &self.suspects & &self.load.mix;
         // Once a lesson has parted its suspects, each must earn one by itself.
-        let is_new_streak = common.is_empty() || self.deaths >= DEATHS && common != self.suspects;
-        let (deaths, suspects) =
-            if is_new_streak { (1, self.load.mix.clone()) } else { (self.deaths.saturating_add(1), common) };
-        Self { deaths, suspects, is_growing: false, ..self }
+        let explains = |Streak { deaths, load, .. }: &Streak| {
+            if *deaths >= DEATHS {
+                load.mix.is_subset(&latest.load.mix)
+            } else {
+                !load.mix.is_disjoint(&latest.load.mix)
+            }
+        };
+        if let Some(at) = (0..streaks.len()).filter(|&at| explains(&streaks[at])).max_by_key(|&at| streaks[at].deaths) {
+            let before = streaks.remove(at);
+            latest.deaths = before.deaths.saturating_add(1);
+            latest.load.mix = &before.load.mix & &latest.load.mix;
+            latest.growth_bytes = latest.growth_bytes.max(before.growth_bytes);
+        }
+        streaks.drain(..streaks.len().saturating_sub(MOST_STREAKS - 1));
+        streaks.push(latest);
+        streaks
     }
 }
 
 impl Growth {
     pub fn new(left: Note, idle_bytes: u64) -> Self {
+        let inherited = left.with_its_last_death();
         Self {
-            inherited: left.with_its_last_death(),
+            streaks: inherited.clone(),
+            inherited,
             idle_bytes,
             peak_bytes: idle_bytes,
             greatest_load: Load::default(),
             grew_at: None,
-            streak_has_ended: false,
+            changed_at: Duration::ZERO,
         }
     }
 
     /// The note that should be found if it is killed now, with this much memory and under this load.
     pub fn observe(&mut self, now: Duration, bytes: u64, load: Load) -> Note {
         if bytes >= (self.peak_bytes + LEAST_STEP.max(self.peak_bytes / 16)).max(self.idle_bytes + LEAST_GROWTH) {
-            (self.peak_bytes, self.grew_at) = (bytes, Some(now));
+            (self.peak_bytes, self.grew_at, self.changed_at) = (bytes, Some(now), now);
         }
         let has_work = load.bytes > 0;
         if has_work && (load.mix != self.greatest_load.mix || load.bytes > self.greatest_load.bytes) {
-            self.greatest_load = load;
+            (self.greatest_load, self.changed_at) = (load, now);
         }
-        self.streak_has_ended |= now >= self.grew_at.unwrap_or_default() + STEADY;
-        let before = if self.streak_has_ended { Note::default() } else { self.inherited.clone() };
-        if !has_work && self.greatest_load.bytes > 0 {
-            // It has outlived its work. Whoever stops it now may well be giving it more memory.
-            Note::default()
-        } else if has_work && self.grew_at.is_some_and(|grew_at| now < grew_at + GROWING) {
-            let growth_bytes = before.growth_bytes.max(self.peak_bytes - self.idle_bytes);
-            Note { growth_bytes, load: self.greatest_load.clone(), is_growing: true, ..before }
-        } else {
-            before
-        }
+        let is_steady = now >= self.changed_at + STEADY;
+        self.streaks.retain(|streak| {
+            if streak.load.mix.is_disjoint(&self.greatest_load.mix) {
+                // Living without that work shows nothing, and one that dies often is given none for a while.
+                now < LIMIT_LASTS && !(is_steady && streak.deaths >= DEATHS)
+            } else {
+                // If it has outlived its work, whoever stops it now may well be giving it more memory.
+                has_work && !is_steady
+            }
+        });
+        let death = || Streak {
+            deaths: 1,
+            load: if has_work { self.greatest_load.clone() } else { Load::default() },
+            growth_bytes: self.peak_bytes - self.idle_bytes,
+        };
+        let is_growing = self.grew_at.is_some_and(|grew_at| now < grew_at + GROWING);
+        Note { streaks: self.streaks.clone(), growing: is_growing.then(death) }
     }
 
-    pub fn lesson(&self, now: Duration) -> Option<Lesson> {
-        let Note { deaths, suspects, growth_bytes, load, .. } = &self.inherited;
-        let too_much =
-            Load { mix: suspects.clone(), bytes: load.bytes.min(growth_bytes.saturating_mul(MOST_OVERESTIMATE)) };
-        let lesson = Lesson::new(too_much, Teacher::Kills, self.idle_bytes.saturating_add(*growth_bytes));
-        (*deaths >= DEATHS && now < LIMIT_LASTS).then_some(lesson)
+    pub fn lessons(&self, now: Duration) -> Vec<Lesson> {
+        let lesson = |Streak { load, growth_bytes, .. }: &Streak| {
+            let bytes = load.bytes.min(growth_bytes.saturating_mul(MOST_OVERESTIMATE));
+            Lesson::new(Load { bytes, ..load.clone() }, Teacher::Kills, self.idle_bytes.saturating_add(*growth_bytes))
+        };
+        self.inherited.iter().filter(|streak| streak.deaths >= DEATHS && now < LIMIT_LASTS).map(lesson).collect()
     }
 }
 
@@ -123,7 +160,7 @@ mod tests {
         Load { mix: models.iter().map(workload).collect(), bytes: mb * MB }
     }
 
-    /// The lesson of lives that each grew by 100 MB in their first second. Each is given by its load in each second.
+    /// The latest lesson of lives that each grew by 100 MB in their first second. Each is given by its load in each second.
     fn lesson_of(lives: impl Iterator<Item = Vec<Load>>) -> Option<Load> {
         let live = |left, loads: Vec<Load>| {
             let mut growth = Growth::new(left, 5 * MB);
@@ -131,7 +168,7 @@ mod tests {
                 (1..).zip(loads).map(|(second, load)| growth.observe(Duration::from_secs(second), 105 * MB, load));
             notes.last().unwrap()
         };
-        Growth::new(lives.fold(Note::default(), live), 5 * MB).lesson(Duration::ZERO).map(|lesson| lesson.most)
+        Growth::new(lives.fold(Note::default(), live), 5 * MB).lessons(Duration::ZERO).pop().map(|lesson| lesson.most)
     }
 
     fn limit_after(lives: &[&[u64]]) -> Option<u64> {
@@ -144,8 +181,27 @@ mod tests {
         let lesson = |lives: &[&[u64]]| lesson_of(lives.iter().map(|models| vec![load(models, 100)]));
         assert_eq!(lesson(&[&[1, 2], &[1, 3], &[1, 4]]), Some(load(&[1], 80)));
         assert_eq!(lesson(&[&[1, 2], &[1, 2], &[1, 2]]), Some(load(&[1, 2], 80)));
-        assert_eq!(lesson(&[&[1], &[1], &[1], &[2]]), None);
-        assert_eq!(lesson(&[&[1, 2], &[1, 2], &[1, 2], &[2]]), None);
+        assert_eq!(lesson(&[&[1], &[1], &[1], &[2]]), Some(load(&[1], 80)));
+        assert_eq!(lesson(&[&[1, 2], &[1, 2], &[1, 2], &[2]]), Some(load(&[1, 2], 80)));
+        assert_eq!(lesson(&[&[1], &[2], &[2], &[1, 2], &[1, 2]]), Some(load(&[2], 80)));
+    }
+
+    #[test]
+    fn deaths_under_other_work_do_not_put_off_a_lesson() {
+        let lives = [vec![load(&[1], 100)], vec![load(&[2], 100)], vec![load(&[3], 100), load(&[], 0)]];
+        assert_eq!(lesson_of(lives.into_iter().cycle().take(7)), Some(load(&[1], 80)));
+    }
+
+    #[test]
+    fn a_while_without_work_does_not_put_off_a_lesson() {
+        assert_eq!(limit_after(&[&[100], &[100], &[0; 30], &[100]]), Some(80));
+    }
+
+    #[test]
+    fn a_restart_at_rest_puts_a_lesson_to_the_test_again() {
+        let (brief, idle): (&[u64], &[u64]) = (&[100], &[0; 5]);
+        assert_eq!(limit_after(&[brief, brief, brief, idle]), None);
+        assert_eq!(limit_after(&[brief, brief, brief, idle, brief]), Some(80));
     }
 
     #[test]

@@ -21,8 +21,6 @@ use super::{
 use crate::{Result, error::Context};
 
 const NOTE: &str = "growth.json";
-/// Enough for a workload on every track, twice over.
-const NOTE_BYTES: usize = 4096;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(15);
 const SURVEY_INTERVAL: Duration = Duration::from_secs(2);
 /// Free space changes all the time, and each change that is told makes the lead plan again.
@@ -44,7 +42,9 @@ impl Surveyor {
         has_just_crashed: bool,
         worker: UnboundedSender<Input>,
     ) -> Result<Self> {
-        let left = fs::read(folder.join(NOTE)).ok().and_then(|text| serde_json::from_slice(&text).ok());
+        // The end of a longer note may follow it.
+        let first_note = |text: Vec<u8>| serde_json::Deserializer::from_slice(&text).into_iter().next()?.ok();
+        let left = fs::read(folder.join(NOTE)).ok().and_then(first_note);
         // A death whose cause is known says nothing of its memory.
         let left = left.map(|left: Note| if has_just_crashed { left.excused() } else { left });
         let growth = Growth::new(left.unwrap_or_default(), limits::resident_bytes().unwrap_or(0));
@@ -54,7 +54,7 @@ impl Surveyor {
             move || Room {
                 memory: limits::memory(given),
                 disk: limits::disk(&folder),
-                lessons: growth.lesson(started.elapsed()).into_iter().collect(),
+                lessons: growth.lessons(started.elapsed()),
             }
         };
         let told = survey();
@@ -93,7 +93,7 @@ fn keep_watch(
         match notes.recv_timeout(SURVEY_INTERVAL) {
             Ok(note) => {
                 let text = serde_json::to_string(&notes.try_iter().last().unwrap_or(note)).expect("it has a JSON form");
-                file.iter().for_each(|file| _ = file.write_all_at(format!("{text:NOTE_BYTES$}").as_bytes(), 0));
+                file.iter().for_each(|file| _ = file.write_all_at(text.as_bytes(), 0));
             }
             Err(RecvTimeoutError::Timeout) => {
                 let mut room = survey();

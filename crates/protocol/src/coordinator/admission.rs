@@ -12,8 +12,7 @@ use super::{
     sites::Sites,
 };
 use crate::{
-    Dataset, DatasetId, Guess, JobId, JobOptions, JobRecord, JobSpec, Manifest, ModelRecord, Refusal, Rhs, Time,
-    Upload, Workload,
+    Dataset, DatasetId, Guess, JobId, JobOptions, JobRecord, JobSpec, Manifest, ModelRecord, Refusal, Rhs, Time, Upload,
 };
 
 impl Coordinator {
@@ -30,7 +29,7 @@ impl Coordinator {
         let method = spec.options.method.unwrap_or_else(|| Method::ladder(&layout)[0]);
         self.ledger.check_room_in_store()?;
         sites.check_room_for_job(&layout, method, self.copies)?;
-        sites.check_past_kills(&layout, Workload { model: model.id, method })?;
+        sites.check_past_kills(&layout, &model, method, self.copies)?;
         let mut manifests = self.uploads_of(spec, &layout)?;
         let (guess, of_result) = match &spec.guess {
             Guess::Zero | Guess::Predecessor => (None, None),

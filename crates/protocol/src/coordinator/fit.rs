@@ -10,7 +10,7 @@ use freewheel_model::{BlockId, Layout};
 
 use super::{Coordinator, run::Run, sites::Sites};
 use crate::{
-    JobId, JobState, MAX_BLOB_BYTES, Refusal, SetupId, Teacher, Time, Workload,
+    JobId, JobState, MAX_BLOB_BYTES, ModelRecord, Refusal, SetupId, Teacher, Time, Workload,
     footprint::Footprint,
     name_bytes,
     notice::SiteState,
@@ -47,14 +47,26 @@ impl Sites {
         self.check_room("job", layout, method, copies, |block| footprint.job_on_disk(block))
     }
 
-    /// Refuses a job if its model and method have lately had all of a site's workers killed, and no longer fit there. It
-    /// runs before it is acknowledged, and might kill too often for that ever to happen.
-    pub fn check_past_kills(&self, layout: &Layout, workload: Workload) -> Result<(), Refusal> {
-        for (site, SiteState { room, .. }) in self.states(layout).filter(|(_, state)| state.room.is_everybody_here) {
-            let Some(&kills) = room.taught.get(&(workload, Teacher::Kills)) else { continue };
-            let blocks = memory_of_blocks(layout, site, workload.method);
+    /// Refuses a job if its model and method have lately had a site's workers killed, and no longer fit there. It runs
+    /// before it is acknowledged, and might kill too often for that ever to happen.
+    ///
+    /// Those that have yet to be killed by it are waited for only while the site can store it.
+    pub fn check_past_kills(
+        &self,
+        layout: &Layout,
+        model: &ModelRecord,
+        method: Method,
+        copies: usize,
+    ) -> Result<(), Refusal> {
+        let workload = Workload { model: model.id, method: Some(method) };
+        for (site, SiteState { room, .. }) in self.states(layout) {
+            let Some(kills) = room.kills_of_many(workload) else { continue };
+            let blocks = memory_of_blocks(layout, site, method);
             let needed = blocks.iter().copied().fold(0, u64::saturating_add);
-            if kills.workers == room.memory.values().sum::<u32>() && needed > kills.most_bytes {
+            let is_obstructed =
+                || self.storage_trouble(layout, copies).is_some() || !self.missing(layout, &[model.rows.id]).is_empty();
+            let most = (kills.most_bytes / u64::from(kills.workers)).saturating_mul(room.workers().into());
+            if needed > most && (room.is_all_of_it(kills) || is_obstructed()) {
                 return Err(Refusal::TooLarge(has_killed(kills, account(site, &blocks, room))));
             }
         }
@@ -134,7 +146,7 @@ impl Sites {
     pub fn lack_of_memory(&self, layout: &Layout, method: Method) -> Option<String> {
         let (site, state) = self.states(layout).find(|(_, state)| state.room.is_cramped)?;
         let account = account(site, &memory_of_blocks(layout, site, method), &state.room);
-        let is_more = state.room.taught.keys().any(|(workload, _)| workload.method == method);
+        let is_more = state.room.taught.keys().any(|(workload, _)| workload.method == Some(method));
         Some(if is_more { format!("{account}, but it has been seen to take more") } else { account })
     }
 }
@@ -167,12 +179,13 @@ impl Coordinator {
         let (method, chosen) = (run.order.method, self.job(run.order.job)?.options.method);
         let cramped = sites.states(&run.layout).filter(|(_, state)| state.room.is_cramped);
         let why = cramped.map(|(site, state)| (site, &state.room)).find_map(|(site, room)| {
-            let taught_by = |teacher| room.taught.get(&(run.order.workload(), teacher)).copied();
             let account = || account(site, &memory_of_blocks(&run.layout, site, method), room);
-            let kills = taught_by(Teacher::Kills).unwrap_or_default();
-            if kills.workers >= 2 && 2 * kills.workers >= room.memory.values().sum() {
-                Some((has_killed(kills, account()), PATIENCE))
-            } else if taught_by(Teacher::Shedding).is_some() {
+            if let Some(kills) = room.kills_of_many(run.order.workload()) {
+                // Patience is lost with each coordinator, and those may still be killed for storing its data.
+                let needed = memory_of_blocks(&run.layout, site, method).into_iter().fold(0, u64::saturating_add);
+                let is_hopeless = room.is_all_of_it(kills) && needed > kills.most_bytes;
+                Some((has_killed(kills, account()), if is_hopeless { Duration::ZERO } else { PATIENCE }))
+            } else if room.taught.contains_key(&(run.order.workload(), Teacher::Shedding)) {
                 // While others run, it may be one of those that has no room.
                 let is_hopeless = room.is_at_full_strength() && self.runs.len() == 1;
                 is_hopeless.then(|| (outgrew(run, site, room), PATIENCE_IN_PEACE))

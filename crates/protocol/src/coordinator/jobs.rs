@@ -61,8 +61,9 @@ impl Coordinator {
             return verdict.map(|()| self.acknowledge(id, sites));
         };
         verdict?;
-        let verdict =
-            draft.wait.check(now, sites, &self.ledger.wanted.layouts[&draft.record.model], &draft.needs, self.copies);
+        let layout = &self.ledger.wanted.layouts[&draft.record.model];
+        let verdict = (sites.check_past_kills(layout, &model, draft.record.method, self.copies))
+            .and_then(|()| draft.wait.check(now, sites, layout, &draft.needs, self.copies));
         verdict.map(|()| None).inspect_err(|_| {
             self.drafts.jobs.remove(&id);
             self.drafts.uploads.remove(&spec.key);

@@ -40,7 +40,7 @@ pub use task::{Computed, Task};
 use troupe::Troupe;
 
 use crate::{
-    BlobName, Config, Culprit, DatasetId, Input, Lesson, Lineage, ModelId, Output, Room, Time, TrackId, Vitals,
+    BlobName, Config, Culprit, DatasetId, Input, JobId, Lesson, Lineage, ModelId, Output, Room, Time, TrackId, Vitals,
     WorkerId,
     defect::Defects,
     notice::{Briefing, Holdings},
@@ -54,8 +54,10 @@ pub(crate) struct Host {
     folder_replaced_at: u64,
     speed: f64,
     room: Room,
-    /// What it has learnt by [`shedding`], the latest first, and when each last had a job to do with it.
-    lessons: Vec<(Lesson, Time)>,
+    /// What it has learnt by [`shedding`], the latest first, with the newest job that it then had, and when it last ran one as old.
+    lessons: Vec<(Lesson, JobId, Time)>,
+    /// When it last had blocks to make.
+    making_at: Option<Time>,
     /// A model that it had no room to read ahead.
     kept_cold: Option<ModelId>,
     drain: Drain,
@@ -110,6 +112,7 @@ impl Host {
             speed: config.speed,
             room: Room::default(),
             lessons: Vec::new(),
+            making_at: None,
             kept_cold: None,
             drain: Drain::No,
             briefing: Arc::default(),
@@ -226,6 +229,7 @@ impl Host {
             self.shelf.save(name, bytes, mirror, out);
         }
         self.shelf.doubts.poll(now, out);
+        self.making_at = self.is_making().then_some(now).or(self.making_at);
         let has_changed = std::mem::take(&mut self.changed);
         if has_changed | beat | (lead != self.reported_to) {
             self.troupes.values_mut().for_each(|troupe| troupe.age(now));

@@ -15,9 +15,11 @@ use crate::{
     post::{Mailbox, Mailboxes},
 };
 
-/// After the last job that it was about.
+/// After the jobs that taught it. Later ones do not prolong it, or a mistake could keep them all from being tried.
 const LESSON_LASTS: Duration = Duration::from_secs(300);
 const MOST_LESSONS: usize = 16;
+/// Blocks that have been made stay in memory until they are stored and copied.
+const MAKING_LINGERS: Duration = Duration::from_secs(1);
 
 impl Host {
     pub fn handle_outgrown(&mut self, now: Time, at_bytes: u64, is_for_a_request: bool, mailboxes: &mut Mailboxes) {
@@ -29,7 +31,8 @@ impl Host {
             self.kept_cold = Some(warm.model);
             return self.forget_unused_blobs();
         }
-        let is_to_blame = self.is_busy() && !is_for_a_request;
+        let is_making = self.making_at.is_some_and(|at| now < at + MAKING_LINGERS);
+        let is_to_blame = self.is_busy() && !is_for_a_request && !is_making;
         let mut holding = Vec::from_iter(self.troupes.values_mut().filter(|troupe| troupe.holds_any(mailboxes)));
         let mix = BTreeSet::from_iter(holding.iter().map(|troupe| troupe.work.run.workload()));
         let is_too_large = is_to_blame && holding.len() == 1;
@@ -37,15 +40,13 @@ impl Host {
             tracing::warn!(job = %troupe.work.run.job, at_bytes, "dropped a set-up, to keep within the limit on memory");
             troupe.shed(is_too_large, mailboxes.of(troupe.work.run.track));
         }
-        if mix.is_empty() {
-            return;
-        }
+        let Some(job) = holding.iter().map(|troupe| troupe.work.run.job).max() else { return };
         self.computing.iter_mut().for_each(|computing| computing.unit = None);
         if is_to_blame {
-            self.lessons.retain(|(lesson, _)| lesson.most.mix != mix);
+            self.lessons.retain(|(lesson, ..)| lesson.most.mix != mix);
             self.lessons.truncate(MOST_LESSONS - 1);
             let too_much = Load { mix, bytes: self.briefing.load_bytes };
-            self.lessons.insert(0, (Lesson::new(too_much, Teacher::Shedding, at_bytes), now));
+            self.lessons.insert(0, (Lesson::new(too_much, Teacher::Shedding, at_bytes), job, now));
         }
         self.forget_unused_blobs();
     }
@@ -67,7 +68,7 @@ impl Host {
 
     pub fn load(&self) -> Load {
         let hosted = self.troupes.values().filter(|it| !it.residents.is_empty()).map(|it| it.work.run.workload());
-        let warm = self.warm().map(|warm| Workload { model: warm.model, method: warm.method });
+        let warm = self.warm().map(|warm| Workload { model: warm.model, method: None });
         Load { mix: hosted.chain(warm).collect(), bytes: self.briefing.load_bytes }
     }
 
@@ -76,9 +77,9 @@ impl Host {
     }
 
     pub(super) fn age_lessons(&mut self, now: Time) {
-        let running = || self.troupes.values().filter(|troupe| troupe.work.running);
-        self.lessons.retain_mut(|(lesson, at)| {
-            if running().any(|troupe| lesson.most.mix.contains(&troupe.work.run.workload())) {
+        let running = || self.troupes.values().filter(|troupe| troupe.work.running).map(|troupe| troupe.work.run);
+        self.lessons.retain_mut(|(lesson, job, at)| {
+            if running().any(|run| run.job <= *job && lesson.most.mix.contains(&run.workload())) {
                 *at = now;
             }
             now < *at + LESSON_LASTS
@@ -86,7 +87,7 @@ impl Host {
     }
 
     pub(super) fn room(&self) -> Room {
-        let own = self.lessons.iter().map(|(lesson, _)| lesson);
+        let own = self.lessons.iter().map(|(lesson, ..)| lesson);
         Room { lessons: self.room.lessons.iter().chain(own).cloned().collect(), ..self.room.clone() }
     }
 

@@ -82,8 +82,7 @@ impl Lead {
             return;
         };
         // Its rows come on top of the set-ups that are kept from the latest jobs.
-        let method = placement.method;
-        let mix = orders.workloads().chain([Workload { model, method }]).collect();
+        let mix = orders.workloads().chain([Workload { model, method: None }]).collect();
         let (mut needs, mut free) = (placement.memory_by_home(), self.free_memory(&mix, |_| true));
         needs.retain(|&home, need| free.claim(home, *need));
         for (host, bytes) in self.casts.values().flat_map(Cast::memory) {
@@ -91,11 +90,7 @@ impl Lead {
         }
         let homes = placement.units.iter().filter_map(|(unit, place)| Some((unit.block()?, place.home?)));
         for (block, home) in homes.filter(|(_, home)| needs.contains_key(home)) {
-            plan.of(home)
-                .warm
-                .get_or_insert(Warm { model, method, datasets, blocks: BTreeSet::new() })
-                .blocks
-                .insert(block);
+            plan.of(home).warm.get_or_insert(Warm { model, datasets, blocks: BTreeSet::new() }).blocks.insert(block);
         }
         needs.into_iter().for_each(|(home, need)| plan.of(home).load_bytes = need);
     }

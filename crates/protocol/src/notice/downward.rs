@@ -256,8 +256,6 @@ pub(crate) struct Assignment {
 /// Blocks to keep in memory, since the next job is likely to want them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Warm {
-    /// The method that its first job is likely to use.
-    pub method: Method,
     pub model: ModelId,
     pub datasets: ModelOrder,
     pub blocks: BTreeSet<BlockId>,
