@@ -24,7 +24,7 @@ A job must not end because its workers were killed, unless it is the job that ki
 | Read the control group's count of kills | Where there is a group, its limit was known already |
 | **Each worker leaves a note of its size while it grows** | Chosen. Three deaths in a row while growing set a limit, which the other two defences then use. A mistake only makes one worker take less for five minutes |
 
-The job ends when half of a site's workers have learnt such a limit and its blocks have not fitted for 10 s.
+The job ends when half of a site's workers have learnt such a limit and its blocks have not fitted for 10 s, or at once when all have.
 
 ## The estimate against the truth
 

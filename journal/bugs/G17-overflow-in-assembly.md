@@ -14,4 +14,6 @@ The first test fails on `9350df9`. The review's reproduction is now refused at t
 
 **Cost.** A job also ends, where it used to wait, if it meets a worker whose build lacks its kind. A worker's profile has one field less on the wire.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review put the largest number in a cell's general head and its conductance, river, drain, wells, fixed head and `k`, confined and convertible. No worker died and no block was called damaged.
+Most of those jobs end as diverged, without naming the cell. One well of −1.8e308 under a water table ended so after 8 s in four runs, but in one it was still under `gauss-seidel` when it was cancelled after 40 s; why was not found.
+The new test is stricter than the old, which also took an ended job.

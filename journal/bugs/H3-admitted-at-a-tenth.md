@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_memory_limits.py::test_a_job_that_takes_ten_times_its_estimate_has_no_worker_killed`, `tests/test_outgrowing.py::test_a_job_that_outgrows_every_worker_ends_with_that_reason_and_one_beside_it_is_certified`, `tests/test_outgrowing.py::test_a_job_that_outgrows_some_workers_is_finished_by_the_others`, `tests/test_outgrowing.py::test_a_set_up_makes_way_for_a_large_chunk`, `tests/test_outgrowing.py::test_on_a_machine_that_is_short_of_memory_only_the_work_that_is_over_its_estimate_gives_way`
+Tests: `tests/test_memory_limits.py::test_a_job_that_takes_ten_times_its_estimate_has_no_worker_killed`, `tests/test_outgrowing.py::test_a_job_that_outgrows_every_worker_ends_with_that_reason_and_one_beside_it_is_certified`, `tests/test_outgrowing.py::test_a_job_that_outgrows_some_workers_is_finished_by_the_others`, `tests/test_outgrowing.py::test_a_set_up_makes_way_for_a_large_chunk`, `tests/test_outgrowing.py::test_on_a_machine_that_is_short_of_memory_only_the_work_that_is_over_its_estimate_gives_way`, `tests/test_outgrowing.py::test_a_large_machine_is_not_short_of_memory_while_plenty_is_left`, `tests/test_outgrowing.py::test_a_job_that_fits_is_not_ended_for_the_memory_of_a_model_that_is_loaded_beside_it`
 
 **How it showed.** A Poisson problem of 490,000 unknowns, in which one cell in fifty is also joined to a far one, takes ten times its estimate by `tiers`. Nine workers that were told of their 200 MB were killed 21 to 57 times. A cube in random order, and eight convertible layers by `grid-tiers`, take twice theirs.
 
@@ -13,9 +13,12 @@ When memory that workers share runs short, those do so that are far over their e
 The job is set up anew with less on that worker. If its site cannot hold it alone, with nobody down, it ends with that reason. The estimates of fill and of convertible layers are as they were.
 The tests fail without the fix. In the review's reproduction the job now ends with no kill.
 A first try kept only a tenth of a small limit in reserve, and workers of 35 MB passed that limit between two looks. The reserve is now 8 MB there. It is a margin and no proof: one array that is larger than the reserve can still pass a limit.
-A limit that nobody has told the worker of can still be learnt only from kills, and a very low one is [N31](N31-untold-limit-too-low-to-store-data.md).
+A limit that nobody has told the worker of can still be learnt only from kills, and for a very low one see [N31](N31-untold-limit-too-low-to-store-data.md).
 
 **Cost.** A job that passed a `--memory-mb` which nothing enforced now ends. Other jobs on a worker that sheds go back to their checkpoints. A job is not stepped down for memory, though its message names `plain`.
 A worker that has once been over half of its limit, or has a ulimit, keeps no freed memory for reuse, and one with under a gigabyte has one heap for all its threads. Neither was timed. Workers' notices have new fields.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review found two ways in which the fix ended jobs that fit, both now closed, with tests that fail without that.
+A job of 55 MB on workers of 90 MB was ended because another model was being made beside it, and later jobs were ended untried. A set-up that is dropped while blocks are made, or a request takes bulk, now teaches nothing, and later jobs do not prolong a lesson (no test shows that part).
+And a job of 140 MB a worker was ended on a machine that showed 40 GB left of a terabyte. Shared memory is now short only when less than four times the worker's size is left.
+Jobs under `ulimit -v` of 0.6 to 1.5 GB, and beside uploads, were certified, and residuals recomputed after a set-up had been dropped were within the tolerance. No real control group was made. Copies for a repair can still be taken for a job's memory, by reading.

@@ -14,4 +14,6 @@ The first two tests fail without the fix. In the review's reproduction the sound
 
 **Cost.** Another model that is too large must teach its own lesson.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review found that the fix had made [N31](N31-untold-limit-too-low-to-store-data.md) worse, and mended that. By reading, deaths while a model was only read ahead were held against its jobs; they now only keep it from being read ahead.
+Under a limit too low to copy blocks, one worker was seen to hold such deaths against a small job that it was running, which was certified all the same. The test lost its `--time-limit 10`, which judged speed and not this bug.
+The test of growth now expects a lesson to outlast a death under other work, and still that the other work gets none.

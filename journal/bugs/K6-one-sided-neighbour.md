@@ -14,4 +14,4 @@ The review also proposed to end any job that has been set up anew several times 
 
 **Cost.** Up to 20 bytes in each report of progress, and two hashes for each neighbour when a block begins a run.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review read the checksum for false alarms while units move or are dropped, and found none. Jobs that were set up anew again and again, for memory or kills, never ended for it. The new case is stricter than the old test, since it checks the reason.

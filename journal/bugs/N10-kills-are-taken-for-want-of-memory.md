@@ -15,4 +15,4 @@ Counting only the kernel's `oom_kill` would miss such a supervisor, and bring ba
 
 **Cost.** A store that really is too large for a limit that nobody has told of costs each worker up to four deaths for each submission, where it cost two in ten minutes. `POST /v1/makings` has a new field.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review read the fix and reran its tests, and staged nothing new. Python runs the command anew for each call, so each call is a new asker. It agrees that four kills of one worker, each while it holds one member's array, cannot be told from a limit.

@@ -1,16 +1,20 @@
 # N31 Under a very low limit that nobody has told of, a job is neither refused nor ended
 
-Status: open
+Status: fixed
 
-Tests: `tests/test_untold_limit.py::test_a_job_is_refused_or_ended_although_its_workers_are_killed_for_storing_it`
+Tests: `tests/test_untold_limit.py::test_a_job_is_refused_or_ended_although_its_workers_are_killed_for_storing_it`, `crates/node/src/runtime/growth.rs::deaths_under_other_work_do_not_put_off_a_lesson`, `crates/node/src/runtime/growth.rs::a_while_without_work_does_not_put_off_a_lesson`
 
 **How it showed.** An independent review's trial kills workers at a fifth of what its job needs, about 14 MB, and does not tell them of that limit. Copying blocks alone takes more.
-In three runs on a loaded machine the job had no answer after 50 s and 115 to 123 kills. A small job was certified afterwards, in the two runs where that was looked at.
-Before [H4](H4-ended-for-anothers-kills.md) was fixed, one run refused it after 35 s, though [not every earlier run did](../room.md#a-limit-that-does-not-depend-on-the-estimate). So that fix has probably made this worse.
+In three runs on a loaded machine the job had no answer after 50 s and 115 to 123 kills. Before [H4](H4-ended-for-anothers-kills.md) was fixed, one run refused it after 35 s, though [not every earlier run did](../room.md#a-limit-that-does-not-depend-on-the-estimate).
 
-**Cause.** By reading, and not proved: the job is lost with each coordinator before it is acknowledged, so its workers die in turn under it and under the model that they read ahead.
-A death under other work now begins the count of deaths again (`node/src/runtime/growth.rs`), so they seldom reach three.
+**Cause.** A worker's count of deaths began again after a death under other work, and after ten seconds with no work, which is what one that dies often is given (`node/src/runtime/growth.rs`).
+A job was refused only when it was first asked for, and only if every worker of a site had learnt. And one that had been acknowledged was ended only after ten seconds under one coordinator.
 
-**Proposed fix.** Count deaths for each workload, and keep a count through deaths under others. No fix can avoid the first kills, since only they show the limit.
+**Fix.** Deaths are counted for each workload, and are forgotten only by living with that work, or after five minutes. Each repeat of a submission is checked (`coordinator/fit.rs`).
+Half of a site's workers are enough to refuse it while its data cannot be stored. A job ends at once when a whole site has learnt that it does not fit.
+A first try, with only the counts for each workload, still had no answer in 50 s. The trial's job is now refused after 22 and 25 s, and with one and a half times its need it converges. The test was an expected failure, and took 10 to 31 s and 43 to 179 kills in five runs on a loaded machine.
 
-**So far.** A job is refused once all of a site's workers have learnt that it kills them (`coordinator/fit.rs`). That did not help in this trial. H4's fix stays, since the bug before it ended sound jobs.
+**Cost.** A sound job may be refused if faults kill half of a site's workers three times each while it is set up, and leave its data out of reach. A worker that is restarted at rest must be killed once more to have its lesson back.
+Three such faults need no longer be in a row, only within minutes and with no ten seconds of that work in peace. Workers that are killed for copying blocks go on being killed, with or without a job.
+
+**Attempt to break it.** Nobody but its author has tried yet.

@@ -13,4 +13,5 @@ The test was an expected failure before. In the review's reproduction, workers t
 
 **Cost.** A worker with under 100 MB plans on less than it did, and one with 10 MB on nothing. See H3 for the rest.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review had models made and uploaded beside running jobs on workers that were told of 90 MB. Uploads took them to 76 MB. Making blocks of 114,000 unknowns beside a set-up took one to 93 MB, since a making cannot be given up halfway.
+The changed tests of room tell workers 10 MB more, so that they plan on what they did. This test's bound is still 1.1 times what is told, and it no longer passes when every job is refused.

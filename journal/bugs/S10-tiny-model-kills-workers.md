@@ -13,4 +13,4 @@ The test was an expected failure before. In the review's reproduction, on worker
 
 **Cost.** Each block's estimate is a few kilobytes higher.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review reran the test and read the estimate's commit, and staged nothing of its own for this model. What it found in the rule that backs the estimate is on [H3](H3-admitted-at-a-tenth.md)'s page.
