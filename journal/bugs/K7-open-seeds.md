@@ -15,7 +15,7 @@ The simulated user's minute is now of the speed that the faults have left, and a
 
 **Tried first.** Letting each unit keep its own brake into a second run left 2 of 144 stepping down. Braking after divergence alone left 4 of 288. Halving the steps only once was not enough for `--crowd` 90002540, a new seed with a wetland on the same cut. A brake that takes hold after three doublings cured all 24, but a takeover could set it off.
 
-**Not changed.** Newton's steps are still undamped: from those guesses they take about 14 steps where zero takes 6, and end. 74038560 passes, but nothing was done for it here. Why that cut only just copes is not known.
+**Not changed.** Newton's steps are still undamped: from those guesses they take about 14 steps where zero takes 6, and end. 74038560 passes, but nothing was done for it here. Why that cut only just coped was found later: [N32](N32-tiers-run-away-on-a-tiny-cut.md).
 
 **Cost.** A system on which `tiers` cannot work has up to three more runs before it steps down. A run's order has one more byte on the wire.
 

@@ -127,6 +127,18 @@ fn the_seeds_in_which_a_job_once_stepped_down_or_stalled_are_clean() {
     assert_clean(simulate_sickness, vec![7070010, 92000803], &[]);
 }
 
+/// One user submits a paused job again, while its own user sees it end and deletes it.
+#[test]
+fn a_repeat_that_a_deletion_overtakes_is_refused() {
+    simulate(93005847).unwrap_or_else(|breach| panic!("{breach}"));
+}
+
+/// Not all of the six jobs that run on a model are acknowledged yet, and a job on another model goes first.
+#[test]
+fn a_job_that_is_not_yet_acknowledged_holds_a_place() {
+    simulate_crowd(93000064).unwrap_or_else(|breach| panic!("{breach}"));
+}
+
 #[test]
 fn a_seed_replays_frame_for_frame() {
     for seed in 200..208 {

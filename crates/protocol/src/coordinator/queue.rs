@@ -128,6 +128,10 @@ impl Coordinator {
         (claim, standing, Reverse(self.runs_beside(id, unheard)), Reverse(id))
     }
 
+    pub fn jobs_with_runs(&self) -> Vec<JobRecord> {
+        self.runs.keys().filter_map(|&id| self.job(id)).cloned().collect()
+    }
+
     fn recorded_as_running(&self) -> impl Iterator<Item = &JobRecord> {
         self.ledger.wanted.jobs.values().map(|job| &**job).filter(|job| job.state == JobState::Running)
     }

@@ -116,6 +116,12 @@ impl Worker {
         running.coordinator.as_ref().map_or_else(Vec::new, Coordinator::running_series)
     }
 
+    /// The jobs that have a run, acknowledged or not, if this worker is the coordinator.
+    pub fn jobs_with_runs(&self) -> Vec<crate::JobRecord> {
+        let Stage::Running(running) = &self.0 else { return Vec::new() };
+        running.coordinator.as_ref().map_or_else(Vec::new, Coordinator::jobs_with_runs)
+    }
+
     /// Its present work, and how much memory its lead expects that to take.
     pub fn load(&self) -> crate::Load {
         let Stage::Running(running) = &self.0 else { return crate::Load::default() };

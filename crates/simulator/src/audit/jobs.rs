@@ -52,6 +52,8 @@ impl Auditor {
         let twin = self.catalog.jobs.values().find(|other| other.key == job.key);
         require!(EndsOnce, twin.is_none(), "the key {} was given two jobs", job.key);
         if self.history.values().any(|history| history[0].1.key == job.key) {
+            // No simulated user asks for a deleted job to be replaced. A series says for itself which members it wants.
+            require!(EndsOnce, job.member.is_some(), "the key {} brought a deleted job back", job.key);
             self.count("jobs submitted again after they were deleted");
         }
         let model = self.catalog.models.get(&job.model);
@@ -174,6 +176,14 @@ impl Auditor {
         let blobs = self.fetch(vector.id, world);
         let blobs = blobs.ok_or_else(|| Promise::Durable.broken(format!("no disk has all of vector {}", vector.id)))?;
         Ok(equations.gather(&blobs))
+    }
+
+    /// A submission was refused on the ground that its job has been deleted.
+    pub fn judge_late_repeat(&mut self, id: JobId) -> Result<(), Breach> {
+        let is_gone = self.deleted.contains(&id.0) && !self.catalog.jobs.contains_key(&id);
+        require!(TrueAnswers, is_gone, "a repeat was refused, though job {id} had not been deleted");
+        self.count("repeats that a deletion overtook");
+        Ok(())
     }
 
     pub fn judge_reply(&self, request: &Request, asked_at: Duration, job: &JobRecord) -> Result<(), Breach> {

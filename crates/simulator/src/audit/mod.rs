@@ -266,9 +266,9 @@ impl Auditor {
         weight(job) / (weight(job) + others.map(|other| weight(other)).sum::<f64>())
     }
 
-    pub fn paused_order(&self) -> Option<Rc<Order>> {
+    pub fn paused_order(&self) -> Option<(JobId, Rc<Order>)> {
         let job = self.catalog.jobs.values().find(|job| job.state == JobState::Paused)?;
-        Some(self.orders[&job.key].0.clone())
+        Some((job.id, self.orders[&job.key].0.clone()))
     }
 
     pub fn unfinished(&self) -> String {

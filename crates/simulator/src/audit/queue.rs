@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use freewheel_protocol::{JobId, JobRecord, JobState};
 
 use super::{Auditor, Breach, require};
-use crate::{Order, world::World};
+use crate::world::World;
 
 const MOST_JOBS: usize = 16;
 const MOST_PER_MODEL: usize = 6;
@@ -31,13 +31,18 @@ impl Auditor {
             require!(Sharing, waited < LONGEST_NEEDLESS_WAIT, "job {id} was queued for {waited:.0?}, with room for it");
         }
 
+        let running = Vec::from_iter(running.iter().map(|job| &***job));
         let queued = self.catalog.jobs.values().filter(|job| job.state == JobState::Queued);
-        let startable = queued.filter(|job| !job.awaits_predecessor() && self.has_room_for(job, &[]));
+        let startable = queued.filter(|job| !job.awaits_predecessor() && has_room_for(job, &running));
         let before = &self.startable;
         let startable = Startable::from_iter(startable.map(|job| (job.id, *before.get(&job.id).unwrap_or(&world.now))));
+        // A job may start before it is acknowledged, and it then has a place of which the store knows nothing.
+        let mut unacknowledged = world.jobs_with_runs();
+        unacknowledged.retain(|job| !self.history.contains_key(&job.id));
+        let placed = Vec::from_iter(running.iter().copied().chain(&unacknowledged));
         for passed in startable.keys().filter(|id| before.contains_key(id)).map(|id| &self.catalog.jobs[id]) {
             let passer = started.iter().find(|id| self.must_follow(&self.catalog.jobs[id], passed));
-            let passer = passer.filter(|_| self.has_room_for(passed, &self.unacknowledged(world)));
+            let passer = passer.filter(|_| has_room_for(passed, &placed));
             require!(
                 Sharing,
                 passer.is_none(),
@@ -56,31 +61,18 @@ impl Auditor {
         Ok(())
     }
 
-    /// The orders that were sent lately, and are not yet recorded. Each may be running, and have a place.
-    fn unacknowledged(&self, world: &World) -> Vec<&Order> {
-        let is_recorded = |key: &String| self.history.values().filter_map(|it| it.first()).any(|it| it.1.key == *key);
-        let lately = self.orders.iter().filter(|(_, (_, asked_at))| world.now < *asked_at + LONGEST_NEEDLESS_WAIT);
-        lately.filter(|(key, _)| !is_recorded(key)).map(|(_, (order, _))| &**order).collect()
-    }
-
-    /// A job takes the place of one that is paused or has a lower priority, so only the others count.
-    fn has_room_for(&self, job: &JobRecord, unacknowledged: &[&Order]) -> bool {
-        let is_rival =
-            |other: &JobRecord| other.state == JobState::Running && other.options.priority >= job.options.priority;
-        let is_akin = |other: &JobRecord| {
-            other.model == job.model || job.member.zip(other.member).is_some_and(|(a, b)| a.series == b.series)
-        };
-        let rivals = Vec::from_iter(self.catalog.jobs.values().filter(|other| is_rival(other)));
-        let unseen = Vec::from_iter(unacknowledged.iter().filter(|it| it.options.priority >= job.options.priority));
-        let model = &self.orders[&job.key].0.problem.name;
-        let akin = rivals.iter().filter(|other| is_akin(other)).count()
-            + unseen.iter().filter(|order| order.problem.name == *model).count();
-        rivals.len() + unseen.len() < MOST_JOBS && akin < MOST_PER_MODEL
-    }
-
     /// It may go first only if the other needs a site that it does not, since that site may be unable to work.
     fn must_follow(&self, job: &JobRecord, other: &JobRecord) -> bool {
         let sites = |job: &JobRecord| &self.orders[&job.key].0.problem.layout.sites;
         job.options.priority < other.options.priority && sites(other).iter().all(|site| sites(job).contains(site))
     }
+}
+
+/// A job takes the place of one that is paused or has a lower priority, so only the others count.
+fn has_room_for(job: &JobRecord, placed: &[&JobRecord]) -> bool {
+    let is_akin = |other: &JobRecord| {
+        other.model == job.model || job.member.zip(other.member).is_some_and(|(a, b)| a.series == b.series)
+    };
+    let rivals = Vec::from_iter(placed.iter().filter(|other| other.options.priority >= job.options.priority));
+    rivals.len() < MOST_JOBS && rivals.iter().filter(|other| is_akin(other)).count() < MOST_PER_MODEL
 }

@@ -111,14 +111,16 @@ impl Client {
         self.try_to_submit(model, order).await?.map_err(|refusal| unexpected("a submission", Err(refusal)))
     }
 
-    /// Its owner may have seen the job end meanwhile, and deleted it. Then the repeat is rightly refused.
-    async fn submit_again(&self, order: &Rc<Order>) -> Result<(), Breach> {
-        let answer = self.try_to_submit(self.load(&order.problem).await?, order).await?;
-        let is_deleted = self.simulation.auditor().catalog.jobs.values().all(|job| job.key != order.key);
-        match answer {
-            Err(Refusal::Conflict(why)) if is_deleted && why.contains("has been deleted") => Ok(()),
-            answer => answer.map(drop).map_err(|refusal| unexpected("a submission", Err(refusal))),
+    /// Submits a paused job's order again. That is refused only if the job's user has deleted it meanwhile.
+    async fn revive(&self, job: JobId, order: &Rc<Order>) -> Result<(), Breach> {
+        match self.try_to_submit(self.load(&order.problem).await?, order).await? {
+            Ok(_) => {}
+            Err(Refusal::Conflict(why)) if why.contains(&format!("had job {job}, which has been deleted")) => {
+                self.simulation.auditor().judge_late_repeat(job)?;
+            }
+            Err(refusal) => return Err(unexpected("a submission", Err(refusal))),
         }
+        Ok(())
     }
 
     async fn try_to_submit(&self, model: ModelId, order: &Rc<Order>) -> Result<Result<JobRecord, Refusal>, Breach> {
@@ -242,8 +244,8 @@ impl Client {
                 self.cancel(job.id).await?;
             }
             let paused = self.simulation.auditor().paused_order();
-            if let Some(order) = paused.filter(|_| job.state != JobState::Running) {
-                self.submit_again(&order).await?;
+            if let Some((paused, order)) = paused.filter(|_| job.state != JobState::Running) {
+                self.revive(paused, &order).await?;
             }
             job = self.watch(&job).await?.unwrap_or(job);
         }

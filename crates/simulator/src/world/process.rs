@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use freewheel_protocol::{Config, Input, Output, Refusal, Reply, Request, RequestId, Vitals, Worker};
+use freewheel_protocol::{Config, Input, JobRecord, Output, Refusal, Reply, Request, RequestId, Vitals, Worker};
 use futures::channel::oneshot;
 
 use super::{Fleet, Happening, Life, Node, Sighting, World};
@@ -156,6 +156,12 @@ impl World {
     /// When its latest task ended, or will.
     pub fn busy_until(&self, node: Node) -> Duration {
         self[node].process.as_ref().and_then(|process| process.task_ends).unwrap_or_default()
+    }
+
+    /// The jobs that the seated coordinator has given a place, whether or not it has recorded that.
+    pub fn jobs_with_runs(&self) -> Vec<JobRecord> {
+        let seated = self.seated("coordinator").into_iter().filter_map(|node| self[node].process.as_ref());
+        seated.flat_map(|process| process.worker.jobs_with_runs()).collect()
     }
 
     pub(super) fn life(&self, node: Node) -> Option<Life> {

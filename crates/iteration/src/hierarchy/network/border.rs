@@ -88,8 +88,15 @@ impl Border {
         let inner = descent.matrices.inner.as_ref().expect("there is a level");
         let mut inner = Csr { width: points.len(), ..inner.clone() };
         inner.starts.resize(points.len() + 1, inner.columns.len() as u32);
-        let mut matrix = thinned(inner.view().sum(half_the_crossings(&crossings, &p).view()).view());
-        matrix.values.iter_mut().for_each(|value| *value *= SOFTENING);
+        // The block has no value of its own for a coarse point that its descent did not keep, and uses the parent's. That
+        // drops out of the share only if the crossings that touch the point are in the matrix exactly as they are.
+        // Otherwise the parent's answer comes back to it in the share, and the two can run away.
+        let is_held =
+            |crossing: &&Crossing| p.entries(crossing.rows[1] as usize).all(|(j, _)| j < descent.points.len());
+        let (held, exact): (Vec<_>, Vec<_>) = crossings.iter().partition(is_held);
+        let mut softened = thinned(inner.view().sum(half_the_crossings(&held, &p).view()).view());
+        softened.values.iter_mut().for_each(|value| *value *= SOFTENING);
+        let matrix = softened.view().sum(half_the_crossings(&exact, &p).view());
         let entries = (0..points.len()).flat_map(|i| matrix.entries(i).map(move |(j, v)| (i as u32, j as u32, v)));
         let coarse = CoarsePart { entries: entries.collect(), points };
         Some((Self { p, exports, ring, crossings, matrix }, coarse))
@@ -124,8 +131,8 @@ impl Border {
 
 /// The crossings' part of the coarse matrix, halved, since the neighbours have them too. So each block's part is
 /// symmetric and positive by itself.
-fn half_the_crossings(crossings: &[Crossing], p: &Csr<f32>) -> Csr {
-    let entries = crossings.iter().flat_map(|&Crossing { rows: [i, j], conductance, .. }| {
+fn half_the_crossings(crossings: &[&Crossing], p: &Csr<f32>) -> Csr {
+    let entries = crossings.iter().flat_map(|&&Crossing { rows: [i, j], conductance, .. }| {
         let half = 0.5 * conductance;
         [(i, i, half), (j, j, half), (i, j, -half), (j, i, -half)]
     });

@@ -31,10 +31,8 @@ fn no_timing_makes_the_tiers_step_down_on_a_cut_where_they_run_away() {
     }
 }
 
-/// It runs away by many digits within seconds, with no fault and no other job.
+/// They once did, by many digits within seconds, with no fault and no other job.
 #[test]
-// N32: every patch is the whole model, and the tiers are then unstable.
-#[should_panic(expected = "ran away")]
 fn the_tiers_do_not_run_away_where_every_patch_is_the_whole_model() {
     for seed in 0..12 {
         let ending =

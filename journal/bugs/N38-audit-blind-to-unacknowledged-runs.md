@@ -1,0 +1,15 @@
+# N38 The check of priorities did not see jobs that ran before they were acknowledged
+
+Status: fixed
+
+Tests: `crates/simulator/tests/seeds.rs::a_job_that_is_not_yet_acknowledged_holds_a_place`
+
+**How it showed.** In `--crowd` 93000064, job 936 started while job 1904, of a higher priority and on another model, was queued.
+
+**Cause.** The check was wrong. A job may start before it is acknowledged, and with those that had, 1904's model had its six. The auditor read only the store, and saw room.
+
+**Fix.** The auditor also counts the unacknowledged jobs to which the seated coordinator has given a run. A submission that has no run excuses nothing.
+
+**Cost.** None.
+
+**Attempt to break it.** Not yet made.
