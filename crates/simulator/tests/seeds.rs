@@ -139,6 +139,17 @@ fn a_job_that_is_not_yet_acknowledged_holds_a_place() {
     simulate_crowd(93000064).unwrap_or_else(|breach| panic!("{breach}"));
 }
 
+/// N39 is open, and fails this seed at some timings. Nothing else may.
+#[test]
+fn a_night_on_which_the_nonlinear_tiers_cycle_breaks_no_other_promise() {
+    if let Err(breach) = simulate_switches(94000056) {
+        assert!(
+            breach.evidence.starts_with("never in peace, but here, nonlinear-tiers failed order night-0"),
+            "{breach}"
+        );
+    }
+}
+
 #[test]
 fn a_seed_replays_frame_for_frame() {
     for seed in 200..208 {

@@ -1,13 +1,16 @@
 //! A cut on which the tiers only just cope. Jobs side by side see to it that each has another timing.
 
-use std::rc::Rc;
+use std::{rc::Rc, time::Duration};
 
 use freewheel_certificate::Tolerance;
 use freewheel_protocol::JobOptions;
 use futures::future::try_join_all;
 
 use super::{order, problem, see_certified, submit, tells_of};
-use crate::{Client, Dice, Fleet, Order, Simulation};
+use crate::{
+    Client, Dice, Fleet, Order, Simulation,
+    story::{simulate_story, switches},
+};
 
 /// The fleet and the basin are those of the seed that found it.
 #[test]
@@ -46,4 +49,17 @@ fn the_tiers_do_not_run_away_where_every_patch_is_the_whole_model() {
             });
         ending.unwrap_or_else(|breach| panic!("seed {seed}: {breach}"));
     }
+}
+
+/// The first night of `--switches` 94000056, without its storm. It is one block, so timing hardly comes into it.
+#[test]
+// N39: from this guess the nonlinear tiers go round and round.
+#[should_panic(expected = "stepped down in peace")]
+fn the_nonlinear_tiers_do_not_cycle_from_a_random_guess() {
+    let ending = simulate_story(94000056, async |simulation: &Simulation, _: &Client, mut dice: Dice| {
+        let _for_the_storm = dice.fork();
+        switches::work_through(simulation, Duration::ZERO, dice).await
+    });
+    let counts = ending.unwrap_or_else(|breach| panic!("{breach}")).counts;
+    assert!(!counts.contains_key("setbacks that happen in peace too"), "the job stepped down in peace");
 }
