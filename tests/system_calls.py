@@ -146,6 +146,12 @@ class Interposer:
         return Call(name, Path(path), thread, inode, is_change and not (name.startswith("mkdir") and inode))
 
 
+def is_waiting(process):
+    """For a lock that another process has."""
+    locks = [line.split() for line in Path("/proc/locks").read_text().splitlines()]
+    return any("->" in lock and str(process.pid) in lock for lock in locks)
+
+
 def _memory(thread, address, length):
     with open(f"/proc/{thread}/mem", "rb", buffering=0) as memory:
         return os.pread(memory.fileno(), length, address)

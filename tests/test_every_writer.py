@@ -24,14 +24,17 @@ from object_store import ObjectStore
 from operated_cluster import OperatedCluster, contents
 from seeds import seeds, some
 from support import freewheel
-from system_calls import FILLS, NAMES, SYNCS, WRITES, Interposer
+from system_calls import FILLS, NAMES, SYNCS, WRITES, Interposer, is_waiting
 from valley import valley, write
 from writers import WRITERS, Inputs
 
 pytestmark = pytest.mark.filterwarnings("ignore:Object at freewheel-unfinished")
 
 FEW = 10
-"""Of a writer that makes no more names than these, CI tries the making of each, and its first write."""
+"""Of a writer that makes no more names than these, CI tries the making of each, and its first write.
+
+So it does of every set of files: each name that a reader may look for, and the turn of the hidden switch.
+"""
 
 
 class Workshop(OperatedCluster):
@@ -162,8 +165,11 @@ def moments(workshop, kind):
     """Each with a place of its own, and what that holds."""
     last = calm(workshop, kind)[1]
     numbers = set(some(range(len(last.changes)), 1))
-    if not last.writer.is_store and len(names := [at for at, it in enumerate(last.changes) if it.name in NAMES]) <= FEW:
-        numbers |= {*names, next(at for at, it in enumerate(last.changes) if it.name in FILLS)}
+    names = [at for at, it in enumerate(last.changes) if not last.writer.is_store and it.name in NAMES]
+    turns = [at for at in names if last.changes[at].name.startswith("rename") and last.changes[at].path.name == "now"]
+    names = [at for at in names if ".freewheel-switch" not in last.changes[at].path.parts]
+    if turns or 0 < len(names) <= FEW:
+        numbers |= {*names, *turns, next(at for at, it in enumerate(last.changes) if it.name in FILLS)}
     for number in sorted(numbers):
         place = Place(workshop, kind).with_last_nights()
         yield number, place, place.whole(0) if place.writer.replaces else {}
@@ -308,8 +314,8 @@ def test_of_two_writers_at_once_the_place_has_the_whole_output_of_one(workshop, 
         with held(place, moment) as (late, _, may_go_on):
             with place.writing(0) as rival:
                 # It may wait for its turn.
-                with contextlib.suppress(subprocess.TimeoutExpired):
-                    rival.wait(5)
+                with contextlib.suppress(TimeoutError):
+                    wait_until(lambda it=rival: it.poll() is not None or is_waiting(it), "the rival", 5, pause=0.01)
                 may_go_on.set()
                 statuses = [place.status_of(rival), place.status_of(late)]
         winners = [version for version in (0, 1) if statuses[version] == 0]

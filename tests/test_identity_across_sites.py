@@ -6,12 +6,15 @@ An answer is of the copy at the site that was asked, or is refused with the name
 import os
 import shutil
 
+import numpy as np
 import pytest
 
+from open_bugs import Breach, promised
 from operated_cluster import OperatedCluster
 from random_changes import Sequence
 from seeds import seeds
 from support import freewheel
+from test_zarr import plain
 from valley import refusal, valley, write
 
 
@@ -139,6 +142,29 @@ def test_nor_is_one_in_which_the_change_has_deleted_a_chunk(cluster, monkeypatch
         shutil.copytree(store, cluster.copies(1 - site) / os.path.basename(store))
         write(valley(rain=0.0)[["recharge"]], store, mode="r+")
         line = cluster.run("simulate", store).lines[-1]
+        assert "recharge has lost its file" in refusal(line), line
+
+
+@pytest.mark.xfail(raises=Breach, strict=True, reason="N24: the copy passes for one that keeps to its site's chunks")
+def test_nor_if_the_site_has_blocks_and_the_deleted_chunk_lies_away_from_them(cluster, monkeypatch):
+    monkeypatch.chdir(cluster.home)
+    cluster.go_to(0)
+    model, encoding = plain(48), {"recharge": {"fill_value": 0.0, "chunks": (8, 8)}}
+    store = write(model, "/proc/self/cwd/paved.zarr", seal=True, encoding=encoding)
+    shutil.copytree(store, cluster.copies(1) / "paved.zarr")
+    load = ["load", store, "--blocks", 8, "--overlap", 2]
+    layout = cluster.ask("GET", f"/v1/models/{cluster.run(*load).json()['id']}/layout")
+    tiles = [block["tile"] for block in layout["blocks"] if layout["sites"][block["site"]] == "site0"]
+    is_near = np.zeros((6, 6), bool)
+    for sides in ((tile["rows"], tile["columns"]) for tile in tiles):
+        is_near[tuple(slice(max(it["start"] - 3, 0) // 8, (it["end"] + 2) // 8 + 1) for it in sides)] = True
+    assert tiles and not is_near.all()
+    row, column = 8 * np.argwhere(~is_near)[0]
+    recharge = model.recharge.transpose("y", "x").copy()
+    recharge[row : row + 8, column : column + 8] = 0
+    write(recharge.to_dataset(), store, mode="r+")
+    line = cluster.run(*load).lines[-1]
+    with promised():
         assert "recharge has lost its file" in refusal(line), line
 
 

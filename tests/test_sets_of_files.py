@@ -16,7 +16,7 @@ from lab.build import ROOT, program
 from operated_cluster import contents
 from seeds import seeds
 from support import freewheel
-from system_calls import SYNCS, WRITES, Interposer
+from system_calls import SYNCS, WRITES, Interposer, is_waiting
 from valley import valley, write
 from writers import credentials
 
@@ -165,10 +165,6 @@ def test_of_two_writers_the_second_waits_for_its_turn(disk, writer):
             has_come.set()
             may_go_on.wait()
 
-    def is_waiting(process):
-        locks = [line.split() for line in Path("/proc/locks").read_text().splitlines()]
-        return any("->" in lock and str(process.pid) in lock for lock in locks)
-
     disk.fault = hold
     with subprocess.Popen([*disk.prefix, *WRITERS[writer](0), place]) as first:
         try:
@@ -218,3 +214,39 @@ def test_a_store_whose_sealing_is_killed_is_as_it_was_or_is_wholly_sealed(disk, 
         if status == 0:
             assert moment > 2
             return
+
+
+def is_unnamed(call):
+    """To open a folder for writing is to ask for a file without a name."""
+    return call.name.startswith("open") and call.is_change and call.path.is_dir()
+
+
+REFUSALS = {
+    "a read-only answer to symbolic links": (errno.EROFS, lambda call: call.name.startswith("symlink")),
+    "no right to make symbolic links": (errno.EACCES, lambda call: call.name.startswith("symlink")),
+    "no hard links": (errno.EMLINK, lambda call: call.name.startswith("link") or is_unnamed(call)),
+    "no syncs of folders": (errno.EINVAL, lambda call: call.name in SYNCS and call.path.is_dir()),
+    "no files without a name": (errno.EOPNOTSUPP, is_unnamed),
+    "no right to read the folder": (
+        errno.EACCES,
+        lambda call: call.name.startswith("open") and not call.is_change and call.path.name == "place",
+    ),
+}
+
+
+@pytest.mark.parametrize("refusal", REFUSALS)
+@pytest.mark.parametrize("writer", WRITERS)
+def test_a_set_is_written_wherever_plain_files_can_be(disk, writer, refusal):
+    old, new = versions(disk, writer)
+    place, (error, is_refused) = filled(disk.folder / "place", old), REFUSALS[refusal]
+    disk.fault = lambda call: -error if is_refused(call) else None
+    assert run([*disk.prefix, *WRITERS[writer](1), place]) == 0
+    assert contents(place) == new and is_tidy(place)
+
+
+def test_python_names_the_folder_in_which_it_may_make_no_draft(disk):
+    old, _ = versions(disk, "python")
+    place = filled(disk.folder / "place", old)
+    disk.fault = lambda call: -errno.EACCES if call.name.startswith("open") and call.is_change else None
+    said = subprocess.run([*disk.prefix, *WRITERS["python"](1), place], capture_output=True, text=True).stderr
+    assert said.splitlines()[-1].endswith(f"must be writable: '{place}'") and contents(place) == old

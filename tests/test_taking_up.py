@@ -6,7 +6,6 @@ from test_exports import opened, transient
 from test_zarr import plain, write
 
 
-# Not strict: a step that is solved again may come out the same to the last digit.
 def test_a_simulation_that_begins_anew_does_not_leave_a_step_of_the_last_run_in_its_store(tmp_path, monkeypatch):
     store = write(transient(plain(24), [5, 15]), tmp_path / "model.zarr")
     simulate = ["simulate", store, "--out", "s3://results/heads.zarr", "--chunk", 8]
@@ -21,3 +20,23 @@ def test_a_simulation_that_begins_anew_does_not_leave_a_step_of_the_last_run_in_
         with LocalCluster(tmp_path / "second", "--sites=1", "--workers=3") as cluster:
             (outcome := cluster.run(*simulate)).json()
     assert opened(server.folder / "results/heads.zarr").vector_hash == [it["vector_hash"] for it in outcome.lines]
+
+
+def test_a_simulation_does_not_finish_a_store_in_which_another_run_has_taken_over_a_step(tmp_path, monkeypatch):
+    store = write(transient(plain(24), [5, 15, 30]), tmp_path / "model.zarr")
+    simulate = ["simulate", store, "--out", "s3://results/heads.zarr", "--chunk", 8, "--discard"]
+
+    def run_until(file, *options):
+        server.fault = lambda it: it.key.endswith(file) and (403, b"<Code>AccessDenied</Code>")
+        assert "AccessDenied" in cluster.run(*simulate, *options).stdout
+        server.fault = lambda request: None
+
+    with ObjectStore(tmp_path / "server") as server:
+        for name, value in server.environment.items():
+            monkeypatch.setenv(name, value)
+        with LocalCluster(tmp_path / "home", "--sites=1", "--workers=2") as cluster:
+            run_until("head/c/2/0/2/2")
+            # It writes the first step again, and cannot open the second.
+            run_until("-1.json", "--here")
+            assert "state 0 is from another run" in (outcome := cluster.run(*simulate)).stdout and outcome.status
+    assert not (server.folder / "results/heads.zarr/zarr.json").exists()

@@ -132,6 +132,19 @@ def test_a_batch_that_discards_solves_again_only_the_member_that_failed(cluster,
     assert head_of(cluster, scenarios(cluster, name, members)[0]) == pytest.approx(true_head(valley(), added=-100))
 
 
+def test_a_note_from_a_cluster_that_has_been_wiped_deletes_no_job_of_the_new_one(cluster, name, tmp_path):
+    cluster.run("load", write(valley(), tmp_path / "valley.zarr"), "--name", name).json()
+    unsound = {"conductivity": [{"field": write(field(-1.0), tmp_path / "field.zarr")}]}
+    members, before = [{"edits": [WELL | {"add": -100}]}, unsound], set(cluster.home.glob("series/*"))
+    noted = scenarios(cluster, name, members, "--discard")[0]["id"]
+    other = cluster.run("submit", name, "--wait", "--key", name).json()["id"]
+    # A new cluster gives out the same numbers again, to other jobs.
+    [notes] = set(cluster.home.glob("series/*")) - before
+    notes.write_text(notes.read_text().replace(f'{{"id":{noted},', f'{{"id":{other},'))
+    assert scenarios(cluster, name, members, "--discard")[0]["id"] == other
+    assert other in stored(cluster, name)[0]
+
+
 def test_the_sweep_for_a_batchs_earlier_attempts_takes_no_certified_job(cluster, basin):
     plan = {"each": {"model": basin, "method": "gauss-seidel", "rtol": 1e-30}, "members": [{}]}
     for _ in range(2):

@@ -14,4 +14,5 @@ The test was an expected failure for each of these commands until this fix.
 
 **Cost.** One sync for each folder in the path.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review read each caller of `create_folder`, and ran `gallery` where no folder can be synced. The folders above were passed over, but the sync of the folder itself failed the command: see [N20](N20-gallery-mixes-two-systems.md).
+The table's test of syncs lost only its expected failure.

@@ -15,4 +15,5 @@ Drafts alone would not have done against a kill between their renames, nor at an
 
 **Cost.** The first sealing of a store writes each seal twice. Final seals are byte for byte as before.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review killed `seal` at four of its renames, before and after the first final seal. Each store was read by xarray, solved, and sealed again.
+It killed `cluster up` just after the switch of its credentials was turned, and the next `cluster up` solved a model. It found nothing. CI's table again tries each name that `authority` makes: see [N20](N20-gallery-mixes-two-systems.md).

@@ -1,8 +1,8 @@
 # N24 A sealed copy that was changed at the site which is asked gives the old answer
 
-Status: fixed
+Status: open
 
-Tests: `tests/test_identity_across_sites.py::test_a_sealed_copy_that_was_changed_at_the_site_which_is_asked_is_not_passed_over`, `tests/test_identity_across_sites.py::test_every_answer_is_of_the_copy_that_was_meant_whatever_the_other_site_has`, `tests/test_identity_across_sites.py::test_nor_is_one_in_which_the_change_has_deleted_a_chunk`
+Tests: `tests/test_identity_across_sites.py::test_a_sealed_copy_that_was_changed_at_the_site_which_is_asked_is_not_passed_over`, `tests/test_identity_across_sites.py::test_every_answer_is_of_the_copy_that_was_meant_whatever_the_other_site_has`, `tests/test_identity_across_sites.py::test_nor_is_one_in_which_the_change_has_deleted_a_chunk`, `tests/test_identity_across_sites.py::test_nor_if_the_site_has_blocks_and_the_deleted_chunk_lies_away_from_them`
 
 **How it showed.** In seed 73 of the random sequences at two sites. A sealed store was copied to both. At one its recharge was then doubled, and it was not sealed again. `simulate`, asked at that site, certified
 19.09 m, which is right for the old recharge, where the user's own copy gives 21.49 m. Asked and changed at the other site, it was refused. A transient store is refused only when it is run a second time.
@@ -13,10 +13,16 @@ By reading, the same holds for a large model, if the change lies in windows that
 
 **Fix.** If any other site may read the store, the site that is asked holds every file that it has against the seal, shared among its workers as for a night. The first test fails without it.
 
-**Limits.** A site's copy may lack chunks that only other sites read. So if the asked site has blocks of the model, a chunk that was *deleted* there, away from them, is not taken for a change.
+**What is left.** A site's copy may lack chunks that only other sites read. So if the asked site has blocks of the model, a chunk that was *deleted* there, away from them, is not taken for a change, and the other site's old chunk is used.
+Zarr deletes a chunk that is set to the fill value. The last test shows this for a sealed model, and is expected to fail. By reading it holds for an unsealed store too, and for a night.
+
+No look at the files can mend it: that copy is, byte for byte, one that the documents allow a site to have. To take a copy for partial only if it lacks the window in every variable was considered, and not built.
+It would refuse a copy that leaves out only its large variables, as `tests/test_zarr.py` has one, and would miss a night whose only chunked variable is `recharge`.
+What would close it takes something from that promise: the copy at the asked site must be whole, or must say that it is partial.
 
 **Cost.** On a cluster of several sites, a load of a sealed store reads the copy at the asked site once more, with all its times, while the model is being cut.
 If that site gets no blocks it reads it twice, and its copy must be whole or absent, as an unsealed one always had to be.
 
 **Attempt to break it.** An independent review set the recharge to its fill value, 0, so that Zarr deleted the chunk. A small model was then certified from the other site's copy, with the old recharge. Now a site that is asked and gets no blocks must have every chunk.
-The last test failed before. The limit above stays, since such a copy is just what the documents allow a site to have. The two older tests lost only their expected failure.
+The third test failed before. The two older tests lost only their expected failure.
+A second review reproduced what is left, and opened the bug again.

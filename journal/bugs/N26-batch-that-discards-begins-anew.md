@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_interruptions.py::test_a_command_that_is_killed_and_repeated_does_what_it_does_in_peace`, `tests/test_tidying.py::test_a_batch_that_discards_solves_again_only_the_member_that_failed`
+Tests: `tests/test_interruptions.py::test_a_command_that_is_killed_and_repeated_does_what_it_does_in_peace`, `tests/test_tidying.py::test_a_batch_that_discards_solves_again_only_the_member_that_failed`, `tests/test_tidying.py::test_a_note_from_a_cluster_that_has_been_wiped_deletes_no_job_of_the_new_one`
 
 **How it showed.** That test kills twenty forms of `submit`, `series` and `simulate`, and repeats them. Both forms of `series --discard` on scenarios solved their first member a second time.
 By reading, a repeat that found the batch still running gave no values for the deleted members, and ended with 3.
@@ -15,5 +15,7 @@ Those two rows of the test fail without the fix. If some member has no answer, t
 **Cost.** A few kB of notes and one sync for each member. The same command on the same data gives the same lines until its notes are removed.
 A plan in the API, and a series on the wire, have a new field, `spared`.
 
-**Attempt to break it.** An independent review showed that one failed member had all the deleted ones solved again, at every repeat. It added `spared` and the second test, which failed before. Nobody else has tried that part.
+**Attempt to break it.** An independent review showed that one failed member had all the deleted ones solved again, at every repeat. It added `spared` and the second test, which failed before.
 It then ran the six forms with `--discard` on two more seeds, and they passed. See also [P9](P9-batch-leaves-jobs.md).
+A second review tried `spared`. The client deleted the job that a spared member's note named. Notes do not say which cluster they are from, so with a changed number in one it deleted an unrelated result.
+Now it deletes only jobs that the batch has, and the third test failed before. Through the API, a place that is given twice did no harm, the same plan without `spared` solved those members, and a batch with all of them spared went at once.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_taking_up.py::test_a_simulation_that_begins_anew_does_not_leave_a_step_of_the_last_run_in_its_store`, `crates/layered/src/export/tests.rs::a_store_is_finished_with_a_state_or_that_is_taken_over_and_never_both`
+Tests: `tests/test_taking_up.py::test_a_simulation_that_begins_anew_does_not_leave_a_step_of_the_last_run_in_its_store`, `crates/layered/src/export/tests.rs::a_store_is_finished_with_a_state_or_that_is_taken_over_and_never_both`, `tests/test_taking_up.py::test_a_simulation_does_not_finish_a_store_in_which_another_run_has_taken_over_a_step`
 
 **How it showed.** In the outside check at `ce2a59e`, `blackout` 27011215, against promises Z1 and Z2. `simulate --out X.zarr` had written its first step when a site went away. Run again, it loaded the model anew,
 solved every step again and ended with 0. It named job 14515 for step 0, and the store as that job's `out`. But the store had the heads of the first run's job, 8527.
@@ -16,4 +16,6 @@ The first test fails without this. The test of G8 that demanded the old behaviou
 
 **Cost.** Steps that were solved again are written again. Finishing reads each state's file once more in a folder, and twice more at an object store.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review stopped a run at its third step, had another take over the first step and fail, and ran the first again. That finished the store with the other's step, and ended with 0, which the fix had made possible.
+Now a command says which vector it wrote for each step, or which job if that has gone, and the store is finished only with those. The last test failed before. If a step that was taken over has lost its job, the simulation must be solved anew.
+G8's changed test is as strict on fencing, and its one reversed assertion was this bug. By reading, a store that is finished but not yet released keeps its one whole run, though a repeat has solved it anew.

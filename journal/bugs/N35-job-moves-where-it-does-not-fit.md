@@ -13,4 +13,5 @@ By reading, it would wait for memory for ever, even once its own site was back.
 
 **Cost.** None known.
 
-**Attempt to break it.** Nobody else has tried yet.
+**Attempt to break it.** An independent review did the same to a member of a batch. Its job stayed, said why, and resumed when the site returned.
+The batch itself moved to the reloaded model, so by reading its later members are refused there as too large.

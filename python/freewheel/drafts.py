@@ -17,7 +17,7 @@ from typing import BinaryIO, TypeAlias
 Fill: TypeAlias = Callable[[BinaryIO], object]
 
 SWITCH = ".freewheel-switch"
-NO_LINKS = errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS, errno.EXDEV
+NO_LINKS = errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS, errno.EXDEV, errno.EACCES, errno.EROFS, errno.EMLINK
 """The file system has no links of one sort, or an old file is another user's."""
 
 
@@ -36,11 +36,11 @@ def write(path: str | os.PathLike[str], fill: Fill) -> None:
 def write_together(folder: str | os.PathLike[str], fills: Mapping[str, Fill]) -> None:
     """The last of the files is one without which readers refuse the rest."""
     folder = Path(folder)
-    with _turn_at(folder), contextlib.ExitStack() as stack:
+    with _turn_at(folder) as is_readable, contextlib.ExitStack() as stack:
         drafts = {name: stack.enter_context(_drafted(folder / name, fill)) for name, fill in fills.items()}
         _sync_name(folder.resolve())
         # A user's link is written through, and may lead to where no hard link can reach.
-        if not any((folder / name).is_symlink() for name in fills):
+        if is_readable and not any((folder / name).is_symlink() for name in fills):
             try:
                 _throw(folder, {name: draft for name, (draft, _) in drafts.items()})
                 _settle(folder)
@@ -79,8 +79,16 @@ def _drafted(path: Path, fill: Fill) -> Iterator[tuple[Path, Path]]:
         raise PermissionError(errno.EACCES, "this is not an ordinary file that you may write", str(path))
     place, mode = path.resolve(), old.st_mode & 0o777 if old else 0o666
     draft = place.with_name(f".{secrets.token_hex(8)}.partial")
+
+    def create(name: str, flags: int) -> int:
+        try:
+            return os.open(name, flags, mode)
+        except OSError as error:
+            why = f"{error.strerror}; {place.name} is first written as a draft, so its folder must be writable"
+            raise OSError(error.errno, why, str(place.parent)) from None
+
     try:
-        with open(draft, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
+        with open(draft, "xb", opener=create) as file:
             if old:
                 # Only root may give a file away, and some file systems have no modes.
                 for owner in (-1, old.st_uid):
@@ -101,18 +109,20 @@ def _drafted(path: Path, fill: Fill) -> Iterator[tuple[Path, Path]]:
 
 
 @contextlib.contextmanager
-def _turn_at(folder: Path) -> Iterator[None]:
-    """Waits for any other writer, and clears up after one that died."""
-    with _opened(folder) as lock:
+def _turn_at(folder: Path) -> Iterator[bool]:
+    """Waits for any other writer, and clears up after one that died. Says whether we may read the folder, as a switch needs."""
+    with contextlib.ExitStack() as stack:
+        lock = None
         # Some file systems have no locks.
         with contextlib.suppress(OSError):
+            lock = stack.enter_context(_opened(folder))
             fcntl.flock(lock, fcntl.LOCK_EX)
         if os.path.lexists(switch := folder / SWITCH):
             # Its links say which files are moved.
             if not stat.S_ISDIR((found := switch.lstat()).st_mode) or found.st_uid != os.geteuid():
                 raise PermissionError(errno.EACCES, "another user left this; have them write there again", str(switch))
             _settle(folder)
-        yield
+        yield lock is not None
 
 
 def _throw(folder: Path, drafts: Mapping[str, Path]) -> None:
@@ -157,15 +167,19 @@ def _settle(folder: Path) -> None:
 def _sync_name(folder: Path) -> None:
     """Syncs each folder above this one on its file system, since the caller may just have made it."""
     for above in folder.parents:
-        # A folder that we may not read leaves us nothing to do.
         with contextlib.suppress(PermissionError):
             if above.stat().st_dev == folder.stat().st_dev:
                 _sync(above)
 
 
 def _sync(folder: Path) -> None:
-    with _opened(folder) as descriptor:
-        os.fsync(descriptor)
+    try:
+        with _opened(folder) as descriptor:
+            os.fsync(descriptor)
+    except OSError as error:
+        # A folder that we may not read, or a file system that syncs no folders, leaves us nothing to do.
+        if error.errno not in (errno.EACCES, errno.EPERM, errno.EINVAL):
+            raise
 
 
 @contextlib.contextmanager

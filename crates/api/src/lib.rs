@@ -12,8 +12,8 @@ pub mod json;
 mod server;
 
 pub use client::{
-    Access, Afterwards, Client, Cut, Destination, JobName, Layered, Progress, ReadBy, Reader, Series, SeriesRun,
-    Source, TimeSlot, Vectors,
+    Access, Afterwards, Client, Cut, Destination, JobName, KnownAs, Layered, Progress, ReadBy, Reader, Series,
+    SeriesRun, Source, TimeSlot, Vectors,
 };
 pub use error::{Error, ErrorKind, Result};
 use freewheel_layered::Pulse;

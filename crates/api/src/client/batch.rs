@@ -141,7 +141,9 @@ impl Client {
             for extract in try_join_all(reads).await? {
                 let (member, later) = (&plan.members[heard], &plan.members[heard + 1..]);
                 hear(&member.name(heard), &extract).await?;
-                if let Some(job) = extract.job.filter(|_| afterwards == Afterwards::Discard) {
+                // A spared member has no job here. Its note may be from another cluster, whose numbers mean other jobs.
+                let has_job = batch.members[heard].is_some_and(|it| it.job.is_some());
+                if let Some(job) = extract.job.filter(|_| has_job && afterwards == Afterwards::Discard) {
                     let is_needed = |difference| later.iter().any(|other| member.shares_model_with(other, difference));
                     self.discard(&job, &owner_named(SeriesId(batch.id)), is_needed).await?;
                 }

@@ -46,6 +46,27 @@ pub struct TimeSlot {
     /// Empty if the model is steady.
     pub times: Vec<f64>,
     pub index: usize,
+    /// What the caller takes the states before this one to be. Another run may have taken them over since.
+    pub earlier: Vec<KnownAs>,
+}
+
+/// What a state of a store was written from.
+#[derive(Clone, Copy, Debug)]
+pub enum KnownAs {
+    Vector(Hash),
+    /// One that has been deleted.
+    Job(u64),
+    Unknown,
+}
+
+impl KnownAs {
+    fn attributes(self) -> Map<String, Value> {
+        Map::from_iter(match self {
+            Self::Vector(hash) => Some(("vector_hash".into(), json!(hash))),
+            Self::Job(job) => Some(("job".into(), json!(job))),
+            Self::Unknown => None,
+        })
+    }
 }
 
 /// One place that is written to.
@@ -61,8 +82,12 @@ impl Reader {
         let is_tiled = self.layout.block_ids().all(|block| self.layout.tile(block).is_some());
         let grid = self.layout.grid.filter(|_| is_tiled);
         let grid = grid.ok_or(Error::invalid("only the heads of a layered grid can be written as Zarr"))?;
+        let earlier = slot.iter().flat_map(|slot| slot.earlier.iter().copied());
+        let known = Vec::from_iter(earlier.chain([KnownAs::Vector(self.hash())]));
         let (identity, times, state) = match slot {
-            Some(TimeSlot { simulation, times, index }) => (simulation, (!times.is_empty()).then_some(times), index),
+            Some(TimeSlot { simulation, times, index, .. }) => {
+                (simulation, (!times.is_empty()).then_some(times), index)
+            }
             None => (json!([self.job.id, self.hash()]), None, 0),
         };
         let token = Hash::of(json!([identity, times, to.chunk, to.is_by_site]).to_string().as_bytes());
@@ -81,7 +106,8 @@ impl Reader {
         }
         // The sites' places may be the same after all, so they are finished in turn.
         for place in places.iter().filter(|_| state + 1 == export.states()) {
-            self.order(place.block, &export, place.nonce, ExportPart::Finish).await?;
+            let expected = known.iter().map(|it| it.attributes()).collect();
+            self.order(place.block, &export, place.nonce, ExportPart::Finish { expected }).await?;
         }
         Ok(())
     }

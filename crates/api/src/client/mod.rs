@@ -46,7 +46,7 @@ pub(crate) use assembly::Assembly;
 use axum::http::Method;
 use call::Call;
 pub use cutting::Cut;
-pub use export::{Destination, TimeSlot};
+pub use export::{Destination, KnownAs, TimeSlot};
 pub(crate) use forced::rows_of_step;
 use freewheel_model::Layout;
 use freewheel_node::Handle;

@@ -7,6 +7,7 @@ use freewheel_layered::{Export, Record};
 use freewheel_model::{Grid, Hash, Tile};
 use freewheel_protocol::BlobName;
 use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
 
 use super::Runs;
 
@@ -41,7 +42,10 @@ pub enum ExportPart {
         vector: Hash,
         record: Record,
     },
-    Finish,
+    Finish {
+        /// Attributes that the states must have, in order.
+        expected: Vec<Map<String, Value>>,
+    },
 }
 
 /// How a part of an export went. One that does not concern a field leaves it empty.

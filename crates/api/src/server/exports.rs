@@ -73,7 +73,9 @@ async fn carry_out(gateway: &Arc<Gateway>, client: Client, order: ExportOrder) -
         ExportPart::Record { state, vector, record } => {
             blocking(move || Ok(export.record(nonce, state, vector, record).map(|()| nothing)?)).await
         }
-        ExportPart::Finish => blocking(move || Ok(export.finish(nonce, &layout).map(|()| nothing)?)).await,
+        ExportPart::Finish { expected } => {
+            blocking(move || Ok(export.finish(nonce, &layout, &expected).map(|()| nothing)?)).await
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::{cell::RefCell, mem::ManuallyDrop, path::PathBuf};
 
 use freewheel_api::{
-    Cut, JobName, Layered, Progress, ReadBy, Source, TimeSlot,
+    Cut, JobName, KnownAs, Layered, Progress, ReadBy, Source, TimeSlot,
     json::{self, Job, Plan, Which},
 };
 use freewheel_model::Layout;
@@ -120,7 +120,7 @@ impl Simulate {
         }
 
         let (mut exit, steps) = (Exit::Done, Steps::new("solving"));
-        let mut heard = Vec::new();
+        let (mut heard, known) = (Vec::new(), RefCell::new(vec![KnownAs::Unknown; times.len().max(1)]));
         let hear = async |step: usize, job: &Job| {
             heard.push(step);
             let time = times.get(step).copied();
@@ -133,7 +133,8 @@ impl Simulate {
                 }
                 state.out = match &destination {
                     Some(store) => {
-                        let slot = time_slot(reader.layout(), &plan, times, step);
+                        known.borrow_mut()[step] = KnownAs::Vector(reader.hash());
+                        let slot = time_slot(reader.layout(), &plan, times, step, &known.borrow());
                         reader.export(store, slot, &Progress::default()).await?;
                         Some(store.store.clone().into())
                     }
@@ -156,7 +157,12 @@ impl Simulate {
         };
         // A store knows which steps it has, and cannot be finished without all.
         let has_saved = self.keeping.has_saved();
-        let can_spare = |step: usize, job: &JobName| destination.is_some() || has_saved(&step.to_string(), job);
+        let can_spare = |step: usize, job: &JobName| {
+            if let JobName::Number(job) = job {
+                known.borrow_mut()[step] = KnownAs::Job(*job);
+            }
+            destination.is_some() || has_saved(&step.to_string(), job)
+        };
         client.simulate(&model, &plan, self.keeping.afterwards(self.here), warn, can_spare, hear).await?;
         let kept = (0..heard.last().copied().unwrap_or(0)).filter(|&step| plan.keeps(step, times.len()));
         let passed_over = Vec::from_iter(kept.filter(|step| heard.binary_search(step).is_err()));
@@ -173,13 +179,13 @@ impl Simulate {
 }
 
 /// Where a step comes among those that are kept. A steady state has a slot too, since it may be solved again as well.
-fn time_slot(layout: &Layout, plan: &Plan, times: &[f64], step: usize) -> Option<TimeSlot> {
+fn time_slot(layout: &Layout, plan: &Plan, times: &[f64], step: usize, known: &[KnownAs]) -> Option<TimeSlot> {
     let kept = (0..times.len()).filter(|&step| plan.keeps(step, times.len()));
     // A model's number says nothing of its data, and the same data may be loaded again under another.
     let origin = layout.origin.as_ref()?;
     let simulation = json!([origin.variables, plan]);
-    let index = kept.clone().take_while(|&earlier| earlier < step).count();
-    Some(TimeSlot { simulation, times: kept.map(|step| times[step]).collect(), index })
+    let earlier = Vec::from_iter(kept.clone().take_while(|&earlier| earlier < step).map(|earlier| known[earlier]));
+    Some(TimeSlot { simulation, times: kept.map(|step| times[step]).collect(), index: earlier.len(), earlier })
 }
 
 /// List the transient models that the cluster is solving, or has solved

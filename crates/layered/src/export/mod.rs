@@ -90,12 +90,12 @@ impl Export {
         self.claim(nonce)?.record_state(state, vector, record)
     }
 
-    /// Makes it a store, once every state is recorded.
-    pub fn finish(&self, nonce: u64, layout: &Layout) -> Result<()> {
+    /// Makes it a store, once every state is recorded, with whatever attributes are `expected` of it.
+    pub fn finish(&self, nonce: u64, layout: &Layout, expected: &[Map<String, Value>]) -> Result<()> {
         let claim = self.claim(nonce)?;
         // Another worker may be doing the same, and be done first.
         if !claim.is_finished()?
-            && let Err(error) = self.describe(&claim, layout)
+            && let Err(error) = self.describe(&claim, layout, expected)
             && !claim.is_finished()?
         {
             return Err(error);
@@ -107,13 +107,23 @@ impl Export {
         Claim::of(&self.store, self.token, nonce)
     }
 
-    fn describe(&self, claim: &Claim, layout: &Layout) -> Result<()> {
+    fn describe(&self, claim: &Claim, layout: &Layout, expected: &[Map<String, Value>]) -> Result<()> {
         let read = |state| match claim.state(state)?.and_then(|state| Some((state.vector, state.record?))) {
             Some(record) => Ok(record),
             None if !claim.stands()? => Err(claim.lost()),
             None => Err(invalid!("{} cannot be finished: its state {state} was deleted unwritten", self.store)),
         };
         let (vectors, records): (Vec<Hash>, Vec<Record>) = (0..self.states()).map(read).collect::<Result<_>>()?;
+        let is_other = |(record, expected): (&Record, &Map<_, _>)| {
+            expected.iter().any(|(name, value)| record.attributes.get(name) != Some(value))
+        };
+        if let Some(state) = records.iter().zip(expected).position(is_other) {
+            return Err(invalid!(
+                "{} cannot be finished: its state {state} is from another run of this simulation; \
+                 run this one again or, if that step's job has been deleted, remove the store and solve it anew",
+                self.store
+            ));
+        }
         let mut lists = coordinates(layout, self.grid)?;
         lists.extend(self.times.clone().map(|times| ("time", "time", times)));
 

@@ -17,16 +17,17 @@ pub fn create_folder(folder: &Path, mode: u32) -> io::Result<()> {
 pub fn sync_name(folder: &Path) -> io::Result<()> {
     let folder = Path::new(".").join(folder).canonicalize()?;
     let device = folder.metadata()?.dev();
-    for above in folder.ancestors().skip(1).take_while(|above| above.metadata().is_ok_and(|it| it.dev() == device)) {
-        match sync(above) {
-            // A folder that we may not read, or a file system that syncs no folders, leaves us nothing to do.
-            Err(why) if matches!(why.kind(), ErrorKind::PermissionDenied | ErrorKind::InvalidInput) => {}
-            synced => synced?,
-        }
-    }
-    Ok(())
+    folder
+        .ancestors()
+        .skip(1)
+        .take_while(|above| above.metadata().is_ok_and(|it| it.dev() == device))
+        .try_for_each(sync)
 }
 
 pub(super) fn sync(folder: &Path) -> io::Result<()> {
-    File::open(folder)?.sync_all()
+    match File::open(folder).and_then(|folder| folder.sync_all()) {
+        // A folder that we may not read, or a file system that syncs no folders, leaves us nothing to do.
+        Err(why) if matches!(why.kind(), ErrorKind::PermissionDenied | ErrorKind::InvalidInput) => Ok(()),
+        synced => synced,
+    }
 }

@@ -27,17 +27,21 @@ type Member<'a> = (&'a str, Option<Draft>);
 pub struct FileSet {
     folder: PathBuf,
     switch: PathBuf,
-    _lock: File,
+    /// A folder that we may not read can have no lock, and no switch.
+    lock: Option<File>,
 }
 
 impl FileSet {
     /// Waits for any other writer, and clears up after one that died.
     pub fn begin(folder: &Path) -> Result<Self> {
         let folder = Path::new(".").join(folder).canonicalize().map_err(Error::io(folder))?;
-        let lock = File::open(&folder).map_err(Error::io(&folder))?;
+        let lock = match File::open(&folder) {
+            Err(why) if why.kind() == ErrorKind::PermissionDenied => None,
+            opened => Some(opened.map_err(Error::io(&folder))?),
+        };
         // Some file systems have no locks.
-        while lock.lock().is_err_and(|why| why.kind() == ErrorKind::Interrupted) {}
-        let set = Self { switch: folder.join(SWITCH), folder, _lock: lock };
+        while lock.as_ref().is_some_and(|it| it.lock().is_err_and(|why| why.kind() == ErrorKind::Interrupted)) {}
+        let set = Self { switch: folder.join(SWITCH), folder, lock };
         if let Ok(found) = set.switch.symlink_metadata() {
             // Its links say which files are moved.
             let is_ours = found.is_dir() && found.uid() == rustix::process::geteuid().as_raw();
@@ -59,7 +63,7 @@ impl FileSet {
         drafts.try_for_each(|draft| draft.file.sync_all().map_err(Error::io(&draft.place)))?;
         let _no_exit = named();
         // A user's link is written through, and may lead to where no hard link can reach.
-        if !members.iter().any(|(name, _)| self.folder.join(name).is_symlink()) {
+        if self.lock.is_some() && !members.iter().any(|(name, _)| self.folder.join(name).is_symlink()) {
             let (thrown, settled) = (self.throw(&members), self.settle());
             if !thrown.as_ref().is_err_and(lacks_links) {
                 // Drafts that have a name lose it before the process may exit.
@@ -133,7 +137,8 @@ fn through_switch(name: &Path) -> PathBuf {
 
 /// The file system has no links of one sort, or an old file is another user's.
 fn lacks_links(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::PERM | Errno::OPNOTSUPP | Errno::NOSYS | Errno::XDEV))
+    let ways = [Errno::PERM, Errno::OPNOTSUPP, Errno::NOSYS, Errno::XDEV, Errno::ACCESS, Errno::ROFS, Errno::MLINK];
+    Errno::from_io_error(error).is_some_and(|it| ways.contains(&it))
 }
 
 fn unless_absent(outcome: io::Result<()>) -> io::Result<()> {
