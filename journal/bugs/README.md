@@ -31,4 +31,12 @@ The figures are seconds: the median, and the range.
 | The next night | 1.93 (1.88 to 1.97) | 1.87 (1.86 to 1.94) |
 | The load | 2.26 (2.04 to 2.48) | 2.50 (2.08 to 2.56) |
 
-No difference stands out from the spread. The province has not been timed yet. It will show more: [G9](G9-a-night-kept-yesterdays-dry-wells.md) nearly triples the sweeps of a warm start on its coast.
+The same on seed 27010502, after the later fixes:
+
+| | `9350df9` | `e4abc1b` |
+| --- | --- | --- |
+| From submit to a certified, stored result | 2.22 (2.19 to 2.89) | 2.55 (2.34 to 2.63) |
+| The next night | 1.84 (1.83 to 2.03) | 1.89 (1.85 to 1.91) |
+| The load | 2.05 (2.02 to 2.25) | 2.33 (1.84 to 2.33) |
+
+The first night's median and the load's are about 15% higher, but each lies within or beside the other build's range, and three runs cannot tell that from noise. The province has not been timed yet. It will show more: [G9](G9-a-night-kept-yesterdays-dry-wells.md) nearly triples the sweeps of a warm start on its coast.
