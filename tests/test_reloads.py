@@ -28,6 +28,17 @@ def switch_off_a_site(cluster):
         cluster.kill(worker)
 
 
+def reload(cluster, load):
+    """The new model's number. Until the cluster has missed a site that is off, a load just finds the model stored."""
+
+    def is_missed():
+        status, answer = cluster.call("GET", "/v1/cluster")
+        return status == 200 and not all(site["reachable"] for site in json.loads(answer)["sites"])
+
+    wait_until(is_missed, "the site to be missed")
+    return cluster.run(*load).json()["id"]
+
+
 def test_a_job_with_its_own_vector_resumes_when_its_site_returns_after_a_reload(cluster, tmp_path):
     a, b = aquifer(60)
     load = ["load", save_system(tmp_path / "aquifer", a, b), "--blocks", 6]
@@ -40,7 +51,7 @@ def test_a_job_with_its_own_vector_resumes_when_its_site_returns_after_a_reload(
         return cluster.ask("GET", f"/v1/jobs/{job}")["state"]
 
     switch_off_a_site(cluster)
-    assert cluster.run(*load).json()["id"] != model
+    assert reload(cluster, load) != model
     wait_until(lambda: state() == "paused", "the job to pause")
     cluster.run("cluster", "up").json()
     wait_until(lambda: state() == "running", "the job to resume")
@@ -65,7 +76,7 @@ def test_no_copy_is_short_once_a_moved_job_is_cancelled_and_its_site_is_back(clu
         return all(site["reachable"] and not site["short_of_copies"] for site in sites)
 
     switch_off_a_site(cluster)
-    assert cluster.run(*load).json()["id"] != model
+    assert reload(cluster, load) != model
     wait_until(lambda: model_of(moves) != model, "the job to move")
     assert [cluster.run(*submit).json()["id"] for submit in (repeated, guessing)] == [moved_by_repeat, moves]
     assert model_of(moved_by_repeat) != model == model_of(stays)
@@ -92,7 +103,7 @@ def test_a_job_that_the_other_sites_cannot_hold_stays_and_resumes_when_its_site_
         cluster.run("cluster", "down").json(), cluster.run("cluster", "up").json()
         wait_until(lambda: memory() == {56_000_000}, "the limits")
         cluster.kill("worker2"), cluster.kill("worker3")
-        assert cluster.run(*load).json()["id"] != model
+        assert reload(cluster, load) != model
         wait_until(lambda: status()["model"] != model or "no room for this job" in str(status()["message"]), "advice")
         assert status()["model"] == model, status()
         assert cluster.run(*submit).json(1)["error"]["kind"] == "too-large"
@@ -111,7 +122,7 @@ def test_a_batch_goes_on_once_its_model_is_loaded_again(cluster, tmp_path):
 
     switch_off_a_site(cluster)
     before = submitted()
-    assert cluster.run(*load).json()["id"] != model
+    assert reload(cluster, load) != model
     cluster.run("submit", "valley", "--wait").json()
     wait_until(lambda: submitted() >= min(120, before + 20), "more members to be submitted")
 
@@ -123,7 +134,7 @@ def test_a_night_with_a_model_of_its_own_can_be_repeated_after_a_reload(cluster,
     nightly = ["submit", "valley", "--stresses", stresses, "--key", "tonight", "--wait"]
     job = cluster.run(*nightly).json()
     switch_off_a_site(cluster)
-    assert cluster.run(*load).json()["id"] != model
+    assert reload(cluster, load) != model
     cluster.run("cluster", "up").json()
     assert cluster.run(*nightly).json()["id"] == job["id"]
 
@@ -137,7 +148,7 @@ def test_an_edit_to_a_well_in_a_water_table_can_be_repeated_after_a_reload(clust
     model, job = cluster.run(*load).json()["id"], submit(-5000).json()
     assert job["model"] != model
     switch_off_a_site(cluster)
-    assert cluster.run(*load).json()["id"] != model
+    assert reload(cluster, load) != model
     cluster.run("cluster", "up").json()
     assert submit(-5000).json()["id"] == job["id"]
     assert "asks for something else" in submit(-4000).json(2)["error"]["message"]

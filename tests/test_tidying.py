@@ -14,6 +14,7 @@ from lab import wait_until
 from lab.build import program
 from local_cluster import LocalCluster
 from support import aquifer, save_system
+from test_reloads import reload
 from valley import STRESSES, WELL, field, head_of, refusal, scenarios, through, true_head, valley, write
 
 MONTH = {"duration": 30}
@@ -166,7 +167,7 @@ def test_a_batch_does_not_delete_the_model_that_was_loaded_again_under_it(tmp_pa
         path = f"/v1/batches/{cluster.ask('POST', '/v1/batches', plan)['id']}"
         job = wait_until(lambda: cluster.ask("GET", path)["members"][0], "the member to be acknowledged")["job"]
         cluster.kill("worker2"), cluster.kill("worker3")
-        new = cluster.run(*load).json()["id"]
+        new = reload(cluster, load)
         wait_until(lambda: cluster.ask("GET", f"/v1/jobs/{job}")["model"] == new, "the member to move")
         cluster.run("cancel", job)
         wait_until(lambda: cluster.ask("GET", path)["state"] == "finished", "the batch to finish")
