@@ -89,17 +89,53 @@ def test_a_cluster_starts_with_most_of_a_sites_machines_and_until_then_does_not_
         assert cluster.run("status", job).json()["state"] == "converged"
 
 
+def solve_and_add_a_site_that_is_down(cluster):
+    cluster.run("drain", "worker2").json()
+    cluster.stop("worker2")
+    cluster.run("load", "basin:side=20").json()
+    job = cluster.run("submit", "basin", "--wait").json()["id"]
+    shutil.rmtree(cluster.data("worker2"))
+    cluster.start("worker2", site="far")
+    wait_until(lambda: "leading site far" in cluster.log("worker2"), "the other site to join")
+    cluster.stop("worker2")
+    return job
+
+
+def test_a_site_deletes_nothing_on_the_word_of_one_that_was_down(tmp_path):
+    with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
+        solve_and_add_a_site_that_is_down(cluster)
+        lineage, folder = cluster.data("worker1") / "lineage.json", cluster.data("worker1") / "blobs"
+        before_the_backup = lineage.read_text()
+        cluster.back_up()
+        job = cluster.run("submit", "basin", "--night", 1, "--wait").json()["id"]
+
+        cluster.stop(*cluster.workers)
+        # As a disk is left that hung between taking a result and hearing of the job's end.
+        lineage.write_text(before_the_backup)
+        blobs = {path for path in contents(folder) if path.suffix != ".part"}
+        newer = {path for path in blobs if int(path.name.split("-")[0]) > job}
+        assert newer
+        cluster.restore()
+        restored = cluster.lineage()
+        cluster.start("worker2", site="far"), cluster.start("worker1")
+        wait_until(lambda: cluster.lineage() != restored, "the backup to be accepted")
+        wait_until(lambda: json.loads(lineage.read_text())["lineage"] == cluster.lineage(), "it to have had orders")
+        cluster.stop(*cluster.workers)
+        assert blobs <= contents(folder).keys()
+
+        cluster.restore("true")
+        lineage.unlink()
+        cluster.start("worker0"), cluster.start("worker1")
+        wait_until(lambda: cluster.answer(f"/v1/jobs/{job}", cluster.apis[0]) == 200, "the site to go on")
+        assert cluster.run("verify", job).json()["verified"]
+        cluster.run("delete", "--job", job).json()
+        wait_until(lambda: not any((folder / path).exists() for path in newer), "it to delete again")
+
+
 @pytest.mark.xfail(raises=Breach, strict=True, reason="X9: it follows a worker that was down and accepts the backup")
 def test_a_worker_whose_disk_was_sick_takes_nothing_back_on_the_word_of_a_site_that_was_down(tmp_path):
     with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
-        cluster.run("drain", "worker2").json()
-        cluster.stop("worker2")
-        cluster.run("load", "basin:side=20").json()
-        job = cluster.run("submit", "basin", "--wait").json()["id"]
-        shutil.rmtree(cluster.data("worker2"))
-        cluster.start("worker2", site="far")
-        wait_until(lambda: "leading site far" in cluster.log("worker2"), "the other site to join")
-        cluster.stop("worker2")
+        job = solve_and_add_a_site_that_is_down(cluster)
         draft = sicken_lineage(cluster, "worker1", os.mkfifo)
         cluster.back_up()
         cluster.run("delete", "--job", job).json()

@@ -248,8 +248,8 @@ pub enum Refusal {
     /// As `Unavailable`, but the store has answered: it is the workers' disks that are waited for.
     #[error(
         "etcd answers, but too few workers have confirmed that their disks have what it says; it is safe to ask again. \
-         If this lasts, see `freewheel workers`: start the silent ones or `freewheel forget` them, and stop those whose \
-         disks are sick"
+         If this lasts, see `freewheel workers`: start the silent ones, and stop those whose disks are sick. \
+         `freewheel forget` only those that are gone for good, and none that refuses this etcd as a backup"
     )]
     Unwitnessed,
 }

@@ -260,12 +260,12 @@ impl Host {
     }
 
     fn tend_storage(&mut self, now: Time, out: &mut Outputs) {
-        let Briefing { live, copies, released, warm, filings, review, .. } = &*self.briefing;
+        let Briefing { live, copies, released, warm, filings, review, may_delete, .. } = &*self.briefing;
         let warm = warm.as_ref().filter(|_| self.warm().is_some());
         self.troupes.values_mut().for_each(|troupe| troupe.tend_cuts(now, &mut self.shelf, out));
         self.shelf.offer(now, copies, out);
         filings.iter().for_each(|(dataset, manifest)| self.shelf.file(now, *dataset, manifest, out));
-        if self.shelf.discard_dead(live, review, out) {
+        if self.shelf.discard_dead(live, review, *may_delete, out) {
             (self.holdings.surprises, self.changed) = (self.holdings.surprises + 1, true);
         }
         self.scrub.poll(now, self.shelf.on_disk(), out);

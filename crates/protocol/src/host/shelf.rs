@@ -31,6 +31,7 @@ pub(super) struct Shelf {
     /// How many of that history's confirmations the disk has.
     pub witnessed: u64,
     is_new: bool,
+    has_been_cleared: bool,
     /// It has been asked about a window of the archive while it could delete nothing.
     has_missed_a_review: bool,
     /// The horizon of the latest list that included that history. A list with a higher one is later, and must include it too.
@@ -53,6 +54,7 @@ impl Shelf {
             doubts: Doubts::default(),
             lineage: Arc::new(lineage),
             horizon: None,
+            has_been_cleared: false,
             has_missed_a_review: false,
             saving: Default::default(),
             loading: Default::default(),
@@ -66,7 +68,7 @@ impl Shelf {
     pub fn witness(&self) -> Witnessed {
         let has_had_orders = self.horizon > Some(0);
         let heard = if has_had_orders { self.lineage.confirmations() } else { 0 };
-        Witnessed { synced: self.witnessed, heard, is_new: self.is_new }
+        Witnessed { synced: self.witnessed, heard, is_new: self.is_new, has_been_cleared: self.has_been_cleared }
     }
 
     pub fn on_disk(&self) -> &BTreeSet<BlobName> {
@@ -191,8 +193,9 @@ impl Shelf {
 
     /// A list from earlier in this disk's history is old news, and one from another history is no licence at all.
     /// Returns whether the archive must be reviewed again, for what could not be collected the last time.
-    pub fn discard_dead(&mut self, live: &Live, review: &Review, out: &mut Outputs) -> bool {
-        if self.follow_history(live, out) {
+    pub fn discard_dead(&mut self, live: &Live, review: &Review, may_delete: bool, out: &mut Outputs) -> bool {
+        if self.follow_history(live, out) && may_delete {
+            self.has_been_cleared = true;
             self.collect(live, review, out);
             return std::mem::take(&mut self.has_missed_a_review);
         }

@@ -102,6 +102,7 @@ pub(crate) struct Lead {
     storage: Storage,
     room: SiteRoom,
     attendance: Attendance,
+    may_delete: bool,
     losses: Losses,
     curator: Curator,
     /// When it first saw the horizon that its receipts answer, and whether one is withheld until a holder has answered.
@@ -151,6 +152,7 @@ impl Lead {
             storage: Storage::default(),
             room: SiteRoom::default(),
             attendance: Attendance::default(),
+            may_delete: false,
             losses: Losses::default(),
             curator: Curator::default(),
             roll_called_at: now,
@@ -209,6 +211,9 @@ impl Lead {
         let plan_is_due = self.plan_is_stale && now >= self.next_plan;
         if beat.is_some() || plan_is_due {
             self.keep_watch(now, beat, directory, post);
+        }
+        if !self.may_delete && self.would_know_a_backup(directory.has_one_site(), post) {
+            (self.may_delete, self.plan_is_stale) = (true, true);
         }
         if let Some(coordinator) = directory.coordinator {
             self.report_witnesses(coordinator.worker, directory.has_one_site(), post);

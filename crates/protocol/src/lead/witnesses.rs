@@ -3,6 +3,8 @@
 //! A sick disk is not waited for, and after a restart its worker cannot tell what it has missed. So two rules meet: a
 //! client is told only what enough machines have synced, and after a stop of the whole cluster the coordinator
 //! [trusts](crate::coordinator) the store only once one of any such machines must have started, and so accepted it.
+//!
+//! The site that vouches may itself have been down. So each site deletes nothing until its own machines would know.
 
 use std::{
     cmp::Reverse,
@@ -12,7 +14,7 @@ use std::{
 use super::Lead;
 use crate::{
     WorkerId,
-    notice::{Notice, SiteWitnessed},
+    notice::{Notice, SiteWitnessed, Witnessed},
     post::Post,
 };
 
@@ -21,12 +23,21 @@ const SLOW_DISK_S: f64 = 1.0;
 
 impl Lead {
     pub(super) fn report_witnesses(&self, coordinator: WorkerId, is_only_site: bool, post: &mut Post) {
-        let witnesses = || self.members.alive.keys().filter_map(|&id| post.heard(id)?.witnessed);
-        let Some(heard) = witnesses().map(|it| it.heard).max() else { return };
-        // Workers with empty disks have nothing to take back, and must be able to go on without those that are gone.
-        let vouches = heard > 0 || witnesses().all(|it| it.is_new) || self.has_enough_machines(is_only_site);
+        let Some(heard) = self.witnesses(post).map(|it| it.heard).max() else { return };
+        let vouches = heard > 0 || self.would_know_a_backup(is_only_site, post);
         let synced = if self.mustering.is_empty() { self.synced_enough(is_only_site, post) } else { 0 };
         post.tell(coordinator, Notice::SiteWitnessed(SiteWitnessed { synced, heard, vouches }));
+    }
+
+    /// By the site's own machines, and not on the word of another site.
+    pub(super) fn would_know_a_backup(&self, is_only_site: bool, post: &Post) -> bool {
+        // Workers with empty disks have nothing to take back, and must be able to go on without those that are gone.
+        let are_all_new = self.witnesses(post).next().is_some() && self.witnesses(post).all(|it| it.is_new);
+        self.witnesses(post).any(|it| it.has_been_cleared) || are_all_new || self.has_enough_machines(is_only_site)
+    }
+
+    fn witnesses(&self, post: &Post) -> impl Iterator<Item = Witnessed> {
+        self.members.alive.keys().filter_map(|&id| post.heard(id)?.witnessed)
     }
 
     /// How many confirmations are on every disk that is well, and on so many machines that no restart can miss them all.

@@ -236,6 +236,8 @@ pub(crate) struct Briefing {
     pub review: Arc<Review>,
     /// It is draining, and nothing depends on it any more.
     pub released: bool,
+    /// Its own site has vouched for the store. Until then what is dead stays on its disk.
+    pub may_delete: bool,
 }
 
 impl Briefing {
