@@ -153,10 +153,15 @@ fn recurs_in_peace(fleet: &Fleet, setback: &Setback, dice: &mut Dice) -> Result<
 
 async fn settle(simulation: &Simulation) -> Result<(), Breach> {
     let deadline = simulation.now() + TIME_TO_TIDY;
+    let mut operator_comes = Some(simulation.now() + TIME_TO_TIDY / 2);
     loop {
         let verdict = simulation.auditor().judge_disks(&simulation.world());
         if verdict.is_ok() || simulation.now() > deadline {
             return verdict;
+        }
+        let is_untidy = verdict.is_err_and(|breach| matches!(breach.promise, Promise::Tidy));
+        if operator_comes.take_if(|at| is_untidy && simulation.now() > *at).is_some() {
+            simulation.world().forget_the_retired_where_they_are_half();
         }
         simulation.sleep(Duration::from_millis(100)).await;
     }

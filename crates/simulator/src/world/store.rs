@@ -1,6 +1,6 @@
 //! The store as a worker meets it: always right, often slow, and at times leaving it in doubt.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use freewheel_protocol::{Input, MemoryStore, Transaction, TransactionId, keys};
 
@@ -65,11 +65,23 @@ impl World {
             self.store.reign.1 = self.now;
         } else if self.now > seen_at + OPERATORS_PATIENCE {
             self.store.reign.1 = self.now;
-            let retired = self.all_nodes().filter(|&node| self[node].retired);
-            let writes = Vec::from_iter(retired.map(|node| (keys::worker(node.id()), None)));
-            if !writes.is_empty() {
-                self.store.contents.transact(Transaction { writes, ..Transaction::default() });
-            }
+            self.forget(Vec::from_iter(self.all_nodes().filter(|&node| self[node].retired)));
+        }
+    }
+
+    /// A site that has restarted deletes nothing while it lacks half of its machines.
+    pub fn forget_the_retired_where_they_are_half(&mut self) {
+        let machines = |nodes: &mut dyn Iterator<Item = Node>, site| {
+            BTreeSet::from_iter(nodes.filter(|&node| self[node].site == site).map(|node| self[node].machine)).len()
+        };
+        let lacks_half = |site| 2 * machines(&mut self.nodes(), site) <= machines(&mut self.all_nodes(), site);
+        self.forget(Vec::from_iter(self.all_nodes().filter(|&node| self[node].retired && lacks_half(self[node].site))));
+    }
+
+    fn forget(&mut self, nodes: Vec<Node>) {
+        let writes = Vec::from_iter(nodes.into_iter().map(|node| (keys::worker(node.id()), None)));
+        if !writes.is_empty() {
+            self.store.contents.transact(Transaction { writes, ..Transaction::default() });
         }
     }
 
