@@ -6,6 +6,7 @@ Tests: `tests/test_backups.py::test_a_client_hears_of_nothing_that_no_workers_di
 `tests/test_passing_over_disks.py::test_a_worker_that_was_not_waited_for_does_nothing_with_a_backup_until_others_have_started`, `tests/test_passing_over_disks.py::test_a_deletion_is_confirmed_though_no_disk_can_take_a_new_file`,
 `tests/test_passing_over_disks.py::test_a_cluster_starts_without_one_machine_and_without_more_once_they_are_forgotten`, `crates/simulator/src/story/scenes/identity.rs::a_worker_whose_disk_hung_waits_for_the_others_before_it_trusts_the_store`,
 `tests/test_passing_over_disks.py::test_a_cluster_starts_with_most_of_a_sites_machines_and_until_then_does_not_blame_etcd`, `crates/simulator/src/story/scenes/identity.rs::nothing_is_witnessed_while_most_of_a_sites_disks_hang`,
+`tests/test_passing_over_disks.py::test_a_site_deletes_nothing_on_the_word_of_one_that_was_down`,
 `tests/test_passing_over_disks.py::test_a_worker_whose_disk_was_sick_takes_nothing_back_on_the_word_of_a_site_that_was_down`
 
 The review's case is fixed. The last test is expected to fail, for the part that is left.
@@ -14,28 +15,35 @@ The review's case is fixed. The last test is expected to fail, for the part that
 
 **Cause.** The client was answered as soon as etcd had the write. Nobody waited for the workers to write the lineage, and a write that failed was not tried again.
 
-**Fix.** A worker holds back every answer and every read of the catalog until the lineage in it is *witnessed*. Two rules meet, in `lead/witnesses.rs`.
+**Fix.** A worker holds back every answer and every read of the catalog until the lineage in it is *witnessed*. Three rules meet, in `lead/witnesses.rs`.
 - Every worker that is well and in reach must have synced it, and half of each site's machines, or all but one of those that are up. The only site of a cluster needs two, if two are up. With no coordinator nothing new is told.
 - After a stop of the whole cluster, the coordinator trusts the store only once more than half of some site's machines have started, or one if the cluster has only two. One of them is a witness, and would have refused a backup instead.
   Until then it writes nothing, nothing is deleted, and only `workers` and the losses are answered (`coordinator/trust.rs`). It need not wait if some worker has kept running, to whose count it then holds the store, or if all of a site's disks are new.
+- The site that vouches may have been down. So a site whose workers have all restarted deletes nothing until it would have vouched itself. Its lead says so in each briefing, and its workers tell the next lead.
 
 A machine that joins is a confirmation, so that an older roster is refused. A disk that cannot make a file takes the lineage in place, in `lineage.spare`. A write that fails is tried again each second.
 
 The fourth test fails on `6996431`, which has the first fix: the sick worker answers from the backup. The review's reproduction finds the bug gone, in 25 tries.
+Without the third rule, `test_a_site_deletes_nothing_on_the_word_of_one_that_was_down` failed 4 times of 4: the worker deleted its copies of a confirmed job's data. The test puts an older lineage back, in place of a disk that hangs at just that moment.
 
 **Cost.** The first answer after each confirmation waits for a sync and one or two round trips between sites, for about a second if a worker has just hung, and for the next coordinator if there is none.
 With 40 ms between sites, a small `submit --wait` took a median of 0.43 s, against 0.28 s (12 jobs, twice in turn, on a loaded machine, before the second rule). Two messages more on the wire, in version 4.
 If too few disks of a site can be written, no request about the catalog is answered anywhere, until they are mended or their workers are stopped.
 A cluster that restarts with half of the machines missing at every site runs no job and answers nothing about jobs until they return or are forgotten. `doctor` still names the missing blocks.
 In 15 of the simulator's first 1,000 storms, the new wait kept the cluster from going on. Six were traced: machines had been destroyed, and no worker was left that had had orders. Its operator now forgets such machines after 8 s of that.
+The third rule makes no request or job wait. But a site that restarts with half of its machines missing frees no room until they return or are forgotten, and no message names that cause. It adds a flag to two messages.
+In 1 of the first 6,000 storms (3874) dead blobs stayed for that reason. So the simulator's operator now forgets a site's destroyed machines if they are half of it and dead blobs have stayed for 45 s. The limit of 90 s is the same.
 
-**What is left.** A worker that was down or cut off can still accept a backup, as docs/guarantees.md says. But one whose disk was sick then follows it, which no limit excuses: it answers from the backup, and by reading it deletes what that lacks.
-The witnesses still refuse, and keep their copies. It takes a restored etcd, a sick disk, and no witness among the first to start, who are one of these:
-a site that was down; a site's workers with new disks; or most of the sick worker's own site, if about half of it was down (one of three will do where there are other sites).
+**What is left.** A worker that was down or cut off can still accept a backup, as docs/guarantees.md says. But one whose disk was sick then follows it, which no limit excuses.
+The witnesses still refuse, and keep their copies. It takes a restored etcd, a sick disk, and no witness among the first to start.
+- If those are of another site, which was down or has new disks, it answers from the backup, and deletes nothing. It also takes up the backup's lineage, so its `lineage.json` must be removed before it returns to the true etcd.
+- If they are of its own site, by reading it also deletes what the backup lacks. They must be most of the site, of which about half was down (one of three will do where there are other sites), or have new disks and start before it does.
+
 The same holds of a machine that was added while the disk was already sick, with a backup from before that.
 
-This is not shown to be impossible. Those workers see what they would if the witnesses had died, but no promise makes them go on when several have.
-Still to be tried: a site that has restarted deletes nothing until most of its own machines are back. That would save the copies in the first case. To hold back its answers too would leave a site of two unreadable with one machine down.
+This is not shown to be impossible. Those workers see what they would if the witnesses had died, but no promise makes them go on when several have. Two more rules were weighed, and not built:
+- A site that has not vouched could hold back its answers too. A site of two would then answer nothing if it restarted with one machine down, and clients would still hear the backup from the site that was down.
+- A sick disk could be passed over only while those that are down could not start the cluster with it. That would save the copies in the second case, new disks apart. But with a site or half of one down, one sick disk would stop every answer everywhere.
 
 **Attempt to break it.** An independent review broke the first fix, which had neither the least number of machines nor the second rule, and took a worker's own disk as enough after a second. It hung one disk, and then made all fail.
 Both times a deletion was confirmed, and a worker then served the job from a backup. Those are the third test.
@@ -50,3 +58,12 @@ Another independent review tried the second fix on real processes: `cluster down
 
 A site whose disks all hang still keeps every site from answering, until its workers are stopped. It could start alone, so it cannot be passed over.
 The review also read the changed tests. The queue's scene has the same seeds and assertions. The simulator's operator forgets only machines that are gone for good, and only while nobody writes, so it excuses that wait and no other.
+
+A third independent review made the third rule, which nobody else has yet tried to break, and checked the second review's changes.
+- The new refusal advised forgetting silent workers. A witness that has refused a backup is silent too, and forgetting it lets the rest accept that backup. The refusal now warns of that.
+  With two machines of four started, `status`, `submit`, `delete` and `load` gave it. `cancel` says only that the cluster did not answer in time, which is true but names no cure.
+- By reading, half of a site's machines and most of them always share one. There are fewer witnesses than half only if so many are down that all but one of the rest are fewer, or in a pair; that is the second case above.
+  A machine counts as its slowest worker, so one sick disk on each of two machines of three stops the answers, however many workers they have.
+- `simulate --repair` without its exemption was clean on seeds 400 to 1,199.
+- A cluster of one machine, on real processes. A new one answers at once, and refuses a load for want of a second machine. One that had shrunk to one machine, with one worker or two, restarted, verified a result and confirmed a deletion without a wait, and refused a backup.
+  With one worker's disk hung it confirmed nothing, and gave the new refusal, even if the other worker was well.
