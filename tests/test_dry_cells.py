@@ -122,6 +122,16 @@ def test_roots_that_reach_under_a_dry_hill_find_no_water_there(is_newton):
     assert layered.solve(model, progress=False)["head"].sel(x=slice(50, None)).values == pytest.approx(15, abs=0.05)
 
 
+def test_a_drain_that_is_switched_off_does_not_take_the_support_from_under_a_dry_hill():
+    model = xr.Dataset(coords={"layer": [1, 2], "y": [0.0, 50.0], "x": 50.0 * np.arange(4)})
+    hill = model.x > 0
+    model = model.assign(top=40.0, bottom=xr.where(hill | (model.layer == 1), 40.0 - 10 * model.layer, 0.0), k=1000.0)
+    model = model.assign(fixed_head=xr.where(hill | (model.layer == 1), np.nan, 10.0), convertible=True)
+    drains = dict(drain_elevation=xr.where(hill & (model.layer == 1), -9999.0, np.nan), drain_conductance=0.0)
+    heads = layered.solve(model.assign(upstream_weighting=True, **drains), max_error=0.01, progress=False)["head"]
+    assert heads.sel(x=slice(50, None)).values == pytest.approx(20, abs=0.02)
+
+
 @pytest.mark.parametrize("seed", [255, 364])
 def test_a_film_of_water_on_high_ground_is_not_taken_for_divergence(seed):
     """At 3,000 m one rounding of a head is deeper than what a sealed cell keeps."""

@@ -130,9 +130,29 @@ def test_a_pin_takes_no_water_and_gives_way_to_a_lake(connected, tmp_path):
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
-@pytest.mark.xfail(raises=Breach, strict=True, reason="N4: gauss-seidel takes no pin")
-def test_the_last_resort_leaves_an_island_at_its_initial_head_too(tmp_path):
+@pytest.mark.parametrize("blocks", [1, 4])
+def test_the_last_resort_leaves_an_island_at_its_initial_head_too(tmp_path, blocks):
     store = write(with_islands(False), tmp_path / "m.zarr", encoding={"k": {}})
-    west, _, _ = islands_of(freewheel.solve(store, method="gauss-seidel", blocks=1).x)
+    west, east, _ = islands_of(freewheel.solve(store, method="gauss-seidel", blocks=blocks).x)
+    assert west == pytest.approx(20, abs=1e-3) and east == pytest.approx(14, abs=0.5)
+
+
+def water_tables_by_the_last_resort(folder):
+    store = write(with_islands(True), folder / "m.zarr", encoding={"k": {}})
+    return islands_of(freewheel.solve(store, method="gauss-seidel", blocks=1).x)
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.xfail(raises=Breach, reason="N4: gauss-seidel takes no pin in a nonlinear model")
+def test_so_it_does_one_with_a_water_table(tmp_path):
+    _, east, _ = water_tables_by_the_last_resort(tmp_path)
     with promised():
-        assert west == pytest.approx(20, abs=0.5)
+        assert east.max() == pytest.approx(14, abs=0.5)
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.xfail(raises=Breach, reason="N42: gauss-seidel dries cells on its way down")
+def test_the_last_resort_leaves_no_cell_dry_that_water_stands_around(tmp_path):
+    west, _, _ = water_tables_by_the_last_resort(tmp_path)
+    with promised():
+        assert np.ptp(west) < 0.05

@@ -2,7 +2,7 @@
 
 Status: open
 
-Tests: `tests/test_dry_cells.py::test_dry_gravel_does_not_drain_the_tight_rock_beneath_it`, `tests/test_dry_cells.py::test_nor_does_it_in_a_layered_model_with_a_layer_that_is_passed_through`, `tests/test_dry_cells.py::test_nor_does_a_top_layer_that_lies_on_confined_rock`, `tests/test_dry_cells.py::test_a_dry_ridge_of_gravel_holds_back_a_basin_of_tight_rock`, `tests/test_dry_cells.py::test_so_does_one_that_is_perched_over_a_water_table`, `tests/test_dry_cells.py::test_the_error_is_bounded_in_a_dry_ridge_too`, `tests/test_dry_cells.py::test_dry_gravel_gives_no_water_to_rock_that_lies_under_the_same_cell`, `tests/test_dry_cells.py::test_roots_that_reach_under_a_dry_hill_find_no_water_there`, `tests/test_upgrading.py::test_a_model_that_cannot_be_restored_is_left_as_it_is_and_the_cure_is_named`, `tests/test_dry_cells.py::test_a_film_of_water_on_high_ground_is_not_taken_for_divergence`, `tests/test_dry_cells.py::test_a_step_that_blows_up_beside_sealed_cells_is_given_up`
+Tests: `tests/test_dry_cells.py::test_dry_gravel_does_not_drain_the_tight_rock_beneath_it`, `tests/test_dry_cells.py::test_nor_does_it_in_a_layered_model_with_a_layer_that_is_passed_through`, `tests/test_dry_cells.py::test_nor_does_a_top_layer_that_lies_on_confined_rock`, `tests/test_dry_cells.py::test_a_dry_ridge_of_gravel_holds_back_a_basin_of_tight_rock`, `tests/test_dry_cells.py::test_so_does_one_that_is_perched_over_a_water_table`, `tests/test_dry_cells.py::test_the_error_is_bounded_in_a_dry_ridge_too`, `tests/test_dry_cells.py::test_dry_gravel_gives_no_water_to_rock_that_lies_under_the_same_cell`, `tests/test_dry_cells.py::test_roots_that_reach_under_a_dry_hill_find_no_water_there`, `tests/test_dry_cells.py::test_a_drain_that_is_switched_off_does_not_take_the_support_from_under_a_dry_hill`, `tests/test_upgrading.py::test_a_model_that_cannot_be_restored_is_left_as_it_is_and_the_cure_is_named`, `tests/test_dry_cells.py::test_a_film_of_water_on_high_ground_is_not_taken_for_divergence`, `tests/test_dry_cells.py::test_a_step_that_blows_up_beside_sealed_cells_is_given_up`
 
 **How it showed.** Under `NEWTON`, with dry gravel over tight rock, the water table in the rock was certified at 50.3 m where MODFLOW has 79.8 m.
 
@@ -53,3 +53,7 @@ It read `reach`, the rounding of `t` and the support, and found that the proofs 
 
 Of six models that 9350df9 stored, a confined one, one like the province and the wetland were restored by a load under their names. One of two convertible layers, one with islands and a closed matrix were refused, and still solved afterwards.
 The refusal advised deleting them. It now names the cause, and a cure that loses nothing.
+
+A third review tried the support that lies under its stack's outlets. It put a drain, a river, a general head, a well and negative recharge in the cell above a dry one, under both Newton and the standard formulation, and none drew on the support.
+But a drain with no conductance counted as an outlet, and one at -9,999 m cost a dry hill its bound by `--max-error`. What can take no water now counts for nothing, and the test of that fails without it.
+It read `_support` in `bench/random_aquifers.py`: it has the same rule in other code, and no limit has changed, so it is as strict. Of 139 new seeds, 130 were certified in 2 s, none falsely, and all of those also pass with the supports left out of the check.

@@ -14,4 +14,6 @@ Tests: `crates/model/tests/wetting.rs::a_dry_cell_with_water_on_every_side_is_li
 
 **Cost.** A model in which such a cell must be dry is solved twice. None of the 720 dry cells of the province's coast is one, and 17 other windows have no dry cell. The whole province was not looked at.
 
-**Attempt to break it.** Nobody else has tried yet.
+**Attempt to break it.** An independent review looked for cells of the province that meet the rule, since one would send the main job to `grid-tiers`. It solved every stretch, 48 cells deep, where land whose bottom is near sea level or above it
+meets the edge of the box: at full size on seed 9202 and six others, and at side 2340 on seeds 8101 to 8103 and 8301. It also solved windows round the wells that take most for their ground, eight at full size and two on each small seed.
+Of 186,000 dry cells in those 135 windows none meets the rule, and the nearest misses it by 4 cm. Round the wells no cell has under 25 m of water. The windows have closed sides and only the first night's stresses, so this is no proof for a whole province.

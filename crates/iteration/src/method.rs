@@ -188,10 +188,12 @@ impl Method {
         TieredBlock::new(patch, set_up, parent, layout.symmetric)
     }
 
-    /// Whether its blocks solve the scaled and pinned system, if there is a remedy. Gauss-Seidel does the same in any units
-    /// and lets no level drift, and the last resort should rest on no advice.
+    /// Whether its blocks solve the scaled and pinned system, if there is a remedy. Gauss-Seidel does the same in any units,
+    /// and the last resort should rest on no guesswork. But a layered model's islands are known for sure, and have levels to keep.
+    /// Only a nonlinear one's go unpinned, since a pin would feed the wells of a water table that has to fall.
     pub fn takes_remedy(self, layout: &Layout) -> bool {
-        self != Method::GaussSeidel && !self.linearises(layout)
+        let is_linear_and_layered = layout.origin.is_some() && layout.nonlinear.is_none();
+        (self != Method::GaussSeidel || is_linear_and_layered) && !self.linearises(layout)
     }
 
     fn is_tiered(self) -> bool {

@@ -87,6 +87,10 @@ impl Stress {
     /// The lowest level to which it could draw a dry cell's head, or +∞. Wells fail before that.
     pub fn draws_down_to(&self) -> f64 {
         match *self {
+            Self::River { conductance: 0.0, .. }
+            | Self::Drain { conductance: 0.0, .. }
+            | Self::GeneralHead { conductance: 0.0, .. }
+            | Self::Evapotranspiration { rate: 0.0, .. } => f64::INFINITY,
             Self::River { stage: level, .. }
             | Self::Drain { elevation: level, .. }
             | Self::GeneralHead { head: level, .. } => level,
