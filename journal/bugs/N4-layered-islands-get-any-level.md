@@ -26,7 +26,9 @@ at once for a shortage, and for a surplus when the residual stood still. In one 
 But the case below, with 3 m of water, was still certified at 29 to 494 m, in all 4 of 10 runs that stepped down. The likely cause is a well whose cell has dried: it stays dry, so its island has a surplus, and must be let go.
 The overdrawn night in four blocks did not end in about a minute, and the method by itself diverged in 2 of 5 runs. It also dries cells as it goes, with pins or without, so [N42](N42-the-last-resort-dries-cells.md) has to be mended first.
 
-**Cost.** A model with an island of more than one cell is assembled and stored twice at its load, and its blocks exchange their right-hand sides as a run begins. A block with a pin keeps a second copy of its rows. `gauss-seidel` needs more sweeps on an island, which it now has to bring to its level.
+**Cost.** A model with an island of more than one cell is assembled and stored twice at its load, and its blocks exchange their right-hand sides as a run begins. A block with a pin keeps a second copy of its rows.
+With no guess, `gauss-seidel` must now bring a confined island to its level through one cell. On 912 cells that took 8.6 s for 0.6 in one block, and 32 s for 1.1 in four. On 2,232 it stalls, and says to fix a value there,
+where it had certified 0.015 m for 20. On 12,000 it stalled before too.
 Its stored rows have other bytes than before, so one that was loaded earlier cannot be restored by loading it again under its name.
 
 **Attempt to break it.** An independent review tried islands at 3,000 m, under Newton, with initial heads that were missing or dry, and overdrawn by a later edit, which dried them as it should. A model with islands whose blocks were all lost was restored.
