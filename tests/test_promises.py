@@ -149,12 +149,12 @@ def resubmit(story, before=None, after=None, kind="not-found"):
         story.call("delete", {}, model=after)
 
 
-def repeat_late(story, why="a late repeat", is_deleted=False):
-    """Is refused, after a request to delete its job that has or has not been answered."""
+def repeat_late(story, why="a late repeat", is_deleted=False, key="job-3"):
+    """Is refused, after a request to delete job 3 that has or has not been answered."""
     story.another_job()
     story.call("cancel", job := story.job(3, 2, "cancelled"), job=3)
     story.call("delete", *[job] * is_deleted, job=3, status=0 if is_deleted else 1)
-    story.call("submit", {"error": {"kind": "conflict", "message": why}}, status=2, key="job-3")
+    story.call("submit", {"error": {"kind": "conflict", "message": why}}, status=2, key=key)
 
 
 def simulate(story, fetched=(0, 1, 2), stored=(11, 12, 13), **last):
@@ -231,6 +231,7 @@ FORGERIES = [
     ("sound_requests_are_not_called_wrong", lambda s: resubmit(s, before="pipes", kind="conflict")),
     ("sound_requests_are_not_called_wrong", lambda s: repeat_late(s, is_deleted=True)),
     ("sound_requests_are_not_called_wrong", lambda s: repeat_late(s, why="the key is taken")),
+    ("sound_requests_are_not_called_wrong", lambda s: repeat_late(s, key="job-1")),
     ("commands_neither_hang_nor_crash", lambda s: s.call("jobs", status=101)),
     ("commands_neither_hang_nor_crash", lambda s: s.call("jobs", status=None, hung=True)),
     ("the_record_is_complete", lambda s: s.lines.pop()),

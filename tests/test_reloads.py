@@ -9,6 +9,7 @@ import pytest
 from lab import wait_until
 from lab.build import program
 from local_cluster import LocalCluster
+from open_bugs import Breach, promised
 from support import aquifer, save_system
 from test_exports import opened, transient
 from test_nights import varied, write_stresses
@@ -84,6 +85,38 @@ def test_no_copy_is_short_once_a_moved_job_is_cancelled_and_its_site_is_back(clu
     for job in (stays, moved_by_repeat, moves):
         cluster.run("cancel", job).json()
     wait_until(is_whole, "every copy to be in place")
+
+
+@pytest.mark.xfail(raises=Breach, reason="N43: a job that moves drops the vectors of its earlier reports")
+def test_a_job_that_moves_keeps_the_vectors_of_its_audited_reports(cluster, tmp_path):
+    """It is too large for this method to end it before the site goes."""
+    load = ["load", save_system(tmp_path / "aquifer", *aquifer(400)), "--blocks", 6]
+    options = ["--method", "gauss-seidel", "--rtol", 1e-30, "--audit", "--key", "audited"]
+    model = cluster.run(*load).json()["id"]
+    job = cluster.run("submit", model, *options).json()["id"]
+    snapshot = wait_until(lambda: cluster.ask("GET", f"/v1/jobs/{job}")["audited"], "an audited report")[-1]
+    switch_off_a_site(cluster)
+    twin = cluster.run(*load).json()["id"]
+    assert cluster.run("submit", twin, *options).json()["model"] == twin != model
+    audited = cluster.run("cancel", job).json()["audited"]
+    with promised():
+        assert snapshot in audited
+        cluster.run("cluster", "up").json()
+        cluster.run("fetch", job, "--snapshot", snapshot, "--out", tmp_path / "x.npy").json()
+
+
+@pytest.mark.xfail(raises=Breach, reason="N44: a worker takes the name for the model that it meant before")
+def test_a_repeat_moves_its_job_although_the_worker_that_is_asked_has_not_seen_the_reload(cluster, tmp_path):
+    load = ["load", save_system(tmp_path / "aquifer", *aquifer(400)), "--blocks", 6]
+    submission = {"model": "aquifer", "method": "gauss-seidel", "rtol": 1e-30, "audit": True, "key": "audited"}
+    model, job = cluster.run(*load).json()["id"], cluster.ask("POST", "/v1/jobs", submission)["id"]
+    wait_until(lambda: cluster.ask("GET", f"/v1/jobs/{job}")["audited"], "an audited report")
+    switch_off_a_site(cluster)
+    twin = cluster.run(*load, "--api", cluster.apis[1], "--credentials", cluster.authority.parent).json()["id"]
+    assert twin != model
+    repeated = cluster.ask("POST", "/v1/jobs", submission)
+    with promised():
+        assert (repeated["id"], repeated["model"]) == (job, twin)
 
 
 def test_a_job_that_the_other_sites_cannot_hold_stays_and_resumes_when_its_site_returns(tmp_path, monkeypatch):

@@ -17,4 +17,8 @@ A first try, with only the counts for each workload, still had no answer in 50 s
 **Cost.** A sound job may be refused if faults kill half of a site's workers three times each while it is set up, and leave its data out of reach. A worker that is restarted at rest must be killed once more to have its lesson back.
 Three such faults need no longer be in a row, only within minutes and with no ten seconds of that work in peace. Workers that are killed for copying blocks go on being killed, with or without a job.
 
-**Attempt to break it.** Nobody but its author has tried yet.
+**Attempt to break it.** An independent review read the fix, and found no fault beyond those costs. It ran the test's case ten times on each build, under a load of over 100 on 32 cores.
+With the fix, all ten were refused or ended for memory, in 9 to 30 s and 52 to 199 kills. Just before it, nine were, in 15 to 37 s and 85 to 178 kills, and one was refused for want of machines.
+**The first test is less strict than the expected failure was, and does not hold the fix.** It waits 180 s where that waited 35, and it passed 3 times in 3 on the code before the fix. Neither time nor kills tell the two builds apart in one run.
+So only the counting of deaths has tests of its own, and the changes to `coordinator/fit.rs` have none.
+Two assertions in `growth.rs` used to expect no lesson after a death under other work, and now expect the earlier lesson. That is the fix itself. They still fail if the other work is blamed, since they look at the latest lesson.

@@ -18,4 +18,5 @@ The scene was an expected failure until now.
 
 **Cost.** In `rehearse`, one run each: a basin of 74,000 unknowns takes as long as before, and one of 295,000 and a mesh of 131,000 about 6% longer. No format changes.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review rehearsed 120 new basins and cubes of side 3 to 11, in 3 to 12 blocks at three sites behind the test's slow link. All converged.
+Both seeds are clean, as were 1,050 new ones: 600 plain, 300 `--sick` and 150 `--crowd`.

@@ -17,4 +17,5 @@ With that precedence the old measurement passed too (6 in 6), so it is the secon
 
 **Cost.** `doctor` takes up to 1.8 s, and no longer 0.5 s, over a worker that has less than a whole processor.
 
-**Attempt to break it.** Nobody else has tried yet, nor checked the changed test.
+**Attempt to break it.** An independent review read the fix: its longest course is 1.8 s, within the 3 s after which a worker counts as not computing at all. It found no fault.
+The changed test has its quotas, cuts and assertions, and passed 3 times in 3 under a load of over 100 on 32 cores. But it no longer asks for a crawler to be found among workers that are crowded themselves, and no test does.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `crates/simulator/tests/seeds.rs::a_repeat_that_a_deletion_overtakes_is_refused`
+Tests: `crates/simulator/src/story/scenes/uploads.rs::a_repeat_that_comes_after_the_deletion_of_its_job_is_refused`, `crates/simulator/tests/seeds.rs::a_repeat_that_a_deletion_overtakes_is_refused`
 
 **How it showed.** Seed 93005847 failed, because a submission was answered with a conflict.
 
@@ -14,4 +14,5 @@ The auditor is also stricter: a key that brings a deleted job back, outside a se
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review read the change. It excuses no refusal but the one that W4 demands, and is otherwise stricter.
+But at `bcbbcd86` the seed plays differently, and no repeat is refused in it, so its test held nothing of this. A scene now stages the refusal, counts it, and shows that it is not excused while the job exists.

@@ -13,4 +13,5 @@ The other two leave the program's code out of a worker's memory, but on a tmpfs 
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review read the changes, and found them as strict. The page must still say `paused` once every holder of a block is dead.
+By reading, a worker maps no shared memory but files, which were left out before too when they lay on a disk. Each test passed 3 times in 3, with the programs on a tmpfs and a load of over 100 on 32 cores.

@@ -18,3 +18,4 @@ A tombstone lasts six hours, or until there are 10,000 newer ones. A repeat that
 The checker of the promises had been made less strict: it excused any conflict after a deletion, and one of its own forgeries went unnoticed, which failed that test. It now excuses only a command that the deletion overtook,
 and with this reason, and it objects if one command gets two jobs. The simulator's auditor only lets a tombstone go.
 By reading, each new coordinator counts the six hours afresh, so on a cluster that is restarted more often a tombstone lasts longer. The documents now say so.
+A second review checked the narrowed excuse by taking out each of its conditions in turn. It excuses only what the fix demands. But no forgery held two of them, that a deletion was asked for and that it was of that key's job. One now does.

@@ -112,7 +112,7 @@ impl Client {
     }
 
     /// Submits a paused job's order again. That is refused only if the job's user has deleted it meanwhile.
-    async fn revive(&self, job: JobId, order: &Rc<Order>) -> Result<(), Breach> {
+    pub async fn revive(&self, job: JobId, order: &Rc<Order>) -> Result<(), Breach> {
         match self.try_to_submit(self.load(&order.problem).await?, order).await? {
             Ok(_) => {}
             Err(Refusal::Conflict(why)) if why.contains(&format!("had job {job}, which has been deleted")) => {

@@ -1,10 +1,10 @@
-//! An upload that was given up leaves its key free.
+//! An upload that was given up leaves its key free, and a job that was deleted does not.
 
 use std::{pin::pin, rc::Rc, time::Duration};
 
 use futures::future::{Either, select};
 
-use super::{order, play, problem, see_certified};
+use super::{order, play, problem, see_certified, submit};
 use crate::{Node, Order, Source, world::Death};
 
 #[test]
@@ -34,4 +34,17 @@ fn a_key_whose_upload_was_abandoned_takes_another_vector() {
         let job = submit_within(60, 3.0).await?.expect("the key takes no other vector");
         see_certified(client, job).await.map(drop)
     });
+}
+
+/// One user sees a job paused and submits it again. Meanwhile it ends, and its own user deletes it.
+#[test]
+fn a_repeat_that_comes_after_the_deletion_of_its_job_is_refused() {
+    let statistics = play(0..3, &[2], async |simulation, client, _| {
+        let order = Rc::new(order("tonight", &problem(simulation, "basin:side=8,seed=1", 4)));
+        let job = see_certified(client, submit(client, &order).await?).await?;
+        assert!(simulation.auditor().judge_late_repeat(job.id).is_err(), "no refusal is excused while the job exists");
+        client.delete_job(job.id).await?;
+        client.revive(job.id, &order).await
+    });
+    assert_eq!(statistics.counts["repeats that a deletion overtook"], 3);
 }
