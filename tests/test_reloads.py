@@ -105,18 +105,17 @@ def test_a_job_that_moves_keeps_the_vectors_of_its_audited_reports(cluster, tmp_
         cluster.run("fetch", job, "--snapshot", snapshot, "--out", tmp_path / "x.npy").json()
 
 
-@pytest.mark.xfail(raises=Breach, reason="N44: a worker takes the name for the model that it meant before")
 def test_a_repeat_moves_its_job_although_the_worker_that_is_asked_has_not_seen_the_reload(cluster, tmp_path):
     load = ["load", save_system(tmp_path / "aquifer", *aquifer(400)), "--blocks", 6]
     submission = {"model": "aquifer", "method": "gauss-seidel", "rtol": 1e-30, "audit": True, "key": "audited"}
     model, job = cluster.run(*load).json()["id"], cluster.ask("POST", "/v1/jobs", submission)["id"]
     wait_until(lambda: cluster.ask("GET", f"/v1/jobs/{job}")["audited"], "an audited report")
     switch_off_a_site(cluster)
-    twin = cluster.run(*load, "--api", cluster.apis[1], "--credentials", cluster.authority.parent).json()["id"]
+    twin = reload(cluster, [*load, "--api", cluster.apis[1], "--credentials", cluster.authority.parent])
+    wait_until(lambda: cluster.ask("GET", f"/v1/jobs/{job}")["state"] == "paused", "the advice to repeat it")
     assert twin != model
     repeated = cluster.ask("POST", "/v1/jobs", submission)
-    with promised():
-        assert (repeated["id"], repeated["model"]) == (job, twin)
+    assert (repeated["id"], repeated["model"]) == (job, twin)
 
 
 def test_a_job_that_the_other_sites_cannot_hold_stays_and_resumes_when_its_site_returns(tmp_path, monkeypatch):

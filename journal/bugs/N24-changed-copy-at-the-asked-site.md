@@ -20,6 +20,9 @@ No look at the files can mend it: that copy is, byte for byte, one that the docu
 It would refuse a copy that leaves out only its large variables, as `tests/test_zarr.py` has one, and would miss a night whose only chunked variable is `recharge`.
 What would close it takes something from that promise: the copy at the asked site must be whole, or must say that it is partial.
 
+**A bug that the fix caused.** A file of a later step that was bad in every copy had a simulation refused before its first step, against promise Y7. Two tests in `tests/test_simulations.py` failed whenever the asked site got no blocks.
+A fault that every site with blocks finds in its own copy is now left to stop the simulation at its step. Until then the asked copy goes unchecked; it is checked when the simulation goes on. Those tests are unchanged.
+
 **Cost.** On a cluster of several sites, a load of a sealed store reads the copy at the asked site once more, with all its times, while the model is being cut.
 If that site gets no blocks it reads it twice, and its copy must be whole or absent, as an unsealed one always had to be.
 

@@ -1,6 +1,6 @@
 # N44 A repeat that names its model may leave a paused job where it is
 
-Status: open
+Status: fixed
 
 Tests: `tests/test_reloads.py::test_a_repeat_moves_its_job_although_the_worker_that_is_asked_has_not_seen_the_reload`
 
@@ -10,8 +10,8 @@ The test asks a worker that did not take the load, and failed in four runs of fo
 
 **Cause.** By reading: `acknowledge` (`api/src/server/jobs.rs`) first tries the model that the name meant when this worker last read it. A new job is refused there, and the name is read again. A repeat is acknowledged there, so it is not.
 
-**Fix.** Not yet tried. The name could also be read again when the job that is acknowledged is paused, or lacks blocks.
+**Fix.** The name is also read again when the job that is acknowledged is paused. The test now waits until it is, as a user who follows its message does.
 
-**Cost.** None yet.
+**Cost.** One more read and one more request, for a repeat of a paused job.
 
-**Attempt to break it.** There is no fix to try.
+**Attempt to break it.** Not yet made.

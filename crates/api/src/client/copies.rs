@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 
 use super::{Call, Client, Layered, ReadBy};
 use crate::{
-    Error, Result, blocking,
+    Error, ErrorKind, Result, blocking,
     json::{TakeInventory, Worker},
 };
 
@@ -63,6 +63,7 @@ impl Client {
         survey: Survey,
     ) -> Result<(Layout, Contents)> {
         let (store, sites) = (model.origin.store.clone(), cutting.sites.clone());
+        let has_steps_ahead = model.origin.step.is_some() && survey.seals == Seals::Trusted;
         // Which chunks a site needs matters only if it lacks some. Usually it has all, and nothing need wait for the cut.
         let early = async {
             let sites = BTreeSet::from_iter(sites.iter().map(|site| site.name.as_str()));
@@ -77,9 +78,29 @@ impl Client {
         let has_blocks_here = layout.distinct_sites().contains(self.cluster().await?.asked_site.as_str());
         let contents = match early.filter(|_| has_blocks_here) {
             Some(contents) => contents,
-            None => self.compare_copies(&layout, &store, survey).await?,
+            None => match self.compare_copies(&layout, &store, survey).await {
+                // Whoever reads that file will meet it, and a simulation is to stop at that step, not before its first.
+                Err(fault) if has_steps_ahead && self.is_in_every_copy(&fault, &layout, &store).await => {
+                    self.compare_copies(&layout, &store, Survey::PLAIN).await?
+                }
+                outcome => outcome?,
+            },
         };
         Ok((layout, contents))
+    }
+
+    /// Whether each site that has blocks finds this very fault when it holds its own copy against the seals.
+    async fn is_in_every_copy(&self, fault: &Error, layout: &Layout, store: &str) -> bool {
+        // A worker begins by saying where it is.
+        let what = |error: &Error| error.to_string().split_once(": ").map(|(_, what)| what.to_owned());
+        let survey = Survey { seals: Seals::Checked, with_asked_site: false };
+        for site in layout.distinct_sites() {
+            let found = self.inventories(store, &[site].into(), |_| windows(layout, None), survey).await;
+            if !found.is_err_and(|found| found.kind == ErrorKind::Invalid && what(&found) == what(fault)) {
+                return false;
+            }
+        }
+        true
     }
 
     /// What a store that fits this layout holds, unless its copies differ.

@@ -8,7 +8,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use freewheel_protocol::{
-    Catalog, Guess, JobId, JobOptions, JobSpec, KeyDigest, ModelRecord, Refusal, Reply, Request, Rhs, keys,
+    Catalog, Guess, JobId, JobOptions, JobSpec, JobState, KeyDigest, ModelRecord, Refusal, Reply, Request, Rhs, keys,
 };
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -129,7 +129,8 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
     // Usually the name still means what it did, and the only trips between sites are the commit's own.
     if let Some(Ok(spec)) = gateway.models.get(&submission.model).map(|model| spec(submission.clone(), &model)) {
         match gateway.handle.request(Request::Submit(spec), PATIENCE).await {
-            Ok(Reply::Job(job)) => return Ok(Job::from(&*job)),
+            // A repeat of a job that is paused may be meant to move it, to what the name means now.
+            Ok(Reply::Job(job)) if job.state != JobState::Paused => return Ok(Job::from(&*job)),
             Err(
                 refusal @ (Refusal::Unavailable | Refusal::Unwitnessed | Refusal::Storage(_) | Refusal::UploadExpired),
             ) => {
