@@ -20,3 +20,4 @@ A file system without locks does not keep two writers apart. A reader takes no l
 **Attempt to break it.** An independent review had the system calls answer as on other file systems. `gallery`, which worked there at 9350df9, failed where a link is refused with `EROFS`, `EACCES` or `EMLINK`. It now goes on without the switch.
 So it does in a folder that it may not read, and it passes over folders that cannot be synced; 9350df9 failed at both. Drafts with names worked. No real NFS or FUSE was tried. By reading, a command that is run under `flock` of its own output folder waits for ever.
 The switch had so many names that CI's table of every writer tried only one moment of each set. It tries every name that a reader may look for again, and the turn of the switch.
+A second review read the changes to `test_every_writer.py`. The expected failures became plain assertions, and the wait for a rival ends early only once that waits for a lock, so it is as strict. Of the other names inside the switch, CI tries only those that it draws.

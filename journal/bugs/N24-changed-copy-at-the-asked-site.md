@@ -29,3 +29,6 @@ If that site gets no blocks it reads it twice, and its copy must be whole or abs
 **Attempt to break it.** An independent review set the recharge to its fill value, 0, so that Zarr deleted the chunk. A small model was then certified from the other site's copy, with the old recharge. Now a site that is asked and gets no blocks must have every chunk.
 The third test failed before. The two older tests lost only their expected failure.
 A second review reproduced what is left, and opened the bug again.
+A third broke the mend of the bug that the fix caused, at `999b0e05`. Only the first fault is compared, and if every copy has it, the rest of the asked copy is never checked.
+A sealed store of three steps had its `well_rate` tripled at the asked site alone, which got no blocks. That is refused. But with a stray file in both copies (`recharge/c/2/0/0.bak`, or a chunk beyond the last time), which no step reads,
+`simulate` ended with 0 and certified the old rate's heads, 19.44 m for 13.37. With the last chunk of `recharge` damaged in both, it certified the old rate's first two steps, and then stopped for that chunk.

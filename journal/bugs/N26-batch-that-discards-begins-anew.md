@@ -19,3 +19,4 @@ A plan in the API, and a series on the wire, have a new field, `spared`.
 It then ran the six forms with `--discard` on two more seeds, and they passed. See also [P9](P9-batch-leaves-jobs.md).
 A second review tried `spared`. The client deleted the job that a spared member's note named. Notes do not say which cluster they are from, so with a changed number in one it deleted an unrelated result.
 Now it deletes only jobs that the batch has, and the third test failed before. Through the API, a place that is given twice did no harm, the same plan without `spared` solved those members, and a batch with all of them spared went at once.
+A third read that mend, and ran the last two tests, which passed. By reading, a note from another cluster still gives its member's line, with that cluster's job number, but nothing is deleted for it.

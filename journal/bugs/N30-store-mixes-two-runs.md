@@ -19,3 +19,5 @@ The first test fails without this. The test of G8 that demanded the old behaviou
 **Attempt to break it.** An independent review stopped a run at its third step, had another take over the first step and fail, and ran the first again. That finished the store with the other's step, and ended with 0, which the fix had made possible.
 Now a command says which vector it wrote for each step, or which job if that has gone, and the store is finished only with those. The last test failed before. If a step that was taken over has lost its job, the simulation must be solved anew.
 G8's changed test is as strict on fencing, and its one reversed assertion was this bug. By reading, a store that is finished but not yet released keeps its one whole run, though a repeat has solved it anew.
+A second review read `expected`, and ran its test. It stopped a run with `--here`, had a cluster's run take over the first step, and ran the first again: the store had just the three vectors that the command named.
+A deleted step is held to nothing where the client takes the steps. No way was found to use that: `--here` solved every step anew, and `--send` writes no Zarr.

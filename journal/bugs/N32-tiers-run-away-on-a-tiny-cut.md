@@ -20,3 +20,4 @@ The scene was an expected failure until now.
 
 **Attempt to break it.** An independent review rehearsed 120 new basins and cubes of side 3 to 11, in 3 to 12 blocks at three sites behind the test's slow link. All converged.
 Both seeds are clean, as were 1,050 new ones: 600 plain, 300 `--sick` and 150 `--crowd`.
+A second review only read the change, and found nothing. Each crossing is in just one of the two parts, and both are symmetric and positive by themselves.

@@ -16,3 +16,4 @@ The auditor is also stricter: a key that brings a deleted job back, outside a se
 
 **Attempt to break it.** An independent review read the change. It excuses no refusal but the one that W4 demands, and is otherwise stricter.
 But at `bcbbcd86` the seed plays differently, and no repeat is refused in it, so its test held nothing of this. A scene now stages the refusal, counts it, and shows that it is not excused while the job exists.
+A second review read the changed check, and agrees: the old one excused that refusal whenever no job had the key, and this one only for the job that it names, once that was deleted.

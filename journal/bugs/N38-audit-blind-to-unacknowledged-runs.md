@@ -15,3 +15,4 @@ Tests: `crates/simulator/tests/seeds.rs::a_job_that_is_not_yet_acknowledged_hold
 **Attempt to break it.** An independent review read the change. The runs count only in the check of who starts first, and the limits and the time in the queue are judged from the store as before.
 With them left out, the seed fails again at `bcbbcd86` as it first did, so its test holds the case. 150 new seeds of `--crowd` were clean.
 The auditor does take the coordinator's word for which jobs have a run, so it would not see a place that was wrongly kept for a submission which is never acknowledged.
+A second review read it too. It replaces a looser excuse, which counted every order that was lately sent and not yet recorded, whether it ran or not.

@@ -33,4 +33,6 @@ Its stored rows have other bytes than before, so one that was loaded earlier can
 
 **Attempt to break it.** An independent review tried islands at 3,000 m, under Newton, with initial heads that were missing or dry, and overdrawn by a later edit, which dried them as it should. A model with islands whose blocks were all lost was restored.
 It found what is left. An island with 3 m of water and two wells was certified at 228 m or at 52,597 m for -2, in 3 of 11 runs in four blocks. The two whose events were read had stepped down to `gauss-seidel`. By that method a confined one ended at 0.1 m for 20.
-A water table that only a drain holds has no pin, and ended 30 m under the drain. Nobody else has yet tried to break the pins of a linear `gauss-seidel`.
+A water table that only a drain holds has no pin, and ended 30 m under the drain.
+A second review tried the pins of a linear `gauss-seidel`, in one block. Islands kept their levels at 3,020 m (in 50 s), from a guess, and with a thousandth of the conductivity. One that was overdrawn, in the store or by an edit, was not certified.
+It found no wrong answer, but a further cost. With wells of 50 and -50 in place of 1 and -1, the job was given up as stalled in 2 of 7 runs on a loaded cluster, where `6996431` certified 6 of 6, at the wrong level. With the test's wells none of 6 was.

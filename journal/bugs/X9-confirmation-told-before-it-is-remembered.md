@@ -59,7 +59,7 @@ Another independent review tried the second fix on real processes: `cluster down
 A site whose disks all hang still keeps every site from answering, until its workers are stopped. It could start alone, so it cannot be passed over.
 The review also read the changed tests. The queue's scene has the same seeds and assertions. The simulator's operator forgets only machines that are gone for good, and only while nobody writes, so it excuses that wait and no other.
 
-A third independent review made the third rule, which nobody else has yet tried to break, and checked the second review's changes.
+A third independent review made the third rule, and checked the second review's changes.
 - The new refusal advised forgetting silent workers. A witness that has refused a backup is silent too, and forgetting it lets the rest accept that backup. The refusal now warns of that.
   With two machines of four started, `status`, `submit`, `delete` and `load` gave it. `cancel` says only that the cluster did not answer in time, which is true but names no cure.
 - By reading, half of a site's machines and most of them always share one. There are fewer witnesses than half only if so many are down that all but one of the rest are fewer, or in a pair; that is the second case above.
@@ -67,3 +67,7 @@ A third independent review made the third rule, which nobody else has yet tried 
 - `simulate --repair` without its exemption was clean on seeds 400 to 1,199.
 - A cluster of one machine, on real processes. A new one answers at once, and refuses a load for want of a second machine. One that had shrunk to one machine, with one worker or two, restarted, verified a result and confirmed a deletion without a wait, and refused a backup.
   With one worker's disk hung it confirmed nothing, and gave the new refusal, even if the other worker was well.
+
+A fourth review only read the third rule. A dead blob is deleted in one place, which the flag guards, and a review of the archive that is missed meanwhile is asked for again. It found no case beyond those that are left.
+It also read the operator's new forgetting. The limit and the verdict are the same, and only destroyed machines are forgotten. But the check is less strict, as the cost says: such a site need no longer tidy up unaided.
+The operator does not ask whether the site has restarted, so it would also hide any other failure to tidy there that forgetting cures.
