@@ -17,3 +17,5 @@ The test asks a worker that did not take the load, and failed in four runs of fo
 **Attempt to break it.** An independent review repeated a paused job three times before any reload, and it stayed as it was. After a reload at another worker, the repeat moved it in three runs of three, one with edits.
 The changed test keeps its assertion, as a plain one, but asks less: it no longer repeats a job that is yet to be paused. By reading, such a worker still leaves a job that is recorded as queued or running where it is, and only a later repeat moves it.
 The review did not run the changed test without the fix. It also read the wait for the site to be missed, which `test_reloads.py` and `test_tidying.py` now make before a reload. No assertion or limit changed, but they no longer load in the moment before that.
+The review that found it repeated its first case on the fix: 12 commands of 12 moved their job. The test passed 3 times in 3. It now waits for the pause, which the first case did not.
+By reading, a job with audited vectors that is queued, or has yet to pause, is still not moved by a repeat that names its model.
