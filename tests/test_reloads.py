@@ -96,7 +96,7 @@ def test_a_job_that_moves_keeps_the_vectors_of_its_audited_reports(cluster, tmp_
     job = cluster.run("submit", model, *options).json()["id"]
     snapshot = wait_until(lambda: cluster.ask("GET", f"/v1/jobs/{job}")["audited"], "an audited report")[-1]
     switch_off_a_site(cluster)
-    twin = cluster.run(*load).json()["id"]
+    twin = reload(cluster, load)
     assert cluster.run("submit", twin, *options).json()["model"] == twin != model
     audited = cluster.run("cancel", job).json()["audited"]
     with promised():
