@@ -5,6 +5,7 @@ An answer is of the copy at the site that was asked, or is refused with the name
 
 import os
 import shutil
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -15,7 +16,7 @@ from random_changes import Sequence
 from seeds import seeds
 from support import freewheel
 from test_zarr import plain
-from valley import refusal, valley, write
+from valley import refusal, through, valley, write
 
 
 class TwoSites(OperatedCluster):
@@ -174,3 +175,18 @@ def test_every_answer_is_of_the_copy_that_was_meant_whatever_the_other_site_has(
     tally = SequenceAtTwoSites(cluster, seed).run()
     print(dict(tally))
     assert tally["right"] >= 3
+
+
+@pytest.mark.parametrize("damaged", ["0", "0.bak"])
+def test_a_fault_of_every_copy_does_not_hide_a_change_to_the_one_that_is_asked(cluster, monkeypatch, damaged):
+    monkeypatch.chdir(cluster.home)
+    model = through([10, 20, 30], valley()).transpose("time", ...)
+    for site in (0, 1):
+        cluster.go_to(site)
+        chunks = {"recharge": {"chunks": (1, 12, 12)}}
+        store = write(model, f"/proc/self/cwd/hidden{site}-{damaged}.zarr", seal=True, encoding=chunks)
+        Path(store, "recharge/c/2/0", damaged).write_bytes(b"junk")
+        shutil.copytree(store, cluster.copies(1 - site) / os.path.basename(store))
+        write(valley(rate=-2400.0)[["well_rate"]], store, mode="r+")
+        outcome = cluster.run("simulate", store)
+        assert outcome.status == 2 and not any(line.get("certified") for line in outcome.lines)

@@ -21,7 +21,7 @@ It would refuse a copy that leaves out only its large variables, as `tests/test_
 What would close it takes something from that promise: the copy at the asked site must be whole, or must say that it is partial.
 
 **A bug that the fix caused.** A file of a later step that was bad in every copy had a simulation refused before its first step, against promise Y7. Two tests in `tests/test_simulations.py` failed whenever the asked site got no blocks.
-A fault that every site with blocks finds in its own copy is now left to stop the simulation at its step. Until then the asked copy goes unchecked; it is checked when the simulation goes on. Those tests are unchanged.
+If the asked copy has broken its seal, the copies are now compared file by file, as if they had none. If they agree, the fault is left to stop the simulation at its step. Those tests are unchanged.
 
 **Cost.** On a cluster of several sites, a load of a sealed store reads the copy at the asked site once more, with all its times, while the model is being cut.
 If that site gets no blocks it reads it twice, and its copy must be whole or absent, as an unsealed one always had to be.
@@ -29,6 +29,7 @@ If that site gets no blocks it reads it twice, and its copy must be whole or abs
 **Attempt to break it.** An independent review set the recharge to its fill value, 0, so that Zarr deleted the chunk. A small model was then certified from the other site's copy, with the old recharge. Now a site that is asked and gets no blocks must have every chunk.
 The third test failed before. The two older tests lost only their expected failure.
 A second review reproduced what is left, and opened the bug again.
-A third broke the mend of the bug that the fix caused, at `999b0e05`. Only the first fault is compared, and if every copy has it, the rest of the asked copy is never checked.
+A third broke the first mend of the bug that the fix caused, at `999b0e05`. That compared only the first fault, and if every copy had it, left the rest of the asked copy unchecked.
 A sealed store of three steps had its `well_rate` tripled at the asked site alone, which got no blocks. That is refused. But with a stray file in both copies (`recharge/c/2/0/0.bak`, or a chunk beyond the last time), which no step reads,
 `simulate` ended with 0 and certified the old rate's heads, 19.44 m for 13.37. With the last chunk of `recharge` damaged in both, it certified the old rate's first two steps, and then stopped for that chunk.
+The comparison file by file took its place. `test_a_fault_of_every_copy_does_not_hide_a_change_to_the_one_that_is_asked` has both cases, and that of the stray file failed with the first mend. Nobody else has attacked the second.

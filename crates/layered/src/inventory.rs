@@ -28,6 +28,8 @@ pub enum Seals {
     Trusted,
     /// For one whose chunks may never be read, since something that was made from them before will serve.
     Checked,
+    /// For one that has broken its seal somewhere. Its copies are compared file by file, as if it had none.
+    Ignored,
 }
 
 /// What all copies of a store agree on.
@@ -58,7 +60,7 @@ impl Inventory {
             let (name, location) = (&variable.name, &store.folder.location);
             let seal = store.folder.seals.get(name);
             let mut hashes = BTreeMap::from([(SEAL_FILE.to_owned(), seal.map(|seal| seal.hash))]);
-            if seal.is_none() || seals == Seals::Checked {
+            if seal.is_none() || seals != Seals::Trusted {
                 let listed = files_of(location, name)?;
                 let mut files = listed.clone();
                 // The census reads all of the mask, and a chunk that one site lacks would read there as inactive.
@@ -77,7 +79,7 @@ impl Inventory {
                 };
                 for file in files.into_iter().filter(is_mine) {
                     let hash = hash_of_listed(location, name, &file, &listed)?;
-                    match seal {
+                    match seal.filter(|_| seals == Seals::Checked) {
                         Some(seal) => seal.check(name, &file, hash)?,
                         None => drop(hashes.insert(file, hash)),
                     }

@@ -79,28 +79,15 @@ impl Client {
         let contents = match early.filter(|_| has_blocks_here) {
             Some(contents) => contents,
             None => match self.compare_copies(&layout, &store, survey).await {
-                // Whoever reads that file will meet it, and a simulation is to stop at that step, not before its first.
-                Err(fault) if has_steps_ahead && self.is_in_every_copy(&fault, &layout, &store).await => {
-                    self.compare_copies(&layout, &store, Survey::PLAIN).await?
+                // If the copies agree, whoever reads the bad file will meet it, and a simulation is to stop at that step.
+                Err(fault) if has_steps_ahead && fault.kind == ErrorKind::Invalid => {
+                    let survey = Survey { seals: Seals::Ignored, ..survey };
+                    self.compare_copies(&layout, &store, survey).await.or(Err(fault))?
                 }
                 outcome => outcome?,
             },
         };
         Ok((layout, contents))
-    }
-
-    /// Whether each site that has blocks finds this very fault when it holds its own copy against the seals.
-    async fn is_in_every_copy(&self, fault: &Error, layout: &Layout, store: &str) -> bool {
-        // A worker begins by saying where it is.
-        let what = |error: &Error| error.to_string().split_once(": ").map(|(_, what)| what.to_owned());
-        let survey = Survey { seals: Seals::Checked, with_asked_site: false };
-        for site in layout.distinct_sites() {
-            let found = self.inventories(store, &[site].into(), |_| windows(layout, None), survey).await;
-            if !found.is_err_and(|found| found.kind == ErrorKind::Invalid && what(&found) == what(fault)) {
-                return false;
-            }
-        }
-        true
     }
 
     /// What a store that fits this layout holds, unless its copies differ.
@@ -156,7 +143,7 @@ impl Client {
             }
             // The chunks that other sites read are checked only in their copies, which the user may not have changed.
             let is_meant = with_asked_site && site == cluster.asked_site && sites.iter().any(|&other| other != site);
-            let seals = if is_meant { Seals::Checked } else { seals };
+            let seals = if is_meant && seals == Seals::Trusted { Seals::Checked } else { seals };
             for (part, worker) in workers.iter().enumerate() {
                 let (part, may_be_absent) = ([part as u32, workers.len() as u32], Some(site) == asked);
                 let take = TakeInventory { path: store.into(), tiles: tiles.clone(), part, seals, may_be_absent };
