@@ -53,19 +53,39 @@ def test_nor_does_it_in_a_layered_model_with_a_layer_that_is_passed_through():
     assert float(heads.max()) == pytest.approx(79.8, abs=0.1)
 
 
+def gravel_on_confined_rock(reach, rows=2, **flags):
+    """The heads in the rock. The top layer is dry, and is gravel from the western edge as far as `reach`."""
+    model = xr.Dataset(coords={"layer": [1, 2], "y": 50.0 * np.arange(rows), "x": 50.0 * np.arange(21)})
+    model = model.assign(top=150.0, bottom=("layer", [100.0, 0]), recharge=2e-6, convertible=model.layer == 1, **flags)
+    model["k"] = xr.where((model.x <= reach) & (model.layer == 1), 1000, 1e-4)
+    model["fixed_head"] = xr.where((model.x % 1000 == 0) & (model.layer == 2), 40.0, np.nan)
+    return layered.solve(model, progress=False)["head"].sel(layer=2)
+
+
+PARABOLA = pytest.approx(40 + 0.02 * 500**2 / 200, abs=2e-3)
+
+
+@pytest.mark.parametrize("flags", [{"dry_cells_seal": True}, {}, {"rows": 130}], ids=str)
+def test_nor_does_a_top_layer_that_lies_on_confined_rock(flags):
+    assert float(gravel_on_confined_rock(1000, **flags).max()) == PARABOLA
+
+
 OPEN = pytest.mark.xfail(
-    raises=Breach, strict=True, reason="M3: a top layer on a confined one keeps the province's millionth by default"
+    raises=Breach,
+    strict=True,
+    reason="M3: a patch of gravel on confined rock keeps the province's millionth by default",
 )
 
 
 @pytest.mark.parametrize("flags", [{"dry_cells_seal": True}, pytest.param({}, marks=OPEN)])
-def test_nor_does_a_top_layer_that_lies_on_confined_rock(flags):
-    model = xr.Dataset(coords={"layer": [1, 2], "y": [0.0, 50.0], "x": 50.0 * np.arange(21)})
-    model = model.assign(top=150.0, bottom=("layer", [100.0, 0]), k=("layer", [1000, 1e-4]), recharge=2e-6)
-    model["fixed_head"] = xr.where((model.x % 1000 == 0) & (model.layer == 2), 40.0, np.nan)
-    heads = layered.solve(model.assign(convertible=model.layer == 1, **flags), progress=False)["head"].sel(layer=2)
+def test_nor_does_a_patch_of_it(flags):
+    highest = float(gravel_on_confined_rock(400, **flags).max())
     with promised():
-        assert float(heads.max()) == pytest.approx(40 + 0.02 * 500**2 / 200, abs=2e-3)
+        assert highest == PARABOLA
+
+
+def test_a_store_that_asks_for_the_provinces_millionth_has_it():
+    assert float(gravel_on_confined_rock(1000, dry_cells_seal=False).max()) < 50
 
 
 def ridge(folder, gravel, layers, **options):

@@ -2,7 +2,7 @@
 
 Status: open
 
-Tests: `tests/test_dry_cells.py::test_dry_gravel_does_not_drain_the_tight_rock_beneath_it`, `tests/test_dry_cells.py::test_nor_does_it_in_a_layered_model_with_a_layer_that_is_passed_through`, `tests/test_dry_cells.py::test_nor_does_a_top_layer_that_lies_on_confined_rock`, `tests/test_dry_cells.py::test_a_dry_ridge_of_gravel_holds_back_a_basin_of_tight_rock`, `tests/test_dry_cells.py::test_so_does_one_that_is_perched_over_a_water_table`, `tests/test_dry_cells.py::test_the_error_is_bounded_in_a_dry_ridge_too`, `tests/test_dry_cells.py::test_dry_gravel_gives_no_water_to_rock_that_lies_under_the_same_cell`, `tests/test_dry_cells.py::test_roots_that_reach_under_a_dry_hill_find_no_water_there`, `tests/test_dry_cells.py::test_a_drain_that_is_switched_off_does_not_take_the_support_from_under_a_dry_hill`, `tests/test_upgrading.py::test_a_model_that_cannot_be_restored_is_left_as_it_is_and_the_cure_is_named`, `tests/test_dry_cells.py::test_a_film_of_water_on_high_ground_is_not_taken_for_divergence`, `tests/test_dry_cells.py::test_a_step_that_blows_up_beside_sealed_cells_is_given_up`
+Tests: `tests/test_dry_cells.py::test_dry_gravel_does_not_drain_the_tight_rock_beneath_it`, `tests/test_dry_cells.py::test_nor_does_it_in_a_layered_model_with_a_layer_that_is_passed_through`, `tests/test_dry_cells.py::test_nor_does_a_top_layer_that_lies_on_confined_rock`, `tests/test_dry_cells.py::test_nor_does_a_patch_of_it`, `tests/test_dry_cells.py::test_a_store_that_asks_for_the_provinces_millionth_has_it`, `tests/test_dry_cells.py::test_a_dry_ridge_of_gravel_holds_back_a_basin_of_tight_rock`, `tests/test_dry_cells.py::test_so_does_one_that_is_perched_over_a_water_table`, `tests/test_dry_cells.py::test_the_error_is_bounded_in_a_dry_ridge_too`, `tests/test_dry_cells.py::test_dry_gravel_gives_no_water_to_rock_that_lies_under_the_same_cell`, `tests/test_dry_cells.py::test_roots_that_reach_under_a_dry_hill_find_no_water_there`, `tests/test_dry_cells.py::test_a_drain_that_is_switched_off_does_not_take_the_support_from_under_a_dry_hill`, `tests/test_upgrading.py::test_a_model_that_cannot_be_restored_is_left_as_it_is_and_the_cure_is_named`, `tests/test_dry_cells.py::test_a_film_of_water_on_high_ground_is_not_taken_for_divergence`, `tests/test_dry_cells.py::test_a_step_that_blows_up_beside_sealed_cells_is_given_up`
 
 **How it showed.** Under `NEWTON`, with dry gravel over tight rock, the water table in the rock was certified at 50.3 m where MODFLOW has 79.8 m.
 
@@ -17,7 +17,11 @@ The tests of gravel and of ridges fail without it, and the review's reproduction
 
 The last resort also stood still on [N6](N6-the-last-resort-stands-still-in-blocks.md)'s valley, and under load it did so without sealing too: an owner fed a well only because its neighbour's copy of it kept drying. A copy that is wetted is now held for some sweeps.
 
-**What is left, and why it cannot be fixed.** In a layered store under the standard formulation, a dry cell of the top layer that lies on a confined one keeps the millionth, unless the store has `dry_cells_seal`.
+**A second fix.** A top layer on a confined one at first kept the millionth in every store without `dry_cells_seal`. Now a load samples the columns (`layered/src/contrast.rs`). If in most of them the top cell is over 100 times as transmissive
+as all beneath it, the model seals, and its layout remembers that. A sheet of gravel on confined rock was certified at 48 m for 65 by `6d137ec4`, and is now right. Of some 1,400 provinces of side 48 and 100, in both geologies, none has that contrast in over 18% of its columns.
+It costs a flag in the layout (wire 5; earlier layouts are read without it), and nine small windows of four more variables at a load. A window that cannot be read is left out of the sample, and an edit of conductivities keeps the model's verdict.
+
+**What is left, and why it cannot be fixed.** Where that contrast holds only in patches, a dry cell of the top layer that lies on a confined one keeps the millionth, unless the store has `dry_cells_seal`.
 The error is about a millionth of the contrast in transmissivity times the relief of the heads: 3 cm at 1e3 and 30 m. MODFLOW's models, by `modflow.solve` and by `import`, and every `aquifer.npz`, always seal.
 
 Such a store is the province, whose reference states the millionth and checks the residual to 1e-8. On a window of its coast the sealed solution misses that check at 1.5e-4.

@@ -63,7 +63,8 @@ pub struct Aquifer {
     /// The end of each step. A steady model has none.
     times: Vec<f64>,
     pub(crate) formulation: Formulation,
-    /// Whether a dry cell of the top layer that lies on a confined one keeps a millionth of its thickness, as in the province.
+    /// Whether a dry cell of the top layer that lies on a confined one keeps a millionth of its thickness, as in the province,
+    /// unless the layout [says otherwise](Layout::top_layer_seals).
     pub(crate) top_layer_leaks: bool,
     /// Of the other stores that have been read for its sake: the fields that multiply its conductivities.
     pub(crate) fields_read: Mutex<Vec<Reading>>,
@@ -82,6 +83,9 @@ pub struct Summary {
     pub has_mask: bool,
     /// Whether a sample of its conductivities is full of lenses.
     pub has_lenses: bool,
+    /// See [`Layout::top_layer_seals`].
+    #[serde(default)]
+    pub top_layer_seals: bool,
     /// What a model that is made from the store remembers of it.
     pub origin: Origin,
     /// If the store is not sealed: the variables that lack some chunks, which are taken to hold only the fill value.
@@ -193,7 +197,8 @@ impl Aquifer {
         // A flaw in the conductivities is left for the load to find, and to report with its place.
         let has_lenses = has_lenses(grid, |window| self.conductivities(window)).unwrap_or(false);
         let (rows_of_step, nonlinear) = (self.rows_of_step(), has_water_table || switches);
-        Ok(Summary { grid, times, rows_of_step, nonlinear, has_mask, has_lenses, origin, gaps })
+        let top_layer_seals = self.top_layer_dominates();
+        Ok(Summary { grid, times, rows_of_step, nonlinear, has_mask, has_lenses, top_layer_seals, origin, gaps })
     }
 
     /// Those of a window's cells, in order of row number.
@@ -373,7 +378,8 @@ impl Summary {
         };
         let nonlinear = self.nonlinear.then(|| Nonlinear { kind: Groundwater.name().into(), margin: 0.0 });
         let overlap = cutting.overlap.unwrap_or(tiled.overlap);
-        Ok(Layout { nonlinear, origin: Some(origin), overlap, has_lenses: self.has_lenses, ..tiled })
+        let Self { has_lenses, top_layer_seals, .. } = *self;
+        Ok(Layout { nonlinear, origin: Some(origin), overlap, has_lenses, top_layer_seals, ..tiled })
     }
 }
 

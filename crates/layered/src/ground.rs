@@ -1,6 +1,6 @@
 //! What a window's cells are made of, gathered once, since each is looked at again by all six of its neighbours.
 
-use freewheel_model::{Result, Tile, groundwater};
+use freewheel_model::{Layout, Result, Tile, groundwater};
 
 use crate::{Aquifer, scaling::Scaling, store::Field, window::Cell};
 
@@ -29,7 +29,8 @@ struct Packed {
 
 impl<'a> Ground<'a> {
     /// Refuses any active cell that its neighbours could not rely on.
-    pub fn read(aquifer: &'a Aquifer, tile: &Tile, step: u32, active: &Field<4>, scaling: &Scaling) -> Result<Self> {
+    pub fn read(aquifer: &'a Aquifer, layout: &Layout, tile: &Tile, step: u32, active: &Field<4>) -> Result<Self> {
+        let scaling = Scaling::read(aquifer, layout, tile)?;
         let read = |name| aquifer.field(name, tile, step).map(|field| field.unwrap_or(Field::constant(f64::NAN)));
         let (top, bottom, k, fixed_head) = (read("top")?, read("bottom")?, read("k")?, read("fixed_head")?);
         let (k_vertical, convertible) = (aquifer.field("k_vertical", tile, step)?, read("convertible")?);
@@ -65,7 +66,7 @@ impl<'a> Ground<'a> {
                 ground.cells.push(packed);
             }
             let first = ground.cells.len() - layers;
-            mark_column(&mut ground.cells[first..], aquifer.top_layer_leaks);
+            mark_column(&mut ground.cells[first..], aquifer.top_layer_leaks && !layout.top_layer_seals);
         }
         Ok(ground)
     }

@@ -18,6 +18,7 @@ mod axis;
 mod balance;
 mod budget;
 mod chunks;
+mod contrast;
 mod description;
 mod edits;
 mod export;

@@ -64,9 +64,8 @@ impl<'a> Window<'a> {
         let tile = aquifer.window_of(layout, block)?;
         let (duration, step) = (aquifer.duration(step)?, step.unwrap_or(0));
         let active = aquifer.mask(&tile)?;
-        let scaling = crate::scaling::Scaling::read(aquifer, layout, &tile)?;
         let (ground, fields) = (
-            Ground::read(aquifer, &tile, step, &active, &scaling)?,
+            Ground::read(aquifer, layout, &tile, step, &active)?,
             Fields::read(|name| aquifer.field(name, &tile, step))?,
         );
         let wells = aquifer.wells_of(&aquifer.wells(step)?, layout, block, &tile, |cell| ground.at(cell).is_some())?;

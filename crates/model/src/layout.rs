@@ -69,6 +69,10 @@ pub struct Layout {
     pub sites: Vec<String>,
     /// A site's blocks are consecutive, and blocks with close ids tend to be close in the system.
     pub blocks: Vec<BlockInfo>,
+    /// Whether dry cells of a store's top layer seal though the store does not ask for it, since they would carry its water.
+    /// It comes last, since earlier builds stored their layouts without it.
+    #[serde(default)]
+    pub top_layer_seals: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
