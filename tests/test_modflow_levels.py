@@ -89,6 +89,46 @@ def test_an_island_that_does_not_balance_is_given_no_fixed_head(libmf6, tmp_path
         assert store.fixed_head.notnull().sum() == 2
 
 
+def with_outlets(folder, kind, sill):
+    """Gives two cells of the last corner drains or roots, which take water from above `sill`, and from a little higher."""
+    made = mf6.MFSimulation.load(sim_ws=folder, verbosity_level=0)
+    flow, last = made.get_model(), made.get_model().dis.nrow.data - 1
+    sills = {(0, last, last - 2): sill + 0.01, (0, last - 2, last): sill}
+    if kind == "drains":
+        mf6.ModflowGwfdrn(flow, stress_period_data=[(cell, it, 50.0) for cell, it in sills.items()])
+    else:
+        mf6.ModflowGwfevt(flow, nseg=1, stress_period_data=[(cell, it + 2, 1e-2, 2.0) for cell, it in sills.items()])
+    made.write_simulation(silent=True)
+    return folder
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.parametrize(
+    ("name", "kind", "sill", "how"),
+    [
+        ("basin", "drains", 60, {}),
+        ("island at rest", "roots", 60, dict(convertible=1)),
+        ("pumped island", "drains", 60, dict(convertible=1, newton=True, datum=1500.0)),
+        ("pumped island", "drains", 12, {}),
+    ],
+)
+def test_an_outlet_that_takes_nothing_leaves_a_closed_part_at_its_level(libmf6, tmp_path, name, kind, sill, how):
+    case, datum = CLOSED[name] | how | TIGHT, how.get("datum", 0)
+    folder = with_outlets(aquifer(tmp_path, uneven(case.pop("side"), 0), **case), kind, datum + sill)
+    level, solution = pytest.approx(datum + min(sill, 20), abs=0.5), modflow.solve(folder)
+    assert solution.heads[:, -3:, -3:] == level and "general_heads" not in solution.budget
+    modflow.to_zarr(folder, tmp_path / "store.zarr")
+    assert layered.solve(tmp_path / "store.zarr")["head"].values[:, -3:, -3:] == level
+
+
+def test_an_island_at_rest_is_still_at_rest_in_later_steps(tmp_path):
+    aquifer(tmp_path, uneven(14, 0), island=True, wells=WELL, datum=1500.3)
+    made = mf6.MFSimulation.load(sim_ws=tmp_path, verbosity_level=0)
+    made.tdis.perioddata = [(1.0, 4, 1.0)]
+    for step in modflow.solve(made).steps:
+        assert (step.heads[:, -3:, -3:] == step.heads[0, -1, -1]).all()
+
+
 def lake(folder, conductivity, **changes):
     """Cells of a huge conductivity, in clay."""
     k = np.full((2, 12, 12), 1e-2)

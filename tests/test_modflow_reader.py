@@ -47,6 +47,8 @@ READ = {
     "rows that end in a further number": ("m.dis", r"^( +3\d\.\d+){4}", r"\g<0> 7"),
     "IRCH with a FACTOR": ("m.rcha", r"(irch\s+INTERNAL +FACTOR +)1", r"\g<1>2"),
     "comments among the rows": ("m.wel", r"^ +2 3 4.*", r"! 1 2 2 -500\n\g<0> # the town's"),
+    "what was left after the last block": ("m.ic", "END griddata", r"\g<0>\nSTRT\nCONSTANT 3\n\g<0>\nBEGIN NOTES"),
+    "a note that begins with End": ("m.wel", "BEGIN period", r"Wells of 1988\nEnd of the note\n\g<0>"),
 }
 
 

@@ -13,8 +13,9 @@ from ..cluster import Cluster
 from ..embedded import solve
 from ..errors import BadInput
 from ..files import temporary_files
-from ..records import Certificate, Vector
+from ..records import Certificate, Result, Vector
 from .aquifer import Aquifer, Mask
+from .islands import Islands
 from .stresses import Stresses
 from .tables import first_guess, save
 
@@ -57,17 +58,21 @@ class Solver:
     def settle(self, aquifer: Aquifer, stresses: Stresses, start: Vector, duration: float | None = None) -> State:
         """The steady state, or with a `duration` one implicit time step."""
         with temporary_files() as files, _naming_cells(aquifer):
-            save(files.folder, aquifer, stresses, start, duration)
-            result = (self.cluster.solve if self.cluster else solve)(
-                files.folder,
-                rtol=self.rtol,
-                max_error=self.max_error,
-                x0=first_guess(aquifer, stresses, start),
-                time_limit_s=self.time_limit_s,
-                progress=self.progress,
-            )
+
+            def solved(stresses: Stresses, guess: Vector, **aim: float | None) -> Result:
+                save(files.folder, aquifer, stresses, start, duration)
+                solve_there = self.cluster.solve if self.cluster else solve
+                return solve_there(
+                    files.folder, x0=guess, time_limit_s=self.time_limit_s, progress=self.progress, **aim
+                )
+
+            islands, given = Islands(aquifer, stresses, duration is not None), first_guess(aquifer, stresses, start)
+            guess = islands.levelled(given, lambda held: solved(held, given, rtol=self.rtol).x)
+            result = solved(stresses, guess, rtol=self.rtol, max_error=self.max_error)
             # No other cell's equation reads the unknown of a fixed one, so making that exact can only lower the residual.
+            # And an island that was left uneven by a rounding would not be at rest in the next step.
             heads = np.where(np.isnan(stresses.fixed_heads), result.x, stresses.fixed_heads)
+            heads = np.where(islands.are_fixed, given, heads)
             account = command.run("budget", aquifer=files.folder, heads=files.vector("heads", heads))
         certificate, cells = result.certificate, np.arange(heads.size)
         residual = certificate.absolute_residual + certificate.rounding_bound

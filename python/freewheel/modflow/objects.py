@@ -66,7 +66,7 @@ def _lost_in_loading(package: Any) -> Iterator[str]:
     path, kind = Path(package.get_file_path()), package.package_type
     if kind not in support.GRAMMAR or not path.is_file():
         return
-    blocks, place = Folder(path.parent).blocks(path.name), f"in {kind.upper()} ({package.filename})"
+    blocks, place = support.read_blocks(kind, path.name, Folder(path.parent)), f"in {kind.upper()} ({package.filename})"
     for block in (block for block in blocks if block.name in package.blocks):
         if support.is_elsewhere(kind, block):
             yield f"OPEN/CLOSE for the {block.name.upper()} block {place}"

@@ -19,7 +19,7 @@ class Package:
     """One file, whose blocks are closed and in order."""
 
     def __init__(self, kind: str, filename: str, folder: Folder) -> None:
-        self.filename, self.folder, self.blocks = filename, folder, folder.blocks(filename)
+        self.filename, self.folder, self.blocks = filename, folder, support.read_blocks(kind, filename, folder)
         self.options = {line.keyword: line for line in self.lines("options")}
         self.kind = f"{kind}a" if kind in ("rch", "evt") and "readasarrays" in self.options else kind
         support.check_order(self.kind, self.blocks)
@@ -104,10 +104,10 @@ def read(folder: Folder) -> Simulation:
     refused, set_aside = [], set()
     for line in name_file.block("packages").lines + [it for it in main.lines("solutiongroup") if it.keyword == "ims6"]:
         kind, filename = line.keyword.removesuffix("6"), line.word(1, "its file")
-        if kind == line.keyword or kind not in (*support.PACKAGES, "oc", "ims"):
+        if kind == line.keyword or kind not in (*support.PACKAGES, *support.SET_ASIDE):
             refused.append(f"the package {kind.upper()}")
-        elif kind in ("oc", "ims"):
-            folder.blocks(filename)
+        elif kind in support.SET_ASIDE:
+            support.read_blocks(kind, filename, folder)
             set_aside.add(kind)
         else:
             rivals = () if kind in support.BOUNDARIES else support.GRIDS if kind in support.GRIDS else (kind,)

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from . import arrays
-from .text import Block
+from .text import Block, Folder
 
 _GRID = "length_units xorigin yorigin angrot crs"
 _LIST = "boundnames auxiliary aux"
@@ -42,6 +42,13 @@ LISTING_ONLY = set(
 """These change only MODFLOW's listing, budget and grid files, of which we write none."""
 ARRAY_BLOCKS = ("griddata", "connectiondata")
 REPEATED_BLOCKS = ("period", "solutiongroup")
+SET_ASIDE = {"oc": ("options", "period"), "ims": ("options", "nonlinear", "linear")}
+"""The blocks of the files that concern only MODFLOW's own output and solver."""
+
+
+def read_blocks(kind: str, filename: str, folder: Folder) -> list[Block]:
+    *_, last = known = SET_ASIDE.get(kind) or tuple(GRAMMAR[kind])
+    return folder.blocks(filename, known, None if last in REPEATED_BLOCKS else last)
 
 
 def check_order(kind: str, blocks: list[Block]) -> None:

@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
@@ -92,8 +92,11 @@ class Folder:
             if text.strip(b" \t"):
                 yield Line(file, number, os.fsdecode(text))
 
-    def blocks(self, name: str) -> list[Block]:
-        """Each must be closed, so a file that was cut short within one is refused. Text between them means nothing."""
+    def blocks(self, name: str, known: Collection[str], last: str | None = None) -> list[Block]:
+        """Each must be closed, so a file that was cut short within one is refused. Text between them means nothing.
+
+        MODFLOW reads nothing after a file's `last` block, so all is ignored there but a `known` one, which is out of place.
+        """
         blocks: list[Block] = []
         block, has_loose_text = None, False
         for line in self.lines(name):
@@ -101,6 +104,9 @@ class Folder:
                 if block:
                     block.body.append(line)
                 has_loose_text |= not (block or line.is_comment)
+                continue
+            is_known, is_unread = "".join(line.words[1:2]).lower() in known, bool(blocks) and blocks[-1].name == last
+            if not block and (is_unread and not is_known if keyword == "begin" else is_unread or not is_known):
                 continue
             named = line.word(1, "the name of its block").lower()
             if keyword == "begin" and not block:
