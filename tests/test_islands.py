@@ -107,6 +107,17 @@ def test_an_island_stays_at_its_guess_or_else_at_its_initial_head(connected, tmp
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.xfail(raises=Breach, reason="N45: a drain is taken to hold a level, even if it takes nothing")
+def test_an_island_under_a_drain_that_takes_nothing_stays_at_its_initial_head(tmp_path):
+    model = with_islands(False)
+    drain = xr.where((model.y == 1200) & (model.x == 800) & (model.layer == 1), 60.0, np.nan)
+    model = model.assign(drain_elevation=drain, drain_conductance=40.0)
+    _, east, _ = islands_of(freewheel.solve(write(model, tmp_path / "m.zarr", encoding={"k": {}})).x)
+    with promised():
+        assert east == pytest.approx(14, abs=0.5)
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
 @pytest.mark.parametrize("send", [False, True])
 def test_so_does_one_that_stores_no_water_in_a_simulation(connected, tmp_path, send):
     days = with_islands(False).assign(specific_storage=0.0).assign_coords(time=[1.0, 2.0])

@@ -125,6 +125,12 @@ def test_petscs_scaling_does_not_change_what_is_certified(plume):
     assert [(reason, residual <= 1e-4) for reason, residual in solves] == [("CONVERGED_ATOL", True)] * 2
 
 
+def test_a_preconditioner_that_changes_the_system_is_never_in_force(plume):
+    assert [it for it, _ in plume(1, "-pc_type", "eisenstat", name="operators")] == ["CONVERGED_RTOL"] * 2
+    with pytest.raises(AssertionError, match="this preconditioner changes it"):
+        plume(1, "-kind", "reconfigured", "-pc_type", "eisenstat", name="operators")
+
+
 @pytest.mark.parametrize(("kind", "reason"), [("nan", "DIVERGED_NANORINF"), ("empty", "DIVERGED_BREAKDOWN")])
 def test_bad_values_give_petsc_a_reason_and_the_next_solve_goes_on(plume, kind, reason):
     assert [it for it, _ in plume(2, "-kind", kind, name="operators")] == [reason, "CONVERGED_RTOL"]

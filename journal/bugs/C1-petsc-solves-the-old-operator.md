@@ -14,3 +14,4 @@ Tests: `tests/test_languages.py::test_petsc_solves_the_operator_as_it_is_now`, `
 
 **Attempt to break it.** An independent review changed the values between four solves of dense, blocked, symmetric, sliced, composite and singular operators: transposed, in place, with a new pattern, after `KSPReset` and with no new `KSPSetOperators`, some on two ranks.
 Every solve that converged met its tolerance by the operator's product. A `MatCreateNormal` that was then scaled is reported as `DIVERGED_BREAKDOWN`. The tests fail with the old plug-in.
+A second review made four solves under each of 30 other settings, on one rank and on two: another preconditioning matrix, a null space, `KSPMatSolve`, an empty first rank, guesses, a change of method, and use within another method. Only [Eisenstat's preconditioner](C6-petsc-diagonal-scale.md) gave a false convergence.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_languages.py::test_petscs_scaling_does_not_change_what_is_certified`
+Tests: `tests/test_languages.py::test_petscs_scaling_does_not_change_what_is_certified`, `tests/test_languages.py::test_a_preconditioner_that_changes_the_system_is_never_in_force`
 
 **How it showed.** `-ksp_rtol 1e-3` converged with a true relative residual of 7.6e-3, and `max_error` 1e-6 with an error of 1.6e-4.
 
@@ -13,3 +13,5 @@ Tests: `tests/test_languages.py::test_petscs_scaling_does_not_change_what_is_cer
 **Cost.** None.
 
 **Attempt to break it.** An independent review tried the option alone, with `-ksp_diagonal_scale_fix` across a `KSPReset`, and set again before each solve. The first two met the tolerance unscaled, and the last ended in PETSc's error. The test fails with the old plug-in.
+A second review found a sibling. If `-pc_type eisenstat` came back after the set-up, as when a program calls `KSPSetFromOptions` before each solve, PETSc handed over a transformed system, and `CONVERGED_RTOL` had a true relative residual of 1.
+A solve under any preconditioner that acts before it is now an error that says so. The test fails without that.

@@ -69,6 +69,7 @@ int main(int argc, char **argv) {
         PetscCall(VecAssemblyBegin(b));
         PetscCall(VecAssemblyEnd(b));
         PetscCall(KSPSetOperators(ksp, A, A));
+        if (is("reconfigured")) PetscCall(KSPSetFromOptions(ksp));
         PetscCall(KSPSolve(ksp, b, x));
         PetscCall(MatMult(A, x, r));
         PetscCall(VecAXPY(r, -1, b));

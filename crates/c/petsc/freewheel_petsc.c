@@ -9,6 +9,7 @@
 
 #include <float.h>
 #include <petsc/private/kspimpl.h>
+#include <petsc/private/pcimpl.h>
 
 #include "freewheel.h"
 
@@ -178,6 +179,9 @@ static PetscErrorCode solve(KSP ksp) {
     PetscFunctionBegin;
     PetscCheck(!ksp->dscale, PetscObjectComm((PetscObject)ksp), PETSC_ERR_SUP,
                "Freewheel certifies the system as it is given, and needs no scaling; leave out KSPSetDiagonalScale");
+    // One that was chosen after the set-up is still in place. Eisenstat's has changed the operator and both vectors by now.
+    PetscCheck(!ksp->pc->ops->presolve, PetscObjectComm((PetscObject)ksp), PETSC_ERR_SUP,
+               "Freewheel certifies the system as it is given, and this preconditioner changes it; use -pc_type none");
     self->outcome = (Outcome){0};
     ksp->its = 0;
     PetscCall(gather_matrix(ksp));

@@ -59,16 +59,20 @@ class Solver:
         """The steady state, or with a `duration` one implicit time step."""
         with temporary_files() as files, _naming_cells(aquifer):
 
-            def solved(stresses: Stresses, guess: Vector, **aim: float | None) -> Result:
+            def solved(stresses: Stresses, guess: Vector, max_error: float | None = None) -> Result:
                 save(files.folder, aquifer, stresses, start, duration)
-                solve_there = self.cluster.solve if self.cluster else solve
-                return solve_there(
-                    files.folder, x0=guess, time_limit_s=self.time_limit_s, progress=self.progress, **aim
+                return (self.cluster.solve if self.cluster else solve)(
+                    files.folder,
+                    rtol=self.rtol,
+                    max_error=max_error,
+                    x0=guess,
+                    time_limit_s=self.time_limit_s,
+                    progress=self.progress,
                 )
 
             islands, given = Islands(aquifer, stresses, duration is not None), first_guess(aquifer, stresses, start)
-            guess = islands.levelled(given, lambda held: solved(held, given, rtol=self.rtol).x)
-            result = solved(stresses, guess, rtol=self.rtol, max_error=self.max_error)
+            guess = islands.levelled(given, lambda held: solved(held, given).x)
+            result = solved(stresses, guess, self.max_error)
             # No other cell's equation reads the unknown of a fixed one, so making that exact can only lower the residual.
             # And an island that was left uneven by a rounding would not be at rest in the next step.
             heads = np.where(np.isnan(stresses.fixed_heads), result.x, stresses.fixed_heads)
