@@ -31,6 +31,22 @@ def test_a_worker_stops_when_its_disk_is_mounted_over_the_folder_that_it_has_mad
         assert keeper.process.wait(60) == 1
 
 
+def test_a_disk_that_is_replaced_under_a_running_worker_is_left_empty_and_is_taken_at_its_next_start(tmp_path):
+    with OneSite(tmp_path, "abc") as site:
+        worker, *_ = site.closest_pair(site.solve())
+        old = worker.data.rename(worker.data.with_name("old"))
+        wait_until(lambda: "cannot read" in worker.log(), "it to miss its disk")
+        worker.data.mkdir()
+        job = site.run("submit", "basin", "--night", 1, "--wait").json()
+        worker.kill()
+        assert not any(worker.data.iterdir())
+
+        # As earlier builds left it.
+        (old / "lineage.json").rename(worker.data / "lineage.json")
+        site.start(worker)
+        assert site.verifies(job)
+
+
 def test_a_worker_that_has_started_without_its_disk_is_not_drained_while_that_has_last_copies(tmp_path):
     with OneSite(tmp_path, "abc") as site:
         job = site.solve()

@@ -85,6 +85,7 @@ def test_a_cluster_starts_with_most_of_a_sites_machines_and_until_then_does_not_
         cluster.start("worker0"), cluster.start("worker1")
         wait_until(lambda: "is ready at" in cluster.log("worker0"), "it to start")
         wait_until(lambda: b"`freewheel forget`" in cluster.call("GET", f"/v1/jobs/{job}")[1], "a refusal that helps")
+        assert b"`freewheel forget`" in cluster.call("POST", f"/v1/jobs/{job}/cancel")[1]
         cluster.start("worker2")
         assert cluster.run("status", job).json()["state"] == "converged"
 
@@ -120,6 +121,7 @@ def test_a_site_deletes_nothing_on_the_word_of_one_that_was_down(tmp_path):
         cluster.start("worker2", site="far"), cluster.start("worker1")
         wait_until(lambda: cluster.lineage() != restored, "the backup to be accepted")
         wait_until(lambda: json.loads(lineage.read_text())["lineage"] == cluster.lineage(), "it to have had orders")
+        wait_until(lambda: "it frees no room" in cluster.run("doctor").stdout, "the doctor to say why")
         cluster.stop(*cluster.workers)
         assert blobs <= contents(folder).keys()
 

@@ -63,7 +63,7 @@ impl Cluster {
                 scrub_interval: 100 * TICK,
                 recent_jobs: Config::RECENT_JOBS, one_job_at_a_time: false, folder: Default::default(), nonce: index.into(),
             };
-            Worker::new(config, Vec::new(), Lineage::default())
+            Worker::new(config, Vec::new(), Lineage::default(), Default::default())
         };
         let (workers, disks) = ((0..WORKERS).map(worker).collect(), vec![BTreeMap::new(); WORKERS.into()]);
         let (store, inputs, frames_sent, ended) = Default::default();
@@ -116,7 +116,7 @@ impl Cluster {
                 self.inputs.push_back((index, Input::Transacted(id, Some(self.store.transact(transaction)))));
             }
             Output::Reply(_, reply) => self.answered(reply),
-            Output::Check(_) | Output::Recheck(_) | Output::Remember(_) | Output::Drained | Output::StoreRolledBack => {}
+            Output::Check(_) | Output::Recheck(_) | Output::Remember(..) | Output::Drained | Output::StoreRolledBack => {}
             Output::StoreUnreadable(entry) => panic!("{entry}"),
         }
     }

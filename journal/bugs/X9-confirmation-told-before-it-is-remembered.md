@@ -6,44 +6,51 @@ Tests: `tests/test_backups.py::test_a_client_hears_of_nothing_that_no_workers_di
 `tests/test_passing_over_disks.py::test_a_worker_that_was_not_waited_for_does_nothing_with_a_backup_until_others_have_started`, `tests/test_passing_over_disks.py::test_a_deletion_is_confirmed_though_no_disk_can_take_a_new_file`,
 `tests/test_passing_over_disks.py::test_a_cluster_starts_without_one_machine_and_without_more_once_they_are_forgotten`, `crates/simulator/src/story/scenes/identity.rs::a_worker_whose_disk_hung_waits_for_the_others_before_it_trusts_the_store`,
 `tests/test_passing_over_disks.py::test_a_cluster_starts_with_most_of_a_sites_machines_and_until_then_does_not_blame_etcd`, `crates/simulator/src/story/scenes/identity.rs::nothing_is_witnessed_while_most_of_a_sites_disks_hang`,
-`tests/test_passing_over_disks.py::test_a_site_deletes_nothing_on_the_word_of_one_that_was_down`,
+`tests/test_passing_over_disks.py::test_a_site_deletes_nothing_on_the_word_of_one_that_was_down`, `tests/test_witnessing_machines.py::test_what_a_backup_could_lack_is_kept_until_every_worker_of_the_site_has_accepted_it`,
 `tests/test_passing_over_disks.py::test_a_worker_whose_disk_was_sick_takes_nothing_back_on_the_word_of_a_site_that_was_down`
 
-The review's case is fixed. The last test is expected to fail, for the part that is left.
+The review's case is fixed. The last test is expected to fail, for the part that is left, which is shown below to have no fix.
 
 **How it showed.** The workers died just after a client had heard `converged`. A backup from before the end was accepted, the result was deleted, and the job converged again with another vector.
 
 **Cause.** The client was answered as soon as etcd had the write. Nobody waited for the workers to write the lineage, and a write that failed was not tried again.
 
-**Fix.** A worker holds back every answer and every read of the catalog until the lineage in it is *witnessed*. Three rules meet, in `lead/witnesses.rs`.
+**Fix.** A worker holds back every answer and every read of the catalog until the lineage in it is *witnessed*. Four rules meet, in `lead/witnesses.rs`.
 - Every worker that is well and in reach must have synced it, and half of each site's machines, or all but one of those that are up. The only site of a cluster needs two, if two are up. With no coordinator nothing new is told.
 - After a stop of the whole cluster, the coordinator trusts the store only once more than half of some site's machines have started, or one if the cluster has only two. One of them is a witness, and would have refused a backup instead.
   Until then it writes nothing, nothing is deleted, and only `workers` and the losses are answered (`coordinator/trust.rs`). It need not wait if some worker has kept running, to whose count it then holds the store, or if all of a site's disks are new.
 - The site that vouches may have been down. So a site whose workers have all restarted deletes nothing until it would have vouched itself. Its lead says so in each briefing, and its workers tell the next lead.
+- Most of that site may have been down too. So with its lineage each worker writes the lowest number that was neither dead nor in the catalog by then. What it has from that number on is *unsettled*: a backup that it accepts could lack it.
+  After a restart it keeps those files until every worker on its site's roster has accepted the store (`catalog/unsettled.rs`).
 
 A machine that joins is a confirmation, so that an older roster is refused. A disk that cannot make a file takes the lineage in place, in `lineage.spare`. A write that fails is tried again each second.
 
 The fourth test fails on `6996431`, which has the first fix: the sick worker answers from the backup. The review's reproduction finds the bug gone, in 25 tries.
 Without the third rule, `test_a_site_deletes_nothing_on_the_word_of_one_that_was_down` failed 4 times of 4: the worker deleted its copies of a confirmed job's data. The test puts an older lineage back, in place of a disk that hangs at just that moment.
+The test of the fourth rule does the same, and fails on `6d137ec4`, where two machines of three accept the backup and one deletes its copy of a confirmed result.
 
 **Cost.** The first answer after each confirmation waits for a sync and one or two round trips between sites, for about a second if a worker has just hung, and for the next coordinator if there is none.
 With 40 ms between sites, a small `submit --wait` took a median of 0.43 s, against 0.28 s (12 jobs, twice in turn, on a loaded machine, before the second rule). Two messages more on the wire, in version 4.
 If too few disks of a site can be written, no request about the catalog is answered anywhere, until they are mended or their workers are stopped.
 A cluster that restarts with half of the machines missing at every site runs no job and answers nothing about jobs until they return or are forgotten. `doctor` still names the missing blocks.
 In 15 of the simulator's first 1,000 storms, the new wait kept the cluster from going on. Six were traced: machines had been destroyed, and no worker was left that had had orders. Its operator now forgets such machines after 8 s of that.
-The third rule makes no request or job wait. But a site that restarts with half of its machines missing frees no room until they return or are forgotten, and no message names that cause. It adds a flag to two messages.
+The third rule makes no request or job wait. But a site that restarts with half of its machines missing frees no room until they return or are forgotten. It adds a field to two messages.
 In 1 of the first 6,000 storms (3874) dead blobs stayed for that reason. So the simulator's operator now forgets a site's destroyed machines if they are half of it and dead blobs have stayed for 45 s. The limit of 90 s is the same.
+By the fourth, a site that restarts without some worker keeps what was being stored when it stopped, and anything newer, even once that is dead, until that worker returns or is forgotten. Older jobs free their room as before.
+A worker that has lost `lineage.json` keeps all that it had. That file has a new field (format 4), and so have the orders (wire 5). A file of an earlier format leaves nothing unsettled, until it is first replaced.
 
-**What is left.** A worker that was down or cut off can still accept a backup, as docs/guarantees.md says. But one whose disk was sick then follows it, which no limit excuses.
-The witnesses still refuse, and keep their copies. It takes a restored etcd, a sick disk, and no witness among the first to start.
-- If those are of another site, which was down or has new disks, it answers from the backup, and deletes nothing. It also takes up the backup's lineage, so its `lineage.json` must be removed before it returns to the true etcd.
-- If they are of its own site, by reading it also deletes what the backup lacks. They must be most of the site, of which about half was down (one of three will do where there are other sites), or have new disks and start before it does.
+**What is left.** A worker that was down or cut off can still accept a backup, as docs/guarantees.md says. One whose disk was sick then follows it and answers from the backup, which no limit excuses.
+It takes a restored etcd, a sick disk, and no witness among the first to start. It also takes up the backup's lineage, so its `lineage.json` must be removed before it returns to the true etcd.
+It keeps what the backup lacks. The witnesses still refuse, and keep their copies.
 
-The same holds of a machine that was added while the disk was already sick, with a backup from before that.
+**Why that cannot be prevented.** Let site A have the machines a, b and c, and let site B be down. A backup is made, and c's disk hangs.
+1. A job is deleted. That must be confirmed, since one sick machine is not waited for while two are well, and nor is an absent site. Everything stops, the backup is put back, and B and c start.
+2. Everything stops before anybody asks for the deletion. etcd is as it was, and B and c start.
 
-This is not shown to be impossible. Those workers see what they would if the witnesses had died, but no promise makes them go on when several have. Two more rules were weighed, and not built:
-- A site that has not vouched could hold back its answers too. A site of two would then answer nothing if it restarted with one machine down, and clients would still hear the backup from the site that was down.
-- A sick disk could be passed over only while those that are down could not start the cluster with it. That would save the copies in the second case, new disks apart. But with a site or half of one down, one sick disk would stop every answer everywhere.
+etcd and every disk that is in use hold the same bytes in both. In the second, c must not stop, since processes start in any order. B must answer, since A may be lost, and the cluster outlives any one site.
+So in the first c does not stop, and B answers from the backup. c could keep silent in both, but a client asks any worker, and would hear the same from B.
+
+In the same way the fourth rule ends when the roster is complete. So the files do go if every witness is forgotten or given an empty disk, or joined after the backup was made: the site then looks like one whose etcd is true, which must free its room.
 
 **Attempt to break it.** An independent review broke the first fix, which had neither the least number of machines nor the second rule, and took a worker's own disk as enough after a second. It hung one disk, and then made all fail.
 Both times a deletion was confirmed, and a worker then served the job from a backup. Those are the third test.
@@ -71,3 +78,8 @@ A third independent review made the third rule, and checked the second review's 
 A fourth review only read the third rule. A dead blob is deleted in one place, which the flag guards, and a review of the archive that is missed meanwhile is asked for again. It found no case beyond those that are left.
 It also read the operator's new forgetting. The limit and the verdict are the same, and only destroyed machines are forgotten. But the check is less strict, as the cost says: such a site need no longer tidy up unaided.
 The operator does not ask whether the site has restarted, so it would also hide any other failure to tidy there that forgetting cures.
+
+A fifth review made the fourth rule, and nobody has yet tried to break that. It found [N50](N50-lineage-written-into-a-replaced-disk.md) and [N51](N51-one-sick-worker-stops-every-answer.md).
+`cancel` now names the cause of a wait, and `workers` and `doctor` say why a site frees no room. The simulator's operator forgets only at a site whose workers have all restarted, and which lacks half of its machines or keeps nothing but unsettled files.
+On real processes, with three members of etcd at three sites, it put back a backup of all three and of two, under running and under restarted workers, and of one. No worker denied the newer job or deleted a file, and both jobs verified with the true etcd.
+It also gave each member in turn errors on its syncs, errors on its writes, a full disk and a disk that hangs. Each of 24 jobs ended within 3 s, and verified.

@@ -86,7 +86,7 @@ impl Process {
         let is_first = (index.saturating_sub(2)..index).all(|other| fleet.site_of(other) != site || other % 4 == 3);
         let starts_s = if is_first && index % 4 != 3 { 0.0 } else { 0.5 + 0.5 * dice.f64() };
         Self {
-            worker: Worker::new(config, Vec::new(), Default::default()),
+            worker: Worker::new(config, Vec::new(), Default::default(), Default::default()),
             site,
             share,
             slowness,
@@ -184,7 +184,7 @@ impl Process {
             Output::Delete(name) => drop(self.blobs.remove(&name)),
             Output::Transact(id, transaction) => self.departures.push((now, Departure::Transaction(id, transaction))),
             Output::Reply(id, reply) => self.departures.push((now, Departure::Reply(id, Box::new(reply)))),
-            Output::Check(_) | Output::Remember(_) => {} // nothing fails here
+            Output::Check(_) | Output::Remember(..) => {} // nothing fails here
             _ => unreachable!("nothing gives cause for it"),
         }
     }

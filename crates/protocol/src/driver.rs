@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BlobName, Bundle, Computed, Culprit, Lineage, Refusal, Reply, Request, RequestId, Room, Task, TransactionId,
-    UnreadableEntry, WorkerId,
+    UnreadableEntry, Unsettled, WorkerId,
 };
 
 #[derive(Clone, Debug)]
@@ -139,8 +139,9 @@ pub enum Output {
     },
     Delete(BlobName),
     /// Keep this on the disk for the next start, unless a longer one is there, and answer [`Input::Remembered`]. If the
-    /// write fails, say [`Input::SaveFailed`] and go on trying.
-    Remember(Arc<Lineage>),
+    /// write fails, say [`Input::SaveFailed`] and go on trying. What is unsettled takes the place of the last, and must
+    /// not reach the disk before this lineage does.
+    Remember(Arc<Lineage>, Option<Unsettled>),
     Transact(TransactionId, Transaction),
     Reply(RequestId, Result<Reply, Refusal>),
     Drained,

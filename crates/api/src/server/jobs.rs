@@ -202,7 +202,12 @@ async fn events(State(gateway): Worker, Path(id): Path<u64>, Query(Live { live }
 #[utoipa::path(post, path = "/v1/jobs/{job}/cancel", tag = "jobs", params(("job" = u64, Path)),
     responses((status = 200, body = Job)))]
 async fn cancel(State(gateway): Worker, Path(id): Path<u64>) -> Result<Json<Job>> {
-    ask!(gateway, Request::Cancel(JobId(id)), Reply::Job(job) => Json(Job::from(&*job)))
+    let cancel = async { ask!(gateway, Request::Cancel(JobId(id)), Reply::Job(job) => Json(Job::from(&*job))) };
+    // A coordinator that is silent gives no reason. A read says whether it is etcd or the workers that are waited for.
+    match tokio::join!(cancel, gateway.read_together(Vec::new())) {
+        (Err(error), Err(cause)) if error.kind == cause.kind => Err(cause),
+        (answer, _) => answer,
+    }
 }
 
 /// Deletes a job that has ended, and its result.

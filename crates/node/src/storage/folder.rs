@@ -13,7 +13,7 @@ use std::{
 };
 
 use freewheel_model::Hash;
-use freewheel_protocol::Lineage;
+use freewheel_protocol::{Lineage, Unsettled};
 use serde::{Deserialize, Serialize};
 
 use super::{blobs_in, label::Label, spare::Spare};
@@ -54,6 +54,14 @@ impl Drop for Lock {
 struct SealedLineage {
     lineage: Lineage,
     seal: Hash,
+}
+
+/// What [`LINEAGE`] holds. The spare file has only the lineage, which leaves more unsettled than need be.
+#[derive(Serialize)]
+struct Record {
+    #[serde(flatten)]
+    lineage: SealedLineage,
+    unsettled: (Unsettled, Hash),
 }
 
 impl Folder {
@@ -140,6 +148,17 @@ impl Folder {
         Ok(sound.max_by_key(Lineage::confirmations).unwrap_or_default())
     }
 
+    /// Everything is, if the record is lost or damaged. One from before format 4 does not say, and counts as it did then.
+    pub fn unsettled(&self) -> Result<Unsettled> {
+        let text = read(&self.path.join(LINEAGE))?.filter(|text| SealedLineage::open(text).is_some());
+        let Some(Ok(serde_json::Value::Object(mut record))) = text.as_deref().map(serde_json::from_slice) else {
+            return Ok(Unsettled::default());
+        };
+        let Some(sealed) = record.remove("unsettled") else { return Ok(Unsettled::none()) };
+        let sound = serde_json::from_value(sealed).ok().filter(|(unsettled, seal)| seal_of(unsettled) == *seal);
+        Ok(sound.map(|(unsettled, _): (_, Hash)| unsettled).unwrap_or_default())
+    }
+
     /// The later of the spare file's two, and which half has it.
     fn spare_lineage(&self) -> Result<Option<(usize, Lineage)>> {
         let path = self.path.join(SPARE);
@@ -148,9 +167,10 @@ impl Folder {
         Ok(lineages.enumerate().max_by_key(|(_, lineage)| lineage.confirmations()))
     }
 
-    pub fn remember(&self, lineage: &Lineage) -> Result<()> {
+    pub fn remember(&self, lineage: &Lineage, unsettled: &Unsettled) -> Result<()> {
         let path = self.path.join(LINEAGE);
-        replace(&path, &SealedLineage::of(lineage)).trying_to(format_args!("write {}", path.display()))?;
+        let record = Record { lineage: SealedLineage::of(lineage), unsettled: (unsettled.clone(), seal_of(unsettled)) };
+        replace(&path, &record).trying_to(format_args!("write {}", path.display()))?;
         let mut spare = self.spare.lock().unwrap();
         *spare = spare.take().or_else(|| Spare::reserve(&self.path.join(SPARE)).ok());
         Ok(())
@@ -165,8 +185,7 @@ impl Folder {
 
 impl SealedLineage {
     fn of(lineage: &Lineage) -> Self {
-        let seal = Hash::of(&serde_json::to_vec(lineage).expect("a lineage has a JSON form"));
-        Self { seal, lineage: lineage.clone() }
+        Self { seal: seal_of(lineage), lineage: lineage.clone() }
     }
 
     /// `None` if it is damaged.
@@ -176,14 +195,21 @@ impl SealedLineage {
     }
 }
 
+fn seal_of(contents: &impl Serialize) -> Hash {
+    Hash::of(&serde_json::to_vec(contents).expect("it has a JSON form"))
+}
+
 /// Whether a folder without a label is empty, or has been a worker's. Any other has files that are not ours to replace.
 fn is_a_workers(folder: &Path) -> io::Result<bool> {
     if folder.join(BLOBS).is_dir() && folder.join(LOCK).is_file() {
         return Ok(true);
     }
+    // A worker may have written its lineage just as its disk was emptied or replaced. Earlier builds went on doing so.
+    let is_a_lineage = || fs::read(folder.join(LINEAGE)).is_ok_and(|text| SealedLineage::open(&text).is_some());
     for entry in fs::read_dir(folder)? {
-        if ![BLOBS, LOCK, "lost+found"].iter().any(|&ours| entry.as_ref().is_ok_and(|it| it.file_name() == ours)) {
-            return entry.map(|_| false);
+        let name = entry?.file_name();
+        if !([BLOBS, LOCK, "lost+found"].iter().any(|&ours| name == ours) || (name == LINEAGE && is_a_lineage())) {
+            return Ok(false);
         }
     }
     Ok(true)

@@ -13,6 +13,7 @@ mod members;
 mod records;
 mod series;
 mod tombstones;
+mod unsettled;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -31,6 +32,7 @@ pub use records::{
 use serde::Serialize;
 pub use series::{Member, Membership, RunningSeries, SeriesRecord, SeriesSpec, SeriesState, Start};
 pub use tombstones::KeyDigest;
+pub use unsettled::Unsettled;
 
 use crate::{DatasetId, Entry, JobId, ModelId, SeriesId};
 

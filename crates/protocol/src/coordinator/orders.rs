@@ -17,12 +17,14 @@ impl Coordinator {
         let numbers = self.layouts().keys().map(|model| model.0).chain(datasets.keys().map(|it| it.0)).collect();
         self.list_archive(&numbers);
         let (layouts, archive) = (self.layouts(), &self.archiving.list);
+        let unsettled = datasets.keys().find(|dataset| !self.ledger.agreed.manifests.contains_key(dataset));
         let orders = Arc::new(Orders {
             term: self.ledger.term,
             live: Arc::new(Live {
                 horizon: self.ledger.horizon(),
                 numbers,
                 archived_below: archive.below,
+                settled_below: self.ledger.horizon().min(unsettled.map_or(u64::MAX, |dataset| dataset.0)),
                 lineage: self.ledger.agreed.lineage.clone(),
             }),
             models: layouts.iter().map(|(&model, (order, _))| (model, *order)).collect(),

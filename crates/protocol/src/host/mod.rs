@@ -40,8 +40,8 @@ pub use task::{Computed, Task};
 use troupe::Troupe;
 
 use crate::{
-    BlobName, Config, Culprit, DatasetId, Input, JobId, Lesson, Lineage, ModelId, Output, Room, Time, TrackId, Vitals,
-    WorkerId,
+    BlobName, Config, Culprit, DatasetId, Input, JobId, Lesson, Lineage, ModelId, Output, Room, Time, TrackId,
+    Unsettled, Vitals, WorkerId,
     defect::Defects,
     notice::{Briefing, Holdings},
     post::{Mailboxes, Post},
@@ -104,7 +104,7 @@ enum Drain {
 }
 
 impl Host {
-    pub fn new(config: &Config, holdings: Vec<BlobName>, lineage: Lineage) -> Self {
+    pub fn new(config: &Config, holdings: Vec<BlobName>, lineage: Lineage, unsettled: Unsettled) -> Self {
         Self {
             machine: config.machine.clone(),
             api: config.api.clone(),
@@ -117,7 +117,7 @@ impl Host {
             drain: Drain::No,
             briefing: Arc::default(),
             troupes: BTreeMap::new(),
-            shelf: Shelf::new(holdings, lineage),
+            shelf: Shelf::new(holdings, lineage, unsettled),
             holdings: Holdings::default(),
             scrub: Scrub::new(config.scrub_interval),
             made: BTreeMap::new(),
@@ -260,12 +260,12 @@ impl Host {
     }
 
     fn tend_storage(&mut self, now: Time, out: &mut Outputs) {
-        let Briefing { live, copies, released, warm, filings, review, may_delete, .. } = &*self.briefing;
+        let Briefing { live, copies, released, warm, filings, review, clearance, .. } = &*self.briefing;
         let warm = warm.as_ref().filter(|_| self.warm().is_some());
         self.troupes.values_mut().for_each(|troupe| troupe.tend_cuts(now, &mut self.shelf, out));
         self.shelf.offer(now, copies, out);
         filings.iter().for_each(|(dataset, manifest)| self.shelf.file(now, *dataset, manifest, out));
-        if self.shelf.discard_dead(live, review, *may_delete, out) {
+        if self.shelf.discard_dead(live, review, *clearance, out) {
             (self.holdings.surprises, self.changed) = (self.holdings.surprises + 1, true);
         }
         self.scrub.poll(now, self.shelf.on_disk(), out);

@@ -12,8 +12,8 @@ use freewheel_model::{Hash, Patch};
 
 use super::doubts::Doubts;
 use crate::{
-    BlobName, Dataset, DatasetId, Lineage, Manifest, Output, Time, WorkerId,
-    notice::{Live, Review, Warm, Witnessed, numbered},
+    BlobName, Dataset, DatasetId, Lineage, Manifest, Output, Time, Unsettled, WorkerId,
+    notice::{Clearance, Live, Review, Warm, Witnessed, numbered},
     worker::Outputs,
 };
 
@@ -31,9 +31,15 @@ pub(super) struct Shelf {
     /// How many of that history's confirmations the disk has.
     pub witnessed: u64,
     is_new: bool,
-    has_been_cleared: bool,
+    /// What its disk said when it started.
+    unsettled_at_start: Unsettled,
+    /// Those of them that it had files of, until it is cleared to delete all that is dead.
+    inherited: BTreeSet<DatasetId>,
+    clearance: Clearance,
     /// It has been asked about a window of the archive while it could delete nothing.
     has_missed_a_review: bool,
+    /// It has kept one that is dead and inherited, which by now only a review may find again.
+    has_spared_a_file: bool,
     /// The horizon of the latest list that included that history. A list with a higher one is later, and must include it too.
     horizon: Option<u64>,
     saving: BTreeSet<BlobName>,
@@ -46,16 +52,19 @@ pub(super) struct Shelf {
 }
 
 impl Shelf {
-    pub fn new(holdings: Vec<BlobName>, lineage: Lineage) -> Self {
+    pub fn new(holdings: Vec<BlobName>, lineage: Lineage, unsettled: Unsettled) -> Self {
         Self {
             is_new: holdings.is_empty() && lineage.confirmations() == 0,
+            inherited: holdings.iter().map(|name| name.dataset).filter(|&it| unsettled.contains(it)).collect(),
+            unsettled_at_start: unsettled,
             on_disk: holdings.into_iter().collect(),
             witnessed: lineage.confirmations(),
             doubts: Doubts::default(),
             lineage: Arc::new(lineage),
             horizon: None,
-            has_been_cleared: false,
+            clearance: Clearance::Nothing,
             has_missed_a_review: false,
+            has_spared_a_file: false,
             saving: Default::default(),
             loading: Default::default(),
             in_memory: Default::default(),
@@ -68,7 +77,7 @@ impl Shelf {
     pub fn witness(&self) -> Witnessed {
         let has_had_orders = self.horizon > Some(0);
         let heard = if has_had_orders { self.lineage.confirmations() } else { 0 };
-        Witnessed { synced: self.witnessed, heard, is_new: self.is_new, has_been_cleared: self.has_been_cleared }
+        Witnessed { synced: self.witnessed, heard, is_new: self.is_new, clearance: self.clearance }
     }
 
     pub fn on_disk(&self) -> &BTreeSet<BlobName> {
@@ -140,6 +149,10 @@ impl Shelf {
 
     /// The same for one that cannot be read, and whether that is news.
     pub fn handle_unreadable(&mut self, now: Time, name: BlobName) -> (bool, Option<Bytes>) {
+        let is_from_before_the_start = !self.on_disk.contains(&name) && !self.doubts.unreadable.contains(&name);
+        if is_from_before_the_start && self.unsettled_at_start.contains(name.dataset) {
+            self.inherited.insert(name.dataset);
+        }
         (self.doubts.handle_unreadable(now, name, &self.on_disk), self.take_off(name))
     }
 
@@ -193,9 +206,8 @@ impl Shelf {
 
     /// A list from earlier in this disk's history is old news, and one from another history is no licence at all.
     /// Returns whether the archive must be reviewed again, for what could not be collected the last time.
-    pub fn discard_dead(&mut self, live: &Live, review: &Review, may_delete: bool, out: &mut Outputs) -> bool {
-        if self.follow_history(live, out) && may_delete {
-            self.has_been_cleared = true;
+    pub fn discard_dead(&mut self, live: &Live, review: &Review, clearance: Clearance, out: &mut Outputs) -> bool {
+        if self.follow_history(live, clearance, out) && self.clearance > Clearance::Nothing {
             self.collect(live, review, out);
             return std::mem::take(&mut self.has_missed_a_review);
         }
@@ -204,7 +216,7 @@ impl Shelf {
     }
 
     /// Returns whether this list is a licence to delete.
-    fn follow_history(&mut self, live: &Live, out: &mut Outputs) -> bool {
+    fn follow_history(&mut self, live: &Live, clearance: Clearance, out: &mut Outputs) -> bool {
         if !live.lineage.includes(&self.lineage) {
             if !self.lineage.includes(&live.lineage) || self.horizon.is_some_and(|horizon| live.horizon > horizon) {
                 out.push(Output::StoreRolledBack);
@@ -212,12 +224,23 @@ impl Shelf {
             return false;
         }
         self.horizon = self.horizon.max(Some(live.horizon));
-        if live.lineage != self.lineage {
-            self.lineage = live.lineage.clone();
-            out.push(Output::Remember(live.lineage.clone()));
-        }
+        let mut is_news = live.lineage != self.lineage;
         // Otherwise its coordinator does not trust the store yet.
-        live.horizon > 0
+        let is_licence = live.horizon > 0;
+        if is_licence {
+            self.clearance = self.clearance.max(clearance);
+            if self.clearance == Clearance::All && !self.inherited.is_empty() {
+                self.inherited.clear();
+                self.has_missed_a_review |= std::mem::take(&mut self.has_spared_a_file);
+                is_news = true;
+            }
+        }
+        if is_news {
+            self.lineage = live.lineage.clone();
+            let unsettled = Unsettled { from: live.settled_below, inherited: self.inherited.clone() };
+            out.push(Output::Remember(live.lineage.clone(), is_licence.then_some(unsettled)));
+        }
+        is_licence
     }
 
     fn collect(&mut self, live: &Live, review: &Review, out: &mut Outputs) {
@@ -226,6 +249,10 @@ impl Shelf {
         let recent = files(live.archived_below..live.horizon).filter(|name| live.omits(name.dataset.0));
         let reviewed = files(review.window.clone()).filter(|name| !review.kept.contains(&name.dataset.0));
         for name in BTreeSet::from_iter(recent.chain(reviewed)) {
+            if self.inherited.contains(&name.dataset) {
+                self.has_spared_a_file = true;
+                continue;
+            }
             self.on_disk.remove(&name);
             self.doubts.forget(name);
             out.push(Output::Delete(name));

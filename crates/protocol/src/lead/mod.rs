@@ -58,7 +58,7 @@ use way_out::WayOut;
 
 use crate::{
     BlobName, Config, DatasetId, ModelId, RunId, Term, Time, TrackId, WorkerId,
-    notice::{Bulletin, Orders, Routes, RunOrder, Storage, Work},
+    notice::{Bulletin, Clearance, Orders, Routes, RunOrder, Storage, Work},
     post::Post,
     room::SiteRoom,
     worker::Directory,
@@ -102,7 +102,7 @@ pub(crate) struct Lead {
     storage: Storage,
     room: SiteRoom,
     attendance: Attendance,
-    may_delete: bool,
+    clearance: Clearance,
     losses: Losses,
     curator: Curator,
     /// When it first saw the horizon that its receipts answer, and whether one is withheld until a holder has answered.
@@ -152,7 +152,7 @@ impl Lead {
             storage: Storage::default(),
             room: SiteRoom::default(),
             attendance: Attendance::default(),
-            may_delete: false,
+            clearance: Clearance::Nothing,
             losses: Losses::default(),
             curator: Curator::default(),
             roll_called_at: now,
@@ -212,9 +212,7 @@ impl Lead {
         if beat.is_some() || plan_is_due {
             self.keep_watch(now, beat, directory, post);
         }
-        if !self.may_delete && self.would_know_a_backup(directory.has_one_site(), post) {
-            (self.may_delete, self.plan_is_stale) = (true, true);
-        }
+        self.raise_clearance(directory.has_one_site(), post);
         if let Some(coordinator) = directory.coordinator {
             self.report_witnesses(coordinator.worker, directory.has_one_site(), post);
         }

@@ -46,9 +46,9 @@ impl Lead {
             let own = plan.briefings.remove(&worker).unwrap_or_default();
             let released = own.tracks.values().all(|assignment| assignment.duties.is_empty())
                 && self.has_handed_over(worker, &orders, post);
-            let (incarnation, live, may_delete) = (member.incarnation, orders.live.clone(), self.may_delete);
+            let (incarnation, live, clearance) = (member.incarnation, orders.live.clone(), self.clearance);
             post.tell(worker, Notice::Routes(routes.clone()));
-            let briefing = Briefing { incarnation, live, review: review.clone(), may_delete, released, ..own };
+            let briefing = Briefing { incarnation, live, review: review.clone(), clearance, released, ..own };
             post.tell(worker, Notice::Briefing(Arc::new(briefing)));
         }
     }

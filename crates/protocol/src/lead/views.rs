@@ -30,7 +30,8 @@ impl Lead {
                 blobs: heard.holdings.as_ref().map_or(0, |holdings| holdings.blobs.len() as u32),
                 trouble: (self.obstacle_to_leaving(id).or_else(|| self.trouble_of(now, id, profile)))
                     .or_else(|| profile.has_unreadable_blobs.then(|| UNREADABLE.into()))
-                    .or_else(|| profile.room.lessons.iter().find(|it| it.teacher == Teacher::Kills).map(killed)),
+                    .or_else(|| profile.room.lessons.iter().find(|it| it.teacher == Teacher::Kills).map(killed))
+                    .or_else(|| self.obstacle_to_deleting().filter(|_| alive)),
                 aside: self.members.aside.get(&id).map(ToString::to_string),
                 detours: profile.detours.iter().copied().filter(|_| alive).collect(),
                 progress: pulse.iter().flat_map(|pulse| pulse.blocks.clone()).collect(),

@@ -5,6 +5,7 @@
 //! [trusts](crate::coordinator) the store only once one of any such machines must have started, and so accepted it.
 //!
 //! The site that vouches may itself have been down. So each site deletes nothing until its own machines would know.
+//! Most of them may have been down too, so what a backup could lack is kept until all have started.
 
 use std::{
     cmp::Reverse,
@@ -14,26 +15,53 @@ use std::{
 use super::Lead;
 use crate::{
     WorkerId,
-    notice::{Notice, SiteWitnessed, Witnessed},
+    notice::{Clearance, Notice, SiteWitnessed, Witnessed},
     post::Post,
 };
 
 /// A disk that has lately kept its worker waiting for so long is not waited for.
 const SLOW_DISK_S: f64 = 1.0;
+/// A machine is a witness although so many of its workers are not. So more must have started for it to count as present.
+const SPARED_WORKERS: usize = 1;
 
 impl Lead {
     pub(super) fn report_witnesses(&self, coordinator: WorkerId, is_only_site: bool, post: &mut Post) {
         let Some(heard) = self.witnesses(post).map(|it| it.heard).max() else { return };
-        let vouches = heard > 0 || self.would_know_a_backup(is_only_site, post);
+        let vouches = heard > 0 || self.clearance > Clearance::Nothing;
         let synced = if self.mustering.is_empty() { self.synced_enough(is_only_site, post) } else { 0 };
         post.tell(coordinator, Notice::SiteWitnessed(SiteWitnessed { synced, heard, vouches }));
     }
 
     /// By the site's own machines, and not on the word of another site.
-    pub(super) fn would_know_a_backup(&self, is_only_site: bool, post: &Post) -> bool {
+    pub(super) fn raise_clearance(&mut self, is_only_site: bool, post: &Post) {
+        if self.clearance == Clearance::All {
+            return;
+        }
         // Workers with empty disks have nothing to take back, and must be able to go on without those that are gone.
         let are_all_new = self.witnesses(post).next().is_some() && self.witnesses(post).all(|it| it.is_new);
-        self.witnesses(post).any(|it| it.has_been_cleared) || are_all_new || self.has_enough_machines(is_only_site)
+        let earned =
+            if self.attendance.disks(&self.members).is_some_and(|mut disks| disks.all(|(_, is_alive)| is_alive)) {
+                Clearance::All
+            } else if self.clearance == Clearance::Settled || are_all_new || self.has_enough_machines(is_only_site) {
+                Clearance::Settled
+            } else {
+                Clearance::Nothing
+            };
+        let clearance = self.witnesses(post).map(|it| it.clearance).fold(earned, Clearance::max);
+        if clearance > self.clearance {
+            (self.clearance, self.plan_is_stale) = (clearance, true);
+        }
+    }
+
+    /// Why the site's disks are filling up.
+    pub(super) fn obstacle_to_deleting(&self) -> Option<String> {
+        (self.clearance == Clearance::Nothing && self.attendance.roster().is_some()).then(|| {
+            format!(
+                "it frees no room, since {} has restarted with half of its machines or fewer, and only the rest may know \
+                 whether etcd is up to date; start them, or `freewheel forget` those that are gone for good",
+                self.site
+            )
+        })
     }
 
     fn witnesses(&self, post: &Post) -> impl Iterator<Item = Witnessed> {
@@ -46,15 +74,19 @@ impl Lead {
             let pulse = post.heard(id).and_then(|heard| heard.pulse.as_ref());
             !self.members.aside.contains_key(&id) && pulse.is_none_or(|pulse| pulse.disk_lately_s < SLOW_DISK_S)
         };
-        let (mut machines, mut on_well_disks) = (BTreeMap::new(), u64::MAX);
+        let (mut machines, mut on_well_disks) = (BTreeMap::<_, Vec<_>>::new(), u64::MAX);
         for (&id, member) in &self.members.alive {
             let synced = post.heard(id).and_then(|heard| heard.witnessed).map_or(0, |it| it.synced);
-            machines.entry(&member.profile.machine).and_modify(|it| *it = synced.min(*it)).or_insert(synced);
+            machines.entry(&member.profile.machine).or_default().push(synced);
             if member.profile.trouble.is_none() && is_prompt(id) {
                 on_well_disks = on_well_disks.min(synced);
             }
         }
-        let mut counts = Vec::from_iter(machines.into_values());
+        let of_machine = |mut counts: Vec<u64>| {
+            counts.sort_unstable();
+            counts[SPARED_WORKERS.min(counts.len() - 1)]
+        };
+        let mut counts = Vec::from_iter(machines.into_values().map(of_machine));
         counts.sort_by_key(|&count| Reverse(count));
         let enrolled = self.attendance.roster().map_or(0, |roster| BTreeSet::from_iter(roster.values()).len());
         let enough = match counts.len() {
@@ -67,11 +99,16 @@ impl Lead {
         on_well_disks.min(counts[enough - 1])
     }
 
-    /// Whether most of the machines on the roster are here, or one of a pair if there is no other site.
+    /// Whether most of the machines on the roster are present, or one of a pair if there is no other site.
     fn has_enough_machines(&self, is_only_site: bool) -> bool {
-        let Some(roster) = self.attendance.roster() else { return false };
-        let here = roster.iter().filter(|(id, _)| self.members.alive.contains_key(id));
-        let (present, all) = (BTreeSet::from_iter(here.map(|(_, it)| it)), BTreeSet::from_iter(roster.values()));
-        2 * present.len() > all.len() || all.len() - present.len() <= usize::from(is_only_site)
+        let Some(disks) = self.attendance.disks(&self.members) else { return false };
+        let mut machines = BTreeMap::<_, (usize, usize)>::new();
+        for (machine, is_alive) in disks {
+            let (started, enrolled) = machines.entry(machine).or_default();
+            (*started, *enrolled) = (*started + usize::from(is_alive), *enrolled + 1);
+        }
+        let is_present = |&&(started, enrolled): &&_| started > SPARED_WORKERS || started == enrolled;
+        let (present, all) = (machines.values().filter(is_present).count(), machines.len());
+        2 * present > all || (present > 0 && all - present <= usize::from(is_only_site))
     }
 }

@@ -183,6 +183,8 @@ pub(crate) struct Live {
     pub numbers: BTreeSet<u64>,
     /// Those all have lower numbers than this. Under it, only a [`Review`] says what is dead.
     pub archived_below: u64,
+    /// Every dataset with a lower number than this is dead, or has been committed to the catalog.
+    pub settled_below: u64,
     /// All of that holds only within one history of the store: this one, as far as it is committed.
     pub lineage: Arc<Lineage>,
 }
@@ -236,8 +238,18 @@ pub(crate) struct Briefing {
     pub review: Arc<Review>,
     /// It is draining, and nothing depends on it any more.
     pub released: bool,
-    /// Its own site has vouched for the store. Until then what is dead stays on its disk.
-    pub may_delete: bool,
+    pub clearance: Clearance,
+}
+
+/// How much of what is dead a worker may delete, by how many of its own site have accepted the store since they all stopped.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Clearance {
+    #[default]
+    Nothing,
+    /// Most machines have. It keeps only what was [unsettled](crate::Unsettled) when it started.
+    Settled,
+    /// Every worker has.
+    All,
 }
 
 impl Briefing {

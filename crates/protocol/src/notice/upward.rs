@@ -58,8 +58,8 @@ pub(crate) struct Witnessed {
     pub heard: u64,
     /// It started with an empty disk.
     pub is_new: bool,
-    /// Since it started, its own site has vouched for the store, and it has been allowed to delete.
-    pub has_been_cleared: bool,
+    /// The most that it has been given since it started.
+    pub clearance: super::Clearance,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

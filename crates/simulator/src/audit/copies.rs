@@ -67,13 +67,19 @@ impl Auditor {
         for node in world.nodes() {
             let rotten = world[node].disk.rotten.first();
             require!(Durable, rotten.is_none(), "{node} never noticed that {rotten:?} has rotted");
-            let mut held = world[node].disk.synced.keys();
-            let garbage = held.find(|name| !needed.contains(&name.dataset) && !self.strays.contains(name));
-            require!(Tidy, garbage.is_none(), "{node} still has {garbage:?}");
         }
+        let garbage = self.garbage(world);
+        require!(Tidy, garbage.is_empty(), "{} still has {:?}", garbage[0].0, garbage[0].1);
         let stray = self.catalog.manifests.keys().find(|dataset| !needed.contains(dataset));
         require!(Tidy, stray.is_none(), "the store still has the manifest of {stray:?}");
         Ok(())
+    }
+
+    /// The blobs that nothing needs, and who has them.
+    pub fn garbage(&self, world: &World) -> Vec<(Node, BlobName)> {
+        let needed = self.needed();
+        let held = world.nodes().flat_map(|node| world[node].disk.synced.keys().map(move |&name| (node, name)));
+        held.filter(|(_, name)| !needed.contains(&name.dataset) && !self.strays.contains(name)).collect()
     }
 
     /// A dataset's blobs, from the disks that were sent them.

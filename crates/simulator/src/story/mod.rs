@@ -161,7 +161,8 @@ async fn settle(simulation: &Simulation) -> Result<(), Breach> {
         }
         let is_untidy = verdict.is_err_and(|breach| matches!(breach.promise, Promise::Tidy));
         if operator_comes.take_if(|at| is_untidy && simulation.now() > *at).is_some() {
-            simulation.world().forget_the_retired_where_they_are_half();
+            let garbage = simulation.auditor().garbage(&simulation.world());
+            simulation.world().forget_the_retired_that_keep(&garbage);
         }
         simulation.sleep(Duration::from_millis(100)).await;
     }

@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use freewheel_model::Hash;
-use freewheel_protocol::{BlobName, Input, Lineage};
+use freewheel_protocol::{BlobName, Input, Lineage, Unsettled};
 
 use super::{Cue, Happening, Node, Sighting, World};
 use crate::Dice;
@@ -21,6 +21,7 @@ pub(crate) struct Disk {
     /// Synced blobs that a fault took, and when.
     pub destroyed: BTreeMap<BlobName, (Duration, Bytes)>,
     pub lineage: Lineage,
+    pub unsettled: Unsettled,
     pub is_full: bool,
     /// Every read and write gives an error, and nothing on it is harmed.
     pub is_failing: bool,
@@ -39,7 +40,7 @@ pub(crate) struct Disk {
 
 /// What a disk held at some time. The default is an empty one.
 #[derive(Clone, Default)]
-pub(crate) struct Image(BTreeMap<BlobName, Bytes>, Lineage);
+pub(crate) struct Image(BTreeMap<BlobName, Bytes>, Lineage, Unsettled);
 
 impl Disk {
     /// Each change that was not synced is as likely lost as not.
@@ -76,12 +77,19 @@ impl Disk {
         !self.reads_hang
     }
 
-    pub fn image(&self) -> Image {
-        Image(self.synced.clone(), self.lineage.clone())
+    /// What is unsettled is never on the disk without its lineage.
+    pub(super) fn settle(&mut self, lineage: &Lineage, unsettled: Option<Unsettled>) {
+        if let Some(unsettled) = unsettled.filter(|_| self.lineage.includes(lineage) && !self.is_full) {
+            self.unsettled = unsettled;
+        }
     }
 
-    pub fn restore(&mut self, now: Duration, Image(blobs, lineage): Image) {
-        self.lineage = lineage;
+    pub fn image(&self) -> Image {
+        Image(self.synced.clone(), self.lineage.clone(), self.unsettled.clone())
+    }
+
+    pub fn restore(&mut self, now: Duration, Image(blobs, lineage, unsettled): Image) {
+        (self.lineage, self.unsettled) = (lineage, unsettled);
         let taken = std::mem::replace(&mut self.synced, blobs);
         self.destroyed.extend(taken.into_iter().map(|(name, bytes)| (name, (now, bytes))));
         self.rotten.clear();
@@ -127,18 +135,24 @@ impl World {
     }
 
     /// Writes that were stalled may end in any order, and the runtime's then all write the latest.
-    pub(super) fn finish_remembering(&mut self, node: Node, lineage: Arc<Lineage>) -> Input {
+    pub(super) fn finish_remembering(
+        &mut self,
+        node: Node,
+        lineage: Arc<Lineage>,
+        unsettled: Option<Unsettled>,
+    ) -> Input {
         let disk = &mut self[node].disk;
         disk.remembering_since = None;
         if !disk.lineage.includes(&lineage) {
             if disk.is_full {
-                self.schedule(Duration::from_secs(1), node, self.life(node), Happening::Remembered(lineage));
+                self.schedule(Duration::from_secs(1), node, self.life(node), Happening::Remembered(lineage, unsettled));
                 return Input::SaveFailed { reason: "the disk is full".into() };
             }
             if lineage.includes(&disk.lineage) {
                 disk.lineage = Lineage::clone(&lineage);
             }
         }
+        disk.settle(&lineage, unsettled);
         Input::Remembered(disk.lineage.confirmations())
     }
 

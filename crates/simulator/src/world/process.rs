@@ -1,8 +1,13 @@
 //! One start of a worker: its clock, its inputs and outputs, and the ways in which it can be stopped.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use freewheel_protocol::{Config, Input, JobRecord, Output, Refusal, Reply, Request, RequestId, Vitals, Worker};
+use freewheel_protocol::{
+    Config, DatasetId, Input, JobRecord, Output, Refusal, Reply, Request, RequestId, Vitals, Worker,
+};
 use futures::channel::oneshot;
 
 use super::{Fleet, Happening, Life, Node, Sighting, World};
@@ -19,6 +24,8 @@ pub(super) struct Process {
     pauses: u32,
     backlog: Vec<Happening>,
     callers: BTreeMap<RequestId, oneshot::Sender<Result<Reply, Refusal>>>,
+    /// The datasets that were unsettled on its disk when it started. `None` if it has run since the world began.
+    pub inherited: Option<BTreeSet<DatasetId>>,
     draining_since: Option<Duration>,
     task_ends: Option<Duration>,
     longest_rest: Duration,
@@ -69,8 +76,11 @@ impl World {
             nonce: life << 32,
         };
         let (sound, unreadable) = self[node].disk.scrub(now);
-        let mut worker = Worker::new(config, sound, self[node].disk.lineage.clone());
+        let mut worker = Worker::new(config, sound, self[node].disk.lineage.clone(), self[node].disk.unsettled.clone());
         unreadable.into_iter().for_each(|name| worker.handle(Duration::ZERO, Input::Unreadable(name)));
+        let disk = &self[node].disk;
+        let unsettled = disk.synced.keys().map(|name| name.dataset).filter(|&it| disk.unsettled.contains(it));
+        let inherited = Some(unsettled.collect()).filter(|_| now > Duration::ZERO);
         let clock = Clock { started: now, rate, jumped: Duration::ZERO };
         let (wake_at, pauses, backlog, callers, draining_since, task_ends, longest_rest) = Default::default();
         self[node].process = Some(Process {
@@ -81,6 +91,7 @@ impl World {
             pauses,
             backlog,
             callers,
+            inherited,
             draining_since,
             task_ends,
             longest_rest,
@@ -187,7 +198,7 @@ impl World {
                 Input::Loaded(..) => return,
                 lost => lost,
             },
-            Happening::Remembered(lineage) => self.finish_remembering(node, lineage),
+            Happening::Remembered(lineage, unsettled) => self.finish_remembering(node, lineage, unsettled),
             Happening::Recheck(name) => match self.finish_reading(node, name) {
                 Input::Loaded(..) => Input::Saved(name),
                 lost => lost,
@@ -258,16 +269,18 @@ impl World {
             Output::Recheck(name) => self.schedule(self.fleet.sync / 4, node, Some(life), Happening::Recheck(name)),
             Output::Copy { name, to } => self.copy(node, name, Node::of(to)),
             Output::Delete(name) => self.delete(node, name),
-            Output::Remember(lineage) if lineage.has_forked_from(&slot.disk.lineage) => {
+            Output::Remember(lineage, _) if lineage.has_forked_from(&slot.disk.lineage) => {
                 self.carry_out(node, life, Output::StoreRolledBack);
             }
-            Output::Remember(lineage) if slot.disk.lineage.includes(&lineage) => {}
-            Output::Remember(lineage) => {
+            Output::Remember(lineage, unsettled) if slot.disk.lineage.includes(&lineage) => {
+                slot.disk.settle(&lineage, unsettled)
+            }
+            Output::Remember(lineage, unsettled) => {
                 let took = self.fleet.sync + slot.disk.stalled_until.saturating_sub(now);
                 if slot.disk.stalled_until > now {
                     slot.disk.remembering_since.get_or_insert(now);
                 }
-                self.schedule(took, node, Some(life), Happening::Remembered(lineage));
+                self.schedule(took, node, Some(life), Happening::Remembered(lineage, unsettled));
             }
             Output::Transact(id, transaction) => self.transact(node, life, id, transaction),
             Output::Reply(id, reply) => {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use freewheel_protocol::{Input, MemoryStore, Transaction, TransactionId, keys};
+use freewheel_protocol::{BlobName, Input, MemoryStore, Transaction, TransactionId, keys};
 
 use super::{Cue, Event, Happening, Life, Node, Sighting, World};
 
@@ -69,13 +69,26 @@ impl World {
         }
     }
 
-    /// A site that has restarted deletes nothing while it lacks half of its machines.
-    pub fn forget_the_retired_where_they_are_half(&mut self) {
-        let machines = |nodes: &mut dyn Iterator<Item = Node>, site| {
-            BTreeSet::from_iter(nodes.filter(|&node| self[node].site == site).map(|node| self[node].machine)).len()
+    /// A site whose workers have all restarted deletes nothing while it lacks half of its machines, and keeps what was
+    /// unsettled while it lacks any worker. A site that has any other `garbage` is given no help.
+    pub fn forget_the_retired_that_keep(&mut self, garbage: &[(Node, BlobName)]) {
+        let inherited = |node: Node| self[node].process.as_ref().and_then(|process| process.inherited.as_ref());
+        let is_excused = |site| {
+            let nodes = Vec::from_iter(self.all_nodes().filter(|&node| self[node].site == site));
+            let at_site = || nodes.iter().copied();
+            let machines = BTreeSet::from_iter(at_site().map(|node| self[node].machine));
+            let is_present = |&&machine: &&_| {
+                let workers = || at_site().filter(|&node| self[node].machine == machine);
+                workers().filter(|&node| !self[node].retired).count() >= workers().count().min(2)
+            };
+            let lacks_half = 2 * machines.iter().filter(is_present).count() <= machines.len();
+            let mut kept = garbage.iter().filter(|(node, _)| self[*node].site == site).peekable();
+            at_site().all(|node| self[node].retired || inherited(node).is_some())
+                && kept.peek().is_some()
+                && (lacks_half
+                    || kept.all(|(node, name)| inherited(*node).is_some_and(|it| it.contains(&name.dataset))))
         };
-        let lacks_half = |site| 2 * machines(&mut self.nodes(), site) <= machines(&mut self.all_nodes(), site);
-        self.forget(Vec::from_iter(self.all_nodes().filter(|&node| self[node].retired && lacks_half(self[node].site))));
+        self.forget(Vec::from_iter(self.all_nodes().filter(|&node| self[node].retired && is_excused(self[node].site))));
     }
 
     fn forget(&mut self, nodes: Vec<Node>) {

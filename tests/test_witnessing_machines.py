@@ -1,0 +1,73 @@
+"""What a site's own machines must have on their disks before a client is told, and before anything is deleted."""
+
+import json
+
+from backed_up_cluster import BackedUp
+from lab import wait_until
+from one_site import OneSite
+
+
+def test_one_sick_disk_on_each_machine_stops_nothing_and_those_workers_cannot_start_the_cluster(tmp_path):
+    with OneSite(tmp_path, "aabb") as site:
+        site.solve()
+        sick, well = site.workers[0::2], site.workers[1::2]
+        for worker in sick:
+            worker.sicken_disk("aborted")
+        job = site.run("submit", "basin", "--night", 1, "--wait").json()
+
+        for worker in site.workers:
+            worker.kill()
+            worker.sicken_disk(None)
+        waits = sum(worker.log().count("waiting for more machines") for worker in sick)
+        site.start(*sick)
+        wait_until(lambda: sum(it.log().count("waiting for more machines") for it in sick) > waits, "them to wait")
+        assert site.call("GET", f"/v1/jobs/{job['id']}")[0] == 503
+        site.start(well[0])
+        assert site.run("status", job["id"]).json()["state"] == "converged"
+
+
+def test_a_cluster_starts_although_its_workers_have_changed_their_addresses(tmp_path):
+    with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
+        cluster.run("load", "basin:side=20").json()
+        job = cluster.run("submit", "basin", "--wait").json()["id"]
+        cluster.stop(*cluster.workers)
+        for name in cluster.workers:
+            cluster.start(name, listen="127.0.0.1:0")
+        assert cluster.run("verify", job).json()["verified"]
+
+
+def test_what_a_backup_could_lack_is_kept_until_every_worker_of_the_site_has_accepted_it(tmp_path):
+    def files(job):
+        return set((cluster.data("worker1") / "blobs").glob(f"{job['snapshot']}-*"))
+
+    def has_heard_all():
+        return json.loads(lineage.read_text())["lineage"] == cluster.lineage()
+
+    with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
+        cluster.stop("worker2")
+        cluster.run("load", "basin:side=20").json()
+        older = [cluster.run("submit", "basin", "--night", night, "--wait").json() for night in (1, 2)]
+        cluster.run("load", "cube:side=4").json()
+        lineage = cluster.data("worker1") / "lineage.json"
+        wait_until(has_heard_all, "it to hear of the load")
+        before_the_backup = lineage.read_text()
+        cluster.back_up()
+        newer = cluster.run("submit", "basin", "--night", 3, "--wait").json()
+        result = files(newer)
+        assert result and all(map(files, older))
+
+        cluster.stop(*cluster.workers)
+        # As a disk is left that hung between taking a result and hearing of the job's end.
+        lineage.write_text(before_the_backup)
+        cluster.restore()
+        # Most of the site accepts the backup, and frees the room of what that knows. It forgets nothing by restarting.
+        for job in older:
+            cluster.start("worker1"), cluster.start("worker2")
+            cluster.run("delete", "--job", job["id"]).json()
+            wait_until(lambda job=job: not files(job) and has_heard_all(), "the room to be freed")
+            cluster.stop(*cluster.workers)
+            assert files(newer) == result
+
+        cluster.start("worker1"), cluster.start("worker2")
+        cluster.run("forget", "worker0").json()
+        wait_until(lambda: not files(newer), "the rest to go once the witness is written off")
