@@ -147,9 +147,13 @@ class Interposer:
 
 
 def is_waiting(process):
-    """For a lock that another process has."""
-    locks = [line.split() for line in Path("/proc/locks").read_text().splitlines()]
-    return any("->" in lock and str(process.pid) in lock for lock in locks)
+    """For its turn at a folder. A writer sleeps between its tries, with the folder open that another has locked."""
+    with contextlib.suppress(OSError):
+        for thread in Path(f"/proc/{process.pid}/task").iterdir():
+            if "nanosleep" in (thread / "wchan").read_text():
+                locked = re.findall(r"OFDLCK .*:(\d+) ", Path("/proc/locks").read_text())
+                return any(str(opened.stat().st_ino) in locked for opened in (thread / "fd").iterdir())
+    return False
 
 
 def _memory(thread, address, length):

@@ -81,6 +81,24 @@ def test_down_ends_no_process_that_another_users_folder_names(tmp_path):
     assert is_alive and outcome.status == BAD_INPUT and "belongs to another user" in outcome.stderr
 
 
+def test_an_address_that_another_user_planted_is_neither_followed_nor_written_through(tmp_path):
+    with LocalCluster(tmp_path / "theirs", "--sites", 1, "--workers", 2) as theirs:
+        (home := tmp_path / "home").mkdir()
+        os.chown(planted := shutil.copy(theirs.home / "connection.json", home), NOBODY, NOBODY)
+        outcome = freewheel("load", "basin:side=8", FREEWHEEL_HOME=str(home))
+        assert outcome.status == BAD_INPUT and "belongs to another user" in outcome.stderr
+        named = "--api", theirs.apis[0], "--credentials", theirs.authority.parent
+        assert freewheel("models", *named, FREEWHEEL_HOME=str(home)).status == 0
+
+    (own := tmp_path / "thesis").write_text("mine")
+    os.remove(planted)
+    os.symlink(own, planted)
+    os.lchown(planted, NOBODY, NOBODY)
+    outcome = freewheel("cluster", "up", "--sites", 1, FREEWHEEL_HOME=str(home))
+    freewheel("cluster", "down", FREEWHEEL_HOME=str(home))
+    assert outcome.status == BAD_INPUT and own.read_text() == "mine"
+
+
 def test_an_etcd_that_another_user_planted_above_the_program_is_not_run(tmp_path):
     installed, planted = tmp_path / "venv/bin/freewheel", tmp_path / ".tools/usr/bin/etcd"
     for file in installed, planted:

@@ -3,8 +3,10 @@
 import itertools
 import json
 import os
+import select
 import shutil
 import signal
+import socket
 import threading
 
 import numpy as np
@@ -234,3 +236,12 @@ def test_of_a_refusal_only_the_status_and_the_code_are_passed_on(tmp_path, refus
         store.fault = lambda request: (403, (refusal % request.headers["x-amz-security-token"]).encode())
         said = freewheel("solve", "s3://models/model.zarr", AWS_SESSION_TOKEN=SECRET, **store.environment).stderr
     assert "403" in said and SECRET not in said and ("ExpiredToken" in said) == ("ExpiredToken" in refusal)
+
+
+def test_a_buckets_name_cannot_have_the_credentials_sent_to_another_host():
+    """With such requests, the name begins the host's."""
+    keys = {"AWS_ACCESS_KEY_ID": "id", "AWS_SECRET_ACCESS_KEY": SECRET, "AWS_VIRTUAL_HOSTED_STYLE_REQUEST": "true"}
+    with socket.create_server(("127.0.0.1", 0)) as thief:
+        outcome = freewheel("solve", f"s3://127.0.0.1:{thief.getsockname()[1]}#/model.zarr", **keys)
+        assert not select.select([thief], [], [], 0)[0]
+    assert outcome.status == BAD_INPUT and "s3://BUCKET/PREFIX" in outcome.stderr

@@ -76,6 +76,13 @@ class WatchedCluster(OperatedCluster):
     def until(self, path, holds):
         return wait_until(lambda: holds(it := self.insist("GET", path)[1]) and it, f"a change of {path}", 120)
 
+    def command(self, *words):
+        """Its last line. The command itself has no defect."""
+        words = [self.program, *map(str, words), "--json"]
+        with subprocess.Popen(words, env=os.environ | {"FREEWHEEL_HOME": str(self.home)}, stdout=PIPE) as command:
+            wait_until(lambda: self.revive() or command.poll() is not None, "the command to end", 240)
+            return json.loads(command.stdout.readlines()[-1])
+
     def end_of(self, **submission):
         status, job = self.insist("POST", "/v1/jobs", submission)
         assert status == 200, job
@@ -125,8 +132,9 @@ def test_a_job_whose_block_is_unsound_though_its_hash_is_right_ends_with_the_rea
     assert cluster.end_of(model="sound", key="beside")["certified"] and cluster.deaths == 0
 
 
-def test_an_abort_in_a_unit_ends_its_job_after_a_few_deaths_and_for_good(cluster):
-    (cluster.home / "defect").write_text("abort slopes")
+@pytest.mark.parametrize("function", ["slopes", "value"])
+def test_an_abort_in_a_unit_ends_its_job_after_a_few_deaths_and_for_good(cluster, function):
+    (cluster.home / "defect").write_text(f"abort {function}")
     job = cluster.end_of(model="chain", key="fails")
     assert job["state"] == "not-certified" and "crashed a worker again and again, by SIGABRT" in job["message"]
     cluster.restart()
@@ -180,6 +188,28 @@ def test_a_member_whose_making_fails_is_refused_with_the_reason_and_its_batch_en
     assert batch["state"] == "finished" and refusal["kind"] == "defect" and reason in refusal["message"]
     assert cluster.end_of(model="sound", key="beside")["certified"]
     assert (cluster.deaths > 0) == (how == "abort") and cluster.deaths <= 4 * WORKERS
+
+
+@pytest.mark.parametrize(("how", "reason"), [("panic", "planted in check"), ("abort", "by SIGABRT")])
+def test_a_request_whose_handler_fails_is_answered_with_the_reason(cluster, how, reason):
+    """The handler checks the rows that are uploaded."""
+    subprocess.run([cluster.program, "rotten-chain", cluster.home / "rotten"], check=True)
+    (cluster.home / "defect").write_text(f"{how} check")
+    error = cluster.command("load", cluster.home / "rotten", "--blocks", 1)["error"]
+    assert error["kind"] == "defect" and reason in error["message"]
+    assert cluster.end_of(model="sound", key="beside")["certified"]
+    assert (cluster.deaths > 0) == (how == "abort") and cluster.deaths <= 4 * WORKERS
+
+
+def test_a_submission_that_is_watched_is_refused_although_it_kills_whichever_worker_takes_it(cluster):
+    subprocess.run([cluster.program, "rotten-chain", cluster.home / "rotten"], check=True)
+    assert "error" not in cluster.command("load", cluster.home / "rotten", "--blocks", 12)
+    cluster.restart()  # so that they must open the rows to make its right-hand side
+    (cluster.home / "defect").write_text("abort check")
+    (edits := cluster.home / "edits.json").write_text('[{"unknown": 50, "add": 1.0}]')
+    error = cluster.command("submit", "rotten", "--edits", edits, "--wait")["error"]
+    assert error["kind"] == "defect" and "by SIGABRT" in error["message"]
+    assert cluster.end_of(model="sound", key="beside")["certified"]
 
 
 @pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGABRT])
@@ -453,6 +483,17 @@ def test_a_flood_from_one_address_does_not_displace_a_slow_client_at_another(tmp
         careless = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         careless.check_hostname, careless.verify_mode = False, ssl.CERT_NONE
         held.enter_context(careless.wrap_socket(client))
+
+
+def test_no_body_is_read_from_a_stranger(small_workers):
+    """It is refused before it has sent any. Else each could make a worker hold 8 MB for as long as it liked."""
+    careless = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    careless.check_hostname, careless.verify_mode = False, ssl.CERT_NONE
+    host, headers = small_workers.apis[0].removeprefix("https://"), {"Content-Type": "application/json"}
+    for path in ("/v1/health", "/v1/jobs", "/", "/nowhere"):
+        with contextlib.closing(http.client.HTTPSConnection(host, context=careless, timeout=60)) as stranger:
+            stranger.request("POST", path, headers=headers | {"Content-Length": str(8 << 20)})
+            assert stranger.getresponse().status in (401, 404, 405)
 
 
 def test_strangers_leave_a_worker_that_may_open_few_files_enough_of_them(tmp_path):

@@ -1,6 +1,7 @@
 """Files that make sense only together are replaced in one step, whichever system call is the writer's last."""
 
 import errno
+import fcntl
 import itertools
 import os
 import signal
@@ -9,8 +10,11 @@ import sys
 import threading
 from pathlib import Path
 
+import numpy as np
 import pytest
+from scipy import sparse
 
+from freewheel.nonlinear import DecisionProcess
 from lab import wait_until
 from lab.build import ROOT, program
 from operated_cluster import contents
@@ -176,6 +180,38 @@ def test_of_two_writers_the_second_waits_for_its_turn(disk, writer):
     assert first.returncode == 0 and second.wait(240) == 0
     (calm := disk.folder / "calm").mkdir()
     assert run([*second.args[:-1], calm]) == 0 and seen(place) == seen(calm) and is_tidy(place)
+
+
+def save_process(n, folder):
+    moves = sparse.csr_matrix(np.roll(np.eye(3), n, axis=1))
+    DecisionProcess(transitions=moves, rewards=np.arange(3.0)[:, None] + n, discount=0.9).save(folder)
+
+
+@pytest.mark.parametrize(
+    ("save", "last"),
+    [(lambda n, folder: run([*WRITERS["gallery"](n), folder]), "b.npy"), (save_process, "transitions.npz")],
+    ids=["matrix", "decision process"],
+)
+def test_a_set_that_is_replaced_between_the_reading_of_two_of_its_files_is_refused(disk, save, last):
+    save(0, place := filled(disk.folder / "place", {}))
+
+    def replace(call):
+        if call.path == place / last:
+            save(1, place)
+
+    disk.fault = replace
+    done = subprocess.run([*disk.prefix, program("freewheel"), "solve", place], capture_output=True, text=True)
+    assert done.returncode == 2 and "was written while it was being read" in done.stderr
+
+
+@pytest.mark.parametrize("writer", WRITERS)
+def test_a_set_is_written_in_a_folder_that_its_caller_has_locked(tmp_path, writer):
+    """As by `flock out/ freewheel gallery --out out/`."""
+    fcntl.flock(folder := os.open(tmp_path, os.O_RDONLY), fcntl.LOCK_EX)
+    try:
+        assert run([*WRITERS[writer](0), tmp_path]) == 0 and (tmp_path / "A.npz").exists()
+    finally:
+        os.close(folder)
 
 
 @pytest.mark.parametrize("mishap", ["kill", "full disk"])

@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import itertools
 import json
 import os
 import time
@@ -145,3 +146,36 @@ def test_refusals_for_want_of_room_do_not_compact_away_the_revision_of_a_long_re
 
         wait_until(is_refused, "a refusal", pause=0.2)
         wait_until(a_revision_outlasts_refusals, "a revision to last four seconds", 30)
+
+
+def test_with_the_queue_full_a_coordinator_takes_office_and_the_work_goes_on(tmp_path):
+    """Batches take most of its places. Their members are too slow to end."""
+    slow = {"model": "slow", "method": "gauss-seidel", "rtol": 1e-12, "priority": "low"}
+    with OperatedCluster(tmp_path, *SMALL) as cluster:
+        cluster.run("load", "basin:side=64", "--name", "slow", "--blocks", 2).json()
+        cluster.run("load", "basin:side=8", "--name", "quick").json()
+
+        def plan(number):
+            return {"each": slow, "members": [{"name": f"of-{number}"}] + [{}] * 15}
+
+        def is_refused(path, work):
+            status, answer = cluster.call("POST", path, work)
+            return status == 507 and b"the queue is full" in answer
+
+        with ThreadPoolExecutor(16) as pool:
+            batches = list(pool.map(lambda number: cluster.ask("POST", "/v1/batches", plan(number)), range(313)))
+        # More is taken only if a batch has ended.
+        more = itertools.count(313)
+        wait_until(lambda: is_refused("/v1/batches", plan(next(more))), "a batch to be refused")
+        wait_until(lambda: is_refused("/v1/jobs", slow), "a job to be refused")
+
+        def is_all_queued():
+            status, answer = cluster.call("GET", "/v1/batches")
+            return status == 200 and all(all(batch["members"]) for batch in json.loads(answer))
+
+        wait_until(is_all_queued, "5,008 members to be submitted", 240, pause=0.5)
+        cluster.stop(*cluster.workers)
+        cluster.up().json()
+        cluster.ask("POST", f"/v1/batches/{batches[0]['id']}/cancel")
+        submit = "submit", "quick", "--priority", "high", "--wait"
+        assert wait_until(lambda: (it := cluster.run(*submit)).status == 0 and it, "a job", 120).json()["certified"]

@@ -1,6 +1,7 @@
 """No file of the user's is harmed, and status 0 means that ours is whole."""
 
 import json
+import os
 import resource
 import signal
 import subprocess
@@ -60,6 +61,19 @@ def test_a_command_that_fails_leaves_the_last_file_as_it_was(tmp_path, writers, 
     else:
         assert run(*words, last, "--rtol", 1e-30, stdout=subprocess.PIPE).returncode != 0
     assert last.read_text() == "last night's" and set(tmp_path.iterdir()) == before
+
+
+def test_a_table_or_a_graph_that_is_protected_from_writing_is_not_replaced(tmp_path, writers):
+    unprivileged = ["setpriv", "--bounding-set=-dac_override"] * (os.geteuid() == 0)
+    table, links = tmp_path / "table.csv", tmp_path / "links.npy"
+    for file, words in [
+        (table, [*writers["--table"][0], table]),
+        (links, ["gallery", "web:pages=50", "--out", tmp_path]),
+    ]:
+        file.write_text("last night's")
+        file.chmod(0o444)
+        done = subprocess.run([*unprivileged, program("freewheel"), *words], capture_output=True, text=True)
+        assert done.returncode and "Permission denied" in done.stderr and file.read_text() == "last night's"
 
 
 def test_standard_output_is_never_replaced_and_takes_a_table(tmp_path, writers):

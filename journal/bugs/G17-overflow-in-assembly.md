@@ -17,3 +17,4 @@ The first test fails on `9350df9`. The review's reproduction is now refused at t
 **Attempt to break it.** An independent review put the largest number in a cell's general head and its conductance, river, drain, wells, fixed head and `k`, confined and convertible. No worker died and no block was called damaged.
 Most of those jobs end as diverged, without naming the cell. One well of −1.8e308 under a water table ended so after 8 s in four runs, but in one it was still under `gauss-seidel` when it was cancelled after 40 s; why was not found.
 The new test is stricter than the old, which also took an ended job.
+A second review ran that well ten times on one cluster, under load. Each job ended as diverged, in 9 to 20 s.

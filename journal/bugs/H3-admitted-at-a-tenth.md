@@ -22,3 +22,4 @@ A worker that has once been over half of its limit, or has a ulimit, keeps no fr
 A job of 55 MB on workers of 90 MB was ended because another model was being made beside it, and later jobs were ended untried. A set-up that is dropped while blocks are made, or a request takes bulk, now teaches nothing, and later jobs do not prolong a lesson (no test shows that part).
 And a job of 140 MB a worker was ended on a machine that showed 40 GB left of a terabyte. Shared memory is now short only when less than four times the worker's size is left.
 Jobs under `ulimit -v` of 0.6 to 1.5 GB, and beside uploads, were certified, and residuals recomputed after a set-up had been dropped were within the tolerance. No real control group was made. Copies for a repair can still be taken for a job's memory, by reading.
+A second review gave two workers 1.13 and 1.25 times the estimate of seven models, where that came to 170 to 355 MB each. All that `9350df9` solved were solved twice, with nothing dropped. Three smaller models, on workers of 24 to 61 MB, are now refused, which is [P8](P8-more-memory-than-told.md)'s cost.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_writing.py::test_a_command_that_fails_leaves_the_last_file_as_it_was`, `tests/test_writing.py::test_a_new_authority_replaces_no_key`, `tests/test_identity.py::test_a_worker_leaves_a_folder_of_other_files_as_it_is`, `tests/test_identity.py::test_a_folder_without_its_label_that_strays_into_another_cluster_can_return_to_its_own`
+Tests: `tests/test_writing.py::test_a_command_that_fails_leaves_the_last_file_as_it_was`, `tests/test_writing.py::test_a_new_authority_replaces_no_key`, `tests/test_identity.py::test_a_worker_leaves_a_folder_of_other_files_as_it_is`, `tests/test_identity.py::test_a_folder_without_its_label_that_strays_into_another_cluster_can_return_to_its_own`, `tests/test_writing.py::test_a_table_or_a_graph_that_is_protected_from_writing_is_not_replaced`
 
 **How it showed.** A mistyped model emptied last night's table (also found as D15). A worker replaced a `cluster.json` that was not its label. `authority` replaced another service's `etcd.key`.
 
@@ -15,3 +15,5 @@ Tests: `tests/test_writing.py::test_a_command_that_fails_leaves_the_last_file_as
 **Attempt to break it.** An independent review gave `authority` a folder whose `token` was a link to nothing, which was refused with nothing written, and wrote tables through a link and to a pipe.
 Another gave `worker --data` the folder of `cluster up`, and folders with only a `lock`, a `crashes`, a hidden file, or files under `blobs/` or `lost+found`. Each was refused or used, and no file of the user's changed.
 `a_damaged_label_does_not_keep_a_worker_out` now has `blobs/` and `lock` beside the label, as every worker's folder has. It still damages every byte, and is as strict.
+A third gave eight writers thirty kinds of place each, as `nobody`, on both builds. Drafts replaced a table or a `links.npy` that was protected from writing, which `9350df9` refused; they are refused again.
+A table now needs leave to write in its folder, and the error says so. No output can be written by a relative path from below a folder that the user may not search; a table, a graph and credentials could.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_confinement.py::test_of_a_refusal_only_the_status_and_the_code_are_passed_on`
+Tests: `tests/test_confinement.py::test_of_a_refusal_only_the_status_and_the_code_are_passed_on`, `tests/test_confinement.py::test_a_buckets_name_cannot_have_the_credentials_sent_to_another_host`
 
 **How it showed.** A gateway refused in JSON, quoting the request, and the client was shown the worker's `AWS_SESSION_TOKEN`.
 
@@ -13,3 +13,4 @@ Tests: `tests/test_confinement.py::test_of_a_refusal_only_the_status_and_the_cod
 **Cost.** A gateway's own explanation is not shown.
 
 **Attempt to break it.** An independent review reran the reproduction, and read the way of every answer through `vet`, uploads and listings included. It found no body of a refusal that gets past.
+A second review found another way to the session token. With `AWS_VIRTUAL_HOSTED_STYLE_REQUEST`, `s3://HOST#/x` made the reader connect to that host for its signed requests. A bucket's name may now have only letters, digits and `.-_:`.

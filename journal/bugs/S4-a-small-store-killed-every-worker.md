@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_containment.py::test_a_small_store_that_claims_all_memory_is_refused_as_a_night_and_as_a_member`, `tests/test_containment.py::test_a_member_whose_making_fails_is_refused_with_the_reason_and_its_batch_ends`, `tests/test_containment.py::test_a_member_that_has_workers_killed_for_its_memory_fails_after_a_few_deaths`, `tests/test_containment.py::test_a_chunk_of_a_sixth_of_the_memory_or_more_is_read_and_kills_nobody`
+Tests: `tests/test_containment.py::test_a_small_store_that_claims_all_memory_is_refused_as_a_night_and_as_a_member`, `tests/test_containment.py::test_a_member_whose_making_fails_is_refused_with_the_reason_and_its_batch_ends`, `tests/test_containment.py::test_a_member_that_has_workers_killed_for_its_memory_fails_after_a_few_deaths`, `tests/test_containment.py::test_a_chunk_of_a_sixth_of_the_memory_or_more_is_read_and_kills_nobody`, `tests/test_containment.py::test_a_submission_that_is_watched_is_refused_although_it_kills_whichever_worker_takes_it`
 
 **How it showed.** A night's store that claimed 2^30 wells, or had a chunk that unpacked to 2 GiB, killed every worker. As a member of a batch it did so again after every restart.
 
@@ -23,3 +23,5 @@ A kill for memory that was taken in many small arrays is not counted.
 a Blosc chunk that is read in part was not checked, so one damaged byte still aborted workers; a large chunk was copied once more; and several were unpacked at once, so a sound one of a sixth of the memory aborted workers too. Chunks of over a sixteenth now take turns.
 Under `ulimit -d` the allocator's reserve of 1 GB counted too: with 1.5 GB, a chunk of 600 MB was let through and killed workers. Under a ulimit nothing is reserved now, and that chunk is read. That faults could get a sound request refused was [N10](N10-kills-are-taken-for-want-of-memory.md).
 A second review read the pledge for an allocation that fails, and reran the test of kills for memory. The pledge takes no lock and allocates nothing, and is withdrawn like any other if the request survives. It staged nothing new.
+A third review found that `submit --wait` escaped the count. Its submission is carried out in the body of the answer, where it was nobody's, and each restarted worker took it for a new one.
+With a night too large for every worker, that cost 82 deaths in 61 s and ended in "does not answer"; without `--wait`, 10 deaths and the reason. That work is now its request's, as an export's is.

@@ -10,6 +10,8 @@ import os
 import secrets
 import shutil
 import stat
+import struct
+import time
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import BinaryIO, TypeAlias
@@ -116,13 +118,27 @@ def _turn_at(folder: Path) -> Iterator[bool]:
         # Some file systems have no locks.
         with contextlib.suppress(OSError):
             lock = stack.enter_context(_opened(folder))
-            fcntl.flock(lock, fcntl.LOCK_EX)
+            _wait_for_turn(lock)
         if os.path.lexists(switch := folder / SWITCH):
             # Its links say which files are moved.
             if not stat.S_ISDIR((found := switch.lstat()).st_mode) or found.st_uid != os.geteuid():
                 raise PermissionError(errno.EACCES, "another user left this; have them write there again", str(switch))
             _settle(folder)
         yield lock is not None
+
+
+def _wait_for_turn(folder: int) -> None:
+    """By the lock that `crates/model/src/draft/turn.rs` describes."""
+
+    def ask(command: int, kind: int) -> int:
+        return int(struct.unpack_from("h", fcntl.fcntl(folder, command, struct.pack("h30x", kind)))[0])
+
+    while True:
+        ask(fcntl.F_OFD_SETLK, fcntl.F_RDLCK)
+        if ask(fcntl.F_OFD_GETLK, fcntl.F_WRLCK) == fcntl.F_UNLCK:
+            return
+        ask(fcntl.F_OFD_SETLK, fcntl.F_UNLCK)
+        time.sleep(secrets.randbelow(50_000) / 1e6)
 
 
 def _throw(folder: Path, drafts: Mapping[str, Path]) -> None:

@@ -3,7 +3,7 @@
 //! Its equations are linear. One row fails as the file `$DEFECT` says, whenever that is there: `panic` or `abort`, and then
 //! the function in which to do so. Or its check finds a flaw, if the file says `refuse`.
 //!
-//! `defective chain FOLDER` writes such a system.
+//! `defective chain FOLDER` writes such a system, and `defective rotten-chain FOLDER` one with such rows in every block.
 
 use freewheel_model::{
     System,
@@ -45,20 +45,21 @@ impl Kind for Defective {
     }
 }
 
-fn chain() -> freewheel_model::Result<System> {
+fn chain(is_defective: fn(usize) -> bool) -> freewheel_model::Result<System> {
     const LENGTH: u32 = 400;
     let mut entries = Vec::from_iter((0..LENGTH).map(|row| (row, row, 3.0)));
     entries.extend((1..LENGTH).flat_map(|row| [(row, row - 1, -1.0), (row - 1, row, -1.0)]));
     // On a grid, a member's right-hand side would be made without a look at the rows.
     entries.extend([(0, 199), (13, 301), (7, 60)].into_iter().flat_map(|(a, b)| [(a, b, -0.5), (b, a, -0.5)]));
-    let terms = Terms::tabulate(&Defective, LENGTH as usize, |row, terms| terms.push(f64::from(row == 50)));
+    let terms = Terms::tabulate(&Defective, LENGTH as usize, |row, terms| terms.push(f64::from(is_defective(row))));
     System::from_triplets(&entries, vec![1.0; LENGTH as usize])?.with_terms(terms)
 }
 
 fn main() -> freewheel_model::Result<()> {
     kind::register(&Defective);
     match &Vec::from_iter(std::env::args())[..] {
-        [_, command, folder] if command == "chain" => chain()?.save(folder),
+        [_, command, folder] if command == "chain" => chain(|row| row == 50)?.save(folder),
+        [_, command, folder] if command == "rotten-chain" => chain(|_| true)?.save(folder),
         _ => freewheel_cli::main(),
     }
 }

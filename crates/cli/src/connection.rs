@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     cluster_file::ClusterFile,
     exit::{Context, Failure, Result},
+    local_cluster::is_anothers,
 };
 
 #[derive(clap::Args)]
@@ -58,6 +59,7 @@ impl Connection {
                 return Ok(Address { api, credentials });
             }
         }
+        Address::check_is_ours()?;
         Err(Failure::bad_input(
             "no cluster is known; give --cluster, or --api and --credentials, or start one with `freewheel cluster up`",
         ))
@@ -116,10 +118,22 @@ impl Address {
     }
 
     pub fn remembered() -> Option<Self> {
+        Self::check_is_ours().ok()?;
         serde_json::from_slice(&fs::read(Self::file()).ok()?).ok().filter(|address: &Self| !address.api.is_empty())
     }
 
+    /// Whoever made the file chooses where models are sent and whose answers are believed, or by a link what is written over.
+    pub fn check_is_ours() -> Result<()> {
+        let advice =
+            "set FREEWHEEL_HOME to a folder that is yours alone, or name the cluster with --api and --credentials";
+        match is_anothers(&Self::file()) {
+            true => Err(Failure::bad_input(format!("{} belongs to another user; {advice}", Self::file().display()))),
+            false => Ok(()),
+        }
+    }
+
     pub fn remember(&self) -> Result<()> {
+        Self::check_is_ours()?;
         let json = serde_json::to_vec_pretty(self).trying_to("write the cluster's address")?;
         create_folder(&home(), 0o777).trying_to(format_args!("create {}", home().display()))?;
         Draft::write(&Self::file(), &json).trying_to("write the cluster's address")

@@ -15,7 +15,7 @@ use bytemuck::Pod;
 use bytes::Bytes;
 use memmap2::{Mmap, MmapMut};
 
-use crate::{Error, Result, draft::is_switched, error::ensure, parallel};
+use crate::{Error, Result, draft::is_switched, error::invalid, parallel};
 
 /// Whether a folder has an entry of this name, if only a link that leads nowhere. No failure to look is taken for absence.
 pub fn is_present(path: &Path) -> Result<bool> {
@@ -42,12 +42,25 @@ pub(crate) fn read_file(path: &Path) -> Result<Bytes> {
         file.read_exact_at(bytes, (piece * PIECE_BYTES) as u64).map_err(Error::io(path))
     });
     let version = |it: &Metadata| (it.len(), it.mtime(), it.mtime_nsec());
-    ensure!(
-        version(&before) == version(&file.metadata().map_err(Error::io(path))?),
-        "{} was written while it was being read; run the command again once the file is whole",
-        path.display()
-    );
+    if version(&before) != version(&file.metadata().map_err(Error::io(path))?) {
+        return Err(was_written(path));
+    }
     read.map(|_| copy.freeze().bytes)
+}
+
+/// Refuses what `read` has made of some files, unless each is still the one that it was before. They could else be of two systems.
+pub(crate) fn read_together<T>(paths: &[&Path], read: impl FnOnce() -> Result<T>) -> Result<T> {
+    let version = |path: &Path| path.metadata().ok().map(|it| (it.ino(), it.len(), it.mtime(), it.mtime_nsec()));
+    let before = Vec::from_iter(paths.iter().map(|path| version(path)));
+    let outcome = read();
+    match paths.iter().zip(before).find(|(path, before)| version(path) != *before) {
+        Some((path, _)) => Err(was_written(path)),
+        None => outcome,
+    }
+}
+
+fn was_written(path: &Path) -> Error {
+    invalid!("{} was written while it was being read; run the command again once the file is whole", path.display())
 }
 
 /// A write sets the file's time as it begins, by a clock that ticks coarsely. So that time shows neither one that is under

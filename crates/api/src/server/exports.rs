@@ -9,16 +9,13 @@ use std::{
 
 use axum::{Extension, Json, body::Body, extract::State};
 use freewheel_model::{Slab, Tile};
-use freewheel_node::containment::{Suspect, contain_future};
 use freewheel_protocol::ModelId;
 use futures::{FutureExt, TryFutureExt};
 use utoipa_axum::routes;
 
-use super::{Gateway, Routes, Worker, blocks::row_ids};
+use super::{Gateway, Routes, Worker, blocks::row_ids, guard::still_contained};
 use crate::{
-    Client, Error, Result,
-    advancing::while_advancing,
-    blocking,
+    Client, Error, Result, blocking,
     json::{ExportOrder, ExportPart, Extent, GetPieces, Piece, Runs, Which, Written},
 };
 
@@ -37,15 +34,12 @@ pub(super) fn routes() -> Routes {
 async fn export(State(gateway): Worker, Extension(client): Extension<Client>, Json(order): Json<ExportOrder>) -> Body {
     // A client asks a second worker if the first is slow to begin its answer, and a chunk should have one writer. So the
     // answer begins at once, and its body says how the work went.
-    let suspect = Suspect::of_this_thread();
-    let outcome = async move {
-        let work = async { contain_future(suspect, carry_out(&gateway, client, order)).await? };
-        while_advancing(work).await.flatten().map_err(|error| gateway.locate(error))
-    };
+    let outcome =
+        still_contained(carry_out(gateway.clone(), client, order)).map_err(move |error| gateway.locate(error));
     Body::from_stream(outcome.map(|outcome| Ok::<_, Infallible>(serde_json::json!(outcome).to_string())).into_stream())
 }
 
-async fn carry_out(gateway: &Arc<Gateway>, client: Client, order: ExportOrder) -> Result<Written> {
+async fn carry_out(gateway: Arc<Gateway>, client: Client, order: ExportOrder) -> Result<Written> {
     let ExportOrder { export, model, nonce, part } = order;
     let layout = gateway.layout(ModelId(model)).await?;
     if layout.grid != Some(export.grid) {

@@ -20,7 +20,9 @@ pub(super) fn shows_token(headers: &HeaderMap, expected: Hash) -> bool {
 }
 
 pub(super) async fn require_token(State(expected): State<Hash>, request: Request, next: Next) -> Response {
-    if shows_token(request.headers(), expected) || request.uri().path() == "/v1/health" {
+    // Only the body of a POST is read before it is routed, and a stranger must not make us hold one.
+    let asks_for_health = request.uri().path() == "/v1/health" && request.method().is_safe();
+    if asks_for_health || shows_token(request.headers(), expected) {
         return next.run(request).await;
     }
     let advice = "send `Authorization: Bearer TOKEN`, with the token from this cluster's credentials folder";
@@ -41,6 +43,12 @@ pub(super) async fn contain_failures(request: Request, next: Next) -> Result<Res
     let line = format!("{} {} {length:?}", head.method, head.uri);
     let suspect = Suspect::request(&[line.as_bytes(), &text]);
     Ok(while_advancing(contain_future(suspect, next.run(Request::from_parts(head, body)))).await??)
+}
+
+/// The same for the work that a handler leaves to its answer's body, which is made once the handler has returned.
+pub(super) fn still_contained<T>(work: impl Future<Output = Result<T>>) -> impl Future<Output = Result<T>> {
+    let suspect = Suspect::of_this_thread();
+    async move { while_advancing(contain_future(suspect, work)).await?? }
 }
 
 /// Gives the framework's own refusals, such as of a malformed body, the same shape as ours.

@@ -17,6 +17,7 @@ use utoipa_axum::routes;
 use super::{
     Gateway, Routes, Worker,
     gateway::{PATIENCE, ask},
+    guard::still_contained,
     watch,
 };
 use crate::{
@@ -102,7 +103,7 @@ async fn submit(
 ) -> Result<Response> {
     let acknowledged = acknowledge(gateway.clone(), client, submission);
     Ok(match watch {
-        Some(true) => watch::events(gateway, acknowledged, live == Some(true)),
+        Some(true) => watch::events(gateway, still_contained(acknowledged), live == Some(true)),
         _ => Json(acknowledged.await?).into_response(),
     })
 }

@@ -9,7 +9,10 @@ use axum::{
 };
 use bytes::Bytes;
 use freewheel_model::{Hash, Layout, Outline, Patch, StoredRhs};
-use freewheel_node::MAX_BLOB_BYTES;
+use freewheel_node::{
+    MAX_BLOB_BYTES,
+    containment::{Suspect, contain_future},
+};
 use utoipa_axum::routes;
 
 use super::{
@@ -49,17 +52,19 @@ async fn put_rows(
     let _turn = gateway.turns.acquire().await;
     let bytes = receive(body, MAX_BLOB_BYTES).await?;
     let layout = gateway.offered_layouts.get(&put.layout).ok_or(Error::unavailable("send the layout first"))?;
-    let (encoded, worker) = (bytes.clone(), gateway.clone());
-    let (hash, outline) = blocking(move || {
-        let patch = Patch::decode(encoded.clone())?;
+    let (whole, encoded, worker) = (bytes.clone(), bytes.clone(), gateway.clone());
+    let hash = blocking(move || Ok(Hash::of(&whole))).await?;
+    let check = blocking(move || {
+        let patch = Patch::decode(encoded)?;
         patch.fits(&layout)?;
         if patch.block.0 != at.1 {
             return Err(Error::invalid(format!("these are the rows of block {}, not of block {}", patch.block, at.1)));
         }
         worker.check_site(&layout, patch.block)?;
-        Ok((Hash::of(&encoded), Outline::of(&patch)))
-    })
-    .await?;
+        Ok(Outline::of(&patch))
+    });
+    // A crash may take the coordinator with it, and the next try then has another dataset. So it is counted by the rows.
+    let outline = contain_future(Suspect::request(&[&hash.0]), check).await??;
     gateway.handle.save(name(at, hash), bytes, put.mirror).await?;
     gateway.outlines.insert(hash, outline);
     Ok(Json(Hashed { hash }))

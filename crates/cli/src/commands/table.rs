@@ -19,6 +19,7 @@ enum Place {
 
 impl Table {
     pub fn begin(path: &Path) -> Result<Self> {
+        Draft::check_unprotected(path).trying_to("begin the table")?;
         let creating = format!("create {}", path.display());
         let place = match Draft::is_stream(path) {
             true => Place::Stream(File::options().append(true).open(path).trying_to(creating)?),

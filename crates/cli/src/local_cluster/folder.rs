@@ -77,7 +77,7 @@ pub fn check_was_made_by_us(folder: &Path) -> Result<()> {
 }
 
 /// A link must be this user's or root's, and so must what it leads to.
-fn is_anothers(path: &Path) -> bool {
+pub fn is_anothers(path: &Path) -> bool {
     let user = rustix::process::geteuid().as_raw();
     [path.symlink_metadata(), path.metadata()].into_iter().flatten().any(|found| ![0, user].contains(&found.uid()))
 }

@@ -11,6 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+pub use folder::is_anothers;
 use freewheel_node::{Credentials, etcd};
 use plan::Plan;
 use process::Process;
@@ -70,6 +71,7 @@ pub struct Up {
 
 impl Up {
     async fn run(self, output: Output) -> Result {
+        Address::check_is_ours()?;
         let folder = folder::claim(&self.dir.unwrap_or_else(|| home().join("cluster")))?;
         let _alone = folder::lock(&folder).await?;
         let plan = Plan::load_or_make(&folder, self.sites, self.workers, self.port)?;

@@ -50,7 +50,10 @@ impl Bucket {
         // A store is opened for each batch of blocks, so the connections and any temporary credentials outlive it.
         static CLIENTS: Mutex<BTreeMap<String, Arc<AmazonS3>>> = Mutex::new(BTreeMap::new());
         let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
-        if bucket.is_empty() || place.contains(['@', '?']) {
+        // The name goes into a URL as it is, where it could name another host, to which the credentials would be sent.
+        let is_a_name = bucket.contains(char::is_alphanumeric)
+            && bucket.chars().all(|it| it.is_ascii_alphanumeric() || ".-_:".contains(it));
+        if !is_a_name || place.contains(['@', '?']) {
             return Err(invalid!("write a store as s3://BUCKET/PREFIX; credentials go in each worker's environment"));
         }
         let prefix = Path::parse(prefix).map_err(|why| invalid!("{why}"))?;

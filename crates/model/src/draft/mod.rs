@@ -2,6 +2,7 @@
 
 mod folder;
 mod set;
+mod turn;
 
 use std::{
     fs::{self, File, Permissions},
@@ -15,7 +16,7 @@ use std::{
 };
 
 pub use folder::{create_folder, sync_name};
-use rustix::fs::{AtFlags, CWD, Mode, OFlags};
+use rustix::fs::{Access, AtFlags, CWD, Mode, OFlags};
 pub use set::FileSet;
 pub(crate) use set::is_switched;
 use tempfile::{Builder, TempPath};
@@ -44,6 +45,14 @@ impl Draft {
         let odd = || invalid!("{} is not an ordinary file; name one, such as x.npy", path.display());
         let place = resolve(path).map_err(Error::io(path))?.ok_or_else(odd)?;
         Self::beside(place).map_err(Error::io(path))
+    }
+
+    /// Refuses a file that this user may not write, although its folder would let it be replaced.
+    pub fn check_unprotected(path: &Path) -> Result<()> {
+        match rustix::fs::access(path, Access::WRITE_OK) {
+            Err(why @ rustix::io::Errno::ACCESS) => Err(Error::io(path)(why.into())),
+            _ => Ok(()),
+        }
     }
 
     /// Whether the path names a device, a pipe or an open descriptor, which can be written to but never replaced.
@@ -118,8 +127,8 @@ impl Draft {
             Some(file) => (file, None),
             None => {
                 let mut named = named();
-                let made = hidden().permissions(Permissions::from_mode(mode)).tempfile_in(folder_of(&place))?;
-                let (file, name) = made.into_parts();
+                let made = hidden().permissions(Permissions::from_mode(mode)).tempfile_in(folder_of(&place));
+                let (file, name) = made.map_err(needs_its_folder)?.into_parts();
                 named.push(name.to_path_buf());
                 (file, Some(name))
             }
@@ -151,6 +160,11 @@ fn resolve(path: &Path) -> io::Result<Option<PathBuf>> {
         }
     }
     Err(rustix::io::Errno::LOOP.into())
+}
+
+fn needs_its_folder(error: io::Error) -> io::Error {
+    let advice = "permission denied; it is first written as a draft, so its folder must be writable";
+    if error.kind() == ErrorKind::PermissionDenied { io::Error::new(error.kind(), advice) } else { error }
 }
 
 fn named() -> MutexGuard<'static, Vec<PathBuf>> {

@@ -15,7 +15,7 @@ use std::{
 
 use rustix::io::Errno;
 
-use super::{Draft, folder::sync, folder_of, named};
+use super::{Draft, folder::sync, folder_of, named, turn::wait_for_turn};
 use crate::{Error, Result, error::ensure};
 
 const SWITCH: &str = ".freewheel-switch";
@@ -39,8 +39,7 @@ impl FileSet {
             Err(why) if why.kind() == ErrorKind::PermissionDenied => None,
             opened => Some(opened.map_err(Error::io(&folder))?),
         };
-        // Some file systems have no locks.
-        while lock.as_ref().is_some_and(|it| it.lock().is_err_and(|why| why.kind() == ErrorKind::Interrupted)) {}
+        lock.iter().for_each(wait_for_turn);
         let set = Self { switch: folder.join(SWITCH), folder, lock };
         if let Ok(found) = set.switch.symlink_metadata() {
             // Its links say which files are moved.

@@ -72,6 +72,7 @@ impl Links {
         let path = path.as_ref();
         path.parent().map_or(Ok(()), |folder| crate::create_folder(folder, 0o777)).map_err(Error::io(path))?;
         let links = (0..self.count()).map(|link| self.get(link));
+        crate::Draft::check_unprotected(path)?;
         crate::Draft::filled(path, |file| formats::write_links(links, file))?.finish()
     }
 }

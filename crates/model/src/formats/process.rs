@@ -6,6 +6,8 @@
 
 use std::path::Path;
 
+use bytes::Bytes;
+
 use super::{npy::Npy, npz::Archive};
 use crate::{
     Result, System,
@@ -14,7 +16,7 @@ use crate::{
         Terms,
         decision::{Decision, write_action},
     },
-    storage::{Array, read_file},
+    storage::{Array, read_file, read_together},
 };
 
 pub(crate) const TRANSITIONS: &str = "transitions.npz";
@@ -26,16 +28,19 @@ struct Transitions {
 }
 
 pub(crate) fn read(folder: &Path, threads: usize) -> Result<System> {
-    let array = |name: &str| {
+    let paths = ["rewards.npy", "discount.npy", TRANSITIONS].map(|name| folder.join(name));
+    let paths = paths.each_ref().map(|path| &**path);
+    let [rewards, discount, transitions] = read_together(&paths, || Ok(paths.map(read_file)))?;
+    let array = |name: &str, bytes: Result<Bytes>| {
         let read = |array: Npy| Ok((array.flattened()?.to_values(threads)?, array.shape));
-        Npy::parse(read_file(&folder.join(name))?).and_then(read).map_err(|error| error.within(name))
+        Npy::parse(bytes?).and_then(read).map_err(|error| error.within(name))
     };
-    let ((rewards, shape), (discount, _)) = (array("rewards.npy")?, array("discount.npy")?);
+    let ((rewards, shape), (discount, _)) = (array("rewards.npy", rewards)?, array("discount.npy", discount)?);
     ensure!(matches!(shape[..], [(1..), (1..)]), "rewards.npy has the shape {shape:?}, but must be states by actions");
     ensure!(discount.len() == 1, "discount.npy must hold one number");
     let (states, actions, discount) = (shape[0] as usize, shape[1] as usize, discount.get(0));
     ensure!((0.0..1.0).contains(&discount), "the discount is {discount}, but must be at least 0 and less than 1");
-    let transitions = Transitions::read(&folder.join(TRANSITIONS), states, actions, threads);
+    let transitions = Transitions::read(transitions?, states, actions, threads);
     let transitions = transitions.map_err(|error| error.within(TRANSITIONS))?;
 
     // A's rows are those of a policy that takes every action equally often.
@@ -63,9 +68,9 @@ pub(crate) fn read(folder: &Path, threads: usize) -> Result<System> {
 }
 
 impl Transitions {
-    fn read(path: &Path, states: usize, actions: usize, threads: usize) -> Result<Self> {
+    fn read(bytes: Bytes, states: usize, actions: usize, threads: usize) -> Result<Self> {
         let members = ["format", "shape", "data", "indices", "indptr"];
-        let archive = Archive::open(read_file(path)?, &members, "scipy.sparse.save_npz", threads)?;
+        let archive = Archive::open(bytes, &members, "scipy.sparse.save_npz", threads)?;
         let (shape, pairs) = (archive.indices("shape")?, states * actions);
         ensure!(
             archive.word("format")? == "csr"

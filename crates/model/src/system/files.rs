@@ -15,7 +15,7 @@ use crate::{
     groundwater::Unstructured,
     matrix::{Matrix, Survey},
     parallel::{self, CHUNK},
-    storage::{is_present, read_file},
+    storage::{is_present, read_file, read_together},
 };
 
 const TERMS: &str = "terms.npz";
@@ -57,12 +57,7 @@ impl System {
             let rhs = rhs.map(|rhs| Vector::open_for(rhs, system.unknowns())).transpose()?;
             return Ok(Self { rhs: rhs.unwrap_or(system.rhs), ..system });
         }
-        let terms_path = path.join(TERMS);
-        let terms = is_present(&terms_path)?.then(|| read_file(&terms_path)).transpose()?;
-        let system = Self::open_linear(Form::Equations, path, rhs, threads)?;
-        let Some(terms) = terms else { return Ok(system) };
-        let read = formats::terms::read(terms, threads);
-        read.and_then(|terms| system.with_terms(terms)).map_err(|error| error.within(terms_path.display()))
+        Self::open_rows(Form::Equations, path, rhs, threads)
     }
 
     /// Opens M and c of `x = M x + c`, from files like those of A and b.
@@ -75,7 +70,7 @@ impl System {
                 path.display()
             );
         }
-        Self::open_linear(Form::FixedPoint, path, rhs, threads)
+        Self::open_rows(Form::FixedPoint, path, rhs, threads)
     }
 
     /// Opens one matrix file, with a right-hand side of zeros.
@@ -134,16 +129,24 @@ impl System {
         system.map(Some).map_err(|error| error.within(folder.display()))
     }
 
-    fn open_linear(form: Form, path: &Path, rhs: Option<&Path>, threads: usize) -> Result<Self> {
+    fn open_rows(form: Form, path: &Path, rhs: Option<&Path>, threads: usize) -> Result<Self> {
         let (matrix_path, rhs_path) = if path.metadata().map_err(Error::io(path))?.is_dir() {
             let rhs = rhs.map_or_else(|| find(path, RIGHT_HAND_SIDES), |rhs| Ok(rhs.into()));
             (find(path, PROBLEMS)?, Some(rhs?))
         } else {
             (path.into(), rhs.map(PathBuf::from))
         };
-        let (matrix, rhs) = (read_file(&matrix_path)?, rhs_path.as_deref().map(read_file).transpose()?);
+        let terms_path = path.join(TERMS);
+        let paths = Vec::from_iter([&*terms_path, &matrix_path].into_iter().chain(rhs_path.as_deref()));
+        let (terms, matrix, rhs) = read_together(&paths, || {
+            let terms = is_present(&terms_path)?.then(|| read_file(&terms_path)).transpose()?;
+            Ok((terms, read_file(&matrix_path)?, rhs_path.as_deref().map(read_file).transpose()?))
+        })?;
         let rhs_name = rhs_path.as_ref().unwrap_or(&matrix_path).display();
-        Self::read(form, (matrix, &matrix_path.display()), (rhs, &rhs_name), threads)
+        let system = Self::read(form, (matrix, &matrix_path.display()), (rhs, &rhs_name), threads)?;
+        let Some(terms) = terms else { return Ok(system) };
+        let read = formats::terms::read(terms, threads);
+        read.and_then(|terms| system.with_terms(terms)).map_err(|error| error.within(terms_path.display()))
     }
 
     fn read(form: Form, matrix: Named<Bytes>, rhs: Named<Option<Bytes>>, threads: usize) -> Result<Self> {

@@ -28,6 +28,9 @@ impl Coordinator {
         let layout = self.ledger.wanted.layouts[&model.id].clone();
         let method = spec.options.method.unwrap_or_else(|| Method::ladder(&layout)[0]);
         self.ledger.check_room_in_store()?;
+        if spec.member.is_none() {
+            self.check_room_in_queue()?;
+        }
         sites.check_room_for_job(&layout, method, self.copies)?;
         sites.check_past_kills(&layout, &model, method, self.copies)?;
         let mut manifests = self.uploads_of(spec, &layout)?;

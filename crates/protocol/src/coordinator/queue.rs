@@ -4,16 +4,24 @@
 //! many run at once as there are tracks and memory for. A job that finds no room takes that of a job that cannot end as
 //! things stand, or of one with a lower priority, which goes back to the queue and later carries on from its checkpoint.
 
-use std::{cmp::Reverse, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use freewheel_iteration::Method;
 use freewheel_model::Layout;
 
 use super::{Coordinator, sites::Sites, tracks::Track};
-use crate::{Event, JobId, JobRecord, JobState, Priority, RunId, SetupId, Time, TrackId, notice::RunOrder};
+use crate::{Event, JobId, JobRecord, JobState, Priority, Refusal, RunId, SetupId, Time, TrackId, notice::RunOrder};
 
 /// So many jobs on one model, or of one batch, fill each other's waits. More would only take memory, and tracks that other models need.
 const MOST_PER_MODEL: usize = 6;
+/// For jobs that have not ended.
+const PLACES: usize = 5000;
+/// No more of its members are submitted at a time. It takes their places as it begins, so that none is refused later.
+const PLACES_PER_SERIES: usize = 16;
 /// Units are placed by speed and not by size, so jobs run side by side only if they would fit at this many times theirs.
 const HEADROOM: f64 = 1.25;
 /// A new set-up replaces one that is idle, unless all would fit at this many times their size.
@@ -35,6 +43,9 @@ pub(super) struct Crowding {
 /// A job's claim to run. The greater goes first, and `None` is that of a job which cannot end as things stand: it
 /// lacks blocks, or one of its sites cannot store a result.
 type Claim = Option<Priority>;
+
+/// Waiting jobs that differ only in age, the oldest first. If that one cannot start then none can, so they are weighed once.
+type Line = VecDeque<(JobId, Claim)>;
 
 /// Whether another job counts against this one's limit: it is on its model or in its series, with as high a priority.
 fn is_rival(other: &JobRecord, own: &JobRecord) -> bool {
@@ -65,23 +76,60 @@ impl Coordinator {
         }
         waiting.retain(|(id, _)| !self.runs.contains_key(id));
 
-        let mut passed = None;
+        let (mut lines, mut passed) = (self.lines_of(waiting), None);
+        self.put_in_turn(&mut lines, &unheard);
         while self.ledger.has_room()
-            && let Some(at) = (0..waiting.len()).max_by_key(|&at| self.turn(waiting[at], &unheard))
+            && let Some(mut line) = lines.pop()
         {
-            let (id, claim) = waiting.swap_remove(at);
+            let (id, claim) = line[0];
             let has_its_turn = self.runs_beside(id, &unheard) < MOST_PER_MODEL
                 && passed.is_none_or(|passed| !self.delays(id, passed, sites));
             if has_its_turn && self.make_room(now, id, claim, unheard.len(), sites) {
                 if self.ledger.has_room() {
                     self.start(now, id, self.choose_track(id, sites), sites);
                 }
+                line.pop_front();
+                lines.extend((!line.is_empty()).then_some(line));
+                self.put_in_turn(&mut lines, &unheard);
                 continue;
             }
             passed = passed.or(has_its_turn.then_some(id));
-            self.keep_waiting(id, claim);
+            for (id, claim) in line {
+                if self.ledger.has_room() {
+                    self.keep_waiting(id, claim);
+                }
+            }
         }
         self.free_memory(now, sites);
+    }
+
+    fn lines_of(&self, mut waiting: Vec<(JobId, Claim)>) -> Vec<Line> {
+        waiting.sort_unstable();
+        let mut lines = BTreeMap::<_, Line>::new();
+        for (job, claim) in waiting.into_iter().filter_map(|(id, claim)| Some((self.job(id)?, claim))) {
+            let standing = (claim, job.state == JobState::Running, job.options.priority);
+            let likeness = (standing, job.model, job.method, job.member.map(|member| member.series));
+            lines.entry(likeness).or_default().push_back((job.id, claim));
+        }
+        lines.into_values().collect()
+    }
+
+    /// The line whose turn it is comes last.
+    fn put_in_turn(&self, lines: &mut [Line], unheard: &[JobId]) {
+        lines.sort_by_cached_key(|line| self.turn(line[0], unheard));
+    }
+
+    /// The queue is looked through at every step, so a coordinator could not keep its office with one of any length.
+    pub(super) fn check_room_in_queue(&self) -> Result<(), Refusal> {
+        let jobs = self.jobs().filter(|job| !job.state.has_ended() && job.member.is_none()).count();
+        let series = self.ledger.wanted.series.values().filter(|series| !series.is_over());
+        if jobs + series.map(|series| series.members.len().min(PLACES_PER_SERIES)).sum::<usize>() < PLACES {
+            return Ok(());
+        }
+        Err(Refusal::Storage(format!(
+            "the queue is full: it has {PLACES} places, of which a batch takes {PLACES_PER_SERIES} at most. Wait, cancel \
+             some jobs, or put the rest in one batch, with `freewheel series`"
+        )))
     }
 
     /// The jobs that could start. One that is not yet acknowledged may, once any guess that it was sent is stored.

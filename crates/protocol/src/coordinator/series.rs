@@ -39,7 +39,9 @@ impl Coordinator {
                 return Err(Refusal::Conflict(format!("{} has just been begun by somebody else", spec.name)));
             }
             Some(former) if !former.is_over() => return Ok(None),
-            _ if let Err(refusal) = self.ledger.check_room_in_store() => return Err(refusal),
+            _ if let Err(refusal) = self.ledger.check_room_in_store().and_then(|()| self.check_room_in_queue()) => {
+                return Err(refusal);
+            }
             // Its extracts are numbered as the new members' would be.
             Some(former)
                 if !self

@@ -137,6 +137,12 @@ impl World {
         self.schedule(measured_after, node, self.life(node), Happening::Input(Input::Speed(slowdown.recip())));
     }
 
+    /// As its driver would, until it is next started.
+    #[cfg(test)]
+    pub fn tell(&mut self, node: Node, input: Input) {
+        self.schedule(Duration::ZERO, node, self.life(node), Happening::Input(input));
+    }
+
     pub fn drain(&mut self, node: Node) {
         let now = self.now;
         self[node].process.iter_mut().for_each(|process| _ = process.draining_since.get_or_insert(now));

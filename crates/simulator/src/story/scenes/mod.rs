@@ -3,6 +3,7 @@
 mod audits;
 mod floor;
 mod identity;
+mod memory;
 mod newton;
 mod pauses;
 mod polishing;

@@ -1,0 +1,90 @@
+//! What the coordinator makes of workers that have been killed for a job's memory.
+
+use std::{rc::Rc, time::Duration};
+
+use freewheel_iteration::Method;
+use freewheel_protocol::{
+    Guess, Input, JobSpec, JobState, Lesson, Load, ModelId, Refusal, Request, Rhs, Room, Teacher, Workload,
+};
+
+use super::{order, play, problem, see_certified};
+use crate::{Breach, Client, Node, Order, Simulation, audit::HOPELESS, world::Death};
+
+const METHOD: Method = Method::GaussSeidel;
+
+/// They come back from their kills, and will take none of that work.
+fn teach(simulation: &Simulation, nodes: impl IntoIterator<Item = u16>, model: ModelId) {
+    let too_much = Load { mix: [Workload { model, method: Some(METHOD) }].into(), bytes: 1 };
+    let room = Room { lessons: vec![Lesson::new(too_much, Teacher::Kills, 14_000_000)], ..Room::default() };
+    nodes.into_iter().for_each(|node| simulation.world().tell(Node(node), Input::Room(room.clone())));
+}
+
+async fn load(simulation: &Simulation, client: &Client, name: &str) -> Result<(ModelId, Rc<Order>), Breach> {
+    let mut order = order("large", &problem(simulation, name, 4));
+    order.options.method = Some(METHOD);
+    Ok((client.load(&order.problem).await?, Rc::new(order)))
+}
+
+/// Two machines of one worker each go down, and leave a third that has two. So nothing can be stored twice.
+async fn leave_one_machine(simulation: &Simulation) {
+    simulation.world().add_machine(0, 2, 1.0);
+    simulation.sleep(Duration::from_secs(3)).await;
+    (0..2).for_each(|node| simulation.world().crash(Node(node), Death::Killed));
+    simulation.sleep(Duration::from_secs(5)).await;
+}
+
+fn submission(model: ModelId, order: &Order) -> Request {
+    let (key, options) = (order.key.clone(), order.options);
+    Request::Submit(JobSpec { key, model, rhs: Rhs::Model, guess: Guess::Zero, options, member: None, replaces: None })
+}
+
+#[test]
+fn a_job_that_cannot_be_stored_for_its_kills_is_refused_for_memory_also_when_it_is_repeated() {
+    for is_repeated in [false, true] {
+        play(0..2, &[2], async move |simulation, client, _| {
+            let (model, order) = load(simulation, client, "cube:side=4,seed=1").await?;
+            leave_one_machine(simulation).await;
+            if is_repeated {
+                let answer = simulation.world().call(Node(2), submission(model, &order), Duration::from_secs(1));
+                assert!(matches!(answer.await, Ok(Err(Refusal::Unavailable))));
+            }
+            teach(simulation, 2..4, model);
+            simulation.sleep(Duration::from_secs(1)).await;
+            let answer = client.ask(submission(model, &order)).await?;
+            assert!(matches!(answer, Err(Refusal::TooLarge(_))), "{answer:?}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_job_that_has_had_half_of_a_site_killed_is_left_to_the_others_while_they_can_store_it() {
+    play(0..2, &[4], async |simulation, client, _| {
+        let (model, order) = load(simulation, client, "cube:side=4,seed=1").await?;
+        teach(simulation, 0..2, model);
+        simulation.sleep(Duration::from_secs(1)).await;
+        see_certified(client, client.submit(model, &order).await?).await.map(drop)
+    });
+}
+
+/// No coordinator lives long enough to run out of patience.
+#[test]
+fn a_job_that_has_had_a_whole_site_killed_is_ended_although_the_kills_go_on() {
+    play(0..2, &[2], async |simulation, client, _| {
+        let (model, mut order) = load(simulation, client, "basin:side=12,seed=1").await?;
+        Rc::make_mut(&mut order).options.tolerance.relative = HOPELESS;
+        let job = client.submit(model, &order).await?;
+        for _ in 0..3 {
+            for node in (0..2).map(Node) {
+                simulation.world().crash(node, Death::Killed);
+                simulation.world().start(node);
+            }
+            teach(simulation, 0..2, model);
+            simulation.sleep(Duration::from_secs(8)).await;
+        }
+        let job = client.watch(&job).await?.unwrap_or(job);
+        assert_eq!(job.state, JobState::NotCertified);
+        assert!(job.message.as_ref().is_some_and(|why| why.contains("killed again and again")), "{:?}", job.message);
+        Ok(())
+    });
+}

@@ -1,0 +1,16 @@
+# N53 A long queue stopped every coordinator
+
+Status: fixed
+
+Tests: `tests/test_space_in_etcd.py::test_with_the_queue_full_a_coordinator_takes_office_and_the_work_goes_on`
+
+**How it showed.** With 1,500 jobs queued on one model, two submissions in three timed out, and the coordinator lost its office again and again. After a restart of all workers, a small job of high priority had no answer either.
+No fault is needed, and a hundred batches queue as many.
+
+**Cause.** At every step the coordinator searched the whole queue once for each job in it (`coordinator/queue.rs`). And nothing but etcd's quota limited the queue.
+
+**Fix.** Jobs that differ only in age wait in one line, and only the head of each line is weighed. The queue has 5,000 places, of which a running batch or simulation takes up to 16. Beyond that, new work is refused with the reason.
+
+**Cost.** The limit is new. A step still takes time in proportion to the queue.
+
+**Attempt to break it.** Nobody but its author has tried yet.
