@@ -68,6 +68,34 @@ def test_workers_does_not_say_that_every_copy_is_in_place_while_a_block_has_none
             time.sleep(0.3)
 
 
+def test_every_copy_is_in_place_again_once_all_that_the_doctor_calls_lost_is_mended(tmp_path):
+    with LocalCluster(tmp_path, "--sites=2", "--workers=4") as cluster:
+
+        def load():
+            cluster.run("load", "basin:side=24", "--blocks", 8).json()
+
+        def short():
+            return sum(site["short_of_copies"] for site in cluster.run("workers").json()["sites"])
+
+        def lost():
+            return {loss["job"] for loss in cluster.ask("GET", "/v1/losses") if loss["for_good"]}
+
+        load()
+        job = cluster.run("submit", "basin", "--wait", "--max-error", 1e-3).json()["id"]
+        for worker in ("worker2", "worker3"):
+            cluster.kill(worker)
+        for worker in ("worker2", "worker3"):
+            shutil.rmtree(cluster.folder / worker / "data")
+        cluster.run("cluster", "up").json()
+        wait_until(lambda: lost() == {None, job}, "the model and the result to be called lost")
+        load()
+        wait_until(lambda: lost() == {job}, "the model to be whole")
+        assert short()
+        cluster.run("delete", "--job", job).json()
+        wait_until(lambda: not short(), "every copy to be in place")
+        assert not lost()
+
+
 def test_a_worker_that_is_drained_and_forgotten_leaves_the_metrics(tmp_path):
     with LocalCluster(tmp_path, "--sites=1", "--workers=4") as cluster:
         view = cluster.run("workers").json()

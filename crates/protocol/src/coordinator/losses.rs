@@ -2,12 +2,15 @@
 //!
 //! The record of a job that has ended never changes, so what has become of its result since is told apart from it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use freewheel_model::{BlockId, Layout};
 
 use super::{Coordinator, sites::Sites};
-use crate::{DatasetId, Loss};
+use crate::{DatasetId, JobId, Loss, ModelId, SiteView};
 
 /// An absent site has blocks of every result. The oldest of those are left out once so many blocks have been named.
 const MOST_BLOCKS: usize = 1 << 18;
@@ -31,13 +34,30 @@ impl Coordinator {
             }
         };
         catalog.models.values().for_each(|it| note(it.id, None, &[it.rows.id, it.rhs.id]));
-        let archived = catalog.archive.jobs().filter_map(|it| Some((it.model, it.id, it.result?)));
-        let recent = catalog.jobs.values().filter_map(|it| Some((it.model, it.id, it.result?.id)));
-        for (model, job, result) in Vec::from_iter(archived.chain(recent)).into_iter().rev() {
+        for (model, job, result) in Vec::from_iter(self.results()).into_iter().rev() {
             note(model, Some(job), &[result]);
         }
         losses.sort_by_key(|loss| loss.job);
         losses
+    }
+
+    /// What is lost for good keeps its site short of copies only if an operator is told of it, and so can mend it: as a
+    /// loss, or by a job that pauses. Nothing would ever end the alarm for a witness, or for an ended job's other vectors.
+    pub(super) fn site_views(&self, sites: &Sites) -> Vec<SiteView> {
+        let missed = LazyCell::new(|| {
+            let catalog = &self.ledger.agreed;
+            let models = catalog.models.values().flat_map(|it| [it.rows, it.rhs]);
+            let needs = catalog.jobs.values().filter(|job| !job.state.has_ended()).flat_map(|job| job.datasets());
+            BTreeSet::from_iter(models.chain(needs).map(|it| it.id).chain(self.results().map(|(.., result)| result)))
+        });
+        sites.views(|dataset| missed.contains(&dataset))
+    }
+
+    /// The oldest first.
+    fn results(&self) -> impl Iterator<Item = (ModelId, JobId, DatasetId)> {
+        let catalog = &self.ledger.agreed;
+        let archived = catalog.archive.jobs().filter_map(|it| Some((it.model, it.id, it.result?)));
+        archived.chain(catalog.jobs.values().filter_map(|it| Some((it.model, it.id, it.result?.id))))
     }
 }
 

@@ -132,7 +132,11 @@ impl Coordinator {
                 let mut running = self.running_by_claim(sites);
                 running.sort_by_key(|(claim, id)| std::cmp::Reverse((*claim, self.runs[id].layout.active())));
                 let activities = running.iter().map(|(_, id)| self.runs[id].activity(now)).collect();
-                Ok(Some(Reply::Cluster(ClusterView { coordinator: self.me, sites: sites.views(), activities })))
+                Ok(Some(Reply::Cluster(ClusterView {
+                    coordinator: self.me,
+                    sites: self.site_views(sites),
+                    activities,
+                })))
             }
             Request::Losses { enrolled_sites } => {
                 Ok(Some(Reply::Losses(self.losses(sites, enrolled_sites.as_deref()))))

@@ -8,7 +8,7 @@ use crate::{
     Culprit, DatasetId, JobId, Manifest, Refusal, RunId, SiteView, SnapshotNumber, Time, WorkerId,
     defect::Defects,
     name_blocks,
-    notice::{Progress, RunOrder, SiteState, Tallied},
+    notice::{Progress, RunOrder, SiteState, Storage, Tallied},
     post::Post,
     worker::Directory,
 };
@@ -201,11 +201,14 @@ impl Sites {
         layout.sites.iter().any(|site| self.0.get(site).is_some_and(|site| site.is_stuck))
     }
 
-    pub fn views(&self) -> Vec<SiteView> {
+    /// A block that is lost for good counts as short of copies only while it `is_missed`.
+    pub fn views(&self, is_missed: impl Fn(DatasetId) -> bool) -> Vec<SiteView> {
         let view = |(name, site): (&String, &Site)| {
             let state = site.state.clone().unwrap_or_default();
             let SiteState { workers, machines, speed, .. } = *state;
-            let without_a_copy: usize = state.storage.missing.values().map(Vec::len).sum();
+            let Storage { missing, lost, .. } = &state.storage;
+            let missing = missing.iter().flat_map(|(&dataset, blocks)| blocks.iter().map(move |&it| (dataset, it)));
+            let without_a_copy = missing.filter(|blob| !lost.contains(blob) || is_missed(blob.0)).count();
             let short_of_copies = state.storage.short_of_copies.saturating_add(without_a_copy as u32);
             let (lead, reachable) = (site.lead, site.reachable);
             let limit = |bytes: u64| Some(bytes).filter(|&bytes| bytes < u64::MAX / 2);
