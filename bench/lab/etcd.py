@@ -57,23 +57,32 @@ class Etcd:
         count = {"key": first, "range_end": last, "count_only": True}
         manifests = wait_until(lambda: self._ask(member, "kv/range", **count), "etcd to count its manifests")
         status = wait_until(lambda: self._ask(member, "maintenance/status"), "etcd's status")
+
+        def oldest_revision():
+            """Any other refusal, such as for a change of leader, says nothing of the history."""
+            code, answer = self._exchange(member, "kv/range", key="AA==", revision=2)
+            return "kept" if code == 200 else b"has been compacted" in answer and "compacted"
+
         return {
             "etcd_mb": round(int(status["dbSize"]) / 1e6, 1),
             "manifests_in_etcd": int(manifests.get("count", 0)),
             "revision": int(status["header"]["revision"]),
-            "has_compacted": self._ask(member, "kv/range", key="AA==", revision=2) is None,
+            "has_compacted": wait_until(oldest_revision, "etcd to tell of its history") == "compacted",
         }
 
     def _running(self):
         return [member for member in self.members if member.alive and not member.paused]
 
     def _ask(self, member, path, **body):
+        status, answer = self._exchange(member, path, **body)
+        return json.loads(answer) if status == 200 else None
+
+    def _exchange(self, member, path, **body):
         try:
             url = f"{client_url(member)}/v3/{path}"
-            status, answer = exchange(member, "POST", url, self._credentials, body, identity="etcd", timeout=3)
+            return exchange(member, "POST", url, self._credentials, body, identity="etcd", timeout=3)
         except OSError:
-            return None
-        return json.loads(answer) if status == 200 else None
+            return None, b""
 
     def command(self, member):
         """Also writes the cluster file that it reads. Workers are told their places by hand, so it lists none."""
