@@ -41,6 +41,7 @@ def _destroy_a_machine_at_each_site(stage, seat, chance):
     while not all(stage.is_whole(site) for site in range(SITES)):
         if time.monotonic() > deadline:
             return stage.record.note("unrepaired", seconds=CALM_SECONDS / 2, cluster=stage.census["sites"])
+        stage.count_losses()
         seat.run("workers")
         time.sleep(0.2)
     victims = [chance.choice(stage.site(site)) for site in range(SITES)]

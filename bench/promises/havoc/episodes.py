@@ -93,7 +93,8 @@ def hide_every_copy(stage, crowd, chance):
 
 def destroy_every_copy(stage, crowd, chance):
     """A site's workers all come back empty for good, and the users load and submit the same data again."""
-    _take_every_copy(stage, crowd, chance.randrange(SITES))
+    _take_every_copy(stage, crowd, site := chance.randrange(SITES))
+    stage.destroyed = site
     stage.record.note("destroyed")
     history, seat, give_up = History.of(stage.record.folder), crowd.seats[0], _after(PATIENCE_SECONDS)
     models = [model for name, model in history.models.items() if not history.calls_of("delete", model=name)]

@@ -1,12 +1,15 @@
 """The cluster as the faults see it: who has which role, what the clients have just heard, and what may be lost."""
 
+import json
 import threading
 import time
+from contextlib import suppress
 
 from lab import SITES
 
 CUES = ("any time", "load", "acknowledged", "set-up", "report", "converged")
 CUE_SECONDS = 1.5
+LOSSES_SECONDS = 2
 REPAIR_SECONDS = 5
 """The guarantees allow "a few seconds, plus the time to copy" between two losses at one site."""
 
@@ -19,6 +22,8 @@ class Stage:
         self._calls, self._cued = {}, set()
         self._counts, self._changed = dict.fromkeys(CUES, 0), threading.Condition()
         self._busy, self._whole_from = set(), dict.fromkeys(range(SITES), 0)
+        self.destroyed, self._lost_for_good = None, 0
+        """The site that has lost every copy, and how many blobs of its models and results it has since called lost."""
         record.listeners.append(self._overhear)
 
     def _overhear(self, line):
@@ -95,10 +100,20 @@ class Stage:
         """Whether the site has lost nothing, or has since had time to repair and says that it has."""
         if self._whole_from[site] and self._census_asked > self._whole_from[site]:
             for view in self.census["sites"]:
-                if view["name"] == f"site{site}" and view["reachable"] and not view["short_of_copies"]:
+                beyond_repair = self._lost_for_good if site == self.destroyed else 0
+                if view["name"] == f"site{site}" and view["reachable"] and view["short_of_copies"] == beyond_repair:
                     if view["machines"] == len(self.site(site)) and not self._busy.intersection(self.site(site)):
                         self._whole_from[site] = 0
         return not self._whole_from[site]
+
+    def count_losses(self):
+        """A site counts what is lost for good as short of copies too. A model has two blobs for each block."""
+        if self.destroyed is not None:
+            self._lost_for_good = 0
+            with suppress(OSError):
+                status, body = self.cluster.client.request("GET", "/v1/losses", timeout=LOSSES_SECONDS)
+                losses = [loss for loss in json.loads(body) if loss["for_good"]] if status == 200 else []
+                self._lost_for_good = sum(len(loss["blocks"]) * (1 if loss["job"] else 2) for loss in losses)
 
     def kill(self, *machines):
         self.note_crashes(machines)

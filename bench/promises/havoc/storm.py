@@ -129,6 +129,7 @@ def storm(stage, seed, seconds, roles=ROLES, network=True):
 
     with ThreadPoolExecutor(FAULTS_AT_ONCE) as threads:
         while time.monotonic() < deadline:
+            stage.count_losses()
             # Most gusts wait for jobs to flow again, since faults on a cluster that is already down show little.
             if chance.random() < 0.7:
                 stage.wait_for("report", LULL_SECONDS)
