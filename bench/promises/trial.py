@@ -38,6 +38,8 @@ def run(folder, seed, seconds, largest_side, workload):
 
 def _destroy_a_machine_at_each_site(stage, seat, chance):
     deadline = time.monotonic() + CALM_SECONDS / 2
+    if stage.destroyed is not None:
+        stage.start_repair(stage.destroyed)
     while not all(stage.is_whole(site) for site in range(SITES)):
         if time.monotonic() > deadline:
             return stage.record.note("unrepaired", seconds=CALM_SECONDS / 2, cluster=stage.census["sites"])
