@@ -148,22 +148,47 @@ def test_the_last_resort_leaves_an_island_at_its_initial_head_too(tmp_path, bloc
     assert west == pytest.approx(20, abs=1e-3) and east == pytest.approx(14, abs=0.5)
 
 
-def water_tables_by_the_last_resort(folder):
-    store = write(with_islands(True), folder / "m.zarr", encoding={"k": {}})
-    return islands_of(freewheel.solve(store, method="gauss-seidel", blocks=1).x)
+def water_tables(folder, west=20.0, east=14.0, more=None, **options):
+    model = with_islands(True).assign(more or {})
+    store = write(model.assign(initial_head=xr.where(model.x < 600, west, east)), folder / "m.zarr", encoding={"k": {}})
+    return islands_of(freewheel.solve(store, **options).x)
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
-@pytest.mark.xfail(raises=Breach, reason="N4: gauss-seidel takes no pin in a nonlinear model")
-def test_so_it_does_one_with_a_water_table(tmp_path):
-    _, east, _ = water_tables_by_the_last_resort(tmp_path)
-    with promised():
-        assert east.max() == pytest.approx(14, abs=0.5)
+@pytest.mark.parametrize(("blocks", "level"), [(1, 14.0), (4, -2.0)])
+def test_so_it_does_one_with_a_water_table(tmp_path, blocks, level):
+    west, east, _ = water_tables(tmp_path, east=level, method="gauss-seidel", blocks=blocks)
+    assert west == pytest.approx(20, abs=0.05) and east == pytest.approx(level, abs=0.5)
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
-@pytest.mark.xfail(raises=Breach, reason="N42: gauss-seidel dries cells on its way down")
-def test_the_last_resort_leaves_no_cell_dry_that_water_stands_around(tmp_path):
-    west, _, _ = water_tables_by_the_last_resort(tmp_path)
+def test_it_leaves_an_island_dry_that_begins_so(tmp_path):
+    west, _, _ = water_tables(tmp_path, west=-50.0, method="gauss-seidel", blocks=1)
+    assert west == pytest.approx(-5, abs=0.1)
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+def test_an_island_that_is_too_low_to_feed_its_well_is_not_certified_in_the_clouds(tmp_path):
+    with pytest.raises(freewheel.NotCertified):
+        water_tables(tmp_path, east=-4.99, method="gauss-seidel", blocks=1, time_limit_s=3)
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+def test_it_lets_an_island_that_a_later_night_overdraws_run_dry_and_holds_the_other(connected, tmp_path):
+    first = with_islands(True).assign(upstream_weighting=True)
+    model = connected.load("nights", write(first, tmp_path / "1.zarr", encoding={"k": {}}), blocks=1)
+    second = write(first.assign(well_rate=("well", [1.0, -2])), tmp_path / "2.zarr", encoding={"k": {}})
+    for stresses, level in (second, -5), (None, 14):
+        job = connected.watch(connected.submit(model, stresses=stresses, method="gauss-seidel"))
+        west, east, _ = islands_of(connected.fetch(job))
+        assert west == pytest.approx(20, abs=0.05) and east[9, 7, 1] == pytest.approx(level, abs=0.5)
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.xfail(raises=Breach, reason="N4: a group that only a drain holds has no pin", strict=False)
+def test_a_group_that_only_a_drain_holds_falls_no_further_than_the_drain(tmp_path):
+    model = with_islands(True)
+    drain = xr.where((model.x == 200) & (model.y == 1200) & (model.layer == 1), 18.0, np.nan)
+    west, _, _ = water_tables(tmp_path, more=dict(drain_elevation=drain, drain_conductance=40.0), blocks=1)
     with promised():
-        assert np.ptp(west) < 0.05
+        assert west == pytest.approx(18, abs=0.05)

@@ -145,6 +145,22 @@ def test_the_last_resort_solves_a_valley_in_several_blocks(tmp_path, demand):
     assert demand > 1 or abs(one - several).max() < 1e-3
 
 
+@pytest.mark.parametrize("is_confined", [False, True], ids=["under a dry layer", "in thin confined rock"])
+def test_the_last_resort_dries_no_cell_on_its_way_down(tmp_path, is_confined):
+    Valley(21, demand=0.9).in_two_layers(is_confined).to_zarr(store := tmp_path / "valley.zarr", consolidated=False)
+    wet, found = (solve(store, "--method", it, "--blocks", 1)[1] for it in ("grid-tiers", "gauss-seidel"))
+    assert abs(found - wet).max() < 1e-2
+
+
+def test_cells_side_by_side_over_a_field_of_wells_are_not_left_dry(tmp_path):
+    valley = Valley(12, demand=0.63)
+    rows, columns = (np.minimum(it, SIDE - 2) for it in valley.wells)
+    valley.wells, valley.rates = (np.tile(rows, 2), np.append(columns, columns + 1)), np.tile(valley.rates, 2)
+    valley.in_two_layers(is_confined=True).to_zarr(store := tmp_path / "valley.zarr", consolidated=False)
+    wet, found = (solve(store, "--method", it, "--blocks", 1)[1] for it in ("grid-tiers", "nonlinear-tiers"))
+    assert abs(found - wet).max() < 1e-2
+
+
 def never_stands_still(store, blocks):
     job, _ = solve(store, "--method", "nonlinear-tiers", "--blocks", blocks, "--workers", 2, "--time-limit", 40)
     return not any("stood still" in event["text"] for event in job["events"])

@@ -37,7 +37,7 @@ impl<'a> Rows<'a> {
                 let equation @ Equation { nonlinear, .. } = equations.at(row);
                 sums.include(self.any(row, equation, &mut near));
                 let higher = nonlinear.map(|(kind, it)| kind.higher_root(it, self.rhs[row], &mut near));
-                sums.higher_root = sums.higher_root.max(higher.unwrap_or_default());
+                sums.higher_root = sums.higher_root.join(higher.unwrap_or_default());
             }
         }
         sums

@@ -99,7 +99,7 @@ impl Sums {
         self.total.rounding += other.total.rounding;
         lower(&mut self.least_value, other.least_value);
         raise(&mut self.greatest_value, other.greatest_value);
-        self.higher_root = self.higher_root.max(other.higher_root);
+        self.higher_root = self.higher_root.join(other.higher_root);
     }
 
     #[inline]

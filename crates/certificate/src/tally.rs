@@ -90,7 +90,8 @@ impl Tally {
 
     /// Whether some row might also balance higher up, as a dry cell may.
     pub fn higher_root(&self) -> HigherRoot {
-        self.sums.higher_root
+        // A pit with no water near any rim is only a well under a dry layer.
+        if self.sums.higher_root == HigherRoot::InAPit { HigherRoot::Absent } else { self.sums.higher_root }
     }
 
     /// How dominant the whole matrix is, if every block was [`Weighed`].

@@ -20,6 +20,8 @@ pub(crate) const REVISION: Channel = Channel::Start(6);
 pub(crate) const DOUBTS: Channel = Channel::Start(7);
 pub(crate) const OVERLAP_WANTED: Channel = Channel::Start(8);
 pub(crate) const OVERLAP: Channel = Channel::Start(9);
+/// All that a block knows of the budgets of the islands that it shares with a neighbour.
+pub(crate) const BUDGETS: Channel = Channel::Start(10);
 
 /// A time step's right-hand side, on a neighbour's overlap.
 pub(crate) const RHS: Channel = Channel::Start(14);

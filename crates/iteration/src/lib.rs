@@ -8,6 +8,7 @@ mod channels;
 mod deferred;
 mod guess;
 pub mod hierarchy;
+mod islands;
 mod krylov;
 mod lockstep;
 mod method;

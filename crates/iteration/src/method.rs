@@ -189,11 +189,9 @@ impl Method {
     }
 
     /// Whether its blocks solve the scaled and pinned system, if there is a remedy. Gauss-Seidel does the same in any units,
-    /// and the last resort should rest on no guesswork. But a layered model's islands are known for sure, and have levels to keep.
-    /// Only a nonlinear one's go unpinned, since a pin would feed the wells of a water table that has to fall.
+    /// and the last resort should rest on no guesswork. It keeps the levels of a layered model's islands in a way of its own.
     pub fn takes_remedy(self, layout: &Layout) -> bool {
-        let is_linear_and_layered = layout.origin.is_some() && layout.nonlinear.is_none();
-        (self != Method::GaussSeidel || is_linear_and_layered) && !self.linearises(layout)
+        self != Method::GaussSeidel && !self.linearises(layout)
     }
 
     fn is_tiered(self) -> bool {

@@ -24,6 +24,8 @@ pub(crate) struct Chances {
     pub has_failed: bool,
     /// Fences round a rough centre have stood too far apart.
     pub needs_finest_centre: bool,
+    /// Some vector left an island's budget open, so the steps that came after it may have moved that island's level.
+    pub may_have_drifted: bool,
     /// The last method may diverge once, since nothing follows it.
     is_reprieved: bool,
     /// The residual norm of the vector from which a stalled method last started again.
@@ -38,7 +40,7 @@ pub(crate) struct Chances {
 impl Chances {
     /// For another attempt by the same method.
     pub fn renew(&mut self) {
-        *self = Self { has_failed: self.has_failed, ..Self::default() };
+        *self = Self { has_failed: self.has_failed, may_have_drifted: self.may_have_drifted, ..Self::default() };
     }
 
     pub fn handle_run(&mut self) {
@@ -107,6 +109,11 @@ impl<V: Copy + PartialEq> Strategy<V> {
     }
 
     pub(crate) fn change_method(&mut self, method: Method, set_up_anew: bool) -> Next {
+        // The last resort holds each island where its run begins.
+        let is_last_resort = method == Method::GaussSeidel && self.stage.method != method;
+        if is_last_resort && self.chances.may_have_drifted && self.stage.aim.is_solution() {
+            self.findings.checkpoint = None;
+        }
         self.begin(Stage { method, polishes: None, ..self.stage }, set_up_anew)
     }
 

@@ -22,7 +22,21 @@ pub(crate) fn first_values(patch: &Patch, start: &Start) -> Vec<f64> {
     }
     let mut equations = patch.equations();
     let unguessed = |point| equations.at(point).nonlinear.map_or(0.0, |(kind, row)| kind.start(row));
-    let mut values = Vec::from_iter((0..patch.own_rows()).map(unguessed));
+    at_their_levels(patch, (0..patch.own_rows()).map(unguessed).collect())
+}
+
+/// The same, but such that no row starts under another and drags it down.
+pub(crate) fn flooded_values(patch: &Patch, start: &Start) -> Vec<f64> {
+    let values = first_values(patch, start);
+    if start.guess.is_some() {
+        return values;
+    }
+    let level = values.iter().copied().fold(f64::NEG_INFINITY, f64::max);
+    let flooded = |point| patch.nonlinear_row(point).map_or(level, |(kind, row)| kind.start_under(row, level));
+    at_their_levels(patch, (0..patch.own_rows()).map(flooded).collect())
+}
+
+fn at_their_levels(patch: &Patch, mut values: Vec<f64>) -> Vec<f64> {
     let levels = patch.remedy.iter().flat_map(Remedy::levels);
     levels.filter(|&(pin, _)| pin < patch.own_rows()).for_each(|(pin, level)| values[pin] = level);
     values

@@ -23,8 +23,9 @@ use small_world::SmallWorld;
 
 use crate::{
     Channel, Payload, Readiness, Start, Step, Unit, Update,
-    channels::{ANSWER, DOUBTS, GUESS, OVERLAP, OVERLAP_WANTED, QUESTION},
+    channels::{ANSWER, BUDGETS, DOUBTS, GUESS, OVERLAP, OVERLAP_WANTED, QUESTION},
     guess::{guess_for, is_guess, take_guess},
+    islands::{Census, Pins},
     nonlinear::{self, Continuation, Settling, disputes::Disputes, frozen_slopes},
     patches::{neighbour_index, rows_of},
 };
@@ -67,6 +68,8 @@ struct Run {
     x: Vec<f64>,
     peers: Vec<Peer>,
     has_scaled: bool,
+    /// It has told its neighbours where it starts.
+    has_started: bool,
     has_published: bool,
     sweeps_on_this_ring: u32,
     sweeps_to_settle: u32,
@@ -74,6 +77,8 @@ struct Run {
     last_squared: f64,
     continuation: Continuation,
     disputes: Disputes,
+    census: Census,
+    pins: Pins,
 }
 
 /// What a neighbour has said.
@@ -95,16 +100,43 @@ impl PlainBlock {
         Self { scale: Scale::new(layout, patch.block), ..Self::new(patch, Sweep::Multigrid) }
     }
 
-    fn open(&mut self, publish: &mut Vec<Update>) {
+    fn first_values(&self) -> Vec<f64> {
+        match self.sweep {
+            Sweep::Continuation => nonlinear::flooded_values(&self.patch, &self.run.start),
+            _ => nonlinear::first_values(&self.patch, &self.run.start),
+        }
+    }
+
+    fn open(&mut self) {
+        self.run.x = self.first_values();
         let Self { patch, run, small_world, scale, .. } = self;
         if self.sweep == Sweep::Multigrid && self.cycle.is_none() && small_world.is_none() {
             *small_world = SmallWorld::new(patch);
             scale.take_if(|_| small_world.is_none());
         }
         scale.iter_mut().zip(&run.start.rhs).for_each(|(scale, b)| scale.open(patch, b));
-        run.x = nonlinear::first_values(patch, &run.start);
         run.x.resize(if small_world.is_some() { patch.own_rows() } else { patch.ids.len() }, 0.0);
-        let guess = if self.sweep == Sweep::Continuation { Some(&run.x[..]) } else { run.start.guess.as_deref() };
+        if let (Sweep::GaussSeidel | Sweep::Continuation, Some(b)) = (self.sweep, &run.start.rhs) {
+            run.census.count(patch, b, &run.x);
+            run.pins = Pins::new(patch, self.sweep == Sweep::GaussSeidel);
+        }
+    }
+
+    /// Whether it starts from something better than zeros even with no guess. Zeros around a full aquifer would drain it, and
+    /// cells that dry may stay so. Around a part of an island they would lower its level.
+    fn has_a_start(&self) -> bool {
+        self.sweep == Sweep::Continuation || self.run.census.has_islands()
+    }
+
+    /// Tells the neighbours where it starts, as soon as it knows.
+    fn start(&mut self, publish: &mut Vec<Update>) {
+        let (has_a_start, Self { patch, run, .. }) = (self.has_a_start(), self);
+        if run.has_started || run.start.guess.is_none() && !run.census.bring_to_levels(patch, &mut run.x) {
+            return;
+        }
+        run.has_started = true;
+        run.continuation.handle_move();
+        let guess = if has_a_start { Some(&run.x[..]) } else { run.start.guess.as_deref() };
         for (i, neighbour) in patch.neighbours.iter().enumerate() {
             publish.push(Update::values(neighbour.block.into(), GUESS, guess_for(patch, i, guess)));
             if run.start.late {
@@ -137,10 +169,9 @@ impl PlainBlock {
 
     /// Whether a neighbour's values are missing, where zeros in their place would spoil what is already known.
     fn lacks_a_guess(&self) -> bool {
-        let Run { start, peers, .. } = &self.run;
-        // A kind's start counts as that: zeros around a full aquifer would drain it, and cells that dry may stay so.
-        (start.guess.is_some() || start.late || self.sweep == Sweep::Continuation)
-            && peers.iter().any(|peer| !peer.has_guessed)
+        let Run { start, peers, has_started, census, .. } = &self.run;
+        (start.guess.is_some() || start.late || self.has_a_start()) && peers.iter().any(|peer| !peer.has_guessed)
+            || census.has_islands() && !has_started
     }
 
     /// In a small world some neighbour always has news, and a sweep costs as much for one as for all. They cannot all be
@@ -163,22 +194,29 @@ impl PlainBlock {
         if self.lacks_a_guess() {
             let mut rows = self.patch.cursor();
             let interior = (0..own).filter(|&i| rows.row(i).0.iter().all(|&j| (j as usize) < own));
-            return gauss_seidel(&self.patch, &b, &mut self.run.x, interior);
+            return gauss_seidel(&self.patch, &b, &mut self.run.x, self.run.pins.free(interior));
         }
-        let x = &mut self.run.x;
+        let (x, pins) = (&mut self.run.x, &self.run.pins);
         if self.sweep == Sweep::Continuation {
-            return self.run.continuation.sweep(&self.patch, &b, x);
+            return self.run.continuation.sweep(&self.patch, &b, x, pins);
         } else if self.sweep == Sweep::FrozenSlopes {
             frozen_slopes::improve(&self.patch, &b, x);
         }
         if self.sweep != Sweep::Multigrid {
-            gauss_seidel(&self.patch, &b, x, (0..stored).rev());
-            let residual_squared = gauss_seidel(&self.patch, &b, x, 0..own);
-            gauss_seidel(&self.patch, &b, x, own..stored);
+            gauss_seidel(&self.patch, &b, x, pins.free((0..stored).rev()));
+            let residual_squared = gauss_seidel(&self.patch, &b, x, pins.free(0..own));
+            gauss_seidel(&self.patch, &b, x, pins.free(own..stored));
             return residual_squared;
         }
         let a = rows_of(&self.patch);
         self.cycle.get_or_insert_with(|| Cycle::new(a, self.patch.overlap())).improve(a, &b, x, own)
+    }
+
+    fn keep_levels(&mut self) {
+        let Run { x, census, pins, continuation, .. } = &mut self.run;
+        if pins.regulate(census, x) {
+            continuation.handle_move();
+        }
     }
 
     fn settle_disputes(&mut self, publish: &mut Vec<Update>) {
@@ -240,6 +278,9 @@ impl Unit for PlainBlock {
         if matches!(update.channel, DOUBTS | OVERLAP_WANTED | OVERLAP) {
             run.sweeps_on_this_ring = 0;
             return run.disputes.receive(patch, update);
+        } else if update.channel == BUDGETS {
+            run.sweeps_on_this_ring = 0;
+            return run.census.receive(update);
         }
         let Payload::Values(values) = update.payload else { return };
         if let (Some(scale), Channel::Share, Some(from)) = (&mut self.scale, update.channel, update.peer.block()) {
@@ -284,11 +325,20 @@ impl Unit for PlainBlock {
 
     fn step(&mut self, publish: &mut Vec<Update>) -> Step {
         if self.run.x.is_empty() {
-            self.open(publish);
+            self.open();
+            self.keep_levels();
         }
-        self.answer(publish);
+        self.run.census.pass_on(publish);
+        self.start(publish);
+        if self.run.has_started {
+            self.answer(publish);
+        }
         let residual_squared = self.relax();
+        self.keep_levels();
         self.run.sweeps_on_this_ring = self.run.sweeps_on_this_ring.saturating_add(1);
+        if !self.run.has_started {
+            return Step::Preparing;
+        }
         if self.run.sweeps_to_settle > 0 {
             let is_catching_up = residual_squared < CATCHING_UP * replace(&mut self.run.last_squared, residual_squared);
             self.run.sweeps_to_settle -= u32::from(!self.lacks_a_guess());
@@ -312,9 +362,8 @@ impl Unit for PlainBlock {
     }
 
     fn values(&mut self) -> Vec<f64> {
-        let own = self.patch.own_rows();
-        let known = self.run.x.get(..own).or(self.run.start.guess.as_deref());
-        self.unscaled(known.map_or_else(|| vec![0.0; own], <[f64]>::to_vec))
+        let known = self.run.x.get(..self.patch.own_rows());
+        self.unscaled(known.map_or_else(|| self.first_values(), <[f64]>::to_vec))
     }
 }
 

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, ops::Range};
 use serde::{Deserialize, Serialize};
 
 use super::{Balance, Flow};
-use crate::{ClosedPart, Grid, Stencil, Tile, inspection::Forest};
+use crate::{ClosedPart, Grid, Stencil, Tile, inspection::Forest, kind::groundwater::BALANCE};
 
 /// A connected group of free cells, none of which touches a boundary or stores water.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -40,9 +40,6 @@ pub struct IslandMark {
     pub seeds: Vec<[u32; 3]>,
     around: Tile,
 }
-
-/// Gains and losses balance if they differ by no more than this part of them, which is under the usual tolerance.
-const BALANCE: f64 = 1e-9;
 
 impl IslandMark {
     pub fn part(&self, grid: Grid) -> ClosedPart {

@@ -43,9 +43,21 @@ pub struct Row<'a> {
 pub enum HigherRoot {
     #[default]
     Absent,
+    /// The row is at the bottom of a steep pit. That is likely to fill, if any row is `Possible`: it may be on the rim.
+    InAPit,
     /// The row is where a lower root would be. It cannot rise alone, but might together with its neighbours.
     Possible,
     Likely,
+}
+
+impl HigherRoot {
+    /// What two sets of rows say together.
+    pub fn join(self, other: Self) -> Self {
+        match (self.min(other), self.max(other)) {
+            (Self::InAPit, Self::Possible) => Self::Likely,
+            (_, greater) => greater,
+        }
+    }
 }
 
 /// A kind of nonlinear equation `fᵢ(x) = bᵢ`.
@@ -124,6 +136,11 @@ pub trait Kind: Sync {
     /// The own unknown's value when there is no guess.
     fn start(&self, _row: Row) -> f64 {
         0.0
+    }
+
+    /// The same for the last resort, which solves single rows against their neighbours. `level` is the highest start in the block.
+    fn start_under(&self, row: Row, _level: f64) -> f64 {
+        self.start(row)
     }
 
     /// Where the own unknown should go, when slopes taken at `from` would send it `to`.

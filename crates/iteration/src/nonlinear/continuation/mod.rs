@@ -6,15 +6,22 @@
 //! which makes it shorter, but only in the rows that were to blame. Each step that is solved lowers the inertia, until
 //! the steps are Newton's own.
 //!
+//! Where a row has several roots the highest is wanted. So it comes down from above, no row falls further at once than its kind
+//! allows, and one that has fallen too far all the same is [lifted](lifting).
+//!
 //! A steady state that is unstable is never reached that way. So a block that has not settled now and then tries a
 //! *leap*: Newton's method with no inertia, under a line search. `journal/hard-aquifers.md` has what else was tried.
 
+mod lifting;
 mod settling;
 mod step;
 
 use freewheel_model::Patch;
+use lifting::Lifting;
 pub(crate) use settling::Settling;
 use step::{Size, Step};
+
+use crate::islands::Pins;
 
 /// Inertia is measured against a row's diagonal entry in `A`.
 const FIRST_INERTIA: f64 = 1e-3;
@@ -23,6 +30,8 @@ const LEAST_INERTIA: f64 = 1e-14;
 /// The inertia of a row that was to blame rises by this factor, and into this range.
 const SETBACK: f64 = 5.0;
 const AFTER_A_SETBACK: [f64; 2] = [1e-4, 1e3];
+/// A lifted row stays up for some steps, while the rows that it had dragged down recover.
+const WHEN_LIFTED: f64 = 1e2;
 /// A row is to blame if its residual stayed at this part of the worst.
 const BLAME: f64 = 0.1;
 /// A step is solved when this part of its residual is left, and a leap when this part is.
@@ -41,6 +50,7 @@ pub(crate) struct Continuation {
     inertia: Vec<f64>,
     attempt: Option<Attempt>,
     since_leap: u32,
+    lifting: Lifting,
 }
 
 /// A step or a leap that is under way. The block's own values change only once it has succeeded.
@@ -57,26 +67,35 @@ struct Attempt {
 
 impl Continuation {
     /// Improves the stored rows of `x`, and returns the squared norm of the residual that is left on the own ones.
-    pub fn sweep(&mut self, patch: &Patch, b: &[f64], x: &mut [f64]) -> f64 {
+    pub fn sweep(&mut self, patch: &Patch, b: &[f64], x: &mut [f64], pins: &Pins) -> f64 {
         self.inertia.resize(patch.stored_rows(), FIRST_INERTIA);
         for _ in 0..(ROWS_OF_A_SWEEP / patch.stored_rows()).clamp(1, STEP_ITERATIONS as usize) {
-            let mut attempt = self.attempt.take().unwrap_or_else(|| self.begin(patch, b, x));
+            let mut attempt = self.attempt.take().unwrap_or_else(|| self.begin(patch, b, x, pins));
             let inertia = if attempt.is_leap { &vec![LEAST_INERTIA; self.inertia.len()] } else { &self.inertia };
-            if attempt.iterate(patch, b, inertia) {
+            if attempt.iterate(patch, b, inertia, pins) {
                 x[..patch.stored_rows()].copy_from_slice(&attempt.trial[..patch.stored_rows()]);
                 self.handle_success(&attempt);
+                let free = pins.free(0..patch.stored_rows());
+                for (row, value) in self.lifting.choose(patch, b, x, free, attempt.first_residual) {
+                    (x[row], self.inertia[row]) = (value, WHEN_LIFTED);
+                }
             } else if attempt.iterations < attempt.most_iterations() {
                 self.attempt = Some(attempt);
             } else {
                 self.handle_failure(&attempt);
             }
         }
-        Step::new(patch, b, x, &self.inertia).size(x, patch.own_rows()).residual.powi(2)
+        Step::new(patch, b, x, &self.inertia, &Pins::default()).size(x, patch.own_rows()).residual.powi(2)
     }
 
-    fn begin(&mut self, patch: &Patch, b: &[f64], x: &[f64]) -> Attempt {
+    /// An attempt that is under way began from the old values, and would bring them back.
+    pub fn handle_move(&mut self) {
+        self.attempt = None;
+    }
+
+    fn begin(&mut self, patch: &Patch, b: &[f64], x: &[f64], pins: &Pins) -> Attempt {
         let (rows, is_leap) = (patch.stored_rows(), self.since_leap >= BETWEEN_LEAPS);
-        let first_residual = Step::new(patch, b, x, &self.inertia).size(x, rows).residual;
+        let first_residual = Step::new(patch, b, x, &self.inertia, pins).size(x, rows).residual;
         Attempt { is_leap, past: x.to_vec(), trial: x.to_vec(), first_residual, iterations: 0, unrest: vec![0.0; rows] }
     }
 
@@ -111,9 +130,9 @@ impl Attempt {
     }
 
     /// Makes one of Newton's iterations, and returns whether that has solved it.
-    fn iterate(&mut self, patch: &Patch, b: &[f64], inertia: &[f64]) -> bool {
+    fn iterate(&mut self, patch: &Patch, b: &[f64], inertia: &[f64], pins: &Pins) -> bool {
         let (rows, is_late) = (patch.stored_rows(), self.iterations + 2 >= STEP_ITERATIONS);
-        let (mut step, trial) = (Step::new(patch, b, &self.past, inertia), &mut self.trial);
+        let (mut step, trial) = (Step::new(patch, b, &self.past, inertia, pins), &mut self.trial);
         self.iterations += 1;
         if self.is_leap {
             step.search_along_newton(trial);
@@ -123,7 +142,7 @@ impl Attempt {
                 step.relax(trial);
             }
             let correction = step.newton(trial);
-            trial.iter_mut().zip(correction).for_each(|(value, correction)| *value += correction);
+            (0..rows).for_each(|row| trial[row] = step.restrain(row, trial[row], trial[row] + correction[row]));
             if is_late {
                 (0..rows).for_each(|row| self.unrest[row] += step.residual(row, trial).value().abs());
             }

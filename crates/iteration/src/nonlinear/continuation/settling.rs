@@ -42,7 +42,7 @@ impl Roots for Settling<'_> {
         let (are_in_doubt, mut inertia) = (self.doubts(), vec![FIRST_INERTIA; x.len()]);
         let wetted = were_in_doubt.into_iter().filter(|point| are_in_doubt.binary_search(point).is_err());
         wetted.for_each(|point| inertia[point as usize] = WHEN_WETTED);
-        // An attempt that is under way began from the old values, and would bring them back.
-        *self.continuation = Continuation { inertia, ..Continuation::default() };
+        (self.continuation.inertia, self.continuation.since_leap) = (inertia, 0);
+        self.continuation.handle_move();
     }
 }

@@ -3,6 +3,8 @@
 use freewheel_model::{Patch, kind::Rounded};
 use freewheel_numerics::{ConjugateResiduals, Csr, algebraic::Multigrid};
 
+use crate::islands::Pins;
+
 /// Newton's correction is solved for until its residual has shrunk this much, or for so many cycles.
 const LINEAR_SOLVE: (f64, usize) = (1e-4, 20);
 /// A row is solved when this part of its residual is left.
@@ -17,6 +19,8 @@ pub(super) struct Step<'a> {
     b: &'a [f64],
     past: &'a [f64],
     inertia: &'a [f64],
+    /// The rows that they hold have no equation, and do not move.
+    pins: &'a Pins,
     /// The unknown of each entry of the row at hand.
     near: Vec<f64>,
 }
@@ -28,11 +32,14 @@ pub(super) struct Size {
 }
 
 impl<'a> Step<'a> {
-    pub fn new(patch: &'a Patch, b: &'a [f64], past: &'a [f64], inertia: &'a [f64]) -> Self {
-        Self { patch, b, past, inertia, near: Vec::new() }
+    pub fn new(patch: &'a Patch, b: &'a [f64], past: &'a [f64], inertia: &'a [f64], pins: &'a Pins) -> Self {
+        Self { patch, b, past, inertia, pins, near: Vec::new() }
     }
 
     pub fn residual(&mut self, row: usize, x: &[f64]) -> Rounded {
+        if self.pins.holds(row) {
+            return Rounded::exact(0.0);
+        }
         let entries = self.gather(row, x);
         let value = match self.patch.nonlinear_row(row) {
             Some((kind, equation)) => kind.value(equation, &self.near),
@@ -52,7 +59,20 @@ impl<'a> Step<'a> {
     /// Nonlinear Gauss-Seidel, forwards and back.
     pub fn relax(&mut self, x: &mut [f64]) {
         let rows = 0..self.patch.stored_rows();
-        rows.clone().chain(rows.rev()).for_each(|row| self.solve_row(row, x));
+        for row in rows.clone().chain(rows.rev()) {
+            let from = x[row];
+            self.solve_row(row, x);
+            x[row] = self.restrain(row, from, x[row]);
+        }
+    }
+
+    /// Where a row goes that is sent `to`. Only a fall can take it past the root that is wanted.
+    pub fn restrain(&self, row: usize, from: f64, to: f64) -> f64 {
+        match self.patch.nonlinear_row(row) {
+            _ if self.pins.holds(row) => from,
+            Some((kind, equation)) if to < from => kind.restrain(equation, from, to),
+            _ => to,
+        }
     }
 
     /// Newton's correction to the stored rows.
@@ -65,8 +85,9 @@ impl<'a> Step<'a> {
         for row in 0..rows {
             self.differentiate(row, x, &mut derivatives);
             let entries = self.patch.row(row).0.iter().zip(&derivatives);
+            let is_coupled = |column| column == row || !(self.pins.holds(row) || self.pins.holds(column));
             entries
-                .filter(|&(&column, &it)| (column as usize) < rows && it != 0.0)
+                .filter(|&(&column, &it)| (column as usize) < rows && it != 0.0 && is_coupled(column as usize))
                 .for_each(|(&column, it)| jacobian.push(column, it / unit));
             jacobian.end_row();
         }
@@ -86,7 +107,7 @@ impl<'a> Step<'a> {
         let (rows, from) = (self.patch.stored_rows(), x.to_vec());
         let (correction, before) = (self.newton(x), self.size(x, rows).residual);
         for part in (0..=MOST_HALVINGS).map(|halvings| 0.5f64.powi(halvings)) {
-            (0..rows).for_each(|row| x[row] = from[row] + part * correction[row]);
+            (0..rows).for_each(|row| x[row] = self.restrain(row, from[row], from[row] + part * correction[row]));
             if self.size(x, rows).residual < before {
                 return;
             }

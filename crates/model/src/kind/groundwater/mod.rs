@@ -27,6 +27,8 @@ pub const LEAST_WET: f64 = 1e-6;
 const LEAST_WET_IF_SEALED: f64 = 1e-14;
 /// A well's rate falls from all to nothing over this lowest part of its cell.
 pub const NEARLY_DRY: f64 = 1e-3;
+/// An island's gains and losses balance if they differ by no more than this part of them, which is under the usual tolerance.
+pub const BALANCE: f64 = 1e-9;
 /// Slopes say little of a cell that is much wetter or drier, so a step changes a wet thickness by this factor at most.
 const STRIDE: f64 = 8.0;
 /// Picard's steps swing where the head drops by more across a face than the water is deep. So Newton's slope is added to
@@ -344,6 +346,11 @@ impl Kind for Groundwater {
             Term::Face { .. } | Term::Upstream { .. } | Term::Well { .. } | Term::Support { .. } => f64::NEG_INFINITY,
         };
         Term::all(row).map(level).filter(|level| level.is_finite()).reduce(f64::max).unwrap_or(0.0)
+    }
+
+    /// A full cell's head is the bottom of the cell above, which it would drain at once. So all are flooded to one level.
+    fn start_under(&self, row: Row, level: f64) -> f64 {
+        Term::all(row).find_map(Term::past_head).unwrap_or(level)
     }
 
     fn trial_for_higher_root(&self, row: Row, x: &[f64]) -> Option<f64> {

@@ -8,6 +8,9 @@ use super::{Beyond, Groundwater, HigherRoot, Kind, NEARLY_DRY, Row, Term, own_ex
 
 /// The inflow from a neighbour, `2 t T (T − t) / (t + T)`, is greatest at this ratio of the wet thicknesses `t` and `T`.
 const GREATEST_INFLOW: f64 = std::f64::consts::SQRT_2 - 1.0;
+/// The head rises by this part of a cell's thickness to some neighbour, at the bottom of a steep pit. Where wells had dried cells that
+/// could be wet, it was 0.3 or more. Under the province's dry land it is less, even at the largest wells that it can have.
+const STEEP_PIT: f64 = 0.15;
 
 /// For a dry cell under the standard formulation, about the head at which it would gain most from its neighbours.
 pub(super) fn trial_head(row: Row, x: &[f64]) -> Option<f64> {
@@ -34,19 +37,32 @@ fn is_in_a_pit(row: Row, x: &[f64]) -> bool {
     })
 }
 
+/// The same where the pit is several cells wide, so that its lowest cell has dry ones beside it. The sea makes no pit of a coast's cell.
+fn is_at_the_bottom_of_a_pit(row: Row, x: &[f64]) -> bool {
+    let (head, rises) = (x[row.own], || heads_beside(row, x).map(|beside| beside - x[row.own]));
+    own_extent(row).is_some_and(|own| {
+        head < own.bottom - NEARLY_DRY * own.thickness
+            && rises().all(|rise| rise >= 0.0)
+            && rises().any(|rise| rise > STEEP_PIT * own.thickness)
+            && Groundwater.outer_loss(row, x).value() <= 0.0
+    })
+}
+
 /// The trial holds the cells above and beneath where they are, though they would rise with this one. So in a model of several
 /// layers it loses to them all that it gains, and to fail it proves nothing.
 pub(super) fn higher_root(row: Row, rhs: f64, x: &mut [f64]) -> HigherRoot {
-    if !trial_head(row, x).is_some_and(|trial| trial > x[row.own]) {
-        return HigherRoot::Absent;
-    }
+    let Some(trial) = trial_head(row, x) else { return HigherRoot::Absent };
     // A time step is meant to start from its past.
     let is_steady = !Term::all(row).any(|term| matches!(term, Term::Store { .. }));
+    let pit = if is_steady && is_at_the_bottom_of_a_pit(row, x) { HigherRoot::InAPit } else { HigherRoot::Absent };
+    if !(trial > x[row.own]) {
+        return pit;
+    }
     let has_failed_well = is_steady && Term::all(row).any(|term| matches!(term, Term::Well { rate } if rate > 0.0));
     if has_failed_well || (is_steady && is_in_a_pit(row, x)) || Groundwater.under_higher_root(row, rhs, x).is_some() {
         HigherRoot::Likely
     } else if is_steady {
-        HigherRoot::Possible
+        HigherRoot::Possible.join(pit)
     } else {
         HigherRoot::Absent
     }

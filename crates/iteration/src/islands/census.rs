@@ -1,0 +1,142 @@
+//! The blocks that share an island tell each other its level, and its budget with every well at its full rate.
+//!
+//! An island that is overdrawn has no level to keep: it must fall until its wells fail. Whether it is depends on the night, and on
+//! cells in many blocks. So each passes on all that it has heard, until all have heard from all.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freewheel_model::{
+    BlockId, Patch,
+    kind::groundwater::{BALANCE, NEARLY_DRY, Term},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{labels, pinned_rows, terms};
+use crate::{Payload, Update, channels::BUDGETS};
+
+/// By the island's number, and the block that the part is in.
+type Parts = BTreeMap<u32, BTreeMap<BlockId, Part>>;
+
+#[derive(Default)]
+pub(crate) struct Census {
+    parts: Parts,
+    /// For each neighbour, the islands that lead into it.
+    shared: BTreeMap<BlockId, BTreeSet<u32>>,
+    /// The islands of which something is known that has not been passed on.
+    news: BTreeSet<u32>,
+    /// Those of which all is known.
+    wholes: BTreeMap<u32, Option<Level>>,
+}
+
+/// An island's cells in one block.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Part {
+    inflow: f64,
+    outflow: f64,
+    /// Where the pin starts, if it is here.
+    level: Option<f64>,
+    /// The thickest cell that may dry, or 0.
+    thickness: f64,
+    leads_to: BTreeSet<BlockId>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Level {
+    pub head: f64,
+    /// How far the pin may drift from it. Only a water table's flows change as it moves, so nothing else drifts far.
+    pub slack: f64,
+}
+
+impl Census {
+    /// Of the own rows, which start at `x`.
+    pub fn count(&mut self, patch: &Patch, b: &[f64], x: &[f64]) {
+        let (labels, mut parts) = (labels(patch), BTreeMap::<u32, Part>::new());
+        let neighbours = patch.neighbours.iter().filter(|_| !labels.is_empty());
+        let owners = BTreeMap::from_iter(neighbours.flat_map(|it| it.imports[0].iter().map(|&at| (at, it.block))));
+        for (point, &island) in labels.iter().enumerate().filter(|&(_, &island)| island > 0) {
+            let part = parts.entry(island).or_default();
+            part.leads_to.extend(patch.row(point).0.iter().filter_map(|column| owners.get(column)));
+            part.inflow += b[point].max(0.0);
+            part.outflow -= b[point].min(0.0);
+            for term in terms(patch, point) {
+                match term {
+                    Term::Well { rate } => part.outflow += rate,
+                    Term::Cell(cell) if cell.bottom.is_finite() => part.thickness = part.thickness.max(cell.thickness),
+                    _ => {}
+                }
+            }
+        }
+        for pin in pinned_rows(patch) {
+            if let Some(part) = labels.get(pin).and_then(|island| parts.get_mut(island)) {
+                part.level = Some(supported(patch, pin, x[pin]));
+            }
+        }
+        for (island, part) in parts {
+            part.leads_to.iter().for_each(|&block| _ = self.shared.entry(block).or_default().insert(island));
+            self.learn(island, [(patch.block, part)].into());
+        }
+    }
+
+    pub fn has_islands(&self) -> bool {
+        !self.parts.is_empty()
+    }
+
+    pub fn receive(&mut self, update: Update) {
+        let Payload::Bytes(message) = update.payload else { return };
+        let heard = postcard::from_bytes::<Parts>(&message).unwrap_or_default();
+        heard.into_iter().for_each(|(island, parts)| self.learn(island, parts));
+    }
+
+    pub fn pass_on(&mut self, publish: &mut Vec<Update>) {
+        let news = std::mem::take(&mut self.news);
+        for (&block, islands) in self.shared.iter().filter(|(_, islands)| !islands.is_disjoint(&news)) {
+            let parts = BTreeMap::from_iter(islands.iter().map(|island| (island, &self.parts[island])));
+            publish.push(Update { peer: block.into(), channel: BUDGETS, payload: Payload::encode(&parts) });
+        }
+    }
+
+    /// Sets the own cells of every island that has a level to that. Returns false, and does nothing, until all are known.
+    pub fn bring_to_levels(&self, patch: &Patch, x: &mut [f64]) -> bool {
+        let is_complete = self.wholes.len() == self.parts.len();
+        for (x, &island) in x.iter_mut().zip(labels(patch)).filter(|_| is_complete) {
+            *x = self.level(island).flatten().map_or(*x, |level| level.head);
+        }
+        is_complete
+    }
+
+    /// Once it is known, the level that the island is to keep, if any.
+    pub(super) fn level(&self, island: u32) -> Option<Option<Level>> {
+        self.wholes.get(&island).copied()
+    }
+
+    fn learn(&mut self, island: u32, heard: BTreeMap<BlockId, Part>) {
+        let parts = self.parts.entry(island).or_default();
+        if heard.keys().all(|block| parts.contains_key(block)) {
+            return;
+        }
+        parts.extend(heard);
+        self.news.insert(island);
+        if parts.values().flat_map(|part| &part.leads_to).all(|block| parts.contains_key(block)) {
+            let total = |flow: fn(&Part) -> f64| parts.values().map(flow).sum::<f64>();
+            let thickness = parts.values().map(|part| part.thickness).fold(0.0, f64::max);
+            let runs_dry = thickness > 0.0 && total(|it| it.outflow) > (1.0 + BALANCE) * total(|it| it.inflow);
+            let slack = if thickness > 0.0 { NEARLY_DRY * thickness } else { f64::INFINITY };
+            let head = parts.values().find_map(|part| part.level).filter(|_| !runs_dry);
+            self.wholes.insert(island, head.map(|head| Level { head, slack }));
+        }
+    }
+}
+
+/// The level, or that of the support under the pin if it is higher. Held under that, a dry cell would draw water from it for ever.
+fn supported(patch: &Patch, point: usize, level: f64) -> f64 {
+    let is_dry = terms(patch, point).any(|term| matches!(term, Term::Cell(extent) if level < extent.bottom));
+    let support = |term| if let Term::Support { level, .. } = term { Some(level) } else { None };
+    let mut others = patch.row(point).0.iter().map(|&other| other as usize).filter(|&other| other < patch.own_rows());
+    match terms(patch, point).find_map(support) {
+        Some(support) => level.max(support),
+        None => match others.find(|&other| is_dry && patch.ids[other] == patch.ids[point] + 1) {
+            Some(beneath) => supported(patch, beneath, level),
+            None => level,
+        },
+    }
+}
