@@ -2,7 +2,9 @@
 
 use freewheel_iteration::Method;
 
-use crate::{Checkpoint, Next, Stage, Strategy, hopeless, supervisor::Verdict, tailoring::Tailoring};
+use crate::{
+    Checkpoint, Next, Stage, Strategy, hopeless, inheritance::Inheritance, supervisor::Verdict, tailoring::Tailoring,
+};
 
 /// A method that stalls with a residual this far below `b` has met rounding, and can gain more on the error that is left.
 const REFINED_BELOW: f64 = 1e-4;
@@ -24,8 +26,7 @@ pub(crate) struct Chances {
     pub has_failed: bool,
     /// Fences round a rough centre have stood too far apart.
     pub needs_finest_centre: bool,
-    /// Some vector left an island's budget open, so the steps that came after it may have moved that island's level.
-    pub may_have_drifted: bool,
+    pub inheritance: Inheritance,
     /// The last method may diverge once, since nothing follows it.
     is_reprieved: bool,
     /// The residual norm of the vector from which a stalled method last started again.
@@ -40,7 +41,7 @@ pub(crate) struct Chances {
 impl Chances {
     /// For another attempt by the same method.
     pub fn renew(&mut self) {
-        *self = Self { has_failed: self.has_failed, may_have_drifted: self.may_have_drifted, ..Self::default() };
+        *self = Self { has_failed: self.has_failed, inheritance: self.inheritance, ..Self::default() };
     }
 
     pub fn handle_run(&mut self) {
@@ -104,15 +105,13 @@ impl<V: Copy + PartialEq> Strategy<V> {
             }
             Verdict::Rough => self.refine().unwrap_or_else(|| self.polish()),
             Verdict::Scratched(norm) => self.leave_polishing(norm),
-            Verdict::Hopeless(why) => self.condemn(|it| it.give_up(why)),
+            Verdict::Hopeless(why) => self.condemn(|it| it.disinherit().unwrap_or_else(|| it.give_up(why))),
         }
     }
 
     pub(crate) fn change_method(&mut self, method: Method, set_up_anew: bool) -> Next {
-        // The last resort holds each island where its run begins.
-        let is_last_resort = method == Method::GaussSeidel && self.stage.method != method;
-        if is_last_resort && self.chances.may_have_drifted && self.stage.aim.is_solution() {
-            self.findings.checkpoint = None;
+        if method == Method::GaussSeidel && self.stage.method != method {
+            self.hand_down_to_last_resort();
         }
         self.begin(Stage { method, polishes: None, ..self.stage }, set_up_anew)
     }
@@ -151,7 +150,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
     }
 
     fn step_down(&mut self, how: &str) -> Next {
-        if let Some(next) = self.return_to_tiers() {
+        if let Some(next) = self.return_to_tiers().or_else(|| self.disinherit()) {
             return next;
         }
         let method = self.stage.method;

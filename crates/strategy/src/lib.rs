@@ -10,6 +10,7 @@
 //! | Refinement and polishing | a method has reached the floor that rounding sets for it | `ladder` |
 //! | Newton's method | a linearised run has gained enough | `newton` |
 //! | Coming down from above | a run has ended at what may be the lower of several solutions | `descent` |
+//! | Starting the last resort afresh | the steps that failed before it may have spoilt an aquifer's vector | `inheritance` |
 //! | Bounds on the error | a witness or a fence is needed, or has been found | `witness`, `enclosing`, `tailoring` |
 //!
 //! It gives up when the ladder runs out, or when one snapshot shows that no method can succeed (`hopeless`, `diagnosis`).
@@ -27,6 +28,7 @@ mod diagnosis;
 mod enclosing;
 mod findings;
 mod hopeless;
+mod inheritance;
 mod ladder;
 mod newton;
 mod pace;

@@ -60,7 +60,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         let (residual, role) = (sighting.residual, self.role_of(sighting));
         let demands = self.demands(&residual);
         let verdict = self.supervise(&residual, &demands, self.fallback_norm(&residual));
-        self.chances.may_have_drifted |= self.layout.nonlinear.is_some() && residual.has_an_open_island();
+        self.chances.inheritance.may_have_drifted |= residual.has_an_open_island();
         if role == Role::LowerRoot {
             return self.descend(sighting.higher_root);
         }

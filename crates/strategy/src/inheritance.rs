@@ -1,0 +1,38 @@
+//! Whether the last resort should go on from what other methods have made of a nonlinear aquifer.
+//!
+//! It may be able to finish that, and yet not to start by itself. But steps that did not settle may also have left the heads anywhere.
+
+use freewheel_iteration::Method;
+
+use crate::{Next, Strategy};
+
+/// A vector with a smaller relative residual than this was no bad start.
+const NEARLY_SOLVED: f64 = 1e-6;
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Inheritance {
+    /// Some vector left an island's budget open, so the steps after it may have moved that island's level.
+    pub may_have_drifted: bool,
+    is_in_use: bool,
+}
+
+impl<V: Copy + PartialEq> Strategy<V> {
+    pub(crate) fn hand_down_to_last_resort(&mut self) {
+        if self.layout.nonlinear.is_some() && self.layout.is_water_balance() && self.stage.aim.is_solution() {
+            // It would keep each island where it found it.
+            self.findings.checkpoint.take_if(|_| self.chances.inheritance.may_have_drifted);
+            self.chances.inheritance.is_in_use = self.findings.checkpoint.is_some();
+        }
+    }
+
+    /// The last resort has failed. It gets one more run, if that would be its first from the job's own start.
+    pub(crate) fn disinherit(&mut self) -> Option<Next> {
+        let is_last_resort = self.stage.method == Method::GaussSeidel && self.stage.aim.is_solution();
+        let is_far = self.findings.best.is_none_or(|it| it.relative() > NEARLY_SOLVED || it.may_have_run_away());
+        (is_last_resort && is_far && std::mem::take(&mut self.chances.inheritance.is_in_use)).then(|| {
+            self.news.push("gauss-seidel could not finish what other methods had begun, so it started afresh".into());
+            self.findings.checkpoint = None;
+            self.restart(false)
+        })
+    }
+}
