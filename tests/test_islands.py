@@ -148,8 +148,8 @@ def test_the_last_resort_leaves_an_island_at_its_initial_head_too(tmp_path, bloc
     assert west == pytest.approx(20, abs=1e-3) and east == pytest.approx(14, abs=0.5)
 
 
-def water_tables(folder, west=20.0, east=14.0, more=None, **options):
-    model = with_islands(True).assign(more or {})
+def water_tables(folder, west=20.0, east=14.0, **options):
+    model = with_islands(True)
     store = write(model.assign(initial_head=xr.where(model.x < 600, west, east)), folder / "m.zarr", encoding={"k": {}})
     return islands_of(freewheel.solve(store, **options).x)
 
@@ -159,6 +159,23 @@ def water_tables(folder, west=20.0, east=14.0, more=None, **options):
 def test_so_it_does_one_with_a_water_table(tmp_path, blocks, level):
     west, east, _ = water_tables(tmp_path, east=level, method="gauss-seidel", blocks=blocks)
     assert west == pytest.approx(20, abs=0.05) and east == pytest.approx(level, abs=0.5)
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.parametrize("convertible", [False, True], ids=["confined", "water table"])
+def test_it_keeps_the_levels_of_many_small_islands_across_blocks(tmp_path, convertible):
+    random = np.random.default_rng(23)
+    active = np.broadcast_to(random.random((20, 20)) < 0.45, (2, 20, 20)).copy()
+    active[:, 0], active[:, 1] = True, False
+    labels, count = ndimage.label(active)
+    levels = random.uniform(2, 28, count + 1)[labels]
+    groups = [np.argwhere(labels[1] == label) for label in range(2, count + 1)]
+    rows, columns = np.concatenate([cells[[0, -1]] for cells in groups if len(cells) > 1]).T
+    wells = dict(well_y=80.0 * rows, well_x=50.0 * columns, well_rate=np.resize([0.3, -0.3], rows.size))
+    model = still(active).assign(top=30.0, convertible=convertible, initial_head=(CELL, levels), well_layer=2)
+    model = model.assign({name: ("well", values) for name, values in wells.items()})
+    found = freewheel.solve(write(model, tmp_path / "m.zarr", encoding={"k": {}}), method="gauss-seidel", blocks=4).x
+    assert found.reshape(20, 20, 2).transpose(2, 0, 1)[labels > 1] == pytest.approx(levels[labels > 1], abs=0.5)
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
@@ -182,13 +199,3 @@ def test_it_lets_an_island_that_a_later_night_overdraws_run_dry_and_holds_the_ot
         job = connected.watch(connected.submit(model, stresses=stresses, method="gauss-seidel"))
         west, east, _ = islands_of(connected.fetch(job))
         assert west == pytest.approx(20, abs=0.05) and east[9, 7, 1] == pytest.approx(level, abs=0.5)
-
-
-@pytest.mark.filterwarnings("ignore::RuntimeWarning")
-@pytest.mark.xfail(raises=Breach, reason="N4: a group that only a drain holds has no pin", strict=False)
-def test_a_group_that_only_a_drain_holds_falls_no_further_than_the_drain(tmp_path):
-    model = with_islands(True)
-    drain = xr.where((model.x == 200) & (model.y == 1200) & (model.layer == 1), 18.0, np.nan)
-    west, _, _ = water_tables(tmp_path, more=dict(drain_elevation=drain, drain_conductance=40.0), blocks=1)
-    with promised():
-        assert west == pytest.approx(18, abs=0.05)

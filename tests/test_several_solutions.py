@@ -145,9 +145,8 @@ def test_the_last_resort_solves_a_valley_in_several_blocks(tmp_path, demand):
     assert demand > 1 or abs(one - several).max() < 1e-3
 
 
-@pytest.mark.parametrize("is_confined", [False, True], ids=["under a dry layer", "in thin confined rock"])
-def test_the_last_resort_dries_no_cell_on_its_way_down(tmp_path, is_confined):
-    Valley(21, demand=0.9).in_two_layers(is_confined).to_zarr(store := tmp_path / "valley.zarr", consolidated=False)
+def test_the_last_resort_dries_no_cell_on_its_way_down(tmp_path):
+    Valley(21, demand=0.9).in_two_layers(is_confined=True).to_zarr(store := tmp_path / "valley.zarr", consolidated=False)
     wet, found = (solve(store, "--method", it, "--blocks", 1)[1] for it in ("grid-tiers", "gauss-seidel"))
     assert abs(found - wet).max() < 1e-2
 

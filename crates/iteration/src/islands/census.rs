@@ -11,7 +11,7 @@ use freewheel_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{labels, pinned_rows, terms};
+use super::{Pins, labels, pinned_rows, terms};
 use crate::{Payload, Update, channels::BUDGETS};
 
 /// By the island's number, and the block that the part is in.
@@ -37,6 +37,7 @@ struct Part {
     level: Option<f64>,
     /// The thickest cell that may dry, or 0.
     thickness: f64,
+    is_firm: bool,
     leads_to: BTreeSet<BlockId>,
 }
 
@@ -45,11 +46,13 @@ pub(super) struct Level {
     pub head: f64,
     /// How far the pin may drift from it. Only a water table's flows change as it moves, so nothing else drifts far.
     pub slack: f64,
+    /// Some block needs the pin not to drift at all.
+    pub is_firm: bool,
 }
 
 impl Census {
     /// Of the own rows, which start at `x`.
-    pub fn count(&mut self, patch: &Patch, b: &[f64], x: &[f64]) {
+    pub fn count(&mut self, patch: &Patch, b: &[f64], x: &[f64], pins: &Pins) {
         let (labels, mut parts) = (labels(patch), BTreeMap::<u32, Part>::new());
         let neighbours = patch.neighbours.iter().filter(|_| !labels.is_empty());
         let owners = BTreeMap::from_iter(neighbours.flat_map(|it| it.imports[0].iter().map(|&at| (at, it.block))));
@@ -71,7 +74,9 @@ impl Census {
                 part.level = Some(supported(patch, pin, x[pin]));
             }
         }
-        for (island, part) in parts {
+        let firm = pins.islands_to_hold_firm();
+        for (island, mut part) in parts {
+            part.is_firm = firm.contains(&island);
             part.leads_to.iter().for_each(|&block| _ = self.shared.entry(block).or_default().insert(island));
             self.learn(island, [(patch.block, part)].into());
         }
@@ -122,7 +127,8 @@ impl Census {
             let runs_dry = thickness > 0.0 && total(|it| it.outflow) > (1.0 + BALANCE) * total(|it| it.inflow);
             let slack = if thickness > 0.0 { NEARLY_DRY * thickness } else { f64::INFINITY };
             let head = parts.values().find_map(|part| part.level).filter(|_| !runs_dry);
-            self.wholes.insert(island, head.map(|head| Level { head, slack }));
+            let is_firm = parts.values().any(|part| part.is_firm);
+            self.wholes.insert(island, head.map(|head| Level { head, slack, is_firm }));
         }
     }
 }

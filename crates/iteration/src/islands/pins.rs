@@ -1,7 +1,8 @@
 //! Holding one cell of an island at its level. If the island's flows balance, no water is needed for that.
 //!
-//! A patch that encloses an island has nothing else to hold it, so there the pin is firm, in every block that has a copy. Across
-//! blocks a firm pin would make the last digits crawl. So its owner lets it float, and takes hold for a while if it drifts too far.
+//! A patch that encloses an island has nothing else to hold it, so its pin is firm. So then is every other block's copy, or they would
+//! settle at other levels. In a wider island a firm pin would make the last digits crawl. So its owner lets it float, and takes hold
+//! for a while if it drifts too far.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,7 +18,8 @@ pub(crate) struct Pins(BTreeMap<usize, Pin>);
 
 struct Pin {
     island: u32,
-    is_firm: bool,
+    is_own: bool,
+    needs_to_be_firm: bool,
     /// For how many more sweeps it is held.
     sweeps: u32,
 }
@@ -28,11 +30,15 @@ impl Pins {
         let pin = |row| {
             let points = joined_to(patch, row);
             let (&first, &last) = points.first().zip(points.last())?;
-            let is_firm = last < patch.stored_rows() && !(relaxes && last < patch.own_rows());
-            let pin = Pin { island: *labels(patch).get(first)?, is_firm, sweeps: 0 };
-            (is_firm || row < patch.own_rows()).then_some((row, pin))
+            let needs_to_be_firm = last < patch.stored_rows() && !(relaxes && last < patch.own_rows());
+            let (island, is_own) = (*labels(patch).get(first)?, row < patch.own_rows());
+            Some((row, Pin { island, is_own, needs_to_be_firm, sweeps: 0 }))
         };
         Self(pinned_rows(patch).filter_map(pin).collect())
+    }
+
+    pub(super) fn islands_to_hold_firm(&self) -> BTreeSet<u32> {
+        self.0.values().filter(|pin| pin.needs_to_be_firm).map(|pin| pin.island).collect()
     }
 
     pub fn holds(&self, row: usize) -> bool {
@@ -49,9 +55,9 @@ impl Pins {
         for (&row, pin) in &mut self.0 {
             let before = (x[row].to_bits(), pin.sweeps > 0);
             match census.level(pin.island) {
-                None => pin.sweeps = 1,
+                None => pin.sweeps = pin.is_own.into(),
                 Some(None) => pin.sweeps = 0,
-                Some(Some(level)) if pin.is_firm || !((x[row] - level.head).abs() <= level.slack) => {
+                Some(Some(level)) if level.is_firm || pin.is_own && !((x[row] - level.head).abs() <= level.slack) => {
                     (x[row], pin.sweeps) = (level.head, SWEEPS_TO_HOLD);
                 }
                 Some(Some(_)) => pin.sweeps = pin.sweeps.saturating_sub(1),

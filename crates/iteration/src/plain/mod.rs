@@ -117,8 +117,8 @@ impl PlainBlock {
         scale.iter_mut().zip(&run.start.rhs).for_each(|(scale, b)| scale.open(patch, b));
         run.x.resize(if small_world.is_some() { patch.own_rows() } else { patch.ids.len() }, 0.0);
         if let (Sweep::GaussSeidel | Sweep::Continuation, Some(b)) = (self.sweep, &run.start.rhs) {
-            run.census.count(patch, b, &run.x);
             run.pins = Pins::new(patch, self.sweep == Sweep::GaussSeidel);
+            run.census.count(patch, b, &run.x, &run.pins);
         }
     }
 

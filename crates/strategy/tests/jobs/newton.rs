@@ -63,3 +63,12 @@ fn a_step_that_blows_up_is_taken_again_after_a_takeover_and_otherwise_by_another
     assert_eq!((job.steps_to(1e20), job.strategy.guess()), (AGAIN, Some(1)));
     assert_ne!(job.method(), first);
 }
+
+#[test]
+fn the_last_method_starts_afresh_once_if_it_cannot_finish_what_the_steps_began() {
+    let mut job = job();
+    (0..21).for_each(|_| _ = job.steps_to(0.1));
+    assert!(job.method() == Method::GaussSeidel && job.strategy.guess().is_some());
+    assert_eq!((job.strategy.handle_unsuited(), job.strategy.guess()), (AGAIN, None));
+    assert!(gives_up(job.strategy.handle_unsuited(), "none is left"));
+}
