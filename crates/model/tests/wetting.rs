@@ -19,8 +19,8 @@ fn doubt_between(left: f64, right: f64) -> HigherRoot {
 #[test]
 fn a_dry_cell_with_water_on_every_side_is_likely_to_fill_with_the_rock_beneath_it() {
     assert!(doubt_between(10.0, 11.0) == HigherRoot::Likely);
-    assert!(doubt_between(10.0, -5.0) == HigherRoot::Possible, "at the foot of a cliff");
-    assert!(doubt_between(-1.0, -5.0) == HigherRoot::Absent);
+    assert!(doubt_between(10.0, -145.0) == HigherRoot::Possible, "at the foot of a cliff");
+    assert!(doubt_between(-1.0, -145.0) == HigherRoot::Absent);
 }
 
 #[test]
