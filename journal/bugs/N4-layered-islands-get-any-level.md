@@ -22,7 +22,7 @@ A group that only a drain holds is not an island to the load: that is [N45](N45-
 **The last resort** keeps levels in a way of its own (`crates/iteration/src/islands`), since it is what solves a later night that overdraws a pinned water table, whose pin would feed the wells.
 The blocks that share an island tell each other its level, and its budget with every well at its full rate. One that is overdrawn is let go. Any other starts at its level in every cell, and its pin is kept within a thousandth of a cell's thickness of that.
 If some vector had left an island's budget open before the job stepped down, the level may have moved, so the run starts from the job's own guess and not from the checkpoint.
-Its tests fail without that. Of 40 random models with 10 to 45 islands each, in 1 to 6 blocks, 39 were certified within 0.7 m of their levels, wells and all. One stalls, as it did before. Three of them had been certified 60 to 440 km out.
+Its tests fail without that, and four jobs that lost a worker as they began kept their levels. Of 40 random models with 10 to 45 islands each, in 1 to 6 blocks, 39 were certified within 0.7 m of their levels, wells and all. One stalls, as it did before. Three of them had been certified 60 to 440 km out.
 
 **Attempts that failed.** The first gave it the pins of the other methods, and let go of an island whose flows a snapshot showed not to balance. A well that had dried on the way left a surplus, so the island was let go and certified at 29 to 494 m.
 The second held each pin fast, and started the rest of the island full. That was right, but did not end in 25 s in nine blocks, and an island whose initial heads were dry rose to 92 m behind its sealed pin.
