@@ -146,7 +146,8 @@ def test_the_last_resort_solves_a_valley_in_several_blocks(tmp_path, demand):
 
 
 def test_the_last_resort_dries_no_cell_on_its_way_down(tmp_path):
-    Valley(21, demand=0.9).in_two_layers(is_confined=True).to_zarr(store := tmp_path / "valley.zarr", consolidated=False)
+    store = tmp_path / "valley.zarr"
+    Valley(21, demand=0.9).in_two_layers(is_confined=True).to_zarr(store, consolidated=False)
     wet, found = (solve(store, "--method", it, "--blocks", 1)[1] for it in ("grid-tiers", "gauss-seidel"))
     assert abs(found - wet).max() < 1e-2
 
