@@ -16,7 +16,7 @@ from random_changes import Sequence
 from seeds import seeds
 from support import freewheel
 from test_zarr import plain
-from valley import refusal, through, valley, write
+from valley import STRESSES, refusal, through, valley, write
 
 
 class TwoSites(OperatedCluster):
@@ -146,27 +146,80 @@ def test_nor_is_one_in_which_the_change_has_deleted_a_chunk(cluster, monkeypatch
         assert "recharge has lost its file" in refusal(line), line
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="N24: the copy passes for one that keeps to its site's chunks")
-def test_nor_if_the_site_has_blocks_and_the_deleted_chunk_lies_away_from_them(cluster, monkeypatch):
+class Paved:
+    """A model with blocks at both sites, and a night for it, whose `recharge` has 6 by 6 chunks. Site 0 is asked."""
+
+    def __init__(self, cluster, name, seal):
+        cluster.go_to(0)
+        self.cluster, self.model = cluster, plain(48)
+        self.store, self.night = (f"/proc/self/cwd/{name}-{seal}{end}.zarr" for end in ("", "-night"))
+        for data, store in ((self.model, self.store), (self.model[STRESSES], self.night)):
+            write(data, store, seal, encoding={"recharge": {"fill_value": 0.0, "chunks": (8, 8)}})
+            shutil.copytree(store, cluster.copies(1) / os.path.basename(store))
+        self.load = ["load", self.store, "--blocks", 8, "--overlap", 2]
+        loaded = cluster.run(*self.load).json()
+        self.submit = ["submit", loaded["name"], "--stresses", self.night, "--wait"]
+        layout = cluster.ask("GET", f"/v1/models/{loaded['id']}/layout")
+        tiles = [block["tile"] for block in layout["blocks"] if layout["sites"][block["site"]] == "site0"]
+        is_near = np.zeros((6, 6), bool)
+        for sides in ((tile["rows"], tile["columns"]) for tile in tiles):
+            is_near[tuple(slice(max(it["start"] - 3, 0) // 8, (it["end"] + 2) // 8 + 1) for it in sides)] = True
+        assert tiles and not is_near.all()
+        self.away = np.argwhere(~is_near)
+
+    def pave(self, chunks):
+        """As a user would, in the copies at the site that is asked."""
+        recharge = self.model.recharge.transpose("y", "x").copy()
+        for row, column in 8 * chunks:
+            recharge[row : row + 8, column : column + 8] = 0
+        for store in (self.store, self.night):
+            write(recharge.to_dataset(), store, mode="r+")
+
+    def refusals(self):
+        return [refusal(self.cluster.run(*words).lines[-1]) for words in (self.load, self.submit)]
+
+
+@pytest.mark.parametrize("seal", [True, False])
+def test_nor_if_the_site_has_blocks_and_the_deleted_chunk_lies_away_from_them(cluster, monkeypatch, seal):
     monkeypatch.chdir(cluster.home)
-    cluster.go_to(0)
-    model, encoding = plain(48), {"recharge": {"fill_value": 0.0, "chunks": (8, 8)}}
-    store = write(model, "/proc/self/cwd/paved.zarr", seal=True, encoding=encoding)
-    shutil.copytree(store, cluster.copies(1) / "paved.zarr")
-    load = ["load", store, "--blocks", 8, "--overlap", 2]
-    layout = cluster.ask("GET", f"/v1/models/{cluster.run(*load).json()['id']}/layout")
-    tiles = [block["tile"] for block in layout["blocks"] if layout["sites"][block["site"]] == "site0"]
-    is_near = np.zeros((6, 6), bool)
-    for sides in ((tile["rows"], tile["columns"]) for tile in tiles):
-        is_near[tuple(slice(max(it["start"] - 3, 0) // 8, (it["end"] + 2) // 8 + 1) for it in sides)] = True
-    assert tiles and not is_near.all()
-    row, column = 8 * np.argwhere(~is_near)[0]
-    recharge = model.recharge.transpose("y", "x").copy()
-    recharge[row : row + 8, column : column + 8] = 0
-    write(recharge.to_dataset(), store, mode="r+")
-    line = cluster.run(*load).lines[-1]
+    paved = Paved(cluster, "paved", seal)
+    for chunks in (paved.away[:1], paved.away[-1:], paved.away[: len(paved.away) // 2]):
+        paved.pave(chunks)
+        assert all("recharge has lost its file" in it for it in paved.refusals())
+
+
+@pytest.mark.parametrize("seal", [True, False])
+def test_a_copy_may_still_leave_out_all_that_its_site_does_not_read(cluster, monkeypatch, seal):
+    monkeypatch.chdir(cluster.home)
+    paved = Paved(cluster, "partial", seal)
+    whole = cluster.run(*paved.submit).json()["rhs_hash"]
+    for store in (paved.store, paved.night):
+        for row, column in paved.away:
+            Path(store, f"recharge/c/{column}/{row}").unlink()
+    cluster.run(*paved.load).json()
+    assert cluster.run(*paved.submit).json()["rhs_hash"] == whole
+
+
+@pytest.mark.xfail(raises=Breach, strict=True, reason="N24: the copy is byte for byte the partial one of the last test")
+def test_a_change_that_deletes_all_that_the_site_does_not_read_and_nothing_else_is_refused(cluster, monkeypatch):
+    monkeypatch.chdir(cluster.home)
+    paved = Paved(cluster, "all-paved", seal=True)
+    paved.pave(paved.away)
+    refusals = paved.refusals()
     with promised():
-        assert "recharge has lost its file" in refusal(line), line
+        assert all("recharge has lost its file" in it for it in refusals)
+
+
+def test_a_stray_file_in_a_sealed_store_stops_no_night_and_no_repeat(cluster, monkeypatch):
+    monkeypatch.chdir(cluster.home)
+    paved = Paved(cluster, "stray", seal=True)
+    days = write(through([10, 20], valley()), "/proc/self/cwd/stray-days.zarr", seal=True)
+    shutil.copytree(days, cluster.copies(1) / "stray-days.zarr")
+    for store in (paved.store, paved.night, days):
+        Path(store, "recharge/.DS_Store").write_bytes(b"junk")
+    assert paved.refusals() == ["", ""]
+    first, again = (cluster.run("simulate", days) for _ in range(2))
+    assert first.status == again.status == 0 and first.lines[-1]["id"] == again.lines[-1]["id"]
 
 
 @pytest.mark.parametrize("seed", seeds(range(2)))
@@ -190,3 +243,4 @@ def test_a_fault_of_every_copy_does_not_hide_a_change_to_the_one_that_is_asked(c
         write(valley(rate=-2400.0)[["well_rate"]], store, mode="r+")
         outcome = cluster.run("simulate", store)
         assert outcome.status == 2 and not any(line.get("certified") for line in outcome.lines)
+        assert "well_rate" in refusal(outcome.lines[-1])

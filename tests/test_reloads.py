@@ -9,7 +9,6 @@ import pytest
 from lab import wait_until
 from lab.build import program
 from local_cluster import LocalCluster
-from open_bugs import Breach, promised
 from support import aquifer, save_system
 from test_exports import opened, transient
 from test_nights import varied, write_stresses
@@ -87,22 +86,33 @@ def test_no_copy_is_short_once_a_moved_job_is_cancelled_and_its_site_is_back(clu
     wait_until(is_whole, "every copy to be in place")
 
 
-@pytest.mark.xfail(raises=Breach, reason="N43: a job that moves drops the vectors of its earlier reports")
 def test_a_job_that_moves_keeps_the_vectors_of_its_audited_reports(cluster, tmp_path):
-    """It is too large for this method to end it before the site goes."""
-    load = ["load", save_system(tmp_path / "aquifer", *aquifer(400)), "--blocks", 6]
-    options = ["--method", "gauss-seidel", "--rtol", 1e-30, "--audit", "--key", "audited"]
-    model = cluster.run(*load).json()["id"]
-    job = cluster.run("submit", model, *options).json()["id"]
-    snapshot = wait_until(lambda: cluster.ask("GET", f"/v1/jobs/{job}")["audited"], "an audited report")[-1]
+    """With each kind of right-hand side. The model is too large for this method to end a job before the site goes."""
+
+    def audited_since(job, last):
+        vectors = cluster.ask("GET", f"/v1/jobs/{job}")["audited"]
+        return vectors and vectors[-1] > last and vectors[-1]
+
+    load = ["load", "basin:side=100", "--blocks", 6]
+    model = cluster.run(*load).json()
+    np.save(tmp_path / "b.npy", np.ones(model["unknowns"]))
+    submit = ["submit", "basin", "--method", "gauss-seidel", "--rtol", 1e-30, "--audit"]
+    uploading = [*submit, "--rhs", tmp_path / "b.npy", "--key", "own"]
+    jobs = [cluster.run(*words).json()["id"] for words in (submit, [*submit, "--night", 2], uploading)]
+    before = {job: wait_until(lambda job=job: audited_since(job, 0), "an audited report") for job in jobs}
     switch_off_a_site(cluster)
     twin = reload(cluster, load)
-    assert cluster.run("submit", twin, *options).json()["model"] == twin != model
-    audited = cluster.run("cancel", job).json()["audited"]
-    with promised():
-        assert snapshot in audited
-        cluster.run("cluster", "up").json()
+    assert cluster.run(*uploading).json()["model"] == twin != model["id"]
+    after = {job: wait_until(lambda job=job: audited_since(job, twin), "a report on the new model") for job in jobs}
+    for job in jobs:
+        assert before[job] in cluster.run("cancel", job).json()["audited"]
+    assert b"audited before it moved" in cluster.call("DELETE", f"/v1/models/{model['id']}")[1]
+    cluster.run("cluster", "up").json()
+    for job, snapshot in [*before.items(), *after.items()]:
         cluster.run("fetch", job, "--snapshot", snapshot, "--out", tmp_path / "x.npy").json()
+        assert cluster.run("verify", job, "--snapshot", snapshot).json()["verified"]
+    for path in [*(f"jobs/{job}" for job in jobs), f"models/{model['id']}"]:
+        cluster.ask("DELETE", f"/v1/{path}")
 
 
 def test_a_repeat_moves_its_job_although_the_worker_that_is_asked_has_not_seen_the_reload(cluster, tmp_path):
@@ -110,12 +120,18 @@ def test_a_repeat_moves_its_job_although_the_worker_that_is_asked_has_not_seen_t
     submission = {"model": "aquifer", "method": "gauss-seidel", "rtol": 1e-30, "audit": True, "key": "audited"}
     model, job = cluster.run(*load).json()["id"], cluster.ask("POST", "/v1/jobs", submission)["id"]
     wait_until(lambda: cluster.ask("GET", f"/v1/jobs/{job}")["audited"], "an audited report")
+    edited = submission | {"edits": [{"unknown": 7, "add": 1}], "priority": "low", "audit": False}
+    jobs = [(submission, job)]
+    # More than run side by side, so the last is queued.
+    for number in range(12):
+        asked = edited | {"key": f"edited {number}"}
+        jobs.append((asked, cluster.ask("POST", "/v1/jobs", asked)["id"]))
     switch_off_a_site(cluster)
     twin = reload(cluster, [*load, "--api", cluster.apis[1], "--credentials", cluster.authority.parent])
-    wait_until(lambda: cluster.ask("GET", f"/v1/jobs/{job}")["state"] == "paused", "the advice to repeat it")
     assert twin != model
-    repeated = cluster.ask("POST", "/v1/jobs", submission)
-    assert (repeated["id"], repeated["model"]) == (job, twin)
+    for asked, job in (jobs[0], jobs[-1], jobs[1]):
+        repeated = cluster.ask("POST", "/v1/jobs", asked)
+        assert (repeated["id"], repeated["model"]) == (job, twin)
 
 
 def test_a_job_that_the_other_sites_cannot_hold_stays_and_resumes_when_its_site_returns(tmp_path, monkeypatch):

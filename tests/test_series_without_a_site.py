@@ -9,7 +9,8 @@ from lab import wait_until
 from local_cluster import LocalCluster
 from test_exports import transient
 from test_nights import varied, write_stresses
-from test_reloads import switch_off_a_site
+from test_reloads import reload, switch_off_a_site
+from test_room import PROGRAM_MB
 from test_zarr import plain, write
 
 ENDLESS = {"method": "gauss-seidel", "rtol": 1e-30, "status_share": 0, "priority": "low"}
@@ -55,6 +56,25 @@ def obstacle_of(scene, path, words):
         return obstacle and words in obstacle["message"] and obstacle["message"]
 
     return wait_until(told, "its advice")
+
+
+def test_a_batch_whose_method_the_other_sites_cannot_hold_stays_and_says_so(tmp_path, monkeypatch):
+    monkeypatch.setenv("FREEWHEEL_MEMORY_MB", str(PROGRAM_MB + 28))
+    with LocalCluster(tmp_path, "--sites=2", "--workers=4") as cluster:
+
+        def has_decided():
+            batch = cluster.ask("GET", path)
+            return (batch["model"] != model or "no room" in str(batch["obstacle"])) and batch
+
+        load = ["load", "basin:side=80", "--blocks", 16]
+        each = {"model": "basin", "method": "plain", "rtol": 1e-30, "status_share": 0}
+        model, plan = cluster.run(*load).json()["id"], {"each": each, "members": [{}] * 20}
+        path = f"/v1/batches/{cluster.ask('POST', '/v1/batches', plan)['id']}"
+        cluster.kill("worker2"), cluster.kill("worker3")
+        assert reload(cluster, load) != model
+        assert wait_until(has_decided, "the batch to move, or to say why not")["model"] == model
+        cluster.run("cluster", "up").json()
+        wait_until(lambda: "out of reach" not in str(cluster.ask("GET", path)["obstacle"]), "it to go on")
 
 
 def test_members_of_every_kind_move_with_their_batch_and_stay_the_same_jobs(scene):

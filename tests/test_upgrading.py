@@ -15,6 +15,8 @@ from support import aquifer, relative_residual, save_system
 
 FORMAT_2 = ROOT / "tests/data/format-2.zip"
 """Written by 9350df9."""
+FORMAT_3 = ROOT / "tests/data/format-3.zip"
+"""Written by 6d137ec4."""
 LAYOUT_OF_55860E6 = base64.b64decode("oDiY9AIBAAAAAAABHh4IAAAIAQVzaXRlMAEAoDgAoDgBAB4AHg==")
 
 
@@ -40,9 +42,10 @@ def assert_refuses_and_changes_nothing(cluster, complaint):
     assert state() == before
 
 
-def test_what_an_earlier_format_stored_is_read_and_then_closed_to_its_build(cluster, tmp_path):
-    said = put_back(cluster, FORMAT_2)
-    identity = cluster.records()["identity"]
+@pytest.mark.parametrize("stored", [FORMAT_2, FORMAT_3], ids=["2", "3"])
+def test_what_an_earlier_format_stored_is_read_and_then_closed_to_its_build(cluster, tmp_path, stored):
+    said = put_back(cluster, stored)
+    identity = cluster.records()["identity"].removesuffix(b" format 3")
     cluster.up().json()
 
     for command, then in said.items():
@@ -54,9 +57,9 @@ def test_what_an_earlier_format_stored_is_read_and_then_closed_to_its_build(clus
     for model in ("matrix", "basin", "wet", "months"):
         assert cluster.run("submit", model, "--wait").json()["certified"]
 
-    # That build takes nothing but a bare hash for the identity, and nothing but its own number on a label.
+    # The first takes nothing but a bare hash for the identity, and neither takes a later number, there or on a label.
     label = json.loads((cluster.data("worker0") / "cluster.json").read_text())
-    assert label["format"] > 2 and cluster.records()["identity"] == identity + b" format %d" % label["format"]
+    assert label["format"] > 3 and cluster.records()["identity"] == identity + b" format %d" % label["format"]
 
 
 @pytest.mark.parametrize("plan", [SCENARIOS, STEPS], ids=["scenarios", "steps"])

@@ -1,7 +1,8 @@
 //! Comparing the sites' copies of a store before they are made into one model.
 //!
 //! Sealed copies are compared by their seals. Others are compared file by file, so each site's workers share the
-//! hashing of its copy. A site need not have the chunks that lie away from its blocks, but for those of `active`.
+//! hashing of its copy. A site need not have the chunks that lie away from its blocks, but for those of `active`,
+//! though the copy that a user means may have no [hole](crate::holes).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,15 +10,21 @@ use freewheel_model::{Error, Hash, Result, Tile};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    FileList, invalid,
+    FileList,
+    holes::{Coverage, find_hole},
+    invalid,
     location::Location,
-    seal::{SEAL_FILE, files_of, hash_of_listed, hash_of_variable},
+    seal::{SEAL_FILE, Seal, files_of, hash_of_listed, hash_of_variable},
     store::{Store, wide},
 };
 
-/// By variable and by file: the hash of each file that a copy has, and `None` for each that it needs and lacks.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Inventory(BTreeMap<String, BTreeMap<String, Option<Hash>>>);
+pub struct Inventory {
+    /// By variable and by file: the hash of each file that a copy has, and `None` for each that it needs and lacks.
+    hashes: BTreeMap<String, BTreeMap<String, Option<Hash>>>,
+    /// By variable, in one part of the inventory of the copy that a user means.
+    coverage: BTreeMap<String, Coverage>,
+}
 
 /// Whether an inventory takes a seal's word for its variable.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,8 +60,9 @@ impl Inventory {
         Location::if_present(path)?.map_or(Ok(true), |location| Ok(location.top()?.folders.is_empty()))
     }
 
-    /// One of some parts of the inventory of a copy, from which these tiles will be read.
-    pub fn take(path: &str, tiles: &[Tile], [part, parts]: [u32; 2], seals: Seals) -> Result<Self> {
+    /// One of some parts of the inventory of a copy, from which these tiles will be read. If it `is_meant`, it can be
+    /// [searched for holes](Self::check_for_holes).
+    pub fn take(path: &str, tiles: &[Tile], [part, parts]: [u32; 2], seals: Seals, is_meant: bool) -> Result<Self> {
         let (store, mut inventory) = (Store::open(path, None)?, Self::default());
         for variable in store.variables() {
             let (name, location) = (&variable.name, &store.folder.location);
@@ -62,7 +70,18 @@ impl Inventory {
             let mut hashes = BTreeMap::from([(SEAL_FILE.to_owned(), seal.map(|seal| seal.hash))]);
             if seal.is_none() || seals != Seals::Trusted {
                 let listed = files_of(location, name)?;
+                let sealed = seal.filter(|_| seals == Seals::Checked).map(Seal::files);
                 let mut files = listed.clone();
+                // What is neither sealed nor a chunk, such as a backup, is never read. Descriptions were checked on opening.
+                if let Some(sealed) = sealed.as_ref().filter(|sealed| !listed.is_subset(sealed)) {
+                    files = &listed & sealed;
+                    files.extend(variable.chunks(&[])?.map(|it| it.file).filter(|file| listed.contains(file)));
+                }
+                // Every copy has all of the mask.
+                if is_meant && part == 0 && name != "active" {
+                    let lost = &sealed.unwrap_or_default() - &listed;
+                    inventory.coverage.insert(name.clone(), variable.coverage(listed.clone(), lost));
+                }
                 // The census reads all of the mask, and a chunk that one site lacks would read there as inactive.
                 if name == "active" {
                     files.extend(variable.chunks(&[])?.map(|it| it.file));
@@ -85,7 +104,7 @@ impl Inventory {
                     }
                 }
             }
-            inventory.0.insert(name.clone(), hashes);
+            inventory.hashes.insert(name.clone(), hashes);
         }
         Ok(inventory)
     }
@@ -94,22 +113,46 @@ impl Inventory {
     pub fn are_complete(parts: &[(String, Self)]) -> bool {
         let mut counts = BTreeMap::<_, usize>::new();
         for (site, part) in parts {
-            let files = part.0.values().flatten().filter(|(file, _)| *file != SEAL_FILE);
+            let files = part.hashes.values().flatten().filter(|(file, _)| *file != SEAL_FILE);
             *counts.entry(site).or_default() += files.count();
         }
         let files = parts
             .iter()
-            .flat_map(|(_, part)| &part.0)
+            .flat_map(|(_, part)| &part.hashes)
             .flat_map(|(name, files)| files.keys().map(move |file| (name, file)));
         let all = BTreeSet::from_iter(files.filter(|(_, file)| *file != SEAL_FILE)).len();
-        counts.values().all(|&count| count == all)
+        let mut coverage = parts.iter().flat_map(|(_, part)| part.coverage.values());
+        counts.values().all(|&count| count == all) && coverage.all(|it| it.lacking.is_empty())
+    }
+
+    /// The site whose copy is meant, if other sites read theirs in its place.
+    pub fn meant_site(parts: &[(String, Self)]) -> Option<&str> {
+        parts.iter().find(|(_, part)| !part.coverage.is_empty()).map(|(site, _)| site.as_str())
+    }
+
+    /// Refuses if the copy that is meant, whose site reads these windows, lacks chunks otherwise than a partial copy would.
+    pub fn check_for_holes(parts: &[(String, Self)], windows: &[Tile]) -> Result<()> {
+        let Some((site, meant)) = parts.iter().find(|(_, part)| !part.coverage.is_empty()) else { return Ok(()) };
+        let mut copy = meant.coverage.clone();
+        for (name, Coverage { held, lacking, .. }) in &mut copy {
+            let files = parts.iter().filter_map(|(_, part)| part.hashes.get(name)).flatten();
+            let elsewhere = files.filter(|(file, hash)| hash.is_some() && !held.contains(*file));
+            lacking.extend(elsewhere.map(|(file, _)| file.clone()));
+        }
+        find_hole(&copy, windows).map_or(Ok(()), |(variable, file)| {
+            Err(invalid!(
+                "in the store's copy at {site}, {variable} has lost its file {file}, as happens to a chunk that is set to \
+                 the fill value. If that change is meant, run `freewheel seal` on this copy, and send it to every site. If \
+                 not, make this copy whole, or leave out all the chunks of {variable} that lie away from its site's blocks"
+            ))
+        })
     }
 
     /// What the store holds, unless the copies differ. Each part of an inventory comes with the name of its site.
     pub fn compare(parts: &[(String, Self)]) -> Result<Contents> {
-        let variables = BTreeSet::from_iter(parts.iter().flat_map(|(_, part)| part.0.keys()));
+        let variables = BTreeSet::from_iter(parts.iter().flat_map(|(_, part)| part.hashes.keys()));
         for &variable in &variables {
-            let has_variable = parts.iter().map(|(site, part)| (site.as_str(), part.0.contains_key(variable)));
+            let has_variable = parts.iter().map(|(site, part)| (site.as_str(), part.hashes.contains_key(variable)));
             if let Some((odd, others)) = dissent(has_variable) {
                 return Err(differs(variable, &odd, &others, "one has no such variable"));
             }
@@ -118,7 +161,7 @@ impl Inventory {
         for variable in variables {
             let mut files = BTreeMap::<_, Vec<_>>::new();
             for (site, part) in parts {
-                part.0[variable]
+                part.hashes[variable]
                     .iter()
                     .for_each(|(file, hash)| files.entry(file).or_default().push((site.as_str(), *hash)));
             }

@@ -25,6 +25,7 @@ mod export;
 mod folder;
 mod formula;
 mod ground;
+mod holes;
 mod intake;
 mod inventory;
 mod location;

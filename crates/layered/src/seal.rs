@@ -65,7 +65,7 @@ pub fn seal(store: &str) -> Result<Sealed> {
 pub fn check_seal(store: &str) -> Result<Sealed> {
     let folder = Folder::open(store, None)?;
     for (variable, seal) in &folder.seals {
-        for file in &files_of(&folder.location, variable)? | &seal.files.keys().cloned().collect() {
+        for file in &files_of(&folder.location, variable)? | &seal.files() {
             seal.check(variable, &file, folder.location.hash(&format!("{variable}/{file}"))?)?;
         }
     }
@@ -124,6 +124,10 @@ impl Seal {
             }
         }
         Ok(())
+    }
+
+    pub fn files(&self) -> BTreeSet<String> {
+        self.files.keys().cloned().collect()
     }
 
     /// `found` is the file's hash, or `None` if it is absent.

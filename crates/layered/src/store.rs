@@ -16,7 +16,7 @@ use zarrs::{
 };
 
 use crate::{
-    aquifer::is_known, chunks::RecentChunks, description, folder::Folder, formula, invalid, memory,
+    aquifer::is_known, chunks::RecentChunks, description, folder::Folder, formula, holes::Coverage, invalid, memory,
     unpacking::bound_compressors,
 };
 
@@ -205,6 +205,22 @@ impl Variable {
         let axis = self.dimensions.iter().position(|name| name == axis);
         axis.zip(self.array.chunk_subset(&chunk.indices).ok())
             .map_or(0..u64::MAX, |(axis, all)| all.to_ranges()[axis].clone())
+    }
+
+    /// Which of its chunks a copy has, given its files and those that it is known to lack.
+    pub fn coverage(&self, held: BTreeSet<String>, lacking: BTreeSet<String>) -> Coverage {
+        let sides = self.array.chunk_shape(&vec![0; self.dimensions.len()]).unwrap_or_default();
+        let axes = ["y", "x"].map(|axis| {
+            let at = self.dimensions.iter().position(|name| name == axis)?;
+            Some((at, sides.get(at)?.get()))
+        });
+        let (kind, fill) = (self.array.data_type(), self.array.fill_value().as_ne_bytes());
+        let is_filled_with_nan = *kind == data_type::float64()
+            && fill.try_into().map(f64::from_ne_bytes).is_ok_and(f64::is_nan)
+            || *kind == data_type::float32() && fill.try_into().map(f32::from_ne_bytes).is_ok_and(f32::is_nan);
+        // An active cell is refused if one of these is NaN.
+        let is_never_empty = is_filled_with_nan && ["top", "bottom", "k", "k_vertical"].contains(&self.name.as_str());
+        Coverage { counts: self.array.chunk_grid_shape().to_vec(), axes, is_never_empty, held, lacking }
     }
 
     fn chunk_values(&self) -> usize {

@@ -82,7 +82,10 @@ impl Client {
                 // If the copies agree, whoever reads the bad file will meet it, and a simulation is to stop at that step.
                 Err(fault) if has_steps_ahead && fault.kind == ErrorKind::Invalid => {
                     let survey = Survey { seals: Seals::Ignored, ..survey };
-                    self.compare_copies(&layout, &store, survey).await.or(Err(fault))?
+                    let outcome = self.compare_copies(&layout, &store, survey).await;
+                    outcome.map_err(|it| {
+                        if it == fault { it } else { Error::new(it.kind, format!("{it}. Also, {fault}")) }
+                    })?
                 }
                 outcome => outcome?,
             },
@@ -98,7 +101,14 @@ impl Client {
         loop {
             match self.inventories(store, &sites, needs, survey).await {
                 Err(error) => patience.endure(error).await?,
-                Ok(parts) => return self.agree(parts, &sites).await,
+                Ok(parts) => {
+                    let windows = Inventory::meant_site(&parts).map(needs).unwrap_or_default();
+                    let checked = blocking(move || Ok((Inventory::check_for_holes(&parts, &windows), parts)));
+                    // A chunk that the site needs and lacks says more than one that it may have left out.
+                    let (verdict, parts) = checked.await?;
+                    let contents = self.agree(parts, &sites).await?;
+                    return Ok(verdict.map(|()| contents)?);
+                }
             }
         }
     }
@@ -109,7 +119,7 @@ impl Client {
         let take = |part| {
             let (store, tiles) =
                 (store.to_owned(), if seals == Seals::Checked { windows(layout, None) } else { Vec::new() });
-            blocking(move || Ok((String::new(), Inventory::take(&store, &tiles, [part, parts], seals)?)))
+            blocking(move || Ok((String::new(), Inventory::take(&store, &tiles, [part, parts], seals, false)?)))
         };
         self.agree(try_join_all(Vec::from_iter((0..parts).map(take))).await?, &[""].into()).await
     }
@@ -146,7 +156,8 @@ impl Client {
             let seals = if is_meant && seals == Seals::Trusted { Seals::Checked } else { seals };
             for (part, worker) in workers.iter().enumerate() {
                 let (part, may_be_absent) = ([part as u32, workers.len() as u32], Some(site) == asked);
-                let take = TakeInventory { path: store.into(), tiles: tiles.clone(), part, seals, may_be_absent };
+                let take =
+                    TakeInventory { path: store.into(), tiles: tiles.clone(), part, seals, may_be_absent, is_meant };
                 let (call, api) = (Call::post("/v1/inventories", &take).slow(), &worker.api);
                 parts.push(async move {
                     let inventory: Option<Inventory> = self.json_from(api, &call).await?;

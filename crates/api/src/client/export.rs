@@ -196,8 +196,7 @@ impl Reader {
 
     /// Any worker at the block's site could do it, so if the block's home fails another of its holders is asked.
     async fn order(&self, block: BlockId, export: &Export, nonce: u64, part: ExportPart) -> Result<Written> {
-        let call =
-            Call::post("/v1/exports", &ExportOrder { export: export.clone(), model: self.job.model, nonce, part });
+        let call = Call::post("/v1/exports", &ExportOrder { export: export.clone(), model: self.model, nonce, part });
         let hitch = Arc::new(Mutex::new(None));
         let noted = hitch.clone();
         let settled = move |bytes: bytes::Bytes| match parse::<Result<Written>>(&bytes).flatten() {

@@ -17,6 +17,8 @@ use crate::{
 /// One of a job's vectors, wherever its blocks lie.
 pub struct Reader {
     pub(super) job: Job,
+    /// The one whose layout this is.
+    pub(super) model: u64,
     pub(super) certified: bool,
     pub(super) layout: Arc<Layout>,
     pub(super) values: Holders,
@@ -31,7 +33,7 @@ type Sink = Arc<dyn Fn(&[u64], &[f64]) -> Result<()> + Send + Sync>;
 
 impl Client {
     pub async fn reader(&self, job: u64, which: Which) -> Result<Reader> {
-        let StoredVector { job, certified, hash, values, rows, rhs, past } =
+        let StoredVector { job, model, certified, hash, values, rows, rhs, past } =
             self.ask(Call::get(format!("/v1/jobs/{job}/vector")).query(which)).await?;
         let certificate = job.report.filter(|_| job.certified).map(|report| report.residual.vector_hash);
         if Hash::of_list(&values.blocks) != hash || (certified && certificate != Some(hash)) {
@@ -40,10 +42,10 @@ impl Client {
                 job.id
             )));
         }
-        let layout = self.layout(job.model).await?;
+        let layout = self.layout(model).await?;
         let (values, rows) = (Holders::new(self, &layout, values)?, Holders::new(self, &layout, rows)?);
         let past = past.map(|past| Holders::new(self, &layout, past)).transpose()?;
-        Ok(Reader { job, certified, values, rows, rhs: Holders::new(self, &layout, rhs)?, past, layout })
+        Ok(Reader { job, model, certified, values, rows, rhs: Holders::new(self, &layout, rhs)?, past, layout })
     }
 }
 

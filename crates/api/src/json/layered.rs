@@ -29,6 +29,9 @@ pub struct TakeInventory {
     /// Whether a site that has no such store may say so, by `null`.
     #[serde(default)]
     pub may_be_absent: bool,
+    /// Whether this is the copy that the user means, and other sites will read theirs in its place.
+    #[serde(default)]
+    pub is_meant: bool,
 }
 
 /// One window of a census.

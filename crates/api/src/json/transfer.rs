@@ -40,6 +40,8 @@ pub struct Which {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct StoredVector {
     pub job: Job,
+    /// Whose layout says where its blocks lie: the job's, unless that has moved since it stored this snapshot.
+    pub model: u64,
     pub certified: bool,
     /// The hash of its blocks' hashes. For a result, this is the certificate's `vector_hash`.
     #[schema(value_type = String)]

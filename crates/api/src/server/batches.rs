@@ -52,7 +52,7 @@ async fn start_batch(
     let catalog = gateway.read(keys::SERIES).await?;
     let is_needed = plan.each.reduction.is_some_and(|reduction| reduction > 0.0);
     let start = plan.each.from_job.map(|job| Start { job: JobId(job), is_needed });
-    let spared = std::mem::take(&mut plan.spared);
+    let (method, spared) = (plan.each.method, std::mem::take(&mut plan.spared));
     let (length, plan) = (plan.members.len() as u32, SeriesPlan::Batch(plan).text());
     let name = format!("batch {EDITION}-{:.32}", Hash::of(plan.as_bytes()));
     let old = catalog.series.values().find(|series| series.spec.name == name);
@@ -68,7 +68,7 @@ async fn start_batch(
         };
     }
     let attempt = old.map_or(0, |old| old.spec.attempt + 1);
-    let spec = SeriesSpec { name, attempt, model: model.id, plan, length, is_chain: false, start, spared };
+    let spec = SeriesSpec { name, attempt, model: model.id, plan, length, is_chain: false, start, method, spared };
     Ok(Json(Batch::from(&*gateway.begin_series(spec).await?)))
 }
 

@@ -37,10 +37,10 @@ async fn store(State(gateway): Worker, Json(Store { path }): Json<Store>) -> Res
 #[utoipa::path(post, path = "/v1/inventories", tag = "transfer",
     request_body(content = Object, content_type = "application/json"), responses((status = 200, body = Object)))]
 async fn inventory(State(gateway): Worker, Json(take): Json<TakeInventory>) -> Result<Json<Option<Inventory>>> {
-    let TakeInventory { path, tiles, part, seals, may_be_absent } = take;
+    let TakeInventory { path, tiles, part, seals, may_be_absent, is_meant } = take;
     let take = move || match may_be_absent && Inventory::is_absent(&path)? {
         true => Ok(None),
-        false => Ok(Some(Inventory::take(&path, &tiles, part, seals)?)),
+        false => Ok(Some(Inventory::take(&path, &tiles, part, seals, is_meant)?)),
     };
     let inventory = blocking(take).await;
     inventory.map(Json).map_err(|error| gateway.locate(error))

@@ -45,6 +45,7 @@ async fn start(State(gateway): Worker, Json(mut plan): Json<Plan>) -> Result<Jso
         length: steps as u32,
         is_chain: true,
         start: None,
+        method: None,
         spared: Vec::new(),
     };
     if let Some(old) = old {

@@ -40,20 +40,17 @@ async fn vector(State(gateway): Worker, Path(id): Path<u64>, Query(which): Query
     };
     let certificate = job.certificate.filter(|_| job.result == Some(chosen));
     let hash = certificate.map_or(chosen.hash, |certificate| certificate.residual.vector_hash);
-    let rows = async { gateway.pinned(gateway.numbered_model(job.model).await?.rows, job.model).await };
+    let (model, rhs) = job.former_model_of(chosen).map_or((job.model, job.rhs), |former| (former.model, former.rhs));
+    let rows = async { gateway.pinned(gateway.numbered_model(model).await?.rows, model).await };
     let past = async {
         let Some(past) = job.past() else { return Ok(None) };
-        gateway.pinned(past, job.model).await.map(Some)
+        gateway.pinned(past, model).await.map(Some)
     };
     // The layout is what a client asks for next.
-    let (values, rows, rhs, past, _) = tokio::try_join!(
-        gateway.pinned(chosen, job.model),
-        rows,
-        gateway.pinned(job.rhs, job.model),
-        past,
-        gateway.layout(job.model)
-    )?;
-    Ok(Json(StoredVector { job: Job::from(&*job), certified: certificate.is_some(), hash, values, rows, rhs, past }))
+    let (values, rows, rhs, past, _) =
+        tokio::try_join!(gateway.pinned(chosen, model), rows, gateway.pinned(rhs, model), past, gateway.layout(model))?;
+    let (job, certified) = (Job::from(&*job), certificate.is_some());
+    Ok(Json(StoredVector { job, model: model.0, certified, hash, values, rows, rhs, past }))
 }
 
 fn choose(job: &JobRecord, which: Which) -> Result<Dataset> {

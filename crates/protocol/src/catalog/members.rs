@@ -91,6 +91,7 @@ mod tests {
             length,
             is_chain: true,
             start: None,
+            method: None,
             spared: Vec::new(),
         };
         let member = |at| Member { job: JobId(at as u64 + 1), outcome, is_deleted: false, has_extract: false };

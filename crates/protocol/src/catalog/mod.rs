@@ -26,8 +26,8 @@ use freewheel_model::Layout;
 pub use index::{ArchiveIndex, ArchivedJob};
 pub use lineage::Lineage;
 pub use records::{
-    Checkpoint, Dataset, Enclosing, Event, FolderRecord, JobRecord, JobState, Manifest, Milestone, ModelRecord,
-    Registration, Report,
+    Checkpoint, Dataset, Enclosing, Event, FolderRecord, FormerModel, JobRecord, JobState, Manifest, Milestone,
+    ModelRecord, Registration, Report,
 };
 use serde::Serialize;
 pub use series::{Member, Membership, RunningSeries, SeriesRecord, SeriesSpec, SeriesState, Start};
@@ -105,7 +105,7 @@ impl Catalog {
     /// Every dataset that some record outside the archive needs, and the model that it belongs to.
     pub fn datasets(&self) -> impl Iterator<Item = (DatasetId, ModelId)> {
         let of_models = self.models.values().flat_map(|model| model.datasets().map(|it| (it.id, model.id)));
-        of_models.chain(self.jobs.values().flat_map(|job| job.datasets().map(|dataset| (dataset.id, job.model))))
+        of_models.chain(self.jobs.values().flat_map(|job| job.datasets().map(|(dataset, model)| (dataset.id, model))))
     }
 
     /// Adds the [bulk](keys::BULK) to the [records](keys::CLAIMED) that came with a claim.

@@ -157,12 +157,24 @@ pub struct JobRecord {
     pub enclosing: Option<Enclosing>,
     /// Under audit, the frozen vector of every report.
     pub audited: Vec<Dataset>,
+    /// Where those lie that were stored before it moved, oldest first.
+    #[serde(default)]
+    pub former_models: Vec<FormerModel>,
     /// These two are present exactly when the job has converged.
     pub certificate: Option<Certificate>,
     pub result: Option<Dataset>,
     /// A witness that was tailored to its answer, if its bound rests on that and not on its model's.
     #[serde(default)]
     pub witness: Option<Dataset>,
+}
+
+/// A model that a job has left for a twin. Copies never cross sites, so the vectors of its reports until then stay there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormerModel {
+    pub model: ModelId,
+    /// The job's right-hand side as it lies there, without which those vectors could not be checked.
+    pub rhs: Dataset,
+    pub last_audited: DatasetId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -245,6 +257,7 @@ impl JobRecord {
             checkpoint: None,
             enclosing: None,
             audited: Vec::new(),
+            former_models: Vec::new(),
             certificate: None,
             result: None,
             witness: None,
@@ -290,6 +303,12 @@ impl JobRecord {
         self.history.push(Milestone { snapshot, elapsed_s, relative_residual, absolute_residual, rounding_bound });
         self.audited.extend(audited);
         self.audited.drain(..self.audited.len().saturating_sub(MOST_AUDITED));
+        self.former_models.retain(|former| self.audited.first().is_some_and(|first| first.id <= former.last_audited));
+    }
+
+    /// The model with whose blocks this vector lies, if the job has moved from there.
+    pub fn former_model_of(&self, vector: Dataset) -> Option<&FormerModel> {
+        self.former_models.iter().find(|former| vector.id <= former.last_audited && self.audited.contains(&vector))
     }
 
     pub(crate) fn add_event(&mut self, event: Event) {
@@ -317,8 +336,8 @@ impl JobRecord {
         }
     }
 
-    /// The datasets that must be kept for this job's sake.
-    pub fn datasets(&self) -> impl Iterator<Item = Dataset> {
+    /// The datasets that must be kept for this job's sake, each with the model by whose layout it is stored.
+    pub fn datasets(&self) -> impl Iterator<Item = (Dataset, ModelId)> {
         let guess = self.guess.filter(|_| !self.state.has_ended()).or(self.past());
         let stored = [self.checkpoint, self.enclosing.and_then(|enclosing| enclosing.origin)];
         let [checkpoint, origin] = stored.map(|stored| Some(stored?.vector));
@@ -326,5 +345,7 @@ impl JobRecord {
             .into_iter()
             .flatten()
             .chain(self.audited.iter().copied())
+            .map(|dataset| (dataset, self.former_model_of(dataset).map_or(self.model, |former| former.model)))
+            .chain(self.former_models.iter().map(|former| (former.rhs, former.model)))
     }
 }

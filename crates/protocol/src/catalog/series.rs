@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use freewheel_iteration::Method;
 use serde::{Deserialize, Serialize};
 
 use crate::{JobId, JobState, ModelId, SeriesId};
@@ -50,6 +51,9 @@ pub struct SeriesSpec {
     /// What the plan of a batch has all members start from.
     #[serde(default)]
     pub start: Option<Start>,
+    /// The method that the plan of a batch asks for, which a twin may have no room for.
+    #[serde(default)]
+    pub method: Option<Method>,
     /// The members of a batch that this attempt need not solve, since their answers are kept elsewhere. It is not recorded.
     #[serde(default)]
     pub spared: Vec<u32>,
@@ -107,8 +111,8 @@ impl SeriesSpec {
 
     /// Whether the two ask for the same members, at whatever attempt.
     pub fn is_same_work(&self, other: &Self) -> bool {
-        // An earlier version did not record the start, on which a batch's name depends anyway.
-        *self == Self { attempt: self.attempt, start: self.start, ..other.clone() }
+        // An earlier version did not record the start or the method, on which a batch's name depends anyway.
+        *self == Self { attempt: self.attempt, start: self.start, method: self.method, ..other.clone() }
     }
 }
 

@@ -57,12 +57,14 @@ impl Coordinator {
         let in_use = recent.into_iter().chain(self.jobs().filter(|job| !job.state.has_ended()));
         let origins = BTreeSet::from_iter(in_use.filter_map(|job| job.from_job));
         old.retain(|job| !origins.contains(&job.id) && self.chain_that_needs(job).is_none());
+        // A line of the index has one model for all of a job's datasets.
+        old.retain(|job| job.former_models.is_empty());
         old.into_iter().filter(move |job| sites.absent(&wanted.layouts[&job.model]).is_none())
     }
 
     fn index_entry(&self, job: &JobRecord) -> ArchivedJob {
         let of_the_model = self.ledger.wanted.models[&job.model].rhs.id;
-        let datasets = BTreeSet::from_iter(job.datasets().map(|it| it.id).filter(|&id| id != of_the_model));
+        let datasets = BTreeSet::from_iter(job.datasets().map(|(it, _)| it.id).filter(|&id| id != of_the_model));
         ArchivedJob {
             id: job.id,
             key: Hash::of(job.key.as_bytes()),

@@ -181,10 +181,6 @@ impl Ledger {
         &mut self.wanted
     }
 
-    pub fn count_changes(&mut self, changes: usize) {
-        self.changes += changes;
-    }
-
     /// To be called for anything large that the next write is to hold.
     pub fn count_bytes(&mut self, bytes: usize) {
         self.changes += bytes / BYTES_PER_CHANGE;

@@ -113,6 +113,12 @@ impl Coordinator {
         if let Some((job, _)) = self.jobs().map(|job| (job.id, job.model)).chain(archived).find(|it| it.1 == id) {
             return Err(Refusal::Conflict(format!("job {job} uses this model; delete its jobs first")));
         }
+        if let Some(job) = self.jobs().find(|job| job.former_models.iter().any(|former| former.model == id)) {
+            return Err(Refusal::Conflict(format!(
+                "job {} uses this model for the vectors that it audited before it moved; delete that job first",
+                job.id
+            )));
+        }
         let has_answers =
             |batch: &SeriesRecord| !batch.is_over() || batch.members.iter().flatten().any(|it| it.has_extract);
         let mut batches = self.ledger.wanted.series.values().filter(|it| it.spec.model == id && !it.spec.is_chain);

@@ -113,7 +113,7 @@ impl Coordinator {
             [uploads.rhs, uploads.guess].into_iter().for_each(|dataset| need(dataset, uploads.model, false, None));
         }
         for draft in self.drafts.jobs.values() {
-            draft.record.datasets().for_each(|dataset| need(dataset.id, draft.record.model, false, None));
+            draft.record.datasets().for_each(|(dataset, model)| need(dataset.id, model, false, None));
             draft.needs.iter().for_each(|&dataset| need(dataset, draft.record.model, true, None));
         }
         for draft in self.drafts.moves.values() {

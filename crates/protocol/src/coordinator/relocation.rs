@@ -7,7 +7,9 @@
 //! A dataset is sought where its job's model has its blocks, and copies never cross sites. So a job takes along only what
 //! is whole at the twin's sites. One that cannot do without the rest stays, and resumes if its site returns. It moves when
 //! its submission is repeated on the twin, in the write that pins the vectors which came with that.
+//! The vectors of its audited reports [stay with the old model](FormerModel), as results do.
 
+use freewheel_iteration::Method;
 use freewheel_model::Layout;
 
 use super::{
@@ -16,7 +18,7 @@ use super::{
     requests::Answer,
     sites::Sites,
 };
-use crate::{Catalog, Event, Guess, JobId, JobRecord, JobSpec, ModelId, Refusal, Rhs, Time};
+use crate::{Catalog, DatasetId, Event, FormerModel, Guess, JobId, JobRecord, JobSpec, ModelId, Refusal, Rhs, Time};
 
 impl Coordinator {
     pub(super) fn relocate_jobs(&mut self, sites: &Sites) {
@@ -26,7 +28,7 @@ impl Coordinator {
         let free = self.ledger.wanted.jobs.values().filter(|job| self.may_move(job) && !self.has_own_vectors(job));
         let moves = free.filter_map(|job| {
             let twin = self.refuge(job.model, sites)?;
-            self.check_room_on(twin, job, sites).ok().map(|()| (job.id, twin))
+            self.check_room_on(twin, job.options.method, sites).ok().map(|()| (job.id, twin))
         });
         for (job, twin) in Vec::from_iter(moves) {
             if self.ledger.has_room() {
@@ -36,13 +38,13 @@ impl Coordinator {
     }
 
     /// A twin was admitted for the usual method only. A job that it cannot hold must stay, to resume if its site returns.
-    fn check_room_on(&self, twin: ModelId, job: &JobRecord, sites: &Sites) -> Result<(), Refusal> {
+    pub(super) fn check_room_on(&self, twin: ModelId, method: Option<Method>, sites: &Sites) -> Result<(), Refusal> {
         let layout = &self.ledger.wanted.layouts[&twin];
-        job.options.method.map_or(Ok(()), |method| sites.check_room_for_job(layout, method, self.copies))
+        method.map_or(Ok(()), |method| sites.check_room_for_job(layout, method, self.copies))
     }
 
     pub(super) fn lacks_room_to_move(&self, job: &JobRecord, sites: &Sites) -> bool {
-        self.refuge(job.model, sites).is_some_and(|twin| self.check_room_on(twin, job, sites).is_err())
+        self.refuge(job.model, sites).is_some_and(|twin| self.check_room_on(twin, job.options.method, sites).is_err())
     }
 
     /// Whether it could go on without its site, given its own vectors. It cannot if its equations or its tolerance depend on
@@ -56,7 +58,7 @@ impl Coordinator {
     /// Those that the cluster cannot make again, and that it may not give up unasked.
     fn has_own_vectors(&self, job: &JobRecord) -> bool {
         let has_own_rhs = job.rhs.hash != self.ledger.wanted.models[&job.model].rhs.hash && job.rhs_gallery.is_none();
-        has_own_rhs || job.needs_its_guess() || !job.audited.is_empty()
+        has_own_rhs || job.needs_its_guess()
     }
 
     /// Whether this repeat of a job's submission is its way out from an absent site.
@@ -77,7 +79,7 @@ impl Coordinator {
             let verdict = draft.wait.check(now, sites, &layout, &draft.needs, self.copies);
             return verdict.map(|()| None).inspect_err(|_| self.drafts.give_up(|draft| draft.record.id == id));
         }
-        self.check_room_on(repeat.model, &self.ledger.wanted.jobs[&id], sites)?;
+        self.check_room_on(repeat.model, repeat.options.method, sites)?;
         let mut record =
             JobRecord { model: repeat.model, guess: None, ..JobRecord::clone(&self.ledger.wanted.jobs[&id]) };
         let manifests = self.uploads_of(repeat, &layout)?;
@@ -143,18 +145,24 @@ impl Coordinator {
 
     fn relocate(&mut self, id: JobId, twin: ModelId) -> &mut JobRecord {
         self.runs.remove(&id);
-        let catalog = &self.ledger.wanted;
-        let rhs = catalog.models[&twin].rhs;
-        // The manifests of what it leaves behind go in the same write.
-        self.ledger.count_changes(catalog.jobs[&id].audited.len());
+        let (job, twins_rhs) = (self.ledger.wanted.jobs[&id].clone(), self.ledger.wanted.models[&twin].rhs);
+        let last_audited = job.audited.last().filter(|&&vector| job.former_model_of(vector).is_none());
+        let former = last_audited.map(|last| FormerModel { model: job.model, rhs: job.rhs, last_audited: last.id });
+        let rhs = match job.rhs_gallery {
+            None if job.rhs.hash == twins_rhs.hash => twins_rhs,
+            // A dataset has one model, so what is generated again for the twin needs a number of its own.
+            Some(_) if former.is_some() => {
+                let (number, manifest) = (self.ledger.take_number(), self.ledger.wanted.manifests[&job.rhs.id].clone());
+                self.ledger.pin(DatasetId(number), manifest)
+            }
+            _ => job.rhs,
+        };
         let job = self.ledger.edit_job(id).expect("it was just there");
-        job.model = twin;
-        if job.rhs.hash == rhs.hash && job.rhs_gallery.is_none() {
-            job.rhs = rhs;
-        }
+        (job.model, job.rhs) = (twin, rhs);
+        job.former_models.extend(former);
         let uploaded = job.guess.take().filter(|_| job.from_job.is_none());
         job.former_guess = uploaded.map(|guess| guess.hash).or(job.former_guess);
-        (job.checkpoint, job.enclosing, job.audited) = (None, None, Vec::new());
+        (job.checkpoint, job.enclosing) = (None, None);
         let text = format!("moved to model {twin}, which has the same data at the sites that are in reach");
         job.add_event(Event { elapsed_s: job.elapsed_s, text });
         job

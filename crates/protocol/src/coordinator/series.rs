@@ -129,10 +129,13 @@ impl Coordinator {
                  start: its `reduction` is measured from a result that is partly there"
                     .into()
             } else if let Some(twin) = self.refuge(series.model(), sites) {
-                if self.ledger.has_room() {
-                    self.edit_series(*id).moved_to = Some(twin);
+                if self.check_room_on(twin, spec.method, sites).is_ok() {
+                    if self.ledger.has_room() {
+                        self.edit_series(*id).moved_to = Some(twin);
+                    }
+                    continue;
                 }
-                continue;
+                "give the other sites more workers or memory: they have no room for this batch's method".into()
             } else {
                 "load the model again under the same name, and the batch goes on at the other sites".into()
             };

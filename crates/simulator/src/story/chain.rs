@@ -31,6 +31,7 @@ pub(super) async fn step_through(simulation: &Simulation, mut dice: Dice) -> Res
         length,
         is_chain: true,
         start: None,
+        method: None,
         spared: Vec::new(),
     };
     let (feeders, discards) = (dice.pick(&[1, 1, 2]), dice.chance(0.5));
