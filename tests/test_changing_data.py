@@ -134,6 +134,13 @@ def test_a_conductivity_is_refused_once_an_unsealed_store_has_changed(cluster, n
     assert f"the k of {store} has changed" in refusal(*scenarios(cluster, name, [TIMES_ONE]))
 
 
+def test_but_not_for_a_stray_file_that_has_come_since(cluster, name, tmp_path):
+    # It is sent, so that no worker remembers its files.
+    cluster.run("simulate", write(valley(rain=7e-4), tmp_path / "valley.zarr"), "--name", name, "--send").json()
+    (tmp_path / "valley.zarr/recharge/.DS_Store").write_bytes(b"junk")
+    assert heads(scenarios(cluster, name, [{"conductivity": [{"factor": 2}]}])) == [true_head(valley(rain=7e-4), 2)]
+
+
 def test_a_simulation_stops_where_its_unsealed_store_changes_and_goes_on_once_that_is_put_back(cluster, name, tmp_path):
     model = through([1, 2, 3], valley())
     store = write(model, tmp_path / "days.zarr")

@@ -19,4 +19,4 @@ The changed test keeps its assertion, as a plain one, but asks less: it no longe
 The review did not run the changed test without the fix. It also read the wait for the site to be missed, which `test_reloads.py` and `test_tidying.py` now make before a reload. No assertion or limit changed, but they no longer load in the moment before that.
 The review that found it repeated its first case on the fix: 12 commands of 12 moved their job. The test passed 3 times in 3. It now waits for the pause, which the first case did not.
 By reading, a job with audited vectors that is queued, or has yet to pause, is still not moved by a repeat that names its model.
-That went with the fix of N43, by which an audited job moves by itself. The test no longer waits for the pause, and also repeats the first and the last of twelve jobs with edits, more than run at once. All move.
+That went with the fix of N43, by which an audited job moves by itself. The test no longer waits for the pause, and also repeats the first and the last of twelve jobs with edits, of which six at most run at once. All move. It passes on `6d137ec4` too, where the audited job had paused by then.

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     FileList,
+    description::is_description,
     holes::{Coverage, find_hole},
     invalid,
     location::Location,
@@ -173,6 +174,11 @@ impl Inventory {
             let agreed = BTreeMap::from_iter(files.iter().filter_map(|(&file, seen)| Some((file.clone(), seen[0].1?))));
             let hash = agreed.get(SEAL_FILE).copied().unwrap_or_else(|| {
                 let hash = hash_of_variable(&agreed);
+                // A stray file that has come since a variable was acknowledged does not make it another.
+                let proper = BTreeMap::from_iter(agreed.clone().into_iter().filter(|(file, _)| !is_stray(file)));
+                if proper.len() < agreed.len() {
+                    contents.lists.insert(hash_of_variable(&proper), proper.into());
+                }
                 contents.lists.insert(hash, agreed.into());
                 hash
             });
@@ -180,6 +186,11 @@ impl Inventory {
         }
         Ok(contents)
     }
+}
+
+/// Whether a file is neither a description nor named like a chunk.
+fn is_stray(file: &str) -> bool {
+    !is_description(file) && file.contains(|it: char| !it.is_ascii_digit() && !"c./".contains(it))
 }
 
 /// If the sites saw different things: those that saw the rarest, and the rest.
