@@ -15,9 +15,9 @@ By reading, the same holds for a large model, if the change lies in windows that
 
 That left a chunk which was *deleted* there, away from the site's blocks, as Zarr does to one that is set to the fill value. A site's copy may lack chunks that only other sites read, so the other site's old chunk was used.
 Now the pattern tells (`layered/src/holes.rs`): a [partial copy](../../docs/python.md#partial-copies) is cut down to its site's surroundings, and anything else is a hole, which is refused. That holds for loads, simulations, nights and fields, sealed or not.
-The fourth test fails on `6d137ec4`, with a seal and without.
+The fourth test fails on `6d137ec4`, with a seal and without. By hand, at three sites, holes in `recharge`, a drain, a field and a simulation's last step were refused, also in Zarr 2, shards and single precision, and partial copies with and without a margin were taken.
 
-**What is left.** A change that deletes most or all of the chunks of a variable that the site does not read, and none that it does, and leaves at most a margin or a rectangle round the site's blocks. The likeliest case is a variable with so few chunks that the site reads all but one.
+**What is left.** A change that deletes most or all of the chunks of a variable that the site does not read, at least two, and none that it does, and leaves at most a margin or a rectangle round the site's blocks. The likeliest case is a variable with very few chunks.
 Any other variable that is emptied in the same place goes unnoticed with it. The last test shows this, and is expected to fail.
 
 No look at the files can mend that. The fifth test makes the very same bytes by cutting a copy down, which the documents have always allowed, and it must be solved. One of the two tests must fail unless a partial copy has to say that it is one, and that would refuse every partial copy that exists.

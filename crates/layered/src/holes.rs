@@ -76,9 +76,9 @@ impl<'a> Unread<'a> {
     }
 
     /// A variable with few chunks, such as that of a river, may lose them all to one change. But nobody leaves those out
-    /// to save room, and keeps a variable that is twice as full.
+    /// to save room, and keeps a variable that is twice as full. Nor does anybody leave out just one chunk.
     fn lacks_most(&self, fullest: f64) -> bool {
-        self.lacking.len() > self.held.len() && 2.0 * self.share(self.lacking.len()) > fullest
+        self.lacking.len() > self.held.len().max(1) && 2.0 * self.share(self.lacking.len()) > fullest
     }
 
     /// Whether what it holds is a margin round the windows, or a rectangle that has them in it.
@@ -188,6 +188,7 @@ mod tests {
             assert!(has_hole(WEST, &[("recharge", recharge), ("k", ONLY_WEST)]));
             assert!(has_hole(WEST, &[("recharge", recharge), ("evapotranspiration_rate", recharge)]));
         }
+        assert!(has_hole(&[[4, 7], [3, 8]], &[("recharge", "######## ######## ######## #######.")]));
         assert!(has_hole(WEST, &[("river_stage", "________ ###..___ ________ ________"), ("k", WHOLE)]));
     }
 }
