@@ -49,6 +49,32 @@ Of the 46 that it finished, 37 matched. Of the other nine:
 
 They also showed a fault of ours. The heads of a rained-on island run away, and their rounding then covers any residual, so a solve ended *at rounding* with a residual of 2,600. A floor now counts only if it resolves the heads.
 
+## After the fixes
+
+An independent review ran 9350df9 and 6d137ec4 against MODFLOW 6.7, on the 125 simulations that we have. `freewheel modflow` matches 121 in both, `toth` differs as above, and MODFLOW refuses three.
+`modflow.solve` and `import` still match all that they matched. `modflow.solve` reads three more, and now fails on one that it had 2 m out. Only `lak-p01`, whose 8,192 solves all end at rounding, is slower: 10.9 s for 7.0.
+
+It then drew 420 small models, which showed [N45](bugs/N45-an-idle-outlet-leaves-an-island-at-any-level.md) and [N46](bugs/N46-an-island-at-rest-was-refused-in-its-second-step.md), and after their fixes 360 more.
+They have dry layers over tight rock, perched water, closed parts, ground up to 5,000 m and lakes of contrast up to 1e12, in three units of time, and half are transient. MODFLOW finishes 307 of the 360:
+
+| | `freewheel modflow` | `modflow.solve` | `import` |
+| --- | --- | --- | --- |
+| Wet heads within 2e-3 m, and closed parts at their levels | 300 | 210 | 223 |
+| Refused, failed, or out of its 3 s | 4 | 76 | 74 |
+| MODFLOW took out cells that are wet here, as we warn | | 20 | 4 |
+| Differ | 3 | 1 | 6 |
+
+- `modflow.solve` refuses every closed part that has flows and no boundary, which is 59 of its 76. Most of what `import` refuses is by name.
+- One model differs by 3 mm by all three routes, which agree with each other. In one MODFLOW's own budget is out by 5%, and its heads by 10 m.
+  In two a closed water table has a slightly different level, and so a different shape.
+- Two imports are of what is left of N45, or close to it: a part with next to no storage. One has a closed part 17 m low, whose heads span 50 m, since it is fixed at its lowest cell.
+
+With XT3D, rewetting, transport and other closures added, `freewheel modflow` matched 877 more models in both builds, and 164 only in the later one. Two that 9350df9 matched no longer converge.
+About 50 differed, mostly in both builds alike, and 40 of those matched once MODFLOW's own closure was tightened. The worst of the rest was 0.28 m out in both builds, under Newton with MODFLOW's default inner closure.
+
+Of 1,800 random mutations of files and 400 of FloPy's objects, 1,077 gave MODFLOW's heads, none gave others, and none hung. We refused 1,081, of which MODFLOW takes 13, and FloPy failed on 13.
+We solved 29 that MODFLOW refuses, mostly for a spare `END` or a fault in naming IMS or OC.
+
 ## The province
 
 At side 500, seed 9301, it has 1.17 million active cells (`bench/province_modflow.py`). One run each, at a load of 80 to 120.

@@ -264,3 +264,29 @@ def test_an_update_sums_entries_that_were_made_to_repeat_in_place():
     a.indices[1] = 0
     solver.update(a)
     assert a @ solver.solve(np.ones(4)).x == pytest.approx(np.ones(4))
+
+
+def closed_box(side, velocity):
+    """Upwind advection and diffusion that conserve their mass. `velocity` takes and gives complex numbers, within 1 of the centre."""
+    cells = np.arange(side**2).reshape(side, side)
+    i, j = np.r_[cells[:-1].ravel(), cells[:, :-1].ravel()], np.r_[cells[1:].ravel(), cells[:, 1:].ravel()]
+    at_faces = velocity((i // side + j // side + 1 + 1j * (i % side + j % side + 1)) / side - 1 - 1j)
+    across = np.where(j - i == side, at_faces.real, at_faces.imag)
+    rates = sparse.coo_matrix((1 + np.r_[across, -across].clip(0), (np.r_[j, i], np.r_[i, j])))
+    return sparse.csr_matrix(sparse.diags(np.ravel(rates.sum(axis=0))) - rates)
+
+
+FLOWS = {
+    "to a wall": lambda z: 5 + 0 * z,
+    "to both walls": lambda z: 5 * np.sign(z.real) + 0j,
+    "spiral": lambda z: (8j - 3) * z,
+}
+
+
+@pytest.mark.parametrize("flow", FLOWS)
+@pytest.mark.parametrize("door", ["Solver", "solve"])
+def test_a_closed_box_with_a_current_is_solved_near_its_guess(flow, door):
+    a = closed_box(45, FLOWS[flow])
+    b = a @ np.random.default_rng(2).normal(size=45**2)
+    x = freewheel.Solver(a).solve(b).x if door == "Solver" else freewheel.solve(a, b, time_limit_s=60).x
+    assert abs(x).max() < 1e3

@@ -28,3 +28,6 @@ A successor that starts from a checkpoint also fetches its block of the run's gu
 - An edit of a diagonal took away every pin too: [N14](N14-an-edit-unpins-closed-parts.md).
 
 Scaled rows and stored zeros did no harm, and 150 more random basins and islands stayed where MODFLOW 6.7 leaves them.
+
+A second review found two more: [a closed box with a current](N54-a-closed-box-with-a-current-was-pinned-upstream.md) was no longer solved, and [a drain that takes nothing](N45-an-idle-outlet-leaves-an-island-at-any-level.md) hid a closed part.
+Of 1,500 random systems with up to four parts, at levels of up to 1e6, scaled by up to 1e±100, and half of them after an update, `Solver` had kept every closed part that it certified at the mean of its guess, but in three, which were not symmetric.

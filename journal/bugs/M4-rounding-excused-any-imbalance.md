@@ -20,3 +20,4 @@ Five of the first test's six cases fail on 9350df9. The review's reproduction is
 Asking whether the largest diagonal had since collapsed was tried first, and left 21 of 700. Now a step is not certified if a solve in it failed while one row's rounding would move the median cell by 1e-3, at heads that had not run away.
 That leaves none of 700. The 337 that ended with 0 and right heads still do, and so do the 56 of MODFLOW's examples that were run to their end. Two of the new test's cases fail without it with 6.2.1; the third needs 6.7.
 28 of the 700 end with 3 though `mf6` is within 0.02 m. Three such, of K 1e5 to 1e7 under closures of 1e-8, were tried on 9350df9, and end with 3 there too.
+A second review ran 780 [random models](../under-modflow.md#after-the-fixes). Three that 9350df9 had within 1e-3 m of MODFLOW now end with 3: a lake of contrast 1e8, and two with gravel over far tighter ground.

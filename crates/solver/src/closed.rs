@@ -7,6 +7,7 @@
 //! A part that leaks next to nothing, as under MODFLOW's pseudo-transient continuation, does have a level, but rounding can
 //! put that kilometres away. It is *held* like a closed one for as long as its imbalance may be only rounding.
 
+use freewheel_model::Drift;
 use freewheel_numerics::CsrView;
 
 /// A sum that is this part of its terms' sizes, for every eight terms, is only rounding.
@@ -21,8 +22,8 @@ pub(crate) struct ClosedParts(Vec<Part>);
 struct Part {
     /// Each row, and the size of its diagonal.
     rows: Vec<(usize, f64)>,
-    /// The row with the largest diagonal.
-    pin: usize,
+    /// The row with the largest diagonal or, if something drifts through the part, its busiest. None is better than a wrong one.
+    pin: Option<usize>,
     /// Its rows sum to zero, so a constant added to its unknowns changes no residual.
     floats: bool,
     /// Its columns sum to zero, so no correction changes the sum of its residuals. A Newton step has only this.
@@ -94,9 +95,21 @@ impl ClosedParts {
             let (by_rows, by_columns) = (by_rows[members[0]], by_columns[members[0]]);
             let least = by_rows.min(by_columns);
             let seeps = least == Leak::Seepage;
-            Part { rows, pin, floats: by_rows == least, conserves: by_columns < Leak::Open, seeps, is_held: !seeps }
+            Part {
+                rows,
+                pin: Some(pin),
+                floats: by_rows == least,
+                conserves: by_columns < Leak::Open,
+                seeps,
+                is_held: !seeps,
+            }
         });
-        Self(parts.filter(|part| part.floats || part.is_network(a)).collect())
+        let (mut parts, mut drift) =
+            (Vec::from_iter(parts.filter(|part| part.floats || part.is_network(a))), Drift::default());
+        for part in parts.iter_mut().filter(|part| !(part.floats && part.conserves)) {
+            part.pin = part.pin.and_then(|firmest| drift.busiest_row(a.width, |i| a.entries(i), firmest, part.floats));
+        }
+        Self(parts)
     }
 
     /// Decides which of the parts that seep are held at `x`, whose residual is `r`. Returns whether any has been let go.
@@ -112,7 +125,7 @@ impl ClosedParts {
     /// The values of `a` with each pin's diagonal doubled, unless there are no pins.
     pub fn pinned(&self, a: CsrView) -> Option<Vec<f64>> {
         let mut values = self.singular().next().map(|_| a.values.to_vec())?;
-        for &Part { pin, .. } in self.singular() {
+        for pin in self.singular().filter_map(|part| part.pin) {
             let diagonal =
                 (a.starts[pin] as usize..a.starts[pin + 1] as usize).find(|&at| a.columns[at] as usize == pin);
             diagonal.into_iter().for_each(|at| values[at] *= 2.0);
@@ -132,8 +145,8 @@ impl ClosedParts {
             if part.floats {
                 let mean = part.sum(|i| z[i]) / part.rows.len() as f64;
                 part.rows.iter().for_each(|&(i, _)| z[i] -= mean);
-            } else {
-                z[part.pin] = 0.0;
+            } else if let Some(pin) = part.pin {
+                z[pin] = 0.0;
             }
         }
     }
@@ -177,7 +190,7 @@ impl Part {
     /// Whether every link acts both ways, against the diagonal. By Perron and Frobenius the undetermined vector is then
     /// nowhere zero, so holding any one unknown still loses no solution.
     fn is_network(&self, a: CsrView) -> bool {
-        let sign = entry(a, self.pin, self.pin).signum();
+        let sign = self.pin.map_or(1.0, |pin| entry(a, pin, pin).signum());
         let ends = self.rows.iter().flat_map(|&(i, _)| links(a, i).map(move |(j, value)| (i, j, value)));
         ends.filter(|&(i, j, _)| i != j).all(|(i, j, value)| value * sign < 0.0 && entry(a, j, i) != 0.0)
     }

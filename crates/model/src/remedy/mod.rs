@@ -7,11 +7,13 @@
 //! The stored rows stay exactly as they were given. A remedy is only advice to the method: no certificate rests on it.
 //! One only asks more of a vector for it, namely that each island's water budget closes.
 
+mod drift;
 mod part;
 mod pins;
 mod sample;
 mod scales;
 
+pub use drift::Drift;
 pub use part::ClosedPart;
 pub(crate) use sample::{is_advective, is_diffusive};
 pub(crate) use scales::Scales;

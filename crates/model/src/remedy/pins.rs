@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::ClosedPart;
+use super::{ClosedPart, Drift};
 use crate::{inspection::Forest, matrix::Matrix, mix};
 
 /// A row or a column whose sum is this part of its size leaks nothing but rounding.
@@ -10,7 +10,7 @@ const ROUNDING: f64 = 4.0 * f64::EPSILON;
 
 #[derive(Default)]
 pub(super) struct Pins {
-    /// The connected parts whose rows or whose columns all sum to zero, each under its firmest row.
+    /// The connected parts whose rows or whose columns all sum to zero, each under its firmest row, or its busiest if only one of those holds.
     pub parts: BTreeMap<u32, ClosedPart>,
     /// Whether all rows do.
     pub is_all_closed: bool,
@@ -67,6 +67,17 @@ pub(super) fn of(matrix: &Matrix) -> Pins {
         }
     }
     parts.values_mut().for_each(|part| part.closed.abridge());
-    let pinned = parts.into_values().filter(|part| part.one_way == 0).map(|part| (part.firmest.1, part.closed));
+    let (mut drift, entries) = (Drift::default(), |row| matrix.row(row as u32).map(|(j, value)| (j as usize, value)));
+    let pinned = parts.into_iter().filter(|(_, part)| part.one_way == 0).filter_map(|(root, part)| {
+        let (firmest, floats) = (part.firmest.1, part.closed.rows_sum_to_zero);
+        let pin = if is_open[root] == [false; 2] {
+            firmest
+        } else {
+            // A wrong pin does less harm where the undetermined vector is level, and only a pin can keep that level.
+            let busiest = drift.busiest_row(matrix.rows(), entries, firmest as usize, floats);
+            busiest.map(|row| row as u32).or(floats.then_some(firmest))?
+        };
+        Some((pin, part.closed))
+    });
     Pins { parts: pinned.collect(), is_all_closed: !is_open.iter().any(|&[by_row, _]| by_row) }
 }
