@@ -15,4 +15,4 @@ The tests fail without it, and the review's reproduction is gone. Of 200,000 fur
 
 **Attempt to break it.** An independent review ran 15,000 more hostile systems. None hung, and all 1,069 bounds held. By reading, each pass must lower one of three bests by a fixed factor, which float64 allows only so often,
 and a search for a witness that was stopped is not remembered. It found nothing, and the reproduction is still gone.
-At `6d137ec4`, seeds 1,000,000 to 1,200,000 were run: none hung, and all 14,392 bounds held.
+At `6d137ec4`, seeds 1,000,000 to 1,200,000 were run: none hung, and all 14,392 bounds held. After N54's fix, so did all 14,345 of 200,000 more.
