@@ -48,6 +48,7 @@ impl Coordinator {
             let catalog = &self.ledger.agreed;
             let models = catalog.models.values().flat_map(|it| [it.rows, it.rhs]);
             let needs = catalog.jobs.values().filter(|job| !job.state.has_ended()).flat_map(|job| job.datasets());
+            let needs = needs.map(|(dataset, _)| dataset);
             BTreeSet::from_iter(models.chain(needs).map(|it| it.id).chain(self.results().map(|(.., result)| result)))
         });
         sites.views(|dataset| missed.contains(&dataset))
