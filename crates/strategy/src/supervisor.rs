@@ -15,6 +15,8 @@ use crate::hopeless;
 const RUINOUS_GROWTH: f64 = 1e4;
 /// At the floor that rounding sets, snapshots differ by as much as this.
 const JITTER: f64 = 100.0;
+/// A sum of residuals that is under this part of their norm may fall by chance.
+const TELLING_SUM: f64 = 0.1;
 const ROUNDS_TO_STAY_ROUGH: u64 = 6;
 const ROUNDS_TO_DIVERGE: u64 = 8;
 /// Rounding that is this part of `‖b‖` comes from a vector that has run away, not from a tolerance that is too tight.
@@ -86,6 +88,8 @@ pub(crate) struct Supervisor {
     can_be_polished: bool,
     /// Where the stretch being judged began.
     anchor: Option<Anchor>,
+    /// The size of the residuals' sum when the stretch began.
+    imbalance: f64,
     standstill: Option<Standstill>,
     /// By what factor the latest snapshot missed a demand on the worst rows, if its 2-norm had met the floor.
     roughness: Option<Anchor>,
@@ -122,6 +126,7 @@ impl Supervisor {
             is_closed,
             can_be_polished,
             anchor: None,
+            imbalance: 0.0,
             standstill: None,
             roughness: None,
             grown_at: None,
@@ -166,12 +171,13 @@ impl Supervisor {
         fallback_norm: f64,
         radius: Option<f64>,
     ) -> Verdict {
-        let norm = residual.norm;
+        let (norm, imbalance) = (residual.norm, residual.imbalance.abs());
         let has_grown_from = |former: f64| !residual.is_finite() || norm > RUINOUS_GROWTH * former;
         let Call { rounds, upset_since } = self.call;
         let here = Anchor { norm, rounds };
         if std::mem::replace(&mut self.upset, upset_since) {
             (self.grown_at, self.standstill, self.roughness) = (None, None, None);
+            self.imbalance = imbalance;
             let former = self.anchor.replace(here).map_or(0.0, |anchor| anchor.norm);
             return if has_grown_from(fallback_norm.max(former)) { Verdict::Diverged } else { Verdict::CarryOn };
         }
@@ -194,14 +200,22 @@ impl Supervisor {
         if self.stands_still(here, residual.worst_row) {
             return if norm > RUINOUS_GROWTH * fallback_norm { Verdict::Diverged } else { stalled };
         }
-        let anchor = *self.anchor.get_or_insert(here);
+        if self.anchor.is_none_or(|anchor| rounds < anchor.rounds) {
+            (self.anchor, self.imbalance) = (Some(here), imbalance);
+        }
+        let anchor = self.anchor.unwrap_or(here);
         let passed = rounds.saturating_sub(anchor.rounds);
         // Near the floor a dead band that lets a change through makes a brief spike. Only growth that lasts is divergence.
         self.grown_at = has_grown_from(anchor.norm).then(|| self.grown_at.unwrap_or(rounds));
         let grown_for =
             self.grown_at.map(|at| if norm > residual.rhs_norm { passed } else { rounds.saturating_sub(at) });
-        if norm < self.patience.factor * anchor.norm || rounds < anchor.rounds {
-            self.anchor = Some(here);
+        // Where blocks sweep at unequal rates their values do not meet at the borders, so one snapshot's norm may be ten
+        // times the next's. In a balance of flows those residuals cancel, and the sum goes on falling as the values do.
+        let has_norm_fallen = norm < self.patience.factor * anchor.norm;
+        let has_sum_fallen = (TELLING_SUM * norm..self.patience.factor * self.imbalance).contains(&imbalance);
+        if has_norm_fallen || has_sum_fallen {
+            self.anchor = Some(Anchor { norm: if has_norm_fallen { norm } else { anchor.norm }, rounds });
+            self.imbalance = imbalance;
         } else if grown_for >= Some(ROUNDS_TO_DIVERGE) {
             return Verdict::Diverged;
         } else if passed >= self.patience.rounds && grown_for.is_none() {

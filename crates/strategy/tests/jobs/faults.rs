@@ -147,3 +147,19 @@ fn trouble_that_a_fault_made_does_not_shorten_the_patience() {
     }
     assert_eq!(job.runs((0..100).map(|snapshot| 1e-2 * 0.975_f64.powi(snapshot))), Next::CarryOn);
 }
+
+/// What Gauss-Seidel shows on starved processors: an early snapshot is lucky, and the later ones are ten times as uneven.
+#[test]
+fn a_residual_that_is_only_ragged_at_the_borders_has_not_stalled() {
+    for (gain, is_given_up) in [(0.998, false), (1.0, true)] {
+        let tolerance = Tolerance::of(Some(1e-8), None, None, None, None);
+        let mut job = Job::resumed("basin:side=100", tolerance, Some(Method::GaussSeidel), Findings::default());
+        let gave_up = (0..600).any(|snapshot| {
+            let total = 30.0 * f64::powi(gain, snapshot);
+            let mut ragged = residual(if snapshot == 0 { 1.0 } else { total / f64::from(2 + snapshot % 2) });
+            ragged.imbalance = total;
+            matches!(job.shows(ragged, Purpose::Checkpoint), Next::GiveUp(_))
+        });
+        assert_eq!(gave_up, is_given_up);
+    }
+}
