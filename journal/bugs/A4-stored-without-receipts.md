@@ -16,3 +16,4 @@ The test fails on `9350df9`. The review's reproduction says that both cases are 
 
 **Attempt to break it.** An independent review ran the reproduction again, and loaded one stored model 16 times, eight at once, beside a disk that hung. All were confirmed.
 It read the orders in which two clients' loads can meet. An answer is always of a load that was admitted after the asker began, and other data is still refused by its hashes, so numbers would add nothing.
+Another failed 8% of the syncs of blobs on three real workers, and after each of 16 results cut the power of all, by killing them and spoiling what was not synced. Every block was still on two machines, and the results verified after one disk was wiped.

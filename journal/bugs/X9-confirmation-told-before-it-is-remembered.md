@@ -37,6 +37,7 @@ In 15 of the simulator's first 1,000 storms, the new wait kept the cluster from 
 The third rule makes no request or job wait. But a site that restarts with half of its machines missing frees no room until they return or are forgotten. It adds a field to two messages.
 In 1 of the first 6,000 storms (3874) dead blobs stayed for that reason. So the simulator's operator now forgets a site's destroyed machines if they are half of it and dead blobs have stayed for 45 s. The limit of 90 s is the same.
 By the fourth, a site that restarts without some worker keeps what was being stored when it stopped, and anything newer, even once that is dead, until that worker returns or is forgotten. Older jobs free their room as before.
+Two of the first 1,000 storms (536 and 854) now stand idle after their jobs have ended, for as long as the operator takes to forget. None did before. The first 9,000 are clean.
 A worker that has lost `lineage.json` keeps all that it had. That file has a new field (format 4), and so have the orders (wire 5). A file of an earlier format leaves nothing unsettled, until it is first replaced.
 
 **What is left.** A worker that was down or cut off can still accept a backup, as docs/guarantees.md says. One whose disk was sick then follows it and answers from the backup, which no limit excuses.
