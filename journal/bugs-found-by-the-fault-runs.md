@@ -93,7 +93,7 @@ in the simulator. 201 plain runs were clean, 176 varied ones, and all but 9 seed
 | 2062, 2080, 2092, 6106, 6178 | The lab emptied a new etcd member's file while the member read it. | The lab is fixed. |
 | 6010, 6012, 6112, 6180 | The new user asked a basin for an error of 0.01 or 0.1, at or under float64's floor. Jobs said so, or finished by `gauss-seidel`, as documented. | The test was wrong, and now asks for 3 or 100. Its checks are as they were. |
 | Simulator: 475, 3070, 26878, 27387, 51524, 61249 | A job was set up anew, or stepped down, because of a fault. | **Fixed**; see [the simulator's bugs](bugs-found-by-the-simulator.md). |
-| Simulator: 26087, 48500, 49910 | See there. | **Open.** |
+| Simulator: 26087, 48500, 49910 | See there. | Open then. They now pass, and are [in the suite](bugs/K7-open-seeds.md). |
 
 Six trial runs before that found two more mistakes of the new user's: edits together with an uploaded guess, which are refused, and 1e-9 on a wetland,
 which is under its rounding. A wrong guess of the review's: eleven of the paused jobs seemed to be running without a word, because the checker
@@ -225,8 +225,8 @@ They recomputed 9,656 results, 2,551 reports and 1,726 bounds.
 | 1 | 31001, 31025, 32027, 32093 | No result was fetched. A site had been destroyed, and the recorder waived every job older than that, even one certified afterwards. | The test was too weak, and now asks for those results. |
 | 2 | 31031 | **A breach of promise 2.** A job with an edited matrix was submitted again just as it paused. The answer was its last committed record, which named no missing block, so the client did not make the model again. The job stayed paused. | **Fixed** in `a283ef3`. The cause was read from the record and the code. The race is rare, so that seed's passing shows little. |
 | 2 | 30106 | `--method tiers` diverged on `basin:side=114,seed=760391` in 18 blocks, four times of four. | **Fixed**: [the sketches were thinned until they were too soft](runaways.md). No fault is needed: in the rehearsal it diverges when the sites have 8, 5 and 5 blocks, and converges on five other cuts. The cut follows measured speeds, so the seed passed twice. `grid-tiers`, which is the default there, solved it. |
-| 2, 3 | Simulator: 2056370 | After a drain, a job that named `plain` had found no witness in a minute, and its user cancelled it. | **Open.** |
-| 3 | 30016 | A worker got SIGTERM 0.2 s after its launch, before it had logged anything, and died of it. | **Open**, and like 1183 above. It had not joined, so this is a crash like any other. The test is unchanged. |
+| 2, 3 | Simulator: 2056370 | After a drain, a job that named `plain` had found no witness in a minute, and its user cancelled it. | Open then. It now passes, and is [in the suite](bugs/K7-open-seeds.md). |
+| 3 | 30016 | A worker got SIGTERM 0.2 s after its launch, before it had logged anything, and died of it. | Open then, and like 1183 above. It had not joined, so this is a crash like any other. The test is unchanged. It did not recur in seven tries at `9350df9`. See also [P12](bugs/P12-sigterm-while-starting.md). |
 
 Not a breach, but near the limit of 120 s: across sites, `flow-tiers` took 8 to 57 s to bound the error of a gyre of 5,000 or 6,000 unknowns, the longest under faults.
 

@@ -73,7 +73,7 @@ the weakest rows. But 0.1 is only a wish, and the proof holds for any roughness 
 
 **1125400** was 232300 again: the first mend relaxed its demand sixfold in twenty steps, and this wetland's floor was higher still. It now relaxes by 1.3 times a step, and a lucky step no longer starts the count again (1238300, which took forty).
 
-**Still failing: 1200530 and 1376280**, of 30,000 varied seeds. Each names `krylov` for a wetland with an error bound, which takes 36 to 61 simulated seconds with no fault at all.
+**1200530 and 1376280 still failed then**, of 30,000 varied seeds. (They now pass, and are [in the suite](bugs/K7-open-seeds.md).) Each names `krylov` for a wetland with an error bound, which takes 36 to 61 simulated seconds with no fault at all.
 With faults it was still at work when the user gave up, after a minute. Nothing was wrong but the time: every one of Newton's steps starts Krylov afresh. We have not changed the check.
 
 **Polishing.** We could have made the retrial truer, which reproduced two of the three in peace, but the check had a point. The hand-over was for good:

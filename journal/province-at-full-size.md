@@ -59,6 +59,7 @@ made to follow every fresh residual. That night then converged in three jobs of 
 **It was not.** At full size on a new seed, the first night stood at 6.390e-4 and then 6.389e-4, and the next at 8.085e-4 twice. Each went on at once when it was [started again from its best vector](several-solutions.md),
 a remedy that had been added for overlapping blocks that disagree on a dry cell. So some state outside the vector is stuck. We have no small case that shows it, and the probes have not yet met a stall. They should be run at full size:
 they print whether a block's coarse values were clamped, whether a share waits for a revision, and each unit's residual. The first night was standing by 38 s at the latest, and ended at 64.5.
+A small case has since been found, and mended: see [H1](bugs/H1-the-province-stood-still.md).
 
 ## 6. The basin has become slower
 

@@ -23,7 +23,7 @@ A worker divides its time by start-time fair queueing, with a weight of 32 for e
 | 185 | The same among equals | The patience grows with the number of jobs |
 | 828 | A paused job had a better claim while it waited than while it ran, so two took a track from each other 9,000 times a second | A claim does not depend on running |
 
-Seed 440 failed and was not mended. A job with `max_error` stalled at rounding, where it does not when it runs alone. We think that it used the amplification that another job had proved for the model, in place of a bound tailored to itself, as any later job would.
+Seed 440 failed, and was mended only [later](bugs/K3-second-job-cannot-prove.md). A job with `max_error` stalled at rounding, where it does not when it runs alone. We think that it used the amplification that another job had proved for the model, in place of a bound tailored to itself, as any later job would.
 
 ## Batches
 

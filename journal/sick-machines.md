@@ -172,7 +172,7 @@ speed against a fixed patience, and any change in timing draws that lot again. W
 
 ## Not done
 
-- A client must reach a site itself to upload or fetch there. Only workers take detours.
+- A client had to reach a site itself to upload or fetch there. It [now takes detours too](../docs/api.md).
 - A detour has one relay, and stays with it even if that turns slow.
 - At a site of 336 the price of a move is twelve times as high, as it was, so a crawler there is waited for some seconds. Nothing here has been run at that size.
 - A worker checks all of its data before it joins, so a restart takes longer the more is kept.

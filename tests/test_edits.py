@@ -69,6 +69,17 @@ def test_an_edited_well_is_in_the_budget_and_its_job_can_be_repeated(connected, 
             connected.submit(name, edits=[other], **options)
 
 
+@pytest.mark.parametrize("convertible", [True, False], ids=["water table", "confined"])
+@pytest.mark.parametrize("rain", [5, 250], ids=["less than it pumps", "more"])
+def test_water_that_is_added_over_a_well_is_in_the_budget_as_an_edit(connected, tmp_path, convertible, rain):
+    name = f"watered-{convertible}-{rain}"
+    connected.load(name, write(valley(convertible=convertible), tmp_path / "valley.zarr"), blocks=4)
+    job = connected.watch(connected.submit(name, edits=[{"row": [9, 12], "column": [11, 14], "add": rain}]))
+    budget = connected._run("budget", job.id)
+    assert (budget["wells"]["outflow"], budget["edits"]["inflow"]) == pytest.approx((200, 9 * rain))
+    assert sum(flow["inflow"] - flow["outflow"] for flow in budget.values()) == pytest.approx(0, abs=1e-3)
+
+
 def test_the_water_that_a_time_step_has_in_store_is_not_scaled(connected, tmp_path):
     model = valley(convertible=False).assign(initial_head=25.0, specific_storage=1e-4).assign_coords(time=[1.0])
     layered.simulate(write(model, tmp_path / "days.zarr"), connected)

@@ -1,7 +1,7 @@
 //! Edits to a layered model's recharge and wells, which its [`Intake`] can tell from the rest of its right-hand side.
 
 use bytes::Bytes;
-use freewheel_model::{Change, Changes, Layout, Result, StoredRhs, Supply};
+use freewheel_model::{Change, Changes, Layout, Result, StoredRhs, Supply, groundwater::Exchange};
 
 use crate::{Intake, Night, budget::Sources, intake::Role, invalid};
 
@@ -35,7 +35,7 @@ impl Intake {
             let own_pumps = std::iter::from_fn(|| given_pumps.next_if(|&(at, ..)| at == point));
             let (role, given) = (self.role(grid.cell(id).into()), *b - rest);
             let withdrawals = own_pumps.map(|(_, exchange, rate)| (exchange, rate)).collect();
-            let mut supply = Supply { given, withdrawals, has_water_table: role == Role::Convertible };
+            let mut supply = Supply::new(given, withdrawals, role == Role::Convertible);
             for change in changes.at(id) {
                 let refuse = |why| Err(invalid!("`{}` reaches unknown {id}, which {why}", change.name()));
                 match (role, change) {
@@ -62,6 +62,10 @@ impl Intake {
             }
             if supply.given != given {
                 *b = supply.given + rest;
+            }
+            for &(exchange, rate) in supply.made_good.iter().filter(|_| (point as usize) < self.own_rows) {
+                sources.given.include(Exchange::Edits, rate);
+                sources.given.include(exchange, -rate);
             }
             pumps.extend(supply.withdrawals.into_iter().map(|(exchange, rate)| (point, exchange, rate)));
         }

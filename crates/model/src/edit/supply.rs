@@ -17,25 +17,31 @@ pub struct Supply {
     pub given: f64,
     /// The rates that are taken from a water table, and fail as it dries.
     pub withdrawals: Vec<(Exchange, f64)>,
-    pub has_water_table: bool,
+    /// What `add` has taken off the model's own withdrawals. A budget shows that much coming in as an edit, and going out again.
+    pub made_good: Vec<(Exchange, f64)>,
+    has_water_table: bool,
 }
 
 impl Supply {
+    pub fn new(given: f64, withdrawals: Vec<(Exchange, f64)>, has_water_table: bool) -> Self {
+        Self { given, withdrawals, made_good: Vec::new(), has_water_table }
+    }
+
     pub fn change(&mut self, change: Change) {
         match change {
             Change::Add(rate) => self.add(rate),
             Change::Set(rate) => {
-                (self.given, self.withdrawals) = (0.0, Vec::new());
+                *self = Self::new(0.0, Vec::new(), self.has_water_table);
                 self.add(rate);
             }
             Change::Scale(by) if by > 0.0 || !self.has_water_table => {
                 self.given *= by;
-                self.withdrawals.iter_mut().for_each(|(_, rate)| *rate *= by);
+                self.withdrawals.iter_mut().chain(&mut self.made_good).for_each(|(_, rate)| *rate *= by);
             }
             // What flowed in is now withdrawn, and the other way about.
             Change::Scale(by) => {
                 let (given, withdrawn) = (self.given, self.withdrawals.drain(..).map(|(_, rate)| rate).sum::<f64>());
-                self.given = 0.0 - by * withdrawn;
+                *self = Self::new(0.0 - by * withdrawn, Vec::new(), self.has_water_table);
                 self.withdraw(-by * given);
             }
             Change::AddDiagonal(_) | Change::ScaleCouplings(_) => {}
@@ -44,9 +50,10 @@ impl Supply {
 
     /// In a water table it first lessens what flows the other way, as less rain or a well that is turned down would.
     fn add(&mut self, mut rate: f64) {
-        while let Some((_, withdrawn)) = self.withdrawals.last_mut().filter(|_| rate > 0.0) {
+        while let Some((exchange, withdrawn)) = self.withdrawals.last_mut().filter(|_| rate > 0.0) {
             let lessened = rate.min(*withdrawn);
             (rate, *withdrawn) = (rate - lessened, *withdrawn - lessened);
+            self.made_good.extend((*exchange != Exchange::Edits).then_some((*exchange, lessened)));
             self.withdrawals.pop_if(|(_, withdrawn)| *withdrawn == 0.0);
         }
         self.given += rate;
@@ -104,7 +111,7 @@ impl Editor<'_> {
             // The couplings of a row with no boundary sum to nothing, but for rounding.
             let rounding = entries.len() as f64 * f64::EPSILON * entries.iter().map(|it| it.abs()).sum::<f64>();
             let has_boundary_in_b = terms.is_empty() && entries.iter().sum::<f64>().abs() > rounding;
-            let mut supply = Supply { given: b, withdrawals: Vec::new(), has_water_table };
+            let mut supply = Supply::new(b, Vec::new(), has_water_table);
             for change in changes {
                 supply.change(change);
                 let replaces = !matches!(change, Change::Add(_));
