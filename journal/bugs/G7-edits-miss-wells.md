@@ -15,3 +15,4 @@ Tests: `tests/test_edits.py::test_an_edit_is_that_change_to_the_store_beside_fix
 **Attempt to break it.** An independent review compared random edits on random layered models with the same change in a store: as jobs, nights, batches, conductivities, steps and time steps, and on edited models, with dry and inactive cells and 1 to 6 blocks.
 420 agreed to 0.1 mm. In two more, `add` on a time step's model had made a well and not lessened the rain, which is now what the documents say. A withdrawal from a lone water-table cell is refused. An edit to a model that `9350df9` stored agreed too.
 **It found one hole.** A new river, as `add_diagonal` and `add`, turned a fixed head of 20 m that it crossed into a certified 7.8 m, since only `add` passed over it. Now both do, and a model that cannot tell its fixed heads refuses. The last test, and a new case of the one before it, fail without that.
+A later review drew 68 members with random edits, stresses and conductivities on 17 models, some with a water table. 63 had the heads of the store with that change, and 5 were refused for a `set` on a fixed head.
