@@ -69,6 +69,18 @@ def test_the_doctor_tells_of_a_detour_and_warns_against_restarting_a_member_that
     assert_finds(cluster, "never restart it: use `freewheel etcd --replace`")
 
 
+def test_the_doctor_finds_a_crawler_among_workers_that_are_short_of_processors_themselves(cluster):
+    if cluster.lab.shortcomings:
+        pytest.skip("only root can set a quota")
+    leads = cluster.leads()
+    crawler = next(worker for worker in cluster.workers if worker not in leads)
+    for worker in cluster.workers:
+        worker.throttle(40 if worker is crawler else 2)
+        worker.go_first()
+    said = doctor(cluster)
+    assert crawler.name in re.findall(r"(\S+) \S+ computes at", said), said
+
+
 def test_the_doctor_finds_cuts_and_crawlers_that_no_job_has_met(cluster):
     if cluster.lab.shortcomings:
         pytest.skip("only root can cut a path")

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_trouble.py::test_the_doctor_finds_cuts_and_crawlers_that_no_job_has_met`, `crates/node/src/runtime/speed.rs::a_twentieth_of_a_processor_is_not_taken_for_much_more_wherever_its_turns_fall`
+Tests: `tests/test_trouble.py::test_the_doctor_finds_cuts_and_crawlers_that_no_job_has_met`, `crates/node/src/runtime/speed.rs::a_twentieth_of_a_processor_is_not_taken_for_much_more_wherever_its_turns_fall`, `tests/test_trouble.py::test_the_doctor_finds_a_crawler_among_workers_that_are_short_of_processors_themselves`
 
 **How it showed.** The first test failed now and then, also on `9350df9`: a worker with a twentieth of a core was not named. With nine workers and two busy loops a core on four cores, it failed 3 times in 4.
 
@@ -18,4 +18,5 @@ With that precedence the old measurement passed too (6 in 6), so it is the secon
 **Cost.** `doctor` takes up to 1.8 s, and no longer 0.5 s, over a worker that has less than a whole processor.
 
 **Attempt to break it.** An independent review read the fix: its longest course is 1.8 s, within the 3 s after which a worker counts as not computing at all. It found no fault.
-The changed test has its quotas, cuts and assertions, and passed 3 times in 3 under a load of over 100 on 32 cores. But it no longer asks for a crawler to be found among workers that are crowded themselves, and no test does.
+The changed test has its quotas, cuts and assertions, and passed 3 times in 3 under a load of over 100 on 32 cores. But it no longer asked for a crawler to be found among workers that are crowded themselves.
+The third test now does, with the crowding set by quotas and not left to chance: the others have half a core, and the crawler a twentieth of that. It passed 4 times in 4 under a load of about 170.
