@@ -20,7 +20,9 @@ impl Coordinator {
         check_name("a job's key", &spec.key)?;
         let model = self.model(spec.model)?;
         check_options(spec.options)?;
-        self.ledger.wanted.check_not_late(&spec.key, spec.replaces)?;
+        // Nobody will come for what a late repeat has uploaded.
+        (self.ledger.wanted.check_not_late(&spec.key, spec.replaces))
+            .inspect_err(|_| _ = self.drafts.uploads.remove(&spec.key))?;
         self.check_membership(spec)?;
         if spec.rhs.is_of_a_time_step() && matches!(spec.guess, Guess::Zero | Guess::Uploaded(_)) {
             return Err(Refusal::Invalid("a time step must start from the result of another job".into()));

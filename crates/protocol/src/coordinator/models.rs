@@ -39,10 +39,14 @@ impl Coordinator {
             )));
         }
         sites.check_presence(layout)?;
-        let is_same = |other_layout: &Layout, other_gallery| **layout == *other_layout && gallery == other_gallery;
+        let is_same = |other_layout: &Layout, other_gallery: &Option<Gallery>| {
+            **layout == *other_layout && gallery == other_gallery
+        };
 
-        let drafted = self.drafts.loads.iter().find(|(_, load)| load.name == name);
+        let drafted = self.drafts.loads.iter_mut().find(|(_, load)| load.name == name);
         if let Some((&model, load)) = drafted.filter(|(_, load)| is_same(&load.layout, &load.gallery)) {
+            // A holder may have died since it gave its receipt for the load that this one joins.
+            load.wait.since = self.ledger.take_number();
             return Ok(Some(Reply::Loading { model, rows: load.rows, rhs: load.rhs }));
         }
         let stored = self.newest_model_called(name).map(|model| (model, &*self.ledger.wanted.layouts[&model.id]));

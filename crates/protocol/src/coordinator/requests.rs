@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Coordinator, sites::Sites};
-use crate::{ClusterView, Refusal, Reply, Request, Time, post::Errand};
+use crate::{ClusterView, JobRecord, Refusal, Reply, Request, Time, post::Errand};
 
 /// A worker repeats a request for as long as its client waits, so one that is not repeated is given up.
 const FORGET_AFTER: Duration = Duration::from_secs(4);
@@ -55,6 +55,9 @@ impl Coordinator {
                     refused.push((request.clone(), refusal.clone()));
                 }
             }
+            if let Some(Ok(Reply::Job(job))) = &mut waiting.reply {
+                self.bring_up_to_date(job);
+            }
             // A deposed coordinator may not know it, and would tell of a catalog that has moved on. So it answers only
             // after a write that began later than the request, unless the answer cannot be out of date.
             let is_timeless = matches!(
@@ -71,7 +74,6 @@ impl Coordinator {
                         self.replies.insert(key, (now, reply.clone()));
                     }
                     let lineage = request.is_of_the_catalog().then(|| self.ledger.agreed.lineage.clone());
-                    let reply = reply.map(|reply| self.up_to_date(reply));
                     answered.push(Errand { lineage, ..waiting.errand.answered(reply) })
                 }
                 reply if now < waiting.repeated_at + FORGET_AFTER => {
@@ -99,10 +101,10 @@ impl Coordinator {
     }
 
     /// A write that was in flight when the reply was decided may have been seen by the client before it asked.
-    fn up_to_date(&self, reply: Reply) -> Reply {
-        match &reply {
-            Reply::Job(job) => self.agreed_job(job.id, |_| true).unwrap_or(reply),
-            _ => reply,
+    /// The reply follows it at once, since the next write may take the job to the archive, or delete it.
+    fn bring_up_to_date(&self, job: &mut JobRecord) {
+        if let Some(Reply::Job(newer)) = self.agreed_job(job.id, |agreed| agreed.version > job.version) {
+            *job = *newer;
         }
     }
 

@@ -270,7 +270,7 @@ impl Host {
         }
         self.scrub.poll(now, self.shelf.on_disk(), out);
         self.shelf.keep_in_memory(warm, out, |name| self.troupes.values().any(|troupe| troupe.uses(name)));
-        if *released && self.drain == Drain::Asked {
+        if *released == Some(self.holdings.arrivals) && self.drain == Drain::Asked {
             self.drain = Drain::Done;
             out.push(Output::Drained);
         }

@@ -44,8 +44,9 @@ impl Lead {
             }
             orders.works().for_each(|&work| _ = plan.duties(worker, work));
             let own = plan.briefings.remove(&worker).unwrap_or_default();
-            let released = own.tracks.values().all(|assignment| assignment.duties.is_empty())
+            let may_leave = own.tracks.values().all(|assignment| assignment.duties.is_empty())
                 && self.has_handed_over(worker, &orders, post);
+            let released = post.holdings_of(worker).filter(|_| may_leave).map(|holdings| holdings.arrivals);
             let (incarnation, live, clearance) = (member.incarnation, orders.live.clone(), self.clearance);
             post.tell(worker, Notice::Routes(routes.clone()));
             let briefing = Briefing { incarnation, live, review: review.clone(), clearance, released, ..own };

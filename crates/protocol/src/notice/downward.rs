@@ -236,8 +236,9 @@ pub(crate) struct Briefing {
     /// Manifests to store as blobs.
     pub filings: Vec<(DatasetId, Manifest)>,
     pub review: Arc<Review>,
-    /// It is draining, and nothing depends on it any more.
-    pub released: bool,
+    /// It is draining, and nothing depends on it any more, as of its holdings with so many `arrivals`. A copy that was on its way
+    /// may have come since, and become the last.
+    pub released: Option<u64>,
     pub clearance: Clearance,
 }
 

@@ -96,6 +96,8 @@ pub(crate) struct Holdings {
     /// Counts the blobs that it has lost, archived ones that it was sent unasked, and reviews in which it could delete nothing.
     /// The lead does not see those come and go.
     pub surprises: u64,
+    /// Counts the blobs that it has gained since it started.
+    pub arrivals: u64,
 }
 
 impl Holdings {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use freewheel_protocol::{BlobName, Reply, Request};
+use futures::future::try_join;
 
 use super::{far_lead, order, play, problem, see_certified, submit};
 use crate::{
@@ -107,4 +108,52 @@ fn no_worker_is_released_on_orders_that_are_older_than_its_blobs() {
 fn copies(simulation: &Simulation, name: BlobName) -> usize {
     let world = simulation.world();
     world.nodes().filter(|&node| world[node].disk.synced.contains_key(&name)).count()
+}
+
+/// One site has given its receipts, and loses a holder while the first load still waits for the other site.
+#[test]
+fn a_load_that_joins_another_is_not_confirmed_on_a_machine_that_died_before_it() {
+    play(0..4, &[4, 2], async |simulation, client, _| {
+        let (basin, stall) = (problem(simulation, "basin:side=8", 2), Duration::from_millis(900));
+        let nodes = Vec::from_iter(simulation.world().nodes());
+        for &node in &nodes[4..] {
+            simulation.world()[node].disk.stalled_until = simulation.now() + stall;
+        }
+        let join = async {
+            simulation.sleep(stall - Duration::from_millis(50)).await;
+            let leads = simulation.world().seated("lead/");
+            let is_holder = |node: &Node| !leads.contains(node) && !simulation.world()[*node].disk.synced.is_empty();
+            destroy(simulation, nodes[..4].iter().copied().find(is_holder).expect("a block has two holders"));
+            simulation.sleep(Duration::from_millis(1)).await;
+            client.load(&basin).await
+        };
+        try_join(client.load(&basin), join).await.map(drop)
+    });
+}
+
+/// It is asked to drain while its first copies are being synced, and its lead still takes it for empty.
+#[test]
+fn a_worker_does_not_leave_with_copies_that_came_after_its_release() {
+    play(0..40, &[2], async |simulation, client, dice| {
+        client.load(&problem(simulation, "basin:side=8", 4)).await?;
+        let nodes = Vec::from_iter(simulation.world().nodes());
+        let victim = nodes.into_iter().find(|node| !simulation.world().seated("lead/").contains(node));
+        destroy(simulation, victim.expect("one of two is not the lead"));
+        simulation.sleep(Duration::from_secs(3)).await;
+        simulation.world().add_machine(0, 1, 1.0);
+        simulation.wait_for(Some(Cue::Saving), STALL).await;
+        let sync = simulation.world().fleet.sync;
+        simulation.sleep(sync.mul_f64(dice.between(0.0, 0.5))).await;
+        simulation.world().drain(Node(2));
+        simulation.sleep(Duration::from_millis(500)).await;
+        Ok(())
+    });
+}
+
+fn destroy(simulation: &Simulation, victim: Node) {
+    simulation.auditor().note_fault(format_args!("Destroy of {victim}"));
+    let (now, mut world) = (simulation.now(), simulation.world());
+    world.crash(victim, Death::PowerLoss);
+    world[victim].disk.restore(now, Image::default());
+    world[victim].retired = true;
 }

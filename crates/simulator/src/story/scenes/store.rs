@@ -1,13 +1,14 @@
-//! Iteration never waits for the store.
+//! Iteration never waits for the store, and no answer is older than what the store has.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
 use freewheel_iteration::Method;
 use freewheel_model::BlockId;
 use freewheel_protocol::{JobOptions, Reply, Request};
+use futures::future::try_join;
 
 use super::{order, play, problem, see_certified, submit};
-use crate::{Breach, Client, Fleet, Order, story::trials::LONGEST_REST};
+use crate::{Breach, Client, Fleet, Order, story::trials::LONGEST_REST, world::Cue};
 
 #[test]
 fn blocks_iterate_on_while_nobody_can_reach_a_majority() {
@@ -42,6 +43,27 @@ fn blocks_iterate_on_while_nobody_can_reach_a_majority() {
             see_certified(client, job).await.map(drop)
         });
     }
+}
+
+/// The repeat comes when the job's end is in the store, and the coordinator has yet to hear so. The write that then vouches
+/// for the answer may take the job to the archive.
+#[test]
+fn a_repeat_is_not_told_that_a_job_runs_once_it_has_ended() {
+    play(0..12, &[3], async |simulation, client, _| {
+        let order = Rc::new(order("repeated", &problem(simulation, "basin:side=8", 2)));
+        let nodes = Vec::from_iter(simulation.world().nodes());
+        nodes.iter().for_each(|&node| simulation.world().set_slowdown(node, 10.0));
+        let job = submit(client, &order).await?;
+        let repeat = async {
+            while !simulation.auditor().catalog.jobs[&job.id].state.has_ended() {
+                simulation.wait_for(Some(Cue::Committed), Duration::from_secs(1)).await;
+            }
+            simulation.sleep(Duration::from_micros(1)).await;
+            assert!(client.submit(job.model, &order).await?.state.has_ended());
+            Ok(())
+        };
+        try_join(client.cancel(job.id), repeat).await.map(drop)
+    });
 }
 
 /// As the leads have them, who need no store to answer.
