@@ -49,6 +49,9 @@ simulate: cc
 	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 0..10000 --chain
 	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 0..20000 --sick
 	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 0..1000 --switches
+	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 94000753..94000754 --chain
+	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 97400012..97400013 --chain
+	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 96212120..96212121
 	cargo test --release -p freewheel-simulator --test model_checking -- --include-ignored
 	FREEWHEEL_SEEDS=0..20000 cargo test --release -p freewheel-simulator --test exact -- --nocapture --test-threads 1
 	bench/sabotage

@@ -1,14 +1,17 @@
-# N39 The nonlinear tiers can go round a cycle from a random guess
+# N39 The nonlinear tiers, or Newton's steps, could go round a cycle from a random guess
 
-Status: open
+Status: fixed
 
-Tests: `crates/simulator/src/story/scenes/runaways.rs::the_nonlinear_tiers_do_not_cycle_from_a_random_guess`, `crates/simulator/tests/seeds.rs::a_night_on_which_the_nonlinear_tiers_cycle_breaks_no_other_promise`
+Tests: `crates/simulator/src/story/scenes/runaways.rs::a_guess_from_which_the_nonlinear_tiers_cycle_is_set_aside`, `crates/simulator/tests/seeds.rs::a_poor_guess_makes_no_job_step_down`, `crates/strategy/tests/jobs/descent.rs::a_method_that_gets_nowhere_from_a_guess_is_tried_without_it_and_has_it_back_before_it_steps_down`, `crates/strategy/tests/jobs/descent.rs::newtons_steps_that_cycle_or_overshoot_from_a_guess_are_taken_again_without_it_unless_they_came_near`, `crates/strategy/tests/jobs/descent.rs::a_time_step_keeps_to_its_past`
 
-**How it showed.** The new seed `--switches` 94000056 fails: `nonlinear-tiers` "stalled" on a wetland of side 21 in one block, which it never did in twelve retrials. The job stepped down to `grid-tiers` and was certified.
+**How it showed.** In `--switches` 94000056, `nonlinear-tiers` "stalled" on a wetland of side 21, and the job stepped down to `grid-tiers`. In `--crowd` 96601750, Newton's steps went between relative residuals of 3e6 and 1e3 for twenty steps,
+and the job stepped down to `gauss-seidel`. Neither did just that in twelve retrials. Both jobs were certified.
 
-**Cause.** No fault is to blame. From that guess the relative residual comes back again and again to 4.61, 21.5 and 1.47, and the method failed in each of the six retrials that had the guess. From zero it converges.
-But in peace the job said "diverged", and the simulator demands the same cause. It seems that the word depends on which parts of the cycle the snapshots catch. Why it cycles has not been looked into.
+**Cause.** Neither method converges from everywhere, and timing decides whether a poor guess ends in a cycle. From no guess both take a few steps. Why the cycles are stable has not been looked into.
 
-**So far.** No fix has been tried. The check was left as it is, since to take a stall for a divergence would loosen it.
+**Fix.** A method that fails before the job has had a relative residual of 1e-2 starts again without the guess (`strategy/src/guess.rs`). So do Newton's steps as soon as one ends at 10,000 times `‖b‖`.
+If the method does no better then, it has the guess back, and steps down only after that. A time step keeps to its past. Both seeds, which fail on `6d137ec4`, are now certified by their first method.
 
-**Proposed fix.** Start again from zero before stepping down, if a run from a guess never came near the solution.
+**Cost.** A hopeless nonlinear job with a guess tries one method three times. A guess whose first step overshoots so far, and which would have come back quickly, now saves nothing.
+
+**Attempt to break it.** Not yet made.

@@ -1,14 +1,21 @@
-# N41 A tolerance just above the bound on rounding sends a job down to Gauss-Seidel, where it crawls
+# N41 A tolerance just above the bound on rounding sent a job down to Gauss-Seidel, where it crawled
 
-Status: open
+Status: fixed
 
-Tests: `crates/simulator/src/story/scenes/floor.rs::a_tolerance_just_above_rounding_ends_a_job_before_its_last_method`
+Tests: `crates/simulator/src/story/scenes/floor.rs::a_tolerance_just_above_rounding_ends_a_job_soon_after_it_comes_to_its_last_method`, `crates/strategy/tests/jobs/newton.rs::the_last_method_is_soon_given_up_if_only_luck_could_meet_the_tolerance`, `crates/simulator/tests/seeds.rs::a_job_that_only_luck_could_certify_ends`
 
-**How it showed.** The new seeds `--chain` 94000753 and `--switches` 95000209 did not finish, and so are not in the suite. The first was stopped after ten minutes, at 49 simulated seconds. Whether either job would end is not known.
+**How it showed.** The seeds `--chain` 94000753 and 97400012, `--switches` 95000209 and `--varied` 96212120 did not finish in minutes. On real processes such a job did end, after 46 s, of which all but 1.4 were spent in `gauss-seidel`.
 
-**Cause.** A job is called hopeless only if the bound on rounding alone exceeds its limit. In these wetlands it is 96% and 98% of the limit, and the residual settles at 7% and 6%.
-So `nonlinear-tiers` stalls, Newton's steps do not settle, and `gauss-seidel`, which has the longest patience, wanders at up to a hundred times the best residual. Nothing wrong is certified.
+**Cause.** A job is called hopeless only if the bound on rounding alone exceeds its limit. In the first two wetlands it was 96% and 98% of the limit, and the residual settled at 7% and 6%.
+So every method stalled, and `gauss-seidel` had its thousand rounds, and a thousand more for each lucky snapshot. On a wetland each of its sweeps solves a whole patch.
 
-**So far.** No fix has been tried.
+**Fix.** If the best residual is already below its own rounding, that last resort has twenty rounds. The job then ends, and names a tolerance that can be met. All four seeds end, and are clean.
+All but 95000209 still take one or two minutes of a core with their retrials, so they are in `make simulate` and not in CI.
 
-**Proposed fix.** When a method has stalled with a residual below its bound on rounding, end the job with the advice that a hopeless tolerance gets.
+**Not done.** It was proposed to end the job at the first stall below rounding. That would refuse jobs that are certified now: with 1.05 times the bound on rounding, 10 of 14 jobs on seven models were certified, eight of them only after a step down.
+None was with 1.03 times, 13 were with 1.07, and all were by their first method with 1.15. So within about 15% of that bound, chance still decides by which method a job ends, and whether it is certified, with or without faults.
+No rule can remove that edge ([K4](K4-loose-bound-staked-on-luck.md)): the smallest residual that a run happens on is a matter of luck, and a rule that asks only about the bound would have to refuse what can be certified. The tolerance that a refusal names is about twice the bound.
+
+**Cost.** A nonlinear job in that band has fewer draws of `gauss-seidel` in which to be lucky.
+
+**Attempt to break it.** Not yet made.

@@ -139,15 +139,40 @@ fn a_job_that_is_not_yet_acknowledged_holds_a_place() {
     simulate_crowd(93000064).unwrap_or_else(|breach| panic!("{breach}"));
 }
 
-/// N39 is open, and fails this seed at some timings. Nothing else may.
+/// From a random guess the nonlinear tiers went round a cycle, and in the second Newton's steps did.
 #[test]
-fn a_night_on_which_the_nonlinear_tiers_cycle_breaks_no_other_promise() {
-    if let Err(breach) = simulate_switches(94000056) {
-        assert!(
-            breach.evidence.starts_with("never in peace, but here, nonlinear-tiers failed order night-0"),
-            "{breach}"
-        );
-    }
+fn a_poor_guess_makes_no_job_step_down() {
+    assert_clean(simulate_switches, vec![94000056], &[]);
+    assert_clean(simulate_crowd, vec![96601750], &[]);
+}
+
+/// A second user joins a load just after one of its holders has died.
+#[test]
+fn a_load_is_confirmed_by_receipts_of_its_own() {
+    assert_clean(simulate, vec![96007492], &[]);
+}
+
+/// A submission is repeated just as its job ends and goes to the archive.
+#[test]
+fn an_answer_that_waits_for_a_write_does_not_grow_stale() {
+    assert_clean(simulate_crowd, vec![96614270], &[]);
+}
+
+/// Each has a tolerance just above the bound on rounding.
+#[test]
+fn a_job_that_only_luck_could_certify_ends() {
+    assert_clean(simulate_switches, vec![95000209], &[]);
+}
+
+/// Copies are on their way to an empty worker when it is asked to drain.
+#[test]
+fn a_release_holds_only_for_what_the_lead_has_seen() {
+    assert_clean(simulate, vec![96017673], &[]);
+}
+
+#[test]
+fn the_upload_of_a_repeat_that_is_refused_is_collected() {
+    assert_clean(simulate, vec![96024359], &[]);
 }
 
 #[test]

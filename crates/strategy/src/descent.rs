@@ -30,7 +30,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
     /// Whether the vector may be the wrong solution, and so must not be certified whatever its residual.
     pub fn distrusts(&self, sighting: &Sighting) -> bool {
         match self.descent {
-            Descent::NotBegun if self.findings.guess.is_some() => sighting.higher_root != HigherRoot::Absent,
+            Descent::NotBegun if self.guess_in_use().is_some() => sighting.higher_root != HigherRoot::Absent,
             Descent::NotBegun | Descent::WithoutGuess | Descent::AfterAFault => {
                 sighting.higher_root == HigherRoot::Likely && self.ladder[0] == Method::NonlinearTiers
             }

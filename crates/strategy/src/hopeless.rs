@@ -61,6 +61,12 @@ pub(crate) fn below_rounding(residual: &Residual, demands: &[Demand], radius: Op
     Some(format!("rounding in float64 alone may exceed the tolerance; {advice}"))
 }
 
+/// Whether a residual is below its own rounding, and the two together still miss. Only a lucky vector can then pass.
+pub(crate) fn is_left_to_luck(residual: &Residual, mut demands: impl Iterator<Item = Demand>) -> bool {
+    let is_missed = |demand: Demand| demand.size.computed <= demand.size.rounding && !residual.meets(demand);
+    has_met_the_floor(residual) && demands.any(|demand| matches!(demand.on, Quantity::Residual(_)) && is_missed(demand))
+}
+
 /// From a bound that has been `proved`. The next job's may be twice as large, and the figure is rounded.
 pub(crate) fn advice_on_error(proved: f64) -> String {
     format!("an error of {:.0e} or more can be certified", 3.0 * proved)

@@ -146,7 +146,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
 
     fn fail(&mut self, how: &str) -> Next {
         self.chances.has_failed = true;
-        self.step_down(how)
+        self.start_elsewhere().unwrap_or_else(|| self.step_down(how))
     }
 
     fn step_down(&mut self, how: &str) -> Next {

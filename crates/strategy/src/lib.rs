@@ -9,6 +9,7 @@
 //! | The ladder | a method diverges, stalls or crawls, so that another is needed | `ladder`, on the verdict of `supervisor` or `pace` |
 //! | Refinement and polishing | a method has reached the floor that rounding sets for it | `ladder` |
 //! | Newton's method | a linearised run has gained enough | `newton` |
+//! | Doing without the guess | a nonlinear method has gone astray before it came near a solution | `guess` |
 //! | Coming down from above | a run has ended at what may be the lower of several solutions | `descent` |
 //! | Starting the last resort afresh | the steps that failed before it may have spoilt an aquifer's vector | `inheritance` |
 //! | Bounds on the error | a witness or a fence is needed, or has been found | `witness`, `enclosing`, `tailoring` |
@@ -27,6 +28,7 @@ mod descent;
 mod diagnosis;
 mod enclosing;
 mod findings;
+mod guess;
 mod hopeless;
 mod inheritance;
 mod ladder;

@@ -72,7 +72,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         }
         match verdict {
             Verdict::Hopeless(_) => self.follow(verdict),
-            _ if self.ends_step(sighting) => self.step_on(),
+            _ if self.ends_step(sighting) => self.flee_overshoot(&sighting.residual).unwrap_or_else(|| self.step_on()),
             // It has blown up. To forgive it a stall would only call for the same vector again.
             Verdict::CarryOn | Verdict::Stalled(_) if self.is_last_of_step(sighting) => self.follow(Verdict::Diverged),
             _ => self.follow(verdict),
@@ -86,7 +86,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
     }
 
     fn leave_steps(&mut self) -> Next {
-        if let Some(next) = self.return_to_tiers() {
+        if let Some(next) = self.start_elsewhere().or_else(|| self.return_to_tiers()) {
             return next;
         }
         match self.methods_left().last().copied() {

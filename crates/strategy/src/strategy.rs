@@ -10,6 +10,7 @@ use crate::{
     Aim, Checkpoint, Findings, Live, Next, Purpose, Sighting, Stage, Subject, Target, Worth,
     descent::Descent,
     diagnosis::Diagnosis,
+    guess::Suspicion,
     hopeless,
     ladder::Chances,
     newton::Newton,
@@ -18,7 +19,7 @@ use crate::{
 };
 
 /// Above this relative residual a nonlinear run may well wander, and its pace says nothing.
-const SWITCHES_HAVE_TURNED: f64 = 1e-2;
+pub(crate) const SWITCHES_HAVE_TURNED: f64 = 1e-2;
 
 pub struct Strategy<V> {
     pub(crate) layout: Arc<Layout>,
@@ -35,6 +36,7 @@ pub struct Strategy<V> {
 
     pub(crate) chances: Chances,
     pub(crate) descent: Descent,
+    pub(crate) suspicion: Suspicion,
     pub(crate) newton: Newton,
     pub(crate) diagnosis: Diagnosis,
     pub(crate) shown_target: Option<Target>,
@@ -66,6 +68,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
             pace: Pace::default(),
             chances: Chances::default(),
             descent: Descent::default(),
+            suspicion: Suspicion::default(),
             newton: Newton::default(),
             diagnosis: Diagnosis::default(),
             shown_target: None,
@@ -91,8 +94,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
 
     /// Where a new run starts. Without one it starts from zero.
     pub fn guess(&self) -> Option<V> {
-        let is_set_aside = self.needs_exact_zero() || self.descent != Descent::NotBegun;
-        let given = self.findings.guess.filter(|_| !is_set_aside && !self.stage.aim.is_witness());
+        let given = self.guess_in_use().filter(|_| !self.needs_exact_zero() && !self.stage.aim.is_witness());
         self.origin().map(|origin| origin.vector).or(given)
     }
 
@@ -243,11 +245,23 @@ impl<V: Copy + PartialEq> Strategy<V> {
         self.chances.has_failed || self.is_worried()
     }
 
+    /// Whether the job has stepped down to its last resort only for the last few per cent of its tolerance. Where the system is
+    /// no contraction, each sweep of that solves whole patches, and the first few come as near as any.
+    fn is_a_costly_lottery(&self) -> bool {
+        let solves_patches = self.layout.nonlinear.as_ref().is_some_and(|nonlinear| nonlinear.margin <= 0.0);
+        let is_last_resort = self.stage.method == Method::GaussSeidel && self.ladder.len() > 1;
+        (solves_patches && is_last_resort && self.stage.aim.is_solution())
+            && self.findings.best.is_some_and(|best| hopeless::is_left_to_luck(&best, self.criterion().demands(&best)))
+    }
+
     /// The verdict on the run's method. `fallback_norm` is about the residual of the vector that it would go back to.
     pub(crate) fn supervise(&mut self, residual: &Residual, demands: &[Demand], fallback_norm: f64) -> Verdict {
         self.shown_target = Target::shown_by(residual, demands).or(self.shown_target);
         if self.diagnosis.is_unpromising(self.methods_left().is_empty()) {
-            self.supervisor.hurry(self.stage.method);
+            self.supervisor.hurry(Patience::if_unpromising(self.stage.method));
+        }
+        if self.is_a_costly_lottery() {
+            self.supervisor.hurry(Patience::FEW_ROUNDS);
         }
         if self.stage.polishes.is_some() && hopeless::has_left_the_floor(residual) {
             return Verdict::Scratched(residual.norm);

@@ -12,7 +12,7 @@ use freewheel_iteration::Method;
 use crate::hopeless;
 
 /// Growth by this factor is divergence.
-const RUINOUS_GROWTH: f64 = 1e4;
+pub(crate) const RUINOUS_GROWTH: f64 = 1e4;
 /// At the floor that rounding sets, snapshots differ by as much as this.
 const JITTER: f64 = 100.0;
 /// A sum of residuals that is under this part of their norm may fall by chance.
@@ -69,6 +69,14 @@ pub(crate) struct Patience {
 
 impl Patience {
     pub const SHORTEST: Self = Self { rounds: 60, factor: 0.3 };
+    /// For rounds that each cost far more than a sweep.
+    pub const FEW_ROUNDS: Self = Self { rounds: 20, factor: 0.5 };
+
+    /// For a system that most likely has no solution, or none that this method will find.
+    pub fn if_unpromising(method: Method) -> Self {
+        // A round of the Krylov method is five of its steps.
+        if method == Method::Krylov { Self::FEW_ROUNDS } else { Self { rounds: 100, factor: 0.7 } }
+    }
 
     /// The fewer methods are left to try, the less the next is likely to do better.
     pub fn with_methods_left(left: usize) -> Self {
@@ -143,10 +151,7 @@ impl Supervisor {
         (self.upset, self.call.upset_since) = (true, true);
     }
 
-    /// For a system that most likely has no solution, or none that this method will find.
-    pub fn hurry(&mut self, method: Method) {
-        // A round of the Krylov method is five of its steps, and each costs more than a sweep.
-        let (rounds, factor) = if method == Method::Krylov { (20, 0.5) } else { (100, 0.7) };
+    pub fn hurry(&mut self, Patience { rounds, factor }: Patience) {
         self.patience = Patience { rounds: self.patience.rounds.min(rounds), factor: self.patience.factor.min(factor) };
     }
 

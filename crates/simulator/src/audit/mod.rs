@@ -96,8 +96,9 @@ pub(crate) struct Auditor {
     repairs: Option<repairs::Repairs>,
     committed_at: Duration,
     has_seen_a_fault: bool,
-    /// The jobs that stepped down or gave up, by key and the method that failed. That is right only if they would have without faults too.
-    pub setbacks: BTreeMap<(String, Method), Setback>,
+    /// The jobs that stepped down or gave up, by key, the method that failed, and whether it was only slow. That is right only
+    /// if they would have without faults too.
+    pub setbacks: BTreeMap<(String, Method, bool), Setback>,
     /// Every record that has been committed, and when.
     history: BTreeMap<JobId, Vec<(Duration, JobRecord)>>,
     /// What the users have asked for, by name or key, and when they first did.

@@ -13,7 +13,7 @@ pub const HOPELESS: f64 = 1e-17;
 /// How jobs say that a method failed. Any other words stand for themselves.
 const CAUSES: [&str; 6] =
     ["does not suit", "diverged", "stalled", "did not settle", "rounding in float64", "inconsistent"];
-/// The cause of a setback that is no verdict of the job's. A method that fails in any way has first taken its time.
+/// The cause of a setback that is no verdict of the job's. In peace it must be as slow, or stall.
 const SLOWNESS: &str = "it outlasted its user's patience";
 
 #[derive(Clone)]
@@ -29,7 +29,8 @@ pub struct Setback {
 
 impl Setback {
     pub fn explains(&self, other: &Self) -> bool {
-        self.method == other.method && (other.cause.is_none() || other.is_slowness() || self.cause == other.cause)
+        let is_as_slow = other.is_slowness() && self.cause.as_deref() == Some("stalled");
+        self.method == other.method && (other.cause.is_none() || is_as_slow || self.cause == other.cause)
     }
 
     fn is_slowness(&self) -> bool {
@@ -56,7 +57,7 @@ impl Auditor {
     }
 
     pub fn note_slowness(&mut self, job: &JobRecord) {
-        if !self.setbacks.contains_key(&(job.key.clone(), job.method)) {
+        if !self.setbacks.contains_key(&(job.key.clone(), job.method, true)) {
             self.note_setback(job, job.method, Some(SLOWNESS));
         }
     }
@@ -70,9 +71,8 @@ impl Auditor {
         if order.options.tolerance.relative != HOPELESS {
             let cause = words.map(|words| CAUSES.into_iter().find(|&it| words.contains(it)).unwrap_or(words).into());
             let was_in_peace = !self.has_seen_a_fault;
-            // Slowness must not hide how the method went on to fail.
-            self.setbacks.retain(|key, setback| *key != (job.key.clone(), method) || !setback.is_slowness());
-            self.setbacks.entry((job.key.clone(), method)).or_insert(Setback {
+            // Slowness must not hide how the method went on to fail, nor that the slowness. Each must recur.
+            self.setbacks.entry((job.key.clone(), method, words == Some(SLOWNESS))).or_insert(Setback {
                 order: order.into(),
                 method,
                 was_in_peace,

@@ -229,11 +229,10 @@ impl Client {
     pub async fn see_through(&self, mut job: JobRecord) -> Result<JobRecord, Breach> {
         let (mut began, mut looked_at) = (self.simulation.now(), self.simulation.now());
         while !job.state.has_ended() {
-            // Only the job's own share of the time counts against it, and less if faults have left slower machines.
+            // Only the job's own share of the time counts against it.
             let waited = self.simulation.now() - std::mem::replace(&mut looked_at, self.simulation.now());
             began = began.max(self.simulation.calm_from().min(looked_at - waited));
-            let share = self.simulation.auditor().share_of(&job) * self.simulation.world().speed_left();
-            began += waited.mul_f64(1.0 - share);
+            began += waited.mul_f64(1.0 - self.simulation.auditor().share_of(&job));
             if job.state == JobState::Queued {
                 began = self.simulation.now();
             } else if self.simulation.now() > LONGEST_JOB + began.max(self.simulation.calm_from()) {

@@ -184,16 +184,6 @@ impl World {
         (0..self.slots.len() as u16).map(Node)
     }
 
-    /// The part of its first speed that the worst-hit site still has. A machine that retires may be followed by a slower one.
-    pub fn speed_left(&self) -> f64 {
-        let left_at = |(site, machines): (usize, &Vec<(usize, f64)>)| {
-            let at_first: f64 = machines.iter().map(|&(workers, slowdown)| workers as f64 / slowdown).sum();
-            let nodes = self.nodes().filter(|&node| self[node].site == site);
-            nodes.map(|node| 1.0 / self[node].slowdown).sum::<f64>() / at_first
-        };
-        self.fleet.sites.iter().enumerate().map(left_at).fold(1.0, f64::min)
-    }
-
     pub fn note_fault(&mut self, lasts: Duration) {
         (self.calm_from, self.longest_fault) = (self.calm_from.max(self.now + lasts), self.longest_fault.max(lasts));
     }

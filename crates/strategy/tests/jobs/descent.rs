@@ -3,7 +3,7 @@
 use freewheel_certificate::Tolerance;
 use freewheel_iteration::Method;
 use freewheel_model::kind::HigherRoot;
-use freewheel_strategy::{Findings, Purpose, Sighting};
+use freewheel_strategy::{Findings, Next, Purpose, Sighting};
 
 use crate::job::{AGAIN, Job, residual};
 
@@ -59,7 +59,7 @@ fn a_cell_that_could_be_wet_only_with_its_neighbours_casts_doubt_on_a_guess_and_
 fn a_job_that_had_come_down_to_its_last_resort_starts_again_with_newtons_steps() {
     let mut job = job(None, Some(77));
     assert_eq!((job.strategy.handle_unsuited(), job.method()), (AGAIN, Method::GridTiers));
-    (0..21).for_each(|_| _ = job.steps_to(0.1));
+    (0..21).for_each(|_| _ = job.steps_to(1e-3));
     assert_eq!(job.method(), Method::GaussSeidel);
     assert_eq!((job.sights(dry()), job.method()), (AGAIN, Method::GridTiers));
 }
@@ -82,4 +82,35 @@ fn a_night_on_which_wells_really_fail_ends_though_no_solve_is_calm() {
     }
     job.strategy.handle_takeover();
     assert!(!job.strategy.distrusts(&dry()));
+}
+
+#[test]
+fn a_method_that_gets_nowhere_from_a_guess_is_tried_without_it_and_has_it_back_before_it_steps_down() {
+    let mut job = job(None, Some(77));
+    for guess in [None, Some(77)] {
+        assert_eq!(job.runs([30.0; 500]), Next::Begin { set_up_anew: true });
+        assert_eq!((job.method(), job.strategy.guess()), (Method::NonlinearTiers, guess));
+        let doubtful = Sighting { higher_root: HigherRoot::Possible, ..dry() };
+        assert_eq!(job.strategy.distrusts(&doubtful), guess.is_some());
+    }
+    assert_eq!((job.runs([30.0; 500]), job.method()), (AGAIN, Method::GridTiers));
+    (0..21).for_each(|_| _ = job.steps_to(30.0));
+    assert_eq!(job.method(), Method::GaussSeidel);
+}
+
+#[test]
+fn newtons_steps_that_cycle_or_overshoot_from_a_guess_are_taken_again_without_it_unless_they_came_near() {
+    for (norms, is_set_aside) in [(&[30.0; 21][..], true), (&[1e6], true), (&[1e-3; 21], false), (&[1e-3, 1e6], false)]
+    {
+        let mut job = job(Some(Method::Tiers), Some(77));
+        norms.iter().for_each(|&norm| _ = job.steps_to(norm));
+        assert_eq!(job.strategy.guess().is_none(), is_set_aside);
+    }
+}
+
+#[test]
+fn a_time_step_keeps_to_its_past() {
+    let mut job = job(None, Some(77));
+    job.strategy = job.strategy.of_a_time_step(true);
+    assert_eq!((job.runs([30.0; 500]), job.method(), job.strategy.guess()), (AGAIN, Method::GridTiers, Some(77)));
 }

@@ -4,7 +4,7 @@ use freewheel_certificate::Tolerance;
 use freewheel_iteration::Method;
 use freewheel_strategy::{Findings, Live, Next};
 
-use crate::job::{AGAIN, Job, gives_up};
+use crate::job::{AGAIN, Job, ROUNDING, gives_up};
 
 const NEXT_STEP: Next = Next::Begin { set_up_anew: true };
 
@@ -71,4 +71,22 @@ fn the_last_method_starts_afresh_once_if_it_cannot_finish_what_the_steps_began()
     assert!(job.method() == Method::GaussSeidel && job.strategy.guess().is_some());
     assert_eq!((job.strategy.handle_unsuited(), job.strategy.guess()), (AGAIN, None));
     assert!(gives_up(job.strategy.handle_unsuited(), "none is left"));
+}
+
+#[test]
+fn the_last_method_is_soon_given_up_if_only_luck_could_meet_the_tolerance() {
+    let rounds_at = |norm: f64| {
+        let mut job = Job::new("wetland:side=100", Tolerance::relative(1.01 * ROUNDING));
+        let mut rounds = 0;
+        for snapshot in 0.. {
+            rounds += 10 * u32::from(job.method() == Method::GaussSeidel);
+            // It wanders, and so never stands still.
+            if let Next::GiveUp(_) = job.steps_to(norm * f64::from(1 + snapshot % 2)) {
+                break;
+            }
+        }
+        rounds
+    };
+    assert!(rounds_at(0.05 * ROUNDING) < 300);
+    assert!(rounds_at(1e-3) > 1000);
 }

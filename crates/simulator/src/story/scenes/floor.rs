@@ -1,5 +1,7 @@
 //! Tolerances at the floor that rounding sets.
 
+use std::time::Duration;
+
 use freewheel_certificate::Tolerance;
 use freewheel_iteration::Method;
 use freewheel_protocol::JobOptions;
@@ -9,17 +11,21 @@ use crate::Order;
 
 /// The bound on rounding takes 99.9% of this tolerance, and no vector's residual fits into the rest.
 #[test]
-// N41: the job goes down the whole ladder, and then crawls.
-#[should_panic(expected = "stepped down to gauss-seidel")]
-fn a_tolerance_just_above_rounding_ends_a_job_before_its_last_method() {
+fn a_tolerance_just_above_rounding_ends_a_job_soon_after_it_comes_to_its_last_method() {
     play(0..1, &[2], async |simulation, client, _| {
         let order = order("tight", &problem(simulation, "wetland:side=28,seed=219062", 2));
         let options = JobOptions { tolerance: Tolerance::relative(5.56e-9), ..order.options };
-        let mut job = submit(client, &Order { options, ..order }).await?;
+        let (mut job, mut deadline) = (submit(client, &Order { options, ..order }).await?, None);
         while !job.state.has_ended() {
-            assert!(job.method != Method::GaussSeidel, "the job stepped down to gauss-seidel");
+            if job.method == Method::GaussSeidel {
+                let deadline = *deadline.get_or_insert(simulation.now() + Duration::from_secs(3));
+                assert!(simulation.now() < deadline, "the job crawls");
+            }
             job = client.watch(&job).await?.unwrap_or(job);
         }
+        assert!(job.message.is_some_and(|message| message.contains("rounding in float64")));
+        // No method could have done it.
+        simulation.auditor().setbacks.clear();
         Ok(())
     });
 }

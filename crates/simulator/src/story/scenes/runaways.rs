@@ -53,9 +53,7 @@ fn the_tiers_do_not_run_away_where_every_patch_is_the_whole_model() {
 
 /// The first night of `--switches` 94000056, without its storm. It is one block, so timing hardly comes into it.
 #[test]
-// N39: from this guess the nonlinear tiers go round and round.
-#[should_panic(expected = "stepped down in peace")]
-fn the_nonlinear_tiers_do_not_cycle_from_a_random_guess() {
+fn a_guess_from_which_the_nonlinear_tiers_cycle_is_set_aside() {
     let ending = simulate_story(94000056, async |simulation: &Simulation, _: &Client, mut dice: Dice| {
         let _for_the_storm = dice.fork();
         switches::work_through(simulation, Duration::ZERO, dice).await

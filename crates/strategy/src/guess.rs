@@ -1,0 +1,56 @@
+//! A guess that leads a nonlinear job astray.
+//!
+//! Neither the nonlinear tiers nor Newton's steps converge from everywhere. From a poor guess they may go round a cycle, at some
+//! timings and not at others, where the kind's own start takes a few steps. So trouble that comes before the job has been near a
+//! solution is first held against the guess. If the method does no better without it, the job takes it up again.
+
+use freewheel_certificate::Residual;
+
+use crate::{
+    Next, Strategy, descent::Descent, newton::Newton, strategy::SWITCHES_HAVE_TURNED, supervisor::RUINOUS_GROWTH,
+};
+
+/// A successor does not know, and at worst sets the guess aside once more.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum Suspicion {
+    #[default]
+    None,
+    SetAside,
+    Cleared,
+}
+
+impl<V: Copy + PartialEq> Strategy<V> {
+    /// A time step keeps to its past, which decides between its solutions if it has several.
+    pub fn of_a_time_step(self, is_time_step: bool) -> Self {
+        Self { suspicion: if is_time_step { Suspicion::Cleared } else { self.suspicion }, ..self }
+    }
+
+    /// The user's guess, unless the job is doing without it.
+    pub(crate) fn guess_in_use(&self) -> Option<V> {
+        self.findings.guess.filter(|_| self.descent == Descent::NotBegun && self.suspicion != Suspicion::SetAside)
+    }
+
+    /// The method has failed. Begins another run of it, if that may have been for its start.
+    pub(crate) fn start_elsewhere(&mut self) -> Option<Next> {
+        let has_come_near = self.findings.best.is_some_and(|best| best.relative() < SWITCHES_HAVE_TURNED);
+        let has_a_choice = self.findings.guess.is_some() && self.descent == Descent::NotBegun;
+        if has_come_near || !has_a_choice || self.layout.nonlinear.is_none() || !self.stage.aim.is_solution() {
+            return None;
+        }
+        let (suspicion, news) = match self.suspicion {
+            Suspicion::None => (Suspicion::SetAside, "went astray from the guess, so it started again without it"),
+            Suspicion::SetAside => (Suspicion::Cleared, "did no better without the guess, so it took that up again"),
+            Suspicion::Cleared => return None,
+        };
+        self.news.push(format!("the {} method {news}", self.stage.method));
+        (self.suspicion, self.findings.checkpoint, self.newton) = (suspicion, None, Newton::default());
+        self.chances.renew();
+        Some(self.restart(true))
+    }
+
+    /// A step of Newton's has ended here. From so far out the way back is longer than the way from no guess, if there is one.
+    pub(crate) fn flee_overshoot(&mut self, end: &Residual) -> Option<Next> {
+        let is_far_out = end.rhs_norm > 0.0 && end.norm > RUINOUS_GROWTH * end.rhs_norm;
+        (is_far_out && self.suspicion == Suspicion::None).then(|| self.start_elsewhere()).flatten()
+    }
+}
