@@ -5,7 +5,7 @@ use std::{pin::pin, rc::Rc, time::Duration};
 use futures::future::{Either, select};
 
 use super::{order, play, problem, see_certified, submit};
-use crate::{Node, Order, Source, world::Death};
+use crate::{Node, Order, Source, story::settle, world::Death};
 
 #[test]
 fn a_key_whose_upload_was_abandoned_takes_another_vector() {
@@ -47,4 +47,16 @@ fn a_repeat_that_comes_after_the_deletion_of_its_job_is_refused() {
         client.revive(job.id, &order).await
     });
     assert_eq!(statistics.counts["repeats that a deletion overtook"], 3);
+}
+
+#[test]
+fn what_a_late_repeat_has_uploaded_is_collected() {
+    play(0..2, &[2], async |simulation, client, _| {
+        let basin = problem(simulation, "basin:side=8,seed=1", 2);
+        let order = Rc::new(Order { guess: Source::File(basin.rhs.clone()), ..order("late", &basin) });
+        let job = see_certified(client, submit(client, &order).await?).await?;
+        client.delete_job(job.id).await?;
+        client.revive(job.id, &order).await?;
+        settle(simulation).await
+    });
 }
