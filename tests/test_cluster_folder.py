@@ -89,6 +89,11 @@ def test_an_address_that_another_user_planted_is_neither_followed_nor_written_th
         assert outcome.status == BAD_INPUT and "belongs to another user" in outcome.stderr
         named = "--api", theirs.apis[0], "--credentials", theirs.authority.parent
         assert freewheel("models", *named, FREEWHEEL_HOME=str(home)).status == 0
+        # As under `sudo -E`: it is then the file of the user whose home this is.
+        os.chown(home, NOBODY, NOBODY)
+        assert freewheel("models", FREEWHEEL_HOME=str(home)).status == BAD_INPUT
+        assert freewheel("models", FREEWHEEL_HOME=str(home), HOME=str(home)).status == 0
+        os.chown(home, 0, 0)
 
     (own := tmp_path / "thesis").write_text("mine")
     os.remove(planted)

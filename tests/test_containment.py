@@ -252,6 +252,22 @@ def days(count):
     return model.assign(initial_head=25.0, specific_storage=1e-4, specific_yield=0.1)
 
 
+def test_a_panic_in_the_making_of_a_step_ends_its_simulation_with_the_reason_and_kills_nobody(tmp_path):
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", tmp_path / "read.so", ROOT / "tests/failing_read.c"], check=True)
+    model = days(2000)
+    store = write(model.assign(recharge=model.recharge * (2 + np.sin(model.time))), tmp_path / "days.zarr")
+    planted = f"LD_PRELOAD={tmp_path / 'read.so'}", f"DEFECT={tmp_path / 'defect'}"
+    with WatchedCluster(tmp_path, "env", *planted) as cluster:
+        cluster.run("load", "basin:side=24", "--name", "sound").json()
+        cluster.run("simulate", store, "--detach", "--keep-last").json()
+        cluster.until("/v1/simulations/days", lambda simulation: simulation["certified"])
+        (tmp_path / "defect").touch()
+        simulation = cluster.until("/v1/simulations/days", lambda simulation: simulation["state"] != "running")
+        assert simulation["state"] == "failed" and simulation["error"]["kind"] == "defect"
+        assert "panicked" in simulation["error"]["message"]
+        assert cluster.end_of(model="sound", key="beside")["certified"] and cluster.deaths == 0
+
+
 def test_a_store_that_loses_its_times_stops_its_simulation_and_no_worker(tmp_path):
     store, shorter = write(days(2000), tmp_path / "days.zarr"), write(days(2), tmp_path / "short.zarr")
     with WatchedCluster(tmp_path) as cluster:

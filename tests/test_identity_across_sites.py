@@ -9,6 +9,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import xarray as xr
 
 from open_bugs import Breach, promised
 from operated_cluster import OperatedCluster
@@ -244,3 +245,31 @@ def test_a_fault_of_every_copy_does_not_hide_a_change_to_the_one_that_is_asked(c
         outcome = cluster.run("simulate", store)
         assert outcome.status == 2 and not any(line.get("certified") for line in outcome.lines)
         assert "well_rate" in refusal(outcome.lines[-1])
+
+
+@pytest.mark.parametrize("seal", [True, False])
+def test_whether_the_top_layer_seals_does_not_depend_on_whose_partial_copy_is_asked(cluster, monkeypatch, seal):
+    """Dry gravel lies on the confined rock everywhere but in the west."""
+    monkeypatch.chdir(cluster.home)
+    model = xr.Dataset(coords={"layer": [1, 2], "y": 50.0 * np.arange(6), "x": 50.0 * np.arange(96)})
+    model = model.assign(top=150.0, bottom=("layer", [100.0, 0]), recharge=2e-6, convertible=model.layer == 1)
+    model["k"] = xr.where((model.x >= 50 * 32) & (model.layer == 1), 1000, 1e-4)
+    model["fixed_head"] = xr.where((model.x % 1000 == 0) & (model.layer == 2), 40.0, np.nan)
+    cluster.go_to(0)
+    store = write(model, f"/proc/self/cwd/gravel-{seal}.zarr", seal, encoding={"k": {"chunks": (8, 2)}})
+    shutil.copytree(store, cluster.copies(1) / os.path.basename(store))
+
+    def load(site, name):
+        cluster.go_to(site)
+        return cluster.run("load", store, "--name", f"{name}-{seal}", "--blocks", 2, "--overlap", 2).json()
+
+    whole = load(0, "whole")
+    layout = cluster.ask("GET", f"/v1/models/{whole['id']}/layout")
+    assert layout["top_layer_seals"]
+    for block in layout["blocks"]:
+        cluster.go_to(int(layout["sites"][block["site"]].removeprefix("site")))
+        columns = block["tile"]["columns"]
+        for chunk in set(range(12)) - set(range((columns["start"] - 3) // 8, (columns["end"] + 2) // 8 + 1)):
+            Path(store, f"k/c/{chunk}/0").unlink()
+    for site in (0, 1):
+        assert load(site, "whole")["matrix_hash"] == whole["matrix_hash"]

@@ -24,9 +24,11 @@ from system_calls import SYNCS, WRITES, Interposer, is_waiting
 from valley import valley, write
 from writers import credentials
 
-# Without the rest of the package, which takes long to import.
+# Without the rest of the package, which takes long to import. And without the names that a Python built for old systems lacks.
 PYTHON = """
-import runpy, sys
+import fcntl, runpy, sys
+for name in [name for name in dir(fcntl) if name.startswith("F_OFD_")]:
+    delattr(fcntl, name)
 fills = dict.fromkeys(["b.npy", "A.npz"], lambda file: file.write(sys.argv[2].encode()))
 runpy.run_path(sys.argv[1])["write_together"](sys.argv[3], fills)
 """

@@ -154,6 +154,7 @@ def test_with_the_queue_full_a_coordinator_takes_office_and_the_work_goes_on(tmp
     with OperatedCluster(tmp_path, *SMALL) as cluster:
         cluster.run("load", "basin:side=64", "--name", "slow", "--blocks", 2).json()
         cluster.run("load", "basin:side=8", "--name", "quick").json()
+        early = cluster.ask("POST", "/v1/jobs", slow | {"key": "early"})
 
         def plan(number):
             return {"each": slow, "members": [{"name": f"of-{number}"}] + [{}] * 15}
@@ -168,6 +169,9 @@ def test_with_the_queue_full_a_coordinator_takes_office_and_the_work_goes_on(tmp
         more = itertools.count(313)
         wait_until(lambda: is_refused("/v1/batches", plan(next(more))), "a batch to be refused")
         wait_until(lambda: is_refused("/v1/jobs", slow), "a job to be refused")
+        assert cluster.ask("POST", "/v1/jobs", slow | {"key": "early"})["id"] == early["id"]
+        assert cluster.ask("POST", "/v1/batches", plan(312))["id"] == batches[312]["id"]
+        cluster.ask("POST", "/v1/jobs", {"model": "quick", "priority": "normal"})
 
         def is_all_queued():
             status, answer = cluster.call("GET", "/v1/batches")
@@ -176,6 +180,7 @@ def test_with_the_queue_full_a_coordinator_takes_office_and_the_work_goes_on(tmp
         wait_until(is_all_queued, "5,008 members to be submitted", 240, pause=0.5)
         cluster.stop(*cluster.workers)
         cluster.up().json()
-        cluster.ask("POST", f"/v1/batches/{batches[0]['id']}/cancel")
         submit = "submit", "quick", "--priority", "high", "--wait"
         assert wait_until(lambda: (it := cluster.run(*submit)).status == 0 and it, "a job", 120).json()["certified"]
+        cluster.ask("POST", f"/v1/batches/{batches[-1]['id']}/cancel")
+        wait_until(lambda: cluster.call("POST", "/v1/jobs", slow)[0] == 200, "its places to be free", 120)

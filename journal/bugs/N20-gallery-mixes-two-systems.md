@@ -23,3 +23,5 @@ The switch had so many names that CI's table of every writer tried only one mome
 A second review read the changes to `test_every_writer.py`. The expected failures became plain assertions, and the wait for a rival ends early only once that waits for a lock, so it is as strict. Of the other names inside the switch, CI tries only those that it draws.
 A third review staged both limits. While `gallery` wrote two basins in turn, 60 of 155 solves of that folder were certified with the matrix of one and the right-hand side of the other. A reader now refuses a set if any of its files has changed by the time that it has copied the last.
 And `gallery` and `authority` did hang under `flock` of their folder, as they had not on `9350df9`. Writers now keep apart by another sort of lock (`draft/turn.rs`), which `flock` does not touch. The tests tell a waiting writer by its sleep at a locked folder.
+A fourth review found that the Python package took that lock by names that some builds of Python lack, conda's among them by others' reports. With the names deleted, writing a set failed. It now uses the numbers, and the tests' writer deletes the names.
+With Python's lock taken out, both tests of the second writer's turn fail, so the new way of telling a waiting writer is as strict. It ran the reader's check on files that nobody changes, hard links and a busy folder, and none was refused. By reading, a file system whose inode numbers change could be.

@@ -14,3 +14,4 @@ Tests: `tests/test_confinement.py::test_of_a_refusal_only_the_status_and_the_cod
 
 **Attempt to break it.** An independent review reran the reproduction, and read the way of every answer through `vet`, uploads and listings included. It found no body of a refusal that gets past.
 A second review found another way to the session token. With `AWS_VIRTUAL_HOSTED_STYLE_REQUEST`, `s3://HOST#/x` made the reader connect to that host for its signed requests. A bucket's name may now have only letters, digits and `.-_:`.
+A third review tried names with capitals, `_`, `.`, `..`, `:` and bad punycode, with such requests and no network. Each ended as on `9350df9`, and none crashed.

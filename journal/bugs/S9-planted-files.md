@@ -17,3 +17,4 @@ By reading, a folder that its owner has opened to a group is still trusted betwe
 A second review read that change, and gave a live cluster's lock, and then its plan, to another user, once reaching the folder by a link. `down` refused both.
 A third review planted `connection.json` in a `FREEWHEEL_HOME`, and `load` sent its model to the planter's cluster. That file must now be the user's or root's, so root names another user's cluster with `--api` and `--credentials`.
 Under a umask of 0, `nobody` could read nothing in a cluster's folder, and etcd's ports gave nothing without a certificate. Whoever owns a folder above the cluster's can still rename it, by reading.
+A fourth review found that this shut out root in a user's own home, as under `sudo -E`. The address is now also followed, though not written, if it is the file of whoever owns `HOME`.

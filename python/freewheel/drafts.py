@@ -21,6 +21,8 @@ Fill: TypeAlias = Callable[[BinaryIO], object]
 SWITCH = ".freewheel-switch"
 NO_LINKS = errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS, errno.EXDEV, errno.EACCES, errno.EROFS, errno.EMLINK
 """The file system has no links of one sort, or an old file is another user's."""
+F_OFD_GETLK, F_OFD_SETLK = 36, 37
+"""Linux's numbers. A Python that was built for old systems, as conda's may be, has no names for them."""
 
 
 def write(path: str | os.PathLike[str], fill: Fill) -> None:
@@ -134,10 +136,10 @@ def _wait_for_turn(folder: int) -> None:
         return int(struct.unpack_from("h", fcntl.fcntl(folder, command, struct.pack("h30x", kind)))[0])
 
     while True:
-        ask(fcntl.F_OFD_SETLK, fcntl.F_RDLCK)
-        if ask(fcntl.F_OFD_GETLK, fcntl.F_WRLCK) == fcntl.F_UNLCK:
+        ask(F_OFD_SETLK, fcntl.F_RDLCK)
+        if ask(F_OFD_GETLK, fcntl.F_WRLCK) == fcntl.F_UNLCK:
             return
-        ask(fcntl.F_OFD_SETLK, fcntl.F_UNLCK)
+        ask(F_OFD_SETLK, fcntl.F_UNLCK)
         time.sleep(secrets.randbelow(50_000) / 1e6)
 
 

@@ -1,7 +1,8 @@
 //! Finding the cluster: by flags, by its file, or as `cluster up` left it.
 
 use std::{
-    env, fs,
+    env, fs, io,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -118,7 +119,9 @@ impl Address {
     }
 
     pub fn remembered() -> Option<Self> {
-        Self::check_is_ours().ok()?;
+        if !Self::is_of_the_homes_owner() {
+            Self::check_is_ours().ok()?;
+        }
         serde_json::from_slice(&fs::read(Self::file()).ok()?).ok().filter(|address: &Self| !address.api.is_empty())
     }
 
@@ -130,6 +133,13 @@ impl Address {
             true => Err(Failure::bad_input(format!("{} belongs to another user; {advice}", Self::file().display()))),
             false => Ok(()),
         }
+    }
+
+    /// As under `sudo -E`, or in a container that has mounted a user's home. Whoever runs in a home trusts its owner already.
+    fn is_of_the_homes_owner() -> bool {
+        let owner = |found: io::Result<fs::Metadata>| found.ok().map(|found| found.uid());
+        let of_home = env::home_dir().and_then(|home| owner(home.metadata()));
+        [Self::file().symlink_metadata(), Self::file().metadata()].into_iter().all(|it| owner(it) == of_home)
     }
 
     pub fn remember(&self) -> Result<()> {

@@ -15,7 +15,7 @@ use freewheel_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Axis, Reading,
+    Axis, Reading, TopLayerSample,
     axis::{between, coordinate},
     invalid, memory,
     store::{Chunk, Field, Store, Variable, wide},
@@ -83,9 +83,9 @@ pub struct Summary {
     pub has_mask: bool,
     /// Whether a sample of its conductivities is full of lenses.
     pub has_lenses: bool,
-    /// See [`Layout::top_layer_seals`].
+    /// What decides [`Layout::top_layer_seals`].
     #[serde(default)]
-    pub top_layer_seals: bool,
+    pub top_layer: TopLayerSample,
     /// What a model that is made from the store remembers of it.
     pub origin: Origin,
     /// If the store is not sealed: the variables that lack some chunks, which are taken to hold only the fill value.
@@ -197,8 +197,8 @@ impl Aquifer {
         // A flaw in the conductivities is left for the load to find, and to report with its place.
         let has_lenses = has_lenses(grid, |window| self.conductivities(window)).unwrap_or(false);
         let (rows_of_step, nonlinear) = (self.rows_of_step(), has_water_table || switches);
-        let top_layer_seals = self.top_layer_dominates();
-        Ok(Summary { grid, times, rows_of_step, nonlinear, has_mask, has_lenses, top_layer_seals, origin, gaps })
+        let top_layer = self.sample_top_layer();
+        Ok(Summary { grid, times, rows_of_step, nonlinear, has_mask, has_lenses, top_layer, origin, gaps })
     }
 
     /// Those of a window's cells, in order of row number.
@@ -378,7 +378,7 @@ impl Summary {
         };
         let nonlinear = self.nonlinear.then(|| Nonlinear { kind: Groundwater.name().into(), margin: 0.0 });
         let overlap = cutting.overlap.unwrap_or(tiled.overlap);
-        let Self { has_lenses, top_layer_seals, .. } = *self;
+        let (has_lenses, top_layer_seals) = (self.has_lenses, self.top_layer.calls_for_sealing());
         Ok(Layout { nonlinear, origin: Some(origin), overlap, has_lenses, top_layer_seals, ..tiled })
     }
 }

@@ -42,6 +42,7 @@ mod window;
 pub use aquifer::{Aquifer, Summary};
 pub use axis::Axis;
 pub use budget::Vectors;
+pub use contrast::TopLayerSample;
 pub use export::{Export, ModelWriter, Record, Writer};
 pub use intake::{Intake, Night};
 pub use inventory::{Contents, Inventory, Seals};

@@ -31,7 +31,7 @@ impl Coordinator {
         let method = spec.options.method.unwrap_or_else(|| Method::ladder(&layout)[0]);
         self.ledger.check_room_in_store()?;
         if spec.member.is_none() {
-            self.check_room_in_queue()?;
+            self.check_room_in_queue(spec.options.priority)?;
         }
         sites.check_room_for_job(&layout, method, self.copies)?;
         sites.check_past_kills(&layout, &model, method, self.copies)?;

@@ -20,6 +20,8 @@ use crate::{Event, JobId, JobRecord, JobState, Priority, Refusal, RunId, SetupId
 const MOST_PER_MODEL: usize = 6;
 /// For jobs that have not ended.
 const PLACES: usize = 5000;
+/// Each priority has so many more than the one below, so that a flood of lesser work cannot keep out an urgent job.
+const RESERVED_PLACES: usize = 100;
 /// No more of its members are submitted at a time. It takes their places as it begins, so that none is refused later.
 const PLACES_PER_SERIES: usize = 16;
 /// Units are placed by speed and not by size, so jobs run side by side only if they would fit at this many times theirs.
@@ -120,14 +122,15 @@ impl Coordinator {
     }
 
     /// The queue is looked through at every step, so a coordinator could not keep its office with one of any length.
-    pub(super) fn check_room_in_queue(&self) -> Result<(), Refusal> {
+    pub(super) fn check_room_in_queue(&self, priority: Priority) -> Result<(), Refusal> {
         let jobs = self.jobs().filter(|job| !job.state.has_ended() && job.member.is_none()).count();
         let series = self.ledger.wanted.series.values().filter(|series| !series.is_over());
-        if jobs + series.map(|series| series.members.len().min(PLACES_PER_SERIES)).sum::<usize>() < PLACES {
+        let places = PLACES + RESERVED_PLACES * priority as usize;
+        if jobs + series.map(|series| series.members.len().min(PLACES_PER_SERIES)).sum::<usize>() < places {
             return Ok(());
         }
         Err(Refusal::Storage(format!(
-            "the queue is full: it has {PLACES} places, of which a batch takes {PLACES_PER_SERIES} at most. Wait, cancel \
+            "the queue is full: it has {places} places for this work, of which a batch takes {PLACES_PER_SERIES} at most. Wait, cancel \
              some jobs, or put the rest in one batch, with `freewheel series`"
         )))
     }

@@ -13,8 +13,8 @@ use super::{
     sites::Sites,
 };
 use crate::{
-    Catalog, Guess, JobId, JobRecord, JobSpec, JobState, Member, Membership, Refusal, Reply, RunningSeries, SeriesId,
-    SeriesRecord, SeriesSpec, SeriesState, keys,
+    Catalog, Guess, JobId, JobRecord, JobSpec, JobState, Member, Membership, Priority, Refusal, Reply, RunningSeries,
+    SeriesId, SeriesRecord, SeriesSpec, SeriesState, keys,
 };
 
 const MOST_NOTE_BYTES: usize = 16 << 10;
@@ -39,9 +39,9 @@ impl Coordinator {
                 return Err(Refusal::Conflict(format!("{} has just been begun by somebody else", spec.name)));
             }
             Some(former) if !former.is_over() => return Ok(None),
-            _ if let Err(refusal) = self.ledger.check_room_in_store().and_then(|()| self.check_room_in_queue()) => {
-                return Err(refusal);
-            }
+            _ if let Err(refusal) = self.ledger.check_room_in_store() => return Err(refusal),
+            // Only its plan knows its priority.
+            _ if let Err(refusal) = self.check_room_in_queue(Priority::Low) => return Err(refusal),
             // Its extracts are numbered as the new members' would be.
             Some(former)
                 if !self
