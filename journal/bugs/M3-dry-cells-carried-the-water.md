@@ -19,7 +19,7 @@ The last resort also stood still on [N6](N6-the-last-resort-stands-still-in-bloc
 
 **A second fix.** A top layer on a confined one at first kept the millionth in every store without `dry_cells_seal`. Now a load samples the columns (`layered/src/contrast.rs`). If in most of them the top cell is over 100 times as transmissive
 as all beneath it, the model seals, and its layout remembers that. A sheet of gravel on confined rock was certified at 48 m for 65 by `6d137ec4`, and is now right. Of some 1,400 provinces of side 48 and 100, in both geologies, none has that contrast in over 18% of its columns.
-It costs a flag in the layout (wire 5; earlier layouts are read without it), and nine small windows of four more variables at a load. A window that no site can read is left out of the sample, and an edit of conductivities keeps the model's verdict.
+It costs a flag in the layout (wire 5; earlier layouts are read without it), and nine small windows of four more variables at a load. An edit of conductivities keeps the model's verdict.
 
 **What is left, and why it cannot be fixed.** Where that contrast holds only in patches, a dry cell of the top layer that lies on a confined one keeps the millionth, unless the store has `dry_cells_seal`.
 The error is about a millionth of the contrast in transmissivity times the relief of the heads: 3 cm at 1e3 and 30 m. MODFLOW's models, by `modflow.solve` and by `import`, and every `aquifer.npz`, always seal.
@@ -63,7 +63,7 @@ But a drain with no conductance counted as an outlet, and one at -9,999 m cost a
 It read `_support` in `bench/random_aquifers.py`: it has the same rule in other code, and no limit has changed, so it is as strict. Of 139 new seeds, 130 were certified in 2 s, none falsely, and all of those also pass with the supports left out of the check.
 
 A fourth review **broke the second fix** with partial copies. Only the copy at the site that was asked was sampled, so the same store sealed or not by who was asked, and loading it again was refused as other data.
-If a copy lacks any of the sample, every site is now asked, and a process that reads the store itself tries once more. The test of that fails without it, with a seal and without.
+If a copy lacks any of the sample, every site is now asked, and a process that reads the store itself tries once more. They are put together column by column, since a first mend by whole windows lost those that straddle two sites. The test of that fails without it, with a seal and without.
 Models that `9350df9` and `6d137ec4` had stored were verified, and took nights and edits with their old rows. A new one kept its verdict through a restart, a night, an edit and time steps.
 But an old model that would now seal cannot be restored by a load, nor its simulation be run again, under its name. That refusal advised deleting it, and now names the cause and the cure that loses nothing.
 In the reference's province no more than 6% of the sample has that contrast, over 39 seeds at each of the sides 160, 400, 2,340 and 21,400, but 44% of one window has. Of 599 seeds at each of six sides from 8 to 48 none would seal; at 24 one has 32%.

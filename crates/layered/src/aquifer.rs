@@ -55,7 +55,7 @@ const VARIABLES: [(&[&str], &[&str]); 19] = [
 ];
 
 pub struct Aquifer {
-    store: Store,
+    pub(crate) store: Store,
     pub y: Axis,
     pub x: Axis,
     /// The layers' numbers, from the top down.

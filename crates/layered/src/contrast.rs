@@ -3,7 +3,10 @@
 //! Sealing is right in any ground. The millionth is kept only since the province's stated equations have it, and they have it
 //! in single cells of any contrast. So the whole model is judged, once, and its layout remembers the verdict.
 
-use std::ops::Range;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use freewheel_model::{Result, Tile};
 use serde::{Deserialize, Serialize};
@@ -17,31 +20,26 @@ const WINDOWS: u32 = 3;
 const SIDE: u32 = 40;
 const SAMPLED: [&str; 4] = ["top", "bottom", "k", "convertible"];
 
-/// What one window shows of the columns whose top cell would leak.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Tally {
-    columns: usize,
-    dominated: usize,
-}
-
-/// A tally for each window that could be read. A store that has made its own choice is not sampled.
+/// What a copy shows of each sampled column, so that partial copies add up to just what a whole one shows.
+///
+/// A store that has made its own choice is not sampled.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct TopLayerSample(Vec<Option<Tally>>);
+pub struct TopLayerSample {
+    /// Nothing for a column that was not read, or whose top cell would not leak. Else whether that cell dominates it.
+    columns: Vec<Option<bool>>,
+    has_unread: bool,
+}
 
 impl TopLayerSample {
     /// Whether the top layer dominates in most columns.
     pub(crate) fn calls_for_sealing(&self) -> bool {
-        let sum = |count: fn(&Tally) -> usize| self.0.iter().flatten().map(count).sum::<usize>();
-        2 * sum(|tally| tally.dominated) > sum(|tally| tally.columns)
+        let count = |verdict| self.columns.iter().filter(|&&column| column == Some(verdict)).count();
+        count(true) > count(false)
     }
 
-    /// Takes from another reading of the store each window of which that has seen more.
+    /// Adds what another reading of the store has seen.
     pub fn fill_in(&mut self, other: Self) {
-        for (own, other) in self.0.iter_mut().zip(other.0) {
-            if other.map(|it| it.columns) > own.map(|it| it.columns) {
-                *own = other;
-            }
-        }
+        self.columns.iter_mut().zip(other.columns).for_each(|(own, other)| *own = own.or(other));
     }
 }
 
@@ -50,33 +48,55 @@ impl Summary {
     /// lacks is read as empty.
     pub fn has_partial_sample(&self) -> bool {
         let has_gaps = self.gaps.iter().any(|name| SAMPLED.contains(&name.as_str()));
-        self.top_layer.0.iter().any(|tally| tally.is_none() || has_gaps)
+        self.top_layer.has_unread || has_gaps && !self.top_layer.columns.is_empty()
     }
 }
 
 impl Aquifer {
     pub fn sample_top_layer(&self) -> TopLayerSample {
-        let grid = self.grid();
+        let (grid, mut sample) = (self.grid(), TopLayerSample::default());
         if !self.top_layer_leaks || self.has("dry_cells_seal") || !self.has("convertible") || grid.layers < 2 {
-            return TopLayerSample::default();
+            return sample;
         }
         let windows = stretches(grid.rows)
             .flat_map(|rows| stretches(grid.columns).map(move |columns| Tile { rows: rows.clone(), columns }));
-        let tally = |contrasts: Vec<f64>| Tally {
-            columns: contrasts.len(),
-            dominated: contrasts.iter().filter(|&&contrast| contrast > CONTRAST).count(),
-        };
-        // This site's copy may lack a window. Any other flaw is left for the load to find, and to report with its place.
-        TopLayerSample(windows.map(|window| self.contrasts(&window).ok().map(tally)).collect())
+        for window in windows {
+            // This site's copy may lack some chunks. Any other flaw is left for the load to find, and to report with its place.
+            let contrasts = self.contrasts(&window).unwrap_or_else(|_| {
+                sample.has_unread = true;
+                let pieces = self.pieces_of(&window).unwrap_or_default();
+                pieces.iter().flat_map(|piece| self.contrasts(piece).unwrap_or_default()).collect()
+            });
+            sample.columns.extend(window.places().map(|place| contrasts.get(&place).map(|&it| it > CONTRAST)));
+        }
+        sample
     }
 
-    /// The transmissivity of each top cell that would leak, over that of all the cells beneath it.
-    fn contrasts(&self, window: &Tile) -> Result<Vec<f64>> {
+    /// Cuts a window wherever a chunk of a sampled variable begins.
+    fn pieces_of(&self, window: &Tile) -> Result<Vec<Tile>> {
+        let cut = |axis, whole: &Range<u32>, other| -> Result<Vec<Range<u32>>> {
+            let mut borders = BTreeSet::from([whole.start, whole.end]);
+            for variable in SAMPLED.into_iter().filter_map(|name| self.store.get(name)) {
+                let axes =
+                    [(axis, whole.start.into()..whole.end.into()), (other, 0..1), ("layer", 0..1), ("time", 0..1)];
+                let starts = variable.chunks(&axes)?.map(|chunk| variable.extent(&chunk, axis).start as u32);
+                borders.extend(starts.filter(|start| whole.contains(start)));
+            }
+            Ok(borders.iter().zip(borders.iter().skip(1)).map(|(&start, &end)| start..end).collect())
+        };
+        let (rows, columns) = (cut("y", &window.rows, "x")?, cut("x", &window.columns, "y")?);
+        let strip = |rows: Range<u32>| columns.iter().cloned().map(move |columns| Tile { rows: rows.clone(), columns });
+        Ok(rows.into_iter().flat_map(strip).collect())
+    }
+
+    /// The transmissivity of each top cell that would leak, over that of all the cells beneath it, by its row and column.
+    fn contrasts(&self, window: &Tile) -> Result<BTreeMap<(u32, u32), f64>> {
         memory::check_one("a sample of k", self.cells_in(window).saturating_mul(8))?;
         let read = |name| self.field(name, window, 0).map(|field| field.expect("the store was checked for it"));
         let [top, bottom, k, convertible] = SAMPLED.map(read);
         let (top, bottom, k, convertible, active) = (top?, bottom?, k?, convertible?, self.mask(window)?);
-        let contrast = |(y, x)| {
+        let contrast = |(row, column): (u32, u32)| {
+            let (y, x) = ((row - window.rows.start) as usize, (column - window.columns.start) as usize);
             let is_active = |layer: &usize| active.at([y, x, *layer, 0]) > 0.0;
             let is_convertible = |layer| convertible.at([y, x, layer, 0]) > 0.0;
             let transmissivity = |layer: usize| {
@@ -87,8 +107,7 @@ impl Aquifer {
             let would_leak = is_active(&0) && is_convertible(0) && is_active(&1) && !is_convertible(1);
             Some(transmissivity(0) / beneath).filter(|contrast| would_leak && !contrast.is_nan())
         };
-        let places = (0..window.rows.len()).flat_map(|y| (0..window.columns.len()).map(move |x| (y, x)));
-        Ok(places.filter_map(contrast).collect())
+        Ok(window.places().filter_map(|place| Some((place, contrast(place)?))).collect())
     }
 }
 
