@@ -66,4 +66,4 @@ A fourth review **broke the second fix** with partial copies. Only the copy at t
 If a copy lacks any of the sample, every site is now asked, and a process that reads the store itself tries once more. They are put together column by column, since a first mend by whole windows lost those that straddle two sites. The test of that fails without it, with a seal and without.
 Models that `9350df9` and `6d137ec4` had stored were verified, and took nights and edits with their old rows. A new one kept its verdict through a restart, a night, an edit and time steps.
 But an old model that would now seal cannot be restored by a load, nor its simulation be run again, under its name. That refusal advised deleting it, and now names the cause and the cure that loses nothing.
-In the reference's province no more than 6% of the sample has that contrast, over 39 seeds at each of the sides 160, 400, 2,340 and 21,400, but 44% of one window has. Of 599 seeds at each of six sides from 8 to 48 none would seal; at 24 one has 32%.
+The rows of the province of side 160 have the hash that `9350df9` gives them. In the reference's province no more than 6% of the sample has that contrast, over 39 seeds at each of the sides 160, 400, 2,340 and 21,400, but 44% of one window has. Of 599 seeds at each of six sides from 8 to 48 none would seal; at 24 one has 32%.

@@ -85,7 +85,7 @@ pub struct Summary {
     pub has_lenses: bool,
     /// What decides [`Layout::top_layer_seals`].
     #[serde(default)]
-    pub top_layer: TopLayerSample,
+    pub top_layer: Box<TopLayerSample>,
     /// What a model that is made from the store remembers of it.
     pub origin: Origin,
     /// If the store is not sealed: the variables that lack some chunks, which are taken to hold only the fill value.
@@ -197,7 +197,7 @@ impl Aquifer {
         // A flaw in the conductivities is left for the load to find, and to report with its place.
         let has_lenses = has_lenses(grid, |window| self.conductivities(window)).unwrap_or(false);
         let (rows_of_step, nonlinear) = (self.rows_of_step(), has_water_table || switches);
-        let top_layer = self.sample_top_layer();
+        let top_layer = self.sample_top_layer().into();
         Ok(Summary { grid, times, rows_of_step, nonlinear, has_mask, has_lenses, top_layer, origin, gaps })
     }
 

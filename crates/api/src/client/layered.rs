@@ -53,7 +53,7 @@ impl Client {
             let mut patience = self.patience();
             loop {
                 match self.summary_at(site, &model.origin.store).await {
-                    Ok(summary) => break model.summary.top_layer.fill_in(summary.top_layer),
+                    Ok(summary) => break model.summary.top_layer.fill_in(*summary.top_layer),
                     Err(error) if error.is_passing() => patience.endure(error).await?,
                     // That site may get no blocks. If it does, the comparison of the copies says what is wrong.
                     Err(_) => break,
