@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `crates/simulator/src/story/scenes/runaways.rs::a_guess_from_which_the_nonlinear_tiers_cycle_is_set_aside`, `crates/simulator/tests/seeds.rs::a_poor_guess_makes_no_job_step_down`, `crates/strategy/tests/jobs/descent.rs::a_method_that_gets_nowhere_from_a_guess_is_tried_without_it_and_has_it_back_before_it_steps_down`, `crates/strategy/tests/jobs/descent.rs::newtons_steps_that_cycle_or_overshoot_from_a_guess_are_taken_again_without_it_unless_they_came_near`, `crates/strategy/tests/jobs/descent.rs::a_time_step_keeps_to_its_past`
+Tests: `crates/simulator/src/story/scenes/runaways.rs::a_guess_from_which_the_nonlinear_tiers_cycle_is_set_aside`, `crates/simulator/tests/seeds.rs::a_poor_guess_makes_no_job_step_down`, `crates/strategy/tests/jobs/descent.rs::a_method_that_gets_nowhere_from_a_guess_is_tried_without_it_and_has_it_back_before_it_steps_down`, `crates/strategy/tests/jobs/descent.rs::newtons_steps_that_cycle_or_overshoot_from_a_guess_are_taken_again_without_it_unless_they_came_near`, `crates/strategy/tests/jobs/descent.rs::a_time_step_keeps_to_its_past`, `crates/strategy/tests/jobs/descent.rs::nonlinear_tiers_that_the_user_has_named_do_not_wander_from_a_guess_for_long`
 
 **How it showed.** In `--switches` 94000056, `nonlinear-tiers` "stalled" on a wetland of side 21, and the job stepped down to `grid-tiers`. In `--crowd` 96601750, Newton's steps went between relative residuals of 3e6 and 1e3 for twenty steps,
 and the job stepped down to `gauss-seidel`. Neither did just that in twelve retrials. Both jobs were certified.
@@ -11,6 +11,7 @@ and the job stepped down to `gauss-seidel`. Neither did just that in twelve retr
 
 **Fix.** A method that fails before the job has had a relative residual of 1e-2 starts again without the guess (`strategy/src/guess.rs`). So do Newton's steps as soon as one ends at 10,000 times `‖b‖`.
 If the method does no better then, it has the guess back, and steps down only after that. A time step keeps to its past. Both seeds, which fail on `6d137ec4`, are now certified by their first method.
+A later seed, `--crowd` 96637250, showed that `nonlinear-tiers` wandered for a thousand rounds first if the user had named it. It now leaves the guess after 200.
 
 **Cost.** A hopeless nonlinear job with a guess tries one method three times. A guess whose first step overshoots so far, and which would have come back quickly, now saves nothing.
 

@@ -9,7 +9,7 @@ Tests: `crates/simulator/src/story/scenes/storage.rs::a_load_that_joins_another_
 **Cause.** A receipt counts only if its holders have shown life since it was asked for. A second load of the same model joined the first one's draft, and took receipts that were older than itself.
 That can pass only until the dead machine is missed, and the copy is then made again.
 
-**Fix.** A load that joins another asks for new receipts (`coordinator/models.rs`).
+**Fix.** A load that joins another asks for new receipts (`coordinator/models.rs`). The first test fails without that.
 
 **Cost.** All who wait for that load may wait for one more round trip between sites, for each that joins.
 

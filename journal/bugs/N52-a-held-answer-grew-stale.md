@@ -8,7 +8,7 @@ Tests: `crates/simulator/src/story/scenes/store.rs::a_repeat_is_not_told_that_a_
 
 **Cause.** An answer is held until a later write shows that its coordinator is still the one, and was brought up to date only then. If that very write took the job to the archive, no newer record was at hand, and the old one went out.
 
-**Fix.** A held answer follows each write as it is confirmed (`coordinator/requests.rs`).
+**Fix.** A held answer follows each write as it is confirmed (`coordinator/requests.rs`). The first test fails without that.
 
 **Cost.** None that was seen.
 

@@ -8,7 +8,7 @@ Tests: `crates/simulator/src/story/scenes/storage.rs::a_worker_does_not_leave_wi
 
 **Cause.** Its lead released it by holdings that were empty. The copies that the lead had ordered just before were synced in the 2 ms that the release took to come.
 
-**Fix.** A worker counts the blobs that it gains, and its holdings carry the count. A release names the count that it was given for, and the worker leaves only if that is still its own.
+**Fix.** A worker counts the blobs that it gains, and its holdings carry the count. A release names the count that it was given for, and the worker leaves only if that is still its own. The first test fails without that.
 
 **Cost.** A few bytes on the wire, in version 5.
 

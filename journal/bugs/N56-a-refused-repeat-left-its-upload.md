@@ -8,7 +8,7 @@ Tests: `crates/simulator/src/story/scenes/uploads.rs::what_a_late_repeat_has_upl
 
 **Cause.** A user repeated a submission, and uploaded its guess again, just as the job was deleted. The repeat was rightly refused, but the datasets that its key had reserved stayed alive for their six hours.
 
-**Fix.** That refusal gives them up (`coordinator/admission.rs`).
+**Fix.** That refusal gives them up (`coordinator/admission.rs`). The first test fails without that.
 
 **Cost.** A new command that is uploading under the same key at that moment must send its vectors again, which it does by itself. So must a user of the API who tries again with `replaces`.
 

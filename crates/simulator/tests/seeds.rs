@@ -139,11 +139,11 @@ fn a_job_that_is_not_yet_acknowledged_holds_a_place() {
     simulate_crowd(93000064).unwrap_or_else(|breach| panic!("{breach}"));
 }
 
-/// From a random guess the nonlinear tiers went round a cycle, and in the second Newton's steps did.
+/// From a random guess the nonlinear tiers went round a cycle, and in the second Newton's steps did. In the third the tiers wandered.
 #[test]
 fn a_poor_guess_makes_no_job_step_down() {
     assert_clean(simulate_switches, vec![94000056], &[]);
-    assert_clean(simulate_crowd, vec![96601750], &[]);
+    assert_clean(simulate_crowd, vec![96601750, 96637250], &[]);
 }
 
 /// A second user joins a load just after one of its holders has died.
@@ -173,6 +173,12 @@ fn a_release_holds_only_for_what_the_lead_has_seen() {
 #[test]
 fn the_upload_of_a_repeat_that_is_refused_is_collected() {
     assert_clean(simulate, vec![96024359], &[]);
+}
+
+/// A coordinator is cut off for fifty seconds, and is coordinator again just as the cut heals.
+#[test]
+fn the_orders_of_an_earlier_term_are_not_followed_again() {
+    assert_clean(simulate_crowd, vec![96403823], &[]);
 }
 
 #[test]

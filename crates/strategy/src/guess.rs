@@ -5,10 +5,14 @@
 //! solution is first held against the guess. If the method does no better without it, the job takes it up again.
 
 use freewheel_certificate::Residual;
+use freewheel_iteration::Method;
 
 use crate::{
     Next, Strategy, descent::Descent, newton::Newton, strategy::SWITCHES_HAVE_TURNED, supervisor::RUINOUS_GROWTH,
 };
+
+/// In rounds, as long as a method may stall if another is left to try.
+const LONGEST_WANDERING: u64 = 200;
 
 /// A successor does not know, and at worst sets the guess aside once more.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -50,7 +54,15 @@ impl<V: Copy + PartialEq> Strategy<V> {
 
     /// A step of Newton's has ended here. From so far out the way back is longer than the way from no guess, if there is one.
     pub(crate) fn flee_overshoot(&mut self, end: &Residual) -> Option<Next> {
-        let is_far_out = end.rhs_norm > 0.0 && end.norm > RUINOUS_GROWTH * end.rhs_norm;
-        (is_far_out && self.suspicion == Suspicion::None).then(|| self.start_elsewhere()).flatten()
+        self.flee_if(end.rhs_norm > 0.0 && end.norm > RUINOUS_GROWTH * end.rhs_norm)
+    }
+
+    /// A method that the user has named has long patience, but that is not owed to the guess.
+    pub(crate) fn flee_wandering(&mut self) -> Option<Next> {
+        self.flee_if(self.stage.method == Method::NonlinearTiers && self.live.rounds > LONGEST_WANDERING)
+    }
+
+    fn flee_if(&mut self, is_astray: bool) -> Option<Next> {
+        (is_astray && self.suspicion == Suspicion::None).then(|| self.start_elsewhere()).flatten()
     }
 }

@@ -86,7 +86,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
 
     pub(crate) fn follow(&mut self, verdict: Verdict) -> Next {
         match verdict {
-            Verdict::CarryOn => Next::CarryOn,
+            Verdict::CarryOn => self.flee_wandering().unwrap_or(Next::CarryOn),
             Verdict::Diverged => self.condemn(Self::follow_divergence),
             Verdict::Stalled(norm) if self.chances.is_guess_spoilt && self.chances.refined_from.is_some() => {
                 // From a spoilt vector it was no refinement, and could only reach the same floor again.

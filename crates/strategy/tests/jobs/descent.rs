@@ -114,3 +114,10 @@ fn a_time_step_keeps_to_its_past() {
     job.strategy = job.strategy.of_a_time_step(true);
     assert_eq!((job.runs([30.0; 500]), job.method(), job.strategy.guess()), (AGAIN, Method::GridTiers, Some(77)));
 }
+
+#[test]
+fn nonlinear_tiers_that_the_user_has_named_do_not_wander_from_a_guess_for_long() {
+    let mut job = job(Some(Method::NonlinearTiers), Some(77));
+    assert_eq!(job.runs([4.0, 1.0, 90.0].repeat(10)), Next::Begin { set_up_anew: true });
+    assert_eq!(job.strategy.guess(), None);
+}

@@ -49,7 +49,7 @@ fn blocks_iterate_on_while_nobody_can_reach_a_majority() {
 /// for the answer may take the job to the archive.
 #[test]
 fn a_repeat_is_not_told_that_a_job_runs_once_it_has_ended() {
-    play(0..12, &[3], async |simulation, client, _| {
+    play(0..60, &[3], async |simulation, client, _| {
         let order = Rc::new(order("repeated", &problem(simulation, "basin:side=8", 2)));
         let nodes = Vec::from_iter(simulation.world().nodes());
         nodes.iter().for_each(|&node| simulation.world().set_slowdown(node, 10.0));
