@@ -49,7 +49,8 @@ impl Lead {
             let released = post.holdings_of(worker).filter(|_| may_leave).map(|holdings| holdings.arrivals);
             let (incarnation, live, clearance) = (member.incarnation, orders.live.clone(), self.clearance);
             post.tell(worker, Notice::Routes(routes.clone()));
-            let briefing = Briefing { incarnation, live, review: review.clone(), clearance, released, ..own };
+            let (term, review) = (self.term, review.clone());
+            let briefing = Briefing { term, incarnation, live, review, clearance, released, ..own };
             post.tell(worker, Notice::Briefing(Arc::new(briefing)));
         }
     }

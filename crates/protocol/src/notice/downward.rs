@@ -225,6 +225,8 @@ pub(crate) struct Routes {
 /// All that one worker has to do.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Briefing {
+    /// The lead's.
+    pub term: Term,
     pub incarnation: Incarnation,
     pub live: Arc<Live>,
     pub tracks: BTreeMap<TrackId, Assignment>,

@@ -273,8 +273,12 @@ impl Running {
             }
             self.routes = routes.clone();
         }
-        // A briefing that was meant for an earlier start of this worker has tenures that are used up.
-        if let Some(briefing) = heard.briefing.clone().filter(|briefing| briefing.incarnation == self.incarnation) {
+        // A briefing that was meant for an earlier start of this worker has tenures that are used up. One from an earlier
+        // term of the same lead may be of any age.
+        let term = self.directory.lead(&self.config.site).map(|lead| lead.term);
+        if let Some(briefing) =
+            heard.briefing.clone().filter(|it| it.incarnation == self.incarnation && Some(it.term) >= term)
+        {
             self.host.brief(briefing, &mut self.post, &mut self.mailboxes);
         }
     }

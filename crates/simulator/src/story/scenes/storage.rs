@@ -1,8 +1,8 @@
 //! How soon copies are made, and bad ones found.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use freewheel_protocol::{BlobName, Reply, Request};
+use freewheel_protocol::{BlobName, Guess, JobSpec, Reply, Request, Rhs};
 use futures::future::try_join;
 
 use super::{far_lead, order, play, problem, see_certified, submit};
@@ -146,6 +146,44 @@ fn a_worker_does_not_leave_with_copies_that_came_after_its_release() {
         simulation.sleep(sync.mul_f64(dice.between(0.0, 0.5))).await;
         simulation.world().drain(Node(2));
         simulation.sleep(Duration::from_millis(500)).await;
+        Ok(())
+    });
+}
+
+/// A coordinator that is cut off from all but the store takes its seat back again and again. Its last orders that anybody
+/// has heard still have a night that was never acknowledged.
+#[test]
+fn a_dead_dataset_is_not_made_again_on_the_orders_of_an_earlier_term() {
+    play(0..6, &[3, 3], async |simulation, client, _| {
+        let basin = problem(simulation, "basin:side=8", 4);
+        let (model, patience) = (client.load(&basin).await?, Duration::from_millis(70));
+        let newest = simulation.auditor().catalog.models[&model].rhs.id;
+        let night = JobSpec {
+            key: "dropped".into(),
+            model,
+            rhs: Rhs::Gallery(basin.on_night(1).expect("it is from the gallery").0),
+            guess: Guess::Zero,
+            options: order("dropped", &basin).options,
+            member: None,
+            replaces: None,
+        };
+        let alone = simulation.world().seated("coordinator");
+        let _reply = simulation.world().call(alone[0], Request::Submit(night), patience);
+        simulation.sleep(patience).await;
+        let others = Vec::from_iter(simulation.world().nodes().filter(|node| !alone.contains(node)));
+        simulation.auditor().note_fault(format_args!("Isolate of {alone:?}"));
+        simulation.world().network.cuts.extend([(alone.clone(), others.clone()), (others.clone(), alone)]);
+        let (mut held, mut deleted) = (BTreeSet::new(), BTreeSet::new());
+        for _ in 0..3000 {
+            simulation.sleep(Duration::from_millis(10)).await;
+            let world = simulation.world();
+            let holds = |node: &Node| world[*node].disk.synced.keys().any(|it| it.dataset > newest);
+            let holders = BTreeSet::from_iter(others.iter().copied().filter(holds));
+            assert!(holders.is_disjoint(&deleted), "the night has come back");
+            deleted.extend(&held - &holders);
+            held = holders;
+        }
+        assert!(!deleted.is_empty(), "it was never deleted");
         Ok(())
     });
 }
