@@ -168,6 +168,9 @@ fn a_dead_dataset_is_not_made_again_on_the_orders_of_an_earlier_term() {
             replaces: None,
         };
         let alone = simulation.world().seated("coordinator");
+        // No receipt is to be on its way when the cut comes.
+        let nodes = Vec::from_iter(simulation.world().nodes());
+        nodes.iter().for_each(|&node| simulation.world()[node].disk.stalled_until = simulation.now() + patience);
         let _reply = simulation.world().call(alone[0], Request::Submit(night), patience);
         simulation.sleep(patience).await;
         let others = Vec::from_iter(simulation.world().nodes().filter(|node| !alone.contains(node)));
