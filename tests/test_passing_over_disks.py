@@ -90,20 +90,70 @@ def test_a_cluster_starts_with_most_of_a_sites_machines_and_until_then_does_not_
         assert cluster.run("status", job).json()["state"] == "converged"
 
 
-def solve_and_add_a_site_that_is_down(cluster):
-    cluster.run("drain", "worker2").json()
-    cluster.stop("worker2")
+def start_far_site(cluster):
+    """All the workers but the first two."""
+    for name in cluster.workers[2:]:
+        cluster.start(name, site="far")
+
+
+def solve_and_add_a_site(cluster):
+    far = cluster.workers[2:]
+    for name in far:
+        cluster.run("drain", name).json()
+    cluster.stop(*far)
     cluster.run("load", "basin:side=20").json()
     job = cluster.run("submit", "basin", "--wait").json()["id"]
-    shutil.rmtree(cluster.data("worker2"))
-    cluster.start("worker2", site="far")
-    wait_until(lambda: "leading site far" in cluster.log("worker2"), "the other site to join")
-    cluster.stop("worker2")
+    for name in far:
+        shutil.rmtree(cluster.data(name))
+    start_far_site(cluster)
+
+    def has_joined():
+        alive = {
+            it["machine"] for it in cluster.run("workers").json()["workers"] if it["alive"] and it["site"] == "far"
+        }
+        return alive == set(far)
+
+    wait_until(has_joined, "the other site to join")
     return job
 
 
-def test_a_site_deletes_nothing_on_the_word_of_one_that_was_down(tmp_path):
+def solve_and_add_a_site_that_is_down(cluster):
+    job = solve_and_add_a_site(cluster)
+    cluster.stop(*cluster.workers[2:])
+    return job
+
+
+def test_a_sites_only_machine_is_not_waited_for_and_does_not_start_the_cluster_on_a_backup(tmp_path):
     with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
+        job = solve_and_add_a_site(cluster)
+        draft = sicken_lineage(cluster, "worker2", os.mkfifo)
+        cluster.back_up()
+        cluster.run("delete", "--job", job, "--patience", 30).json()
+        assert cluster.run("submit", "basin", "--night", 1, "--wait").json()["certified"]
+
+        cluster.stop(*cluster.workers)
+        draft.unlink()
+        cluster.restore()
+        start_far_site(cluster)
+
+        def answer():
+            return cluster.answer(f"/v1/jobs/{job}", cluster.apis[2])
+
+        wait_until(lambda: AWAITING in cluster.log("worker2") or answer() == 200, "it to wait or to answer")
+        assert answer() == 503
+        assert FORGOTTEN in cluster.refusal("worker0")
+
+        # It goes on once no larger site is left.
+        cluster.stop("worker2")
+        cluster.restore("true")
+        start_far_site(cluster)
+        wait_until(lambda: AWAITING in cluster.log("worker2"), "it to wait again")
+        cluster.run("forget", "worker0").json()
+        wait_until(lambda: answer() == 404, "it to go on")
+
+
+def test_a_site_deletes_nothing_on_the_word_of_one_that_was_down(tmp_path):
+    with BackedUp(tmp_path, "--sites=1", "--workers=4") as cluster:
         solve_and_add_a_site_that_is_down(cluster)
         lineage, folder = cluster.data("worker1") / "lineage.json", cluster.data("worker1") / "blobs"
         before_the_backup = lineage.read_text()
@@ -118,7 +168,7 @@ def test_a_site_deletes_nothing_on_the_word_of_one_that_was_down(tmp_path):
         assert newer
         cluster.restore()
         restored = cluster.lineage()
-        cluster.start("worker2", site="far"), cluster.start("worker1")
+        start_far_site(cluster), cluster.start("worker1")
         wait_until(lambda: cluster.lineage() != restored, "the backup to be accepted")
         wait_until(lambda: json.loads(lineage.read_text())["lineage"] == cluster.lineage(), "it to have had orders")
         wait_until(lambda: "it frees no room" in cluster.run("doctor").stdout, "the doctor to say why")
@@ -136,7 +186,7 @@ def test_a_site_deletes_nothing_on_the_word_of_one_that_was_down(tmp_path):
 
 @pytest.mark.xfail(raises=Breach, strict=True, reason="X9: it follows a worker that was down and accepts the backup")
 def test_a_worker_whose_disk_was_sick_takes_nothing_back_on_the_word_of_a_site_that_was_down(tmp_path):
-    with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
+    with BackedUp(tmp_path, "--sites=1", "--workers=4") as cluster:
         job = solve_and_add_a_site_that_is_down(cluster)
         draft = sicken_lineage(cluster, "worker1", os.mkfifo)
         cluster.back_up()
@@ -145,7 +195,7 @@ def test_a_worker_whose_disk_was_sick_takes_nothing_back_on_the_word_of_a_site_t
         cluster.stop(*cluster.workers)
         draft.unlink()
         cluster.restore()
-        cluster.start("worker2", site="far")
+        start_far_site(cluster)
         worker = cluster.start("worker1")
         wait_until(
             lambda: worker.poll() or cluster.answer(f"/v1/jobs/{job}", cluster.apis[1]) == 200,

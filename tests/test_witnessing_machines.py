@@ -2,9 +2,12 @@
 
 import json
 
+import pytest
+
 from backed_up_cluster import BackedUp
 from lab import wait_until
 from one_site import OneSite
+from open_bugs import Breach, promised
 
 
 def test_one_sick_disk_on_each_machine_stops_nothing_and_those_workers_cannot_start_the_cluster(tmp_path):
@@ -71,3 +74,29 @@ def test_what_a_backup_could_lack_is_kept_until_every_worker_of_the_site_has_acc
         cluster.start("worker1"), cluster.start("worker2")
         cluster.run("forget", "worker0").json()
         wait_until(lambda: not files(newer), "the rest to go once the witness is written off")
+
+
+@pytest.mark.xfail(raises=Breach, strict=True, reason="X9: under an accepted backup a drain takes kept files for dead")
+def test_a_drain_hands_over_what_an_accepted_backup_lacks(tmp_path):
+    def files(name):
+        return {path.name for path in (cluster.data(name) / "blobs").glob(f"{job['snapshot']}-*")}
+
+    with BackedUp(tmp_path, "--sites=1", "--workers=4") as cluster:
+        cluster.stop("worker2", "worker3")
+        cluster.run("load", "basin:side=20").json()
+        lineage = cluster.data("worker1") / "lineage.json"
+        wait_until(lambda: json.loads(lineage.read_text())["lineage"] == cluster.lineage(), "it to hear of the load")
+        before_the_backup = lineage.read_text()
+        cluster.back_up()
+        job = cluster.run("submit", "basin", "--wait").json()
+
+        cluster.stop(*cluster.workers)
+        lineage.write_text(before_the_backup)
+        cluster.restore()
+        for name in cluster.workers[1:]:
+            cluster.start(name)
+        wait_until(lambda: cluster.answer("/v1/jobs", cluster.apis[1]) == 200, "the backup to be accepted")
+        cluster.run("drain", "worker1").json()
+        assert files("worker1")
+        with promised():
+            assert files("worker1") <= files("worker2") | files("worker3")

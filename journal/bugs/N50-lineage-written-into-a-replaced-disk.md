@@ -14,4 +14,4 @@ A sealed lineage is also known as a worker's own file, for folders that earlier 
 
 **Cost.** Two looks at a folder before each write of the lineage.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review swapped a running worker's folder for an empty one, solved a job, and put the real folder back with a backup of etcd. The empty folder stayed empty, the worker refused the backup, and both jobs verified with the true etcd.

@@ -14,6 +14,6 @@ Every machine still had a worker that was well. On `9350df9` the job ended withi
 A first form of this took a worker's former address for a second worker, so that a cluster whose addresses had changed did not start. Workers are now counted by their folders, and that is the second test.
 
 **Cost.** At a restart, a machine of which just one of several workers starts does not count until the others are forgotten. A worker that was added after a backup is not on its roster, and so is not waited for.
-As before, a cluster of two machines gives no answer while two workers of one machine, or its only one, cannot write and are left running. Nor does a cluster in which that is so of the only machine of a site.
+As before, a cluster of two machines gives no answer while two workers of one machine, or its only one, cannot write and are left running.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review hung one disk on each of three machines of two workers. A job ended, and verified after a restart without one of the machines. It mended the case of a site's only machine as [N58](N58-a-sites-only-machine-stopped-every-answer.md).

@@ -7,9 +7,9 @@ Tests: `tests/test_backups.py::test_a_client_hears_of_nothing_that_no_workers_di
 `tests/test_passing_over_disks.py::test_a_cluster_starts_without_one_machine_and_without_more_once_they_are_forgotten`, `crates/simulator/src/story/scenes/identity.rs::a_worker_whose_disk_hung_waits_for_the_others_before_it_trusts_the_store`,
 `tests/test_passing_over_disks.py::test_a_cluster_starts_with_most_of_a_sites_machines_and_until_then_does_not_blame_etcd`, `crates/simulator/src/story/scenes/identity.rs::nothing_is_witnessed_while_most_of_a_sites_disks_hang`,
 `tests/test_passing_over_disks.py::test_a_site_deletes_nothing_on_the_word_of_one_that_was_down`, `tests/test_witnessing_machines.py::test_what_a_backup_could_lack_is_kept_until_every_worker_of_the_site_has_accepted_it`,
-`tests/test_passing_over_disks.py::test_a_worker_whose_disk_was_sick_takes_nothing_back_on_the_word_of_a_site_that_was_down`
+`tests/test_passing_over_disks.py::test_a_worker_whose_disk_was_sick_takes_nothing_back_on_the_word_of_a_site_that_was_down`, `tests/test_witnessing_machines.py::test_a_drain_hands_over_what_an_accepted_backup_lacks`
 
-The review's case is fixed. The last test is expected to fail, for the part that is left, which is shown below to have no fix.
+The review's case is fixed. The last two tests are expected to fail, for the part that is left. The first of them is shown below to have no fix.
 
 **How it showed.** The workers died just after a client had heard `converged`. A backup from before the end was accepted, the result was deleted, and the job converged again with another vector.
 
@@ -43,8 +43,9 @@ A worker that has lost `lineage.json` keeps all that it had. That file has a new
 **What is left.** A worker that was down or cut off can still accept a backup, as docs/guarantees.md says. One whose disk was sick then follows it and answers from the backup, which no limit excuses.
 It takes a restored etcd, a sick disk, and no witness among the first to start. It also takes up the backup's lineage, so its `lineage.json` must be removed before it returns to the true etcd.
 It keeps what the backup lacks. The witnesses still refuse, and keep their copies.
+But if it is then drained, it takes those files for dead, and exits with 0 without having handed them over. They stay in its folder. No fix has been tried: to hold such a drain would also hold ordinary ones, at any site that has restarted without a worker.
 
-**Why that cannot be prevented.** Let site A have the machines a, b and c, and let site B be down. A backup is made, and c's disk hangs.
+**Why that cannot be prevented.** Let site A have the machines a, b and c, and let site B, of two machines or more, be down. A backup is made, and c's disk hangs.
 1. A job is deleted. That must be confirmed, since one sick machine is not waited for while two are well, and nor is an absent site. Everything stops, the backup is put back, and B and c start.
 2. Everything stops before anybody asks for the deletion. etcd is as it was, and B and c start.
 
@@ -64,7 +65,7 @@ Another independent review tried the second fix on real processes: `cluster down
 - The restart needed all but one of some site's machines, so by reading two dead ones at each site kept a cluster of any size from starting. Most will now do, and half must witness. That widens what is left at a site of five or more, of which about half is down.
 - The part that is left, which this page had called impossible to prevent while calling the bug fixed. The limits in docs/guarantees.md now state only the wait, which costs availability and excuses no worker.
 
-A site whose disks all hang still keeps every site from answering, until its workers are stopped. It could start alone, so it cannot be passed over.
+A site of two machines or more whose disks all hang still keeps every site from answering, until its workers are stopped. It could start alone, so it cannot be passed over.
 The review also read the changed tests. The queue's scene has the same seeds and assertions. The simulator's operator forgets only machines that are gone for good, and only while nobody writes, so it excuses that wait and no other.
 
 A third independent review made the third rule, and checked the second review's changes.
@@ -80,7 +81,15 @@ A fourth review only read the third rule. A dead blob is deleted in one place, w
 It also read the operator's new forgetting. The limit and the verdict are the same, and only destroyed machines are forgotten. But the check is less strict, as the cost says: such a site need no longer tidy up unaided.
 The operator does not ask whether the site has restarted, so it would also hide any other failure to tidy there that forgetting cures.
 
-A fifth review made the fourth rule, and nobody has yet tried to break that. It found [N50](N50-lineage-written-into-a-replaced-disk.md) and [N51](N51-one-sick-worker-stops-every-answer.md).
+A fifth review made the fourth rule. It found [N50](N50-lineage-written-into-a-replaced-disk.md) and [N51](N51-one-sick-worker-stops-every-answer.md).
 `cancel` now names the cause of a wait, and `workers` and `doctor` say why a site frees no room. The simulator's operator forgets only at a site whose workers have all restarted, and which lacks half of its machines or keeps nothing but unsettled files.
 On real processes, with three members of etcd at three sites, it put back a backup of all three and of two, under running and under restarted workers, and of one. No worker denied the newer job or deleted a file, and both jobs verified with the true etcd.
 It also gave each member in turn errors on its syncs, errors on its writes, a full disk and a disk that hangs. Each of 24 jobs ended within 3 s, and verified.
+
+A sixth review attacked the fourth rule, and reproduced the drain that is described above. It read the two histories and found no gap. It found [N58](N58-a-sites-only-machine-stopped-every-answer.md).
+It upgraded three sites from `6d137ec4` in the middle of a batch, with a simulation undertaken, an audited job and archived ones, once after `cluster down` and once after a kill. The earlier results verified, and all 82 jobs converged.
+The simulator's operator is stricter again: it counts only workers that are still on the roster, excuses no pair that is the whole cluster, and only files that the disk still calls unsettled. It still takes the worker's word for which those are, and a restart in turns for a stop.
+
+**A cluster of two machines still waits for a sick one.** There `submit` is refused with the disk's name, as on `9350df9`, and reads go on. But after the next confirmation, such as a deletion, they wait too.
+To have the sick worker stop by itself would undo the fix. The review stopped it by hand: the deletion was then confirmed, and that worker, started alone on a backup, served the job again.
+Its disk is the same as if nothing had been confirmed and the other machine were lost. So either the answers wait for a sick machine, or every restart waits for both, and the first was kept.

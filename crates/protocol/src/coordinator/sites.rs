@@ -8,7 +8,7 @@ use crate::{
     Culprit, DatasetId, JobId, Manifest, Refusal, RunId, SiteView, SnapshotNumber, Time, WorkerId,
     defect::Defects,
     name_blocks,
-    notice::{Progress, RunOrder, SiteState, Storage, Tallied},
+    notice::{Progress, RunOrder, SiteState, SiteWitnessed, Storage, Tallied},
     post::Post,
     worker::Directory,
 };
@@ -68,7 +68,8 @@ impl Sites {
             let (is_absent, is_stuck) = (now >= last.heard_at + ABSENCE, now >= last.stored_at + LASTING_TROUBLE);
             let is_about_to_report = now < last.heard_at + REPORTING && !post.is_silent(now, lead.worker, 1);
             let synced = heard.and_then(|heard| heard.site_witnessed).map_or(0, |it| it.synced);
-            let witnessed = (reachable || is_about_to_report).then_some(synced);
+            let witnessed =
+                ((reachable || is_about_to_report) && synced != SiteWitnessed::PASSED_OVER).then_some(synced);
             (
                 name.clone(),
                 Site { lead: lead.worker, state, reachable, is_absent, is_stuck, round_trip, progress, witnessed },

@@ -13,6 +13,8 @@ pub(super) struct Attendance {
     roster: Option<BTreeMap<WorkerId, String>>,
     /// Addresses on it from which a worker has moved, taking its folder along.
     vacated: BTreeSet<WorkerId>,
+    /// Whether some other site has two machines or more on the roster.
+    has_a_larger_site: bool,
     has_asked: bool,
 }
 
@@ -30,14 +32,24 @@ impl Attendance {
         Some(self.roster.as_ref()?.iter().filter_map(disk))
     }
 
+    /// A lone machine beside a larger site leaves it to that one to know a backup. So its disks need not be waited for.
+    pub fn is_a_bystander(&self) -> bool {
+        self.has_a_larger_site && self.has_one_machine()
+    }
+
+    fn has_one_machine(&self) -> bool {
+        self.roster.as_ref().is_some_and(|roster| BTreeSet::from_iter(roster.values()).len() == 1)
+    }
+
     pub fn is_full(&self, members: &Members) -> bool {
         self.roster.as_ref().is_some_and(|roster| roster.keys().all(|id| members.alive.contains_key(id)))
     }
 
     /// At once in a new term, and then whenever the store `is_read` anyway, until it lists just those who are alive.
+    /// A lone machine must also know what becomes of the other sites.
     pub fn wants_the_roster(&mut self, is_read: bool, members: &Members) -> bool {
         let agrees = self.roster.as_ref().is_some_and(|roster| roster.keys().eq(members.alive.keys()));
-        !std::mem::replace(&mut self.has_asked, true) || (is_read && !agrees)
+        !std::mem::replace(&mut self.has_asked, true) || (is_read && (!agrees || self.has_one_machine()))
     }
 
     /// `workers` are in the order in which they started. One of format 2 names no folder, and was never a witness.
@@ -48,6 +60,12 @@ impl Attendance {
             worker.folder.id.map_or(!folders.is_empty(), |folder| !folders.insert(folder))
         };
         self.vacated = workers.rev().filter(has_moved).map(|worker| worker.id).collect();
+    }
+
+    pub fn note_other_sites<'a>(&mut self, mut workers: impl Iterator<Item = &'a Registration>) {
+        let mut first_machines = BTreeMap::new();
+        self.has_a_larger_site =
+            workers.any(|it| *first_machines.entry(&it.site).or_insert(&it.machine) != &it.machine);
     }
 
     /// Returns whether that is news.

@@ -64,6 +64,7 @@ impl Lead {
             entries.iter().filter_map(|it| serde_json::from_slice(&it.value).ok()).collect();
         self.way_out.handle_roster(workers.iter());
         self.attendance.note_moves(workers.iter().filter(|worker| worker.site == self.site));
+        self.attendance.note_other_sites(workers.iter().filter(|worker| worker.site != self.site));
         let roster =
             workers.iter().filter(|worker| worker.site == self.site).map(|it| (it.id, it.machine.clone())).collect();
         self.plan_is_stale |= self.attendance.handle_roster(&roster);

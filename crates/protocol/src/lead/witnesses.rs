@@ -27,8 +27,8 @@ const SPARED_WORKERS: usize = 1;
 impl Lead {
     pub(super) fn report_witnesses(&self, coordinator: WorkerId, is_only_site: bool, post: &mut Post) {
         let Some(heard) = self.witnesses(post).map(|it| it.heard).max() else { return };
-        let vouches = heard > 0 || self.clearance > Clearance::Nothing;
-        let synced = if self.mustering.is_empty() { self.synced_enough(is_only_site, post) } else { 0 };
+        let vouches = heard > 0 || (self.clearance > Clearance::Nothing && !self.attendance.is_a_bystander());
+        let synced = if self.mustering.is_empty() { self.synced_enough(heard, is_only_site, post) } else { 0 };
         post.tell(coordinator, Notice::SiteWitnessed(SiteWitnessed { synced, heard, vouches }));
     }
 
@@ -69,7 +69,7 @@ impl Lead {
     }
 
     /// How many confirmations are on every disk that is well, and on so many machines that no restart can miss them all.
-    fn synced_enough(&self, is_only_site: bool, post: &Post) -> u64 {
+    fn synced_enough(&self, heard: u64, is_only_site: bool, post: &Post) -> u64 {
         let is_prompt = |id: WorkerId| {
             let pulse = post.heard(id).and_then(|heard| heard.pulse.as_ref());
             !self.members.aside.contains_key(&id) && pulse.is_none_or(|pulse| pulse.disk_lately_s < SLOW_DISK_S)
@@ -88,6 +88,11 @@ impl Lead {
         };
         let mut counts = Vec::from_iter(machines.into_values().map(of_machine));
         counts.sort_by_key(|&count| Reverse(count));
+        if self.attendance.is_a_bystander() {
+            // Even a sick disk will do once it has caught up, since there may be no other in reach.
+            let on_sick_disks = if counts[0] < heard { SiteWitnessed::PASSED_OVER } else { counts[0] };
+            return if on_well_disks < u64::MAX { on_well_disks } else { on_sick_disks };
+        }
         let enrolled = self.attendance.roster().map_or(0, |roster| BTreeSet::from_iter(roster.values()).len());
         let enough = match counts.len() {
             // One sick machine is not waited for, however many are down.

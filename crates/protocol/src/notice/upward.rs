@@ -72,6 +72,11 @@ pub(crate) struct SiteWitnessed {
     pub vouches: bool,
 }
 
+impl SiteWitnessed {
+    /// In place of what it has synced: its disks are sick, and it would not vouch after a restart.
+    pub const PASSED_OVER: u64 = u64::MAX;
+}
+
 /// The run that a worker has come to on one track, and its units there.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Hosting {

@@ -73,20 +73,27 @@ impl World {
     /// unsettled while it lacks any worker. A site that has any other `garbage` is given no help.
     pub fn forget_the_retired_that_keep(&mut self, garbage: &[(Node, BlobName)]) {
         let inherited = |node: Node| self[node].process.as_ref().and_then(|process| process.inherited.as_ref());
+        let roster = BTreeSet::from_iter(self.store.contents.read(keys::WORKERS).into_iter().map(|entry| entry.key));
+        let is_enrolled = |node: Node| roster.contains(&keys::worker(node.id()));
+        let is_only_site = self.seated("lead").len() <= 1;
+        let is_unsettled = |node: Node, dataset| {
+            inherited(node).is_some_and(|it| it.contains(&dataset)) && self[node].disk.unsettled.contains(dataset)
+        };
         let is_excused = |site| {
-            let nodes = Vec::from_iter(self.all_nodes().filter(|&node| self[node].site == site));
+            let nodes = Vec::from_iter(self.all_nodes().filter(|&node| self[node].site == site && is_enrolled(node)));
             let at_site = || nodes.iter().copied();
             let machines = BTreeSet::from_iter(at_site().map(|node| self[node].machine));
             let is_present = |&&machine: &&_| {
                 let workers = || at_site().filter(|&node| self[node].machine == machine);
                 workers().filter(|&node| !self[node].retired).count() >= workers().count().min(2)
             };
-            let lacks_half = 2 * machines.iter().filter(is_present).count() <= machines.len();
+            let present = machines.iter().filter(is_present).count();
+            let is_one_of_a_lone_pair = is_only_site && (present, machines.len()) == (1, 2);
+            let lacks_half = 2 * present <= machines.len() && !is_one_of_a_lone_pair;
             let mut kept = garbage.iter().filter(|(node, _)| self[*node].site == site).peekable();
             at_site().all(|node| self[node].retired || inherited(node).is_some())
                 && kept.peek().is_some()
-                && (lacks_half
-                    || kept.all(|(node, name)| inherited(*node).is_some_and(|it| it.contains(&name.dataset))))
+                && (lacks_half || kept.all(|(node, name)| is_unsettled(*node, name.dataset)))
         };
         self.forget(Vec::from_iter(self.all_nodes().filter(|&node| self[node].retired && is_excused(self[node].site))));
     }
