@@ -19,4 +19,6 @@ The same command was then certified 30 times of 30, under a load of 120 to 200. 
 
 **Cost.** A method whose sum still falls while its norm does not is given up later.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review ran nine hopeless jobs twice each, and 180 random nonlinear ones, beside `6d137ec4`. The same ones ended uncertified, about as soon: the 49 random ones took 19 s in all, against 18, and one run of an indefinite system 5.9 s, against 2.2.
+With eight workers on one crowded core, in up to 48 blocks, `tiers`, `plain`, `krylov`, `lockstep` and three gallery models were certified by both builds.
+The cost can be large. `basin:side=150 --method gauss-seidel` was given up after 16 s, at a residual of 0.11. It now goes on, and had reached only 0.08 at a limit of 200 s. Only `--time-limit` ends such a crawl.
