@@ -88,7 +88,7 @@ It also gave each member in turn errors on its syncs, errors on its writes, a fu
 
 A sixth review attacked the fourth rule, and reproduced the drain that is described above. It read the two histories and found no gap. It found [N58](N58-a-sites-only-machine-stopped-every-answer.md).
 It upgraded three sites from `6d137ec4` in the middle of a batch, with a simulation undertaken, an audited job and archived ones, once after `cluster down` and once after a kill. The earlier results verified, and all 82 jobs converged.
-The simulator's operator is stricter again: it counts only workers that are still on the roster, excuses no pair that is the whole cluster, and only files that the disk still calls unsettled. It still takes the worker's word for which those are, and a restart in turns for a stop.
+The simulator's operator is stricter again: it counts only workers that are still on the roster, excuses no pair that is the whole cluster, and only files that the disk still calls unsettled. The first 2,500 storms and 3874 are clean. It still takes the worker's word for which those are, and a restart in turns for a stop.
 
 **A cluster of two machines still waits for a sick one.** There `submit` is refused with the disk's name, as on `9350df9`, and reads go on. But after the next confirmation, such as a deletion, they wait too.
 To have the sick worker stop by itself would undo the fix. The review stopped it by hand: the deletion was then confirmed, and that worker, started alone on a backup, served the job again.
