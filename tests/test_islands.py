@@ -158,7 +158,7 @@ def water_tables(folder, west=20.0, east=14.0, **options):
 @pytest.mark.parametrize(("blocks", "level"), [(1, 14.0), (4, -2.0)])
 def test_so_it_does_one_with_a_water_table(tmp_path, blocks, level):
     west, east, _ = water_tables(tmp_path, east=level, method="gauss-seidel", blocks=blocks)
-    assert west == pytest.approx(20, abs=0.05) and east == pytest.approx(level, abs=0.5)
+    assert west == pytest.approx(20, abs=0.02) and east == pytest.approx(level, abs=0.5)
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")

@@ -10,6 +10,7 @@ from scipy import ndimage, sparse
 from scipy.sparse.linalg import spsolve
 
 from basin import LAYERS, RIVER_BED_CONDUCTANCE, Window
+from open_bugs import Breach, promised
 from province import ANISOTROPY, DRAIN_CONDUCTANCE, PUMPED_LAYER, Province
 from support import freewheel
 
@@ -178,10 +179,10 @@ def test_the_nonlinear_tiers_settle_which_wells_fail_under_a_dry_layer(tmp_path,
     assert all(never_stands_still(tmp_path / "valley.zarr", blocks) for blocks in (1, 5))
 
 
-def coast(store, night):
+def coast(store, night, seed=9202, rows=range(128), columns=range(8864, 9184)):
     """A window of the province at full size, where high land meets the sea. Cells there balance both wet and dry."""
-    window, cells = Window(range(128), range(8864, 9184)), ("y", "x", "layer")
-    province = Province(21400, 9202, night, "table")
+    window, cells = Window(rows, columns), ("y", "x", "layer")
+    province = Province(21400, seed, night, "table")
     aquifer, (recharge, pumping) = province.aquifer(window), province.stresses(window)
     rows, columns = np.nonzero(pumping)
     variables = {name: (cells, aquifer[name]) for name in ("bottom", "k", "active")}
@@ -200,7 +201,8 @@ def coast(store, night):
         "well_x": ("well", 100.0 * columns),
         "well_rate": ("well", -pumping[rows, columns]),
     }
-    places = {"y": 100.0 * np.arange(128), "x": 100.0 * np.arange(320), "layer": np.arange(LAYERS)}
+    places = {"y": 100.0 * np.arange(len(window.rows)), "x": 100.0 * np.arange(len(window.columns))}
+    places["layer"] = np.arange(LAYERS)
     xr.Dataset(variables, places).to_zarr(store, consolidated=False)
     return store
 
@@ -209,6 +211,26 @@ def coast(store, night):
 def test_blocks_agree_on_which_cells_are_dry_at_the_foot_of_the_provinces_cliffs(tmp_path, night):
     store = coast(tmp_path / "coast.zarr", night)
     assert all(never_stands_still(store, blocks) for blocks in (4, 8, 10) * 2)
+
+
+@pytest.mark.parametrize(
+    "place",
+    [
+        pytest.param((0, 3, range(21352, 21400), range(13000, 13260)), id="where the water runs out in gravel"),
+        pytest.param((0, 9, range(11440, 11700), range(48)), id="in the sea under deep water"),
+        pytest.param((1, 1, range(48), range(5720, 5980)), id="alone in the sea"),
+    ],
+)
+def test_cells_that_are_dry_at_the_provinces_coast_do_not_start_its_night_again(tmp_path, place):
+    job, _ = solve(coast(tmp_path / "coast.zarr", *place), "--blocks", 1)
+    assert job["method"] == "nonlinear-tiers", job["events"]
+
+
+@pytest.mark.xfail(raises=Breach, reason="N60: a pit that must be dry looks like one that could be wet")
+def test_nor_does_a_cell_that_one_of_its_wells_must_dry(tmp_path):
+    job, _ = solve(coast(tmp_path / "coast.zarr", 1248, 17, range(48), range(8435, 8483)), "--blocks", 1)
+    with promised():
+        assert job["method"] == "nonlinear-tiers", job["events"]
 
 
 @pytest.mark.xfail(reason="N3: several cells change together from one solution to the next", strict=False)

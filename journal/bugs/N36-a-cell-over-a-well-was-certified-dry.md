@@ -15,10 +15,12 @@ So the bottom of a steep pit now counts too: a cell under its bottom, with no ou
 The last test fails without that. Of 156 runs with rock of three conductivities, none is now drier than by Newton's steps. In 4 of them those did not settle, and four cells were dry.
 
 **Limits.** The 0.15 is a rule of thumb, and a gentler pit of several cells is not seen. The wrong answers had 0.3 to 18. The cells at the foot of a cliff must not start the province again every night ([N3](N3-methods-differ-at-the-foot-of-a-cliff.md)):
-of 92,000 dry cells in 64 windows of its coasts none had over 0.006. With wells of the largest size strewn over 44 of those windows, the most was 0.147.
+of 92,000 dry cells in 64 windows of its coasts none had over 0.006. With wells of the largest size strewn over 44 of those windows, the most was 0.147. But its own wells do pass that on some nights: see [N60](N60-a-pit-over-a-well-starts-the-night-again.md).
 
 **Cost.** A model in which such a cell must be dry is solved twice, as seed 577 of `bench/aquifers` now is, in 3 s for 0.1. None of the 720 dry cells of the province's coast is one, and 17 other windows have no dry cell. The whole province was not looked at.
 
 **Attempt to break it.** An independent review looked for cells of the province that meet the rule, since one would send the main job to `grid-tiers`. It solved every stretch, 48 cells deep, where land whose bottom is near sea level or above it
 meets the edge of the box: at full size on seed 9202 and six others, and at side 2340 on seeds 8101 to 8103 and 8301. It also solved windows round the wells that take most for their ground, eight at full size and two on each small seed.
 Of 186,000 dry cells in those 135 windows none meets the rule, and the nearest misses it by 4 cm. Round the wells no cell has under 25 m of water. The windows have closed sides and only the first night's stresses, so this is no proof for a whole province.
+A second review did find such cells, on other seeds and nights: [N60](N60-a-pit-over-a-well-starts-the-night-again.md) over wells, and [N61](N61-the-provinces-cliffs-started-its-night-again.md) in the sea.
+It read the change to the first test, in which two sides went from -5 m to -145 m. The old heads are now pits, and the second test judges their like, so it is as strict.

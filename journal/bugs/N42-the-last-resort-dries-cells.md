@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_several_solutions.py::test_the_last_resort_dries_no_cell_on_its_way_down`, `tests/test_islands.py::test_so_it_does_one_with_a_water_table`, `crates/strategy/tests/jobs/newton.rs::the_last_method_starts_afresh_once_if_it_cannot_finish_what_the_steps_began`
+Tests: `tests/test_several_solutions.py::test_the_last_resort_dries_no_cell_on_its_way_down`, `tests/test_islands.py::test_so_it_does_one_with_a_water_table`, `crates/strategy/tests/jobs/newton.rs::the_last_method_starts_afresh_once_if_it_cannot_finish_what_the_steps_began`, `crates/strategy/tests/jobs/newton.rs::the_last_method_is_not_diverging_while_it_gives_a_dry_cell_another_chance`
 
 **How it showed.** While [N4](N4-layered-islands-get-any-level.md) was being attempted. Two convertible layers under the standard formulation were solved by `--method gauss-seidel`, with no guess. In one block, a cell of each island
 was certified dry with 23 m of water on every side. In four blocks, so were most of an island, and some of a mainland that a lake holds at 25 m.
@@ -29,7 +29,9 @@ In three blocks, on the first 151 of them, 6 were drier and 10 not certified. No
 **Limits.** It is a rule of thumb, as that of the tiers is. The one that is left, seed 606, has no well: four cells on a slope have up to 1.5 m of water in one solution, and none in the other. See [N3](N3-methods-differ-at-the-foot-of-a-cliff.md).
 
 **Cost.** From the vector that failed steps have left, it missed two models that it had solved, in some runs. So where it fails from such a vector it starts afresh, once, and a job that has no solution takes longer to say so.
-Of seeds 0 to 499 by the default methods, only 420 ends worse than before: it is not certified in about one run of three.
-Seed 81, whose tolerance is at the floor of rounding, now stalls by `--method gauss-seidel`. The default methods solve it.
+Of seeds 0 to 499 by the default methods, only 420 ended worse than before, which is mended (see below). It takes about 6 s, for 4.6 before and 2.4 on 9350df9.
+Seed 81, whose tolerance is at the floor of rounding, now stalls by `--method gauss-seidel`, as it did on 9350df9. The default methods solve it.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review found why seed 420 failed, in 3 of 6 runs where `6d137ec4` failed in none of 3. A cell that is lifted when the run is all but done raises the residual, once from 1e-5 to 3, and that was taken for divergence.
+For this method on an aquifer, growth is now divergence only above ten times the residual of no guess. Since then 12 of 12 runs were certified. A job with no solution may take longer to say so.
+The review also read the test that replaced the expected failures of N4 and N42. It holds every cell of both islands to its level, where they asked only for one island's highest head and the other's spread. It allowed twice that spread, and no longer does.

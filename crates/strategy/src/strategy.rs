@@ -296,5 +296,6 @@ fn supervisor_of<V: Copy>(stage: Stage<V>, ladder: &[Method], layout: &Layout) -
     // A flow that goes round in circles needs a coarse level, so nothing slow is put up with while one is left to try.
     let is_impatient = is_linear && layout.advective && later.contains(&Method::Tiers);
     let patience = if is_impatient { Patience::SHORTEST } else { Patience::with_methods_left(later.len()) };
-    Supervisor::new(patience, layout.closed, can_be_polished)
+    let lifts = !is_linear && layout.is_water_balance() && stage.method == Method::GaussSeidel;
+    Supervisor::new(patience, layout.closed, can_be_polished, lifts)
 }

@@ -30,7 +30,9 @@ impl Lifting {
             near.clear();
             near.extend(patch.row(point).0.iter().map(|&column| x[column as usize]));
             let (trial, highest) = (kind.trial_for_higher_root(row, &near)?, near.iter().copied().reduce(f64::max)?);
-            (kind.higher_root(row, b[point], &mut near) == HigherRoot::Likely).then_some(())?;
+            let can_rise_alone = kind.under_higher_root(row, b[point], &mut near).is_some();
+            near[row.own] = x[point];
+            (can_rise_alone || kind.higher_root(row, b[point], &mut near) == HigherRoot::Likely).then_some(())?;
             let (times, last) = self.0.entry(point).or_insert((0, f64::INFINITY));
             (*times < CHANCES && residual < CALMER * *last).then(|| {
                 (*times, *last) = (*times + 1, residual);

@@ -9,8 +9,10 @@ use super::{Beyond, Groundwater, HigherRoot, Kind, NEARLY_DRY, Row, Term, own_ex
 /// The inflow from a neighbour, `2 t T (T − t) / (t + T)`, is greatest at this ratio of the wet thicknesses `t` and `T`.
 const GREATEST_INFLOW: f64 = std::f64::consts::SQRT_2 - 1.0;
 /// The head rises by this part of a cell's thickness to some neighbour, at the bottom of a steep pit. Where wells had dried cells that
-/// could be wet, it was 0.3 or more. Under the province's dry land it is less, even at the largest wells that it can have.
+/// could be wet, it was 0.3 or more. A large well in poor ground makes as steep a pit of cells that must be dry.
 const STEEP_PIT: f64 = 0.15;
+/// Where a water table runs out on a slope, the water beside a dry cell is shallower than this part of that cell's thickness.
+const SHALLOW: f64 = 0.05;
 
 /// For a dry cell under the standard formulation, about the head at which it would gain most from its neighbours.
 pub(super) fn trial_head(row: Row, x: &[f64]) -> Option<f64> {
@@ -37,6 +39,11 @@ fn is_in_a_pit(row: Row, x: &[f64]) -> bool {
     })
 }
 
+/// Whether a boundary takes water from the cell though it is dry, as the sea does at the foot of a cliff.
+fn has_an_outlet(row: Row, x: &[f64]) -> bool {
+    Groundwater.outer_loss(row, x).value() > 0.0
+}
+
 /// The same where the pit is several cells wide, so that its lowest cell has dry ones beside it. The sea makes no pit of a coast's cell.
 fn is_at_the_bottom_of_a_pit(row: Row, x: &[f64]) -> bool {
     let (head, rises) = (x[row.own], || heads_beside(row, x).map(|beside| beside - x[row.own]));
@@ -44,7 +51,15 @@ fn is_at_the_bottom_of_a_pit(row: Row, x: &[f64]) -> bool {
         head < own.bottom - NEARLY_DRY * own.thickness
             && rises().all(|rise| rise >= 0.0)
             && rises().any(|rise| rise > STEEP_PIT * own.thickness)
-            && Groundwater.outer_loss(row, x).value() <= 0.0
+            && !has_an_outlet(row, x)
+    })
+}
+
+/// Whether a thin water table ends here, with the heads falling away beyond.
+fn is_where_the_water_runs_out(row: Row, x: &[f64]) -> bool {
+    own_extent(row).is_some_and(|own| {
+        heads_beside(row, x).all(|head| head < own.bottom + SHALLOW * own.thickness)
+            && heads_beside(row, x).any(|head| head < x[row.own])
     })
 }
 
@@ -59,7 +74,13 @@ pub(super) fn higher_root(row: Row, rhs: f64, x: &mut [f64]) -> HigherRoot {
         return pit;
     }
     let has_failed_well = is_steady && Term::all(row).any(|term| matches!(term, Term::Well { rate } if rate > 0.0));
-    if has_failed_well || (is_steady && is_in_a_pit(row, x)) || Groundwater.under_higher_root(row, rhs, x).is_some() {
+    let (is_surrounded, is_drained) = (is_steady && is_in_a_pit(row, x), has_an_outlet(row, x));
+    // Wet, a cell there would drain those that feed it. Accurate steps from above leave its like dry too, so they would be no cure.
+    let is_at_an_edge = is_steady && !is_surrounded && (is_drained || is_where_the_water_runs_out(row, x));
+    if has_failed_well
+        || (is_surrounded && !is_drained)
+        || (!is_at_an_edge && Groundwater.under_higher_root(row, rhs, x).is_some())
+    {
         HigherRoot::Likely
     } else if is_steady {
         HigherRoot::Possible.join(pit)

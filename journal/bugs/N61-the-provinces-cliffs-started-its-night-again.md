@@ -1,0 +1,20 @@
+# N61 The province's cliffs started its night again, by Newton's steps
+
+Status: fixed
+
+Tests: `tests/test_several_solutions.py::test_cells_that_are_dry_at_the_provinces_coast_do_not_start_its_night_again`
+
+**How it showed.** An independent review solved the stretches where the province's high land meets the edge of its box, at full size, in windows of 48 by 260 cells, on three nights. With seeds 1, 3, 8 and 9, of some seventeen, a window with no large well
+ended by `grid-tiers`: with seed 9, on every night. One such cell sends the whole job to Newton's steps, which take four to eight times as long there, and wait for every block. 9350df9 kept to `nonlinear-tiers`.
+
+**Cause.** The rules of [G9](G9-a-night-kept-yesterdays-dry-wells.md) and [N36](N36-a-cell-over-a-well-was-certified-dry.md) took three sorts of dry cell for ones that a start from above would fill.
+A cell in the sea with water on every side counted as a pit, though it is the sea that drains it. And a cell in the sea under deep water, or one where a thin water table runs out in gravel, passes the trial of a higher root, but has had its three chances and dried again.
+Newton's steps were no cure. Twice they ended at the same heads. Otherwise they ended at [another solution that is no wetter](N3-methods-differ-at-the-foot-of-a-cliff.md), in which such cells pass the trial too: 456 dry cells for 441, 226 for 228, and 240 for 232.
+
+**Fix.** A cell that a boundary drains while it is dry is no pit. Unless it has water on every side, it sets only a guess aside, and so does a cell with a lower side that has under a twentieth of its thickness of water beside it.
+Failed wells and time steps are judged as before, and the last resort still lifts these cells. The test's three cases fail without that. In 879 windows of 15 seeds, on three nights each, no such cell now starts the job again. A pit over a well still may: that is [N60](N60-a-pit-over-a-well-starts-the-night-again.md).
+
+**Cost.** With no guess, `nonlinear-tiers` is trusted with such a cell once it has had its chances, so where it could be wet after all it stays dry. That belongs to N3.
+Of the 223 steady water tables under the standard formulation or `PERCHED` in seeds 0 to 599 of `bench/aquifers`, 198 were certified in 3 s both before and after, and none is drier. The twentieth is a rule of thumb. The windows have closed sides, and no whole province was solved.
+
+**Attempt to break it.** Nobody else has yet tried.
