@@ -12,9 +12,10 @@ A cell in the sea with water on every side counted as a pit, though it is the se
 Newton's steps were no cure. Twice they ended at the same heads. Otherwise they ended at [another solution that is no wetter](N3-methods-differ-at-the-foot-of-a-cliff.md), in which such cells pass the trial too: 456 dry cells for 441, 226 for 228, and 240 for 232.
 
 **Fix.** A cell that a boundary drains while it is dry is no pit. Unless it has water on every side, it sets only a guess aside, and so does a cell with a lower side that has under a twentieth of its thickness of water beside it.
-Failed wells and time steps are judged as before, and the last resort still lifts these cells. The test's three cases fail without that. In 879 windows of 15 seeds, on three nights each, no such cell now starts the job again. A pit over a well still may: that is [N60](N60-a-pit-over-a-well-starts-the-night-again.md).
+Failed wells and time steps are judged as before, and the last resort still lifts these cells. The test's three cases fail without that. In 879 windows of 15 seeds, on three nights each, no such cell now starts the job again. Nor does one in 59 more models, of other sizes, outlines and geology. A pit over a well still may: that is [N60](N60-a-pit-over-a-well-starts-the-night-again.md).
 
 **Cost.** With no guess, `nonlinear-tiers` is trusted with such a cell once it has had its chances, so where it could be wet after all it stays dry. That belongs to N3.
 Of the 223 steady water tables under the standard formulation or `PERCHED` in seeds 0 to 599 of `bench/aquifers`, 198 were certified in 3 s both before and after, and none is drier. The twentieth is a rule of thumb. The windows have closed sides, and no whole province was solved.
+Two of the windows, with seed 3 on night 2 and seed 21 on night 0, stall and end by `gauss-seidel`. They did so on 9350df9 too, and why is not known.
 
 **Attempt to break it.** Nobody else has yet tried.
