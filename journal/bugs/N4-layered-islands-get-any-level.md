@@ -39,4 +39,4 @@ A water table that only a drain holds ended 30 m under the drain, which is N45.
 A second review tried the pins that a linear `gauss-seidel` then had, in one block. Islands kept their levels at 3,020 m (in 50 s), from a guess, and with a thousandth of the conductivity. One that was overdrawn, in the store or by an edit, was not certified.
 It found no wrong answer, but a further cost. With wells of 50 and -50 in place of 1 and -1, the job was given up as stalled in 2 of 7 runs on a loaded cluster, where `6996431` certified 6 of 6, at the wrong level. With the test's wells none of 6 was. Those wells are now certified in 1, 4 and 9 blocks.
 A third review tried the way in which the last resort now keeps levels, in six blocks on four workers. In nine jobs a worker, at times the coordinator, was killed or paused before or just after the start. All were certified at their levels.
-So were models that `6d137ec4` had loaded, a night with other wells, and time steps with and without storage. It tried no edits by this method, and not the simulator.
+So were models that `6d137ec4` had loaded, a night with other wells, and time steps with and without storage. Edits that balance kept the level, and ones that do not were not certified or ran dry. A confined island given one weak lake was not certified in 30 s, nor by earlier builds. It did not try the simulator.
