@@ -22,6 +22,7 @@ SCENARIOS = {
     "observe": [{"row": 4, "column": 3}],
 }
 STEPS = {"storage": [{"capacity": 2}], "steps": [{"duration": 30}, {"duration": 30}]}
+OVER_THE_WELL = [{"row": [9, 12], "column": [11, 14], "add": 5}]
 
 
 def fill(cluster, scratch):
@@ -41,7 +42,16 @@ def fill(cluster, scratch):
     wait_until(lambda: any("archive/job" in key for key in cluster.records()), "a job to be archived", 120)
 
 
-def record(path):
+def fill_with_a_watered_well(cluster, scratch):
+    from test_edits import valley, write
+
+    cluster.run("load", store := write(valley(), scratch / "valley.zarr"), "--name", "valley", "--blocks", 2).json()
+    (edits := scratch / "edits.json").write_text(json.dumps(OVER_THE_WELL))
+    cluster.run("submit", "valley", "--edits", edits, "--key", "own", "--wait").json()
+    cluster.run("submit", "valley", "--edits", edits, "--stresses", store, "--key", "night", "--wait").json()
+
+
+def record(path, fill=fill):
     with tempfile.TemporaryDirectory() as scratch, OperatedCluster(Path(scratch), *SIZE) as cluster:
         fill(cluster, Path(scratch))
         said = {command: cluster.run(command).json() for command in ("models", "jobs", "batches", "simulations")}

@@ -10,13 +10,16 @@ import pytest
 from lab import wait_until
 from lab.build import ROOT
 from operated_cluster import OperatedCluster, contents
-from stored_cluster import SCENARIOS, SIZE, STEPS, put_back
+from stored_cluster import OVER_THE_WELL, SCENARIOS, SIZE, STEPS, put_back
 from support import aquifer, relative_residual, save_system
+from test_edits import valley, write
 
 FORMAT_2 = ROOT / "tests/data/format-2.zip"
 """Written by 9350df9."""
 FORMAT_3 = ROOT / "tests/data/format-3.zip"
 """Written by 6d137ec4."""
+WATERED_WELL = ROOT / "tests/data/format-3-watered-well.zip"
+"""Written by 6d137ec4, with `fill_with_a_watered_well`."""
 LAYOUT_OF_55860E6 = base64.b64decode("oDiY9AIBAAAAAAABHh4IAAAIAQVzaXRlMAEAoDgAoDgBAB4AHg==")
 
 
@@ -84,6 +87,20 @@ def test_the_key_of_a_job_on_a_model_that_an_earlier_build_derived_can_be_repeat
 
     assert cluster.ask("POST", "/v1/jobs", repeat(30))["id"] == job["id"]
     assert cluster.call("POST", "/v1/jobs", repeat(31))[0] == 409
+
+
+def test_an_edit_whose_budget_an_earlier_build_stored_otherwise_can_be_repeated_and_solved_anew(cluster, tmp_path):
+    earlier = {job["key"]: job["id"] for job in put_back(cluster, WATERED_WELL)["jobs"]}
+    cluster.up().json()
+    (edits := tmp_path / "edits.json").write_text(json.dumps(OVER_THE_WELL))
+    for key, stresses in {"own": [], "night": ["--stresses", write(valley(), tmp_path / "valley.zarr")]}.items():
+        submit = "submit", "valley", "--edits", edits, *stresses, "--wait", "--key"
+        anew = cluster.run(*submit, f"{key} anew").json()["id"]
+        budget = cluster.run("budget", anew).json()
+        assert (budget["wells"]["outflow"], budget["edits"]["inflow"]) == pytest.approx((200, 45))
+        assert cluster.run(*submit, f"{key} anew").json()["id"] == anew
+        assert cluster.run(*submit, key).json()["id"] == earlier[key]
+        assert cluster.run(*submit, key, "--rtol", 1e-3).json(2)["error"]["kind"] == "conflict"
 
 
 def test_a_result_on_a_model_that_an_earlier_build_derived_from_the_gallery_keeps_its_axes(cluster, tmp_path):

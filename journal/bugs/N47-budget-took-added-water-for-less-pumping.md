@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_edits.py::test_water_that_is_added_over_a_well_is_in_the_budget_as_an_edit`
+Tests: `tests/test_edits.py::test_water_that_is_added_over_a_well_is_in_the_budget_as_an_edit`, `tests/test_upgrading.py::test_an_edit_whose_budget_an_earlier_build_stored_otherwise_can_be_repeated_and_solved_anew`
 
 **How it showed.** In [the outside check](../../docs/promises.md#the-outside-check) at `6d137ec4` (`coordinators`, seed 27011610), an edit added 0.39 to each of 144 cells of a water table, and one had a well.
 The budget showed that well pumping 0.39 less, and `edits` short by as much. That breaks promise Y4. The heads were right, and the budget closed.
@@ -12,6 +12,9 @@ The budget showed that well pumping 0.39 less, and `edits` short by as much. Tha
 **Fix.** What `add` takes off the model's own withdrawals is booked as coming in by `edits`, and going out again by that well or negative recharge (`layered/src/edits.rs`), as in a confined cell.
 Where the cell is dry, the well so pumps just what was added. The equations are as they were. The test's two cases of a water table fail on `6d137ec4`.
 
-**Cost.** The stored right-hand side of such a job has another annex, in the same format, and so another hash. By reading, a job of that kind which `6d137ec4` stored cannot be repeated under its key, and keeps its old budget.
+**Cost.** The stored right-hand side of such a job has another annex, in the same format, and so another hash. A job of that kind which `6d137ec4` stored keeps its old budget, and if every copy of its right-hand side is lost it needs a new key.
+A job with edited wells asks once more for its key. New jobs do not share the models that `6d137ec4` made for edited wells.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review ran 54 random lists of edits over two layers in 1 to 9 blocks, with several wells to a cell, negative recharge, a well that fails, other stresses and a time step. Each budget closed, and each job could be repeated.
+Where no well failed the totals were right, and `add` left the lines of wells and recharge as they were. **It found one hole.** After an upgrade from `6d137ec4`, such an edit that had been solved before was refused under its old key and under any new one,
+since its model's name was taken by the old hash. New jobs now use another name, and a repeat is compared with its job on the old model. The second test fails without that. Nobody else has tried that mend.

@@ -57,7 +57,9 @@ impl Client {
         let rhs = has_own_rhs.then_some(Recipe::Rhs { model, gallery, edits: of_rhs, step: after });
         let on = |model: String| self.submit_with(Submission { model, ..submission.clone() }, &layout, rhs.as_ref());
         if of_matrix.is_empty() && step.is_none() {
-            let label = Label::derived(original, &submission, Difference::Wells, &json!(repumped));
+            // Format 3 stored other budgets with the same equations, so its names are left to the repeats of its jobs.
+            let [former, label] = [json!(repumped), json!([repumped, "with what was added over wells"])]
+                .map(|inputs| Label::derived(original, &submission, Difference::Wells, &inputs));
             let key = submission.key.as_deref().unwrap_or_default();
             let may_be_twin =
                 |_: &Job, model: &Model| layout.nonlinear.is_some() && is_of_another_load(model, original);
@@ -65,12 +67,20 @@ impl Client {
                 Err(error) if error == Recipe::needs_repumping() => {}
                 // The key's job may be on the model that was made for it, so that is where a repeat is compared with it.
                 Err(Error { kind: ErrorKind::Conflict, .. })
-                    if self.has_model(&label.name).await? || self.has_edited_model(key, may_be_twin).await? => {}
+                    if self.has_model(&label.name).await?
+                        || self.has_model(&former.name).await?
+                        || self.has_edited_model(key, may_be_twin).await? => {}
                 outcome => return outcome,
             }
+            let earlier = self.model_of_key(key, &former).await?;
+            let label = if earlier.is_some() { former } else { label };
             let made =
-                self.store_made(&label, edited_layout, &repumped, &Sources::default(), &Progress::default()).await?;
-            return self.submit_stored(&Submission { model: made.id.to_string(), ..submission }).await;
+                self.store_made(&label, edited_layout, &repumped, &Sources::default(), &Progress::default()).await;
+            let model = match (made, earlier) {
+                (Err(Error { kind: ErrorKind::Conflict, .. }), Some(model)) => model,
+                (made, _) => made?.id,
+            };
+            return self.submit_stored(&Submission { model: model.to_string(), ..submission }).await;
         }
         let recipe = Recipe::Model { model, edits: of_matrix, step };
         let label = Label::derived(original, &submission, Difference::Edited, &json!(recipe));

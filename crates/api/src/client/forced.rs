@@ -88,7 +88,17 @@ impl Client {
             outcome => return outcome,
         }
         let recipe = Recipe::Repumped(forced(model.id), edits.clone());
-        on(self.store_made(&label, (*layout).clone(), &recipe, &sources, &Progress::default()).await?.id).await
+        let made = self.store_made(&label, (*layout).clone(), &recipe, &sources, &Progress::default()).await;
+        // Format 3 stored another budget with the same equations. The model's name vouches for the stresses and the edits.
+        if made.as_ref().is_err_and(|error| error.kind == ErrorKind::Conflict)
+            && !edits.is_empty()
+            && let Some(model) = self.model_of_key(key, &label).await?
+        {
+            let repeat =
+                Submission { model: model.to_string(), stresses: None, stresses_hash: None, ..submission.clone() };
+            return self.submit_stored(&repeat).await;
+        }
+        on(made?.id).await
     }
 
     /// The model that has a time step's rows, which is made if need be. To be called where the store can be read.
