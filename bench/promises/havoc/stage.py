@@ -109,11 +109,11 @@ class Stage:
     def count_losses(self):
         """A site counts what is lost for good as short of copies too. A model has two blobs for each block."""
         if self.destroyed is not None:
-            self._lost_for_good = 0
+            losses = []
             with suppress(OSError):
                 status, body = self.cluster.client.request("GET", "/v1/losses", timeout=LOSSES_SECONDS)
                 losses = [loss for loss in json.loads(body) if loss["for_good"]] if status == 200 else []
-                self._lost_for_good = sum(len(loss["blocks"]) * (1 if loss["job"] else 2) for loss in losses)
+            self._lost_for_good = sum(len(loss["blocks"]) * (1 if loss["job"] else 2) for loss in losses)
 
     def kill(self, *machines):
         self.note_crashes(machines)

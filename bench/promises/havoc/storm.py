@@ -127,9 +127,10 @@ def storm(stage, seed, seconds, roles=ROLES, network=True):
         faults += [drain, *LOSING_DATA] if role != "etcd" else []
         _strike(stage, chance.choice(faults), role, chance)
 
-    with ThreadPoolExecutor(FAULTS_AT_ONCE) as threads:
+    with ThreadPoolExecutor(FAULTS_AT_ONCE) as threads, ThreadPoolExecutor(1) as beside:
         while time.monotonic() < deadline:
-            stage.count_losses()
+            # A cluster that is still reeling answers late, and must not gain a lull by that.
+            beside.submit(stage.count_losses)
             # Most gusts wait for jobs to flow again, since faults on a cluster that is already down show little.
             if chance.random() < 0.7:
                 stage.wait_for("report", LULL_SECONDS)
