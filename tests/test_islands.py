@@ -80,6 +80,13 @@ def with_islands(convertible):
     return model.assign(well_layer=2, **wells)
 
 
+def with_drains(convertible, sill):
+    """One on each of the two larger islands."""
+    model = with_islands(convertible)
+    drains = xr.where((model.y == 1200) & model.x.isin([200, 800]) & (model.layer == 1), sill, np.nan)
+    return model.assign(drain_elevation=drains, drain_conductance=40.0)
+
+
 def islands_of(x):
     heads = x.reshape(24, 24, 2)
     return heads[11:, :12], heads[11:22, 13:], heads[23, 23, 0]
@@ -107,12 +114,33 @@ def test_an_island_stays_at_its_guess_or_else_at_its_initial_head(connected, tmp
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
-@pytest.mark.xfail(raises=Breach, reason="N45: a drain is taken to hold a level, even if it takes nothing")
-def test_an_island_under_a_drain_that_takes_nothing_stays_at_its_initial_head(tmp_path):
-    model = with_islands(False)
-    drain = xr.where((model.y == 1200) & (model.x == 800) & (model.layer == 1), 60.0, np.nan)
-    model = model.assign(drain_elevation=drain, drain_conductance=40.0)
-    _, east, _ = islands_of(freewheel.solve(write(model, tmp_path / "m.zarr", encoding={"k": {}})).x)
+@pytest.mark.parametrize("convertible", [False, True], ids=["confined", "water table"])
+@pytest.mark.parametrize(("sill", "blocks"), [(60.0, 1), (60.0, 4), (12.0, 4)])
+def test_an_island_under_a_drain_that_takes_nothing_stays_at_its_initial_head(tmp_path, convertible, sill, blocks):
+    store = write(with_drains(convertible, sill), tmp_path / "m.zarr", encoding={"k": {}})
+    for guess, levels in (None, (20, 14)), (np.full(24 * 24 * 2, 16.0), (16, 16)):
+        west, east, _ = islands_of(freewheel.solve(store, x0=guess, blocks=blocks).x)
+        assert west == pytest.approx(min(levels[0], sill), abs=0.5)
+        assert east == pytest.approx(min(levels[1], sill), abs=0.5)
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.parametrize("convertible", [False, True], ids=["confined", "water table"])
+def test_it_rises_to_its_drain_when_an_edit_brings_it_water(connected, tmp_path, convertible):
+    store = write(with_drains(convertible, 25.0), tmp_path / "m.zarr", encoding={"k": {}})
+    model = connected.load(f"drained{convertible}", store, blocks=4)
+    wet = {"wet": [{"row": 12, "column": 3, "layer": 1, "add": 4}]}
+    west, east, _ = islands_of(series.scenarios(model, wet, cluster=connected, fetch=True)["wet"].x)
+    assert west[4, 4, 0] == pytest.approx(25 + 4 / 40, abs=1e-3) and east == pytest.approx(14, abs=0.5)
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.xfail(raises=Breach, reason="N45: a load passes over a drained island that has water to spare")
+def test_an_island_whose_drain_is_idle_only_on_a_later_night_stays_at_its_initial_head(connected, tmp_path):
+    dry = with_drains(False, 60.0)
+    wet = write(dry.assign(well_rate=("well", [2.0, -1])), tmp_path / "1.zarr", encoding={"k": {}})
+    model, night = connected.load("wet-at-first", wet), write(dry, tmp_path / "2.zarr", encoding={"k": {}})
+    _, east, _ = islands_of(connected.fetch(connected.watch(connected.submit(model, stresses=night))))
     with promised():
         assert east == pytest.approx(14, abs=0.5)
 

@@ -5,7 +5,8 @@ import pytest
 import xarray as xr
 from flopy import mf6
 
-from freewheel import NotCertified, Unavailable, layered, modflow
+from freewheel import NotCertified, Unavailable, layered, modflow, solve
+from freewheel.groundwater import settling
 
 TIGHT = dict(outer_dvclose=1e-8, inner_dvclose=1e-10, rcloserecord=1e-7, outer_maximum=300, inner_maximum=300)
 
@@ -119,6 +120,28 @@ def test_an_outlet_that_takes_nothing_leaves_a_closed_part_at_its_level(libmf6, 
     assert solution.heads[:, -3:, -3:] == level and "general_heads" not in solution.budget
     modflow.to_zarr(folder, tmp_path / "store.zarr")
     assert layered.solve(tmp_path / "store.zarr")["head"].values[:, -3:, -3:] == level
+
+
+def test_the_drain_of_an_imported_island_takes_what_is_later_added(libmf6, tmp_path):
+    modflow.to_zarr(
+        with_outlets(aquifer(tmp_path, uneven(8, 0), island=True, wells=WELL), "drains", 25), tmp_path / "1.zarr"
+    )
+    with xr.open_zarr(tmp_path / "1.zarr", consolidated=False) as store:
+        store.load().assign(recharge=1e-4).drop_encoding().to_zarr(tmp_path / "2.zarr", consolidated=False)
+    assert layered.solve(tmp_path / "2.zarr")["head"].values[:, -3:, -3:] == pytest.approx(25.1, abs=0.1)
+
+
+@pytest.mark.parametrize("sill", [60, 12])
+def test_tables_keep_the_level_of_an_island_whose_drains_take_nothing(tmp_path, monkeypatch, sill):
+    case = dict(CLOSED["pumped island"])
+    folder = with_outlets(aquifer(tmp_path, uneven(case.pop("side"), 0), **case), "drains", sill)
+    (tmp_path / "tables").mkdir()
+    save = settling.save
+    # The last tables that are written are of the model itself.
+    monkeypatch.setattr(settling, "save", lambda to, *model: [save(it, *model) for it in (to, tmp_path / "tables")])
+    modflow.solve(folder)
+    heads = solve(tmp_path / "tables").x.reshape(14, 14, 2).transpose(2, 0, 1)
+    assert heads[:, -3:, -3:] == pytest.approx(min(sill, 20), abs=0.5)
 
 
 def test_an_island_at_rest_is_still_at_rest_in_later_steps(tmp_path):

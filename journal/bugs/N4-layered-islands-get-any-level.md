@@ -17,7 +17,7 @@ Even so, pins at first got three pumped islands of the existing tests certified,
 **Limits.** A water table that is overdrawn at the load has no pin, since it must fall until its wells fail. Dry cells may part an island into ponds, of which one is pinned.
 An `add_diagonal` anywhere in the rectangle round an island takes its pin out.
 
-A group that only a drain holds is not an island to the load: that is [N45](N45-an-idle-outlet-leaves-an-island-at-any-level.md).
+A group that only a drain holds has no pin: see [N45](N45-an-idle-outlet-leaves-an-island-at-any-level.md).
 
 **The last resort** keeps levels in a way of its own (`crates/iteration/src/islands`), since it is what solves a later night that overdraws a pinned water table, whose pin would feed the wells.
 The blocks that share an island tell each other its level, and its budget with every well at its full rate. One that is overdrawn is let go. Any other starts at its level in every cell, and its pin is kept within a thousandth of a cell's thickness of that.

@@ -35,6 +35,8 @@ pub struct OuterFlows {
     setting: Option<Setting>,
     #[serde(skip)]
     pub(crate) on_islands: Option<Demand>,
+    #[serde(skip)]
+    pub(crate) has_an_island_astray: bool,
 }
 
 impl PartialEq for OuterFlows {
@@ -67,7 +69,9 @@ pub(crate) struct FlowSums {
 impl FlowSums {
     /// Over a block's own rows, which have these heads.
     pub fn of(patch: &Patch, rhs: &[f64], heads: &[f64]) -> (Self, IslandBudgets) {
-        let (mut islands, labels) = (IslandBudgets::default(), patch.remedy.as_ref().map_or(&[][..], |it| &it.islands));
+        let (mut islands, labels) =
+            (IslandBudgets::of(patch, rhs, heads), patch.remedy.as_ref().map_or(&[][..], |it| &it.islands));
+        let is_drained = |island| patch.remedy.as_ref().is_some_and(|it| it.drained.contains_key(&island));
         let (mut sums, mut even, mut rows) = (Self::default(), Vec::new(), patch.equations());
         for (point, (&rhs, &head)) in rhs.iter().zip(heads).enumerate() {
             let Equation { entries, nonlinear, .. } = rows.at(point);
@@ -83,7 +87,9 @@ impl FlowSums {
                     (Rounded::exact(rhs) - kind.outer_loss(row, &even), kind.start(row))
                 }
             };
-            if let Some(&island @ 1..) = labels.get(point) {
+            if let Some(&island @ 1..) = labels.get(point)
+                && !is_drained(island)
+            {
                 let rounding = flow.error() + f64::EPSILON * size * head.abs().max(level.abs());
                 if rhs != 0.0 || flow.value().abs() > rounding {
                     islands.include(island, Rounded::within(flow.value(), rounding));
@@ -106,7 +112,13 @@ impl FlowSums {
     }
 
     pub fn norms(self) -> OuterFlows {
-        OuterFlows { norm: self.squares.root(), largest: self.largest, setting: Some(self.setting), on_islands: None }
+        OuterFlows {
+            norm: self.squares.root(),
+            largest: self.largest,
+            setting: Some(self.setting),
+            on_islands: None,
+            has_an_island_astray: false,
+        }
     }
 }
 
@@ -148,6 +160,11 @@ impl Residual {
     /// Whether the flows of some island of a layered model are far from balancing.
     pub fn has_an_open_island(&self) -> bool {
         self.outer_flows.is_some_and(|flows| flows.on_islands.is_some())
+    }
+
+    /// Whether some [drained island](freewheel_model::DrainedPart) is away from its level, though its flows balance.
+    pub fn has_an_island_astray(&self) -> bool {
+        self.outer_flows.is_some_and(|flows| flows.has_an_island_astray)
     }
 
     /// Whether it is of an aquifer, some of whose heads are far beyond all of its levels.

@@ -84,7 +84,10 @@ impl Tally {
         self.check(layout, rows, rhs)?;
         let hashes = [Hash::of_list(rows), Hash::of_list(rhs), Hash::of_list(self.frozen.values())];
         let mut flows = self.flows.map(FlowSums::norms);
-        flows.iter_mut().for_each(|flows| flows.on_islands = self.islands.unmet_demand());
+        if let Some(flows) = &mut flows {
+            (flows.on_islands, flows.has_an_island_astray) =
+                (self.islands.unmet_demand(), self.islands.is_any_astray());
+        }
         Ok(Residual::of(self.sums, flows, hashes))
     }
 

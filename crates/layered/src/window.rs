@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use freewheel_model::{
-    BlockId, Error, Grid, Layout, Patch, Remedy, Result, Slab, Stencil, Tile, TilePoints,
+    BlockId, DrainedPart, Error, Grid, Layout, Patch, Remedy, Result, Slab, Stencil, Tile, TilePoints,
     groundwater::{Balance, Exchange, IslandMark, IslandSearch, LoosePiece},
     kind::{Folding, groundwater::Groundwater},
 };
@@ -103,14 +103,14 @@ impl<'a> Window<'a> {
             intake.record(cell, point as u32, self.role(cell, balance), rest, balance);
         })?;
         Ok(Stored {
-            rows: intake.stored_with(&Patch { remedy: self.remedy(&patch, marks), ..patch }),
+            rows: intake.stored_with(&Patch { remedy: self.remedy(&patch, &rhs, marks), ..patch }),
             rhs: sources.stored_with(&rhs),
             loose_pieces: search.loose_pieces(),
         })
     }
 
     /// All blocks have one or none has, since they tell each other where a guess puts the pins.
-    fn remedy(&self, patch: &Patch, marks: &[IslandMark]) -> Option<Remedy> {
+    fn remedy(&self, patch: &Patch, rhs: &[f64], marks: &[IslandMark]) -> Option<Remedy> {
         marks.first()?;
         let cells = || (0..).zip(self.points.stored_cells().map(Cell::from));
         let pins = BTreeMap::from_iter(marks.iter().filter_map(|mark| Some((mark.pin?, mark))));
@@ -119,11 +119,13 @@ impl<'a> Window<'a> {
         let seeds = BTreeMap::from_iter(seeds);
         let own_seeds = cells().take(patch.own_rows()).filter_map(|(point, cell)| Some((point, *seeds.get(&cell)?)));
         let level = |cell| self.initial_head(cell).or(self.ground.at(cell).map(|it| it.top)).unwrap_or(0.0);
+        let islands = flood(patch, own_seeds.collect());
         Some(Remedy {
             pins: here.iter().map(|&(point, ..)| point).collect(),
             levels: here.iter().map(|&(_, cell, _)| level(cell)).collect(),
             parts: here.iter().map(|(.., mark)| mark.part(self.grid)).collect(),
-            islands: flood(patch, own_seeds.collect()).into(),
+            drained: DrainedPart::all(patch, rhs, &islands, |island| marks[island as usize - 1].drained_level()),
+            islands: islands.into(),
             ..Remedy::default()
         })
     }

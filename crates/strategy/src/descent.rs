@@ -29,19 +29,23 @@ pub(crate) enum Descent {
 impl<V: Copy + PartialEq> Strategy<V> {
     /// Whether the vector may be the wrong solution, and so must not be certified whatever its residual.
     pub fn distrusts(&self, sighting: &Sighting) -> bool {
-        match self.descent {
-            Descent::NotBegun if self.guess_in_use().is_some() => sighting.higher_root != HigherRoot::Absent,
-            Descent::NotBegun | Descent::WithoutGuess | Descent::AfterAFault => {
-                sighting.higher_root == HigherRoot::Likely && self.ladder[0] == Method::NonlinearTiers
+        self.has_lost_a_level(sighting)
+            || match self.descent {
+                Descent::NotBegun if self.guess_in_use().is_some() => sighting.higher_root != HigherRoot::Absent,
+                Descent::NotBegun | Descent::WithoutGuess | Descent::AfterAFault => {
+                    sighting.higher_root == HigherRoot::Likely && self.ladder[0] == Method::NonlinearTiers
+                }
+                Descent::InPlaceOfTiers | Descent::Begun => false,
             }
-            Descent::InPlaceOfTiers | Descent::Begun => false,
-        }
+    }
+
+    /// Even if the user chose the nonlinear tiers, since a second start by them may end no better. Whatever suits them suits the grid's.
+    pub(crate) fn accurate_method(&self) -> Method {
+        self.ladder.iter().copied().find(|&it| it != Method::NonlinearTiers).unwrap_or(Method::GridTiers)
     }
 
     pub(crate) fn descend(&mut self, higher_root: HigherRoot) -> Next {
-        // Even if the user chose the nonlinear tiers, since a second start by them may end as dry. Whatever suits them suits the grid's.
-        let accurate =
-            self.ladder.iter().copied().find(|&it| it != Method::NonlinearTiers).unwrap_or(Method::GridTiers);
+        let accurate = self.accurate_method();
         let (method, descent) = match (self.stage.method, higher_root) {
             (Method::NonlinearTiers, HigherRoot::Possible) => (Method::NonlinearTiers, Descent::WithoutGuess),
             // A successor that started low may have dried them. But wells also really fail, and each new start throws a

@@ -32,6 +32,7 @@ mod guess;
 mod hopeless;
 mod inheritance;
 mod ladder;
+mod levelling;
 mod newton;
 mod pace;
 mod solving;

@@ -11,6 +11,8 @@ pub(crate) enum Role {
     Mirage,
     /// It would pass, but may be [the wrong solution](crate::descent).
     LowerRoot,
+    /// Its method has let an island [leave its level](crate::levelling).
+    Astray,
     Status,
     /// Later runs start from it.
     Checkpoint,
@@ -21,7 +23,7 @@ pub(crate) enum Role {
 impl Role {
     pub fn worth(self) -> Worth {
         match self {
-            Self::Mirage | Self::LowerRoot => Worth::Nothing,
+            Self::Mirage | Self::LowerRoot | Self::Astray => Worth::Nothing,
             Self::Status => Worth::Telling,
             Self::Checkpoint | Self::Centre => Worth::Keeping,
         }
@@ -32,7 +34,9 @@ impl<V: Copy + PartialEq> Strategy<V> {
     pub(crate) fn role_of(&self, sighting @ Sighting { residual, .. }: &Sighting) -> Role {
         let has_run_away = is_swamped(residual) && self.findings.best.is_some() && !self.is_linearised();
         let meets_all = |demands: Vec<Demand>| demands.into_iter().all(|demand| residual.meets(demand));
-        if !residual.is_finite() || has_run_away {
+        if self.has_lost_a_level(sighting) {
+            Role::Astray
+        } else if !residual.is_finite() || has_run_away {
             Role::Mirage
         } else if self.distrusts(sighting) && meets_all(self.demands(residual)) {
             Role::LowerRoot
@@ -63,6 +67,8 @@ impl<V: Copy + PartialEq> Strategy<V> {
         self.chances.inheritance.may_have_drifted |= residual.has_an_open_island();
         if role == Role::LowerRoot {
             return self.descend(sighting.higher_root);
+        } else if role == Role::Astray {
+            return self.level();
         }
         if role != Role::Mirage && self.findings.best.is_none_or(|best| residual.norm < best.norm) {
             self.findings.best = Some(residual);

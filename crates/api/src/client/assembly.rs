@@ -76,6 +76,8 @@ pub(super) fn islands(pieces: LoosePieces) -> Vec<LoosePiece> {
 
 /// What to tell the user if the equations leave some cells' level open.
 pub(super) fn warn_of_islands(layout: &Layout, islands: &[LoosePiece]) -> Option<String> {
+    // Those that are drained would take water well enough.
+    let islands = Vec::from_iter(islands.iter().filter(|island| !island.is_drained()));
     let (largest, cells) = (islands.first()?, islands.iter().map(|island| island.cells).sum::<u64>());
     let [row, column, layer] = largest.first_cell;
     let layer = layout.origin.as_ref()?.layers.get(layer as usize)?;

@@ -3,7 +3,7 @@
 //! Every flow but that between two confined cells is first written as a [`Term`]. If all of a confined cell's terms turn
 //! out to be linear they are folded into its row, so that a confined model is a plain linear system.
 
-use super::{Cell, Direction, Exchange, Face, Flaw, Formulation, Outlets, Reservoir, Storage, Stress};
+use super::{Cell, Direction, Exchange, Face, Flaw, Flow, Formulation, Outlets, Reservoir, Storage, Stress};
 use crate::{
     Stencil,
     kind::{
@@ -293,14 +293,36 @@ impl Balance {
         withdraws || self.sources.iter().any(|&(_, rate)| rate != 0.0)
     }
 
-    /// Whether the cell loses more to something other than a free cell when its head rises, and so holds its level.
+    /// Whether the cell trades water both ways with something other than a free cell, and so holds its level.
     pub(super) fn is_anchored(&self) -> bool {
         self.terms.iter().any(|&(exchange, term)| match term {
-            Term::Boundary { conductance, .. } => conductance > 0.0,
+            Term::Boundary { conductance, stage, floor, .. } => conductance > 0.0 && floor < stage,
             Term::Store { elastic, pores, .. } => elastic + pores > 0.0,
-            Term::Well { .. } => false,
+            Term::Well { .. } | Term::Evapotranspiration { .. } => false,
             _ => exchange.is_some(),
         })
+    }
+
+    /// The head above which a drain or evapotranspiration takes water from it, if it has any.
+    pub(super) fn sill(&self) -> Option<f64> {
+        let sill = |&(_, term): &(_, Term)| match term {
+            Term::Boundary { conductance, stage, floor, .. } if conductance > 0.0 && floor >= stage => Some(stage),
+            Term::Evapotranspiration { surface, depth, .. } => Some(surface - depth),
+            _ => None,
+        };
+        self.terms.iter().filter_map(sill).reduce(f64::min)
+    }
+
+    /// What its recharge and wells give and take, with every well at its full rate.
+    pub(super) fn full_sources(&self) -> Flow {
+        let mut flows = Flow::default();
+        self.sources.iter().for_each(|&(_, rate)| flows.include(rate));
+        self.withdrawals().for_each(|(_, rate)| flows.include(-rate));
+        flows
+    }
+
+    pub(super) fn top(&self) -> f64 {
+        self.cell.top
     }
 
     #[inline(never)]

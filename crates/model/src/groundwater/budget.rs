@@ -4,6 +4,8 @@ use std::{collections::BTreeMap, fmt};
 
 use serde::{Deserialize, Serialize};
 
+use crate::kind::groundwater::BALANCE;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Exchange {
@@ -44,6 +46,10 @@ impl Budget {
 }
 
 impl Flow {
+    pub fn balances(self) -> bool {
+        (self.inflow - self.outflow).abs() <= BALANCE * self.inflow.min(self.outflow)
+    }
+
     #[inline]
     pub fn include(&mut self, gain: f64) {
         *if gain > 0.0 { &mut self.inflow } else { &mut self.outflow } += gain.abs();

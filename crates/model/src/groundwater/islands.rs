@@ -3,6 +3,8 @@
 //! The block that is being assembled labels its connected pieces as the cells go by (Hoshen and Kopelman, 1976). It keeps
 //! only those that have no boundary of their own, each with the faces through which it leaves the block. Pieces that
 //! share a face are one, and they are an island if none of their faces leads anywhere else.
+//!
+//! Drains and evapotranspiration do not count as boundaries here. See [`DrainedPart`](crate::DrainedPart).
 
 use std::{collections::BTreeMap, ops::Range};
 
@@ -21,6 +23,12 @@ pub struct LoosePiece {
     around: Tile,
     /// How firmly the best cell for a pin is tied to the others, in a number that is exact in JSON, and that cell.
     firmest: (u32, [u32; 3]),
+    /// That cell's initial head, or else its top.
+    #[serde(default)]
+    level: Height,
+    /// The lowest head above which a drain or evapotranspiration takes water from it.
+    #[serde(default)]
+    sill: Option<Height>,
     /// What its recharge and wells give and take, and whether any of the latter would fail as its cell dried.
     flows: Flow,
     may_dry: bool,
@@ -28,6 +36,24 @@ pub struct LoosePiece {
     #[serde(skip)]
     seeds: Vec<[u32; 3]>,
     openings: Vec<Opening>,
+}
+
+/// A head as its bits, which are exact in JSON.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Height(u64);
+
+impl Height {
+    fn of(head: f64) -> Self {
+        Self(head.to_bits())
+    }
+
+    fn head(self) -> f64 {
+        f64::from_bits(self.0)
+    }
+
+    fn lower(self, other: Self) -> Self {
+        std::cmp::min_by(self, other, |one, other| one.head().total_cmp(&other.head()))
+    }
 }
 
 /// What the blocks are told of an island, once it is known to be one.
@@ -39,9 +65,16 @@ pub struct IslandMark {
     /// A cell of each piece into which the blocks cut it.
     pub seeds: Vec<[u32; 3]>,
     around: Tile,
+    #[serde(default)]
+    drained_level: Option<Height>,
 }
 
 impl IslandMark {
+    /// Where it is to start, if it is drained. Then it has no pin.
+    pub fn drained_level(&self) -> Option<f64> {
+        self.drained_level.map(Height::head)
+    }
+
     pub fn part(&self, grid: Grid) -> ClosedPart {
         let Tile { rows, columns } = self.around.clone();
         let run = |row| grid.span(&Tile { rows: row..row + 1, columns: columns.clone() });
@@ -133,6 +166,8 @@ impl LoosePiece {
             first_cell,
             around,
             firmest,
+            level: Height::default(),
+            sill: None,
             flows: Flow::default(),
             may_dry: false,
             seeds: Vec::new(),
@@ -143,13 +178,10 @@ impl LoosePiece {
     fn of_cell(cell: [u32; 3], balance: &Balance, initial_head: f64) -> Self {
         // The logarithm keeps any units within single precision, and the bits of positive numbers are in order.
         let firmness = (libm::log2(balance.firmness(initial_head)) as f32 + 2048.0).max(0.0).to_bits();
-        let mut piece = Self { cells: 1, firmest: (firmness, cell), ..Self::empty(cell) };
-        balance.sources().iter().for_each(|&(_, rate)| piece.flows.include(rate));
-        for (_, rate) in balance.withdrawals() {
-            piece.flows.include(-rate);
-            piece.may_dry = true;
-        }
-        piece
+        let level = Height::of(if initial_head.is_finite() { initial_head } else { balance.top() });
+        let sill = balance.sill().map(Height::of);
+        let (flows, may_dry) = (balance.full_sources(), balance.withdrawals().next().is_some());
+        Self { cells: 1, firmest: (firmness, cell), level, sill, flows, may_dry, ..Self::empty(cell) }
     }
 
     fn absorb(&mut self, part: Self) {
@@ -159,17 +191,34 @@ impl LoosePiece {
         // JSON has no infinity.
         let sum = |one: f64, other: f64| (one + other).min(f64::MAX);
         self.flows = Flow { inflow: sum(inflow, part.flows.inflow), outflow: sum(outflow, part.flows.outflow) };
+        if self.cells == 0 || part.firmest > self.firmest {
+            self.level = part.level;
+        }
+        self.sill = self.sill.into_iter().chain(part.sill).reduce(Height::lower);
         (self.cells, self.first_cell) = (self.cells + part.cells, self.first_cell.min(part.first_cell));
         (self.firmest, self.may_dry) = (self.firmest.max(part.firmest), self.may_dry || part.may_dry);
         self.seeds.extend(part.seeds);
         self.openings.extend(part.openings);
     }
 
-    /// Of an island. A lone cell's own row holds it, and a water table that is overdrawn falls until its wells fail.
+    pub fn is_drained(&self) -> bool {
+        self.sill.is_some()
+    }
+
+    /// Of an island. One that is drained needs none unless it balances. A lone cell's own row holds it, and a water table that is overdrawn falls until its wells fail.
     pub fn mark(&self) -> Option<IslandMark> {
+        let mark = |pin, drained_level| IslandMark {
+            pin,
+            seeds: self.seeds.clone(),
+            around: self.around.clone(),
+            drained_level,
+        };
+        if let Some(sill) = self.sill {
+            return self.flows.balances().then(|| mark(None, Some(self.level.lower(sill))));
+        }
         let runs_dry = self.may_dry && self.flows.outflow > (1.0 + BALANCE) * self.flows.inflow;
         let pin = (!runs_dry).then_some(self.firmest.1);
-        (self.cells > 1).then(|| IslandMark { pin, seeds: self.seeds.clone(), around: self.around.clone() })
+        (self.cells > 1).then(|| mark(pin, None))
     }
 
     /// The islands that all the blocks' loose pieces make, the largest first.

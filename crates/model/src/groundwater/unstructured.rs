@@ -1,13 +1,16 @@
 //! An aquifer on any grid, as lists of cells, faces and stresses. Each cell is an unknown, in the order of the list.
 
+use std::{collections::BTreeMap, sync::Arc};
+
 use serde::Serialize;
 
-use super::{Balance, Budget, Cell, Direction, Face, Flaw, Formulation, Stress};
+use super::{Balance, Budget, Cell, Direction, Face, Flaw, Flow, Formulation, Stress};
 use crate::{
     Error, Result, System,
     error::{ensure, invalid},
     inspection::Forest,
     kind::{Terms, groundwater::Groundwater},
+    remedy::DrainedIslands,
 };
 
 /// A face, as the first of its two cells sees it.
@@ -27,6 +30,7 @@ pub struct Unstructured {
     stresses: Vec<(usize, Stress)>,
     /// For each cell, the lowest level at which water can leave its [stack](mark_stacks).
     outlets: Vec<f64>,
+    drained: Option<Arc<DrainedIslands>>,
 }
 
 /// Where the water goes at some heads.
@@ -75,7 +79,7 @@ impl Unstructured {
         let mut connections = Vec::from_iter(connections.iter().filter(is_open).flat_map(both_sides));
         connections.sort_by_key(|connection| connection.cells);
         let outlets = mark_stacks(&mut cells, &connections, &stresses);
-        let mut aquifer = Self { formulation, cells, connections, stresses, outlets };
+        let mut aquifer = Self { formulation, cells, connections, stresses, outlets, drained: None };
         aquifer.hold_what_is_adrift(initial_heads)?;
         Ok(aquifer)
     }
@@ -90,7 +94,11 @@ impl Unstructured {
             rhs.push(balance.write(&mut numbers));
             term_starts.push(numbers.len() as u64);
         })?;
-        let system = System { is_aquifer: true, ..System::from_csr(&starts, &columns, &values, rhs)? };
+        let system = System {
+            is_aquifer: true,
+            drained: self.drained.clone(),
+            ..System::from_csr(&starts, &columns, &values, rhs)?
+        };
         if numbers.is_empty() {
             return Ok(system);
         }
@@ -110,9 +118,10 @@ impl Unstructured {
     }
 
     /// Where nothing holds the level of a group of cells, the equations are singular. That is harmless only if the water
-    /// is at rest, and then its heads are fixed where they are.
+    /// is at rest, and then its heads are fixed where they are. One that is drained may yet rise, so it is only told where to start.
     fn hold_what_is_adrift(&mut self, initial_heads: &[f64]) -> Result<()> {
         let count = self.cells.len();
+        let (mut sills, mut sources) = (Vec::new(), vec![Flow::default(); count]);
         // One more member stands for all that holds a level.
         let (mut groups, mut is_stirred) = (Forest::new(count + 1), vec![false; count]);
         self.for_each_cell(|cell, balance, row| {
@@ -122,15 +131,29 @@ impl Unstructured {
             }
             let is_level = row.iter().all(|&(other, _)| initial_heads[other] == initial_heads[cell]);
             is_stirred[cell] = balance.has_sources() || !is_level;
+            sills.extend(balance.sill().map(|sill| (cell, sill)));
+            sources[cell] = balance.full_sources();
         })?;
         let held = groups.root(count);
-        for cell in (0..count).filter(|&cell| groups.root(cell) != held) {
+        let mut drained = BTreeMap::<usize, Drained>::new();
+        for (root, sill) in sills.into_iter().map(|(cell, sill)| (groups.root(cell), sill)).filter(|it| it.0 != held) {
+            let group = drained.entry(root).or_insert(Drained { sill, cells: Vec::new(), sources: Flow::default() });
+            group.sill = group.sill.min(sill);
+        }
+        for (cell, root) in (0..count).map(|cell| (cell, groups.root(cell))).filter(|it| it.1 != held) {
+            if let Some(group) = drained.get_mut(&root) {
+                group.cells.push(cell);
+                group.sources.include(sources[cell].inflow);
+                group.sources.include(-sources[cell].outflow);
+                continue;
+            }
             if is_stirred[cell] {
                 let advice = "give it a fixed or general head, a drain, or storage";
                 return Err(refuse(cell, format!("is joined to nothing that holds its level: {advice}")));
             }
             self.cells[cell].iter_mut().for_each(|it| it.fixed_head = Some(initial_heads[cell]));
         }
+        self.drained = Drained::islands(drained.into_values(), initial_heads).map(Arc::new);
         Ok(())
     }
 
@@ -160,6 +183,26 @@ impl Unstructured {
             visit(index, &balance, &row);
         }
         Ok(())
+    }
+}
+
+/// A group of cells whose only boundaries are drains and evapotranspiration.
+struct Drained {
+    cells: Vec<usize>,
+    /// The lowest head above which one of those takes water.
+    sill: f64,
+    sources: Flow,
+}
+
+impl Drained {
+    fn islands(groups: impl Iterator<Item = Self>, initial_heads: &[f64]) -> Option<DrainedIslands> {
+        let (mut labels, mut levels) = (vec![0; initial_heads.len()], Vec::new());
+        for (island, Self { cells, sill, .. }) in (1..).zip(groups.filter(|group| group.sources.balances())) {
+            let mean = cells.iter().map(|&cell| initial_heads[cell]).sum::<f64>() / cells.len() as f64;
+            levels.push(if mean.is_finite() { mean.min(sill) } else { sill });
+            cells.into_iter().for_each(|cell| labels[cell] = island);
+        }
+        (!levels.is_empty()).then_some(DrainedIslands { labels, levels })
     }
 }
 

@@ -62,7 +62,12 @@ impl Input {
         // The methods for grids read terms as they are folded, and all others would expand them again.
         let is_of_a_grid = self.layout.symmetric && self.layout.any_grid().is_some();
         let terms = terms.map(|terms| if is_of_a_grid { terms.folded() } else { terms });
-        Ok(Patch { remedy: self.prescription.remedy(&patch), terms, ..patch })
+        let patch = Patch { terms, ..patch };
+        let remedy = match &self.system.drained {
+            Some(islands) => Some(islands.remedy(&patch, &self.rhs(block))),
+            None => self.prescription.remedy(&patch),
+        };
+        Ok(Patch { remedy, ..patch })
     }
 
     fn rows(&self, block: BlockId) -> Result<Patch> {

@@ -5,7 +5,7 @@
 //! the two arrays of [`Stencils`], from which the `ids` follow, or else an empty one, `ids` and the three of [`Sparse`] rows,
 //! then each neighbour's imports and exports, the name of the kind (empty if linear), the two arrays of any [`Listed`]
 //! terms or else an empty one and the three of [`Folded`] terms, and any remedy's three arrays, with three more for its pins'
-//! levels and parts and its islands. Equal patches have equal bytes.
+//! levels and parts and its islands, and one more if any of those is drained. Equal patches have equal bytes.
 //!
 //! A stored patch may begin with an *annex*: one more array, of bytes that whoever made the patch wants kept as safely as
 //! its rows. It is no part of the equations, and neither the iteration nor the certificate reads it.
@@ -15,7 +15,7 @@ use bytes::Bytes;
 
 use super::stencils::{Stack, Stencils};
 use crate::{
-    BlockId, ClosedPart, Entries, Error, Layout, Neighbour, Patch, Remedy, Result, Slab, Sparse,
+    BlockId, ClosedPart, DrainedPart, Entries, Error, Layout, Neighbour, Patch, Remedy, Result, Slab, Sparse,
     error::{ensure, invalid},
     kind::{self, Folded, Listed, Numbers, Terms},
 };
@@ -57,10 +57,12 @@ impl Patch {
             None => arrays.push(array::<u8>(&[])),
         }
         let parts = self.remedy.as_ref().map_or_else(Vec::new, |remedy| ClosedPart::encode(&remedy.parts));
+        let drained = self.remedy.as_ref().map_or_else(Vec::new, |remedy| DrainedPart::encode(&remedy.drained));
         if let Some(Remedy { row_scales, column_scales, pins, levels, islands, .. }) = &self.remedy {
             arrays.extend([array(row_scales), array(column_scales), array(pins)]);
             if !(parts.is_empty() && islands.is_empty()) {
                 arrays.extend([array(levels), array(&parts), array(islands)]);
+                arrays.extend((!drained.is_empty()).then(|| array(&drained)));
             }
         }
 
@@ -146,6 +148,9 @@ impl Arrays {
             (remedy.levels, remedy.parts, remedy.islands) =
                 (self.next()?, ClosedPart::decode(&self.next()?)?, self.next()?);
             (!(remedy.parts.is_empty() && remedy.islands.is_empty())).then_some(())?;
+        }
+        if !self.0.is_empty() {
+            remedy.drained = DrainedPart::decode(&self.next()?)?;
         }
         Some(remedy)
     }

@@ -7,12 +7,17 @@
 //! The stored rows stay exactly as they were given. A remedy is only advice to the method: no certificate rests on it.
 //! One only asks more of a vector for it, namely that each island's water budget closes.
 
+mod drained;
 mod drift;
 mod part;
 mod pins;
 mod sample;
 mod scales;
 
+use std::collections::BTreeMap;
+
+pub(crate) use drained::DrainedIslands;
+pub use drained::DrainedPart;
 pub use drift::Drift;
 pub use part::ClosedPart;
 pub(crate) use sample::{is_advective, is_diffusive};
@@ -42,6 +47,8 @@ pub struct Remedy {
     pub parts: Vec<ClosedPart>,
     /// For each own row, the number of its island, or 0. Empty if the block has no part of any.
     pub islands: Slab<u32>,
+    /// Those of them that are drained, by their numbers.
+    pub drained: BTreeMap<u32, DrainedPart>,
 }
 
 impl Remedy {
@@ -139,7 +146,7 @@ impl Prescription {
             pins: pins.into(),
             levels: Slab::default(),
             parts,
-            islands: Slab::default(),
+            ..Remedy::default()
         })
     }
 }

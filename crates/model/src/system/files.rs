@@ -166,6 +166,7 @@ impl System {
             terms: None,
             damping: None,
             is_aquifer: false,
+            drained: None,
             embedding: None,
         })
     }

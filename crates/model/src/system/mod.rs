@@ -11,6 +11,7 @@ use crate::{
     kind::{Nonlinear, Row, Terms},
     matrix::{Matrix, Survey},
     parallel::{self, CHUNK},
+    remedy::DrainedIslands,
     storage::tabulate,
 };
 
@@ -27,6 +28,7 @@ pub struct System {
     /// See [`Layout::damping`](crate::Layout::damping).
     pub(crate) damping: Option<f64>,
     pub(crate) is_aquifer: bool,
+    pub(crate) drained: Option<Arc<DrainedIslands>>,
     /// Present if the user gave each row's cell.
     pub(crate) embedding: Option<Arc<Embedding>>,
 }
@@ -100,7 +102,7 @@ impl System {
     pub(crate) fn new(matrix: Matrix, rhs: Vector, threads: usize) -> Result<Self> {
         rhs.check_len(matrix.rows() as u64).map_err(|error| error.within("b"))?;
         let survey = Survey::of(&matrix, threads)?;
-        Ok(Self { survey, matrix, rhs, terms: None, damping: None, is_aquifer: false, embedding: None })
+        Ok(Self { survey, matrix, rhs, terms: None, damping: None, is_aquifer: false, drained: None, embedding: None })
     }
 
     pub fn unknowns(&self) -> u64 {

@@ -63,7 +63,7 @@ impl History {
 }
 
 /// Holds the step to what `freewheel modflow` asks of one.
-pub(super) fn solve_steady_step(library: &Library) -> Result<()> {
+fn solve_steady_step(library: &Library) -> Result<()> {
     library.call("do_time_step")?;
     stand_in::end_time_step()?;
     let failure = if !library.has_converged()? {

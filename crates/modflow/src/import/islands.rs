@@ -2,44 +2,31 @@
 //!
 //! If their flows balance, any level solves their equations. MODFLOW leaves them near their initial heads, but a steady
 //! store has no way to ask for that, so one cell of each such island gets a fixed head. No water passes through it.
-//!
-//! Drains and evapotranspiration do not hold such an island either, since they take nothing at any level that is low enough.
-//! Whether its initial heads are that low shows only in a solution, so MODFLOW is asked for one.
 
-use super::{Ground, Model, Stresses, history::solve_steady_step, stresses::Kind};
-use crate::{Library, Result};
+use super::{Ground, Model, Stresses, stresses::Kind};
+use crate::Result;
 
 /// Gains and losses balance if they differ by no more than this part of them, which is under the usual tolerance.
 const BALANCE: f64 = 1e-9;
 
 /// Returns whether there was any such island. One that does not balance has no solution, and is left to say so.
-pub(super) fn anchor(library: &Library, model: Model, ground: &Ground, stresses: &mut Stresses) -> Result<bool> {
-    let (mut anchors, mut solution) = (Vec::new(), None);
+pub(super) fn anchor(model: Model, ground: &Ground, stresses: &mut Stresses) -> Result<bool> {
+    let mut anchors = Vec::new();
     for part in parts(model, ground, stresses)? {
         let at = |kind, node| stresses.0.get(&kind).and_then(|nodes| nodes.get(&node)).map(|values| values[0]);
-        let has_any = |kinds: &[Kind]| part.iter().any(|&node| kinds.iter().any(|&kind| at(kind, node).is_some()));
-        let is_held = has_any(&[Kind::FixedHead, Kind::GeneralHead, Kind::River]);
+        let holders = [Kind::FixedHead, Kind::GeneralHead, Kind::Drain, Kind::River, Kind::Evapotranspiration];
+        let is_held = part.iter().any(|&node| holders.iter().any(|&kind| at(kind, node).is_some()));
         let gains = |node| [at(Kind::Well, node), at(Kind::Recharge, node).map(|rate| rate * ground.area[node])];
         let flows = || part.iter().flat_map(|&node| gains(node)).flatten();
         if is_held || flows().sum::<f64>().abs() > BALANCE * flows().map(f64::abs).sum::<f64>() {
             continue;
         }
+        let level = part.iter().map(|&node| ground.initial_head[node]).sum::<f64>() / part.len() as f64;
         // A fixed head would take the place of a cell's own flows in the budget, and must not leave the cell dry.
         let rank = |node| (gains(node) != [None; 2], ground.bottom[ground.cells[node]]);
         let best = part.iter().min_by(|&&a, &&b| rank(a).partial_cmp(&rank(b)).unwrap_or(std::cmp::Ordering::Equal));
-        let &node = best.expect("a part has a node");
-        let level = if has_any(&[Kind::Drain, Kind::Evapotranspiration]) {
-            let heads = match &solution {
-                Some(heads) => heads,
-                None => &*solution.insert(solve_steady_step(library).and_then(|()| model.array::<f64>("X"))?),
-            };
-            heads[node]
-        } else {
-            part.iter().map(|&node| ground.initial_head[node]).sum::<f64>() / part.len() as f64
-        };
-        if ground.convertible[node] == 0.0 || level > ground.bottom[ground.cells[node]] {
-            anchors.push((node, [level, 0.0, 0.0]));
-        }
+        let is_wet = |&&node: &&usize| ground.convertible[node] == 0.0 || level > ground.bottom[ground.cells[node]];
+        anchors.extend(best.filter(is_wet).map(|&node| (node, [level, 0.0, 0.0])));
     }
     if !anchors.is_empty() {
         stresses.0.entry(Kind::FixedHead).or_default().extend(anchors.iter().copied());

@@ -99,7 +99,7 @@ pub fn import(library: &Library, folder: &Path, store: &Path) -> Result<Imported
     refusals.check()?;
     confinement::check()?;
     let is_anchored = match &mut history.changes[..] {
-        [(_, stresses)] if history.times.is_empty() => islands::anchor(library, model, &ground, stresses)?,
+        [(_, stresses)] if history.times.is_empty() => islands::anchor(model, &ground, stresses)?,
         _ => false,
     };
 
