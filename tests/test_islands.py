@@ -227,3 +227,17 @@ def test_it_lets_an_island_that_a_later_night_overdraws_run_dry_and_holds_the_ot
         job = connected.watch(connected.submit(model, stresses=stresses, method="gauss-seidel"))
         west, east, _ = islands_of(connected.fetch(job))
         assert west == pytest.approx(20, abs=0.05) and east[9, 7, 1] == pytest.approx(level, abs=0.5)
+
+
+@pytest.mark.xfail(
+    raises=Breach, strict=False, reason="N63: the nonlinear tiers swing on it, and are slow to step down"
+)
+def test_a_small_island_that_rain_lifts_to_its_drains_is_soon_certified(tmp_path):
+    active = np.ones((2, 100, 100), bool)
+    active[:, -6, -6:] = active[:, -6:, -6] = False
+    k = np.random.default_rng(0).lognormal(1, 1, active.shape)
+    model = still(active).assign(top=60.0, convertible=True, k=(CELL, k), recharge=1e-5)
+    model = model.assign(drain_elevation=("layer", [40.0, np.nan]), drain_conductance=5.0)
+    store = write(model, tmp_path / "m.zarr", encoding={"k": {}})
+    with promised(freewheel.NotCertified):
+        freewheel.solve(store, blocks=4, time_limit_s=5)
