@@ -20,3 +20,4 @@ Of 2,500 random mutations of small models, none hung or raised anything but our 
 The change to `AWKWARD_REFUSALS` is stricter: the three cases that left it must now match MODFLOW to 1e-6, and the fourth must be refused in more exact words.
 A second review compared 144 habits of hand-written files with 9350df9, and found ten that MODFLOW 6.7 and that build take, but we refused. Five were notes or leftovers that MODFLOW never reads: anything after a file's last block, and a line between blocks
 that only begins with `End`. Those are now passed over, and the first test has two such cases. `MAXBOUND` or `AUXILIARY` given twice, a `MAXBOUND` or an `NVERT` that is wrong, a block out of order and an OC file that is cut short are still refused.
+A third review tried that change with ten misspelt or stray `BEGIN` and `END` lines. Three were solved as MODFLOW 6.7 solves them, and five were refused by both. Two with a known block after the last were refused by us alone, as is meant.

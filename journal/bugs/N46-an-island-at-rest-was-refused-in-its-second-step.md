@@ -12,4 +12,4 @@ Tests: `tests/test_modflow_levels.py::test_an_island_at_rest_is_still_at_rest_in
 
 **Cost.** Each step finds the model's connected groups.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review ran six steps of three more models, confined, with a water table and under Newton, at datums from -431.7 to 2,999.9. Each island stayed exactly where it was.
