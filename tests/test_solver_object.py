@@ -290,3 +290,12 @@ def test_a_closed_box_with_a_current_is_solved_near_its_guess(flow, door):
     b = a @ np.random.default_rng(2).normal(size=45**2)
     x = freewheel.Solver(a).solve(b).x if door == "Solver" else freewheel.solve(a, b, time_limit_s=60).x
     assert abs(x).max() < 1e3
+
+
+@pytest.mark.parametrize("arrivals", [0.2, 0.5, 0.95])
+def test_so_is_the_generator_of_two_queues_in_tandem(arrivals):
+    same, more = sparse.eye(40), sparse.eye(40, k=1)
+    onward = [arrivals * sparse.kron(more, same), sparse.kron(more.T, more), sparse.kron(same, more.T)]
+    rates = sum(onward) + 0.01 * sum(onward).T.sign()
+    a = sparse.csr_matrix(sparse.diags(np.ravel(rates.sum(axis=1))) - rates)
+    assert abs(freewheel.Solver(a).solve(a @ np.random.default_rng(1).random(40**2)).x).max() < 1e3

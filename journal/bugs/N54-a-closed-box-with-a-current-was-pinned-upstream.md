@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_solver_object.py::test_a_closed_box_with_a_current_is_solved_near_its_guess`
+Tests: `tests/test_solver_object.py::test_a_closed_box_with_a_current_is_solved_near_its_guess`, `tests/test_solver_object.py::test_so_is_the_generator_of_two_queues_in_tandem`
 
 **How it showed.** [M2](M2-closed-parts-got-any-level.md)'s fix caused it. Of 45 closed systems of advection and diffusion that conserve their mass, `Solver` gave up on 17, where 9350df9 gave up on one. Others were certified with unknowns of 1e8 for 1.
 The command did much the same. The generator of a Markov chain is such a matrix.
@@ -10,10 +10,13 @@ The command did much the same. The generator of a Markov chain is such a matrix.
 **Cause.** Only the columns of such a part sum to zero, and its undetermined vector falls by a factor at every cell upstream. It was pinned at its largest diagonal, where that vector may be 1e-50 of its peak, and so the pin held nothing.
 
 **Fix.** The vector is estimated by detailed balance along a tree of the links, and the pin goes where most flows (`crates/model/src/remedy/drift.rs`). That serves `Solver` and the load alike.
-That alone mended all 45, but not spirals, in which there is no detailed balance. So a part whose estimate contradicts itself gets no pin, as on 9350df9. If its rows sum to zero it still keeps its level.
+That alone mended all 45, but not spirals, in which there is no detailed balance. So a part whose estimate contradicts itself gets no pin, as on 9350df9, unless its rows sum to zero. Then it keeps its firmest.
 Every case of the test passes on 9350df9 and fails on 6d137ec4. In those 45, their transposes, and 32 other singular matrices with theirs, no route now fails that succeeded on 9350df9.
 
 **Cost.** One more pass over such a part, for each set of values. A part with a strong circulation whose rows do not sum to zero has no level to keep, and ends up to 1e4 from a guess of 0, as on 9350df9.
 A closed matrix that is not symmetric may be stored with other bytes than 6d137ec4 stored, and then cannot be restored by loading it again under its name.
 
-**Attempt to break it.** Not yet made by anybody else. Of 240 closed Newton basins with dry hills, under `freewheel modflow`, the 100 that MODFLOW finishes near their initial heads ended as before, but for one more that is now certified.
+**Attempt to break it.** An independent review solved 56 Markov generators and their transposes in all, beside 9350df9: births and deaths, rings, stars, random graphs and queues in tandem. It **broke the fix**: `Solver` gave up on 7 of 32 tandem queues
+that 9350df9 solved, since it left a circulating part with no pin even if its rows summed to zero, where a load did not. The two now share one rule, and none of 192 fails. The second test failed before.
+A leak of 1e-9 from every row was tried in place of that pin, and still failed 2 of the 192.
+By its author: of 240 closed Newton basins with dry hills, under `freewheel modflow`, the 100 that MODFLOW finishes near their initial heads ended as before, but for one more that is now certified.

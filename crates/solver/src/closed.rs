@@ -107,7 +107,7 @@ impl ClosedParts {
         let (mut parts, mut drift) =
             (Vec::from_iter(parts.filter(|part| part.floats || part.is_network(a))), Drift::default());
         for part in parts.iter_mut().filter(|part| !(part.floats && part.conserves)) {
-            part.pin = part.pin.and_then(|firmest| drift.busiest_row(a.width, |i| a.entries(i), firmest, part.floats));
+            part.pin = part.pin.and_then(|firmest| drift.pin(a.width, |i| a.entries(i), firmest, part.floats));
         }
         Self(parts)
     }

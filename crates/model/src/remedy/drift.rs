@@ -20,10 +20,22 @@ struct Logarithms {
 }
 
 impl Drift {
-    /// The row through which most flows, in the part that has the row `first`, or `None` if the estimate contradicts itself.
+    /// Where to pin the part whose firmest row is given, if anywhere.
     ///
     /// Either the part's rows sum to zero or its columns do. `row` gives the entries of each of the matrix's `rows`.
-    pub fn busiest_row<Entries: Iterator<Item = (usize, f64)>>(
+    pub fn pin<Entries: Iterator<Item = (usize, f64)>>(
+        &mut self,
+        rows: usize,
+        row: impl Fn(usize) -> Entries,
+        firmest: usize,
+        rows_sum_to_zero: bool,
+    ) -> Option<usize> {
+        // A wrong pin does less harm where the undetermined vector is level, and only a pin can keep that level.
+        self.busiest_row(rows, row, firmest, rows_sum_to_zero).or(rows_sum_to_zero.then_some(firmest))
+    }
+
+    /// The row through which most flows, in the part that has the row `first`, or `None` if the estimate contradicts itself.
+    fn busiest_row<Entries: Iterator<Item = (usize, f64)>>(
         &mut self,
         rows: usize,
         row: impl Fn(usize) -> Entries,

@@ -73,9 +73,7 @@ pub(super) fn of(matrix: &Matrix) -> Pins {
         let pin = if is_open[root] == [false; 2] {
             firmest
         } else {
-            // A wrong pin does less harm where the undetermined vector is level, and only a pin can keep that level.
-            let busiest = drift.busiest_row(matrix.rows(), entries, firmest as usize, floats);
-            busiest.map(|row| row as u32).or(floats.then_some(firmest))?
+            drift.pin(matrix.rows(), entries, firmest as usize, floats)? as u32
         };
         Some((pin, part.closed))
     });
