@@ -181,6 +181,12 @@ fn the_orders_of_an_earlier_term_are_not_followed_again() {
     assert_clean(simulate_crowd, vec![96403823], &[]);
 }
 
+/// A site's first lead drains before the others have heard that all of them are there.
+#[test]
+fn a_worker_that_has_drained_is_not_waited_for_to_delete() {
+    assert_clean(simulate, vec![96050669], &[]);
+}
+
 #[test]
 fn a_seed_replays_frame_for_frame() {
     for seed in 200..208 {

@@ -298,6 +298,7 @@ impl World {
                 tracing::info!("drained");
                 (slot.process, slot.retired, slot.refuses) = (None, true, true);
                 self.story_can_go_on = true; // its callers are disconnected
+                self.store.drained.push(node);
                 self.sightings.push(Sighting::Drained { node, asked_at });
             }
             Output::StoreUnreadable(entry) => panic!("{entry}"),

@@ -15,6 +15,8 @@ pub(crate) struct Store {
     pub out_of_reach: Vec<Node>,
     /// The chance that a transaction's outcome is unknown.
     pub doubt: f64,
+    /// A real worker takes itself off the roster once it has drained. Here that is put off for as long as it can be.
+    pub(super) drained: Vec<Node>,
     /// Who last wrote to the catalog, and when that process was last running.
     reign: (Option<(Node, Life)>, Duration),
 }
@@ -70,7 +72,8 @@ impl World {
     }
 
     /// A site whose workers have all restarted deletes nothing while it lacks half of its machines, and keeps what was
-    /// unsettled while it lacks any worker. A site that has any other `garbage` is given no help.
+    /// unsettled while it lacks any worker. A site that has any other `garbage` is given no help, but that
+    /// its drained workers leave the roster at last.
     pub fn forget_the_retired_that_keep(&mut self, garbage: &[(Node, BlobName)]) {
         let inherited = |node: Node| self[node].process.as_ref().and_then(|process| process.inherited.as_ref());
         let roster = BTreeSet::from_iter(self.store.contents.read(keys::WORKERS).into_iter().map(|entry| entry.key));
@@ -96,6 +99,8 @@ impl World {
                 && (lacks_half || kept.all(|(node, name)| is_unsettled(*node, name.dataset)))
         };
         self.forget(Vec::from_iter(self.all_nodes().filter(|&node| self[node].retired && is_excused(self[node].site))));
+        let drained = std::mem::take(&mut self.store.drained);
+        self.forget(drained);
     }
 
     fn forget(&mut self, nodes: Vec<Node>) {
