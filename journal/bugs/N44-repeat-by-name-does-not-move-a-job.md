@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_reloads.py::test_a_repeat_moves_its_job_although_the_worker_that_is_asked_has_not_seen_the_reload`
+Tests: `tests/test_repeats_after_a_reload.py::test_a_repeat_moves_its_job_although_the_worker_that_is_asked_has_not_seen_the_reload`
 
 **How it showed.** While the test of [N43](N43-moved-job-drops-audited-vectors.md) was written. A site was away, the model had been loaded again, and a job with `--audit` was submitted again, as its message advises.
 In 6 of 25 tries the command ended with 0, and the job stayed paused on the old model. In the one that was followed up, a later repeat moved it. Nothing is lost.
@@ -20,3 +20,4 @@ The review did not run the changed test without the fix. It also read the wait f
 The review that found it repeated its first case on the fix: 12 commands of 12 moved their job. The test passed 3 times in 3. It now waits for the pause, which the first case did not.
 By reading, a job with audited vectors that is queued, or has yet to pause, is still not moved by a repeat that names its model.
 That went with the fix of N43, by which an audited job moves by itself. The test no longer waits for the pause, and also repeats the first and the last of twelve jobs with edits, of which six at most run at once. All move. It passes on `6d137ec4` too, where the audited job had paused by then.
+An independent review read that test, and found it as strict: the repeats of the jobs with edits now do what that of the audited job did.
