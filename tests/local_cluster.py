@@ -43,12 +43,16 @@ class LocalCluster:
         except urllib.error.HTTPError as refusal:
             return refusal.code, refusal.read()
 
-    def ask(self, method, path, body=None, **options):
+    def insist(self, method, path, body=None, **options):
         """Repeats the call while it is unavailable, as the API tells its users to."""
         for _ in range(20):
             status, answer = self.call(method, path, body, **options)
             if status != 503:
                 break
+        return status, answer
+
+    def ask(self, method, path, body=None, **options):
+        status, answer = self.insist(method, path, body, **options)
         assert status == 200, answer
         return json.loads(answer)
 

@@ -8,6 +8,7 @@ import json
 import random
 import sys
 import tempfile
+import uuid
 from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
@@ -120,7 +121,8 @@ class Sequence:
 
     def submit(self):
         asked, head, excuses = self.member(self.dice.choice(["night", "field", "factor", "edits"]))
-        status, answer = self.cluster.call("POST", "/v1/jobs", {"model": self.names["valley"], **asked})
+        submission = {"model": self.names["valley"], "key": str(uuid.uuid4()), **asked}
+        status, answer = self.cluster.insist("POST", "/v1/jobs", submission)
         line = json.loads(answer)
         line = self.cluster.run("watch", line["id"]).json() if status == 200 else line
         self.judge(line, head_of(self.cluster, line) if status == 200 else None, head, excuses)
