@@ -157,7 +157,8 @@ class Paved:
         for data, store in ((self.model, self.store), (self.model[STRESSES], self.night)):
             write(data, store, seal, encoding={"recharge": {"fill_value": 0.0, "chunks": (8, 8)}})
             shutil.copytree(store, cluster.copies(1) / os.path.basename(store))
-        self.load = ["load", self.store, "--blocks", 8, "--overlap", 2]
+        # Each site gets one. More would be shared by the speeds that were measured, and might leave no chunk away.
+        self.load = ["load", self.store, "--blocks", 2, "--overlap", 2]
         loaded = cluster.run(*self.load).json()
         self.submit = ["submit", loaded["name"], "--stresses", self.night, "--wait"]
         layout = cluster.ask("GET", f"/v1/models/{loaded['id']}/layout")
@@ -211,11 +212,31 @@ def test_a_change_that_deletes_all_that_the_site_does_not_read_and_nothing_else_
         assert all("recharge has lost its file" in it for it in refusals)
 
 
+def test_a_copy_may_be_cut_down_in_its_recharge_alone_though_most_of_that_is_empty(cluster, monkeypatch):
+    monkeypatch.chdir(cluster.home)
+    away, model = Paved(cluster, "wet", seal=True).away, plain(48)
+    chunk = np.arange(48) // 8
+    model["recharge"] = model.recharge.where((chunk[:, None] + chunk) % 3 == 0, 0)
+    encoding = {"recharge": {"fill_value": 0.0, "chunks": (8, 8)}, "k": {"chunks": (3, 8, 8)}}
+    store = write(model, "/proc/self/cwd/arid.zarr", seal=True, encoding=encoding)
+    shutil.copytree(store, cluster.copies(1) / "arid.zarr")
+    load = ["load", store, "--blocks", 2, "--overlap", 2]
+    whole = cluster.run(*load).json()
+    unread = [file for row, column in away if (file := Path(store, f"recharge/c/{column}/{row}")).exists()]
+    assert 1 < len(unread) < len(away) / 2
+    for file in unread:
+        file.unlink()
+    assert cluster.run(*load).json()["id"] == whole["id"]
+
+
 def test_a_stray_file_in_a_sealed_store_stops_no_night_and_no_repeat(cluster, monkeypatch):
     monkeypatch.chdir(cluster.home)
     paved = Paved(cluster, "stray", seal=True)
-    days = write(through([10, 20], valley()), "/proc/self/cwd/stray-days.zarr", seal=True)
+    days = write(through([10, 20], valley()), "/proc/self/cwd/stray-days.zarr")
+    Path(days, "recharge/.DS_Store").write_bytes(b"this one was sealed with the rest")
+    cluster.run("seal", days).json()
     shutil.copytree(days, cluster.copies(1) / "stray-days.zarr")
+    Path(days, "k/.DS_Store").write_bytes(b"junk")
     for store in (paved.store, paved.night, days):
         Path(store, "recharge/.DS_Store").write_bytes(b"junk")
     assert paved.refusals() == ["", ""]

@@ -30,3 +30,4 @@ refused. It rewrote the same data, sealed it later, and added a mask and another
 ended went unseen. Now each part that was read is held against one whole reading of the shard, whose hash is the one that counts.
 A later review ran some thirty nightly habits on `9350df9` and on the fixes. A stray file in a variable's folder, such as `.DS_Store`, now had a conductivity refused as if the store had changed. Such a file is passed over there.
 A change to a variable's attributes is still refused, since they can change its values.
+A third review compared that with `9350df9`. A stray file that has come since the load is passed over, sealed or not. If an unsealed store had one when it was loaded, and that has changed or gone, a conductivity is still refused, since the model's hash counts the file.

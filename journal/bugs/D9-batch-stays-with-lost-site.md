@@ -19,3 +19,4 @@ what helps. `simulate` again begins anew at the other sites. The tests fail with
 **Attempt to break it.** An independent review lost a site in the middle of a `keep_only` batch of 90 members, and held every value to NumPy's. All were right, and deleting the batch left none of its jobs or models. The reproduction says gone.
 No member was caught between its certificate and its extract.
 It also saw that a batch moved even if the other sites had no room for its `--method`, which was then reproduced on `6d137ec4`. A batch's record now has its method, and it stays and says why, as a job does. One that an earlier build began does not have that, and still moves.
+Another review followed that advice, and restarted the other site's workers with more memory. The batch then moved, and its members ran.

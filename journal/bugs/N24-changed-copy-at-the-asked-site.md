@@ -2,7 +2,7 @@
 
 Status: open
 
-Tests: `tests/test_identity_across_sites.py::test_a_sealed_copy_that_was_changed_at_the_site_which_is_asked_is_not_passed_over`, `tests/test_identity_across_sites.py::test_every_answer_is_of_the_copy_that_was_meant_whatever_the_other_site_has`, `tests/test_identity_across_sites.py::test_nor_is_one_in_which_the_change_has_deleted_a_chunk`, `tests/test_identity_across_sites.py::test_nor_if_the_site_has_blocks_and_the_deleted_chunk_lies_away_from_them`, `tests/test_identity_across_sites.py::test_a_copy_may_still_leave_out_all_that_its_site_does_not_read`, `tests/test_identity_across_sites.py::test_a_stray_file_in_a_sealed_store_stops_no_night_and_no_repeat`, `tests/test_identity_across_sites.py::test_a_change_that_deletes_all_that_the_site_does_not_read_and_nothing_else_is_refused`
+Tests: `tests/test_identity_across_sites.py::test_a_sealed_copy_that_was_changed_at_the_site_which_is_asked_is_not_passed_over`, `tests/test_identity_across_sites.py::test_every_answer_is_of_the_copy_that_was_meant_whatever_the_other_site_has`, `tests/test_identity_across_sites.py::test_nor_is_one_in_which_the_change_has_deleted_a_chunk`, `tests/test_identity_across_sites.py::test_nor_if_the_site_has_blocks_and_the_deleted_chunk_lies_away_from_them`, `tests/test_identity_across_sites.py::test_a_copy_may_still_leave_out_all_that_its_site_does_not_read`, `tests/test_identity_across_sites.py::test_a_stray_file_in_a_sealed_store_stops_no_night_and_no_repeat`, `tests/test_identity_across_sites.py::test_a_copy_may_be_cut_down_in_its_recharge_alone_though_most_of_that_is_empty`, `tests/test_identity_across_sites.py::test_a_change_that_deletes_all_that_the_site_does_not_read_and_nothing_else_is_refused`
 
 **How it showed.** In seed 73 of the random sequences at two sites. A sealed store was copied to both. At one its recharge was then doubled, and it was not sealed again. `simulate`, asked at that site, certified
 19.09 m, which is right for the old recharge, where the user's own copy gives 21.49 m. Asked and changed at the other site, it was refused. A transient store is refused only when it is run a second time.
@@ -19,6 +19,7 @@ The fourth test fails on `6d137ec4`, with a seal and without. By hand, at three 
 
 **What is left.** A change that deletes most or all of the chunks of a variable that the site does not read, at least two, and none that it does, and leaves at most a margin or a rectangle round the site's blocks. The likeliest case is a variable with very few chunks.
 Any other variable that is emptied in the same place goes unnoticed with it. The last test shows this, and is expected to fail.
+By reading, if the copy is a partial one already, so does a chunk that is deleted from its margin, and a variable that loses all it has where the others are cut down, even if that is one chunk.
 
 No look at the files can mend that. The fifth test makes the very same bytes by cutting a copy down, which the documents have always allowed, and it must be solved. One of the two tests must fail unless a partial copy has to say that it is one, and that would refuse every partial copy that exists.
 To take a copy for partial only if it lacks the window in every variable was considered too. It would refuse a copy that leaves out only its large variables, and would miss a night whose only chunked variable is `recharge`.
@@ -29,6 +30,8 @@ If the asked copy has broken its seal, the copies are now compared file by file,
 **Cost.** On a cluster of several sites, a load of a sealed store reads the copy at the asked site once more, with all its times, while the model is being cut.
 If that site gets no blocks it reads it twice, and its copy must be whole or absent, as an unsealed one always had to be.
 If it has blocks, a partial copy there is refused if it looks like one with a hole: say, one that keeps most of the `recharge` which its site does not read, while `k` is whole. The refusal says what to do. Copies at the other sites may lack what they always could.
+**So `9350df9`'s promise, that a copy may lack the chunks away from its site's blocks, is narrower at the site which is asked.** Unless `k` or the like is cut down in the same places, as it never is in a night's store, these sound copies are refused:
+one that lacks a single chunk of a variable, though that is all it could lack; one whose margin is half or more of what its site does not read; and one that cuts down a river or another sparse boundary, but not `recharge`.
 
 **Attempt to break it.** An independent review set the recharge to its fill value, 0, so that Zarr deleted the chunk. A small model was then certified from the other site's copy, with the old recharge. Now a site that is asked and gets no blocks must have every chunk.
 The third test failed before. The two older tests lost only their expected failure.
@@ -39,4 +42,8 @@ A sealed store of three steps had its `well_rate` tripled at the asked site alon
 The comparison file by file took its place. `test_a_fault_of_every_copy_does_not_hide_a_change_to_the_one_that_is_asked` has both cases, and that of the stray file failed with the first mend.
 A fourth review attacked that at two sites, on grids of 12, 152 and 400 cells a side: stray files, and chunks that were changed, gained or deleted, near the asked site's blocks and away, with repeats under the same name, another name and `--send`.
 It found no wrong answer but the deleted chunk, which it showed for a simulation too, and two small faults. A sealed store with a stray file was simulated once, and refused when the command was repeated; and a refusal named the stray file, not the changed one.
-A file that is neither sealed nor a chunk is now passed over, since nothing reads it, and a refusal names the difference between the copies first. Nobody else has attacked the search for holes.
+A file that is neither sealed nor a chunk is now passed over, since nothing reads it, and a refusal names the difference between the copies first.
+A fifth attacked the search for holes, at two sites and three, with sealed models and nights. It cut the asked copy down exactly, by rows, by columns, to a box, and with square and round margins, in one variable or several, with seven kinds of chunks, shards and masks.
+**A copy that was cut down exactly in its `recharge` alone was refused** if most of that was empty, as on a coast or in dry months, and was advised to do what it had done. `recharge` now passes however sparse it is, and the advice is to give the copy the whole variable.
+The test of that failed before. The other refusals were those under Cost. A stray file that had been sealed, and had changed since, still stopped a repeated simulation, which `9350df9` allowed. It is now passed over too.
+The changed tests are stricter than the old ones. But their eight blocks were shared by measured speeds, which by reading could leave no chunk away from the site. They now have two, one for each site.

@@ -16,4 +16,5 @@ Since nothing is given up, an audited job moves by itself again. The test has a 
 **Cost.** The stored format is 4 and the wire's version 5, and `tests/test_upgrading.py` reads what `6d137ec4` stored. Vectors that it has already dropped are gone.
 The old model cannot be deleted before such a job, and the job is never archived, since a line of the archive's index has one model.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review moved three such jobs twice, for the loss of two sites in turn. At the first of those it then emptied two disks, one after the other, and drained the third machine. It restarted the cluster, and ran 80 more jobs.
+After each stage all nine vectors, one of each job on each model, were fetched unchanged and verified. `--keep-last` then deleted the jobs, and only then could the two old models be deleted. It held. The changed test is stricter than the old one.

@@ -37,8 +37,11 @@ pub(crate) fn find_hole<'a>(copy: &'a BTreeMap<String, Coverage>, windows: &[Til
     let variables = Vec::from_iter(copy.iter().map(|(name, coverage)| (name, Unread::of(coverage, windows))));
     let fullest = variables.iter().map(|(_, it)| it.share(it.held.len())).fold(0.0, f64::max);
     let short = variables.iter().filter(|(_, it)| !it.lacking.is_empty());
-    let (partial, doubtful): (Vec<_>, Vec<_>) =
-        short.partition(|(_, it)| it.coverage.is_never_empty || it.lacks_most(fullest) && it.keeps_to_its_site());
+    let (partial, doubtful): (Vec<_>, Vec<_>) = short.partition(|(name, it)| {
+        // Recharge falls on all the land. It has few chunks only for a sea or for dry days, and is still the one to cut down.
+        let is_worth_cutting = *name == "recharge" || !it.is_sparse_beside(fullest);
+        it.coverage.is_never_empty || is_worth_cutting && it.lacks_most() && it.keeps_to_its_site()
+    });
     let holed = doubtful.iter().find(|(_, it)| !partial.iter().any(|(_, other)| it.is_cut_like(other)));
     holed.map(|(name, it)| (name.as_str(), it.lacking[0].1))
 }
@@ -76,9 +79,14 @@ impl<'a> Unread<'a> {
     }
 
     /// A variable with few chunks, such as that of a river, may lose them all to one change. But nobody leaves those out
-    /// to save room, and keeps a variable that is twice as full. Nor does anybody leave out just one chunk.
-    fn lacks_most(&self, fullest: f64) -> bool {
-        self.lacking.len() > self.held.len().max(1) && 2.0 * self.share(self.lacking.len()) > fullest
+    /// to save room, and keeps a variable that is twice as full.
+    fn is_sparse_beside(&self, fullest: f64) -> bool {
+        2.0 * self.share(self.lacking.len()) <= fullest
+    }
+
+    /// Nobody leaves out just one chunk.
+    fn lacks_most(&self) -> bool {
+        self.lacking.len() > self.held.len().max(1)
     }
 
     /// Whether what it holds is a margin round the windows, or a rectangle that has them in it.
@@ -174,6 +182,7 @@ mod tests {
         assert!(!has_hole(WEST, &[("recharge", "#####... #####... #####... #####..."), ("k", WHOLE)]));
         assert!(!has_hole(WEST, &[("recharge", LESS_A_STRIP), ("k", LESS_A_STRIP)]));
         assert!(!has_hole(WEST, &[("recharge", WHOLE), ("k", "####.### ######## ###..### ########")]));
+        assert!(!has_hole(WEST, &[("recharge", "###..___ ###..___ ###..___ ###.____"), ("k", WHOLE)]));
         let river = "________ ###..___ ________ ________";
         assert!(!has_hole(WEST, &[("recharge", ONLY_WEST), ("river_stage", river), ("k", WHOLE)]));
         assert!(!has_hole(&[[4, 1], [1, 5]], &[("recharge", "######.. ######.. ##...... ##......")]));

@@ -73,9 +73,11 @@ impl Inventory {
                 let listed = files_of(location, name)?;
                 let sealed = seal.filter(|_| seals == Seals::Checked).map(Seal::files);
                 let mut files = listed.clone();
-                // What is neither sealed nor a chunk, such as a backup, is never read. Descriptions were checked on opening.
-                if let Some(sealed) = sealed.as_ref().filter(|sealed| !listed.is_subset(sealed)) {
-                    files = &listed & sealed;
+                // What is no chunk, such as a backup, is never read. Descriptions were checked on opening.
+                if let Some(sealed) = &sealed {
+                    files.retain(|file| sealed.contains(file) && !is_stray(file));
+                }
+                if files.len() < listed.len() {
                     files.extend(variable.chunks(&[])?.map(|it| it.file).filter(|file| listed.contains(file)));
                 }
                 // Every copy has all of the mask.
@@ -144,7 +146,7 @@ impl Inventory {
             Err(invalid!(
                 "in the store's copy at {site}, {variable} has lost its file {file}, as happens to a chunk that is set to \
                  the fill value. If that change is meant, run `freewheel seal` on this copy, and send it to every site. If \
-                 not, make this copy whole, or leave out all the chunks of {variable} that lie away from its site's blocks"
+                 not, give this copy all of {variable}. At the site which is asked, a partial copy must not look like a changed one"
             ))
         })
     }
