@@ -45,8 +45,11 @@ class LocalCluster:
 
     def insist(self, method, path, body=None, **options):
         """Repeats the call while it is unavailable, as the API tells its users to."""
-        for _ in range(20):
+        for attempt in range(20):
             status, answer = self.call(method, path, body, **options)
+            # The try that was unavailable may have taken effect.
+            if attempt and (method, status) == ("DELETE", 404):
+                return 200, b"null"
             if status != 503:
                 break
         return status, answer
