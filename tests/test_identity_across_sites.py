@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 import xarray as xr
 
+from lab import wait_until
 from open_bugs import Breach, promised
 from operated_cluster import OperatedCluster
 from random_changes import Sequence
@@ -38,6 +39,17 @@ class TwoSites(OperatedCluster):
     def go_to(self, site):
         os.chdir(self.copies(site))
         self.apis = [f"https://{it['api']}" for it in self.plan["workers"] if it["site"] == site]
+
+    def load_at_both(self, *load):
+        """A new model gets no blocks at a site whose lead is changing at that moment, as one does on a busy machine."""
+
+        def is_spread():
+            model = self.run(*load).json()
+            if len(set(self.ask("GET", f"/v1/models/{model['id']}/layout")["sites"])) == 2:
+                return model
+            self.ask("DELETE", f"/v1/models/{model['id']}")
+
+        return wait_until(is_spread, "a model with blocks at both sites")
 
     def run(self, *arguments):
         if arguments[0] == "cluster":
@@ -159,7 +171,7 @@ class Paved:
             shutil.copytree(store, cluster.copies(1) / os.path.basename(store))
         # Each site gets one. More would be shared by the speeds that were measured, and might leave no chunk away.
         self.load = ["load", self.store, "--blocks", 2, "--overlap", 2]
-        loaded = cluster.run(*self.load).json()
+        loaded = cluster.load_at_both(*self.load)
         self.submit = ["submit", loaded["name"], "--stresses", self.night, "--wait"]
         layout = cluster.ask("GET", f"/v1/models/{loaded['id']}/layout")
         tiles = [block["tile"] for block in layout["blocks"] if layout["sites"][block["site"]] == "site0"]
@@ -221,7 +233,7 @@ def test_a_copy_may_be_cut_down_in_its_recharge_alone_though_most_of_that_is_emp
     store = write(model, "/proc/self/cwd/arid.zarr", seal=True, encoding=encoding)
     shutil.copytree(store, cluster.copies(1) / "arid.zarr")
     load = ["load", store, "--blocks", 2, "--overlap", 2]
-    whole = cluster.run(*load).json()
+    whole = cluster.load_at_both(*load)
     unread = [file for row, column in away if (file := Path(store, f"recharge/c/{column}/{row}")).exists()]
     assert 1 < len(unread) < len(away) / 2
     for file in unread:
@@ -282,7 +294,7 @@ def test_whether_the_top_layer_seals_does_not_depend_on_whose_partial_copy_is_as
 
     def load(site, name):
         cluster.go_to(site)
-        return cluster.run("load", store, "--name", f"{name}-{seal}", "--blocks", 2, "--overlap", 2).json()
+        return cluster.load_at_both("load", store, "--name", f"{name}-{seal}", "--blocks", 2, "--overlap", 2)
 
     whole = load(0, "whole")
     layout = cluster.ask("GET", f"/v1/models/{whole['id']}/layout")

@@ -47,3 +47,4 @@ A fifth attacked the search for holes, at two sites and three, with sealed model
 **A copy that was cut down exactly in its `recharge` alone was refused** if most of that was empty, as on a coast or in dry months, and was advised to do what it had done. `recharge` now passes however sparse it is, and the advice is to give the copy the whole variable.
 The test of that failed before. The other refusals were those under Cost. A stray file that had been sealed, and had changed since, still stopped a repeated simulation, which `9350df9` allowed. It is now passed over too.
 The changed tests are stricter than the old ones. But their eight blocks were shared by measured speeds, which by reading could leave no chunk away from the site. They now have two, one for each site.
+One then failed in its set-up, in one run of three on a busy machine: its model was loaded just as a site's lead changed, and got no blocks there. The set-up now sees to it that both sites have some.
