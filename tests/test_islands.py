@@ -146,6 +146,17 @@ def test_an_island_whose_drain_is_idle_only_on_a_later_night_stays_at_its_initia
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.xfail(raises=Breach, reason="N45: a block that gets more water takes its whole island to be rising")
+def test_a_drained_island_stays_at_its_initial_head_when_its_wells_in_two_blocks_both_grow(connected, tmp_path):
+    first = with_drains(False, 60.0)
+    model = connected.load("growing", write(first, tmp_path / "1.zarr", encoding={"k": {}}), blocks=9)
+    night = write(first.assign(well_rate=("well", [3.0, -3])), tmp_path / "2.zarr", encoding={"k": {}})
+    _, east, _ = islands_of(connected.fetch(connected.watch(connected.submit(model, stresses=night))))
+    with promised():
+        assert east == pytest.approx(14, abs=0.5)
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
 @pytest.mark.parametrize("send", [False, True])
 def test_so_does_one_that_stores_no_water_in_a_simulation(connected, tmp_path, send):
     days = with_islands(False).assign(specific_storage=0.0).assign_coords(time=[1.0, 2.0])
@@ -229,9 +240,6 @@ def test_it_lets_an_island_that_a_later_night_overdraws_run_dry_and_holds_the_ot
         assert west == pytest.approx(20, abs=0.05) and east[9, 7, 1] == pytest.approx(level, abs=0.5)
 
 
-@pytest.mark.xfail(
-    raises=Breach, strict=False, reason="N63: the nonlinear tiers swing on it, and are slow to step down"
-)
 def test_a_small_island_that_rain_lifts_to_its_drains_is_soon_certified(tmp_path):
     active = np.ones((2, 100, 100), bool)
     active[:, -6, -6:] = active[:, -6:, -6] = False
@@ -239,5 +247,5 @@ def test_a_small_island_that_rain_lifts_to_its_drains_is_soon_certified(tmp_path
     model = still(active).assign(top=60.0, convertible=True, k=(CELL, k), recharge=1e-5)
     model = model.assign(drain_elevation=("layer", [40.0, np.nan]), drain_conductance=5.0)
     store = write(model, tmp_path / "m.zarr", encoding={"k": {}})
-    with promised(freewheel.NotCertified):
-        freewheel.solve(store, blocks=4, time_limit_s=5)
+    heads = freewheel.solve(store, blocks=4, time_limit_s=60).x.reshape(100, 100, 2)
+    assert heads[-5:, -5:] == pytest.approx(40 + 1e-5 * 80 * 50 / 5, abs=1e-3)

@@ -19,4 +19,5 @@ A closed matrix that is not symmetric may be stored with other bytes than 6d137e
 **Attempt to break it.** An independent review solved 56 Markov generators and their transposes in all, beside 9350df9: births and deaths, rings, stars, random graphs and queues in tandem. It **broke the fix**: `Solver` gave up on 7 of 32 tandem queues
 that 9350df9 solved, since it left a circulating part with no pin even if its rows summed to zero, where a load did not. The two now share one rule, and none of 192 fails. The second test failed before.
 A leak of 1e-9 from every row was tried in place of that pin, and still failed 2 of the 192.
+A second review gave `Solver` 84 more (three queues in tandem, feedback, one-way tori, two parts at once, and their transposes), and all were solved.
 By its author: of 240 closed Newton basins with dry hills, under `freewheel modflow`, the 100 that MODFLOW finishes near their initial heads ended as before, but for one more that is now certified.

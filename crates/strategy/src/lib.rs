@@ -6,7 +6,7 @@
 //!
 //! | Loop | Begins another run when | In |
 //! | --- | --- | --- |
-//! | The ladder | a method diverges, stalls or crawls, so that another is needed | `ladder`, on the verdict of `supervisor` or `pace` |
+//! | The ladder | a method diverges, stalls or crawls, so that another is needed | `ladder`, on the verdict of `supervisor`, `pace` or `cycle` |
 //! | Refinement and polishing | a method has reached the floor that rounding sets for it | `ladder` |
 //! | Newton's method | a linearised run has gained enough | `newton` |
 //! | Doing without the guess | a nonlinear method has gone astray before it came near a solution | `guess` |
@@ -24,6 +24,7 @@
 //! [`Criterion`](freewheel_certificate::Criterion) is proofs that the certificate's own code has made.
 
 mod calm;
+mod cycle;
 mod descent;
 mod diagnosis;
 mod enclosing;

@@ -8,6 +8,7 @@ use freewheel_model::{Hash, Layout};
 
 use crate::{
     Aim, Checkpoint, Findings, Live, Next, Purpose, Sighting, Stage, Subject, Target, Worth,
+    cycle::Cycle,
     descent::Descent,
     diagnosis::Diagnosis,
     guess::Suspicion,
@@ -34,6 +35,7 @@ pub struct Strategy<V> {
     pub(crate) live: Live,
     pub(crate) supervisor: Supervisor,
     pub(crate) pace: Pace,
+    pub(crate) cycle: Cycle,
 
     pub(crate) chances: Chances,
     pub(crate) descent: Descent,
@@ -68,6 +70,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
             stage,
             live: Live::default(),
             pace: Pace::default(),
+            cycle: Cycle::default(),
             chances: Chances::default(),
             descent: Descent::default(),
             suspicion: Suspicion::default(),
@@ -214,7 +217,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
     }
 
     pub(crate) fn begin(&mut self, stage: Stage<V>, set_up_anew: bool) -> Next {
-        (self.stage, self.live, self.pace) = (stage, Live::default(), Pace::default());
+        (self.stage, self.live, self.pace, self.cycle) = (stage, Live::default(), Pace::default(), Cycle::default());
         self.supervisor = supervisor_of(stage, &self.ladder, &self.layout);
         self.newton.handle_run();
         self.chances.handle_run();
@@ -276,6 +279,11 @@ impl<V: Copy + PartialEq> Strategy<V> {
             && (self.has_a_second_choice() || self.can_reconcile())
             && hopeless::has_left_the_floor(residual);
         let verdict = if verdict == Verdict::CarryOn && is_crawling { Verdict::Crawling } else { verdict };
+        let may_circle = self.stage.method == Method::NonlinearTiers
+            && self.stage.aim.is_solution()
+            && !self.methods_left().is_empty();
+        let is_circling = may_circle && self.cycle.is_shown_by(residual, self.live.rounds);
+        let verdict = if verdict == Verdict::CarryOn && is_circling { Verdict::Circling } else { verdict };
         let is_going_well = matches!(verdict, Verdict::CarryOn | Verdict::Rough) && !self.is_worried();
         let is_floor_sound =
             hopeless::has_met_the_floor(residual) && !residual.may_have_run_away() && !residual.has_an_open_island();

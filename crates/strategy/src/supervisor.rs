@@ -50,6 +50,8 @@ pub(crate) enum Verdict {
     Stalled(f64),
     /// It gains so slowly that the next method would be done sooner.
     Crawling,
+    /// It goes round a [cycle](crate::cycle), far from any solution.
+    Circling,
     /// The 2-norm can fall no further, and the worst rows have stopped falling too.
     Rough,
     /// It was being polished, and is now too far from the floor for that, with a residual of this norm.

@@ -98,3 +98,15 @@ fn a_nonlinear_run_that_dwells_for_a_while_is_left_alone_but_not_one_that_crawls
     assert_eq!(follow(&mut wetland(), dwell, |_| false), None);
     assert!(follow(&mut wetland(), crawl, |_| false).is_some_and(|lap| lap < 110));
 }
+
+#[test]
+fn a_nonlinear_run_that_goes_round_a_cycle_steps_down_but_not_one_that_wanders() {
+    let method_after = |norm: fn(i32) -> f64| {
+        let mut job = Job::new("wetland:side=100", Tolerance::relative(1e-8));
+        let _ = job.runs((0..15).map(norm));
+        job.method()
+    };
+    assert_eq!(method_after(|turn| [8.0, 37.0][turn as usize % 2]), Method::GridTiers);
+    assert_eq!(method_after(|turn| [8.0, 37.0][turn as usize % 2] * 0.999_f64.powi(turn)), Method::NonlinearTiers);
+    assert_eq!(method_after(|turn| [0.2, 0.4][turn as usize % 2]), Method::NonlinearTiers);
+}
