@@ -19,4 +19,4 @@ With that precedence the old measurement passed too (6 in 6), so it is the secon
 
 **Attempt to break it.** An independent review read the fix: its longest course is 1.8 s, within the 3 s after which a worker counts as not computing at all. It found no fault.
 The changed test has its quotas, cuts and assertions, and passed 3 times in 3 under a load of over 100 on 32 cores. But it no longer asked for a crawler to be found among workers that are crowded themselves.
-The third test now does, with the crowding set by quotas and not left to chance: the others have half a core, and the crawler a twentieth of that. It passed 4 times in 4 under a load of about 170.
+The third test now does, with the crowding set by quotas and not left to chance: the others have half a core, and the crawler a twentieth of that. It passed 4 times in 4 under a load of about 170, and 6 times in 6 for a second review.

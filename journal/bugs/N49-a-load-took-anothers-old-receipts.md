@@ -13,4 +13,4 @@ That can pass only until the dead machine is missed, and the copy is then made a
 
 **Cost.** All who wait for that load may wait for one more round trip between sites, for each that joins.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review began 24 loads of one model 50 ms apart, twice, on three sites without delays. All got the same model, and none waited long. Slow links were not tried.

@@ -12,4 +12,4 @@ Tests: `crates/simulator/src/story/scenes/store.rs::a_repeat_is_not_told_that_a_
 
 **Cost.** None that was seen.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review read the fix, and found no fault. It did not stage the race on real processes.

@@ -12,4 +12,4 @@ Tests: `crates/simulator/src/story/scenes/storage.rs::a_worker_does_not_leave_wi
 
 **Cost.** A few bytes on the wire, in version 5.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review drained four of six machines in turn, by command and by signal, under a stream of loads and jobs, and three of five during a long job. Each drain ended within 2 s, and the last twelve results of the stream were verified.

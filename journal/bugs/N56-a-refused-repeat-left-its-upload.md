@@ -12,4 +12,4 @@ Tests: `crates/simulator/src/story/scenes/uploads.rs::what_a_late_repeat_has_upl
 
 **Cost.** A new command that is uploading under the same key at that moment must send its vectors again, which it does by itself. So must a user of the API who tries again with `replaces`.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review raced a deletion against four repeats of a submission with a guess, fifteen times, on real processes. Repeats were refused as late, and the command then ran again under the same key. It did not look at the disks.

@@ -14,4 +14,5 @@ The first test fails without that. The seed has passed since other changes moved
 
 **Cost.** A few bytes on the wire, in version 5.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review looked for orders that would be ignored for ever, on real processes. It restarted all workers, and etcd with them; put etcd back to a lower revision while they were stopped; paused the coordinator of three sites
+six times; and took over clusters from `9350df9` and `6d137ec4`. The next job was certified each time.

@@ -6,6 +6,8 @@ use freewheel_certificate::{Demand, Norm, Quantity, Residual};
 const NEAR_THE_FLOOR: f64 = 10.0;
 /// Sweeps of Gauss-Seidel would be slow to win back more than this.
 const FAR_FROM_THE_FLOOR: f64 = 1e3;
+/// A thousand rounds at the floor often bring a residual that is smaller by this factor than the best of the first few.
+const REACH_OF_LUCK: f64 = 1.25;
 /// No head is so far from the datum, in any unit of length that is in use.
 const ABSURD_HEAD: f64 = 1e8;
 
@@ -61,9 +63,11 @@ pub(crate) fn below_rounding(residual: &Residual, demands: &[Demand], radius: Op
     Some(format!("rounding in float64 alone may exceed the tolerance; {advice}"))
 }
 
-/// Whether a residual is below its own rounding, and the two together still miss. Only a lucky vector can then pass.
-pub(crate) fn is_left_to_luck(residual: &Residual, mut demands: impl Iterator<Item = Demand>) -> bool {
-    let is_missed = |demand: Demand| demand.size.computed <= demand.size.rounding && !residual.meets(demand);
+/// Whether a residual is below its own rounding, and the two together still miss by more than luck is likely to make up.
+pub(crate) fn is_beyond_luck(residual: &Residual, mut demands: impl Iterator<Item = Demand>) -> bool {
+    let is_missed = |Demand { size, limit, .. }| {
+        size.computed <= size.rounding && size.computed / REACH_OF_LUCK + size.rounding > limit
+    };
     has_met_the_floor(residual) && demands.any(|demand| matches!(demand.on, Quantity::Residual(_)) && is_missed(demand))
 }
 

@@ -252,12 +252,12 @@ impl<V: Copy + PartialEq> Strategy<V> {
     }
 
     /// Whether the job has stepped down to its last resort only for the last few per cent of its tolerance. Where the system is
-    /// no contraction, each sweep of that solves whole patches, and the first few come as near as any.
+    /// no contraction, each sweep of that solves whole patches, and the first few come nearly as near as any.
     fn is_a_costly_lottery(&self) -> bool {
         let solves_patches = self.layout.nonlinear.as_ref().is_some_and(|nonlinear| nonlinear.margin <= 0.0);
         let is_last_resort = self.stage.method == Method::GaussSeidel && self.ladder.len() > 1;
         (solves_patches && is_last_resort && self.stage.aim.is_solution())
-            && self.findings.best.is_some_and(|best| hopeless::is_left_to_luck(&best, self.criterion().demands(&best)))
+            && self.findings.best.is_some_and(|best| hopeless::is_beyond_luck(&best, self.criterion().demands(&best)))
     }
 
     /// The verdict on the run's method. `fallback_norm` is about the residual of the vector that it would go back to.
@@ -266,9 +266,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         if self.diagnosis.is_unpromising(self.methods_left().is_empty()) {
             self.supervisor.hurry(Patience::if_unpromising(self.stage.method));
         }
-        if self.is_a_costly_lottery() {
-            self.supervisor.hurry(Patience::FEW_ROUNDS);
-        }
+        self.supervisor.is_a_long_shot = self.is_a_costly_lottery();
         if self.stage.polishes.is_some() && hopeless::has_left_the_floor(residual) {
             return Verdict::Scratched(residual.norm);
         }

@@ -72,12 +72,16 @@ pub(crate) struct Patience {
 impl Patience {
     pub const SHORTEST: Self = Self { rounds: 60, factor: 0.3 };
     /// For rounds that each cost far more than a sweep.
-    pub const FEW_ROUNDS: Self = Self { rounds: 20, factor: 0.5 };
+    const FEW_ROUNDS: Self = Self { rounds: 20, factor: 0.5 };
 
     /// For a system that most likely has no solution, or none that this method will find.
     pub fn if_unpromising(method: Method) -> Self {
         // A round of the Krylov method is five of its steps.
         if method == Method::Krylov { Self::FEW_ROUNDS } else { Self { rounds: 100, factor: 0.7 } }
+    }
+
+    fn at_most(self, other: Self) -> Self {
+        Self { rounds: self.rounds.min(other.rounds), factor: self.factor.min(other.factor) }
     }
 
     /// The fewer methods are left to try, the less the next is likely to do better.
@@ -92,6 +96,8 @@ impl Patience {
 
 pub(crate) struct Supervisor {
     patience: Patience,
+    /// The method has few rounds, but only for as long as this holds: a better vector may bring the tolerance within reach.
+    pub is_a_long_shot: bool,
     /// See [`Layout::closed`](freewheel_model::Layout::closed).
     is_closed: bool,
     /// Gauss-Seidel sweeps may follow this method.
@@ -135,6 +141,7 @@ impl Supervisor {
     pub fn new(patience: Patience, is_closed: bool, can_be_polished: bool, lifts: bool) -> Self {
         Self {
             patience,
+            is_a_long_shot: false,
             is_closed,
             can_be_polished,
             lifts,
@@ -156,8 +163,12 @@ impl Supervisor {
         (self.upset, self.call.upset_since) = (true, true);
     }
 
-    pub fn hurry(&mut self, Patience { rounds, factor }: Patience) {
-        self.patience = Patience { rounds: self.patience.rounds.min(rounds), factor: self.patience.factor.min(factor) };
+    pub fn hurry(&mut self, patience: Patience) {
+        self.patience = self.patience.at_most(patience);
+    }
+
+    fn patience(&self) -> Patience {
+        if self.is_a_long_shot { self.patience.at_most(Patience::FEW_ROUNDS) } else { self.patience }
     }
 
     pub fn handle_call(&mut self, rounds: u64) {
@@ -169,7 +180,7 @@ impl Supervisor {
         let is_nearly_still = self.standstill.as_ref().is_some_and(|still| still.snapshots + 1 >= STILL_SNAPSHOTS);
         is_nearly_still
             || self.roughness.is_some()
-            || self.anchor.is_some_and(|anchor| rounds >= anchor.rounds + self.patience.rounds / 3)
+            || self.anchor.is_some_and(|anchor| rounds >= anchor.rounds + self.patience().rounds / 3)
     }
 
     /// Judges the latest snapshot, which did not pass. `fallback_norm` is about that of the vector that a rewind
@@ -222,14 +233,14 @@ impl Supervisor {
             self.grown_at.map(|at| if norm > residual.rhs_norm { passed } else { rounds.saturating_sub(at) });
         // Where blocks sweep at unequal rates their values do not meet at the borders, so one snapshot's norm may be ten
         // times the next's. In a balance of flows those residuals cancel, and the sum goes on falling as the values do.
-        let has_norm_fallen = norm < self.patience.factor * anchor.norm;
-        let has_sum_fallen = (TELLING_SUM * norm..self.patience.factor * self.imbalance).contains(&imbalance);
+        let has_norm_fallen = norm < self.patience().factor * anchor.norm;
+        let has_sum_fallen = (TELLING_SUM * norm..self.patience().factor * self.imbalance).contains(&imbalance);
         if has_norm_fallen || has_sum_fallen {
             self.anchor = Some(Anchor { norm: if has_norm_fallen { norm } else { anchor.norm }, rounds });
             self.imbalance = imbalance;
         } else if grown_for >= Some(ROUNDS_TO_DIVERGE) {
             return Verdict::Diverged;
-        } else if passed >= self.patience.rounds && grown_for.is_none() {
+        } else if passed >= self.patience().rounds && grown_for.is_none() {
             return if norm > JITTER * anchor.norm { Verdict::Diverged } else { stalled };
         }
         Verdict::CarryOn
@@ -245,7 +256,7 @@ impl Supervisor {
 
     /// A front that is being swept downstream keeps its norm too, but not its place. A short patience needs no cutting.
     fn stands_still(&mut self, here: Anchor, worst_row: u64) -> bool {
-        let Patience { rounds, factor } = self.patience;
+        let Patience { rounds, factor } = self.patience();
         let band = (1.0 - factor) * STANDSTILL / 2.0;
         self.standstill
             .take_if(|still| still.worst_row != worst_row || !((here.norm / still.since.norm - 1.0).abs() <= band));

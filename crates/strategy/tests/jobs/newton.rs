@@ -98,3 +98,18 @@ fn the_last_method_is_not_diverging_while_it_gives_a_dry_cell_another_chance() {
     assert_eq!(job.runs([1e-2, 1e-5, 1e-8, 3.0, 1.0, 0.2, 1.0, 0.1, 1e-6, 1e-9]), Next::CarryOn);
     assert_eq!(job.runs([1e2, 1e3, 1e4]), AGAIN);
 }
+
+#[test]
+fn the_last_method_keeps_its_patience_once_it_has_nearly_met_the_tolerance() {
+    let mut job = Job::new("wetland:side=100", Tolerance::relative(1.045 * ROUNDING));
+    let mut rounds = 0;
+    for snapshot in 0.. {
+        rounds += 10 * u32::from(job.method() == Method::GaussSeidel);
+        // Only the sweeps come so near, and not at once.
+        let floor = if rounds > 10 { 0.05 } else { 0.09 };
+        if let Next::GiveUp(_) = job.steps_to(floor * ROUNDING * (1.0 + 0.1 * f64::from(snapshot % 2))) {
+            break;
+        }
+    }
+    assert!(rounds > 1000, "{rounds}");
+}
