@@ -212,6 +212,19 @@ def test_a_submission_that_is_watched_is_refused_although_it_kills_whichever_wor
     assert cluster.end_of(model="sound", key="beside")["certified"]
 
 
+def test_a_job_that_is_refused_for_its_models_rows_is_told_why_although_its_upload_is_dropped(cluster):
+    subprocess.run([cluster.program, "rotten-chain", cluster.home / "rotten"], check=True)
+    assert "error" not in cluster.command("load", cluster.home / "rotten", "--blocks", 12)
+    (cluster.home / "defect").write_text("panic check")
+    cluster.restart()  # so that they open the newest model's rows, of their own accord
+    wait_until(lambda: any("planted in check" in cluster.log(it) for it in cluster.workers), "a panic")
+    wait_until(lambda: "error" in cluster.command("submit", "rotten"), "the coordinator to hear of it")
+    (cluster.home / "defect").unlink()
+    np.save(rhs := cluster.home / "b.npy", np.full(400, 2.0))
+    error = cluster.command("submit", "rotten", "--rhs", rhs)["error"]
+    assert error["kind"] == "defect" and "planted in check" in error["message"]
+
+
 @pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGABRT])
 def test_no_number_of_kills_from_outside_is_counted_against_a_job(cluster, how):
     """The job cannot get past its set-up while its workers are killed, since a read of the pipe never returns."""

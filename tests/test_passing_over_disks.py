@@ -152,6 +152,24 @@ def test_a_sites_only_machine_is_not_waited_for_and_does_not_start_the_cluster_o
         wait_until(lambda: answer() == 404, "it to go on")
 
 
+def test_a_sites_only_machine_is_waited_for_if_its_disk_was_sick_before_there_was_a_larger_site(tmp_path):
+    """It would accept a backup from that time, and start the cluster on it."""
+    with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
+        job = solve_and_add_a_site(cluster)
+        cluster.stop("worker1")
+        wait_until(lambda: cluster.run("forget", "worker1").status == 0, "it to be forgotten")
+        cluster.stop(*cluster.workers)
+        start_far_site(cluster)
+        wait_until(lambda: cluster.answer(f"/v1/jobs/{job}", cluster.apis[2]) == 200, "it to go on alone")
+
+        sicken_lineage(cluster, "worker2", os.mkfifo)
+        cluster.start("worker0"), cluster.start("worker1")
+        wait_until(lambda: all("is ready at" in cluster.log(it) for it in cluster.workers), "the site to grow")
+        assert cluster.run("delete", "--job", job, "--patience", 5).status == 1
+        cluster.stop("worker2")
+        wait_until(lambda: cluster.answer("/v1/jobs", cluster.apis[0]) == 200, "the larger site to go on without it")
+
+
 def test_a_site_deletes_nothing_on_the_word_of_one_that_was_down(tmp_path):
     with BackedUp(tmp_path, "--sites=1", "--workers=4") as cluster:
         solve_and_add_a_site_that_is_down(cluster)

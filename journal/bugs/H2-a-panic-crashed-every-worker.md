@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_containment.py::test_a_block_whose_only_free_cell_is_an_island_in_a_sea_of_fixed_heads_is_solved`, `tests/test_containment.py::test_a_panic_in_a_unit_ends_its_job_with_the_reason_and_kills_nobody`, `tests/test_containment.py::test_an_abort_in_a_unit_ends_its_job_after_a_few_deaths_and_for_good`, `tests/test_containment.py::test_no_number_of_kills_from_outside_is_counted_against_a_job`, `tests/test_containment.py::test_a_panic_ends_a_job_that_has_waited_while_many_later_ones_failed`, `tests/test_containment.py::test_an_export_whose_writing_fails_ends_with_the_reason_and_leaves_no_store_that_opens`, `tests/test_containment.py::test_a_request_whose_handler_fails_is_answered_with_the_reason`, `tests/test_containment.py::test_a_panic_in_the_making_of_a_step_ends_its_simulation_with_the_reason_and_kills_nobody`
+Tests: `tests/test_containment.py::test_a_block_whose_only_free_cell_is_an_island_in_a_sea_of_fixed_heads_is_solved`, `tests/test_containment.py::test_a_panic_in_a_unit_ends_its_job_with_the_reason_and_kills_nobody`, `tests/test_containment.py::test_an_abort_in_a_unit_ends_its_job_after_a_few_deaths_and_for_good`, `tests/test_containment.py::test_no_number_of_kills_from_outside_is_counted_against_a_job`, `tests/test_containment.py::test_a_panic_ends_a_job_that_has_waited_while_many_later_ones_failed`, `tests/test_containment.py::test_an_export_whose_writing_fails_ends_with_the_reason_and_leaves_no_store_that_opens`, `tests/test_containment.py::test_a_request_whose_handler_fails_is_answered_with_the_reason`, `tests/test_containment.py::test_a_panic_in_the_making_of_a_step_ends_its_simulation_with_the_reason_and_kills_nobody`, `tests/test_containment.py::test_a_job_that_is_refused_for_its_models_rows_is_told_why_although_its_upload_is_dropped`
 
 **How it showed.** A coast with one free cell out at sea aborted `solve`. On a cluster all nine workers crashed, 106 times in 40 s, while the job said `running`.
 
@@ -21,3 +21,6 @@ It read the tasks and the handlers for state that a caught panic could leave hal
 A second review added the planted failures that no test had: an abort in a sweep, and a panic and an abort in a handler. The last found a hole: an upload whose check aborted the coordinator came back under a new dataset, so its crashes never added up, and it ended only when the client gave up.
 They are now counted by the rows. The review also put extreme values in each field of 22 requests, one at a time, and no worker died or panicked.
 A third review planted a panic in the making of a time step. The simulation failed with the reason and nobody died, which is now a test. An abort there ended it with the reason after 13 deaths among three workers.
+A third review planted that abort in every one of 3 and of 12 blocks. The loads ended with the reason, after 11 and 15 deaths. But once a worker had panicked in opening a model's rows, a job with edits was tried for two minutes, and told that its upload was forgotten.
+The refusal had dropped the upload, and the worker that was asked had asked again before it answered. It now passes on the first refusal, and so it does one for memory, which was not staged. Nobody else has tried that. Jobs on such a model stayed refused after the planted defect had gone, until the workers were restarted.
+Once, on a loaded machine, the test of an abort in a unit saw 8 deaths where it allows 6. The workers' notes named four numbers for the one job. By reading, a job is set up before it is committed, and comes back under a new number if it kills the coordinator first, so those deaths do not add up. The job still ended with the reason. That is not mended.

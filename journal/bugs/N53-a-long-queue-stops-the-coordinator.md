@@ -16,3 +16,4 @@ No fault is needed, and a hundred batches queue as many.
 **Attempt to break it.** An independent review filled the queue with batches of low priority. A job of high priority was then refused too, so a flood could keep out the night's job. Jobs of normal priority now have 100 places more, and those of high priority 200.
 A batch or a simulation has none of those, whatever its priority. Repeats of a queued job and of a running batch were answered, the batches that had places went on submitting, and a cancelled one gave its places back. The test now asks for each of these.
 It still takes 25 to 60 s on a loaded machine, nearly all of it to queue 5,000 jobs. With 1,400 jobs queued on as many models, every submission was answered within 5 s, and an urgent job was certified 7 s after all workers were killed. More models were not tried.
+A second review filled it likewise, and then sent 130 jobs of each priority, 16 at a time. None of the low ones was taken, 92 of the normal and 100 of the high.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_passing_over_disks.py::test_a_sites_only_machine_is_not_waited_for_and_does_not_start_the_cluster_on_a_backup`
+Tests: `tests/test_passing_over_disks.py::test_a_sites_only_machine_is_not_waited_for_and_does_not_start_the_cluster_on_a_backup`, `tests/test_passing_over_disks.py::test_a_sites_only_machine_is_waited_for_if_its_disk_was_sick_before_there_was_a_larger_site`
 
 **How it showed.** One site had two machines and the model, and another had one machine, whose disk became read-only. After the next `submit`, that and `jobs` were refused until they gave up. On `9350df9` the job ended within a second.
 
@@ -12,7 +12,11 @@ Tests: `tests/test_passing_over_disks.py::test_a_sites_only_machine_is_not_waite
 The test fails before the fix, at the deletion. It also puts a backup back and starts the sick machine alone, which must wait.
 
 **Cost.** After a stop of the whole cluster, a lone machine answers nothing until a larger site has started or been forgotten. Its lead reads the roster at each check of the seats.
-By reading, it can still be misled by a backup from a time when no other site had two machines, if its disk has been sick since then. A cluster in which every site has one machine waits for them all, as before.
+If the larger site is a pair, and one of those is dead, nothing is answered after a restart until that one is forgotten. Before, the lone machine vouched.
+A cluster in which every site has one machine waits for them all, as before.
 Two tests of X9 had a lone machine accept a backup. Their second site now has two machines, and their assertions are the same.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review **broke it**. With one machine at each of two sites, a disk hung and a backup was made. The other site then grew, and a deletion was confirmed without that disk. Started alone on the backup, its worker served the job again.
+Such a disk is now waited for until it has something from after the site grew. The second test fails without that, and nobody else has tried it. Only the lead remembers this, so by reading a disk that stays sick through a restart of its worker, or a change of lead, is passed over as before. That belongs to what is left of X9.
+It also put a backup under sick lone machines, with the larger site down, and then paused each worker and etcd, and killed a lead that had a successor on its machine. None answered. With sites of 2, 1 and 1 machines, a restart of all answered, and so did the lone ones when the pair died under them, and when they were then restarted in turn.
+A restart without one or both of the pair waited, and went on after one `forget`. The two changed tests of X9 ask as much as before, of a far site that still vouches.

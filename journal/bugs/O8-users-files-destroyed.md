@@ -17,3 +17,4 @@ Another gave `worker --data` the folder of `cluster up`, and folders with only a
 `a_damaged_label_does_not_keep_a_worker_out` now has `blobs/` and `lock` beside the label, as every worker's folder has. It still damages every byte, and is as strict.
 A third gave eight writers thirty kinds of place each, as `nobody`, on both builds. Drafts replaced a table or a `links.npy` that was protected from writing, which `9350df9` refused; they are refused again.
 A table now needs leave to write in its folder, and the error says so. No output can be written by a relative path from below a folder that the user may not search; a table, a graph and credentials could.
+A fourth review gave `gallery`, as `nobody`, a `links.npy` that was protected, a symbolic and a hard link to such a file, root's file, a link to nothing and a file of its group. It refused and wrote just as `9350df9` does.

@@ -17,3 +17,4 @@ A flood from the client's own address, or from over a thousand, still displaces 
 A second review read that change, and held 1,500 connections from 200 addresses. A client at another was answered.
 A third review found a hole that came with [S4](S4-a-small-store-killed-every-worker.md)'s count of crashes, which reads a request's body before it is routed. `POST /v1/health` needed no token, so 100 strangers made a worker hold 830 MB, and `9350df9` nothing.
 Only a request that reads may now ask for health without the token. 1,000 strangers with endless heads still make a worker hold 157 MB, which is the bound. Under 6,900 new connections a second from the client's own address, on loopback, three jobs and exports were not delayed.
+A fourth review sent bodies of 7 MB without the token, with a length and in chunks, by seven methods to three paths. Each was answered before its body, and the worker grew by 1 MB at most.

@@ -25,3 +25,4 @@ Under `ulimit -d` the allocator's reserve of 1 GB counted too: with 1.5 GB, a ch
 A second review read the pledge for an allocation that fails, and reran the test of kills for memory. The pledge takes no lock and allocates nothing, and is withdrawn like any other if the request survives. It staged nothing new.
 A third review found that `submit --wait` escaped the count. Its submission is carried out in the body of the answer, where it was nobody's, and each restarted worker took it for a new one.
 With a night too large for every worker, that cost 82 deaths in 61 s and ended in "does not answer"; without `--wait`, 10 deaths and the reason. That work is now its request's, as an export's is.
+A fourth review planted a panic and an abort in a watched submission with edits. They ended with the reason, after no death and 9, and a sound job then converged. What it found next is on [H2](H2-a-panic-crashed-every-worker.md)'s page.

@@ -18,3 +18,4 @@ A second review read that change, and gave a live cluster's lock, and then its p
 A third review planted `connection.json` in a `FREEWHEEL_HOME`, and `load` sent its model to the planter's cluster. That file must now be the user's or root's, so root names another user's cluster with `--api` and `--credentials`.
 Under a umask of 0, `nobody` could read nothing in a cluster's folder, and etcd's ports gave nothing without a certificate. Whoever owns a folder above the cluster's can still rename it, by reading.
 A fourth review found that this shut out root in a user's own home, as under `sudo -E`. The address is now also followed, though not written, if it is the file of whoever owns `HOME`.
+A fifth review tried that with a `HOME` that was root's, missing or empty, and with a link from the home's owner to a third user's file. Each was refused.

@@ -127,6 +127,7 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
         let (model, ()) = tokio::try_join!(gateway.model_to_submit_on(&submission.model), is_not_late)?;
         return client.submit_edited(&Model::from(&*model), submission).await;
     }
+    let has_uploads = submission.rhs.is_some() || submission.x0.is_some();
     // Usually the name still means what it did, and the only trips between sites are the commit's own.
     if let Some(Ok(spec)) = gateway.models.get(&submission.model).map(|model| spec(submission.clone(), &model)) {
         match gateway.handle.request(Request::Submit(spec), PATIENCE).await {
@@ -137,6 +138,8 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
             ) => {
                 return Err(refusal.into());
             }
+            // What was uploaded has gone with the draft, and asking again would be told only that.
+            Err(refusal @ (Refusal::Defect(_) | Refusal::TooLarge(_))) if has_uploads => return Err(refusal.into()),
             _ => {}
         }
     }

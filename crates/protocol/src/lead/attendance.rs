@@ -37,6 +37,11 @@ impl Attendance {
         self.has_a_larger_site && self.has_one_machine()
     }
 
+    /// Whether a backup that is made now would let a lone machine start the cluster.
+    pub fn knows_of_no_larger_site(&self) -> bool {
+        self.roster.is_some() && !self.has_a_larger_site
+    }
+
     fn has_one_machine(&self) -> bool {
         self.roster.as_ref().is_some_and(|roster| BTreeSet::from_iter(roster.values()).len() == 1)
     }

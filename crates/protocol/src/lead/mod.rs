@@ -103,6 +103,8 @@ pub(crate) struct Lead {
     room: SiteRoom,
     attendance: Attendance,
     clearance: Clearance,
+    /// A bystander's disks are passed over only once they have so many confirmations, which take in a larger site's joining.
+    least_to_stand_by: u64,
     losses: Losses,
     curator: Curator,
     /// When it first saw the horizon that its receipts answer, and whether one is withheld until a holder has answered.
@@ -153,6 +155,7 @@ impl Lead {
             room: SiteRoom::default(),
             attendance: Attendance::default(),
             clearance: Clearance::Nothing,
+            least_to_stand_by: 0,
             losses: Losses::default(),
             curator: Curator::default(),
             roll_called_at: now,

@@ -25,8 +25,11 @@ const SLOW_DISK_S: f64 = 1.0;
 const SPARED_WORKERS: usize = 1;
 
 impl Lead {
-    pub(super) fn report_witnesses(&self, coordinator: WorkerId, is_only_site: bool, post: &mut Post) {
+    pub(super) fn report_witnesses(&mut self, coordinator: WorkerId, is_only_site: bool, post: &mut Post) {
         let Some(heard) = self.witnesses(post).map(|it| it.heard).max() else { return };
+        if self.attendance.knows_of_no_larger_site() {
+            self.least_to_stand_by = heard + 1;
+        }
         let vouches = heard > 0 || (self.clearance > Clearance::Nothing && !self.attendance.is_a_bystander());
         let synced = if self.mustering.is_empty() { self.synced_enough(heard, is_only_site, post) } else { 0 };
         post.tell(coordinator, Notice::SiteWitnessed(SiteWitnessed { synced, heard, vouches }));
@@ -90,7 +93,8 @@ impl Lead {
         counts.sort_by_key(|&count| Reverse(count));
         if self.attendance.is_a_bystander() {
             // Even a sick disk will do once it has caught up, since there may be no other in reach.
-            let on_sick_disks = if counts[0] < heard { SiteWitnessed::PASSED_OVER } else { counts[0] };
+            let is_passed_over = (self.least_to_stand_by..heard).contains(&counts[0]);
+            let on_sick_disks = if is_passed_over { SiteWitnessed::PASSED_OVER } else { counts[0] };
             return if on_well_disks < u64::MAX { on_well_disks } else { on_sick_disks };
         }
         let enrolled = self.attendance.roster().map_or(0, |roster| BTreeSet::from_iter(roster.values()).len());
