@@ -248,7 +248,8 @@ def test_a_stray_file_in_a_sealed_store_stops_no_night_and_no_repeat(cluster, mo
     Path(days, "recharge/.DS_Store").write_bytes(b"this one was sealed with the rest")
     cluster.run("seal", days).json()
     shutil.copytree(days, cluster.copies(1) / "stray-days.zarr")
-    Path(days, "k/.DS_Store").write_bytes(b"junk")
+    for stray in ("k/.DS_Store", "recharge/Thumbs.db"):
+        Path(days, stray).write_bytes(b"junk")
     for store in (paved.store, paved.night, days):
         Path(store, "recharge/.DS_Store").write_bytes(b"junk")
     assert paved.refusals() == ["", ""]

@@ -247,5 +247,5 @@ def test_a_small_island_that_rain_lifts_to_its_drains_is_soon_certified(tmp_path
     model = still(active).assign(top=60.0, convertible=True, k=(CELL, k), recharge=1e-5)
     model = model.assign(drain_elevation=("layer", [40.0, np.nan]), drain_conductance=5.0)
     store = write(model, tmp_path / "m.zarr", encoding={"k": {}})
-    heads = freewheel.solve(store, blocks=4, time_limit_s=60).x.reshape(100, 100, 2)
+    heads = freewheel.solve(store, blocks=4, time_limit_s=40).x.reshape(100, 100, 2)
     assert heads[-5:, -5:] == pytest.approx(40 + 1e-5 * 80 * 50 / 5, abs=1e-3)
