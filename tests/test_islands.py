@@ -11,6 +11,7 @@ from scipy import ndimage
 import freewheel
 from freewheel import layered, series
 from open_bugs import Breach, promised
+from support import freewheel as command
 from test_zarr import CELL, write
 
 
@@ -240,12 +241,25 @@ def test_it_lets_an_island_that_a_later_night_overdraws_run_dry_and_holds_the_ot
         assert west == pytest.approx(20, abs=0.05) and east[9, 7, 1] == pytest.approx(level, abs=0.5)
 
 
-def test_a_small_island_that_rain_lifts_to_its_drains_is_soon_certified(tmp_path):
+def rained_on(folder, wall, recharge, conductance, seed):
+    """A water table with a drain in every top cell, and a corner that is cut off so many cells from the edges."""
     active = np.ones((2, 100, 100), bool)
-    active[:, -6, -6:] = active[:, -6:, -6] = False
-    k = np.random.default_rng(0).lognormal(1, 1, active.shape)
-    model = still(active).assign(top=60.0, convertible=True, k=(CELL, k), recharge=1e-5)
-    model = model.assign(drain_elevation=("layer", [40.0, np.nan]), drain_conductance=5.0)
-    store = write(model, tmp_path / "m.zarr", encoding={"k": {}})
+    active[:, -wall, -wall:] = active[:, -wall:, -wall] = False
+    k = np.random.default_rng(seed).lognormal(1, 1, active.shape)
+    model = still(active).assign(top=60.0, convertible=True, k=(CELL, k), recharge=recharge)
+    model = model.assign(drain_elevation=("layer", [40.0, np.nan]), drain_conductance=conductance)
+    return write(model, folder / "m.zarr", encoding={"k": {}})
+
+
+def test_a_small_island_that_rain_lifts_to_its_drains_is_soon_certified(tmp_path):
+    store = rained_on(tmp_path, wall=6, recharge=1e-5, conductance=5.0, seed=0)
     heads = freewheel.solve(store, blocks=4, time_limit_s=40).x.reshape(100, 100, 2)
     assert heads[-5:, -5:] == pytest.approx(40 + 1e-5 * 80 * 50 / 5, abs=1e-3)
+
+
+@pytest.mark.xfail(raises=Breach, strict=False, reason="N63: now and then no cycle is seen, and the job is slow")
+def test_so_is_a_larger_one_with_strong_drains_that_is_closely_watched(tmp_path):
+    store = rained_on(tmp_path, wall=25, recharge=1e-4, conductance=50.0, seed=2)
+    outcome = command("solve", store, "--blocks", 2, "--status-share", 0.5, "--time-limit", 15, "--json")
+    with promised():
+        outcome.json()

@@ -48,3 +48,5 @@ A fifth attacked the search for holes, at two sites and three, with sealed model
 The test of that failed before. The other refusals were those under Cost. A stray file that had been sealed, and had changed since, still stopped a repeated simulation, which `9350df9` allowed. It is now passed over too.
 The changed tests are stricter than the old ones. But their eight blocks were shared by measured speeds, which by reading could leave no chunk away from the site. They now have two, one for each site.
 One then failed in its set-up, in one run of three on a busy machine: its model was loaded just as a site's lead changed, and got no blocks there. The set-up now sees to it that both sites have some.
+A sixth review read those changes. Every assertion is kept, and a load that is refused still fails its test; only a model that one site holds whole is loaded again. With two blocks, though, no site shares a model among its workers.
+The test of stray files had lost its case of an unsealed one among a simulation's steps. That is back, and passes.
