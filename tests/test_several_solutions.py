@@ -162,6 +162,23 @@ def test_cells_side_by_side_over_a_field_of_wells_are_not_left_dry(tmp_path):
     assert abs(found - wet).max() < 1e-2
 
 
+@pytest.mark.parametrize(("layers", "depth", "strength"), [(1, 5, 1.15), (2, 40, 1.045)])
+def test_nor_are_cells_that_deep_drains_leave_wet(tmp_path, layers, depth, strength):
+    valley = Valley(1, demand=1)
+    model = valley.in_two_layers(is_confined=True) if layers == 2 else valley.dataset()
+    elevation, conductance = np.full(model["k"].shape, np.nan), np.zeros(model["k"].shape)
+    rows, columns = (np.minimum(it, SIDE - 2) for it in valley.wells)
+    for cells in (rows, columns), (rows, columns + 1):
+        elevation[*cells, 0] = valley.bottom[cells] - depth
+        conductance[*cells, 0] = strength * valley.rates / 2 / (depth + 5)
+    model = model.drop_vars(["well_layer", "well_y", "well_x", "well_rate"])
+    model = model.assign(drain_elevation=(model["k"].dims, elevation), drain_conductance=(model["k"].dims, conductance))
+    model.to_zarr(store := tmp_path / "valley.zarr", consolidated=False)
+    wet, found = (solve(store, "--method", it, "--blocks", 1)[1] for it in ("grid-tiers", "nonlinear-tiers"))
+    assert (wet[::layers] - valley.bottom.ravel()).min() > 1
+    assert abs(found - wet).max() < 1e-2
+
+
 def never_stands_still(store, blocks):
     job, _ = solve(store, "--method", "nonlinear-tiers", "--blocks", blocks, "--workers", 2, "--time-limit", 40)
     return not any("stood still" in event["text"] for event in job["events"])
@@ -226,9 +243,23 @@ def test_cells_that_are_dry_at_the_provinces_coast_do_not_start_its_night_again(
     assert job["method"] == "nonlinear-tiers", job["events"]
 
 
-@pytest.mark.xfail(raises=Breach, reason="N60: a pit that must be dry looks like one that could be wet")
-def test_nor_does_a_cell_that_one_of_its_wells_must_dry(tmp_path):
-    job, _ = solve(coast(tmp_path / "coast.zarr", 1248, 17, range(48), range(8435, 8483)), "--blocks", 1)
+@pytest.mark.parametrize(
+    "place",
+    [
+        pytest.param((1248, 17, range(48), range(8435, 8483)), id="a wide pit"),
+        pytest.param((773, 23, range(14543, 14591), range(48)), id="one cell"),
+    ],
+)
+def test_nor_does_a_cell_that_one_of_its_wells_must_dry(tmp_path, place):
+    store = coast(tmp_path / "coast.zarr", *place)
+    (job, found), (_, from_above) = (solve(store, "--blocks", 1, *it) for it in ([], ["--method", "grid-tiers"]))
+    assert job["method"] == "nonlinear-tiers", job["events"]
+    assert np.nanmax(abs(found - from_above)) < 1e-2
+
+
+@pytest.mark.xfail(raises=Breach, reason="N60: a block cannot look into a pit that lies across its border")
+def test_nor_does_one_that_is_near_another_block(tmp_path):
+    job, _ = solve(coast(tmp_path / "coast.zarr", 1248, 17, range(48), range(8435, 8483)), "--blocks", 9)
     with promised():
         assert job["method"] == "nonlinear-tiers", job["events"]
 

@@ -29,6 +29,7 @@
 mod amplification;
 mod checksum;
 mod dominance;
+mod dry_rows;
 mod enclosure;
 mod flows;
 mod frozen;

@@ -2,15 +2,18 @@
 
 use freewheel_model::{
     Equation, Patch,
-    kind::{self, Kind, Rounded},
+    kind::{self, HigherRoot, Kind, Rounded},
 };
 
-use crate::sums::{Row, Sums};
+use crate::{
+    dry_rows::Presumed,
+    sums::{Row, Sums},
+};
 
 pub(crate) struct Rows<'a> {
-    patch: &'a Patch,
+    pub patch: &'a Patch,
     ids: &'a [u64],
-    rhs: &'a [f64],
+    pub rhs: &'a [f64],
     /// `x` at the block's own points, and at those next to them.
     own: &'a [f64],
     outside: &'a [f64],
@@ -32,13 +35,19 @@ impl<'a> Rows<'a> {
                 sums.include(self.linear(row, cursor.row(row)));
             }
         } else {
-            let mut equations = self.patch.equations();
+            let (mut equations, mut presumed) = (self.patch.equations(), Presumed::default());
             for row in rows {
                 let equation @ Equation { nonlinear, .. } = equations.at(row);
                 sums.include(self.any(row, equation, &mut near));
-                let higher = nonlinear.map(|(kind, it)| kind.higher_root(it, self.rhs[row], &mut near));
-                sums.higher_root = sums.higher_root.join(higher.unwrap_or_default());
+                let Some((kind, it)) = nonlinear else { continue };
+                let mut higher = kind.higher_root(it, self.rhs[row], &mut near);
+                if higher != HigherRoot::Absent {
+                    near[it.own] = self.own[row];
+                    higher = presumed.note(row as u32, higher, kind.presumption(it, self.rhs[row], &mut near));
+                }
+                sums.higher_root = sums.higher_root.join(higher);
             }
+            sums.higher_root = presumed.judge(self, sums.higher_root);
         }
         sums
     }
@@ -64,7 +73,7 @@ impl<'a> Rows<'a> {
     }
 
     #[inline(always)]
-    fn x(&self, point: u32) -> f64 {
+    pub fn x(&self, point: u32) -> f64 {
         self.own.get(point as usize).copied().unwrap_or_else(|| self.outside[point as usize - self.own.len()])
     }
 

@@ -60,6 +60,16 @@ impl HigherRoot {
     }
 }
 
+/// Where one row does not show whether it has a higher root.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Presumption {
+    /// It is in a pit, which is taken to fill. If that is seen to dry again, the row says only this.
+    Fills { or_else: HigherRoot },
+    /// It is at the edge of the water, and is taken to stay dry, unless it is seen to fill at no other row's expense.
+    /// At a coast a few dry rows among many always can, and accurate steps would dry others instead. So there, all must fill.
+    StaysDry { is_at_a_coast: bool },
+}
+
 /// A kind of nonlinear equation `fᵢ(x) = bᵢ`.
 ///
 /// A certificate relies on [`value`](Kind::value), and an error bound on [`margin`](Kind::margin) or
@@ -168,6 +178,11 @@ pub trait Kind: Sync {
             Some(_) if self.under_higher_root(row, rhs, x).is_some() => HigherRoot::Likely,
             Some(_) => HigherRoot::Possible,
         }
+    }
+
+    /// Whether [what the row says](Kind::higher_root) is only a presumption, which solving the rows around it may overturn.
+    fn presumption(&self, _row: Row, _rhs: f64, _x: &mut [f64]) -> Option<Presumption> {
+        None
     }
 
     /// A value of the own unknown that suits the others better, and the residual that it met. `room` is as long as `x`.

@@ -17,7 +17,7 @@ use std::ops::Range;
 pub use fall::{Fall, Upper};
 pub use term::{Beyond, Extent, Term};
 
-use super::{Batch, HigherRoot, Kind, Lanes, Rounded, Row, rounded::Summing};
+use super::{Batch, HigherRoot, Kind, Lanes, Presumption, Rounded, Row, rounded::Summing};
 
 pub struct Groundwater;
 
@@ -359,6 +359,10 @@ impl Kind for Groundwater {
 
     fn higher_root(&self, row: Row, rhs: f64, x: &mut [f64]) -> HigherRoot {
         wetting::higher_root(row, rhs, x)
+    }
+
+    fn presumption(&self, row: Row, rhs: f64, x: &mut [f64]) -> Option<Presumption> {
+        wetting::presumption(row, rhs, x)
     }
 
     fn restrain(&self, row: Row, from: f64, to: f64) -> f64 {

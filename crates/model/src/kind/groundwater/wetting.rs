@@ -4,7 +4,7 @@
 //! mistake draws no water from its neighbours, however high they stand, and is in balance. MODFLOW avoids that by coming down
 //! from above in accurate steps. A method that takes rough steps must instead ask each dry cell whether it could be wet.
 
-use super::{Beyond, Groundwater, HigherRoot, Kind, NEARLY_DRY, Row, Term, own_extent};
+use super::{Beyond, Groundwater, HigherRoot, Kind, NEARLY_DRY, Presumption, Row, Term, own_extent};
 
 /// The inflow from a neighbour, `2 t T (T − t) / (t + T)`, is greatest at this ratio of the wet thicknesses `t` and `T`.
 const GREATEST_INFLOW: f64 = std::f64::consts::SQRT_2 - 1.0;
@@ -13,6 +13,8 @@ const GREATEST_INFLOW: f64 = std::f64::consts::SQRT_2 - 1.0;
 const STEEP_PIT: f64 = 0.15;
 /// Where a water table runs out on a slope, the water beside a dry cell is shallower than this part of that cell's thickness.
 const SHALLOW: f64 = 0.05;
+/// A grid's cell has so many neighbours in its layer, unless it is on the model's outline.
+const SIDES: usize = 4;
 
 /// For a dry cell under the standard formulation, about the head at which it would gain most from its neighbours.
 pub(super) fn trial_head(row: Row, x: &[f64]) -> Option<f64> {
@@ -46,12 +48,15 @@ fn has_an_outlet(row: Row, x: &[f64]) -> bool {
 
 /// The same where the pit is several cells wide, so that its lowest cell has dry ones beside it. The sea makes no pit of a coast's cell.
 fn is_at_the_bottom_of_a_pit(row: Row, x: &[f64]) -> bool {
+    is_under_steep_sides(row, x) && !has_an_outlet(row, x)
+}
+
+fn is_under_steep_sides(row: Row, x: &[f64]) -> bool {
     let (head, rises) = (x[row.own], || heads_beside(row, x).map(|beside| beside - x[row.own]));
     own_extent(row).is_some_and(|own| {
         head < own.bottom - NEARLY_DRY * own.thickness
             && rises().all(|rise| rise >= 0.0)
             && rises().any(|rise| rise > STEEP_PIT * own.thickness)
-            && !has_an_outlet(row, x)
     })
 }
 
@@ -86,5 +91,25 @@ pub(super) fn higher_root(row: Row, rhs: f64, x: &mut [f64]) -> HigherRoot {
         HigherRoot::Possible.join(pit)
     } else {
         HigherRoot::Absent
+    }
+}
+
+/// Time steps, failed wells and cells that could rise alone inland are judged by [`higher_root`] alone.
+pub(super) fn presumption(row: Row, rhs: f64, x: &mut [f64]) -> Option<Presumption> {
+    let has_water_beside = trial_head(row, x)? > x[row.own];
+    let is_another_case =
+        |term| matches!(term, Term::Store { .. }) || matches!(term, Term::Well { rate } if rate > 0.0);
+    (!Term::all(row).any(is_another_case)).then_some(())?;
+    let (is_surrounded, is_drained) = (is_in_a_pit(row, x), has_an_outlet(row, x));
+    let is_at_an_edge = !is_surrounded && (is_drained || is_where_the_water_runs_out(row, x));
+    let (is_sunk, is_at_a_bottom) = (is_surrounded || is_under_steep_sides(row, x), is_at_the_bottom_of_a_pit(row, x));
+    let stays_dry = Presumption::StaysDry { is_at_a_coast: heads_beside(row, x).count() < SIDES };
+    if Groundwater.under_higher_root(row, rhs, x).is_some() {
+        (is_at_an_edge && !is_at_a_bottom).then_some(stays_dry)
+    } else if is_drained {
+        (is_sunk && has_water_beside).then_some(stays_dry)
+    } else {
+        let or_else = if has_water_beside { HigherRoot::Possible } else { HigherRoot::Absent };
+        is_sunk.then_some(Presumption::Fills { or_else })
     }
 }

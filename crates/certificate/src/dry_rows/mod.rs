@@ -1,0 +1,55 @@
+//! Telling rows that must be dry from those that an iteration has dried, where no single row shows which they are.
+//!
+//! A doubt sends the whole job to Newton's steps from above. So the block first takes those steps itself, on the rows around.
+//! The sink under a pit takes as much whether that is wet or dry, so the values farther off hardly depend on it, and are held.
+//! This decides only whether to seek another solution, and never what the residual is.
+
+mod around;
+mod system;
+
+use around::{dries_again, fills_freely};
+use freewheel_model::kind::{HigherRoot, Presumption};
+
+use crate::rows::Rows;
+
+/// A block looks into so many rows of each sort at a snapshot. More pits all stay in doubt, and more edges are sampled.
+const MOST: usize = 16;
+
+/// A block's rows of which something is only [presumed](Presumption).
+#[derive(Default)]
+pub(crate) struct Presumed {
+    /// The bottom of each, and what it says unless it is seen to dry again.
+    pits: Vec<(u32, HigherRoot)>,
+    /// Each row at the edge of the water, and whether it is at a coast.
+    edges: Vec<(u32, bool)>,
+}
+
+impl Presumed {
+    /// Returns what the row says in any case.
+    pub fn note(&mut self, row: u32, says: HigherRoot, presumption: Option<Presumption>) -> HigherRoot {
+        match presumption {
+            Some(Presumption::Fills { or_else }) => {
+                self.pits.push((row, says));
+                return or_else;
+            }
+            Some(Presumption::StaysDry { is_at_a_coast }) => self.edges.push((row, is_at_a_coast)),
+            None => {}
+        }
+        says
+    }
+
+    /// What the block says, given what its rows say in any case.
+    pub fn judge(&self, rows: &Rows, mut said: HigherRoot) -> HigherRoot {
+        if said == HigherRoot::Likely {
+            return said;
+        }
+        if self.pits.len() > MOST || !self.pits.iter().all(|&(bottom, _)| dries_again(rows, bottom)) {
+            said = self.pits.iter().fold(said, |said, &(_, pit)| said.join(pit));
+        }
+        let mut edges = self.edges.iter().step_by(self.edges.len().div_ceil(MOST).max(1));
+        if said != HigherRoot::Likely && edges.any(|&(row, is_at_a_coast)| fills_freely(rows, row, is_at_a_coast)) {
+            said = HigherRoot::Likely;
+        }
+        said
+    }
+}
