@@ -162,6 +162,25 @@ def test_cells_side_by_side_over_a_field_of_wells_are_not_left_dry(tmp_path):
     assert abs(found - wet).max() < 1e-2
 
 
+@pytest.mark.parametrize(
+    ("seed", "demand"),
+    [
+        (1, 0.265),
+        pytest.param(9, 0.2926, marks=pytest.mark.xfail(reason="N36: some of the cells must be dry", strict=False)),
+    ],
+)
+def test_nor_are_they_if_their_pit_is_gentle_for_cells_so_thick(tmp_path, seed, demand):
+    valley = Valley(seed, demand)
+    rows, columns = (np.minimum(it, SIDE - 2) for it in valley.wells)
+    valley.wells = np.concatenate([rows, rows, rows + 1, rows + 1]), np.concatenate([columns, columns + 1] * 2)
+    valley.rates = np.tile(valley.rates, 4)
+    model = valley.in_two_layers(is_confined=True).assign(top=10 * TOP)
+    model["k"][..., 1] = 1.5
+    model.to_zarr(store := tmp_path / "valley.zarr", consolidated=False)
+    wet, found = (solve(store, "--method", it, "--blocks", 1)[1] for it in ("grid-tiers", "nonlinear-tiers"))
+    assert abs(found - wet).max() < 1e-2
+
+
 @pytest.mark.parametrize(("layers", "depth", "strength"), [(1, 5, 1.15), (2, 40, 1.045)])
 def test_nor_are_cells_that_deep_drains_leave_wet(tmp_path, layers, depth, strength):
     valley = Valley(1, demand=1)

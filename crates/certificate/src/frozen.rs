@@ -23,6 +23,7 @@ pub struct Equations {
     pub rhs_hash: Hash,
     pub(crate) ownership: Ownership,
     pub(crate) is_water_balance: bool,
+    pub(crate) is_from_rough_steps: bool,
     /// Present if they are [shifted](Self::shifted).
     pub(crate) fencing: Option<Fencing>,
     /// Present if they are [tailored](Self::tailored).
@@ -44,7 +45,23 @@ pub struct BadBorder(pub BlockId);
 impl Equations {
     pub fn new(territory: &Territory, patch: Arc<Patch>, patch_hash: Hash, rhs: Slab<f64>, rhs_hash: Hash) -> Self {
         let ownership = Ownership::of(&patch, territory);
-        Self { patch, patch_hash, rhs, rhs_hash, ownership, is_water_balance: false, fencing: None, tailoring: None }
+        Self {
+            patch,
+            patch_hash,
+            rhs,
+            rhs_hash,
+            ownership,
+            is_water_balance: false,
+            is_from_rough_steps: false,
+            fencing: None,
+            tailoring: None,
+        }
+    }
+
+    /// Says whether the values come from steps that may dry a row by mistake. Only then does a tally solve the rows around
+    /// doubtful ones, which takes time, and tells nothing new of accurate steps.
+    pub fn after_rough_steps(self, is_from_rough_steps: bool) -> Self {
+        Self { is_from_rough_steps, ..self }
     }
 
     /// The vector that they were shifted around, or tailored to.
@@ -120,7 +137,8 @@ impl Frozen {
         }
 
         let (outside, tailored) = (&outsides[0], tailoring.as_ref().map(|tailoring| tailoring.rhs(rhs, &outsides[1])));
-        tally.sums = Rows::new(patch, tailored.as_deref().unwrap_or(rhs), &self.values, outside).sums();
+        tally.sums = Rows::new(patch, tailored.as_deref().unwrap_or(rhs), &self.values, outside)
+            .sums(self.equations.is_from_rough_steps);
         if *is_water_balance {
             let (flows, islands) = FlowSums::of(patch, rhs, &self.values);
             (tally.flows, tally.islands) = (Some(flows), islands);

@@ -2,7 +2,7 @@
 
 use freewheel_model::{
     Equation, Patch,
-    kind::{self, HigherRoot, Kind, Rounded},
+    kind::{self, Kind, Rounded},
 };
 
 use crate::{
@@ -26,7 +26,8 @@ impl<'a> Rows<'a> {
         Self { patch, ids: &patch.ids, rhs, own, outside, underflow: underflow(own.iter().chain(outside)) }
     }
 
-    pub fn sums(&self) -> Sums {
+    /// See [`Equations::after_rough_steps`](crate::Equations::after_rough_steps).
+    pub fn sums(&self, is_from_rough_steps: bool) -> Sums {
         let (mut sums, mut near, rows) = (Sums::default(), Vec::new(), 0..self.own.len());
         // Apart, so that the loop which a linear job's end waits for calls nothing.
         if self.patch.terms.is_none() {
@@ -40,11 +41,10 @@ impl<'a> Rows<'a> {
                 let equation @ Equation { nonlinear, .. } = equations.at(row);
                 sums.include(self.any(row, equation, &mut near));
                 let Some((kind, it)) = nonlinear else { continue };
-                let mut higher = kind.higher_root(it, self.rhs[row], &mut near);
-                if higher != HigherRoot::Absent {
-                    near[it.own] = self.own[row];
-                    higher = presumed.note(row as u32, higher, kind.presumption(it, self.rhs[row], &mut near));
-                }
+                let higher = kind.higher_root(it, self.rhs[row], &mut near);
+                near[it.own] = self.own[row];
+                let presumption = is_from_rough_steps.then(|| kind.presumption(it, self.rhs[row], &mut near)).flatten();
+                let higher = presumed.note(row as u32, higher, presumption);
                 sums.higher_root = sums.higher_root.join(higher);
             }
             sums.higher_root = presumed.judge(self, sums.higher_root);

@@ -193,7 +193,8 @@ impl Beginning {
             && guess.as_ref() == past.as_ref().map(|(_, heads)| heads);
         let [mut guess, centre] = [guess, centre].map(|bytes| vector(bytes?, patch.own_rows()));
         let mut equations = Equations::new(&Territory::of(&layout, patch.block), patch, patch_hash, rhs, rhs_hash)
-            .balancing_water(layout.is_water_balance());
+            .balancing_water(layout.is_water_balance())
+            .after_rough_steps(method == Method::NonlinearTiers);
         let inputs = Inputs { rhs: rhs_hash, past: past.as_ref().map(|(hash, _)| *hash) };
         let mut step = None;
         if let Some((hash, heads)) = past {

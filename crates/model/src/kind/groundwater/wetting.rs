@@ -11,6 +11,8 @@ const GREATEST_INFLOW: f64 = std::f64::consts::SQRT_2 - 1.0;
 /// The head rises by this part of a cell's thickness to some neighbour, at the bottom of a steep pit. Where wells had dried cells that
 /// could be wet, it was 0.3 or more. A large well in poor ground makes as steep a pit of cells that must be dry.
 const STEEP_PIT: f64 = 0.15;
+/// In a thick cell that holds little water, a pit that could be wet may be gentler. Dips as gentle as this are common at a coast.
+const GENTLE_PIT: f64 = 0.01;
 /// Where a water table runs out on a slope, the water beside a dry cell is shallower than this part of that cell's thickness.
 const SHALLOW: f64 = 0.05;
 /// A grid's cell has so many neighbours in its layer, unless it is on the model's outline.
@@ -48,15 +50,15 @@ fn has_an_outlet(row: Row, x: &[f64]) -> bool {
 
 /// The same where the pit is several cells wide, so that its lowest cell has dry ones beside it. The sea makes no pit of a coast's cell.
 fn is_at_the_bottom_of_a_pit(row: Row, x: &[f64]) -> bool {
-    is_under_steep_sides(row, x) && !has_an_outlet(row, x)
+    is_under_its_sides(row, x, STEEP_PIT) && !has_an_outlet(row, x)
 }
 
-fn is_under_steep_sides(row: Row, x: &[f64]) -> bool {
+fn is_under_its_sides(row: Row, x: &[f64], steepness: f64) -> bool {
     let (head, rises) = (x[row.own], || heads_beside(row, x).map(|beside| beside - x[row.own]));
     own_extent(row).is_some_and(|own| {
         head < own.bottom - NEARLY_DRY * own.thickness
             && rises().all(|rise| rise >= 0.0)
-            && rises().any(|rise| rise > STEEP_PIT * own.thickness)
+            && rises().any(|rise| rise > steepness * own.thickness)
     })
 }
 
@@ -102,14 +104,18 @@ pub(super) fn presumption(row: Row, rhs: f64, x: &mut [f64]) -> Option<Presumpti
     (!Term::all(row).any(is_another_case)).then_some(())?;
     let (is_surrounded, is_drained) = (is_in_a_pit(row, x), has_an_outlet(row, x));
     let is_at_an_edge = !is_surrounded && (is_drained || is_where_the_water_runs_out(row, x));
-    let (is_sunk, is_at_a_bottom) = (is_surrounded || is_under_steep_sides(row, x), is_at_the_bottom_of_a_pit(row, x));
+    let (is_sunk, is_at_a_bottom) =
+        (is_surrounded || is_under_its_sides(row, x, STEEP_PIT), is_at_the_bottom_of_a_pit(row, x));
+    let is_in_a_dip = is_under_its_sides(row, x, GENTLE_PIT);
     let stays_dry = Presumption::StaysDry { is_at_a_coast: heads_beside(row, x).count() < SIDES };
+    // This moves the cell's own head, so it comes last.
     if Groundwater.under_higher_root(row, rhs, x).is_some() {
         (is_at_an_edge && !is_at_a_bottom).then_some(stays_dry)
+    } else if is_sunk && !is_drained {
+        Some(Presumption::Fills { or_else: if has_water_beside { HigherRoot::Possible } else { HigherRoot::Absent } })
     } else if is_drained {
         (is_sunk && has_water_beside).then_some(stays_dry)
     } else {
-        let or_else = if has_water_beside { HigherRoot::Possible } else { HigherRoot::Absent };
-        is_sunk.then_some(Presumption::Fills { or_else })
+        is_in_a_dip.then_some(stays_dry)
     }
 }
