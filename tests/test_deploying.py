@@ -8,6 +8,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import tempfile
 
 import numpy as np
 import pytest
@@ -64,7 +65,14 @@ NODES = {f"node{number}": f"127.78.0.{number}" for number in (1, 2, 3)}
 
 
 @pytest.fixture
-def slurm(tmp_path):
+def spool():
+    """Slurm puts sockets there, whose paths must be short."""
+    with tempfile.TemporaryDirectory(dir="/tmp") as folder:
+        yield folder
+
+
+@pytest.fixture
+def slurm(tmp_path, spool):
     """A private Slurm with three nodes of two processors, all on this computer. Gives the environment that finds it."""
     if os.geteuid() != 0 or not all(map(shutil.which, ["slurmctld", "slurmd", "sbatch"])):
         pytest.skip("this needs root and Debian's slurm-wlm (`.ci/install slurm`), so the Slurm script was not run")
@@ -80,7 +88,7 @@ def slurm(tmp_path):
         ProctrackType=proctrack/linuxproc
         SlurmdParameters=config_overrides
         StateSaveLocation={tmp_path}/state
-        SlurmdSpoolDir={tmp_path}/spool-%n
+        SlurmdSpoolDir={spool}/%n
         SlurmctldPidFile={tmp_path}/controller.pid
         SlurmdPidFile={tmp_path}/%n.pid
         KillWait=2

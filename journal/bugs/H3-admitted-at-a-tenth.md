@@ -12,7 +12,8 @@ Tests: `tests/test_memory_limits.py::test_a_job_that_takes_ten_times_its_estimat
 When memory that workers share runs short, those do so that are far over their estimates. That was tested with a stand-in for the kernel's figures; no real control group was used.
 The job is set up anew with less on that worker. If its site cannot hold it alone, with nobody down, it ends with that reason. The estimates of fill and of convertible layers are as they were.
 The tests fail without the fix. In the review's reproduction the job now ends with no kill.
-A first try kept only a tenth of a small limit in reserve, and workers of 35 MB passed that limit between two looks. The reserve is now 8 MB there. It is a margin and no proof: one array that is larger than the reserve can still pass a limit.
+A first try kept only a tenth of a small limit in reserve, and workers of 35 MB passed that limit between two looks. The reserve is now 8 MB there.
+That was too little for workers of 80 MB: the first test failed once in a full run under load, and in 1 of 12 more a worker reached 81 MB unseen. A fifth of the limit is now kept, up to 16 MB, so work that came that near a small limit is dropped. It is a margin and no proof: one array that is larger than the reserve can still pass a limit.
 A limit that nobody has told the worker of can still be learnt only from kills, and for a very low one see [N31](N31-untold-limit-too-low-to-store-data.md).
 
 **Cost.** A job that passed a `--memory-mb` which nothing enforced now ends. Other jobs on a worker that sheds go back to their checkpoints. A job is not stepped down for memory, though its message names `plain`.

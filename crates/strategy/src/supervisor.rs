@@ -17,6 +17,8 @@ pub(crate) const RUINOUS_GROWTH: f64 = 1e4;
 const JITTER: f64 = 100.0;
 /// A sum of residuals that is under this part of their norm may fall by chance.
 const TELLING_SUM: f64 = 0.1;
+/// Any less, and a method that would take hours is kept on for its sum alone.
+const SUM_MUST_FALL: f64 = 0.9;
 const ROUNDS_TO_STAY_ROUGH: u64 = 6;
 const ROUNDS_TO_DIVERGE: u64 = 8;
 /// Rounding that is this part of `‖b‖` comes from a vector that has run away, not from a tolerance that is too tight.
@@ -235,6 +237,9 @@ impl Supervisor {
         // times the next's. In a balance of flows those residuals cancel, and the sum goes on falling as the values do.
         let has_norm_fallen = norm < self.patience().factor * anchor.norm;
         let has_sum_fallen = (TELLING_SUM * norm..self.patience().factor * self.imbalance).contains(&imbalance);
+        let has_norm_fallen = norm < self.patience.factor * anchor.norm;
+        let has_sum_fallen =
+            (TELLING_SUM * norm..self.patience.factor.min(SUM_MUST_FALL) * self.imbalance).contains(&imbalance);
         if has_norm_fallen || has_sum_fallen {
             self.anchor = Some(Anchor { norm: if has_norm_fallen { norm } else { anchor.norm }, rounds });
             self.imbalance = imbalance;

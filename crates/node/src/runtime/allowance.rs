@@ -76,9 +76,9 @@ pub fn plan_for(load_bytes: u64) {
     PLANNED_BYTES.store(((LEEWAY * load_bytes as f64) as u64).saturating_add(UNPLANNED_BYTES), Relaxed);
 }
 
-/// For what is taken between two looks, which comes to a few megabytes even with small blocks.
+/// For what is taken between two looks, which has come to nine megabytes even with small blocks.
 fn reserve(limit: u64) -> u64 {
-    (limit / 20).max((limit / 10).min(32 << 20)).max((limit / 4).min(8 << 20))
+    (limit / 20).max((limit / 10).min(32 << 20)).max((limit / 5).min(16 << 20)).max((limit / 4).min(8 << 20))
 }
 
 impl Allowance {

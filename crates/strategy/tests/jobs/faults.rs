@@ -151,7 +151,7 @@ fn trouble_that_a_fault_made_does_not_shorten_the_patience() {
 /// What Gauss-Seidel shows on starved processors: an early snapshot is lucky, and the later ones are ten times as uneven.
 #[test]
 fn a_residual_that_is_only_ragged_at_the_borders_has_not_stalled() {
-    for (gain, is_given_up) in [(0.998, false), (1.0, true)] {
+    for (gain, is_given_up) in [(0.998, false), (0.9995, true), (1.0, true)] {
         let tolerance = Tolerance::of(Some(1e-8), None, None, None, None);
         let mut job = Job::resumed("basin:side=100", tolerance, Some(Method::GaussSeidel), Findings::default());
         let gave_up = (0..600).any(|snapshot| {
