@@ -43,7 +43,7 @@ class LocalCluster:
         except urllib.error.HTTPError as refusal:
             return refusal.code, refusal.read()
 
-    def insist(self, method, path, body=None, **options):
+    def persist(self, method, path, body=None, **options):
         """Repeats the call while it is unavailable, as the API tells its users to."""
         for attempt in range(20):
             status, answer = self.call(method, path, body, **options)
@@ -55,7 +55,7 @@ class LocalCluster:
         return status, answer
 
     def ask(self, method, path, body=None, **options):
-        status, answer = self.insist(method, path, body, **options)
+        status, answer = self.persist(method, path, body, **options)
         assert status == 200, answer
         return json.loads(answer)
 

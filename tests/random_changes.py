@@ -122,7 +122,7 @@ class Sequence:
     def submit(self):
         asked, head, excuses = self.member(self.dice.choice(["night", "field", "factor", "edits"]))
         submission = {"model": self.names["valley"], "key": str(uuid.uuid4()), **asked}
-        status, answer = self.cluster.insist("POST", "/v1/jobs", submission)
+        status, answer = self.cluster.persist("POST", "/v1/jobs", submission)
         line = json.loads(answer)
         line = self.cluster.run("watch", line["id"]).json() if status == 200 else line
         self.judge(line, head_of(self.cluster, line) if status == 200 else None, head, excuses)

@@ -62,7 +62,7 @@ def true_head(model, factor=1.0, added=0.0):
 
 
 def head_of(cluster, job):
-    return np.frombuffer(cluster.insist("POST", f"/v1/jobs/{job['id']}/values", [WELL])[1]).item()
+    return np.frombuffer(cluster.persist("POST", f"/v1/jobs/{job['id']}/values", [WELL])[1]).item()
 
 
 def scenarios(cluster, model, members, *options):
