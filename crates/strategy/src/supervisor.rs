@@ -235,11 +235,9 @@ impl Supervisor {
             self.grown_at.map(|at| if norm > residual.rhs_norm { passed } else { rounds.saturating_sub(at) });
         // Where blocks sweep at unequal rates their values do not meet at the borders, so one snapshot's norm may be ten
         // times the next's. In a balance of flows those residuals cancel, and the sum goes on falling as the values do.
-        let has_norm_fallen = norm < self.patience().factor * anchor.norm;
-        let has_sum_fallen = (TELLING_SUM * norm..self.patience().factor * self.imbalance).contains(&imbalance);
-        let has_norm_fallen = norm < self.patience.factor * anchor.norm;
-        let has_sum_fallen =
-            (TELLING_SUM * norm..self.patience.factor.min(SUM_MUST_FALL) * self.imbalance).contains(&imbalance);
+        let factor = self.patience().factor;
+        let has_norm_fallen = norm < factor * anchor.norm;
+        let has_sum_fallen = (TELLING_SUM * norm..factor.min(SUM_MUST_FALL) * self.imbalance).contains(&imbalance);
         if has_norm_fallen || has_sum_fallen {
             self.anchor = Some(Anchor { norm: if has_norm_fallen { norm } else { anchor.norm }, rounds });
             self.imbalance = imbalance;
