@@ -80,6 +80,13 @@ impl Cast {
         self.placement.units.iter().filter_map(|(&unit, place)| Some((self.host_of(unit)?, place.bytes)))
     }
 
+    /// The home of each unit that is about to start there, and the memory that it will take.
+    pub fn arrivals(&self) -> impl Iterator<Item = (WorkerId, u64)> {
+        let waiting =
+            self.placement.units.iter().filter(|(unit, place)| !place.is_cramped && self.host_of(**unit).is_none());
+        waiting.filter_map(|(_, place)| Some((place.home?, place.bytes)))
+    }
+
     pub fn assign(&mut self, unit: UnitId, host: WorkerId, late: bool) {
         self.tenures += 1;
         let (tenure, run) = (Tenure { term: self.term, count: self.tenures }, self.work.run.run);

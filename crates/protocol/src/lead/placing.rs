@@ -28,6 +28,7 @@ impl Lead {
             let run = orders.tracks.get(track).map(|order| order.work.run);
             run.is_some_and(|run| run.setup == cast.work.run.setup && orders.models.contains_key(&run.model))
         });
+        let mut placed = Vec::new();
         for (&model, order) in &orders.models {
             let Some(layout) = post.library.layouts.get(&model) else { continue };
             let mut works = Vec::from_iter(orders.works().filter(|it| it.run.model == model && !it.run.is_vacant));
@@ -47,7 +48,7 @@ impl Lead {
 
             let (candidates, holders) = (candidates(&self.members, post.me()), holders(&self.census, order.rows));
             let first = works.first().map(|work| work.run.track);
-            let rooms = self.memory_left_for(orders, first);
+            let rooms = self.memory_left_for(orders, first, &placed);
             let placement = self.placements.get_mut(&model).expect("it has just been placed");
             placement.settle(&candidates, holders);
             let is_wanted =
@@ -66,7 +67,7 @@ impl Lead {
                     own.follow(&self.placements[&model]);
                     own.settle(&candidates, holders);
                     if own.respect_memory(
-                        self.memory_left_for(orders, Some(track)),
+                        self.memory_left_for(orders, Some(track), &placed),
                         &candidates,
                         |unit| cast.host_of(unit),
                         holders,
@@ -75,6 +76,7 @@ impl Lead {
                     }
                 }
                 self.casts.get_mut(&track).expect("it has just been cast").placement = own;
+                placed.push(track);
             }
         }
     }
@@ -97,9 +99,14 @@ impl Lead {
     }
 
     /// A model with no track has only its data placed, and is taken to have the workers to itself.
-    fn memory_left_for(&self, orders: &Orders, track: Option<TrackId>) -> FreeMemory {
+    ///
+    /// The tracks that have been `placed` in this plan have no hosts yet for their new units, whose room is taken all the same.
+    fn memory_left_for(&self, orders: &Orders, track: Option<TrackId>, placed: &[TrackId]) -> FreeMemory {
         let mix = orders.workloads().filter(|_| track.is_some()).collect();
-        self.free_memory(&mix, |other| track.is_some_and(|track| track != other))
+        let mut free = self.free_memory(&mix, |other| track.is_some_and(|track| track != other));
+        let arrivals = placed.iter().filter(|_| track.is_some()).flat_map(|other| self.casts[other].arrivals());
+        arrivals.for_each(|(home, bytes)| free.charge(home, bytes));
+        free
     }
 }
 

@@ -101,6 +101,12 @@ impl World {
         self.wake(node, delay);
     }
 
+    /// What its lead expects its work to take.
+    #[cfg(test)]
+    pub fn load_bytes(&self, node: Node) -> u64 {
+        self[node].process.as_ref().map_or(0, |process| process.worker.load_bytes())
+    }
+
     pub fn crash(&mut self, node: Node, death: Death) {
         let slot = &mut self.slots[usize::from(node.0)];
         (slot.process, slot.refuses) = (None, death == Death::Killed);

@@ -8,7 +8,7 @@ use freewheel_protocol::{
 };
 
 use super::{order, play, problem, see_certified};
-use crate::{Breach, Client, Node, Order, Simulation, audit::HOPELESS, world::Death};
+use crate::{Breach, Client, Node, Order, Simulation, Source, audit::HOPELESS, world::Death};
 
 const METHOD: Method = Method::GaussSeidel;
 
@@ -85,6 +85,39 @@ fn a_job_that_has_had_a_whole_site_killed_is_ended_although_the_kills_go_on() {
         let job = client.watch(&job).await?.unwrap_or(job);
         assert_eq!(job.state, JobState::NotCertified);
         assert!(job.message.as_ref().is_some_and(|why| why.contains("killed again and again")), "{:?}", job.message);
+        Ok(())
+    });
+}
+
+/// A worker that sheds its work drops every set-up, so they all begin again in one plan, as they do after a restart.
+#[test]
+fn set_ups_that_begin_together_do_not_each_claim_the_same_room() {
+    play(0..2, &[2], async |simulation, client, _| {
+        let (model, mut order) = load(simulation, client, "basin:side=12,seed=1").await?;
+        Rc::make_mut(&mut order).options.tolerance.relative = HOPELESS;
+        let nodes = [Node(0), Node(1)];
+        nodes.into_iter().for_each(|node| simulation.world().set_slowdown(node, 1000.0));
+        for night in 0..3 {
+            let order = Order { key: night.to_string(), rhs: Source::Night(night), ..Order::clone(&order) };
+            client.submit(model, &Rc::new(order)).await?;
+        }
+        simulation.sleep(Duration::from_secs(1)).await;
+        let loads = || nodes.map(|node| simulation.world().load_bytes(node));
+        // Each worker is left with room for the whole of one job.
+        let too_much =
+            Load { mix: [Workload { model, method: Some(METHOD) }].into(), bytes: loads().iter().sum::<u64>() / 2 };
+        let lesson = Lesson::new(too_much, Teacher::Kills, 14_000_000);
+        for node in nodes {
+            simulation.world().crash(node, Death::Killed);
+            simulation.world().start(node);
+            simulation.world().tell(node, Input::Room(Room { lessons: vec![lesson.clone()], ..Room::default() }));
+        }
+        let mut most = 0;
+        for _ in 0..500 {
+            simulation.sleep(Duration::from_millis(10)).await;
+            most = loads().into_iter().fold(most, u64::max);
+        }
+        assert!((1..=lesson.most.bytes).contains(&most), "a worker was given {most} bytes, against {lesson:?}");
         Ok(())
     });
 }
