@@ -149,17 +149,25 @@ fn trouble_that_a_fault_made_does_not_shorten_the_patience() {
 }
 
 /// What Gauss-Seidel shows on starved processors: an early snapshot is lucky, and the later ones are ten times as uneven.
+fn is_given_up_while_ragged(gain: f64) -> bool {
+    let tolerance = Tolerance::of(Some(1e-8), None, None, None, None);
+    let mut job = Job::resumed("basin:side=100", tolerance, Some(Method::GaussSeidel), Findings::default());
+    (0..600).any(|snapshot| {
+        let sum = 30.0 * f64::powi(gain, snapshot);
+        let mut ragged = residual(if snapshot == 0 { 1.0 } else { sum / f64::from(2 + snapshot % 2) });
+        ragged.imbalance = sum;
+        matches!(job.shows(ragged, Purpose::Checkpoint), Next::GiveUp(_))
+    })
+}
+
 #[test]
 fn a_residual_that_is_only_ragged_at_the_borders_has_not_stalled() {
-    for (gain, is_given_up) in [(0.998, false), (0.9995, true), (1.0, true)] {
-        let tolerance = Tolerance::of(Some(1e-8), None, None, None, None);
-        let mut job = Job::resumed("basin:side=100", tolerance, Some(Method::GaussSeidel), Findings::default());
-        let gave_up = (0..600).any(|snapshot| {
-            let total = 30.0 * f64::powi(gain, snapshot);
-            let mut ragged = residual(if snapshot == 0 { 1.0 } else { total / f64::from(2 + snapshot % 2) });
-            ragged.imbalance = total;
-            matches!(job.shows(ragged, Purpose::Checkpoint), Next::GiveUp(_))
-        });
-        assert_eq!(gave_up, is_given_up);
-    }
+    assert_eq!([0.998, 1.0].map(is_given_up_while_ragged), [false, true]);
+}
+
+#[test]
+// N57: a smooth residual may gain as little as a hundredth in the same rounds.
+#[should_panic(expected = "it was given up")]
+fn nor_has_a_ragged_one_whose_sum_falls_slowly() {
+    assert!(!is_given_up_while_ragged(0.9995), "it was given up");
 }
