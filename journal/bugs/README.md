@@ -39,4 +39,14 @@ The same on seed 27010502, after the later fixes:
 | The next night | 1.84 (1.83 to 2.03) | 1.89 (1.85 to 1.91) |
 | The load | 2.05 (2.02 to 2.25) | 2.33 (1.84 to 2.33) |
 
-The first night's median and the load's are about 15% higher, but each lies within or beside the other build's range, and three runs cannot tell that from noise. The province has not been timed yet. It will show more: [G9](G9-a-night-kept-yesterdays-dry-wells.md) nearly triples the sweeps of a warm start on its coast.
+The first night's median and the load's are about 15% higher, but each lies within or beside the other build's range, and three runs cannot tell that from noise.
+
+The province with its water table (`--model province --physics table --seed 27010503`, 24 million active cells), in the same way:
+
+| | `9350df9` | `399ba99` |
+| --- | --- | --- |
+| From submit to a certified, stored result | 7.61 (7.42 to 9.13) | 7.46 (7.44 to 7.54) |
+| The next night | 7.41 (7.34 to 9.43) | 7.95 (7.55 to 8.06) |
+| The load | 5.82 (5.37 to 6.35) | 6.48 (5.55 to 6.54) |
+
+Every night ended by `nonlinear-tiers`. One on which [N60](N60-a-pit-over-a-well-starts-the-night-again.md) strikes takes several times as long, and [G9](G9-a-night-kept-yesterdays-dry-wells.md) nearly triples the sweeps of a warm start on the coast.
