@@ -20,6 +20,8 @@ None of N36's 156 runs is drier than by Newton's steps. Lifting a pit within the
 **What is left.** A block has only the first ring of its neighbours' values, and holding those where a dry pit has drawn them down could clear a pit that would fill. So a pit within 6 links of another block still starts the job again,
 and so does a block with more than 16. The second test is expected to fail. How many of the province's nights that leaves was not measured.
 
-**Cost.** A pit took 6 to 57 ms at each snapshot of its block. That the heads 16 links away do not depend on the pit is a rule of thumb. Nothing changes on the wire or in a store.
+**Cost.** In the province a pit took 6 to 57 ms at each snapshot of its block. In deep rock it takes far more, as below. That the heads 16 links away do not depend on the pit is a rule of thumb. Nothing changes on the wire or in a store.
 
-**Attempt to break it.** Nobody else has yet tried.
+**Attempt to break it.** An independent review found no panic and no false certificate in 300 seeds of `bench/aquifers`, and no drier answer in 233 valleys at the edge of drying. The changed test is stricter.
+**But it found a cost, which is not mended.** With the valley's confined rock split into 5 to 14 layers, and wells that dry cells, a solve took 10 to 23 processor seconds, for 0.3 to 1 at `6d137ec4`. Each pit gets up to 40 steps, with no early end.
+One tally took 3 s, and such runs started again once more than they should, as after a fault. By reading, the long tally is taken for one, so such a job that also stalled might go on until its time limit. That was not seen.

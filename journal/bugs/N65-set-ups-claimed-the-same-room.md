@@ -15,4 +15,4 @@ That was so in 6 of 28 plays of a test of [H3](H3-admitted-at-a-tenth.md)'s, on 
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review only read it. Nothing is counted twice, and it saw no way for a job that fits to be refused. Units that move between hosts in the same plan are still not counted.

@@ -49,4 +49,5 @@ The province with its water table (`--model province --physics table --seed 2701
 | The next night | 7.41 (7.34 to 9.43) | 7.95 (7.55 to 8.06) |
 | The load | 5.82 (5.37 to 6.35) | 6.48 (5.55 to 6.54) |
 
+At `f718bd0b`, on seed 27010504, the three medians were 8.43, 8.27 and 6.46, against 7.94, 7.91 and 5.55. So the nights may be 5% slower, and the load 15%.
 Every night ended by `nonlinear-tiers`. One on which [N60](N60-a-pit-over-a-well-starts-the-night-again.md) strikes takes several times as long, and [G9](G9-a-night-kept-yesterdays-dry-wells.md) nearly triples the sweeps of a warm start on the coast.
