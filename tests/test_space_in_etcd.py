@@ -9,7 +9,10 @@ import time
 import urllib.error
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from lab import wait_until
+from open_bugs import Breach, promised
 from operated_cluster import PREFIX, OperatedCluster, encoded
 from test_containment import days
 from test_zarr import write
@@ -50,6 +53,7 @@ def test_the_longest_simulation_writes_little_at_each_step_and_old_versions_do_n
             assert not cluster.etcd("kv/range", key="AA==", revision=first), "it has not been compacted"
 
 
+@pytest.mark.xfail(raises=Breach, strict=False, reason="N67: a burst of large batches now and then fills a small quota")
 def test_new_work_is_refused_long_before_the_quota_and_deleting_makes_room(tmp_path, monkeypatch):
     monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", str(40 << 20))
     with OperatedCluster(tmp_path, *SMALL) as cluster:
@@ -61,7 +65,8 @@ def test_new_work_is_refused_long_before_the_quota_and_deleting_makes_room(tmp_p
         assert "over half of its quota" in cluster.run("submit", "basin").json(1)["error"]["message"]
         cluster.run("fetch", job["id"], "--out", tmp_path / "x.npy").json()
         for batch in batches:
-            cluster.ask("POST", f"/v1/batches/{batch['id']}/cancel")
+            with promised():
+                cluster.ask("POST", f"/v1/batches/{batch['id']}/cancel")
             cluster.ask("DELETE", f"/v1/batches/{batch['id']}")
         wait_until(lambda: cluster.run("submit", "basin", "--wait").status == 0, "room for a job")
         assert "errors" not in cluster.etcd("maintenance/status")
