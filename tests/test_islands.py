@@ -121,7 +121,7 @@ def test_an_island_under_a_drain_that_takes_nothing_stays_at_its_initial_head(tm
     store = write(with_drains(convertible, sill), tmp_path / "m.zarr", encoding={"k": {}})
     for guess, levels in (None, (20, 14)), (np.full(24 * 24 * 2, 16.0), (16, 16)):
         west, east, _ = islands_of(freewheel.solve(store, x0=guess, blocks=blocks).x)
-        assert west == pytest.approx(min(levels[0], sill), abs=0.5)
+        assert west == pytest.approx(min(levels[0], sill), abs=0.05)
         assert east == pytest.approx(min(levels[1], sill), abs=0.5)
 
 

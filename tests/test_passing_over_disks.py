@@ -152,22 +152,55 @@ def test_a_sites_only_machine_is_not_waited_for_and_does_not_start_the_cluster_o
         wait_until(lambda: answer() == 404, "it to go on")
 
 
+def solve_and_leave_one_machine_at_each_site(cluster):
+    """Only the far one is running."""
+    job = solve_and_add_a_site(cluster)
+    cluster.stop("worker1")
+    wait_until(lambda: cluster.run("forget", "worker1").status == 0, "it to be forgotten")
+    cluster.stop(*cluster.workers)
+    start_far_site(cluster)
+    wait_until(lambda: cluster.answer(f"/v1/jobs/{job}", cluster.apis[2]) == 200, "it to go on alone")
+    return job
+
+
+def grow_the_first_site(cluster):
+    cluster.start("worker0"), cluster.start("worker1")
+    wait_until(lambda: all("is ready at" in cluster.log(it) for it in cluster.workers), "the site to grow")
+
+
 def test_a_sites_only_machine_is_waited_for_if_its_disk_was_sick_before_there_was_a_larger_site(tmp_path):
     """It would accept a backup from that time, and start the cluster on it."""
     with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
-        job = solve_and_add_a_site(cluster)
-        cluster.stop("worker1")
-        wait_until(lambda: cluster.run("forget", "worker1").status == 0, "it to be forgotten")
-        cluster.stop(*cluster.workers)
-        start_far_site(cluster)
-        wait_until(lambda: cluster.answer(f"/v1/jobs/{job}", cluster.apis[2]) == 200, "it to go on alone")
-
+        job = solve_and_leave_one_machine_at_each_site(cluster)
         sicken_lineage(cluster, "worker2", os.mkfifo)
-        cluster.start("worker0"), cluster.start("worker1")
-        wait_until(lambda: all("is ready at" in cluster.log(it) for it in cluster.workers), "the site to grow")
+        grow_the_first_site(cluster)
         assert cluster.run("delete", "--job", job, "--patience", 5).status == 1
         cluster.stop("worker2")
         wait_until(lambda: cluster.answer("/v1/jobs", cluster.apis[0]) == 200, "the larger site to go on without it")
+
+
+@pytest.mark.xfail(raises=Breach, strict=False, reason="X9: a new lead does not know since when the disk has been sick")
+def test_nor_does_it_start_the_cluster_on_a_backup_from_then_if_it_has_restarted_meanwhile(tmp_path):
+    def answer():
+        return cluster.answer(f"/v1/jobs/{job}", cluster.apis[2])
+
+    with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
+        job = solve_and_leave_one_machine_at_each_site(cluster)
+        draft = sicken_lineage(cluster, "worker2", os.mkfifo)
+        cluster.back_up()
+        grow_the_first_site(cluster)
+        cluster.stop("worker2")
+        start_far_site(cluster)
+        wait_until(lambda: "leading site far" in cluster.log("worker2"), "it to lead again")
+        is_confirmed = cluster.run("delete", "--job", job, "--patience", 20).status == 0
+
+        cluster.stop(*cluster.workers)
+        draft.unlink()
+        cluster.restore()
+        worker = cluster.start("worker2", site="far")
+        wait_until(lambda: worker.poll() or AWAITING in cluster.log("worker2") or answer() == 200, "it to decide")
+        with promised():
+            assert not (is_confirmed and answer() == 200)
 
 
 def test_a_site_deletes_nothing_on_the_word_of_one_that_was_down(tmp_path):

@@ -25,3 +25,5 @@ And a job of 140 MB a worker was ended on a machine that showed 40 GB left of a 
 Jobs under `ulimit -v` of 0.6 to 1.5 GB, and beside uploads, were certified, and residuals recomputed after a set-up had been dropped were within the tolerance. No real control group was made. Copies for a repair can still be taken for a job's memory, by reading.
 A second review gave two workers 1.13 and 1.25 times the estimate of seven models, where that came to 170 to 355 MB each. All that `9350df9` solved were solved twice, with nothing dropped. Three smaller models, on workers of 24 to 61 MB, are now refused, which is [P8](P8-more-memory-than-told.md)'s cost.
 A third review read the larger reserve, for which no test was changed. Between about 50 and 100 MB it exceeds what a lead sets aside. Even so, basins at the edge of admission on workers of 60 and 80 MB were certified with nothing dropped.
+A fourth review tried eight kinds of model, on workers of 50, 80 and 100 MB. All but `transport` were certified with nothing dropped, though three of them were not at the edge.
+`transport` by `tiers` takes over twice its estimate, which no reserve makes up, and ended with that reason and no kill.

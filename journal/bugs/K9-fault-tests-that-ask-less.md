@@ -29,4 +29,4 @@ The check that bulk data never crosses sites excused an address's former site fo
 
 **Attempt to break it.** An independent review read every change to the checks and scenes. All are as strict or stricter, but for two that [have since been undone](K7-open-seeds.md). Two new seeds failed, and both times the check was wrong.
 In `--crowd` 93000064 the new check of priorities did not count runs that were not yet acknowledged, which held the queued job's places. It now counts them ([N38](N38-audit-blind-to-unacknowledged-runs.md)).
-In 93005847 a user repeated another's job just as that was deleted, and took the right refusal for a breach. It now accepts that one, if the job is really gone ([N37](N37-simulated-user-and-a-late-repeat.md)). Nobody else has checked these two changes.
+In 93005847 a user repeated another's job just as that was deleted, and took the right refusal for a breach. It now accepts that one, if the job is really gone ([N37](N37-simulated-user-and-a-late-repeat.md)). Later reviews checked both changes, as those pages say.

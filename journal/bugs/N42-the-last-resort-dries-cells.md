@@ -35,3 +35,4 @@ Seed 81, whose tolerance is at the floor of rounding, now stalls by `--method ga
 **Attempt to break it.** An independent review found why seed 420 failed, in 3 of 6 runs where `6d137ec4` failed in none of 3. A cell that is lifted when the run is all but done raises the residual, once from 1e-5 to 3, and that was taken for divergence.
 For this method on an aquifer, growth is now divergence only above ten times the residual of no guess. Since then 12 of 12 runs were certified. A job with no solution may take longer to say so.
 The review also read the test that replaced the expected failures of N4 and N42. It holds every cell of both islands to its level, where they asked only for one island's highest head and the other's spread. It allowed twice that spread, and no longer does.
+A later review checked the plain test that replaced the two expected failures, this bug's and N4's. It is stricter, and both old forms pass.

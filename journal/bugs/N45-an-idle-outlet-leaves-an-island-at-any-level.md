@@ -33,3 +33,4 @@ With rain on that island the same model took 2 s, as before. On islands with wel
 **Attempt to break it.** An independent review found the fixed head's wrong answer, and wrote the fix for stores and tables. A second review **found the hole** in the last case above. On marked islands in 1 to 9 blocks, other nights, edits, guesses,
 bounds on the error and a killed worker did no harm. Islands that `9350df9` and `6d137ec4` had stored took new and repeated jobs. Sixteen small steady provinces, of each outline with a coast, geology and nonlinear physics, kept the matrix hash of `6d137ec4`,
 and ended by the same method as there and on `9350df9`. Eight transient ones ended by the nonlinear tiers.
+A third review checked the changed tests. The first expected failure's case and tolerance are in the plain test, with more beside them. Another had held an island at rest to 5 cm of its drain, and its successor only to 50; that is 5 again.

@@ -19,3 +19,4 @@ A job with edited wells asks once more for its key. New jobs do not share the mo
 Where no well failed the totals were right, and `add` left the lines of wells and recharge as they were. **It found one hole.** After an upgrade from `6d137ec4`, such an edit that had been solved before was refused under its old key and under any new one,
 since its model's name was taken by the old hash. New jobs now use another name, and a repeat is compared with its job on the old model. The second test fails without that. A second review upgraded a live cluster, and the mend held: old keys gave their jobs,
 new keys new ones, and six requests that differed in an edit, the stresses or the tolerance were refused. Such a job of `9350df9` needs a new key, as it did on `6d137ec4`.
+A third review read the changes that came with these checks. No test of this bug was loosened. `bench/faults` asks for the losses beside its storm, but waited for the answers at the storm's end, which gave the cluster some calm unmeasured. It no longer waits.

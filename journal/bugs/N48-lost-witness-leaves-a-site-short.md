@@ -15,3 +15,4 @@ A model's witness, and the other vectors of a job that has ended, were counted a
 **Cost.** As on `9350df9`, no monitor tells that an ended job's right-hand side, audited vectors or uncertified vector are lost for good. Only reading them does.
 
 **Attempt to break it.** An independent review wiped a site that held two audited jobs with `--max-error`, and a batch that kept only what it observed. The count fell with each named loss that was deleted, and reached 0 with the last. A new job with `--max-error` then verified.
+A second review read the change to `bench/faults`. Only a site that has lost every copy is excused, and only exactly the blobs that it names as lost for good, which O13 makes it count. The old check of that site was wrong.

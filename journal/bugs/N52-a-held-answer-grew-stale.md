@@ -13,3 +13,4 @@ Tests: `crates/simulator/src/story/scenes/store.rs::a_repeat_is_not_told_that_a_
 **Cost.** None that was seen.
 
 **Attempt to break it.** An independent review read the fix, and found no fault. It did not stage the race on real processes.
+A second review did: four users cancelled 1,179 jobs while two other workers were sent 5,845 repeats, and the jobs went to the archive. No answer was older than one that had been seen before it was asked for. That was not run without the fix, so it may not have met the race.

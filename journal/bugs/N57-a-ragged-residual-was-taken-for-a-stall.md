@@ -24,3 +24,4 @@ With eight workers on one crowded core, in up to 48 blocks, `tiers`, `plain`, `k
 The cost was large while a hundredth would do. `basin:side=150 --method gauss-seidel` was given up after 16 s, at a residual of 0.11. With the fix it was still crawling after 14 minutes.
 Hence the tenth, with which it was given up after 80 s on crowded cores. With eight solves at once on two cores, 1 of 56 of the first case was then given up, against 6 of 24 at `6d137ec4`. So the fix makes it rare, and does not rule it out.
 A second review read the tenth, and its starved solves were certified 12 times of 12.
+A third review checked the test's changes. Its two first cases are judged as they were, and the third, which had required that a slow crawl be given up, is now the expected failure. No older test was changed.

@@ -22,4 +22,5 @@ Two of the windows, with seed 3 on night 2 and seed 21 on night 0, stall and end
 In 30 of 216 runs `nonlinear-tiers` certified one or more such cells dry, up to 33 m low, where Newton's steps leave every cell wet. With the drain starved, other heads were up to 18 m high. The code before this fix got most of those that it was given right.
 So a block now [solves the rows around](N60-a-pit-over-a-well-starts-the-night-again.md) such a cell from above, if it could rise alone or lies in a pit. If it stays wet and no other cell dries, the job starts again. None of the 216 is now drier, and the second test fails without that.
 For a cell on the model's outline, all those rows must end wet: with seed 9 four cells of the coast can fill, but Newton's steps then dry three others, 40 cells away. A block with more than 16 such cells looks at a sample.
-None of 612 windows of the coasts, on 11 seeds, starts again. Nobody else has tried to break this mend.
+None of 612 windows of the coasts, on 11 seeds, starts again.
+A second review put such drains in twelve new valleys, in one layer and two, at 0.92 and 0.99 of the most, and cut each into 1, 4, 9 and 16 blocks. All 384 runs were within a centimetre of Newton's steps.

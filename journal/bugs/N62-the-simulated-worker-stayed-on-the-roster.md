@@ -13,4 +13,5 @@ A real worker then takes itself off the roster (`node/src/runtime/handle.rs`), a
 
 **Cost.** None to the system. The check no longer sees garbage that only a drained worker's name on the roster keeps.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review found the old check wrong, since it asked for tidiness in a state that a real drain does not leave. The new one excuses only drained workers, and 45 s later than a real one goes.
+On real processes it killed all four workers in a load, started three, drained one and deleted the model, three times. The drained worker was off the roster at once, and the last file went within a second of the fourth's return.

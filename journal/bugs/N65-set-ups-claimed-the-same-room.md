@@ -16,3 +16,4 @@ That was so in 6 of 28 plays of a test of [H3](H3-admitted-at-a-tenth.md)'s, on 
 **Cost.** None.
 
 **Attempt to break it.** An independent review only read it. Nothing is counted twice, and it saw no way for a job that fits to be refused. Units that move between hosts in the same plan are still not counted.
+A second review ran 18 jobs on three models, each of a fifth to two fifths of the memory, and killed every worker so that all set-ups began together, and then one again. All 108 jobs of six runs were certified, some after giving way.

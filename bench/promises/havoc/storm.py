@@ -127,7 +127,8 @@ def storm(stage, seed, seconds, roles=ROLES, network=True):
         faults += [drain, *LOSING_DATA] if role != "etcd" else []
         _strike(stage, chance.choice(faults), role, chance)
 
-    with ThreadPoolExecutor(FAULTS_AT_ONCE) as threads, ThreadPoolExecutor(1) as beside:
+    beside = ThreadPoolExecutor(1)
+    with ThreadPoolExecutor(FAULTS_AT_ONCE) as threads:
         while time.monotonic() < deadline:
             # A cluster that is still reeling answers late, and must not gain a lull by that.
             beside.submit(stage.count_losses)
@@ -137,6 +138,8 @@ def storm(stage, seed, seconds, roles=ROLES, network=True):
             list(
                 threads.map(strike, [random.Random(chance.random()) for _ in range(chance.randint(1, FAULTS_AT_ONCE))])
             )
+    # Nor may it gain time to recover before the clock of the calm starts.
+    beside.shutdown(wait=False, cancel_futures=True)
 
 
 def _strike(stage, fault, role, chance):

@@ -26,6 +26,8 @@ fn a_dry_cell_with_water_on_every_side_is_likely_to_fill_with_the_rock_beneath_i
 #[test]
 fn so_are_several_side_by_side_if_water_stands_at_the_rim_of_their_pit() {
     assert!(doubt_between(10.0, -100.0) == HigherRoot::Likely);
+    assert!(doubt_between(10.0, -5.0) == HigherRoot::Likely);
+    assert!(doubt_between(-1.0, -5.0) == HigherRoot::InAPit, "with no water at its rim");
     let (bottom, rim) = (doubt_between(-139.0, -100.0), doubt_between(10.0, -150.0));
     assert!((bottom, rim) == (HigherRoot::InAPit, HigherRoot::Possible) && bottom.join(rim) == HigherRoot::Likely);
     assert!(doubt_between(-139.0, -138.0) == HigherRoot::Absent, "a shallow dip");

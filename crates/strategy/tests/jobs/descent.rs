@@ -57,11 +57,14 @@ fn a_cell_that_could_be_wet_only_with_its_neighbours_casts_doubt_on_a_guess_and_
 
 #[test]
 fn a_job_that_had_come_down_to_its_last_resort_starts_again_with_newtons_steps() {
-    let mut job = job(None, Some(77));
-    assert_eq!((job.strategy.handle_unsuited(), job.method()), (AGAIN, Method::GridTiers));
-    (0..21).for_each(|_| _ = job.steps_to(1e-3));
-    assert_eq!(job.method(), Method::GaussSeidel);
-    assert_eq!((job.sights(dry()), job.method()), (AGAIN, Method::GridTiers));
+    // Steps that never come near are taken without the guess too, and then with it again.
+    for (norm, attempts) in [(1e-3, 1), (0.1, 3)] {
+        let mut job = job(None, Some(77));
+        assert_eq!((job.strategy.handle_unsuited(), job.method()), (AGAIN, Method::GridTiers));
+        (0..21 * attempts).for_each(|_| _ = job.steps_to(norm));
+        assert_eq!(job.method(), Method::GaussSeidel);
+        assert_eq!((job.sights(dry()), job.method()), (AGAIN, Method::GridTiers));
+    }
 }
 
 #[test]
