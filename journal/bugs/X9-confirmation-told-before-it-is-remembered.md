@@ -45,7 +45,10 @@ It takes a restored etcd, a sick disk, and no witness among the first to start. 
 It keeps what the backup lacks. The witnesses still refuse, and keep their copies.
 But if it is then drained, it takes those files for dead, and exits with 0 without having handed them over. They stay in its folder. No fix has been tried: to hold such a drain would also hold ordinary ones, at any site that has restarted without a worker.
 
-**Why that cannot be prevented.** Let site A have the machines a, b and c, and let site B, of two machines or more, be down. A backup is made, and c's disk hangs.
+A site's only machine may also accept a backup from when no site had more, if its disk has been sick since then and its worker has restarted ([N58](N58-a-sites-only-machine-stopped-every-answer.md)).
+`tests/test_passing_over_disks.py::test_nor_does_it_start_the_cluster_on_a_backup_from_then_if_it_has_restarted_meanwhile` is expected to fail for that.
+
+**Why following others cannot be prevented.** Let site A have the machines a, b and c, and let site B, of two machines or more, be down. A backup is made, and c's disk hangs.
 1. A job is deleted. That must be confirmed, since one sick machine is not waited for while two are well, and nor is an absent site. Everything stops, the backup is put back, and B and c start.
 2. Everything stops before anybody asks for the deletion. etcd is as it was, and B and c start.
 
