@@ -38,6 +38,8 @@ test-rust: compile tools
 	cargo test --release --workspace
 
 # They mostly wait for timeouts, so one runs on every five cores. They use copies of the programs, which one rebuilds.
+# NumPy would start a thread for every core in each, and those spin while they wait for one another.
+test-processes: export OPENBLAS_NUM_THREADS := 1
 test-processes: compile tools python
 	install -D -t $(TARGET)/tested $(addprefix $(TARGET)/release/,freewheel freewheel-links libfreewheel.so)
 	FREEWHEEL_PROGRAMS=$(TARGET)/tested $(PYTHON) -m pytest --numprocesses $$(($$(nproc) / 5)) --dist loadfile

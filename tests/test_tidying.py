@@ -133,6 +133,15 @@ def test_a_batch_that_discards_solves_again_only_the_member_that_failed(cluster,
     assert head_of(cluster, scenarios(cluster, name, members)[0]) == pytest.approx(true_head(valley(), added=-100))
 
 
+def test_a_batch_has_ended_when_its_command_returns(cluster, name, tmp_path):
+    model = cluster.run("load", write(valley(), tmp_path / "valley.zarr"), "--name", name).json()["id"]
+    for rate in range(1, 16):
+        scenarios(cluster, name, [{"edits": [WELL | {"add": -rate}]}])
+        [batch] = [batch for batch in cluster.ask("GET", "/v1/batches") if batch["model"] == model]
+        assert batch["state"] == "finished"
+        cluster.ask("DELETE", f"/v1/batches/{batch['id']}")
+
+
 def test_a_note_from_a_cluster_that_has_been_wiped_deletes_no_job_of_the_new_one(cluster, name, tmp_path):
     cluster.run("load", write(valley(), tmp_path / "valley.zarr"), "--name", name).json()
     unsound = {"conductivity": [{"field": write(field(-1.0), tmp_path / "field.zarr")}]}

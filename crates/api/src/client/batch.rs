@@ -90,7 +90,6 @@ impl Client {
                 let (batch, attempt) = keys.map(|key| (key.series, key.attempt)).max().expect("a batch has members");
                 return Ok(self.discard_remains(batch, attempt).await?);
             }
-            Some(batch) if batch.state == SimulationState::Running => batch,
             _ => {
                 let spared = notes.0.keys().copied().filter(|_| plan.keep_only.is_empty()).collect();
                 self.start_batch(&BatchPlan { spared, ..plan.clone() }).await?
@@ -150,6 +149,7 @@ impl Client {
                 heard += 1;
             }
             if heard == batch.members.len() {
+                self.wait_for_end(&batch).await;
                 if afterwards == Afterwards::Discard {
                     self.discard_remains(batch.id, batch.attempt).await?;
                 }
@@ -158,6 +158,16 @@ impl Client {
                 sleep(POLL_INTERVAL).await;
                 batch = self.batch(batch.id).await?;
             }
+        }
+    }
+
+    /// A batch ends a moment after its last member. Until then it cannot be deleted or run again, nor can its start be deleted.
+    ///
+    /// Every member has been heard, so nothing is amiss if the batch has gone, or cannot be asked for.
+    async fn wait_for_end(&self, batch: &Batch) {
+        let is_running = |latest: &Batch| (latest.attempt, latest.state) == (batch.attempt, SimulationState::Running);
+        while is_running(batch) && self.batch(batch.id).await.is_ok_and(|latest| is_running(&latest)) {
+            sleep(POLL_INTERVAL).await;
         }
     }
 

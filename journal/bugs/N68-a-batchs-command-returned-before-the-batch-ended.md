@@ -1,0 +1,15 @@
+# N68 A batch's command returned before the batch had ended
+
+Status: fixed
+
+Tests: `tests/test_tidying.py::test_a_batch_has_ended_when_its_command_returns`, `tests/test_tidying.py::test_a_note_from_a_cluster_that_has_been_wiped_deletes_no_job_of_the_new_one`
+
+**How it showed.** The second test failed once in CI. It runs a batch with `--discard` twice, and the second run had no job for a member that the first had deleted.
+
+**Cause.** The command returned once it had heard every member. The batch is recorded as finished some 50 ms later. Until then it could not be deleted, nor could the job from which it measures its tolerance. And a run that had notes followed a batch that was running, without asking the cluster, which would have waited for its end and begun it again.
+
+**Fix.** Whoever follows a batch waits for its end. A run with notes starts the batch as any other does. The first test fails on the code before. The second is unchanged.
+
+**Cost.** `series` and `batches N` return about 50 ms later.
+
+**Attempt to break it.** Not yet made.
