@@ -87,7 +87,9 @@ class Trial:
         words |= inputs | {"MODEL": self.name, "KEY": self.name}
         if not command.startswith("simulate"):
             cluster.run("load", inputs["STEADY"], "--name", self.name).json()
-            words["FIRST"] = cluster.run("submit", self.name, "--wait", "--keep-last", 1, "--rtol", 1e-3).json()["id"]
+            # To a time step it is no mere guess but the past, so both trials must have the same heads.
+            rtol = 1e-10 if "STEPS" in command else 1e-3
+            words["FIRST"] = cluster.run("submit", self.name, "--wait", "--keep-last", 1, "--rtol", rtol).json()["id"]
         self.arguments = [words.get(word, word) for word in command.split()] + ["--rtol", 1e-11]
         self.solved, self.lines = {}, None
 
@@ -131,7 +133,7 @@ class Trial:
         return [len(things) for things in self.stored()]
 
     def answers(self):
-        found = {"kept": sorted(head_of(self.cluster, job) for job in self.stored()[1] if job["rtol"] < 1e-3)}
+        found = {"kept": sorted(head_of(self.cluster, job) for job in self.stored()[1] if job["rtol"] < 1e-10)}
         found |= {path.name: np.load(path) for path in self.folder.glob("heads/*.npy")}
         if (store := self.folder / "heads.zarr").exists():
             found["store"] = xr.open_zarr(store, consolidated=False)["head"].values

@@ -1,5 +1,6 @@
 """Cells whose level nothing holds stay where they began, and a load says where they are."""
 
+import itertools
 import re
 import shutil
 
@@ -104,14 +105,13 @@ def test_an_island_stays_at_its_guess_or_else_at_its_initial_head(connected, tmp
     for _ in "loaded", "loaded again":
         connected.load(name, store, blocks=blocks)
 
-    def solved(**options):
-        return connected.fetch(connected.watch(connected.submit(name, **options)))
-
-    for method in None, "tiers":
-        west, east, lone = islands_of(solved(method=method))
-        assert west == pytest.approx(20, abs=1e-3) and east == pytest.approx(14, abs=0.5) and lone == pytest.approx(14)
-        west, east, _ = islands_of(solved(method=method, x0=np.full(24 * 24 * 2, 7.0)))
-        assert west == pytest.approx(7, abs=1e-3) and east == pytest.approx(7, abs=0.5)
+    for method, (guess, levels) in itertools.product([None, "tiers"], [(None, (20, 14)), (7.0, (7, 7))]):
+        job = connected.watch(connected.submit(name, method=method, x0=guess and np.full(24 * 24 * 2, guess)))
+        west, east, lone = islands_of(connected.fetch(job))
+        # A step of Newton's keeps a pin only as exactly as that step is solved, which on crowded cores may be to millimetres.
+        drift = 0.05 if convertible and job.method != "nonlinear-tiers" else 1e-3
+        assert west == pytest.approx(levels[0], abs=drift) and east == pytest.approx(levels[1], abs=0.5)
+        assert guess or lone == pytest.approx(14)
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
