@@ -88,7 +88,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [forecast.md](forecast.md) | Three thousand machines on one, and how far to trust the figure |
 | [the-origin-of-a-step.md](the-origin-of-a-step.md) | Why a takeover spoilt Newton's steps, and the cure that hid it |
 | [simulator.md](simulator.md) | The simulator, the model check and the deliberate bugs |
-| [wrong-answers-review.md](wrong-answers-review.md) | A hunt for wrong answers on the way in and on the way out: what was mended, and what is still open |
+| [wrong-answers-review.md](wrong-answers-review.md) | A hunt for wrong answers on the way in and on the way out: what was mended then, and what later |
 | [bugs/](bugs/README.md) | A page for each bug that the independent reviews found, fixed or open |
 | [test-suite.md](test-suite.md) | What makes the tests slow to build and run |
 | [bugs-found-by-the-simulator.md](bugs-found-by-the-simulator.md), [bugs-found-by-the-fault-runs.md](bugs-found-by-the-fault-runs.md) | What they caught |

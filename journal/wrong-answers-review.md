@@ -31,7 +31,7 @@ Each left a test that failed before.
 | Edited a fixed head with `set` | 26 gave 1.625 | That row is scaled by a power of two. Knowing the scale would not do, since the neighbours' equations hold the old head as a constant. The edit is now refused. |
 | Asked for a night's budget after tomorrow's stresses were written over its store | It had tomorrow's recharge (18,184 for 7,274), and the difference as `edits` | The job knew only the store's path. It now records the hash of its stresses, and the budget is refused if they differ. The model's own unsealed store was then guarded in the same way. Since then a budget reads no store at all. |
 
-## Found and still open
+## Found, and mended after the review
 
 **The default tolerance could give way too far** (mended after the review). It settles for twice the bound on rounding, which is one norm over all cells. Take the
 plain of `tests/test_zarr.py` at side 200, raised by 1,000 m, and give its lake a huge conductance, as modellers do to hold a level. Then solve a

@@ -12,7 +12,7 @@ Tests: `tests/test_reloads.py::test_a_job_with_its_own_vector_resumes_when_its_s
 Repeating its submission on the twin moves it, in the write that pins the new copies of its vectors, so a repeat that is interrupted changes nothing. The cluster does that for the paused members of a batch.
 The first step of a simulation no longer moves without the others, and a draft that waits for an absent site no longer holds its key. The tests fail without the fix, and the reproductions of D13 and P1 find the bug gone.
 
-**Cost.** A job with audited vectors now needs a repeat to move. A job's record has a new field, `former_guess`, which older records may lack.
+**Cost.** Promise O5 said that a load moves every job that has not ended. One with edits, stresses or `--rhs` now moves only when it is submitted again, since its vectors at the absent site have no other copy. So did one with audited vectors, until [N43](N43-moved-job-drops-audited-vectors.md). A job's record has a new field, `former_guess`, which older records may lack.
 
 **Attempt to break it.** An independent review read every way in which a job moves, and reran the reproductions (gone). It found that a job could move to sites that cannot hold it: [N35](N35-job-moves-where-it-does-not-fit.md).
 The test that was an expected failure now waits the usual 60 s, not 6. It asks the same, and no time is promised.

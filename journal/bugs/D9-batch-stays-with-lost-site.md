@@ -14,7 +14,7 @@ It does not wait for an extract of a result at the absent site. That job is kept
 A simulation cannot move, since each step needs all of the heads before it, nor can a batch whose `reduction` is measured from a result at that site. Ending them would lose work if the site returned, so they wait, and say
 what helps. `simulate` again begins anew at the other sites. The tests fail without the fix, and the reproduction finds the bug gone.
 
-**Cost.** The record of a series has a new field, `moved_to`. The members that were certified before the move have blocks at the absent site, like any result. `series` on the new model is another batch, which solves them again.
+**Cost.** Promise O5 said that a load moves every job that has not ended. A simulation and such a batch do not move, and must be begun again. The record of a series has a new field, `moved_to`. The members that were certified before the move have blocks at the absent site, like any result. `series` on the new model is another batch, which solves them again.
 
 **Attempt to break it.** An independent review lost a site in the middle of a `keep_only` batch of 90 members, and held every value to NumPy's. All were right, and deleting the batch left none of its jobs or models. The reproduction says gone.
 No member was caught between its certificate and its extract.
