@@ -283,6 +283,14 @@ def test_nor_does_one_that_is_near_another_block(tmp_path):
         assert job["method"] == "nonlinear-tiers", job["events"]
 
 
+@pytest.mark.xfail(raises=Breach, strict=True, reason="N69: only Newton's steps are trusted to tell which wells fail")
+def test_a_job_keeps_to_the_method_that_it_named_when_wells_fail(tmp_path):
+    Valley(21, demand=2).dataset().to_zarr(store := tmp_path / "valley.zarr", consolidated=False)
+    job, _ = solve(store, "--method", "nonlinear-tiers", "--blocks", 1)
+    with promised():
+        assert job["method"] == "nonlinear-tiers", job["events"]
+
+
 @pytest.mark.xfail(reason="N3: several cells change together from one solution to the next", strict=False)
 def test_two_methods_find_the_same_cells_dry_at_the_foot_of_the_provinces_cliffs(tmp_path):
     store = coast(tmp_path / "coast.zarr", 1)

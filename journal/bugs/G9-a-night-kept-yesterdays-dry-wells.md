@@ -17,7 +17,7 @@ The first test fails on 9350df9, and the review's reproduction is gone. The revi
 **Limits.** Nothing proves that a descent finds the wettest solution:
 see [N3](N3-methods-differ-at-the-foot-of-a-cliff.md).
 
-**Cost.** A night on which wells really fail is as a rule solved twice, and ends by `grid-tiers`, even under `--method nonlinear-tiers`. A window of the province with no guess was not. From last night's heads it is, by `nonlinear-tiers`: 73 sweeps, for 26 before and 45 with no guess.
+**Cost.** A night on which wells really fail is as a rule solved twice, and ends by `grid-tiers`, even under `--method nonlinear-tiers`. That breaks promise K6, and is [N69](N69-a-named-method-gives-way.md). A window of the province with no guess was not. From last night's heads it is, by `nonlinear-tiers`: 73 sweeps, for 26 before and 45 with no guess.
 So where water stands beside a dry cell, a guess now costs time, and does not carry on a job that ran out of it. A tally has one more field on the wire, and tries each dry cell once.
 
 **Attempt to break it.** An independent review broke it with a second layer. The trial holds the cells above and beneath still, so it found no higher root, and both methods certified

@@ -15,7 +15,7 @@ So does a first job whose first witness, made at 1e-8, was not enough. The revie
 
 **It weakens a promise.** At `9350df9` no later job solved for a witness at all (G26). That and this mend cannot both hold. A witness is tight only for the residual that it was made for,
 so a job with another right-hand side or a smaller `max_error` must either solve for its own, or fail where the same job on a fresh model would not. Applying the stored witness row by row would spare only jobs like the first, and was not built.
-The model's amplification is still proved once, and is never replaced. The checkers of G26 look for the other event, and do not judge this one.
+The model's amplification is still proved once, and is never replaced. Our checker of G26 looks for the other event, and does not judge this one. The outside check would call it a breach, but none of its runs has met it.
 
 **Attempt to break it.** An independent review found the bug still there on stiff grids with `--method tiers`: the first job proved 1e-5, and the second ended "stalled" with no witness tried.
 Polishing had drifted a thousandfold off the floor, where no vector can be a centre. The job's own method now takes the best vector back, once, and tailors there. Five such second jobs are now certified, and the test failed before.

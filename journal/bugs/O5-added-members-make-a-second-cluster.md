@@ -12,6 +12,6 @@ Tests: `tests/test_added_members.py::test_a_member_that_is_added_is_refused_and_
 answered, since a silent one may hold the true cluster. A worker that meets a member without its identity says so, where it used to advise emptying its folder. `doctor` compares the identity at each member, and of each
 machine in the file. The three tests fail on `9350df9`, and the review's reproduction finds the bug gone.
 
-**Cost.** A new cluster does not begin while one of its members of etcd is down. A worker's first start takes up to 1.5 s longer if one hangs. `/v1/checkup` has a field more. There is still no way to add a member to a cluster of one or two.
+**Cost.** A new cluster does not begin while one of its members of etcd is down. Processes still start in any order (promise O1), but the workers wait for the last member. A worker's first start takes up to 1.5 s longer if one hangs. `/v1/checkup` has a field more. There is still no way to add a member to a cluster of one or two.
 
 **Attempt to break it.** An independent review started a worker with a new folder while the first of three members was paused, and again while it was dead, in case sound starts were now held up. It joined after 3.1 s and 0.3 s. It also read the three checks, and found no way round them.
