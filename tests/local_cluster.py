@@ -7,7 +7,10 @@ import signal
 import ssl
 import urllib.error
 import urllib.request
+from pathlib import Path
 
+from lab import wait_until
+from ports import ports_of_a_cluster
 from support import freewheel
 
 
@@ -16,14 +19,17 @@ class LocalCluster:
         self.home, self._options = home, options
 
     def __enter__(self):
-        up = self.run("cluster", "up", *self._options).json()
-        self.apis, self.folder = up["api"], self.home / "cluster"
+        with contextlib.ExitStack() as ports:
+            up = self.run("cluster", "up", "--port", ports.enter_context(ports_of_a_cluster()), *self._options).json()
+            self._ports = ports.pop_all()
+        self.apis, self.folder = up["api"], Path(up["dir"])
         self.authority = self.folder / "credentials/authority.pem"
         self.token = (self.folder / "credentials/token").read_text().strip()
         return self
 
     def __exit__(self, *_):
-        self.run("cluster", "down", "--dir", self.folder).json()
+        with self._ports:
+            self.run("cluster", "down", "--dir", self.folder).json()
 
     def run(self, *arguments):
         return freewheel(*arguments, "--json", FREEWHEEL_HOME=str(self.home))
@@ -64,6 +70,22 @@ class LocalCluster:
 
     def kill(self, name, how=signal.SIGKILL):
         os.kill(self.pid(name), how)
+
+    def is_running(self, name):
+        """Until its last thread has gone, and with it its ports and its lock. Its id may soon be another process's."""
+        try:
+            process = Path(f"/proc/{self.pid(name)}")
+            if command := (process / "cmdline").read_bytes():
+                return bytes(self.folder / name / "data") in command
+            return len(os.listdir(process / "task")) > 1
+        except (FileNotFoundError, ProcessLookupError):
+            return False
+
+    def stop(self, *names):
+        for name in filter(self.is_running, names):
+            with contextlib.suppress(ProcessLookupError):
+                self.kill(name)
+        wait_until(lambda: not any(map(self.is_running, names)), "the processes to end")
 
     @contextlib.contextmanager
     def paused(self, *names):

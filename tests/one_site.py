@@ -70,9 +70,7 @@ class OneSite(LocalCluster):
         try:
             self.plan = json.loads((self.folder / "cluster.json").read_text())
             self.workers = [Worker(self, *each) for each in zip(self.plan["workers"], self._machines)]
-            for planned in self.plan["workers"]:
-                self.kill(planned["machine"])
-                wait_until(lambda name=planned["machine"]: not self.is_running(name), "a worker to end")
+            self.stop(*(planned["machine"] for planned in self.plan["workers"]))
             self.start(*self.workers)
         except BaseException:
             self.__exit__()
@@ -97,14 +95,6 @@ class OneSite(LocalCluster):
             return all((it.id, it.machine) in alive for it in workers)
 
         wait_until(have_joined, "the workers to join")
-
-    def is_running(self, name):
-        """Of a process that `cluster up` started. Its ports are free only once its last thread has gone."""
-        try:
-            threads = os.listdir(f"/proc/{self.pid(name)}/task")
-            return len(threads) > 1 or bool(Path(f"/proc/{self.pid(name)}/cmdline").read_bytes())
-        except OSError:
-            return False
 
     def view(self):
         return self.run("workers", "--patience", 2).lines[-1]

@@ -1,14 +1,10 @@
 """A local cluster in an operator's hands: its workers started one by one with other options, and its etcd laid open."""
 
 import base64
-import contextlib
 import json
-import os
-import signal
 import ssl
 import subprocess
 import urllib.request
-from pathlib import Path
 
 from lab import wait_until
 from lab.build import program
@@ -46,20 +42,6 @@ class OperatedCluster(LocalCluster):
 
     def log(self, name):
         return (self.folder / name / "log").read_text(errors="replace")
-
-    def is_running(self, name):
-        """Until its last thread has gone, and with it its ports and its lock."""
-        try:
-            process = Path(f"/proc/{self.pid(name)}")
-            return bool((process / "cmdline").read_bytes()) or len(os.listdir(process / "task")) > 1
-        except (FileNotFoundError, ProcessLookupError):
-            return False
-
-    def stop(self, *names):
-        for name in filter(self.is_running, names):
-            with contextlib.suppress(ProcessLookupError):
-                self.kill(name, signal.SIGKILL)
-        wait_until(lambda: not any(map(self.is_running, names)), "the processes to end")
 
     def start(self, name, **changes):
         """Starts a worker as `cluster up` would, but for the options that are changed."""

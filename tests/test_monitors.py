@@ -82,8 +82,7 @@ def test_every_copy_is_in_place_again_once_all_that_the_doctor_calls_lost_is_men
 
         load()
         job = cluster.run("submit", "basin", "--wait", "--max-error", 1e-3).json()["id"]
-        for worker in ("worker2", "worker3"):
-            cluster.kill(worker)
+        cluster.stop("worker2", "worker3")
         for worker in ("worker2", "worker3"):
             shutil.rmtree(cluster.folder / worker / "data")
         cluster.run("cluster", "up").json()

@@ -96,7 +96,7 @@ def test_status_is_refused_without_a_majority_of_etcd_and_the_doctor_says_why(cl
 
 def test_a_member_of_etcd_that_lost_its_disk_is_replaced_and_then_votes(cluster):
     job = cluster.run("submit", "basin", "--wait").json()
-    cluster.kill("etcd0")
+    cluster.stop("etcd0")
     shutil.rmtree(cluster.folder / "etcd0/data")
     cluster.run("cluster", "up").json()
     wait_until(lambda: "etcd" not in problems(cluster), "the new member to catch up")
