@@ -40,7 +40,8 @@ const LONGEST_WAIT: Duration = Duration::from_secs(5);
 
 /// Memory belongs to a process, so this is the first worker's, should it have several.
 static ALLOWANCE: OnceLock<Allowance> = OnceLock::new();
-static PLANNED_BYTES: AtomicU64 = AtomicU64::new(UNPLANNED_BYTES);
+/// What its lead expects its work to take.
+static LOAD_BYTES: AtomicU64 = AtomicU64::new(0);
 /// What requests are waiting for.
 static WANTED_BYTES: AtomicU64 = AtomicU64::new(0);
 /// The size at which there last was no room. A task that is given up has freed its part before anybody is told.
@@ -52,7 +53,7 @@ static HAS_SOMETHING_TO_SHED: AtomicBool = AtomicBool::new(false);
 struct Allowance {
     started: Instant,
     statm: File,
-    most: Sizes,
+    limits: Sizes,
     commons: Vec<Commons>,
 }
 
@@ -62,23 +63,32 @@ type Sizes = [u64; 3];
 /// `given` is a limit from the operator. Call it before the worker's threads are started.
 pub fn keep_within(given: Option<u64>) {
     let [data, mapped] = [Resource::Data, Resource::As].map(|it| getrlimit(it).current.unwrap_or(u64::MAX));
-    let most = [limits::hard_limit(given), data, mapped].map(|limit| limit - reserve(limit));
-    if most[0] < SMALL_LIMIT_BYTES {
+    let limits = [limits::hard_limit(given), data, mapped];
+    if most(limits[0], 0) < SMALL_LIMIT_BYTES {
         memory::share_one_heap();
     }
     if let Ok(statm) = File::open("/proc/self/statm") {
-        _ = ALLOWANCE.set(Allowance { started: Instant::now(), statm, most, commons: limits::commons() });
+        _ = ALLOWANCE.set(Allowance { started: Instant::now(), statm, limits, commons: limits::commons() });
     }
 }
 
-/// `load_bytes` is what its lead expects its work to take.
 pub fn plan_for(load_bytes: u64) {
-    PLANNED_BYTES.store(((LEEWAY * load_bytes as f64) as u64).saturating_add(UNPLANNED_BYTES), Relaxed);
+    LOAD_BYTES.store(load_bytes, Relaxed);
+}
+
+/// The size at which it has no more room. The reserve of a small limit is more than a lead sets aside, so it gives way to
+/// what the lead has planned. Work that keeps to its estimate would otherwise be dropped.
+fn most(limit: u64, load_bytes: u64) -> u64 {
+    load_bytes.saturating_add(limits::PROGRAM_BYTES).clamp(limit - reserve(limit), limit - least_reserve(limit))
 }
 
 /// For what is taken between two looks, which has come to nine megabytes even with small blocks.
 fn reserve(limit: u64) -> u64 {
-    (limit / 20).max((limit / 10).min(32 << 20)).max((limit / 5).min(16 << 20)).max((limit / 4).min(8 << 20))
+    least_reserve(limit).max((limit / 5).min(16 << 20))
+}
+
+fn least_reserve(limit: u64) -> u64 {
+    (limit / 20).max((limit / 10).min(32 << 20)).max((limit / 4).min(8 << 20))
 }
 
 impl Allowance {
@@ -97,10 +107,13 @@ impl Allowance {
             let needed = reserve(it.limit_bytes).min(sizes[0].saturating_mul(PLENTY));
             it.left_bytes().is_some_and(|left| left.saturating_sub(more_bytes) < needed)
         };
-        if sizes[0] > PLANNED_BYTES.load(Relaxed) && self.commons.iter().any(is_short) {
+        let load_bytes = LOAD_BYTES.load(Relaxed);
+        let planned_bytes = ((LEEWAY * load_bytes as f64) as u64).saturating_add(UNPLANNED_BYTES);
+        if sizes[0] > planned_bytes && self.commons.iter().any(is_short) {
             return f64::INFINITY;
         }
-        sizes.into_iter().zip(self.most).map(|(size, most)| size as f64 / most as f64).fold(0.0, f64::max)
+        let share = |(size, limit)| size as f64 / most(limit, load_bytes) as f64;
+        sizes.into_iter().zip(self.limits).map(share).fold(0.0, f64::max)
     }
 }
 
@@ -122,7 +135,7 @@ pub fn has_room(bytes: u64) -> bool {
 pub fn make_room_for(bytes: usize) {
     let bytes = bytes as u64;
     if let (Some(allowance), Suspect::Request(_)) = (ALLOWANCE.get(), Suspect::of_this_thread())
-        && bytes >= allowance.most[0] / PARTS_IN_BULK
+        && bytes >= most(allowance.limits[0], 0) / PARTS_IN_BULK
     {
         BULK_LINGERS_UNTIL.store((allowance.started.elapsed() + BULK_LINGERS).as_millis() as u64, Relaxed);
     }
@@ -164,5 +177,21 @@ impl Lookout {
         let can_help = worker.has_something_to_shed();
         HAS_SOMETHING_TO_SHED.store(can_help, Relaxed);
         (can_help && !has_room(WANTED_BYTES.load(Relaxed))).then(outgrown)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MB: u64 = 1_000_000;
+
+    #[test]
+    fn all_that_a_lead_may_plan_is_within_the_allowance_and_only_what_is_over_its_plan_meets_the_whole_reserve() {
+        for limit in (20..400).map(|mb| mb * MB) {
+            let load = limits::memory_limit(Some(limit));
+            assert!((load..limit).contains(&most(limit, load)), "{limit}");
+        }
+        assert_eq!(most(80 * MB, 20 * MB), 64 * MB);
     }
 }

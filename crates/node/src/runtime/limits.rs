@@ -16,7 +16,7 @@ use super::commons::Commons;
 
 /// One of so many parts of a limit is for the program itself and its messages, or this much if that is more.
 const PARTS: u64 = 10;
-const PROGRAM_BYTES: u64 = 10_000_000;
+pub const PROGRAM_BYTES: u64 = 10_000_000;
 
 /// What work may be planned for. `given` is a limit from the operator.
 pub fn memory(given: Option<u64>) -> Vec<Pool> {
