@@ -292,6 +292,15 @@ def test_a_closed_box_with_a_current_is_solved_near_its_guess(flow, door):
     assert abs(x).max() < 1e3
 
 
+@pytest.mark.parametrize("seed", [3, 4, 5])
+def test_so_is_one_whose_rates_are_only_uneven(seed):
+    random, rates = np.random.default_rng(seed), sparse.csr_matrix(closed_box(60, lambda z: 0 * z) < 0, dtype=float)
+    rates.data = random.lognormal(0, 0.7, rates.nnz)
+    a = sparse.csr_matrix(sparse.diags(np.ravel(rates.sum(axis=0))) - rates)
+    result = freewheel.solve(a, a @ random.normal(size=60**2), method="tiers", blocks=4, time_limit_s=60)
+    assert abs(result.x).max() < 1e3
+
+
 @pytest.mark.parametrize("arrivals", [0.2, 0.5, 0.95])
 def test_so_is_the_generator_of_two_queues_in_tandem(arrivals):
     same, more = sparse.eye(40), sparse.eye(40, k=1)

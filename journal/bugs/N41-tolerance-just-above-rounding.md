@@ -22,4 +22,4 @@ One that misses by less keeps its thousand rounds, and may spend them in vain.
 **Attempt to break it.** An independent review found that the first mend refused jobs which `6d137ec4` certifies. `wetland:side=28,seed=3` at 1.045 times the bound was certified 10 times in 12 before it, and never in 12 with it.
 Hence the condition of a fifth, and the last test, which fails without it. That job was then certified 11 times in 12, and the other ran into a time limit of 10 s. Sparing all that miss by a third made the seed 94000753 run for over five minutes again.
 The first test asks less than the expected failure that it replaced, which forbade the step down itself. A second review found that demand wrong: of 40 jobs on four new wetlands, at 1.01 to 1.1 times the bound, 5 were certified only by `gauss-seidel`, one at 1.03.
-All 16 at 1.06 or more were certified, none falsely. Sixteen ended within 7 s and named a tolerance, and two at 1.045 ran into a limit of 8 s. The test now also requires that the first method meets the tolerance which is named.
+All 16 at 1.06 or more were certified, none falsely. Sixteen ended within 7 s and named a tolerance, and two at 1.045 ran into a limit of 8 s. `6d137ec4` certified the same 22. The test now also requires that the first method meets the tolerance which is named.

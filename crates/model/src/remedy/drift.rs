@@ -3,10 +3,14 @@
 //! Such a part is a Markov chain, and its stationary distribution may fall by a factor at every step upstream. A pin where that is
 //! next to nothing holds nothing: it leaves the matrix all but singular, or makes the unknowns downstream huge.
 
+use crate::matrix::Matrix;
+
 /// No one link counts for more than this logarithm, not even one that acts only one way.
 const STEEPEST_LINK: f64 = 40.0;
 /// A row passes on all that it gets. An estimate by which one link brings it this logarithm more is of no use.
 const WORST_EXCESS: f64 = 3.0;
+/// Each goes to and fro.
+const SWEEPS: usize = 50;
 
 /// Estimates the distribution by detailed balance, along a tree of the links. That is exact unless the drift goes round in circles.
 #[derive(Default)]
@@ -63,4 +67,30 @@ impl Drift {
         }
         reached.into_iter().max_by(|(_, one), (_, other)| one.flow.total_cmp(&other.flow)).map(|(row, _)| row)
     }
+}
+
+/// Where most flows after some sweeps of Gauss-Seidel from an even start, in the part that has the row `first`, whose columns sum to zero.
+///
+/// Rates that are merely uneven contradict the tree's estimate too, and sweeps need no detailed balance.
+pub(super) fn busiest_after_sweeps(matrix: &Matrix, first: u32, shares: &mut Vec<f64>) -> Option<u32> {
+    shares.resize(matrix.rows(), 0.0);
+    let (mut members, mut done) = (vec![first], 0);
+    shares[first as usize] = 1.0;
+    while let Some(&row) = members.get(done) {
+        let linked = matrix.row(row).filter(|&(_, value)| value != 0.0).map(|(column, _)| column);
+        members.extend(linked.filter(|&column| std::mem::replace(&mut shares[column as usize], 1.0) == 0.0));
+        done += 1;
+    }
+    // It is no chain if some link has the diagonal's sign.
+    let diagonal = |row| matrix.row(row).find(|&(column, _)| column == row).map_or(0.0, |(_, value)| value);
+    let sign = diagonal(first).signum();
+    let is_a_rate = |row| matrix.row(row).all(|(column, value)| (value * sign > 0.0) == (column == row));
+    members.iter().all(|&row| is_a_rate(row) && diagonal(row) != 0.0).then_some(())?;
+    for &row in (0..SWEEPS).flat_map(|_| members.iter().chain(members.iter().rev())) {
+        let links = matrix.row(row).filter(|&(column, _)| column != row);
+        let inflow: f64 = links.map(|(column, value)| -value * shares[column as usize]).sum();
+        shares[row as usize] = inflow / diagonal(row);
+    }
+    let flows = members.iter().map(|&row| (shares[row as usize] * diagonal(row).abs(), row));
+    flows.max_by(|one, other| one.0.total_cmp(&other.0)).filter(|(flow, _)| flow.is_finite()).map(|(_, row)| row)
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{ClosedPart, Drift};
+use super::{ClosedPart, Drift, drift::busiest_after_sweeps};
 use crate::{inspection::Forest, matrix::Matrix, mix};
 
 /// A row or a column whose sum is this part of its size leaks nothing but rounding.
@@ -68,12 +68,14 @@ pub(super) fn of(matrix: &Matrix) -> Pins {
     }
     parts.values_mut().for_each(|part| part.closed.abridge());
     let (mut drift, entries) = (Drift::default(), |row| matrix.row(row as u32).map(|(j, value)| (j as usize, value)));
+    let mut shares = Vec::new();
     let pinned = parts.into_iter().filter(|(_, part)| part.one_way == 0).filter_map(|(root, part)| {
         let (firmest, floats) = (part.firmest.1, part.closed.rows_sum_to_zero);
         let pin = if is_open[root] == [false; 2] {
             firmest
         } else {
-            drift.pin(matrix.rows(), entries, firmest as usize, floats)? as u32
+            let by_the_tree = drift.pin(matrix.rows(), entries, firmest as usize, floats).map(|pin| pin as u32);
+            by_the_tree.or_else(|| busiest_after_sweeps(matrix, firmest, &mut shares))?
         };
         Some((pin, part.closed))
     });
