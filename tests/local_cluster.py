@@ -13,6 +13,8 @@ from lab import wait_until
 from ports import ports_of_a_cluster
 from support import freewheel
 
+KERNEL_THREAD = 0x200000
+
 
 class LocalCluster:
     def __init__(self, home, *options):
@@ -77,7 +79,10 @@ class LocalCluster:
             process = Path(f"/proc/{self.pid(name)}")
             if command := (process / "cmdline").read_bytes():
                 return bytes(self.folder / name / "data") in command
-            return len(os.listdir(process / "task")) > 1
+            # It loses its command line before it closes its files, and its first thread may be the last to go.
+            state, *numbers = (process / "stat").read_text().rpartition(")")[2].split()
+            flags, threads = int(numbers[5]), int(numbers[16])
+            return not flags & KERNEL_THREAD and (state not in "ZX" or threads > 1)
         except (FileNotFoundError, ProcessLookupError):
             return False
 
