@@ -9,10 +9,7 @@ import time
 import urllib.error
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from lab import wait_until
-from open_bugs import Breach, promised
 from operated_cluster import PREFIX, OperatedCluster, encoded
 from test_containment import days
 from test_zarr import write
@@ -53,7 +50,6 @@ def test_the_longest_simulation_writes_little_at_each_step_and_old_versions_do_n
             assert not cluster.etcd("kv/range", key="AA==", revision=first), "it has not been compacted"
 
 
-@pytest.mark.xfail(raises=Breach, strict=False, reason="N67: a burst of large batches now and then fills a small quota")
 def test_new_work_is_refused_long_before_the_quota_and_deleting_makes_room(tmp_path, monkeypatch):
     monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", str(40 << 20))
     with OperatedCluster(tmp_path, *SMALL) as cluster:
@@ -65,11 +61,24 @@ def test_new_work_is_refused_long_before_the_quota_and_deleting_makes_room(tmp_p
         assert "over half of its quota" in cluster.run("submit", "basin").json(1)["error"]["message"]
         cluster.run("fetch", job["id"], "--out", tmp_path / "x.npy").json()
         for batch in batches:
-            with promised():
-                cluster.ask("POST", f"/v1/batches/{batch['id']}/cancel")
+            cluster.ask("POST", f"/v1/batches/{batch['id']}/cancel")
             cluster.ask("DELETE", f"/v1/batches/{batch['id']}")
         wait_until(lambda: cluster.run("submit", "basin", "--wait").status == 0, "room for a job")
         assert "errors" not in cluster.etcd("maintenance/status")
+
+
+def test_the_space_is_measured_between_one_large_batch_and_the_next(tmp_path, monkeypatch):
+    """However fast they come. The ballast stands for the earlier ones of a burst."""
+    monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", str(quota := 40 << 20))
+    with OperatedCluster(tmp_path, *SMALL) as cluster:
+        cluster.run("load", "basin:side=8", "--name", "basin").json()
+        # Or the measurement that follows the load would stand in for the one that is tested.
+        time.sleep(2.5)
+        for number in range(24):
+            cluster.etcd("kv/put", key=encoded(f"ballast{number}"), value=encoded(os.urandom(1 << 20)))
+        wait_until(lambda: int(cluster.etcd("maintenance/status")["dbSizeInUse"]) > 0.6 * quota, "etcd to count it")
+        statuses = [cluster.persist("POST", "/v1/batches", heavy_batch(number))[0] for number in range(2)]
+        assert statuses in ([200, 507], [507, 507])
 
 
 def fill(cluster):

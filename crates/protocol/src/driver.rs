@@ -190,7 +190,9 @@ impl StoreSpace {
     pub fn is_short(&self) -> bool {
         // The figure wavers by the pages that are being rewritten, and a refusal should not come and go with that.
         let margin = if self.was_short { (self.quota_bytes / 6).min(32 << 20) } else { 0 };
-        self.used_bytes > self.quota_bytes / 2 - margin
+        // Compacting may copy every large entry before it frees one, and twice a half would be all.
+        let for_compacting = (self.quota_bytes / 8).min(32 << 20);
+        self.used_bytes + for_compacting > self.quota_bytes / 2 - margin
     }
 }
 

@@ -116,7 +116,9 @@ impl Etcd {
         if held && transaction.writes.iter().any(|(key, _)| key == keys::RESERVATION) {
             self.leadership.attract(&self.gateway);
             self.upkeep.note_write(&self.gateway, revision, &transaction.writes);
-            self.upkeep.confirm_shortage(&self.gateway).await;
+            if let Err(error) = self.upkeep.keep_up(&self.gateway, revision).await {
+                tracing::debug!("etcd was not tended: {error}");
+            }
         }
         Ok(Some(Outcome { held, revision, entries: entries.collect(), space: self.upkeep.space() }))
     }

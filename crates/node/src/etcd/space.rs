@@ -22,13 +22,19 @@ use tokio::time::sleep;
 use super::{
     gateway::{Endpoint, Failure, Gateway, Repeat},
     leadership::status,
-    messages::{Alarms, Status},
+    messages::Alarms,
 };
 use crate::{Credentials, Error, Result, error::Context};
 
 /// Old versions may take this much, or this part of the quota if that is less.
 const MOST_HISTORY_BYTES: u64 = 16 << 20;
-const HISTORY_PARTS: u64 = 16;
+const HISTORY_PARTS: u64 = 32;
+/// Compacting copies each page that has an old version, with the large entries beside it, before it frees any. So the file
+/// grows once more by what was written since the last time. At this part of the quota it is not put off for another write.
+const OVERDUE_PARTS: u64 = 16;
+/// The space is measured at once when this part of the quota has been written, or so much if the quota is not yet known.
+const UNMEASURED_PARTS: u64 = 64;
+const FIRST_UNMEASURED_BYTES: u64 = 256 << 10;
 /// What an entry costs beyond its value.
 const BYTES_PER_ENTRY: u64 = 128;
 /// Between a write and the upkeep that it calls for. A read in pages has this long before its revision may be gone.
@@ -43,14 +49,18 @@ const REWRITING_LIMIT: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub struct Upkeep {
-    /// Since the last compaction.
     written_bytes: AtomicU64,
+    /// How many of them had been written by the revision that was last compacted.
+    compacted_bytes: AtomicU64,
+    /// Since the last measurement.
+    unmeasured_bytes: AtomicU64,
     /// That of the last write, until upkeep has begun for it.
     untended_revision: AtomicU64,
     /// That of the last write that deleted something, until it has been compacted.
     deleting_revision: AtomicU64,
     compacted_at: Mutex<Option<Instant>>,
     is_running: AtomicBool,
+    has_tended: AtomicBool,
     space: Mutex<Option<StoreSpace>>,
 }
 
@@ -62,7 +72,9 @@ impl Upkeep {
     /// To be called for each of the coordinator's writes, on the worker's one thread.
     pub fn note_write(self: &Arc<Self>, gateway: &Arc<Gateway>, revision: u64, writes: &[(String, Option<Bytes>)]) {
         let sizes = writes.iter().map(|(_, value)| value.as_ref().map_or(0, Bytes::len) as u64 + BYTES_PER_ENTRY);
-        self.written_bytes.fetch_add(sizes.sum(), Relaxed);
+        let bytes = sizes.sum();
+        self.written_bytes.fetch_add(bytes, Relaxed);
+        self.unmeasured_bytes.fetch_add(bytes, Relaxed);
         // A running job drops a manifest at every checkpoint.
         if writes.iter().any(|(key, value)| value.is_none() && !key.starts_with(keys::MANIFESTS)) {
             self.deleting_revision.store(revision, Relaxed);
@@ -73,13 +85,37 @@ impl Upkeep {
         }
     }
 
-    /// So that no work is refused on an old figure.
-    pub async fn confirm_shortage(&self, gateway: &Gateway) {
-        if let Some(space) = self.space().filter(StoreSpace::is_short)
-            && let Ok(Status { used_bytes, .. }) = status(gateway.best()).await
-        {
-            *self.space.lock().unwrap() = Some(StoreSpace { used_bytes, was_short: true, ..space });
+    /// What cannot wait until upkeep comes round, after the write of this revision: a burst may fill etcd before then,
+    /// and no work should be refused on an old figure.
+    pub async fn keep_up(&self, gateway: &Gateway, revision: u64) -> Result<(), Failure> {
+        let known = self.space();
+        let most_unmeasured = known.map_or(FIRST_UNMEASURED_BYTES, |space| space.quota_bytes / UNMEASURED_PARTS);
+        let has_written_much = self.unmeasured_bytes.load(Relaxed) >= most_unmeasured;
+        if !has_written_much && !known.is_some_and(|space| space.is_short()) {
+            return Ok(());
         }
+        let quota_bytes = match known {
+            Some(space) => space.quota_bytes,
+            None => quota(gateway.best()).await?,
+        };
+        self.note_space(status(gateway.best()).await?.used_bytes, quota_bytes);
+        let written_bytes = self.written_bytes.load(Relaxed);
+        if has_written_much && self.uncompacted(written_bytes) >= quota_bytes / OVERDUE_PARTS {
+            compact(gateway.best(), revision, DELAY).await?;
+            self.compacted_bytes.fetch_max(written_bytes, Relaxed);
+        }
+        Ok(())
+    }
+
+    fn uncompacted(&self, written_bytes: u64) -> u64 {
+        written_bytes.saturating_sub(self.compacted_bytes.load(Relaxed))
+    }
+
+    fn note_space(&self, used_bytes: u64, quota_bytes: u64) {
+        let mut space = self.space.lock().unwrap();
+        let was_short = space.is_some_and(|space| space.is_short());
+        *space = Some(StoreSpace { used_bytes, quota_bytes, was_short });
+        self.unmeasured_bytes.store(0, Relaxed);
     }
 
     async fn run(self: Arc<Self>, gateway: Arc<Gateway>) {
@@ -107,18 +143,19 @@ impl Upkeep {
         let may_gain = !was_short
             || self.deleting_revision.load(Relaxed) > 0
             || self.compacted_at.lock().unwrap().is_none_or(|at| at.elapsed() > RESPITE);
+        let is_first = !self.has_tended.swap(true, Relaxed);
         if space.is_short() && may_gain
-            || self.space().is_none() && space.used_bytes > MOST_HISTORY_BYTES
-            || written_bytes >= MOST_HISTORY_BYTES.min(quota_bytes / HISTORY_PARTS)
+            || is_first && space.used_bytes > MOST_HISTORY_BYTES
+            || self.uncompacted(written_bytes) >= MOST_HISTORY_BYTES.min(quota_bytes / HISTORY_PARTS)
         {
             if compact(gateway.best(), revision, 10 * DELAY).await.is_ok() {
-                self.written_bytes.fetch_sub(written_bytes, Relaxed);
+                self.compacted_bytes.fetch_max(written_bytes, Relaxed);
                 self.deleting_revision.fetch_update(Relaxed, Relaxed, |it| (it <= revision).then_some(0)).ok();
                 *self.compacted_at.lock().unwrap() = Some(Instant::now());
             }
             space = measure().await?;
         }
-        *self.space.lock().unwrap() = Some(space);
+        self.note_space(space.used_bytes, quota_bytes);
         Ok(())
     }
 }

@@ -157,8 +157,8 @@ impl Ledger {
         let Some(space) = self.space.filter(StoreSpace::is_short) else { return Ok(()) };
         let [used, quota] = [space.used_bytes, space.quota_bytes].map(name_bytes);
         Err(Refusal::Storage(format!(
-            "etcd has filled over half of its quota of {quota}, and holds {used}, so no new work is taken; delete old \
-             batches, jobs and models"
+            "etcd has filled over half of its quota of {quota}, counting the room that compacting needs, and holds {used}, \
+             so no new work is taken; delete old batches, jobs and models"
         )))
     }
 
