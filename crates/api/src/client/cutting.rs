@@ -1,7 +1,10 @@
 //! Deciding how a model is cut: as it was before, or else to suit the sites' speeds.
 
+use std::{collections::BTreeSet, time::Duration};
+
 use freewheel_model::{Cutting, Layout, SiteShare};
 use freewheel_protocol::MAX_BLOCKS;
+use tokio::time::{Instant, sleep};
 
 use super::{Client, Transport};
 use crate::{
@@ -11,6 +14,9 @@ use crate::{
 
 /// One site sweeps a model of so many unknowns several times while a message crosses a slow link once.
 const SMALL: u64 = 250_000;
+/// For a silent site. It would be absent by then, unless the coordinator has changed.
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
+const PAUSE: Duration = Duration::from_millis(100);
 
 /// How the user wants a model cut. What is `None` is chosen to suit the system and the cluster.
 #[derive(Clone, Copy, Debug, Default)]
@@ -58,10 +64,19 @@ impl Client {
 
     /// The sites that can keep two copies, each with a share that matches its speed, and how many workers they have.
     /// A small model gets one site: the coordinator's, if it can, where its snapshots need no crossing either.
+    ///
+    /// A share is for good, so a site that has just fallen silent is waited for: it may only be changing its lead.
     async fn shares(&self, is_small: bool) -> Result<(Vec<SiteShare>, usize)> {
-        let mut patience = self.patience();
+        let (mut patience, mut awaited, began) = (self.patience(), BTreeSet::new(), Instant::now());
         loop {
             let Cluster { mut sites, coordinator, .. } = self.cluster().await?;
+            awaited.extend(sites.iter().filter(|site| !site.reachable).map(|site| site.name.clone()));
+            // A lead may report before its members have followed it.
+            let is_coming = |site: &Site| awaited.contains(&site.name) && !site.absent && !can_store(site);
+            if !is_small && sites.iter().any(is_coming) && began.elapsed() < LONGEST_WAIT.min(self.patience) {
+                sleep(PAUSE).await;
+                continue;
+            }
             sites.retain(can_store);
             if is_small {
                 sites.sort_by_key(|site| site.lead != coordinator);
