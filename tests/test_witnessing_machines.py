@@ -2,12 +2,9 @@
 
 import json
 
-import pytest
-
 from backed_up_cluster import BackedUp
 from lab import wait_until
 from one_site import OneSite
-from open_bugs import Breach, promised
 
 
 def test_one_sick_disk_on_each_machine_stops_nothing_and_those_workers_cannot_start_the_cluster(tmp_path):
@@ -76,8 +73,7 @@ def test_what_a_backup_could_lack_is_kept_until_every_worker_of_the_site_has_acc
         wait_until(lambda: not files(newer), "the rest to go once the witness is written off")
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="X9: under an accepted backup a drain takes kept files for dead")
-def test_a_drain_hands_over_what_an_accepted_backup_lacks(tmp_path):
+def test_a_worker_is_not_drained_while_it_keeps_what_an_accepted_backup_lacks(tmp_path):
     def files(name):
         return {path.name for path in (cluster.data(name) / "blobs").glob(f"{job['snapshot']}-*")}
 
@@ -87,16 +83,39 @@ def test_a_drain_hands_over_what_an_accepted_backup_lacks(tmp_path):
         lineage = cluster.data("worker1") / "lineage.json"
         wait_until(lambda: json.loads(lineage.read_text())["lineage"] == cluster.lineage(), "it to hear of the load")
         before_the_backup = lineage.read_text()
+        older = {path.name for path in (cluster.data("worker1") / "blobs").iterdir()}
         cluster.back_up()
         job = cluster.run("submit", "basin", "--wait").json()
 
         cluster.stop(*cluster.workers)
         lineage.write_text(before_the_backup)
         cluster.restore()
+        leaver, *_ = [cluster.start(name) for name in cluster.workers[1:]]
+        wait_until(lambda: cluster.answer("/v1/jobs", cluster.apis[1]) == 200, "the backup to be accepted")
+
+        def is_held():
+            status, answer = cluster.call("POST", "/v1/drain", api=cluster.apis[1])
+            assert status == 503
+            return b"files that etcd does not know" in answer and b"freewheel forget" in answer
+
+        def has_the_model(name):
+            return all((cluster.data(name) / "blobs" / file).exists() for file in older)
+
+        wait_until(is_held, "the cause and the cure")
+        wait_until(lambda: has_the_model("worker2") and has_the_model("worker3"), "the model to be handed over")
+        assert is_held() and files("worker1") and cluster.is_running("worker1")
+        cluster.run("forget", "worker0").json()
+        assert leaver.wait(60) == 0
+
+
+def test_a_worker_is_drained_after_a_restart_without_another_if_etcd_knows_all_that_it_has(tmp_path):
+    with BackedUp(tmp_path, "--sites=1", "--workers=4") as cluster:
+        cluster.stop("worker2", "worker3")
+        cluster.run("load", "basin:side=20").json()
+        cluster.stop(*cluster.workers)
+        # That leaves all of its files unsettled.
+        (cluster.data("worker1") / "lineage.json").unlink()
+        assert any((cluster.data("worker1") / "blobs").iterdir())
         for name in cluster.workers[1:]:
             cluster.start(name)
-        wait_until(lambda: cluster.answer("/v1/jobs", cluster.apis[1]) == 200, "the backup to be accepted")
         cluster.run("drain", "worker1").json()
-        assert files("worker1")
-        with promised():
-            assert files("worker1") <= files("worker2") | files("worker3")

@@ -101,11 +101,25 @@ async fn drain(State(gateway): Worker, Query(Leaver { worker }): Query<Leaver>) 
         return Err(Error::conflict(format!("worker {own} answers where {other} did")));
     }
     // In a task of its own, so that it finishes whether or not anybody waits.
-    let drained = tokio::spawn(async move { gateway.handle.drain().await.inspect(|()| gateway.drained.notify_one()) });
+    let leaver = gateway.clone();
+    let drained = tokio::spawn(async move { leaver.handle.drain().await.inspect(|()| leaver.drained.notify_one()) });
     match timeout(PATIENCE, drained).await {
         Ok(Ok(drained)) => drained.map(Json).map_err(|error| Error::new(ErrorKind::Storage, error)),
-        _ => Err(Error::unavailable("still draining; its site needs two other machines to take its data")),
+        _ => {
+            let trouble = own_trouble(&gateway).await.map(|trouble| format!(", and {trouble}")).unwrap_or_default();
+            Err(Error::unavailable(format!(
+                "still draining; its site needs two other machines to take its data{trouble}"
+            )))
+        }
     }
+}
+
+/// As its lead sees it.
+async fn own_trouble(gateway: &Gateway) -> Option<String> {
+    let config = gateway.handle.config();
+    let reply = gateway.handle.request(Request::Workers { site: config.site.clone() }, SITE_PATIENCE).await;
+    let Ok(Reply::Workers(workers, _)) = reply else { return None };
+    workers.into_iter().find(|worker| worker.id == config.id)?.trouble
 }
 
 /// Every worker that has not been drained or forgotten, whether or not it is running. A linearizable read.

@@ -270,7 +270,8 @@ impl Host {
         }
         self.scrub.poll(now, self.shelf.on_disk(), out);
         self.shelf.keep_in_memory(warm, out, |name| self.troupes.values().any(|troupe| troupe.uses(name)));
-        if *released == Some(self.holdings.arrivals) && self.drain == Drain::Asked {
+        let is_released = *released == Some(self.holdings.arrivals);
+        if is_released && self.drain == Drain::Asked && !self.shelf.keeps_what_the_store_may_lack() {
             self.drain = Drain::Done;
             out.push(Output::Drained);
         }

@@ -36,6 +36,7 @@ impl Host {
             trouble: self.shelf.trouble(now),
             doubts_its_disk: self.shelf.doubts.are_of_the_whole_disk(),
             has_unreadable_blobs: !self.shelf.doubts.unreadable.is_empty(),
+            keeps_what_the_store_may_lack: self.drain == Drain::Asked && self.shelf.keeps_what_the_store_may_lack(),
             defects: self.defects.clone(),
             detours: post.detours(now),
             tracks: self.troupes.iter().map(|(&track, troupe)| (track, troupe.hosting())).collect(),

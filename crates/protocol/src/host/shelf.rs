@@ -35,6 +35,8 @@ pub(super) struct Shelf {
     unsettled_at_start: Unsettled,
     /// Those of them that it had files of, until it is cleared to delete all that is dead.
     inherited: BTreeSet<DatasetId>,
+    /// Those of them that the store has been seen to know. Any other may be dead, or be what a backup lacks.
+    recognised: BTreeSet<DatasetId>,
     clearance: Clearance,
     /// It has been asked about a window of the archive while it could delete nothing.
     has_missed_a_review: bool,
@@ -57,6 +59,7 @@ impl Shelf {
             is_new: holdings.is_empty() && lineage.confirmations() == 0,
             inherited: holdings.iter().map(|name| name.dataset).filter(|&it| unsettled.contains(it)).collect(),
             unsettled_at_start: unsettled,
+            recognised: BTreeSet::new(),
             on_disk: holdings.into_iter().collect(),
             witnessed: lineage.confirmations(),
             doubts: Doubts::default(),
@@ -87,6 +90,17 @@ impl Shelf {
     /// The blobs on disk whose datasets have these numbers.
     pub fn numbered(&self, numbers: Range<u64>) -> impl Iterator<Item = BlobName> {
         numbered(&self.on_disk, numbers)
+    }
+
+    /// Whether it keeps files that the store does not know, in case that is a backup. Nobody else would keep a copy of them.
+    pub fn keeps_what_the_store_may_lack(&self) -> bool {
+        let has_files = |dataset: &DatasetId| self.files(dataset.0..dataset.0.saturating_add(1)).next().is_some();
+        self.inherited.difference(&self.recognised).any(has_files)
+    }
+
+    /// With those that cannot be read.
+    fn files(&self, numbers: Range<u64>) -> impl Iterator<Item = BlobName> {
+        self.numbered(numbers.clone()).chain(numbered(&self.doubts.unreadable, numbers))
     }
 
     /// Stores a manifest as a blob. After a failure it is left to the lead to ask another worker.
@@ -207,7 +221,12 @@ impl Shelf {
     /// A list from earlier in this disk's history is old news, and one from another history is no licence at all.
     /// Returns whether the archive must be reviewed again, for what could not be collected the last time.
     pub fn discard_dead(&mut self, live: &Live, review: &Review, clearance: Clearance, out: &mut Outputs) -> bool {
-        if self.follow_history(live, clearance, out) && self.clearance > Clearance::Nothing {
+        let is_licence = self.follow_history(live, clearance, out);
+        if is_licence {
+            let is_known = |it: &&DatasetId| live.numbers.contains(&it.0) || review.kept.contains(&it.0);
+            self.recognised.extend(self.inherited.iter().filter(is_known));
+        }
+        if is_licence && self.clearance > Clearance::Nothing {
             self.collect(live, review, out);
             return std::mem::take(&mut self.has_missed_a_review);
         }
@@ -244,10 +263,8 @@ impl Shelf {
     }
 
     fn collect(&mut self, live: &Live, review: &Review, out: &mut Outputs) {
-        let files =
-            |numbers: Range<u64>| self.numbered(numbers.clone()).chain(numbered(&self.doubts.unreadable, numbers));
-        let recent = files(live.archived_below..live.horizon).filter(|name| live.omits(name.dataset.0));
-        let reviewed = files(review.window.clone()).filter(|name| !review.kept.contains(&name.dataset.0));
+        let recent = self.files(live.archived_below..live.horizon).filter(|name| live.omits(name.dataset.0));
+        let reviewed = self.files(review.window.clone()).filter(|name| !review.kept.contains(&name.dataset.0));
         for name in BTreeSet::from_iter(recent.chain(reviewed)) {
             if self.inherited.contains(&name.dataset) {
                 self.has_spared_a_file = true;

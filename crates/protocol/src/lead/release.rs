@@ -6,6 +6,9 @@
 //!
 //! A worker that has another folder than it once had cannot tell a disk that was replaced from one that is not mounted.
 //! So it is taken to hold every block that the former folder could.
+//!
+//! What is dead by these orders may be what a backup lacks. Only the leaver knows which of its files are
+//! [unsettled](crate::Unsettled), so it stays for those of its own accord.
 
 use std::collections::BTreeSet;
 
@@ -138,6 +141,14 @@ impl Lead {
                  mount that disk, or delete or load again what is lost"
                     .into(),
             );
+        }
+        if self.members.alive.get(&worker).is_some_and(|member| member.profile.keeps_what_the_store_may_lack) {
+            return Some(format!(
+                "it cannot be drained, since it keeps files that etcd does not know, and only the workers of {} that have not \
+                 started since the site stopped can tell whether etcd is a backup; start them, or `freewheel forget` those \
+                 that are gone for good, but none that has refused etcd",
+                self.site
+            ));
         }
         let has_strange_blocks = self.handovers().any(|handover| handover.strangers.contains(&worker));
         has_strange_blocks.then(|| {

@@ -37,6 +37,8 @@ pub(crate) struct Profile {
     /// Its disk has given an error, and it has yet to read all that it holds.
     pub doubts_its_disk: bool,
     pub has_unreadable_blobs: bool,
+    /// It is draining, but will not go while it has [unsettled](crate::Unsettled) files that the store does not know.
+    pub keeps_what_the_store_may_lack: bool,
     pub defects: Defects,
     /// The peers that it reaches only through a third worker.
     pub detours: Vec<WorkerId>,
