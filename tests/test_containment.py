@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import functools
 import gzip
 import http.client
 import json
@@ -29,7 +30,6 @@ from freewheel import layered
 from lab import wait_until
 from lab.build import ROOT, program
 from local_cluster import LocalCluster
-from open_bugs import Breach, promised
 from operated_cluster import OperatedCluster
 from support import freewheel
 from test_zarr import plain, write
@@ -133,7 +133,6 @@ def test_a_job_whose_block_is_unsound_though_its_hash_is_right_ends_with_the_rea
     assert cluster.end_of(model="sound", key="beside")["certified"] and cluster.deaths == 0
 
 
-@pytest.mark.xfail(raises=Breach, strict=False, reason="N64: deaths before the job is committed may not add up")
 @pytest.mark.parametrize("function", ["slopes", "value"])
 def test_an_abort_in_a_unit_ends_its_job_after_a_few_deaths_and_for_good(cluster, function):
     (cluster.home / "defect").write_text(f"abort {function}")
@@ -142,9 +141,24 @@ def test_an_abort_in_a_unit_ends_its_job_after_a_few_deaths_and_for_good(cluster
     cluster.restart()
     deaths = cluster.deaths
     assert cluster.end_of(model="sound", key="beside")["certified"]
-    assert 2 <= cluster.deaths == deaths
-    with promised():
-        assert deaths <= 2 * WORKERS
+    assert 2 <= cluster.deaths == deaths <= 2 * WORKERS
+
+
+def test_the_deaths_of_a_job_that_cannot_be_committed_add_up_and_its_key_is_clean_after_a_deletion(cluster):
+    """On one machine it runs, but is never committed. So each new coordinator gives it another number."""
+    cluster.start = functools.partial(cluster.start, machine="one")
+    cluster.restart()
+    (cluster.home / "defect").write_text("abort slopes")
+    status, answer = cluster.insist("POST", "/v1/jobs", {"model": "chain", "key": "fails"})
+    assert status == 507 and 2 <= cluster.deaths <= 2 * WORKERS, answer
+
+    (cluster.home / "defect").unlink()
+    del cluster.start
+    cluster.restart()
+    job = cluster.end_of(model="chain", key="fails")
+    assert "crashed a worker again and again" in job["message"]
+    cluster.ask("DELETE", f"/v1/jobs/{job['id']}")
+    assert cluster.end_of(model="chain", key="fails", replaces=job["id"])["certified"]
 
 
 def test_a_panic_ends_a_job_that_has_waited_while_many_later_ones_failed(cluster):

@@ -3,21 +3,38 @@
 //! Moving it is the cure for a fault, but here it would take down one worker after another. So a host gives such work up
 //! and says why, its lead passes that on, and the coordinator ends the job, or refuses what waits for the dataset.
 //! A worker that is killed from outside reports nothing, so faults never end a job.
+//!
+//! A job starts before it is committed. If it kills the coordinator by then, it comes back under a new number. So its
+//! deaths are held against its *submission*, which stays the same.
 
 use std::collections::BTreeMap;
 
+use freewheel_model::Hash;
 use serde::{Deserialize, Serialize};
 
-use crate::{DatasetId, JobId};
+use crate::{DatasetId, Guess, JobId, JobSpec, Rhs};
 
 /// One death may be the machine's doing.
 pub const MOST_DEATHS: u32 = 2;
 const MOST_KEPT: usize = 16;
 const MOST_REASON_BYTES: usize = 400;
 
-/// The job or the dataset that a task is for. No two of those have the same number.
+/// The job, the submission or the dataset that a task is for. No two of those have the same number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Culprit(pub u64);
+
+impl Culprit {
+    /// A key that is used again after a deletion, or for other work, has a clean slate. `None` for a job that does not start
+    /// until its predecessor has ended.
+    pub(crate) fn of_submission(spec: &JobSpec, rhs: Hash) -> Option<Self> {
+        let gallery = if let Rhs::Gallery(gallery) = &spec.rhs { Some(gallery.to_string()) } else { None };
+        let work = (&spec.key, spec.replaces, spec.model, spec.options, rhs, gallery);
+        let hash = Hash::of(&postcard::to_stdvec(&work).expect("these can be encoded"));
+        // No number that is given out has the highest bit.
+        let number = u64::from_le_bytes(hash.0.as_chunks().0[0]) | 1 << 63;
+        (spec.guess != Guess::Predecessor).then_some(Self(number))
+    }
+}
 
 impl From<JobId> for Culprit {
     fn from(job: JobId) -> Self {

@@ -10,7 +10,8 @@ use freewheel_strategy::Findings;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlobName, DatasetId, Derivation, Guess, JobId, JobOptions, JobSpec, Membership, ModelId, SnapshotNumber, WorkerId,
+    BlobName, Culprit, DatasetId, Derivation, Guess, JobId, JobOptions, JobSpec, Membership, ModelId, SnapshotNumber,
+    WorkerId,
 };
 
 /// A record is written whole at every change, so its lists are bounded.
@@ -132,6 +133,9 @@ pub struct JobRecord {
     #[serde(default)]
     pub former_guess: Option<Hash>,
     pub options: JobOptions,
+    /// What the deaths of workers are held against, if not its number.
+    #[serde(default)]
+    pub submission: Option<Culprit>,
     /// If the tolerance is relative to it: the least that the starting residual can be, once that has been measured.
     pub start: Option<f64>,
 
@@ -244,6 +248,7 @@ impl JobRecord {
             from_job: if let Guess::Result { job, .. } = spec.guess { Some(job) } else { None },
             former_guess: None,
             options: spec.options,
+            submission: Culprit::of_submission(spec, rhs.hash),
             start: None,
             state: JobState::Queued,
             message: None,

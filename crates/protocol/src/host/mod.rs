@@ -94,6 +94,7 @@ struct Computing {
     /// Cleared if the unit is taken away meanwhile.
     unit: Option<UnitId>,
     culprit: Culprit,
+    culprit_of_a_death: Culprit,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -160,7 +161,7 @@ impl Host {
     }
 
     pub fn culprit_computing(&self) -> Option<Culprit> {
-        Some(self.computing.as_ref()?.culprit)
+        Some(self.computing.as_ref()?.culprit_of_a_death)
     }
 
     pub fn next_wake(&self) -> Option<Time> {
@@ -246,12 +247,12 @@ impl Host {
             match self.choose(now, &post.library, mailboxes, out) {
                 Some((owner, work)) => {
                     let (track, unit) = owner.unzip();
-                    let culprit = match &work {
-                        task::Work::Make(make, _) => make.dataset.into(),
-                        task::Work::Check(name, ..) => name.dataset.into(),
-                        _ => self.troupes[&track.expect("other work is a unit's")].work.run.job.into(),
+                    let [culprit, culprit_of_a_death] = match &work {
+                        task::Work::Make(make, _) => [make.dataset.into(); 2],
+                        task::Work::Check(name, ..) => [name.dataset.into(); 2],
+                        _ => self.troupes[&track.expect("other work is a unit's")].work.run.culprits(),
                     };
-                    self.computing = Some(Computing { since: now, track, unit, culprit });
+                    self.computing = Some(Computing { since: now, track, unit, culprit, culprit_of_a_death });
                     out.push(Output::Compute(Task(Box::new(work))));
                 }
                 None => self.wake = self.running().map(|troupe| troupe.next_look(now)).min(),

@@ -21,7 +21,7 @@ const MOST_CREDIT_S: f64 = 0.05;
 
 impl Host {
     pub fn handle_computed(&mut self, now: Time, Computed(done): Computed, mailboxes: &mut Mailboxes) {
-        let Computing { since, track, unit, culprit } = self.computing.take().expect("a task was outstanding");
+        let Computing { since, track, unit, culprit, .. } = self.computing.take().expect("a task was outstanding");
         let (took, index) = (now.saturating_sub(since), unit.map(|unit| unit.index));
         tracing::debug!(target: "timeline", seconds = took.as_secs_f64(), unit = index, "{}", done.describe(unit));
         self.steps += u64::from(matches!(*done, Done::Stepped(..)) && unit.is_some_and(|unit| unit.block().is_some()));

@@ -29,7 +29,8 @@ impl Host {
         out: &mut Outputs,
     ) -> Option<Choice> {
         self.troupes.values_mut().for_each(|troupe| troupe.share.forgive_if_starved(now));
-        let sound = self.running().filter(|it| !it.is_shed() && self.defects.verdict(it.work.run.job).is_none());
+        let is_blameless = |run: RunOrder| run.culprits().into_iter().all(|it| self.defects.verdict(it).is_none());
+        let sound = self.running().filter(|it| !it.is_shed() && is_blameless(it.work.run));
         let mut queue = Vec::from_iter(sound.map(|it| (it.share.clock(self.level), it.work.run.track)));
         queue.sort_by(|one, other| one.0.total_cmp(&other.0));
         let Some(&(earliest, _)) = queue.first() else {

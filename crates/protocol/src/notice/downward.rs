@@ -36,7 +36,8 @@ impl Orders {
     }
 
     pub fn have_work_for(&self, culprit: Culprit) -> bool {
-        self.works().any(|work| culprit == work.run.job.into()) || self.datasets.contains_key(&DatasetId(culprit.0))
+        self.works().any(|work| work.run.culprits().contains(&culprit))
+            || self.datasets.contains_key(&DatasetId(culprit.0))
     }
 }
 
@@ -84,6 +85,8 @@ pub(crate) struct RunOrder {
     /// It has no units. It is ordered only to outrank the track's last run, whose memory is then set free.
     pub is_vacant: bool,
     pub job: JobId,
+    /// See [`JobRecord::submission`](crate::JobRecord::submission).
+    pub submission: Option<Culprit>,
     pub model: ModelId,
     pub method: Method,
     /// The job's own method, while Gauss-Seidel only puts the worst rows of its vector right.
@@ -109,6 +112,11 @@ impl RunOrder {
         self.aim.centre().map(|centre| centre.id)
     }
 
+    /// What a panic is held against, and what a death is.
+    pub fn culprits(&self) -> [Culprit; 2] {
+        [self.job.into(), self.submission.unwrap_or(self.job.into())]
+    }
+
     pub fn method_of_job(&self) -> Method {
         self.polishes.unwrap_or(self.method)
     }
@@ -116,7 +124,7 @@ impl RunOrder {
     /// The order for a sequel, if the snapshot passes.
     pub fn followed_by(self, Sequel { job, run, rhs }: Sequel, snapshot: SnapshotNumber) -> Self {
         let heads = Some(snapshot.into());
-        Self { job, run, rhs, past: heads, guess: heads, began_s: 0.0, ..self }
+        Self { job, submission: None, run, rhs, past: heads, guess: heads, began_s: 0.0, ..self }
     }
 
     /// On one track a worker never goes back to a lower rank, since it has thrown away that run's letters.
@@ -257,7 +265,7 @@ pub(crate) enum Clearance {
 
 impl Briefing {
     pub fn has_work_for(&self, culprit: Culprit) -> bool {
-        let jobs = self.tracks.values().map(|it| it.work.run.job.into());
+        let jobs = self.tracks.values().flat_map(|it| it.work.run.culprits());
         let datasets = self.makes.iter().map(|it| it.dataset).chain(self.warm.iter().map(|it| it.datasets.rows));
         jobs.chain(datasets.map(Culprit::from)).any(|it| it == culprit)
     }

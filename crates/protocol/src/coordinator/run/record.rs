@@ -15,7 +15,9 @@ impl Coordinator {
         if let Some(why) = self.starvation(now, id, sites) {
             return self.end(now, id, JobState::NotCertified, Some(why));
         }
-        if let Some((why, run)) = sites.defect(id).zip(self.runs.get(&id)) {
+        if let Some(run) = self.runs.get(&id)
+            && let Some(why) = run.order.culprits().into_iter().find_map(|it| sites.defect(it))
+        {
             self.tracks.spoil(&run.order);
             return self.end(now, id, JobState::NotCertified, Some(why));
         }

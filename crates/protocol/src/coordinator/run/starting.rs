@@ -77,7 +77,7 @@ impl Coordinator {
     ) -> RunOrder {
         let job = self.job(id).expect("only a known job runs");
         let (model, rows, rhs) = (job.model, self.ledger.wanted.models[&job.model].rows.id, job.rhs.id);
-        let past = job.past().map(|past| past.id);
+        let (past, submission) = (job.past().map(|past| past.id), job.submission);
         let Stage { aim, method, polishes, halvings } = strategy.stage();
         let matrix = |model, aim| (model, aim == Aim::WitnessByComparison);
         let fits = |last: &RunOrder| {
@@ -91,6 +91,7 @@ impl Coordinator {
             track,
             is_vacant: false,
             job: id,
+            submission,
             model,
             method,
             polishes,
