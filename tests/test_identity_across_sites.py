@@ -41,7 +41,7 @@ class TwoSites(OperatedCluster):
         self.apis = [f"https://{it['api']}" for it in self.plan["workers"] if it["site"] == site]
 
     def load_at_both(self, *load):
-        """A new model gets no blocks at a site whose lead is changing at that moment, as one does on a busy machine."""
+        """A new model gets no blocks at a site that is short of a machine at that moment, as on a busy machine."""
 
         def is_spread():
             model = self.run(*load).json()

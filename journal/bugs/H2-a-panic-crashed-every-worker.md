@@ -23,4 +23,4 @@ They are now counted by the rows. The review also put extreme values in each fie
 A third review planted a panic in the making of a time step. The simulation failed with the reason and nobody died, which is now a test. An abort there ended it with the reason after 13 deaths among three workers.
 A third review planted that abort in every one of 3 and of 12 blocks. The loads ended with the reason, after 11 and 15 deaths. But once a worker had panicked in opening a model's rows, a job with edits was tried for two minutes, and told that its upload was forgotten.
 The refusal had dropped the upload, and the worker that was asked had asked again before it answered. It now passes on the first refusal, and so it does one for memory, which was not staged. A fourth review staged both, with a right-hand side, a guess and edits, and the defect through every worker. Each was refused at once with the cause, and solved once the name meant a sound model that fitted. Jobs on such a model stayed refused after the planted defect had gone, until the workers were restarted.
-It also found [N64](N64-deaths-before-the-commit-do-not-add-up.md), so the bound on the deaths in the test of an abort in a unit is now an expected failure. That test's other assertions must hold as before.
+It also found [N64](N64-deaths-before-the-commit-do-not-add-up.md).

@@ -1,15 +1,22 @@
-# N67 A burst of large batches can fill a small quota of etcd
+# N67 A burst of large batches could fill a small quota of etcd
 
-Status: open
+Status: fixed
 
-Tests: `tests/test_space_in_etcd.py::test_new_work_is_refused_long_before_the_quota_and_deleting_makes_room`
+Tests: `tests/test_space_in_etcd.py::test_the_space_is_measured_between_one_large_batch_and_the_next`, `tests/test_space_in_etcd.py::test_new_work_is_refused_long_before_the_quota_and_deleting_makes_room`
 
-**How it showed.** The test failed once, in a full run under load, on code on which it had just passed. With a quota of 40 MB, new work was refused as it should be, but etcd raised its alarm four seconds after its start all the same. `cancel` then got no answer.
+**How it showed.** The second test failed once, in a full run under load. With a quota of 40 MB, new work was refused as it should be, but etcd raised its alarm four seconds after its start all the same. `cancel` then got no answer.
+With eight clients that sent batches of 700 kB until they were refused, etcd's file reached 36 and 40 MB on `a75dfef3`.
 
-**Cause.** Not traced. The likeliest is that the batches which were admitted before the refusal wrote enough to fill the other half.
+**Cause.** The space was measured a second after a write, and work was taken on the old figure meanwhile. And the file grew at each compaction, by about as much as had been written since the last.
+By our reading of that, etcd copies each page that has an old version, with the large entries beside it, before it frees any. So half a quota of plans can need a whole one.
 
-**Fix.** None has been tried. The test's limits and workload are the same, but a failure of `cancel` there is now expected now and then.
+**Fix.** The coordinator measures before it goes on whenever it has written a 64th of the quota, and compacts at once when it has written a 16th (`node/src/etcd/space.rs`).
+Room for compacting counts towards the half: 32 MiB, or an eighth of a small quota. The first test fails on `a75dfef3`, 3 times of 3. The second is again as it was before this bug was found.
+In 11 bursts by one client or eight, the file reached 28 MB of 40 at most, and in 5 more 12 MB of 16.
 
-**Cost.** None.
+**Attempts that failed.** With the prompt measurement alone, one burst of two by eight clients raised the alarm. With prompt compaction too, the file still reached 39 MB.
 
-**Attempt to break it.** There is no fix to break.
+**Cost.** Work is refused at 992 MiB of the usual quota, and at three eighths of one under 256 MiB. During a burst on a small quota, a long read may have to begin again.
+By reading, a quota of a few megabytes can still be filled, since one write may hold 2 MB.
+
+**Attempt to break it.** Not yet made.

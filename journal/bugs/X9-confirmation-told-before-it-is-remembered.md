@@ -7,9 +7,10 @@ Tests: `tests/test_backups.py::test_a_client_hears_of_nothing_that_no_workers_di
 `tests/test_passing_over_disks.py::test_a_cluster_starts_without_one_machine_and_without_more_once_they_are_forgotten`, `crates/simulator/src/story/scenes/identity.rs::a_worker_whose_disk_hung_waits_for_the_others_before_it_trusts_the_store`,
 `tests/test_passing_over_disks.py::test_a_cluster_starts_with_most_of_a_sites_machines_and_until_then_does_not_blame_etcd`, `crates/simulator/src/story/scenes/identity.rs::nothing_is_witnessed_while_most_of_a_sites_disks_hang`,
 `tests/test_passing_over_disks.py::test_a_site_deletes_nothing_on_the_word_of_one_that_was_down`, `tests/test_witnessing_machines.py::test_what_a_backup_could_lack_is_kept_until_every_worker_of_the_site_has_accepted_it`,
-`tests/test_passing_over_disks.py::test_a_worker_whose_disk_was_sick_takes_nothing_back_on_the_word_of_a_site_that_was_down`, `tests/test_witnessing_machines.py::test_a_drain_hands_over_what_an_accepted_backup_lacks`
+`tests/test_witnessing_machines.py::test_a_worker_is_not_drained_while_it_keeps_what_an_accepted_backup_lacks`, `tests/test_witnessing_machines.py::test_a_worker_is_drained_after_a_restart_without_another_if_etcd_knows_all_that_it_has`,
+`tests/test_passing_over_disks.py::test_a_worker_whose_disk_was_sick_takes_nothing_back_on_the_word_of_a_site_that_was_down`
 
-The review's case is fixed. The last two tests are expected to fail, for the part that is left. The first of them is shown below to have no fix.
+The review's case is fixed. The last test is expected to fail, for the part that is left. It is shown below to have no fix.
 
 **How it showed.** The workers died just after a client had heard `converged`. A backup from before the end was accepted, the result was deleted, and the job converged again with another vector.
 
@@ -22,6 +23,7 @@ The review's case is fixed. The last two tests are expected to fail, for the par
 - The site that vouches may have been down. So a site whose workers have all restarted deletes nothing until it would have vouched itself. Its lead says so in each briefing, and its workers tell the next lead.
 - Most of that site may have been down too. So with its lineage each worker writes the lowest number that was neither dead nor in the catalog by then. What it has from that number on is *unsettled*: a backup that it accepts could lack it.
   After a restart it keeps those files until every worker on its site's roster has accepted the store (`catalog/unsettled.rs`).
+  Nor is it drained until then, if it has any that the store does not know: nobody would keep a copy of those. `drain`, `workers` and `doctor` give the cause and the cure. On `a75dfef3` it exited with 0.
 
 A machine that joins is a confirmation, so that an older roster is refused. A disk that cannot make a file takes the lineage in place, in `lineage.spare`. A write that fails is tried again each second.
 
@@ -38,12 +40,12 @@ The third rule makes no request or job wait. But a site that restarts with half 
 In 1 of the first 6,000 storms (3874) dead blobs stayed for that reason. So the simulator's operator now forgets a site's destroyed machines if they are half of it and dead blobs have stayed for 45 s. The limit of 90 s is the same.
 By the fourth, a site that restarts without some worker keeps what was being stored when it stopped, and anything newer, even once that is dead, until that worker returns or is forgotten. Older jobs free their room as before.
 Two of the first 1,000 storms (536 and 854) now stand idle after their jobs have ended, for as long as the operator takes to forget. None did before. The first 9,000 are clean.
+Such files also hold an ordinary drain at that site, until the missing worker returns or is forgotten. None of six drains was held after a stop, three of them in the middle of a batch. A worker's profile has a field for it (wire 5).
 A worker that has lost `lineage.json` keeps all that it had. That file has a new field (format 4), and so have the orders (wire 5). A file of an earlier format leaves nothing unsettled, until it is first replaced.
 
 **What is left.** A worker that was down or cut off can still accept a backup, as docs/guarantees.md says. One whose disk was sick then follows it and answers from the backup, which no limit excuses.
 It takes a restored etcd, a sick disk, and no witness among the first to start. It also takes up the backup's lineage, so its `lineage.json` must be removed before it returns to the true etcd.
 It keeps what the backup lacks. The witnesses still refuse, and keep their copies.
-But if it is then drained, it takes those files for dead, and exits with 0 without having handed them over. They stay in its folder. No fix has been tried: to hold such a drain would also hold ordinary ones, at any site that has restarted without a worker.
 
 A site's only machine may also accept a backup from when no site had more, if its disk has been sick since then and its worker has restarted ([N58](N58-a-sites-only-machine-stopped-every-answer.md)).
 `tests/test_passing_over_disks.py::test_nor_does_it_start_the_cluster_on_a_backup_from_then_if_it_has_restarted_meanwhile` is expected to fail for that.
@@ -89,7 +91,7 @@ A fifth review made the fourth rule. It found [N50](N50-lineage-written-into-a-r
 On real processes, with three members of etcd at three sites, it put back a backup of all three and of two, under running and under restarted workers, and of one. No worker denied the newer job or deleted a file, and both jobs verified with the true etcd.
 It also gave each member in turn errors on its syncs, errors on its writes, a full disk and a disk that hangs. Each of 24 jobs ended within 3 s, and verified.
 
-A sixth review attacked the fourth rule, and reproduced the drain that is described above. It read the two histories and found no gap. It found [N58](N58-a-sites-only-machine-stopped-every-answer.md).
+A sixth review attacked the fourth rule, and found that a drain took the kept files for dead, which is now mended. It read the two histories and found no gap. It found [N58](N58-a-sites-only-machine-stopped-every-answer.md).
 It upgraded three sites from `6d137ec4` in the middle of a batch, with a simulation undertaken, an audited job and archived ones, once after `cluster down` and once after a kill. The earlier results verified, and all 82 jobs converged.
 The simulator's operator is stricter again: it counts only workers that are still on the roster, excuses no pair that is the whole cluster, and only files that the disk still calls unsettled. The first 2,500 storms and 3874 are clean. It still takes the worker's word for which those are, and a restart in turns for a stop.
 
