@@ -1,9 +1,12 @@
 """Which sites get blocks of a new model. That is settled once, at its load."""
 
+import json
+import os
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
+from subprocess import PIPE, Popen
 
 from lab import wait_until
+from lab.build import program
 from operated_cluster import OperatedCluster
 
 ABSENCE_S = 10
@@ -11,7 +14,9 @@ ABSENCE_S = 10
 
 def test_a_site_that_is_silent_for_a_moment_gets_its_share_of_a_model_that_is_loaded_just_then(tmp_path):
     """So it is while its lead changes. The pause lasts longer, so that the load cannot miss it."""
-    with OperatedCluster(tmp_path, "--sites=2", "--workers=4") as cluster, ThreadPoolExecutor() as pool:
+    command = [program("freewheel"), "load", "basin:side=20", "--blocks=4", "--json"]
+    environment = os.environ | {"FREEWHEEL_HOME": str(tmp_path), "FREEWHEEL_LOG": "freewheel_api=debug"}
+    with OperatedCluster(tmp_path, "--sites=2", "--workers=4") as cluster:
         far = [worker["machine"] for worker in cluster.plan["workers"] if worker["site"] == 1]
 
         def sites():
@@ -21,7 +26,9 @@ def test_a_site_that_is_silent_for_a_moment_gets_its_share_of_a_model_that_is_lo
         paused_at = time.monotonic()
         with cluster.paused(*far):
             wait_until(lambda: [site["reachable"] for site in sites()] == [True, False], "site1 to be missed")
-            load = pool.submit(cluster.run, "load", "basin:side=20", "--blocks", 4)
-            wait([load], timeout=2)
-        layout = cluster.ask("GET", f"/v1/models/{load.result().json()['id']}/layout")
-        assert set(layout["sites"]) == {"site0", "site1"} or time.monotonic() > paused_at + ABSENCE_S
+            load = Popen(command, env=environment, stdout=PIPE, stderr=PIPE, text=True)
+            any("waiting for {" in line for line in load.stderr)  # or else until it has ended
+        answer, log = load.communicate(timeout=240)
+        assert load.returncode == 0, log
+        layout = cluster.ask("GET", f"/v1/models/{json.loads(answer)['id']}/layout")
+        assert "site1" in layout["sites"] or time.monotonic() > paused_at + ABSENCE_S

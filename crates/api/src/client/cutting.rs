@@ -74,6 +74,7 @@ impl Client {
             // A lead may report before its members have followed it.
             let is_coming = |site: &Site| awaited.contains(&site.name) && !site.absent && !can_store(site);
             if !is_small && sites.iter().any(is_coming) && began.elapsed() < LONGEST_WAIT.min(self.patience) {
+                tracing::debug!("waiting for {awaited:?}");
                 sleep(PAUSE).await;
                 continue;
             }
