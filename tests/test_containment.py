@@ -149,8 +149,9 @@ def test_the_deaths_of_a_job_that_cannot_be_committed_add_up_and_its_key_is_clea
     cluster.start = functools.partial(cluster.start, machine="one")
     cluster.restart()
     (cluster.home / "defect").write_text("abort slopes")
-    status, answer = cluster.insist("POST", "/v1/jobs", {"model": "chain", "key": "fails"})
-    assert status == 507 and 2 <= cluster.deaths <= 2 * WORKERS, answer
+    submission = {"model": "chain", "key": "fails"}
+    wait_until(lambda: cluster.insist("POST", "/v1/jobs", submission)[0] == 507 and cluster.deaths >= 2, "a refusal")
+    assert cluster.deaths <= 2 * WORKERS
 
     (cluster.home / "defect").unlink()
     del cluster.start

@@ -41,6 +41,7 @@ In 1 of the first 6,000 storms (3874) dead blobs stayed for that reason. So the 
 By the fourth, a site that restarts without some worker keeps what was being stored when it stopped, and anything newer, even once that is dead, until that worker returns or is forgotten. Older jobs free their room as before.
 Two of the first 1,000 storms (536 and 854) now stand idle after their jobs have ended, for as long as the operator takes to forget. None did before. The first 9,000 are clean.
 Such files also hold an ordinary drain at that site, until the missing worker returns or is forgotten. None of six drains was held after a stop, three of them in the middle of a batch. A worker's profile has a field for it (wire 5).
+Two of the first 10,000 storms (4825 and 6583) never ended for that reason. So after 20 s of a drain the simulator's operator forgets workers that are gone, on the same terms as for dead blobs, and all are clean.
 A worker that has lost `lineage.json` keeps all that it had. That file has a new field (format 4), and so have the orders (wire 5). A file of an earlier format leaves nothing unsettled, until it is first replaced.
 
 **What is left.** A worker that was down or cut off can still accept a backup, as docs/guarantees.md says. One whose disk was sick then follows it and answers from the backup, which no limit excuses.
