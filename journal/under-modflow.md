@@ -67,7 +67,7 @@ They have dry layers over tight rock, perched water, closed parts, ground up to 
 - `modflow.solve` refuses every closed part that has flows and no boundary, which is 59 of its 76. Most of what `import` refuses is by name.
 - One model differs by 3 mm by all three routes, which agree with each other. In one MODFLOW's own budget is out by 5%, and its heads by 10 m.
   In two a closed water table has a slightly different level, and so a different shape.
-- Two imports are of what is left of N45, or close to it: a part with next to no storage. One has a closed part 17 m low, whose heads span 50 m, since it is fixed at its lowest cell.
+- Two imports are of what was then left of N45, or close to it: a part with next to no storage. One has a closed part 17 m low, whose heads span 50 m, since it is fixed at its lowest cell.
 
 With XT3D, rewetting, transport and other closures added, `freewheel modflow` matched 877 more models in both builds, and 164 only in the later one. Two that 9350df9 matched no longer converge.
 About 50 differed, mostly in both builds alike, and 40 of those matched once MODFLOW's own closure was tightened. The worst of the rest was 0.28 m out in both builds, under Newton with MODFLOW's default inner closure.

@@ -141,6 +141,22 @@ def test_but_not_for_a_stray_file_that_has_come_since(cluster, name, tmp_path):
     assert heads(scenarios(cluster, name, [{"conductivity": [{"factor": 2}]}])) == [true_head(valley(rain=7e-4), 2)]
 
 
+@pytest.mark.parametrize("event", ["changed", "deleted", "sealed"])
+def test_nor_for_one_that_was_there_at_the_load(cluster, name, tmp_path, event):
+    model = valley(rain=8e-4)
+    store, stray = write(model, tmp_path / "valley.zarr"), tmp_path / "valley.zarr/k/.DS_Store"
+    stray.write_bytes(name.encode())
+    loaded = cluster.run("simulate", store, "--name", name, "--send").json()
+    if event == "sealed":
+        cluster.run("seal", store).json()
+    else:
+        stray.write_bytes(b"other junk") if event == "changed" else stray.unlink()
+    members = [{"conductivity": [{"factor": 2}]}, {"stresses": store}]
+    assert heads(scenarios(cluster, name, members)) == [true_head(model, 2), true_head(model)]
+    if event != "sealed":
+        assert cluster.run("simulate", store, "--name", name, "--send").json()["id"] == loaded["id"]
+
+
 def test_a_simulation_stops_where_its_unsealed_store_changes_and_goes_on_once_that_is_put_back(cluster, name, tmp_path):
     model = through([1, 2, 3], valley())
     store = write(model, tmp_path / "days.zarr")

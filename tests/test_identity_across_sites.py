@@ -224,6 +224,18 @@ def test_a_change_that_deletes_all_that_the_site_does_not_read_and_nothing_else_
         assert all("recharge has lost its file" in it for it in refusals)
 
 
+@pytest.mark.xfail(raises=Breach, strict=True, reason="N24: the copy is byte for byte one that a change has holed")
+def test_a_copy_may_leave_out_a_single_chunk_that_its_site_does_not_read(cluster, monkeypatch):
+    monkeypatch.chdir(cluster.home)
+    paved = Paved(cluster, "one-short", seal=True)
+    row, column = paved.away[0]
+    for store in (paved.store, paved.night):
+        Path(store, f"recharge/c/{column}/{row}").unlink()
+    refusals = paved.refusals()
+    with promised():
+        assert refusals == ["", ""]
+
+
 def test_a_copy_may_be_cut_down_in_its_recharge_alone_though_most_of_that_is_empty(cluster, monkeypatch):
     monkeypatch.chdir(cluster.home)
     away, model = Paved(cluster, "wet", seal=True).away, plain(48)

@@ -136,25 +136,35 @@ def test_it_rises_to_its_drain_when_an_edit_brings_it_water(connected, tmp_path,
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
-@pytest.mark.xfail(raises=Breach, reason="N45: a load passes over a drained island that has water to spare")
-def test_an_island_whose_drain_is_idle_only_on_a_later_night_stays_at_its_initial_head(connected, tmp_path):
-    dry = with_drains(False, 60.0)
-    wet = write(dry.assign(well_rate=("well", [2.0, -1])), tmp_path / "1.zarr", encoding={"k": {}})
-    model, night = connected.load("wet-at-first", wet), write(dry, tmp_path / "2.zarr", encoding={"k": {}})
-    _, east, _ = islands_of(connected.fetch(connected.watch(connected.submit(model, stresses=night))))
-    with promised():
-        assert east == pytest.approx(14, abs=0.5)
+@pytest.mark.parametrize("blocks", [1, 9])
+@pytest.mark.parametrize("first", [2.0, 1.0], ids=["wet at first", "its wells grow"])
+def test_an_island_whose_drain_is_idle_on_a_later_night_stays_at_its_initial_head(connected, tmp_path, first, blocks):
+    def store(*rates):
+        night = with_drains(False, 60.0).assign(well_rate=("well", list(rates)))
+        return write(night, tmp_path / f"{rates[0]}.zarr", encoding={"k": {}})
+
+    model, night = connected.load(f"idle{first}-{blocks}", store(first, -1.0), blocks=blocks), store(3.0, -3.0)
+    for method in None, "tiers":
+        job = connected.watch(connected.submit(model, stresses=night, method=method))
+        west, east, _ = islands_of(connected.fetch(job))
+        assert west == pytest.approx(20, abs=0.5) and east == pytest.approx(14, abs=0.5)
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
-@pytest.mark.xfail(raises=Breach, reason="N45: a block that gets more water takes its whole island to be rising")
-def test_a_drained_island_stays_at_its_initial_head_when_its_wells_in_two_blocks_both_grow(connected, tmp_path):
-    first = with_drains(False, 60.0)
-    model = connected.load("growing", write(first, tmp_path / "1.zarr", encoding={"k": {}}), blocks=9)
-    night = write(first.assign(well_rate=("well", [3.0, -3])), tmp_path / "2.zarr", encoding={"k": {}})
-    _, east, _ = islands_of(connected.fetch(connected.watch(connected.submit(model, stresses=night))))
-    with promised():
-        assert east == pytest.approx(14, abs=0.5)
+@pytest.mark.parametrize("method", ["nonlinear-tiers", "grid-tiers"])
+def test_it_is_not_left_to_a_method_whose_coarse_cells_may_span_it_and_its_neighbours(tmp_path, method):
+    store = write(with_drains(False, 60.0), tmp_path / "m.zarr", encoding={"k": {}})
+    job = command("solve", store, "--method", method, "--blocks", 1, "--out", tmp_path / "x.npy", "--json").json()
+    assert job["method"] == "tiers" and islands_of(np.load(tmp_path / "x.npy"))[1] == pytest.approx(14, abs=0.5)
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+def test_it_stays_there_after_an_edit_that_balances_it_and_lifts_another(connected, tmp_path):
+    wet = with_drains(False, 60.0).assign(well_rate=("well", [2.0, -1]))
+    model = connected.load("seesaw", write(wet, tmp_path / "m.zarr", encoding={"k": {}}), blocks=9)
+    edits = [{"row": 20, "column": 20, "layer": 1, "add": -1}, {"row": 12, "column": 3, "layer": 1, "add": 4}]
+    west, east, _ = islands_of(connected.fetch(connected.watch(connected.submit(model, edits=edits))))
+    assert west[4, 4, 0] == pytest.approx(60 + 4 / 40, abs=1e-3) and east == pytest.approx(14, abs=0.5)
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")

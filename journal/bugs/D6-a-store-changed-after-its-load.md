@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_changing_data.py::test_a_conductivity_is_refused_once_an_unsealed_store_has_changed`, `tests/test_changing_data.py::test_but_not_for_a_stray_file_that_has_come_since`, `tests/test_changing_data.py::test_a_simulation_stops_where_its_unsealed_store_changes_and_goes_on_once_that_is_put_back`, `tests/test_changing_data.py::test_a_conductivity_on_a_model_that_has_one_multiplies_both`, `tests/test_tidying.py::test_a_simulation_that_is_sent_is_not_taken_up_on_a_store_whose_later_steps_have_changed`, `tests/test_changing_data.py::test_every_answer_is_of_the_data_that_was_meant_whatever_is_rewritten_and_reloaded`, `crates/layered/src/folder.rs::a_change_to_a_shard_is_seen_though_it_is_undone_before_the_reading_ends`
+Tests: `tests/test_changing_data.py::test_a_conductivity_is_refused_once_an_unsealed_store_has_changed`, `tests/test_changing_data.py::test_but_not_for_a_stray_file_that_has_come_since`, `tests/test_changing_data.py::test_nor_for_one_that_was_there_at_the_load`, `tests/test_changing_data.py::test_a_simulation_stops_where_its_unsealed_store_changes_and_goes_on_once_that_is_put_back`, `tests/test_changing_data.py::test_a_conductivity_on_a_model_that_has_one_multiplies_both`, `tests/test_tidying.py::test_a_simulation_that_is_sent_is_not_taken_up_on_a_store_whose_later_steps_have_changed`, `tests/test_changing_data.py::test_every_answer_is_of_the_data_that_was_meant_whatever_is_rewritten_and_reloaded`, `crates/layered/src/folder.rs::a_change_to_a_shard_is_seen_though_it_is_undone_before_the_reading_ends`
 
 **How it showed.** After new recharge was written over the model's store, a conductivity times 1 gave 96.2 m for 48.0 m. As G5 it showed in the later steps of a running
 simulation too.
@@ -30,4 +30,6 @@ refused. It rewrote the same data, sealed it later, and added a mask and another
 ended went unseen. Now each part that was read is held against one whole reading of the shard, whose hash is the one that counts.
 A later review ran some thirty nightly habits on `9350df9` and on the fixes. A stray file in a variable's folder, such as `.DS_Store`, now had a conductivity refused as if the store had changed. Such a file is passed over there.
 A change to a variable's attributes is still refused, since they can change its values.
-A third review compared that with `9350df9`. A stray file that has come since the load is passed over, sealed or not. If an unsealed store had one when it was loaded, and that has changed or gone, a conductivity is still refused, since the model's hash counts the file.
+A third review compared that with `9350df9`. A stray file that has come since the load is passed over, sealed or not. If an unsealed store had one when it was loaded, and that had changed or gone, a conductivity was still refused, since the model's hash counted the file.
+An unsealed variable's hash now leaves such files out. Two of the test's three cases failed before; the third seals the store afterwards, which still works. A hash that counts them is accepted too, and a store with one that `9350df9` had loaded took a load under its name and a night.
+By reading, such an older model is still refused a conductivity once its stray file changes, and a night with one that was submitted before the upgrade cannot be repeated under its key.

@@ -29,6 +29,11 @@ A floor that depends on the contrast does no better. For 2 mm it would have to f
 So the reference demands the millionth of the very ground in which it is wrong, and no rule that looks at the ground around a cell can meet both. If the reference changes, `top_layer_leaks` goes.
 The window's rows have the same hash as before, and pass its check.
 
+A last try was to seal just the columns whose contrast is beyond any that the province has. There is no such limit. Of 384,000 random columns of the full province, over eight seeds, 11 had over 1e4 and one 87,000; at side 160 one had 128,000. The full province has about a thousand times as many columns.
+Of some 180 windows of its coasts, 45 had dry cells, with contrasts of up to 7,000. Sealing them moved the heads by over 2 mm in seven, and by 7 mm in the window with that contrast.
+A limit of 1e5 would therefore put the nightly job's check at risk, and still leave errors of a tenth of the relief. It was measured, and not built.
+For the province's own store the stated equations and the sealed ones have different solutions, and nothing in the store says which is wanted. So no default can end this bug, and no fix that could is left to try.
+
 **Attempts that failed.** One small floor with no support lost every bound by `--max-error` on one-layer hills with no recharge: nothing held the dry heads, so a fence's trace of water moved them by metres.
 A support at the very bottom made such hills take 2 to 7 s for 0.1 under the standard formulation, whose dry cells then traded films of water. One a hundredth lower lost the bounds under Newton. So each has its own.
 

@@ -2,7 +2,7 @@
 
 Status: open
 
-Tests: `tests/test_identity_across_sites.py::test_a_sealed_copy_that_was_changed_at_the_site_which_is_asked_is_not_passed_over`, `tests/test_identity_across_sites.py::test_every_answer_is_of_the_copy_that_was_meant_whatever_the_other_site_has`, `tests/test_identity_across_sites.py::test_nor_is_one_in_which_the_change_has_deleted_a_chunk`, `tests/test_identity_across_sites.py::test_nor_if_the_site_has_blocks_and_the_deleted_chunk_lies_away_from_them`, `tests/test_identity_across_sites.py::test_a_copy_may_still_leave_out_all_that_its_site_does_not_read`, `tests/test_identity_across_sites.py::test_a_stray_file_in_a_sealed_store_stops_no_night_and_no_repeat`, `tests/test_identity_across_sites.py::test_a_copy_may_be_cut_down_in_its_recharge_alone_though_most_of_that_is_empty`, `tests/test_identity_across_sites.py::test_a_change_that_deletes_all_that_the_site_does_not_read_and_nothing_else_is_refused`
+Tests: `tests/test_identity_across_sites.py::test_a_sealed_copy_that_was_changed_at_the_site_which_is_asked_is_not_passed_over`, `tests/test_identity_across_sites.py::test_every_answer_is_of_the_copy_that_was_meant_whatever_the_other_site_has`, `tests/test_identity_across_sites.py::test_nor_is_one_in_which_the_change_has_deleted_a_chunk`, `tests/test_identity_across_sites.py::test_nor_if_the_site_has_blocks_and_the_deleted_chunk_lies_away_from_them`, `tests/test_identity_across_sites.py::test_a_copy_may_still_leave_out_all_that_its_site_does_not_read`, `tests/test_identity_across_sites.py::test_a_stray_file_in_a_sealed_store_stops_no_night_and_no_repeat`, `tests/test_identity_across_sites.py::test_a_copy_may_be_cut_down_in_its_recharge_alone_though_most_of_that_is_empty`, `tests/test_identity_across_sites.py::test_a_copy_may_leave_out_a_single_chunk_that_its_site_does_not_read`, `tests/test_identity_across_sites.py::test_a_change_that_deletes_all_that_the_site_does_not_read_and_nothing_else_is_refused`
 
 **How it showed.** In seed 73 of the random sequences at two sites. A sealed store was copied to both. At one its recharge was then doubled, and it was not sealed again. `simulate`, asked at that site, certified
 19.09 m, which is right for the old recharge, where the user's own copy gives 21.49 m. Asked and changed at the other site, it was refused. A transient store is refused only when it is run a second time.
@@ -23,6 +23,11 @@ By reading, if the copy is a partial one already, so does a chunk that is delete
 
 No look at the files can mend that. The fifth test makes the very same bytes by cutting a copy down, which the documents have always allowed, and it must be solved. One of the two tests must fail unless a partial copy has to say that it is one, and that would refuse every partial copy that exists.
 To take a copy for partial only if it lacks the window in every variable was considered too. It would refuse a copy that leaves out only its large variables, and would miss a night whose only chunked variable is `recharge`.
+
+**Why no fix is left.** The argument holds for *every* set of chunks away from the site. A copy that lacks just those is a sound partial copy by `9350df9`'s documents. It is also what Zarr leaves when they are set to the fill value.
+The two have the same files with the same bytes, and other right answers. Nor does the cluster's history help, since both were whole at first. So each such copy that is taken may be a wrong answer, and each that is refused may be sound.
+That goes for the three kinds under Cost too: the fourth test and the unit tests in `holes.rs` have their twins, which would be certified from the old chunks if they were taken. They stay refused, since a refusal names its cure and a wrong answer does not show.
+The test of a single chunk shows that side, and is expected to fail too. Only a new duty to declare partial copies could end the wrong answer. It was not built, since it refuses every one that the documents allow.
 
 **A bug that the fix caused.** A file of a later step that was bad in every copy had a simulation refused before its first step, against promise Y7. Two tests in `tests/test_simulations.py` failed whenever the asked site got no blocks.
 If the asked copy has broken its seal, the copies are now compared file by file, as if they had none. If they agree, the fault is left to stop the simulation at its step. Those tests are unchanged.

@@ -22,6 +22,8 @@ pub(crate) const OVERLAP_WANTED: Channel = Channel::Start(8);
 pub(crate) const OVERLAP: Channel = Channel::Start(9);
 /// All that a block knows of the budgets of the islands that it shares with a neighbour.
 pub(crate) const BUDGETS: Channel = Channel::Start(10);
+/// The same before the first of Newton's steps.
+pub(crate) const FIRST_BUDGETS: Channel = Channel::Start(11);
 
 /// A time step's right-hand side, on a neighbour's overlap.
 pub(crate) const RHS: Channel = Channel::Start(14);

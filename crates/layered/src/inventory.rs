@@ -6,16 +6,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freewheel_model::{Error, Hash, Result, Tile};
+use freewheel_model::{Error, Hash, Origin, Result, Tile};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     FileList,
-    description::is_description,
     holes::{Coverage, find_hole},
     invalid,
     location::Location,
-    seal::{SEAL_FILE, Seal, files_of, hash_of_listed, hash_of_variable},
+    seal::{SEAL_FILE, Seal, files_of, hash_of_listed, hash_of_variable, hash_without_strays, is_stray},
     store::{Store, wide},
 };
 
@@ -25,6 +24,8 @@ pub struct Inventory {
     hashes: BTreeMap<String, BTreeMap<String, Option<Hash>>>,
     /// By variable, in one part of the inventory of the copy that a user means.
     coverage: BTreeMap<String, Coverage>,
+    /// Of the sealed variables: see [`Contents`].
+    aliases: BTreeMap<String, Hash>,
 }
 
 /// Whether an inventory takes a seal's word for its variable.
@@ -43,7 +44,10 @@ pub enum Seals {
 /// What all copies of a store agree on.
 #[derive(Clone, Debug, Default)]
 pub struct Contents {
+    /// A sealed variable is known by its seal. Another's hash leaves out its stray files.
     pub variables: BTreeMap<String, Hash>,
+    /// The hash that each may have been acknowledged by instead: before it was sealed, or by a version that counted stray files.
+    aliases: BTreeMap<String, Hash>,
     /// The files of those that are not sealed, by the variables' hashes.
     pub lists: BTreeMap<Hash, FileList>,
 }
@@ -52,6 +56,16 @@ impl Contents {
     /// One hash for the whole store.
     pub fn hash(&self) -> Hash {
         hash_of_variable(&self.variables)
+    }
+
+    pub fn was_acknowledged_as(&self, hash: Hash) -> bool {
+        hash == self.hash() || hash == hash_of_variable(&self.aliases)
+    }
+
+    /// The variables' hashes, with each that a model knows by its alias under that.
+    pub fn as_known_to(&self, model: &Origin) -> BTreeMap<String, Hash> {
+        let known = self.aliases.iter().filter(|&(name, &alias)| model.variables.get(name) == Some(&Some(alias)));
+        self.variables.iter().chain(known).map(|(name, &hash)| (name.clone(), hash)).collect()
     }
 }
 
@@ -69,6 +83,7 @@ impl Inventory {
             let (name, location) = (&variable.name, &store.folder.location);
             let seal = store.folder.seals.get(name);
             let mut hashes = BTreeMap::from([(SEAL_FILE.to_owned(), seal.map(|seal| seal.hash))]);
+            inventory.aliases.extend(seal.map(|seal| (name.clone(), seal.hash_without_strays())));
             if seal.is_none() || seals != Seals::Trusted {
                 let listed = files_of(location, name)?;
                 let sealed = seal.filter(|_| seals == Seals::Checked).map(Seal::files);
@@ -174,25 +189,20 @@ impl Inventory {
                 return Err(differs(variable, &odd, &others, &format!("see the file {variable}/{file}")));
             }
             let agreed = BTreeMap::from_iter(files.iter().filter_map(|(&file, seen)| Some((file.clone(), seen[0].1?))));
-            let hash = agreed.get(SEAL_FILE).copied().unwrap_or_else(|| {
-                let hash = hash_of_variable(&agreed);
-                // A stray file that has come since a variable was acknowledged does not make it another.
-                let proper = BTreeMap::from_iter(agreed.clone().into_iter().filter(|(file, _)| !is_stray(file)));
-                if proper.len() < agreed.len() {
-                    contents.lists.insert(hash_of_variable(&proper), proper.into());
+            let (hash, alias) = match agreed.get(SEAL_FILE) {
+                Some(&sealed) => (sealed, parts[0].1.aliases.get(variable).copied().unwrap_or(sealed)),
+                None => {
+                    let (hash, alias) = (hash_without_strays(&agreed), hash_of_variable(&agreed));
+                    let list = FileList::from(agreed);
+                    contents.lists.extend([(hash, list.clone()), (alias, list)]);
+                    (hash, alias)
                 }
-                contents.lists.insert(hash, agreed.into());
-                hash
-            });
+            };
+            contents.aliases.insert(variable.clone(), alias);
             contents.variables.insert(variable.clone(), hash);
         }
         Ok(contents)
     }
-}
-
-/// Whether a file is neither a description nor named like a chunk.
-fn is_stray(file: &str) -> bool {
-    !is_description(file) && file.contains(|it: char| !it.is_ascii_digit() && !"c./".contains(it))
 }
 
 /// If the sites saw different things: those that saw the rarest, and the rest.

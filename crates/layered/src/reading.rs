@@ -22,8 +22,8 @@ pub struct Reading {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Seen {
-    /// Every file that was read was as the seal of this hash says.
-    Sealed(Hash),
+    /// Every file that was read was as its seal says, which has these hashes with and without its stray files.
+    Sealed([Hash; 2]),
     /// `None` for a file that was found absent.
     Files(BTreeMap<String, Option<Hash>>),
 }
@@ -34,7 +34,7 @@ impl Reading {
         let (folder, mut files) = (&store.folder, store.folder.files_read()?);
         let names = store.variables().map(|variable| variable.name.clone()).filter(|name| matters(name));
         let variables = names.map(|name| match folder.seals.get(&name) {
-            Some(seal) => (name, Seen::Sealed(seal.hash)),
+            Some(seal) => (name, Seen::Sealed([seal.hash, seal.hash_without_strays()])),
             None => (name.clone(), Seen::Files(files.remove(&name).unwrap_or_default())),
         });
         Ok(Self { store: folder.location.name.clone(), variables: variables.collect() })
@@ -51,7 +51,7 @@ impl Reading {
     pub fn check(&self, acknowledged: &BTreeMap<String, Option<Hash>>, lists: &BTreeMap<Hash, FileList>) -> Result<()> {
         let has_changed = |name: &&String| match (self.variables.get(*name), acknowledged.get(*name)) {
             (Some(_), Some(None)) => false,
-            (Some(Seen::Sealed(found)), Some(Some(wanted))) => found != wanted,
+            (Some(Seen::Sealed(found)), Some(Some(wanted))) => !found.contains(wanted),
             (Some(Seen::Files(found)), Some(Some(wanted))) => {
                 lists.get(wanted).is_none_or(|list| found.iter().any(|(file, hash)| list.get(file) != hash.as_ref()))
             }

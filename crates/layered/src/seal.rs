@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use freewheel_model::{Hash, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::{folder::Folder, invalid, location::Location};
+use crate::{description::is_description, folder::Folder, invalid, location::Location};
 
 pub(crate) const SEAL_FILE: &str = "freewheel-seal.json";
 
@@ -126,6 +126,11 @@ impl Seal {
         Ok(())
     }
 
+    /// The hash by which the variable was known before it was sealed.
+    pub fn hash_without_strays(&self) -> Hash {
+        hash_without_strays(&self.files)
+    }
+
     pub fn files(&self) -> BTreeSet<String> {
         self.files.keys().cloned().collect()
     }
@@ -168,7 +173,17 @@ pub(crate) fn hash_of_listed(
     }
 }
 
-/// From those of its files, in order of name. It is the same whether or not the variable is sealed.
+/// Whether a file is neither a description nor named like a chunk. Nothing reads such a one.
+pub(crate) fn is_stray(file: &str) -> bool {
+    !is_description(file) && file.contains(|it: char| !it.is_ascii_digit() && !"c./".contains(it))
+}
+
+/// That of a variable with no seal. A stray file that comes, changes or goes does not make it another.
+pub(crate) fn hash_without_strays(files: &BTreeMap<String, Hash>) -> Hash {
+    hash_of_variable(files.iter().filter(|(file, _)| !is_stray(file)))
+}
+
+/// From those of its files, in order of name.
 pub(crate) fn hash_of_variable<'a>(files: impl IntoIterator<Item = (&'a String, &'a Hash)>) -> Hash {
     Hash::of_list(&Vec::from_iter(files.into_iter().flat_map(|(name, &hash)| [Hash::of(name.as_bytes()), hash])))
 }

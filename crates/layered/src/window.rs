@@ -103,14 +103,14 @@ impl<'a> Window<'a> {
             intake.record(cell, point as u32, self.role(cell, balance), rest, balance);
         })?;
         Ok(Stored {
-            rows: intake.stored_with(&Patch { remedy: self.remedy(&patch, &rhs, marks), ..patch }),
+            rows: intake.stored_with(&Patch { remedy: self.remedy(&patch, marks), ..patch }),
             rhs: sources.stored_with(&rhs),
             loose_pieces: search.loose_pieces(),
         })
     }
 
     /// All blocks have one or none has, since they tell each other where a guess puts the pins.
-    fn remedy(&self, patch: &Patch, rhs: &[f64], marks: &[IslandMark]) -> Option<Remedy> {
+    fn remedy(&self, patch: &Patch, marks: &[IslandMark]) -> Option<Remedy> {
         marks.first()?;
         let cells = || (0..).zip(self.points.stored_cells().map(Cell::from));
         let pins = BTreeMap::from_iter(marks.iter().filter_map(|mark| Some((mark.pin?, mark))));
@@ -124,7 +124,7 @@ impl<'a> Window<'a> {
             pins: here.iter().map(|&(point, ..)| point).collect(),
             levels: here.iter().map(|&(_, cell, _)| level(cell)).collect(),
             parts: here.iter().map(|(.., mark)| mark.part(self.grid)).collect(),
-            drained: DrainedPart::all(patch, rhs, &islands, |island| marks[island as usize - 1].drained_level()),
+            drained: DrainedPart::all(&islands, |island| marks[island as usize - 1].drained_level()),
             islands: islands.into(),
             ..Remedy::default()
         })

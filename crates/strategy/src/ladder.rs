@@ -151,7 +151,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
     }
 
     fn step_down(&mut self, how: &str) -> Next {
-        if let Some(next) = self.hand_back().or_else(|| self.return_to_tiers()).or_else(|| self.disinherit()) {
+        if let Some(next) = self.return_to_tiers().or_else(|| self.disinherit()) {
             return next;
         }
         let method = self.stage.method;

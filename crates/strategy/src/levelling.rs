@@ -1,45 +1,36 @@
 //! Keeping the level of a [drained island](freewheel_model::DrainedPart) whose flows balance.
 //!
-//! Nothing in its equations holds it, and the rough cycles of the nonlinear tiers may leave it anywhere. So once they are seen to have
-//! such an island away from its level, the job starts again in Newton's steps. On a night that lifts it to its drains, they carry on.
+//! Nothing in its equations holds it. The coarse cells of a grid may span both it and its neighbours, whose corrections then carry it
+//! anywhere. So once a grid's method is seen to have such an island away from its level, the job starts again by one that follows
+//! the cells' connections. On a night that lifts it to its drains, the grid's method carries on.
 
 use freewheel_iteration::Method;
+use freewheel_model::Layout;
 
-use crate::{Aim, Next, Sighting, Strategy, ladder::Chances, newton::Newton};
+use crate::{Aim, Next, Sighting, Strategy, ladder::Chances};
 
-/// Whether the job has started again for that. A successor does not know, and at worst does so once more.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub(crate) enum Levelling {
-    #[default]
-    NotBegun,
-    InPlaceOfTiers,
-    /// Newton's steps could not finish, and the tiers have taken up what they left.
-    HandedBack,
+fn may_lose_levels(method: Method) -> bool {
+    matches!(method, Method::NonlinearTiers | Method::GridTiers)
+}
+
+/// The methods to start again by, best first. Even if the user chose another, since that would certify any level.
+pub(crate) fn levellers(layout: &Layout) -> Vec<Method> {
+    Method::ladder(layout).into_iter().filter(|&method| !may_lose_levels(method)).collect()
 }
 
 impl<V: Copy + PartialEq> Strategy<V> {
     pub(crate) fn has_lost_a_level(&self, sighting: &Sighting) -> bool {
-        let is_rough = self.stage.method == Method::NonlinearTiers && self.stage.aim.is_solution();
-        is_rough && self.levelling != Levelling::HandedBack && sighting.residual.has_an_island_astray()
+        may_lose_levels(self.stage.method) && self.stage.aim.is_solution() && sighting.residual.has_an_island_astray()
     }
 
     pub(crate) fn level(&mut self) -> Next {
-        let method = self.accurate_method();
+        let method = self.levellers.first().copied().unwrap_or(Method::GaussSeidel);
         self.news.push(format!(
-            "nothing holds the level of some cells under their drains, so the job started again by {method}"
+            "nothing holds the level of some cells under their drains, so the job started again by {method}; \
+             a general head among them would spare it that"
         ));
         (self.findings.best, self.findings.checkpoint, self.findings.enclosing) = (None, None, None);
-        (self.stage.method, self.levelling, self.chances) = (method, Levelling::InPlaceOfTiers, Chances::default());
+        (self.stage.method, self.chances) = (method, Chances::default());
         self.turn_to(Aim::Solution)
-    }
-
-    /// The tiers solve some aquifers that no other method does, and an island must not cost the mainland its answer.
-    pub(crate) fn hand_back(&mut self) -> Option<Next> {
-        let is_due = self.levelling == Levelling::InPlaceOfTiers && self.stage.aim.is_solution();
-        is_due.then(|| {
-            self.news.push("Newton's steps could not finish, so the job went back to nonlinear-tiers".into());
-            (self.levelling, self.newton) = (Levelling::HandedBack, Newton::default());
-            self.change_method(Method::NonlinearTiers, true)
-        })
     }
 }

@@ -14,7 +14,7 @@ use crate::{
     guess::Suspicion,
     hopeless,
     ladder::Chances,
-    levelling::Levelling,
+    levelling::levellers,
     newton::Newton,
     pace::Pace,
     supervisor::{Patience, Supervisor, Verdict},
@@ -40,7 +40,7 @@ pub struct Strategy<V> {
     pub(crate) chances: Chances,
     pub(crate) descent: Descent,
     pub(crate) suspicion: Suspicion,
-    pub(crate) levelling: Levelling,
+    pub(crate) levellers: Vec<Method>,
     pub(crate) newton: Newton,
     pub(crate) diagnosis: Diagnosis,
     pub(crate) shown_target: Option<Target>,
@@ -62,6 +62,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         let ladder = chosen.map_or_else(|| Method::ladder(&layout), |method| vec![method]);
         Self {
             supervisor: supervisor_of(stage, &ladder, &layout),
+            levellers: levellers(&layout),
             layout,
             matrix_hash,
             tolerance,
@@ -74,7 +75,6 @@ impl<V: Copy + PartialEq> Strategy<V> {
             chances: Chances::default(),
             descent: Descent::default(),
             suspicion: Suspicion::default(),
-            levelling: Levelling::default(),
             newton: Newton::default(),
             diagnosis: Diagnosis::default(),
             shown_target: None,
@@ -86,6 +86,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
     /// Leaves off the ladder the methods that cannot be run here, other than the one in use.
     pub fn without(mut self, is_ruled_out: impl Fn(Method) -> bool) -> Self {
         self.ladder.retain(|&method| method == self.stage.method || !is_ruled_out(method));
+        self.levellers.retain(|&method| !is_ruled_out(method));
         Self { supervisor: supervisor_of(self.stage, &self.ladder, &self.layout), ..self }
     }
 

@@ -74,6 +74,21 @@ pub(super) fn islands(pieces: LoosePieces) -> Vec<LoosePiece> {
     LoosePiece::islands(pieces.into_values().flatten().collect())
 }
 
+/// Which islands a load marks.
+#[derive(Clone, Copy)]
+pub(super) enum Marking {
+    All,
+    /// Earlier versions marked no drained ones, and their models are restored as they were.
+    Undrained,
+}
+
+impl Marking {
+    pub fn marks(self, islands: &[LoosePiece]) -> Vec<IslandMark> {
+        let is_marked = |island: &&LoosePiece| matches!(self, Self::All) || !island.is_drained();
+        islands.iter().filter(is_marked).filter_map(LoosePiece::mark).collect()
+    }
+}
+
 /// What to tell the user if the equations leave some cells' level open.
 pub(super) fn warn_of_islands(layout: &Layout, islands: &[LoosePiece]) -> Option<String> {
     // Those that are drained would take water well enough.

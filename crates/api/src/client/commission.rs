@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 
 use freewheel_layered::Reading;
-use freewheel_model::{BlockId, Hash, Layout, groundwater::LoosePiece};
+use freewheel_model::{BlockId, Hash, Layout};
 use freewheel_node::containment::Suspect;
 use futures::{StreamExt, future::try_join_all, stream};
 use serde_json::json;
 
 use super::{
     Call, Client, Progress, ReadBy,
-    assembly::{islands, warn_of_islands},
+    assembly::{Marking, islands, warn_of_islands},
     derived::Label,
     homes::Homes,
     pinning::Sources,
@@ -127,10 +127,11 @@ impl Client {
         layout: Layout,
         recipe: &Recipe,
         sources: &Sources,
+        marking: Marking,
         progress: &Progress,
     ) -> Result<Model> {
         let begin = label.begin(layout);
-        self.until_uploaded(|| self.store_made_once(&begin, recipe, sources, progress)).await
+        self.until_uploaded(|| self.store_made_once(&begin, recipe, sources, marking, progress)).await
     }
 
     async fn store_made_once(
@@ -138,6 +139,7 @@ impl Client {
         begin: &BeginLoad,
         recipe: &Recipe,
         sources: &Sources,
+        marking: Marking,
         progress: &Progress,
     ) -> Result<Model> {
         let call = Call::post("/v1/loads", begin);
@@ -147,9 +149,9 @@ impl Client {
         let mut commission = Commission::new(&reservation, recipe, [loading.rows, loading.rhs]);
         let mut made = commission.fulfil(progress).await?;
         let islands = islands(std::mem::take(&mut commission.loose_pieces));
-        let marks = Vec::from_iter(islands.iter().filter_map(LoosePiece::mark));
-        let marking = (!marks.is_empty()).then(|| Recipe::Layered(reservation.layout.clone(), marks));
-        if let Some(recipe) = &marking {
+        let marks = marking.marks(&islands);
+        let marked = (!marks.is_empty()).then(|| Recipe::Layered(reservation.layout.clone(), marks));
+        if let Some(recipe) = &marked {
             commission.hold_to(sources).await?;
             commission = Commission::new(&reservation, recipe, [loading.rows, loading.rhs]);
             made = commission.fulfil(progress).await?;

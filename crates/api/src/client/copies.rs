@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use freewheel_layered::{Contents, Inventory, Seals};
-use freewheel_model::{Cutting, Layout, Tile};
+use freewheel_model::{Cutting, Layout, Origin, Tile};
 use futures::future::try_join_all;
 
 use super::{Call, Client, Layered, ReadBy};
@@ -33,8 +33,14 @@ impl Survey {
 }
 
 impl Client {
-    /// Cuts a model, compares the copies of its store, and notes in the layout what they hold.
-    pub(super) async fn cut_and_compare(&self, model: Layered, cutting: Cutting, seals: Seals) -> Result<Layout> {
+    /// Cuts a model, compares the copies of its store, and notes in the layout what they hold. It may be `stored` already.
+    pub(super) async fn cut_and_compare(
+        &self,
+        model: Layered,
+        cutting: Cutting,
+        seals: Seals,
+        stored: Option<&Origin>,
+    ) -> Result<Layout> {
         let mut origin = model.origin.clone();
         let (layout, contents) = if model.read_by == ReadBy::Client || self.is_embedded() {
             let layout = self.cut_layered(model, cutting).await?;
@@ -52,7 +58,8 @@ impl Client {
                 "the {name} of {store} changed while it was being loaded; load it again"
             )));
         }
-        origin.variables = contents.variables.into_iter().map(|(name, hash)| (name, Some(hash))).collect();
+        let hashes = contents.as_known_to(stored.filter(|_| !origin.is_sealed).unwrap_or(&origin));
+        origin.variables = hashes.into_iter().map(|(name, hash)| (name, Some(hash))).collect();
         Ok(Layout { origin: Some(origin), ..layout })
     }
 

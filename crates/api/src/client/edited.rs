@@ -12,6 +12,7 @@ use serde_json::json;
 
 use super::{
     Call, Client, Progress,
+    assembly::Marking,
     commission::Commission,
     derived::{Label, is_of_another_load},
     pinning::Sources,
@@ -74,8 +75,9 @@ impl Client {
             }
             let earlier = self.model_of_key(key, &former).await?;
             let label = if earlier.is_some() { former } else { label };
-            let made =
-                self.store_made(&label, edited_layout, &repumped, &Sources::default(), &Progress::default()).await;
+            let made = self
+                .store_made(&label, edited_layout, &repumped, &Sources::default(), Marking::All, &Progress::default())
+                .await;
             let model = match (made, earlier) {
                 (Err(Error { kind: ErrorKind::Conflict, .. }), Some(model)) => model,
                 (made, _) => made?.id,
@@ -94,7 +96,8 @@ impl Client {
             outcome => return outcome,
         };
         if must_be_made {
-            self.store_made(&label, edited_layout, &recipe, &Sources::default(), &Progress::default()).await?;
+            self.store_made(&label, edited_layout, &recipe, &Sources::default(), Marking::All, &Progress::default())
+                .await?;
         }
         on(name).await
     }

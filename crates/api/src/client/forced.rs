@@ -12,7 +12,7 @@ use serde_json::json;
 
 use super::{
     Client, Progress, ReadBy,
-    assembly::{origin, reopen_grid},
+    assembly::{Marking, origin, reopen_grid},
     derived::{Label, origin_to_assemble, origin_to_read_again},
     edited::Approval,
     pinning::Sources,
@@ -59,7 +59,7 @@ impl Client {
                 return Ok(Approval { sources: Sources::of_model(&layout), stresses_hash: None });
             };
             let found = self.contents_for(&submission, &layout, store).await?;
-            Stresses::check_aquifer(origin, &found.variables)?;
+            Stresses::check_aquifer(origin, &found.as_known_to(origin))?;
             Ok(Approval {
                 sources: Sources::of_store(store, &found),
                 stresses_hash: Some(Stresses::hash(&found.variables)),
@@ -88,7 +88,8 @@ impl Client {
             outcome => return outcome,
         }
         let recipe = Recipe::Repumped(forced(model.id), edits.clone());
-        let made = self.store_made(&label, (*layout).clone(), &recipe, &sources, &Progress::default()).await;
+        let made =
+            self.store_made(&label, (*layout).clone(), &recipe, &sources, Marking::All, &Progress::default()).await;
         // Format 3 stored another budget with the same equations. The model's name vouches for the stresses and the edits.
         if made.as_ref().is_err_and(|error| error.kind == ErrorKind::Conflict)
             && !edits.is_empty()

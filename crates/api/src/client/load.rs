@@ -4,12 +4,12 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use freewheel_layered::Seals;
-use freewheel_model::{BlockId, Cutting, Gallery, Input, Layout, System, groundwater::LoosePiece};
+use freewheel_model::{BlockId, Cutting, Gallery, Input, Layout, Origin, System};
 use serde_json::json;
 
 use super::{
     Assembly, Call, Client, Cut, Layered, Patience, Progress, ReadBy, Transport,
-    assembly::{islands, warn_of_islands},
+    assembly::{Marking, islands, warn_of_islands},
     derived::Label,
     pinning::Sources,
     upload::{Contents, Reservation},
@@ -44,21 +44,21 @@ impl Source {
 #[derive(Clone)]
 enum Sent {
     Matrix(Arc<Input>),
-    Layered(Arc<Assembly>),
+    Layered(Arc<Assembly>, Marking),
 }
 
 impl Sent {
     async fn rows(self, block: BlockId) -> Result<Bytes> {
         match self {
             Self::Matrix(input) => blocking(move || Ok(input.patch(block)?.encode())).await,
-            Self::Layered(assembly) => assembly.block(block).await.map(|[rows, _]| rows),
+            Self::Layered(assembly, _) => assembly.block(block).await.map(|[rows, _]| rows),
         }
     }
 
     async fn rhs(self, block: BlockId) -> Result<Bytes> {
         match self {
             Self::Matrix(input) => blocking(move || Ok(input.rhs(block).bytes().clone())).await,
-            Self::Layered(assembly) => assembly.block(block).await.map(|[_, rhs]| rhs),
+            Self::Layered(assembly, _) => assembly.block(block).await.map(|[_, rhs]| rhs),
         }
     }
 }
@@ -95,9 +95,13 @@ impl Client {
                 self.store(BeginLoad { gallery: named, ..label.begin(layout) }, None, progress).await
             }
             Source::System(system) => {
-                let input = blocking(move || Ok(Arc::new(system.cut(&cutting)?))).await?;
-                let begin = label.begin(input.layout().clone());
-                self.store(begin, Some(Sent::Matrix(input)), progress).await
+                let unmarked = system.unmarked().filter(|_| !is_new);
+                match (self.store_system(&label, system, cutting.clone(), progress).await, unmarked) {
+                    (Err(Error { kind: ErrorKind::Conflict, .. }), Some(as_it_was)) => {
+                        self.store_system(&label, as_it_was, cutting, progress).await
+                    }
+                    (outcome, _) => outcome,
+                }
             }
             Source::Layered(model) => {
                 let read_by = model.read_by;
@@ -107,18 +111,22 @@ impl Client {
                 let is_stored = !is_new && matches!(self.shared.transport, Transport::Tls { .. });
                 // A load reads only the first step. The others may have been solved before, and never be read again.
                 let seals = if is_stored && model.origin.step.is_some() { Seals::Checked } else { Seals::Trusted };
+                let stored = if is_stored { self.stored_origin(name).await? } else { None };
                 let (as_opened, mut layout) =
-                    (model.origin.clone(), self.cut_and_compare(model, cutting, seals).await?);
+                    (model.origin.clone(), self.cut_and_compare(model, cutting, seals, stored.as_ref()).await?);
                 // An earlier version did not hash what a client sent, and loading that again must still restore its blocks.
-                if is_stored
-                    && read_by == ReadBy::Client
-                    && self.layout(self.model(name).await?.id).await?.origin.as_ref() == Some(&as_opened)
-                    && !as_opened.is_sealed
-                {
+                if read_by == ReadBy::Client && stored.as_ref() == Some(&as_opened) && !as_opened.is_sealed {
                     layout.origin = Some(as_opened);
                 }
                 self.store_layered(&label, layout, read_by, progress).await
             }
+        }
+    }
+
+    async fn stored_origin(&self, name: &str) -> Result<Option<Origin>> {
+        match async { self.layout(self.model(name).await?.id).await }.await {
+            Err(Error { kind: ErrorKind::NotFound, .. }) => Ok(None),
+            layout => Ok(layout?.origin.clone()),
         }
     }
 
@@ -130,17 +138,44 @@ impl Client {
         progress: &Progress,
     ) -> Result<Model> {
         layout.validate()?;
+        match self.store_marked(label, layout.clone(), read_by, Marking::All, progress).await {
+            Err(refusal) if refusal.kind == ErrorKind::Conflict && self.model(&label.name).await.is_ok() => {
+                self.store_marked(label, layout, read_by, Marking::Undrained, progress).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn store_marked(
+        &self,
+        label: &Label,
+        layout: Layout,
+        read_by: ReadBy,
+        marking: Marking,
+        progress: &Progress,
+    ) -> Result<Model> {
         let shared = Arc::new(layout.clone());
         match read_by {
             ReadBy::Workers => {
                 let sources = Sources::of_model(&layout);
-                self.store_made(label, layout, &Recipe::Layered(shared, Vec::new()), &sources, progress).await
+                self.store_made(label, layout, &Recipe::Layered(shared, Vec::new()), &sources, marking, progress).await
             }
             ReadBy::Client => {
                 let assembly = Assembly::open(self, shared, Vec::new()).await?;
-                self.store(label.begin(layout), Some(Sent::Layered(assembly)), progress).await
+                self.store(label.begin(layout), Some(Sent::Layered(assembly, marking)), progress).await
             }
         }
+    }
+
+    async fn store_system(
+        &self,
+        label: &Label,
+        system: System,
+        cutting: Cutting,
+        progress: &Progress,
+    ) -> Result<Model> {
+        let input = blocking(move || Ok(Arc::new(system.cut(&cutting)?))).await?;
+        self.store(label.begin(input.layout().clone()), Some(Sent::Matrix(input)), progress).await
     }
 
     async fn store(&self, begin: BeginLoad, sent: Option<Sent>, progress: &Progress) -> Result<Model> {
@@ -163,12 +198,12 @@ impl Client {
             |source: Sent| reservation.parcel(loading.rows, Contents::Rows, move |it| source.clone().rows(it));
         let mut rows = rows_of(sent.clone());
         let (mut pinned, mut warning) = (rows.deliver(progress).await?, None);
-        if let Sent::Layered(assembly) = &sent {
+        if let &Sent::Layered(ref assembly, marking) = &sent {
             let islands = islands(assembly.take_loose_pieces());
             warning = warn_of_islands(&begin.layout, &islands);
-            let marks = Vec::from_iter(islands.iter().filter_map(LoosePiece::mark));
+            let marks = marking.marks(&islands);
             if !marks.is_empty() {
-                sent = Sent::Layered(Assembly::open(self, reservation.layout.clone(), marks).await?);
+                sent = Sent::Layered(Assembly::open(self, reservation.layout.clone(), marks).await?, marking);
                 rows = rows_of(sent.clone());
                 pinned = rows.deliver(progress).await?;
             }
@@ -180,7 +215,7 @@ impl Client {
         });
         let finish = finish(&FinishLoad { rows: Some(pinned), rhs: Some(rhs.deliver(&Progress::default()).await?) });
 
-        if let Sent::Layered(assembly) = sent {
+        if let Sent::Layered(assembly, _) = sent {
             self.hold(&assembly.readings().await?, &Sources::of_model(&begin.layout), &begin.layout, ReadBy::Client)
                 .await?;
         }

@@ -89,7 +89,7 @@ impl Client {
         let contents = self.compare_copies(layout, path, survey).await?;
         let flaw = match pinned {
             Some(UNFIT) => "could not be read, or differed between sites, when its series was begun",
-            Some(hash) if hash != contents.hash() => "has changed since its series was begun",
+            Some(hash) if !contents.was_acknowledged_as(hash) => "has changed since its series was begun",
             _ => return Ok(contents),
         };
         Err(Error::invalid(format!("{path} {flaw}; run the series again to solve with what it holds now")))

@@ -28,8 +28,8 @@ impl Client {
         }
         // Another night takes the place of the store's own stresses, so those may have been written over.
         if submission.stresses.is_some() {
-            origin =
-                Stresses::adopt(&origin, &self.compare_copies(&layout, &origin.store, Survey::PLAIN).await?.variables);
+            let found = self.compare_copies(&layout, &origin.store, Survey::PLAIN).await?;
+            origin = Stresses::adopt(&origin, &found.as_known_to(&origin));
         }
         let origin = Origin { multipliers: [origin.multipliers.clone(), multipliers].concat(), ..origin };
         let label = Label::derived(original, &submission, Difference::Conductivity, &json!([origin, fields]));

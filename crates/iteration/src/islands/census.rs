@@ -1,18 +1,19 @@
 //! The blocks that share an island tell each other its level, and its budget with every well at its full rate.
 //!
-//! An island that is overdrawn has no level to keep: it must fall until its wells fail. Whether it is depends on the night, and on
+//! An island that is overdrawn has no level to keep: it must fall until its wells fail. Nor has a drained one, unless it balances. That depends on the night, and on
 //! cells in many blocks. So each passes on all that it has heard, until all have heard from all.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use freewheel_model::{
     BlockId, Patch,
+    groundwater::Flow,
     kind::groundwater::{BALANCE, NEARLY_DRY, Term},
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Pins, labels, pinned_rows, terms};
-use crate::{Payload, Update, channels::BUDGETS};
+use super::{Pins, drained_level, labels, pinned_rows, terms};
+use crate::{Channel, Payload, Update};
 
 /// By the island's number, and the block that the part is in.
 type Parts = BTreeMap<u32, BTreeMap<BlockId, Part>>;
@@ -28,13 +29,22 @@ pub(crate) struct Census {
     wholes: BTreeMap<u32, Option<Level>>,
 }
 
+/// Which islands a census is of.
+#[derive(Clone, Copy)]
+pub(crate) enum Counted {
+    All,
+    Drained,
+    Undrained,
+}
+
 /// An island's cells in one block.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Part {
     inflow: f64,
     outflow: f64,
-    /// Where the pin starts, if it is here.
+    /// Where the pin starts, if it is here, or where a drained island does.
     level: Option<f64>,
+    is_drained: bool,
     /// The thickest cell that may dry, or 0.
     thickness: f64,
     is_firm: bool,
@@ -51,13 +61,17 @@ pub(super) struct Level {
 }
 
 impl Census {
-    /// Of the own rows, which start at `x`.
-    pub fn count(&mut self, patch: &Patch, b: &[f64], x: &[f64], pins: &Pins) {
+    /// Of the own rows, which start at `x`. Every block must make the same choice of islands.
+    pub fn count(&mut self, patch: &Patch, b: &[f64], x: &[f64], pins: &Pins, counted: Counted) {
         let (labels, mut parts) = (labels(patch), BTreeMap::<u32, Part>::new());
         let neighbours = patch.neighbours.iter().filter(|_| !labels.is_empty());
         let owners = BTreeMap::from_iter(neighbours.flat_map(|it| it.imports[0].iter().map(|&at| (at, it.block))));
         for (point, &island) in labels.iter().enumerate().filter(|&(_, &island)| island > 0) {
-            let part = parts.entry(island).or_default();
+            let level = drained_level(patch, island);
+            if matches!((counted, level), (Counted::Drained, None) | (Counted::Undrained, Some(_))) {
+                continue;
+            }
+            let part = parts.entry(island).or_insert(Part { level, is_drained: level.is_some(), ..Part::default() });
             part.leads_to.extend(patch.row(point).0.iter().filter_map(|column| owners.get(column)));
             part.inflow += b[point].max(0.0);
             part.outflow -= b[point].min(0.0);
@@ -92,11 +106,15 @@ impl Census {
         heard.into_iter().for_each(|(island, parts)| self.learn(island, parts));
     }
 
-    pub fn pass_on(&mut self, publish: &mut Vec<Update>) {
+    pub fn has_news(&self) -> bool {
+        !self.news.is_empty()
+    }
+
+    pub fn pass_on(&mut self, channel: Channel, publish: &mut Vec<Update>) {
         let news = std::mem::take(&mut self.news);
         for (&block, islands) in self.shared.iter().filter(|(_, islands)| !islands.is_disjoint(&news)) {
             let parts = BTreeMap::from_iter(islands.iter().map(|island| (island, &self.parts[island])));
-            publish.push(Update { peer: block.into(), channel: BUDGETS, payload: Payload::encode(&parts) });
+            publish.push(Update { peer: block.into(), channel, payload: Payload::encode(&parts) });
         }
     }
 
@@ -124,9 +142,12 @@ impl Census {
         if parts.values().flat_map(|part| &part.leads_to).all(|block| parts.contains_key(block)) {
             let total = |flow: fn(&Part) -> f64| parts.values().map(flow).sum::<f64>();
             let thickness = parts.values().map(|part| part.thickness).fold(0.0, f64::max);
-            let runs_dry = thickness > 0.0 && total(|it| it.outflow) > (1.0 + BALANCE) * total(|it| it.inflow);
+            let flows = Flow { inflow: total(|it| it.inflow), outflow: total(|it| it.outflow) };
+            let runs_dry = thickness > 0.0 && flows.outflow > (1.0 + BALANCE) * flows.inflow;
+            // One that must rise to its drains comes down to them from above, as any other aquifer does.
+            let has_a_level = if parts.values().any(|part| part.is_drained) { flows.balances() } else { !runs_dry };
             let slack = if thickness > 0.0 { NEARLY_DRY * thickness } else { f64::INFINITY };
-            let head = parts.values().find_map(|part| part.level).filter(|_| !runs_dry);
+            let head = parts.values().find_map(|part| part.level).filter(|_| has_a_level);
             let is_firm = parts.values().any(|part| part.is_firm);
             self.wholes.insert(island, head.map(|head| Level { head, slack, is_firm }));
         }

@@ -1,18 +1,32 @@
 //! How the last resort keeps each island of a layered model at its level.
 //!
 //! It has no coarse level, so to bring a whole island anywhere through one pinned cell would take it very long. The blocks instead
-//! learn each island's level by a [`Census`], and start there. [`Pins`] then only keep it from drifting.
+//! learn each island's level by a [`Census`], and start there. [`Pins`] then only keep it from drifting. Newton's steps need the census
+//! only for [drained](freewheel_model::DrainedPart) islands, which have no pins.
 
 mod census;
 mod pins;
 
-pub(crate) use census::Census;
+pub(crate) use census::{Census, Counted};
 use freewheel_model::{Patch, kind::groundwater::Term};
 pub(crate) use pins::Pins;
 
 /// The island of each own row, or 0. Empty if the block has no part of any.
 fn labels(patch: &Patch) -> &[u32] {
     patch.remedy.as_ref().map_or(&[], |remedy| &remedy.islands)
+}
+
+fn drained_level(patch: &Patch, island: u32) -> Option<f64> {
+    Some(patch.remedy.as_ref()?.drained.get(&island)?.level)
+}
+
+/// What a block with no guess shows of its own rows until its census is complete. An island at rest solves its equations at
+/// any level, so a snapshot would certify it wherever it was shown.
+pub(crate) fn pending_census(patch: &Patch, mut values: Vec<f64>) -> Vec<f64> {
+    for (value, &island) in values.iter_mut().zip(labels(patch)) {
+        *value = drained_level(patch, island).unwrap_or(*value);
+    }
+    values
 }
 
 /// The stored rows that are the pins of islands.

@@ -2,7 +2,8 @@
 //!
 //! A run's guess is the step's *origin*. Each block sends its part to its neighbours, takes the slopes `J` and the
 //! residual `r` of its patch there, and has a new block of the linear method solve `J δ = r`. Its values are the origin
-//! plus `δ`. A successor finds the same origin in the same guess, and so the very same `J`.
+//! plus `δ`. A successor finds the same origin in the same guess, and so the very same `J`. With no guess, the blocks
+//! first take a [`Census`] of any drained islands, to know which of those start at their levels.
 //!
 //! The coordinator decides when a step has gone far enough, and starts the next run from a snapshot.
 
@@ -11,7 +12,12 @@ use std::sync::Arc;
 use freewheel_model::{Entries, Patch};
 
 use super::{first_values, linearise, relax};
-use crate::{Readiness, Start, Step, Unit, Update, channels::SPREAD, spread::Spread};
+use crate::{
+    Readiness, Start, Step, Unit, Update,
+    channels::{FIRST_BUDGETS, SPREAD},
+    islands::{Census, Counted, Pins, pending_census},
+    spread::Spread,
+};
 
 type MakeLinear = Box<dyn Fn(Arc<Patch>) -> Box<dyn Unit> + Send>;
 
@@ -24,6 +30,8 @@ pub(crate) struct Linearised {
 #[derive(Default)]
 struct Run {
     start: Start,
+    census: Census,
+    has_opened: bool,
     /// The origin on its way to and from the neighbours, and then a value for each point.
     spread: Spread,
     origin: Vec<f64>,
@@ -39,8 +47,20 @@ impl Linearised {
 
     fn open(&mut self, publish: &mut Vec<Update>) {
         let Self { patch, run, .. } = self;
-        run.spread.own = first_values(patch, &run.start);
-        run.spread.speak(patch, publish);
+        if !std::mem::replace(&mut run.has_opened, true) {
+            run.spread.own = first_values(patch, &run.start);
+            if let (None, Some(b)) = (&run.start.guess, &run.start.rhs) {
+                run.census.count(patch, b, &run.spread.own, &Pins::default(), Counted::Drained);
+            }
+        }
+        run.census.pass_on(FIRST_BUDGETS, publish);
+        if run.census.bring_to_levels(patch, &mut run.spread.own) {
+            run.spread.speak(patch, publish);
+        }
+    }
+
+    fn is_waiting_for_census(&self) -> bool {
+        self.run.has_opened && !self.run.spread.has_spoken() && !self.run.census.has_news()
     }
 
     fn wait(&mut self) {
@@ -73,6 +93,7 @@ impl Unit for Linearised {
     fn receive(&mut self, update: Update) {
         let Self { patch, run, .. } = self;
         match &mut run.linear {
+            _ if update.channel == FIRST_BUDGETS => run.census.receive(update),
             Some(_) if update.channel == SPREAD => {}
             Some(linear) => linear.receive(update),
             None => run.spread.receive(patch, update),
@@ -83,6 +104,7 @@ impl Unit for Linearised {
         match &self.run.linear {
             Some(linear) => linear.readiness(),
             None if self.run.start.rhs.is_none() => Readiness::Blocked,
+            None if self.is_waiting_for_census() => Readiness::Stale,
             None if !self.run.spread.is_waiting() => Readiness::Urgent,
             None => Readiness::Stale,
         }
@@ -108,7 +130,12 @@ impl Unit for Linearised {
     fn values(&mut self) -> Vec<f64> {
         let Self { patch, run, .. } = self;
         let Some(linear) = &mut run.linear else {
-            return if run.interim.is_empty() { first_values(patch, &run.start) } else { run.interim.clone() };
+            return match (run.spread.has_spoken(), &run.start.guess) {
+                (true, _) if run.interim.is_empty() => run.spread.own.clone(),
+                (true, _) => run.interim.clone(),
+                (false, Some(guess)) => guess.to_vec(),
+                (false, None) => pending_census(patch, first_values(patch, &run.start)),
+            };
         };
         let mut values = linear.values();
         for (point, (value, &from)) in values.iter_mut().zip(&run.origin).enumerate() {

@@ -9,7 +9,7 @@ pub(crate) mod frozen_slopes;
 mod linearised;
 
 pub(crate) use continuation::{Continuation, Settling};
-use freewheel_model::{DrainedPart, Patch};
+use freewheel_model::Patch;
 use freewheel_numerics::Csr;
 pub(crate) use linearised::Linearised;
 
@@ -22,7 +22,7 @@ pub(crate) fn first_values(patch: &Patch, start: &Start) -> Vec<f64> {
     }
     let mut equations = patch.equations();
     let unguessed = |point| equations.at(point).nonlinear.map_or(0.0, |(kind, row)| kind.start(row));
-    at_their_levels(patch, start, (0..patch.own_rows()).map(unguessed).collect())
+    at_their_levels(patch, (0..patch.own_rows()).map(unguessed).collect())
 }
 
 /// The same, but such that no row starts under another and drags it down.
@@ -33,19 +33,12 @@ pub(crate) fn flooded_values(patch: &Patch, start: &Start) -> Vec<f64> {
     }
     let level = values.iter().copied().fold(f64::NEG_INFINITY, f64::max);
     let flooded = |point| patch.nonlinear_row(point).map_or(level, |(kind, row)| kind.start_under(row, level));
-    at_their_levels(patch, start, (0..patch.own_rows()).map(flooded).collect())
+    at_their_levels(patch, (0..patch.own_rows()).map(flooded).collect())
 }
 
-fn at_their_levels(patch: &Patch, start: &Start, mut values: Vec<f64>) -> Vec<f64> {
+fn at_their_levels(patch: &Patch, mut values: Vec<f64>) -> Vec<f64> {
     let Some(remedy) = &patch.remedy else { return values };
     remedy.levels().filter(|&(pin, _)| pin < patch.own_rows()).for_each(|(pin, level)| values[pin] = level);
-    let Some(rhs) = start.rhs.as_ref().filter(|_| !remedy.drained.is_empty()) else { return values };
-    let sources = DrainedPart::sources(patch, rhs, &remedy.islands);
-    for (value, island) in values.iter_mut().zip(remedy.islands.iter()) {
-        // One that must rise to its drains comes down to them from above, as any other aquifer does.
-        let part = remedy.drained.get(island).zip(sources.get(island)).filter(|&(part, &now)| !part.is_wetter(now));
-        *value = part.map_or(*value, |(part, _)| part.level);
-    }
     values
 }
 

@@ -25,7 +25,7 @@ use crate::{
     Channel, Payload, Readiness, Start, Step, Unit, Update,
     channels::{ANSWER, BUDGETS, DOUBTS, GUESS, OVERLAP, OVERLAP_WANTED, QUESTION},
     guess::{guess_for, is_guess, take_guess},
-    islands::{Census, Pins},
+    islands::{Census, Counted, Pins, pending_census},
     nonlinear::{self, Continuation, Settling, disputes::Disputes, frozen_slopes},
     patches::{neighbour_index, rows_of},
 };
@@ -118,7 +118,9 @@ impl PlainBlock {
         run.x.resize(if small_world.is_some() { patch.own_rows() } else { patch.ids.len() }, 0.0);
         if let (Sweep::GaussSeidel | Sweep::Continuation, Some(b)) = (self.sweep, &run.start.rhs) {
             run.pins = Pins::new(patch, self.sweep == Sweep::GaussSeidel);
-            run.census.count(patch, b, &run.x, &run.pins);
+            // Rows with drains are only relaxed as a stopgap, which has no way to hear the other blocks' budgets.
+            let counted = if self.sweep == Sweep::Continuation { Counted::All } else { Counted::Undrained };
+            run.census.count(patch, b, &run.x, &run.pins, counted);
         }
     }
 
@@ -328,7 +330,7 @@ impl Unit for PlainBlock {
             self.open();
             self.keep_levels();
         }
-        self.run.census.pass_on(publish);
+        self.run.census.pass_on(BUDGETS, publish);
         self.start(publish);
         if self.run.has_started {
             self.answer(publish);
@@ -363,7 +365,9 @@ impl Unit for PlainBlock {
 
     fn values(&mut self) -> Vec<f64> {
         let known = self.run.x.get(..self.patch.own_rows());
-        self.unscaled(known.map_or_else(|| self.first_values(), <[f64]>::to_vec))
+        let values = known.map_or_else(|| self.first_values(), <[f64]>::to_vec);
+        let is_counting = self.sweep == Sweep::Continuation && self.run.start.guess.is_none() && !self.run.has_started;
+        self.unscaled(if is_counting { pending_census(&self.patch, values) } else { values })
     }
 }
 

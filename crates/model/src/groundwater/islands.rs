@@ -205,7 +205,7 @@ impl LoosePiece {
         self.sill.is_some()
     }
 
-    /// Of an island. One that is drained needs none unless it balances. A lone cell's own row holds it, and a water table that is overdrawn falls until its wells fail.
+    /// Of an island. Any night may balance one that is drained. A lone cell's own row holds it, and a water table that is overdrawn falls until its wells fail.
     pub fn mark(&self) -> Option<IslandMark> {
         let mark = |pin, drained_level| IslandMark {
             pin,
@@ -214,7 +214,7 @@ impl LoosePiece {
             drained_level,
         };
         if let Some(sill) = self.sill {
-            return self.flows.balances().then(|| mark(None, Some(self.level.lower(sill))));
+            return Some(mark(None, Some(self.level.lower(sill))));
         }
         let runs_dry = self.may_dry && self.flows.outflow > (1.0 + BALANCE) * self.flows.inflow;
         let pin = (!runs_dry).then_some(self.firmest.1);

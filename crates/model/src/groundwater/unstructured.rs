@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::Serialize;
 
-use super::{Balance, Budget, Cell, Direction, Face, Flaw, Flow, Formulation, Stress};
+use super::{Balance, Budget, Cell, Direction, Face, Flaw, Formulation, Stress};
 use crate::{
     Error, Result, System,
     error::{ensure, invalid},
@@ -121,7 +121,7 @@ impl Unstructured {
     /// is at rest, and then its heads are fixed where they are. One that is drained may yet rise, so it is only told where to start.
     fn hold_what_is_adrift(&mut self, initial_heads: &[f64]) -> Result<()> {
         let count = self.cells.len();
-        let (mut sills, mut sources) = (Vec::new(), vec![Flow::default(); count]);
+        let mut sills = Vec::new();
         // One more member stands for all that holds a level.
         let (mut groups, mut is_stirred) = (Forest::new(count + 1), vec![false; count]);
         self.for_each_cell(|cell, balance, row| {
@@ -132,19 +132,16 @@ impl Unstructured {
             let is_level = row.iter().all(|&(other, _)| initial_heads[other] == initial_heads[cell]);
             is_stirred[cell] = balance.has_sources() || !is_level;
             sills.extend(balance.sill().map(|sill| (cell, sill)));
-            sources[cell] = balance.full_sources();
         })?;
         let held = groups.root(count);
         let mut drained = BTreeMap::<usize, Drained>::new();
         for (root, sill) in sills.into_iter().map(|(cell, sill)| (groups.root(cell), sill)).filter(|it| it.0 != held) {
-            let group = drained.entry(root).or_insert(Drained { sill, cells: Vec::new(), sources: Flow::default() });
+            let group = drained.entry(root).or_insert(Drained { sill, cells: Vec::new() });
             group.sill = group.sill.min(sill);
         }
         for (cell, root) in (0..count).map(|cell| (cell, groups.root(cell))).filter(|it| it.1 != held) {
             if let Some(group) = drained.get_mut(&root) {
                 group.cells.push(cell);
-                group.sources.include(sources[cell].inflow);
-                group.sources.include(-sources[cell].outflow);
                 continue;
             }
             if is_stirred[cell] {
@@ -191,13 +188,12 @@ struct Drained {
     cells: Vec<usize>,
     /// The lowest head above which one of those takes water.
     sill: f64,
-    sources: Flow,
 }
 
 impl Drained {
     fn islands(groups: impl Iterator<Item = Self>, initial_heads: &[f64]) -> Option<DrainedIslands> {
         let (mut labels, mut levels) = (vec![0; initial_heads.len()], Vec::new());
-        for (island, Self { cells, sill, .. }) in (1..).zip(groups.filter(|group| group.sources.balances())) {
+        for (island, Self { cells, sill }) in (1..).zip(groups) {
             let mean = cells.iter().map(|&cell| initial_heads[cell]).sum::<f64>() / cells.len() as f64;
             levels.push(if mean.is_finite() { mean.min(sill) } else { sill });
             cells.into_iter().for_each(|cell| labels[cell] = island);

@@ -64,7 +64,7 @@ impl Input {
         let terms = terms.map(|terms| if is_of_a_grid { terms.folded() } else { terms });
         let patch = Patch { terms, ..patch };
         let remedy = match &self.system.drained {
-            Some(islands) => Some(islands.remedy(&patch, &self.rhs(block))),
+            Some(islands) => Some(islands.remedy(&patch)),
             None => self.prescription.remedy(&patch),
         };
         Ok(Patch { remedy, ..patch })

@@ -65,7 +65,7 @@ impl Patch {
                 && pins.last().is_none_or(|&pin| (pin as usize) < self.stored_rows())
                 && [levels.len(), parts.len()].iter().all(|count| [0, pins.len()].contains(count))
                 && [0, self.own_rows()].contains(&islands.len())
-                && drained.values().all(|part| part.level.is_finite() && part.gain.is_finite())
+                && drained.values().all(|part| part.level.is_finite())
                 && levels.iter().all(|level| level.is_finite()),
             "its remedy does not fit it"
         );

@@ -34,6 +34,11 @@ pub struct System {
 }
 
 impl System {
+    /// As versions stored it that marked no [drained islands](crate::DrainedPart). `None` if it has none.
+    pub fn unmarked(&self) -> Option<Self> {
+        self.drained.as_ref().map(|_| Self { drained: None, ..self.clone() })
+    }
+
     /// Copies compressed sparse rows. A row's entries may come in any order, and repeated ones are summed.
     pub fn from_csr<S, C>(starts: &[S], columns: &[C], values: &[f64], rhs: Vec<f64>) -> Result<Self>
     where
