@@ -159,6 +159,13 @@ def test_it_is_not_left_to_a_method_whose_coarse_cells_may_span_it_and_its_neigh
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
+def test_nor_does_rounding_carry_it_off_in_the_last_resort(tmp_path):
+    store = write(with_drains(False, 60.0), tmp_path / "m.zarr", encoding={"k": {}})
+    west, east, _ = islands_of(freewheel.solve(store, method="gauss-seidel", blocks=4, rtol=1e-3).x)
+    assert west == pytest.approx(20, abs=0.1) and east == pytest.approx(14, abs=0.5)
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
 def test_it_stays_there_after_an_edit_that_balances_it_and_lifts_another(connected, tmp_path):
     wet = with_drains(False, 60.0).assign(well_rate=("well", [2.0, -1]))
     model = connected.load("seesaw", write(wet, tmp_path / "m.zarr", encoding={"k": {}}), blocks=9)

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_modflow_levels.py::test_an_outlet_that_takes_nothing_leaves_a_closed_part_at_its_level`, `tests/test_modflow_levels.py::test_the_drain_of_an_imported_island_takes_what_is_later_added`, `tests/test_modflow_levels.py::test_tables_keep_the_level_of_an_island_whose_drains_take_nothing`, `tests/test_islands.py::test_an_island_under_a_drain_that_takes_nothing_stays_at_its_initial_head`, `tests/test_islands.py::test_it_rises_to_its_drain_when_an_edit_brings_it_water`, `tests/test_islands.py::test_an_island_whose_drain_is_idle_on_a_later_night_stays_at_its_initial_head`, `tests/test_islands.py::test_it_stays_there_after_an_edit_that_balances_it_and_lifts_another`, `tests/test_islands.py::test_it_is_not_left_to_a_method_whose_coarse_cells_may_span_it_and_its_neighbours`
+Tests: `tests/test_modflow_levels.py::test_an_outlet_that_takes_nothing_leaves_a_closed_part_at_its_level`, `tests/test_modflow_levels.py::test_the_drain_of_an_imported_island_takes_what_is_later_added`, `tests/test_modflow_levels.py::test_tables_keep_the_level_of_an_island_whose_drains_take_nothing`, `tests/test_islands.py::test_an_island_under_a_drain_that_takes_nothing_stays_at_its_initial_head`, `tests/test_islands.py::test_it_rises_to_its_drain_when_an_edit_brings_it_water`, `tests/test_islands.py::test_an_island_whose_drain_is_idle_on_a_later_night_stays_at_its_initial_head`, `tests/test_islands.py::test_it_stays_there_after_an_edit_that_balances_it_and_lifts_another`, `tests/test_islands.py::test_it_is_not_left_to_a_method_whose_coarse_cells_may_span_it_and_its_neighbours`, `tests/test_islands.py::test_nor_does_rounding_carry_it_off_in_the_last_resort`
 
 **How it showed.** Of 140 random models with closed parts whose flows balance, `import` and `simulate` certified 34, and `modflow.solve` 15, with a part up to 850 m from where MODFLOW 6.7 leaves it. Nearly all had a drain or evapotranspiration
 that the water did not reach. `freewheel modflow` was right in all, since it sees only what is switched on. 9350df9 does the same.
@@ -14,15 +14,17 @@ that the water did not reach. `freewheel modflow` was right in all, since it see
 - `modflow.solve` and `freewheel.groundwater` first solve with the part held by a general head, and then certify the true equations from that guess (`python/freewheel/groundwater/islands.py`).
 - The load of a layered store or an `aquifer.npz` marks every such *drained* island, whatever its flows (`crates/model/src/remedy/drained.rs`). Its equations are not touched, so it still rises to its drains on a wet night.
 - In a run with no guess, by Newton's steps or `gauss-seidel`, the blocks first add up each island's flows (`crates/iteration/src/islands/census.rs`). One that balances starts at its initial head, or at its lowest outlet if that is lower.
+  `gauss-seidel` keeps some inertia in its rows, or rounding would carry it off, as it did by up to 10 m.
 - `nonlinear-tiers` and `grid-tiers` keep no such level. Each tally says whether an island balances and is away from its own. They never certify such a vector: the job starts again by `tiers` (`crates/strategy/src/levelling.rs`).
 
 Forty random MODFLOW models were within 0.7 m by `modflow.solve`, as `aquifer.npz`, and imported, after the first fix. The tests of the levels fail without the fix.
 Random stores had one to three islands, each at rest, balanced or wet at the load and on each of three more nights. On a cluster, 181 of 256 jobs had an idle island, and none was certified over 0.04 m from its level.
 In 15 the whole model was at rest, and was not certified, since a relative tolerance has nothing to be relative to. `9350df9` does not certify that either.
+Of 61 such jobs by `gauss-seidel`, with 4 s each, the 28 that were certified were within 0.01 m. A worker that was paused or killed as the job began did no harm.
 
 **Attempts that failed.** `import` at first wrote a fixed head into such a part. That took the water of a later edit, which the drain should have had, and has been taken out.
 The first fix for stores marked only islands that balanced at the load, and let each block guess from its own flows whether they still did. Of 200 such random jobs it certified 30 over 1.2 m out, by up to 48 m.
-It started again by `grid-tiers`, which on some cuts carried an island up to its drains, 16 m, and once 98 m away, though it began at its level. It also went back to the nonlinear tiers, at any level, if Newton's steps failed.
+It started again by `grid-tiers`, which on some cuts carried an island up to its drains, 16 m, and once 98 m away, though it began at its level. No simple model was found that does so every time, so that test asks for the method. It also went back to the nonlinear tiers, at any level, if Newton's steps failed.
 
 **Cost.** `modflow.solve` makes one or two more solves for each step of such a model. A store with a drained island, even if that is the whole model, is assembled twice, and its blocks have one more array (format 4). Tallies have one more field (wire 5).
 Blocks of the nonlinear tiers then hear from their neighbours before they start, as for any island. With no guess, those of `gauss-seidel` and of Newton's first step hear from all that share a drained island.

@@ -120,11 +120,22 @@ impl Census {
 
     /// Sets the own cells of every island that has a level to that. Returns false, and does nothing, until all are known.
     pub fn bring_to_levels(&self, patch: &Patch, x: &mut [f64]) -> bool {
-        let is_complete = self.wholes.len() == self.parts.len();
+        let is_complete = self.is_complete();
         for (x, &island) in x.iter_mut().zip(labels(patch)).filter(|_| is_complete) {
             *x = self.level(island).flatten().map_or(*x, |level| level.head);
         }
         is_complete
+    }
+
+    /// Once all are known, the own rows of the drained islands that balance.
+    pub fn rows_adrift(&self, patch: &Patch) -> Option<Vec<usize>> {
+        let is_adrift = |island| drained_level(patch, island).is_some() && self.level(island).flatten().is_some();
+        let rows = labels(patch).iter().enumerate().filter(|&(_, &island)| is_adrift(island)).map(|(row, _)| row);
+        self.is_complete().then(|| rows.collect())
+    }
+
+    fn is_complete(&self) -> bool {
+        self.wholes.len() == self.parts.len()
     }
 
     /// Once it is known, the level that the island is to keep, if any.

@@ -216,6 +216,9 @@ impl PlainBlock {
 
     fn keep_levels(&mut self) {
         let Run { x, census, pins, continuation, .. } = &mut self.run;
+        if continuation.adrift.is_none() {
+            continuation.adrift = census.rows_adrift(&self.patch);
+        }
         if pins.regulate(census, x) {
             continuation.handle_move();
         }

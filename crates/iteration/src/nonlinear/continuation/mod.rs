@@ -27,6 +27,8 @@ use crate::islands::Pins;
 const FIRST_INERTIA: f64 = 1e-3;
 /// It keeps the derivatives from being singular where every switch is off.
 const LEAST_INERTIA: f64 = 1e-14;
+/// Nothing else holds the level of a drained island that balances, and with the least its rows' rounding would carry it off.
+const WHEN_ADRIFT: f64 = 1e-6;
 /// The inertia of a row that was to blame rises by this factor, and into this range.
 const SETBACK: f64 = 5.0;
 const AFTER_A_SETBACK: [f64; 2] = [1e-4, 1e3];
@@ -48,6 +50,8 @@ const ROWS_OF_A_SWEEP: usize = 10_000;
 pub(crate) struct Continuation {
     /// For each stored row.
     inertia: Vec<f64>,
+    /// The own rows of drained islands that balance, once those are known.
+    pub adrift: Option<Vec<usize>>,
     attempt: Option<Attempt>,
     since_leap: u32,
     lifting: Lifting,
@@ -71,8 +75,10 @@ impl Continuation {
         self.inertia.resize(patch.stored_rows(), FIRST_INERTIA);
         for _ in 0..(ROWS_OF_A_SWEEP / patch.stored_rows()).clamp(1, STEP_ITERATIONS as usize) {
             let mut attempt = self.attempt.take().unwrap_or_else(|| self.begin(patch, b, x, pins));
-            let inertia = if attempt.is_leap { &vec![LEAST_INERTIA; self.inertia.len()] } else { &self.inertia };
-            if attempt.iterate(patch, b, inertia, pins) {
+            let mut inertia =
+                if attempt.is_leap { vec![LEAST_INERTIA; self.inertia.len()] } else { self.inertia.clone() };
+            self.adrift.iter().flatten().for_each(|&row| inertia[row] = inertia[row].max(WHEN_ADRIFT));
+            if attempt.iterate(patch, b, &inertia, pins) {
                 x[..patch.stored_rows()].copy_from_slice(&attempt.trial[..patch.stored_rows()]);
                 self.handle_success(&attempt);
                 let free = pins.free(0..patch.stored_rows());
