@@ -301,6 +301,12 @@ def test_so_is_one_whose_rates_are_only_uneven(seed):
     assert abs(result.x).max() < 1e3
 
 
+def test_so_is_the_transpose_of_a_spiral():
+    a = closed_box(45, lambda z: (8j - 8) * z).T.tocsr()
+    result = freewheel.solve(a, a @ np.random.default_rng(2).normal(size=45**2), method="tiers", time_limit_s=60)
+    assert abs(result.x).max() < 1e3
+
+
 @pytest.mark.parametrize("arrivals", [0.2, 0.5, 0.95])
 def test_so_is_the_generator_of_two_queues_in_tandem(arrivals):
     same, more = sparse.eye(40), sparse.eye(40, k=1)

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_solver_object.py::test_a_closed_box_with_a_current_is_solved_near_its_guess`, `tests/test_solver_object.py::test_so_is_the_generator_of_two_queues_in_tandem`, `tests/test_solver_object.py::test_so_is_one_whose_rates_are_only_uneven`
+Tests: `tests/test_solver_object.py::test_a_closed_box_with_a_current_is_solved_near_its_guess`, `tests/test_solver_object.py::test_so_is_the_generator_of_two_queues_in_tandem`, `tests/test_solver_object.py::test_so_is_one_whose_rates_are_only_uneven`, `tests/test_solver_object.py::test_so_is_the_transpose_of_a_spiral`
 
 **How it showed.** [M2](M2-closed-parts-got-any-level.md)'s fix caused it. Of 45 closed systems of advection and diffusion that conserve their mass, `Solver` gave up on 17, where 9350df9 gave up on one. Others were certified with unknowns of 1e8 for 1.
 The command did much the same. The generator of a Markov chain is such a matrix.
@@ -11,7 +11,7 @@ The command did much the same. The generator of a Markov chain is such a matrix.
 
 **Fix.** The vector is estimated by detailed balance along a tree of the links, and the pin goes where most flows (`crates/model/src/remedy/drift.rs`). That serves `Solver` and the load alike.
 That alone mended all 45, but not spirals, in which there is no detailed balance. So a part whose estimate contradicts itself gets no pin, as on 9350df9, unless its rows sum to zero. Then it keeps its firmest. A load now tries sweeps before it gives up: see below.
-Every case of the test passes on 9350df9 and fails on 6d137ec4. In those 45, their transposes, and 32 other singular matrices with theirs, no route now fails that succeeded on 9350df9.
+Every case of the first test passes on 9350df9 and fails on 6d137ec4. In those 45, their transposes, and 32 other singular matrices with theirs, no route now fails that succeeded on 9350df9.
 
 **Cost.** One more pass over such a part, for each set of values. In `Solver`, a part with a strong circulation whose rows do not sum to zero has no level to keep, and ends up to 1e4 from a guess of 0, as on 9350df9.
 A closed matrix that is not symmetric may be stored with other bytes than 6d137ec4 stored, and then cannot be restored by loading it again under its name.
@@ -24,4 +24,6 @@ By its author: of 240 closed Newton basins with dry hills, under `freewheel modf
 A third review **broke the fix** for the command and the cluster. Rates that are merely uneven contradict the tree's estimate too, so such a part lost its pin, and the tiers ran away on it. Two of 300 random matrices that `9350df9` and `6d137ec4` solved were not certified.
 A load now makes 50 sweeps of Gauss-Seidel, to and fro, on such a part, and pins it where most then flows. That takes 100 more passes over it, on one thread. The third test fails without that.
 Of 400 further closed boxes, with spirals, gyres, several sinks and random currents, 398 were then certified in 3 s, for 386 before and 391 on `9350df9`, which failed those two as well. One of 200 earlier boxes, which only the unpinned run had solved, was lost.
-`Solver` solved all those 200, and is unchanged. Nobody else has tried this mend.
+`Solver` solved all those 200, and is unchanged.
+Their transposes, whose rows sum to zero, kept their firmest row, and two of 300 that `9350df9` solved were not certified in 20 s. The sweeps now serve those too, and the fourth test fails without that.
+Of 600 transposes, 567 were then certified in 3 s, for 559 before and 562 on `9350df9`. None was lost, but two that `9350df9` had finished in that time by a later method still were not. Nobody else has tried these two mends.

@@ -39,7 +39,7 @@ impl Drift {
     }
 
     /// The row through which most flows, in the part that has the row `first`, or `None` if the estimate contradicts itself.
-    fn busiest_row<Entries: Iterator<Item = (usize, f64)>>(
+    pub(super) fn busiest_row<Entries: Iterator<Item = (usize, f64)>>(
         &mut self,
         rows: usize,
         row: impl Fn(usize) -> Entries,
@@ -69,10 +69,15 @@ impl Drift {
     }
 }
 
-/// Where most flows after some sweeps of Gauss-Seidel from an even start, in the part that has the row `first`, whose columns sum to zero.
+/// Where most flows after some sweeps of Gauss-Seidel from an even start, in the part that has the row `first`.
 ///
 /// Rates that are merely uneven contradict the tree's estimate too, and sweeps need no detailed balance.
-pub(super) fn busiest_after_sweeps(matrix: &Matrix, first: u32, shares: &mut Vec<f64>) -> Option<u32> {
+pub(super) fn busiest_after_sweeps(
+    matrix: &Matrix,
+    first: u32,
+    rows_sum_to_zero: bool,
+    shares: &mut Vec<f64>,
+) -> Option<u32> {
     shares.resize(matrix.rows(), 0.0);
     let (mut members, mut done) = (vec![first], 0);
     shares[first as usize] = 1.0;
@@ -86,7 +91,21 @@ pub(super) fn busiest_after_sweeps(matrix: &Matrix, first: u32, shares: &mut Vec
     let sign = diagonal(first).signum();
     let is_a_rate = |row| matrix.row(row).all(|(column, value)| (value * sign > 0.0) == (column == row));
     members.iter().all(|&row| is_a_rate(row) && diagonal(row) != 0.0).then_some(())?;
-    for &row in (0..SWEEPS).flat_map(|_| members.iter().chain(members.iter().rev())) {
+    let sweeps = || (0..SWEEPS).flat_map(|_| members.iter().chain(members.iter().rev()));
+    if rows_sum_to_zero {
+        // A row then says where its flow goes, and not whence it comes. So each in turn hands on all that it has.
+        let mut busiest = (0.0, first);
+        for (turn, &row) in sweeps().enumerate() {
+            let (flow, diagonal) = (std::mem::take(&mut shares[row as usize]), diagonal(row));
+            let links = matrix.row(row).filter(|&(column, value)| column != row && value != 0.0);
+            links.for_each(|(column, value)| shares[column as usize] -= flow * value / diagonal);
+            if turn >= 2 * (SWEEPS - 1) * members.len() && flow > busiest.0 {
+                busiest = (flow, row);
+            }
+        }
+        return Some(busiest.1);
+    }
+    for &row in sweeps() {
         let links = matrix.row(row).filter(|&(column, _)| column != row);
         let inflow: f64 = links.map(|(column, value)| -value * shares[column as usize]).sum();
         shares[row as usize] = inflow / diagonal(row);
