@@ -1,5 +1,6 @@
 """Status 0 from a drain, by any command or signal, means that all that was held is on two other machines."""
 
+import contextlib
 import os
 import random
 import shutil
@@ -68,6 +69,34 @@ def test_a_machine_is_not_drained_while_one_of_its_workers_is_down(tmp_path):
         site.start(silent)
         assert silent.id in site.run("drain", silent.machine).json()["drained"]
         assert site.fewest_copies(last, without=[silent]) == 2 and site.verifies(job)
+
+
+def test_a_drain_that_ends_between_two_requests_is_told_to_the_second(tmp_path):
+    def is_enrolled():
+        return any(it["id"] == leaver.id for it in site.ask("GET", "/v1/workers", api=f"https://{stayer.api}"))
+
+    def drain():
+        with contextlib.suppress(OSError):
+            return site.call("POST", "/v1/drain", api=f"https://{leaver.api}")[0]
+
+    def has_left():
+        nonlocal last_seen
+        asked = time.monotonic()
+        last_seen = asked if is_enrolled() else last_seen
+        return last_seen != asked
+
+    with OneSite(tmp_path, "abc") as site:
+        leaver, stayer, _ = site.closest_pair(site.solve())
+        (third,) = set(site.workers) - {leaver, stayer}
+        third.kill()
+        assert drain() == 503
+        last_seen = time.monotonic()
+        third.start()
+        wait_until(has_left, "it to have handed over")
+        time.sleep(0.5)  # A client pauses between its tries.
+        # It does not wait for ever, so nothing is asked of it if this process was held up.
+        assert drain() == 200 or time.monotonic() > last_seen + 3
+        assert leaver.process.wait(60) == 0
 
 
 def test_forgetting_a_worker_warns_while_blocks_have_no_copy_in_reach(tmp_path):

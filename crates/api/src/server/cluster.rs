@@ -9,7 +9,10 @@ use axum::{
 use freewheel_node::NodeOptions;
 use freewheel_protocol::{Refusal, Reply, Request, SiteView, WorkerId};
 use futures::future::join_all;
-use tokio::time::timeout;
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
 use utoipa_axum::routes;
 
 use super::{
@@ -91,6 +94,23 @@ async fn checkup(
     Ok(Json(freewheel_node::Checkup::of(&gateway.handle, &options, &peers).await.into()))
 }
 
+/// In a task of its own, so that it finishes whether or not anybody waits.
+fn begin_draining(gateway: Arc<Gateway>) -> oneshot::Receiver<freewheel_node::Result<()>> {
+    let (tell, told) = oneshot::channel();
+    tokio::spawn(async move {
+        let outcome = gateway.handle.drain().await;
+        let is_drained = outcome.is_ok();
+        // Whoever was told "still draining" asks again, and would take our exit for a failure. An answer to that ends us.
+        if tell.send(outcome).is_err() {
+            sleep(PATIENCE).await;
+        }
+        if is_drained {
+            gateway.drained.notify_one();
+        }
+    });
+    told
+}
+
 /// Has this worker hand over its work and data, and then exit.
 ///
 /// It succeeds only once all that the worker holds is on two other machines.
@@ -100,10 +120,7 @@ async fn drain(State(gateway): Worker, Query(Leaver { worker }): Query<Leaver>) 
     if let Some(other) = worker.filter(|worker| *worker != own) {
         return Err(Error::conflict(format!("worker {own} answers where {other} did")));
     }
-    // In a task of its own, so that it finishes whether or not anybody waits.
-    let leaver = gateway.clone();
-    let drained = tokio::spawn(async move { leaver.handle.drain().await.inspect(|()| leaver.drained.notify_one()) });
-    match timeout(PATIENCE, drained).await {
+    match timeout(PATIENCE, begin_draining(gateway.clone())).await {
         Ok(Ok(drained)) => drained.map(Json).map_err(|error| Error::new(ErrorKind::Storage, error)),
         _ => {
             let trouble = own_trouble(&gateway).await.map(|trouble| format!(", and {trouble}")).unwrap_or_default();
