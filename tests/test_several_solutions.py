@@ -162,23 +162,55 @@ def test_cells_side_by_side_over_a_field_of_wells_are_not_left_dry(tmp_path):
     assert abs(found - wet).max() < 1e-2
 
 
+def fields_of_wells(seed, cells, demand, top, rock):
+    """The valley, with each of its wells split over so many cells, and its model in two layers."""
+    valley, square = Valley(seed, demand / cells), [(0, 0), (0, 1), (1, 0), (1, 1)][:cells]
+    valley.wells = tuple(
+        np.concatenate([np.minimum(valley.wells[axis], SIDE - 2) + it[axis] for it in square]) for axis in (0, 1)
+    )
+    valley.rates = np.tile(valley.rates, cells)
+    model = valley.in_two_layers(is_confined=True).assign(top=top)
+    model["k"][..., 1] = rock
+    return valley, model
+
+
+def distance_from_newtons_heads(model, folder, blocks=1):
+    model.to_zarr(store := folder / "valley.zarr", consolidated=False)
+    wet = solve(store, "--method", "grid-tiers", "--blocks", 1)[1]
+    return abs(solve(store, "--method", "nonlinear-tiers", "--blocks", blocks)[1] - wet).max()
+
+
 @pytest.mark.parametrize(
-    ("seed", "demand"),
+    "valley",
     [
-        (1, 0.265),
-        pytest.param(9, 0.2926, marks=pytest.mark.xfail(reason="N36: some of the cells must be dry", strict=False)),
+        pytest.param((1, 4, 1.06, 350.0, 1.5), id="all wet"),
+        pytest.param((9, 4, 1.1704, 350.0, 1.5), id="on the outline, near one that must be dry"),
+        pytest.param((11, 1, 1.141, 350.0, 1.5), id="whose bottom must be dry"),
+        pytest.param((12, 2, 2.19, 1500.0, 4.0), id="very gentle"),
     ],
 )
-def test_nor_are_they_if_their_pit_is_gentle_for_cells_so_thick(tmp_path, seed, demand):
-    valley = Valley(seed, demand)
-    rows, columns = (np.minimum(it, SIDE - 2) for it in valley.wells)
-    valley.wells = np.concatenate([rows, rows, rows + 1, rows + 1]), np.concatenate([columns, columns + 1] * 2)
-    valley.rates = np.tile(valley.rates, 4)
-    model = valley.in_two_layers(is_confined=True).assign(top=10 * TOP)
-    model["k"][..., 1] = 1.5
-    model.to_zarr(store := tmp_path / "valley.zarr", consolidated=False)
-    wet, found = (solve(store, "--method", it, "--blocks", 1)[1] for it in ("grid-tiers", "nonlinear-tiers"))
-    assert abs(found - wet).max() < 1e-2
+def test_nor_are_they_if_their_pit_is_gentle_for_cells_so_thick(tmp_path, valley):
+    assert distance_from_newtons_heads(fields_of_wells(*valley)[1], tmp_path) < 1e-2
+
+
+@pytest.mark.xfail(raises=Breach, reason="N36: a block holds the part of a gentle pit that lies in another")
+def test_nor_if_it_lies_across_blocks(tmp_path):
+    distance = distance_from_newtons_heads(fields_of_wells(9, 4, 1.282, 350.0, 1.5)[1], tmp_path, blocks=9)
+    with promised():
+        assert distance < 1e-2
+
+
+def with_drains_for_wells(valley, model, depth):
+    elevation, conductance = np.full(model["k"].shape, np.nan), np.zeros(model["k"].shape)
+    elevation[*valley.wells, 0] = valley.bottom[valley.wells] - depth
+    conductance[*valley.wells, 0] = valley.rates / (depth + 5)
+    model = model.drop_vars(["well_layer", "well_y", "well_x", "well_rate"])
+    return model.assign(drain_elevation=(model["k"].dims, elevation), drain_conductance=(model["k"].dims, conductance))
+
+
+def test_nor_if_drains_make_the_gentle_pit(tmp_path):
+    model = with_drains_for_wells(*fields_of_wells(15, 4, 1.196, 1500.0, 0.5), depth=40)
+    assert distance_from_newtons_heads(model, tmp_path) < 1e-2
 
 
 @pytest.mark.parametrize(("layers", "depth", "strength"), [(1, 5, 1.15), (2, 40, 1.045)])

@@ -22,7 +22,7 @@ The coast looks the same. The tiers leave five or six cells dry that Newton's st
 **An attempt that was not kept.** Methods can still be made to agree, on a solution that is no wetter. Newton's steps from above ended within 3e-10 m of each other in six runs, in 1 to 10 blocks, by `grid-tiers` and by `tiers`.
 Four runs of `nonlinear-tiers` ended at three other solutions. So `Strategy::distrusts` could set aside whatever those find where any dry cell has higher water beside it. That is so every night in the province, which would then always
 be solved again by Newton's steps. On the window they took 3.6 to 4.5 s, for 0.5 to 0.7, and each step waits for every block, so the main job would stop while a site is cut off.
-That breaks a greater promise than it keeps, so the rule was measured in this way and not built. `--method grid-tiers` gives the same to whoever wants it, and upstream weighting has one solution.
+That breaks a greater promise than it keeps, so the rule was measured in this way and not built. `--method grid-tiers` gives the same to whoever wants it, and upstream weighting has one solution. No other fix is known.
 
 **Cost.** None.
 

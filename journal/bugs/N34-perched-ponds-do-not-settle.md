@@ -13,6 +13,7 @@ Now the ponds must rise until they spill, and no method settles. Whether these m
 **Attempts that failed.** All three were started from the earlier answer, and one was given to `gauss-seidel` in one to three blocks. None was certified in 6 to 15 s.
 Nor is the one in the test by the flooded start and the lifting that mended [N42](N42-the-last-resort-dries-cells.md): it stalls at a relative residual of 0.1.
 Sealing is kept: without it 5 of 50 standard models of the same draw were certified up to 0.28 m from MODFLOW, and now none is.
+No further fix is known. Letting the cells leak again would certify those wrong answers, and upstream weighting is the way round.
 
 **Cost.** None.
 

@@ -2,7 +2,7 @@
 
 Status: open
 
-Tests: `crates/model/tests/wetting.rs::a_dry_cell_with_water_on_every_side_is_likely_to_fill_with_the_rock_beneath_it`, `crates/model/tests/wetting.rs::so_are_several_side_by_side_if_water_stands_at_the_rim_of_their_pit`, `tests/test_several_solutions.py::test_cells_side_by_side_over_a_field_of_wells_are_not_left_dry`, `tests/test_several_solutions.py::test_nor_are_they_if_their_pit_is_gentle_for_cells_so_thick`
+Tests: `crates/model/tests/wetting.rs::a_dry_cell_with_water_on_every_side_is_likely_to_fill_with_the_rock_beneath_it`, `crates/model/tests/wetting.rs::so_are_several_side_by_side_if_water_stands_at_the_rim_of_their_pit`, `tests/test_several_solutions.py::test_cells_side_by_side_over_a_field_of_wells_are_not_left_dry`, `tests/test_several_solutions.py::test_nor_are_they_if_their_pit_is_gentle_for_cells_so_thick`, `tests/test_several_solutions.py::test_nor_if_drains_make_the_gentle_pit`, `tests/test_several_solutions.py::test_nor_if_it_lies_across_blocks`
 
 **How it showed.** A valley's wells took 0.9 of the most, from thin confined rock under the water table. In 2 of 24 runs with no guess, one cell was certified 143 m under its bottom, where the others had 8 m of water. It did so before [N13](N13-wells-under-a-dry-layer-do-not-settle.md)'s fix too.
 
@@ -15,17 +15,32 @@ So the bottom of a steep pit now counts too: a cell under its bottom, with no ou
 The third test fails without that. Of 156 runs with rock of three conductivities, none is now drier than by Newton's steps. In 4 of them those did not settle, and four cells were dry.
 
 **Gentler pits** were not seen by that either. With the valley's top at 150 or 350 m, over 15 m of water, an independent review had 11 of 24 runs certified 11 to 37 m low. So the block now [solves the rows around](N60-a-pit-over-a-well-starts-the-night-again.md) the bottom of a pit
-as gentle as 0.01, and the job starts again if that cell stays wet and no other dries. The last test's first case fails without that.
+as gentle as 0.01, and the job starts again if that cell stays wet and no other dries. The fourth test's first case fails without that.
 
-**What is left.** One of the 24 is still drier. Its wells take 1.1 of the most, so that some cells must dry: Newton's steps leave 12, and the tiers 18, up to 23 m lower. Why the block's trial misses that was not looked into. It is the last test's second case, which is expected to fail.
+**That trial had five holes.** One of the 24 stayed 23 m low. So 310 random valleys were solved, each in one block and in several, with tops of 35 to 1,500 m, two or four layers, and wells or deep drains near the most that they can take.
+At `a75dfef3`, 47 of those 620 runs ended drier than by Newton's steps, 41 of them by over 3 m, and one by 12 km, with 370 dry cells for none. They were traced to these:
 
-**Limits.** The 0.15 and the 0.01 are rules of thumb. The wrong answers had 0.3 to 18. The cells at the foot of a cliff must not start the province again every night ([N3](N3-methods-differ-at-the-foot-of-a-cliff.md)):
+- A pit on the model's outline was taken for a coast, where every row around must fill. So a neighbour that must be dry hid it. That was the one of the 24. Now a dip that no boundary drains is never a coast.
+- Only a gentle pit's bottom was asked to stay wet. Now any of its cells will do.
+- A pit was cut off 8 links from its bottom, and cleared if that core dried again. Now it reaches 16. With 30, a window of the province started again, for heads 0.7 m apart.
+- A gentle pit that drains make was not looked into. Now it is, away from the outline.
+- A pit gentler than 0.01, or less than a thousandth of the cell's thickness deep, was not either. Now 0.002 is enough, at any depth.
+
+The fourth test's other cases and the fifth test fail at `a75dfef3`. In some 130 further valleys, which had no part in choosing the rules, 26 runs were drier before, and 2 are now.
+
+**What is left.** A block holds its neighbours' values where the dry pit has drawn them down, so a gentle pit near another block may dry again in the trial, though it need not. One of the 2 is that, 17 m low: the last test, which is expected to fail.
+The other is 0.6 m low, with as many dry cells, and was not traced. A pit that drains make on the outline still passes for a coast, and one whose trial runs out of [work](N60-a-pit-over-a-well-starts-the-night-again.md) stays dry.
+A fix is left to try: to doubt every gentle pit near another block, as steep ones are. It was not built, since the province's wells make such pits near its cliffs, and more of its nights would start again (N60).
+A cure for both needs a trial that spans blocks, and so new messages.
+
+**Limits.** The 0.15 and the 0.002 are rules of thumb. The wrong answers had 0.3 to 18. The cells at the foot of a cliff must not start the province again every night ([N3](N3-methods-differ-at-the-foot-of-a-cliff.md)):
 of 92,000 dry cells in 64 windows of its coasts none had over 0.006. With wells of the largest size strewn over 44 of those windows, the most was 0.147. But its own wells do pass that on some nights: see [N60](N60-a-pit-over-a-well-starts-the-night-again.md).
 
 **Cost.** A model in which such a cell must be dry is solved twice, unless its block can show that it must (N60). Seed 577 of `bench/aquifers` took 3 s for 0.1 before blocks could. None of the 720 dry cells of the province's coast is one, and 17 other windows have no dry cell. The whole province was not looked at.
+Closing the five holes starts no more of 325 windows of its coasts and wells again, in one block or in four, and they take no more processor time. `bench/nightly --model province --physics table` kept to `nonlinear-tiers` on both nights.
 
 **Attempt to break it.** An independent review looked for cells of the province that meet the rule, since one would send the main job to `grid-tiers`. It solved every stretch, 48 cells deep, where land whose bottom is near sea level or above it
 meets the edge of the box: at full size on seed 9202 and six others, and at side 2340 on seeds 8101 to 8103 and 8301. It also solved windows round the wells that take most for their ground, eight at full size and two on each small seed.
 Of 186,000 dry cells in those 135 windows none meets the rule, and the nearest misses it by 4 cm. Round the wells no cell has under 25 m of water. The windows have closed sides and only the first night's stresses, so this is no proof for a whole province.
 A second review did find such cells, on other seeds and nights: [N60](N60-a-pit-over-a-well-starts-the-night-again.md) over wells, and [N61](N61-the-provinces-cliffs-started-its-night-again.md) in the sea.
-It read the change to the first test, in which two sides went from -5 m to -145 m. The old heads are now pits, and the second test judges those very heads too, so it is as strict.
+It read the change to the first test, in which two sides went from -5 m to -145 m. The old heads are now pits, and the second test judges those very heads too, so it is as strict. Nobody else has tried to break the mend of the five holes.

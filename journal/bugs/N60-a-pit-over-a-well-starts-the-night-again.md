@@ -2,7 +2,7 @@
 
 Status: open
 
-Tests: `tests/test_several_solutions.py::test_nor_does_a_cell_that_one_of_its_wells_must_dry`, `tests/test_several_solutions.py::test_nor_does_one_that_is_near_another_block`
+Tests: `tests/test_several_solutions.py::test_nor_does_a_cell_that_one_of_its_wells_must_dry`, `tests/test_several_solutions.py::test_nor_does_one_that_is_near_another_block`, `crates/certificate/src/dry_rows/system.rs::thin_layers_take_little_work_and_no_more_than_is_left`, `crates/protocol/src/coordinator/vigil.rs::tallies_that_are_always_long_cease_to_be_faults_and_hide_none_between_them`
 
 **How it showed.** An independent review took 60 wells near the cliffs of the province at full size, on 25 seeds, each on the night of 1,500 on which it pumps most. Eight windows ended by `grid-tiers`, six of them by the rule of steep pits.
 It also happened on 2 of about 65 nights that were not chosen (seed 4, night 2, and seed 9, night 0), with wells of 841 and 271. The wells inland were not searched.
@@ -18,10 +18,16 @@ A pit whose every cell dries again casts no doubt. The ten windows above now kee
 None of N36's 156 runs is drier than by Newton's steps. Lifting a pit within the tiers was not built: a tally could not tell whether its chances had been spent.
 
 **What is left.** A block has only the first ring of its neighbours' values, and holding those where a dry pit has drawn them down could clear a pit that would fill. So a pit within 6 links of another block still starts the job again,
-and so does a block with more than 16. The second test is expected to fail. How many of the province's nights that leaves was not measured.
+and so do a block's pits if together they need more than about 0.2 s of work. The second test is expected to fail. Of 162 windows round the wells nearest to drying, nearly all on a night of heavy pumping, none starts again in one block, and 11 do in four.
+How many of the province's nights that leaves was not measured. A trial that spans blocks is left to try. It needs new messages, and was not built.
 
-**Cost.** In the province a pit took 6 to 57 ms at each snapshot of its block. In deep rock it takes far more, as below. That the heads 16 links away do not depend on the pit is a rule of thumb. Nothing changes on the wire or in a store.
+**Cost.** In the province a pit took 6 to 57 ms at each snapshot of its block. In deep rock a trial takes up to about 0.2 s, and a block makes one for its steep pits and up to 16 for other cells. That the heads 16 links away do not depend on the pit is a rule of thumb. Nothing changes on the wire or in a store.
 
 **Attempt to break it.** An independent review found no panic and no false certificate in 300 seeds of `bench/aquifers`, and no drier answer in 233 valleys at the edge of drying. The changed test is stricter.
-**But it found a cost, which is not mended.** With the valley's confined rock split into 5 to 14 layers, and wells that dry cells, a solve took 10 to 23 processor seconds, for 0.3 to 1 at `6d137ec4`. Each pit gets up to 40 steps, with no early end.
-One tally took 3 s, and such runs started again once more than they should, as after a fault. By reading, the long tally is taken for one, so such a job that also stalled might go on until its time limit. That was not seen.
+**But it found a cost.** With the valley's confined rock split into 5 to 14 layers, and wells that dry cells, five solves took 7 to 24 processor seconds, for 0.2 to 1.2 at `6d137ec4`.
+One tally took 3 s, in which no sweep was made, so the coordinator took it for a fault, and such runs started again once more than they should. One with a tolerance that cannot be met ran until its time limit.
+
+**The mend.** The trial's linear systems are now solved with an incomplete Cholesky factorisation, which is exact along a column of thin layers. Its steps end once they have settled, and its work is bounded.
+A block's steep pits are solved together, since one that was held dry could clear another. The five now take 1.3 to 3.4 s, mostly to start again by Newton's steps, and none is taken for a fault. The hopeless one ends in a second.
+While a tally of `nonlinear-tiers` is awaited, the coordinator also allows twice the last one's time before it takes the lack of sweeps for a fault. So on a slow machine the first long tallies still count as faults, but not all.
+That costs this: a stall of a worker that short, during such a tally, is not noted as a fault. The rule has a unit test, and no run was seen to need it. Nobody else has tried to break the mend.

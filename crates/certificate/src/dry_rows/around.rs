@@ -11,26 +11,33 @@ use crate::rows::Rows;
 /// The rows within so many links are solved.
 const RADIUS: usize = 16;
 /// A pit has the dry rows that lie up to so many links uphill of its bottom.
-const WIDEST_PIT: usize = 8;
+const WIDEST_PIT: usize = 16;
 /// A pit that is nearer than so many links to another block's rows, which are held, is not judged.
 const CLEAR_OF_BORDER: usize = 6;
-/// These two bound the work.
-const MOST_ROWS: usize = 20_000;
+/// These three bound the work, since the block makes no sweep meanwhile. The last counts rows in iterations, and takes about 0.2 s.
+const MOST_ROWS: usize = 40_000;
 const MOST_STEPS: usize = 40;
+const MOST_WORK: usize = 10_000_000;
 /// A row that has just dried may yet come back.
 const STEPS_DRY: usize = 3;
+/// The rows have settled once a step moves them by this part of what the first did.
+const SETTLED: f64 = 1e-5;
 
-/// Whether every dry row of the pit around `bottom` is seen to dry again.
-pub(super) fn dries_again(rows: &Rows, bottom: u32) -> bool {
+/// Whether every dry row of the pits around these `bottoms` is seen to dry again.
+///
+/// They are solved together, since a pit that was held dry would drain the others, and so dry them too.
+pub(super) fn dry_again(rows: &Rows, bottoms: impl Iterator<Item = u32>) -> bool {
     let mut around = Around::new(rows);
-    let pit = around.pit(bottom);
-    around.fill(&pit, CLEAR_OF_BORDER).and_then(|()| around.dries(&pit)) == Some(true)
+    let pits = around.pits(bottoms.collect());
+    pits.is_empty() || around.fill(&pits, CLEAR_OF_BORDER).and_then(|()| around.dries(&pits)) == Some(true)
 }
 
-/// Whether a dry row is seen to stay wet, and so is every row around it that is wet now, or with `must_all_fill` every one.
+/// Whether some row of the pit around a dry one is seen to stay wet, and so is every row near it that is wet now,
+/// or with `must_all_fill` every one.
 pub(super) fn fills_freely(rows: &Rows, point: u32, must_all_fill: bool) -> bool {
-    let (mut around, mut now, alone) = (Around::new(rows), Around::new(rows), BTreeSet::from([point]));
-    around.fill(&alone, 0).and_then(|()| around.dries(&alone)) == Some(false)
+    let (mut around, mut now) = (Around::new(rows), Around::new(rows));
+    let pit = if must_all_fill { BTreeSet::from([point]) } else { now.pits(vec![point]) };
+    around.fill(&pit, 0).and_then(|()| around.dries(&pit)) == Some(false)
         && around.points.clone().into_iter().all(|point| !around.is_dry(point) || (!must_all_fill && now.is_dry(point)))
 }
 
@@ -41,11 +48,15 @@ struct Around<'a> {
     points: Vec<u32>,
     places: BTreeMap<u32, usize>,
     x: Vec<f64>,
+    /// The place of each entry's unknown, row after row, unless that is held.
+    links: Vec<Option<usize>>,
+    work_left: usize,
 }
 
 impl<'a> Around<'a> {
     fn new(rows: &'a Rows<'a>) -> Self {
-        Self { rows, equations: rows.patch.equations(), points: Vec::new(), places: BTreeMap::new(), x: Vec::new() }
+        let (points, places, x, links) = Default::default();
+        Self { rows, equations: rows.patch.equations(), points, places, x, links, work_left: MOST_WORK }
     }
 
     fn is_own(&self, point: u32) -> bool {
@@ -67,19 +78,19 @@ impl<'a> Around<'a> {
         row.is_some_and(|(kind, row)| kind.trial_for_higher_root(row, &near).is_some())
     }
 
-    fn pit(&mut self, bottom: u32) -> BTreeSet<u32> {
-        let (mut pit, mut rim) = (BTreeSet::from([bottom]), vec![bottom]);
+    fn pits(&mut self, bottoms: Vec<u32>) -> BTreeSet<u32> {
+        let (mut pits, mut rim) = (BTreeSet::from_iter(bottoms.iter().copied()), bottoms);
         for _ in 0..WIDEST_PIT {
             for point in std::mem::take(&mut rim) {
                 for next in self.neighbours(point) {
                     let is_uphill = self.rows.x(next) >= self.rows.x(point);
-                    if is_uphill && self.is_own(next) && self.is_dry(next) && pit.insert(next) {
+                    if is_uphill && self.is_own(next) && self.is_dry(next) && pits.insert(next) {
                         rim.push(next);
                     }
                 }
             }
         }
-        pit
+        pits
     }
 
     /// Finds the rows around these, and puts them where the kind starts. It must meet no other block's within `clearance`.
@@ -99,40 +110,51 @@ impl<'a> Around<'a> {
             self.places.insert(point, place);
             self.x.push(self.rows.x(point).max(start));
         }
+        for &point in &self.points {
+            let columns = self.equations.at(point as usize).columns;
+            self.links.extend(columns.iter().map(|column| self.places.get(column).copied()));
+        }
         Some(())
     }
 
-    /// Whether these rows all dry on the way down. `None` if a step fails.
+    /// Whether these rows all dry on the way down. `None` if a step fails, or the work is spent.
     fn dries(&mut self, pit: &BTreeSet<u32>) -> Option<bool> {
-        let mut steps_dry = 0;
+        let (mut steps_dry, mut first_move) = (0, None);
         for _ in 0..MOST_STEPS {
-            self.step()?;
+            let moved = self.step()?;
             steps_dry = if pit.iter().all(|&point| self.is_dry(point)) { steps_dry + 1 } else { 0 };
-            if steps_dry == STEPS_DRY {
-                return Some(true);
+            if steps_dry == STEPS_DRY || moved <= SETTLED * *first_move.get_or_insert(moved) {
+                return Some(steps_dry > 0);
             }
         }
         Some(false)
     }
 
-    /// One of Newton's.
-    fn step(&mut self) -> Option<()> {
-        let mut system = System::default();
-        for point in self.points.clone() {
-            let (near, equation) = (self.near(point), self.equations.at(point as usize));
-            let mut slopes = equation.entries.to_vec();
+    /// One of Newton's. Returns the most that any row moved.
+    fn step(&mut self) -> Option<f64> {
+        let (mut system, mut rest) = (System::new(self.points.len()), &self.links[..]);
+        let (mut near, mut slopes) = (Vec::new(), Vec::new());
+        for &point in &self.points {
+            let equation = self.equations.at(point as usize);
+            let links = rest.split_off(..equation.columns.len())?;
+            let value =
+                |(link, &column): (&Option<usize>, _)| link.map_or_else(|| self.rows.x(column), |it| self.x[it]);
+            near.clear();
+            near.extend(links.iter().zip(equation.columns).map(value));
+            equation.entries.clone_into(&mut slopes);
             let value = match equation.nonlinear {
                 Some((kind, row)) => kind.linearise(row, &near, &mut slopes),
                 None => dot(&slopes, &near),
             };
-            let entries = equation.columns.iter().zip(slopes);
-            let entries = entries.filter_map(|(column, slope)| Some((*self.places.get(column)?, slope)));
-            system.push(entries.collect(), self.rows.rhs[point as usize] - value);
+            let entries = links.iter().zip(&slopes).filter_map(|(&link, &slope)| Some((link?, slope)));
+            system.push(entries, self.rows.rhs[point as usize] - value);
         }
-        for ((x, &point), rise) in self.x.iter_mut().zip(&self.points).zip(system.solve()?) {
+        let mut moved = 0.0;
+        for ((x, &point), rise) in self.x.iter_mut().zip(&self.points).zip(system.solve(&mut self.work_left)?) {
             let row = self.equations.at(point as usize).nonlinear;
-            *x = row.map_or(*x + rise, |(kind, row)| kind.restrain(row, *x, *x + rise));
+            let to = row.map_or(*x + rise, |(kind, row)| kind.restrain(row, *x, *x + rise));
+            moved = f64::max(moved, (to - std::mem::replace(x, to)).abs());
         }
-        Some(())
+        Some(moved)
     }
 }

@@ -7,12 +7,12 @@
 mod around;
 mod system;
 
-use around::{dries_again, fills_freely};
+use around::{dry_again, fills_freely};
 use freewheel_model::kind::{HigherRoot, Presumption};
 
 use crate::rows::Rows;
 
-/// A block looks into so many rows of each sort at a snapshot. More pits all stay in doubt, and more edges are sampled.
+/// A block looks into so many edges at a snapshot. More are sampled.
 const MOST: usize = 16;
 
 /// A block's rows of which something is only [presumed](Presumption).
@@ -43,7 +43,7 @@ impl Presumed {
         if said == HigherRoot::Likely {
             return said;
         }
-        if self.pits.len() > MOST || !self.pits.iter().all(|&(bottom, _)| dries_again(rows, bottom)) {
+        if !dry_again(rows, self.pits.iter().map(|&(bottom, _)| bottom)) {
             said = self.pits.iter().fold(said, |said, &(_, pit)| said.join(pit));
         }
         let mut edges = self.edges.iter().step_by(self.edges.len().div_ceil(MOST).max(1));

@@ -65,7 +65,7 @@ impl HigherRoot {
 pub enum Presumption {
     /// It is in a pit, which is taken to fill. If that is seen to dry again, the row says only this.
     Fills { or_else: HigherRoot },
-    /// It is at the edge of the water or in a dip, and is taken to stay dry, unless it is seen to fill at no other row's expense.
+    /// It is at the edge of the water or in a dip, and is taken to stay dry, unless it or part of its dip is seen to fill at no other row's expense.
     /// At a coast a few dry rows among many always can, and accurate steps would dry others instead. So there, all must fill.
     StaysDry { is_at_a_coast: bool },
 }

@@ -1,6 +1,7 @@
 //! A snapshot under way, and reading its tally: against which pinned data, and as a proof of what.
 
 use freewheel_certificate::{Equations, Residual, Void};
+use freewheel_iteration::Method;
 use freewheel_strategy::{Purpose, Sighting};
 
 use super::{Coordinator, sites::Sites};
@@ -104,6 +105,9 @@ impl Coordinator {
         let is_stored_anyway = is_of_solution && (catalog.jobs[&id].options.audit || snapshot.order.sequel.is_some());
         // A time step starts from its past, which is where the kind would start it.
         let higher_root = if past.is_none() { tally.higher_root() } else { Default::default() };
+        if run.order.method == Method::NonlinearTiers {
+            run.vigil.note_tally(now - snapshot.called_at, run.progress.sweep_s);
+        }
         let sighting =
             Sighting { is_of_solution, purpose, residual, clearance, enclosure, higher_root, is_stored_anyway };
         snapshot.tallied = Some(Tallied { at: now, sighting, frozen: tally.frozen().values().copied().collect() });

@@ -12,7 +12,7 @@ const GREATEST_INFLOW: f64 = std::f64::consts::SQRT_2 - 1.0;
 /// could be wet, it was 0.3 or more. A large well in poor ground makes as steep a pit of cells that must be dry.
 const STEEP_PIT: f64 = 0.15;
 /// In a thick cell that holds little water, a pit that could be wet may be gentler. Dips as gentle as this are common at a coast.
-const GENTLE_PIT: f64 = 0.01;
+const GENTLE_PIT: f64 = 0.002;
 /// Where a water table runs out on a slope, the water beside a dry cell is shallower than this part of that cell's thickness.
 const SHALLOW: f64 = 0.05;
 /// A grid's cell has so many neighbours in its layer, unless it is on the model's outline.
@@ -50,13 +50,18 @@ fn has_an_outlet(row: Row, x: &[f64]) -> bool {
 
 /// The same where the pit is several cells wide, so that its lowest cell has dry ones beside it. The sea makes no pit of a coast's cell.
 fn is_at_the_bottom_of_a_pit(row: Row, x: &[f64]) -> bool {
-    is_under_its_sides(row, x, STEEP_PIT) && !has_an_outlet(row, x)
+    is_in_a_steep_pit(row, x) && !has_an_outlet(row, x)
 }
 
-fn is_under_its_sides(row: Row, x: &[f64], steepness: f64) -> bool {
+fn is_in_a_steep_pit(row: Row, x: &[f64]) -> bool {
+    is_under_its_sides(row, x, NEARLY_DRY, STEEP_PIT)
+}
+
+/// Whether the head is under the cell's bottom by `depth`, and under every side, and one by `steepness`. Both are parts of its thickness.
+fn is_under_its_sides(row: Row, x: &[f64], depth: f64, steepness: f64) -> bool {
     let (head, rises) = (x[row.own], || heads_beside(row, x).map(|beside| beside - x[row.own]));
     own_extent(row).is_some_and(|own| {
-        head < own.bottom - NEARLY_DRY * own.thickness
+        head < own.bottom - depth * own.thickness
             && rises().all(|rise| rise >= 0.0)
             && rises().any(|rise| rise > steepness * own.thickness)
     })
@@ -104,18 +109,19 @@ pub(super) fn presumption(row: Row, rhs: f64, x: &mut [f64]) -> Option<Presumpti
     (!Term::all(row).any(is_another_case)).then_some(())?;
     let (is_surrounded, is_drained) = (is_in_a_pit(row, x), has_an_outlet(row, x));
     let is_at_an_edge = !is_surrounded && (is_drained || is_where_the_water_runs_out(row, x));
-    let (is_sunk, is_at_a_bottom) =
-        (is_surrounded || is_under_its_sides(row, x, STEEP_PIT), is_at_the_bottom_of_a_pit(row, x));
-    let is_in_a_dip = is_under_its_sides(row, x, GENTLE_PIT);
-    let stays_dry = Presumption::StaysDry { is_at_a_coast: heads_beside(row, x).count() < SIDES };
+    let (is_sunk, is_at_a_bottom) = (is_surrounded || is_in_a_steep_pit(row, x), is_at_the_bottom_of_a_pit(row, x));
+    let is_in_a_dip = is_under_its_sides(row, x, 0.0, GENTLE_PIT);
+    // A dip on the outline that no boundary drains is a pit like any other.
+    let is_at_a_coast = heads_beside(row, x).count() < SIDES && (is_drained || !is_in_a_dip);
+    let stays_dry = Presumption::StaysDry { is_at_a_coast };
     // This moves the cell's own head, so it comes last.
     if Groundwater.under_higher_root(row, rhs, x).is_some() {
         (is_at_an_edge && !is_at_a_bottom).then_some(stays_dry)
     } else if is_sunk && !is_drained {
         Some(Presumption::Fills { or_else: if has_water_beside { HigherRoot::Possible } else { HigherRoot::Absent } })
-    } else if is_drained {
+    } else if is_at_a_coast {
         (is_sunk && has_water_beside).then_some(stays_dry)
     } else {
-        is_in_a_dip.then_some(stays_dry)
+        (is_sunk || is_in_a_dip).then_some(stays_dry)
     }
 }
