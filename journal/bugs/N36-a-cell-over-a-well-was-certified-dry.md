@@ -26,12 +26,13 @@ At `a75dfef3`, 47 of those 620 runs ended drier than by Newton's steps, 41 of th
 - A gentle pit that drains make was not looked into. Now it is, away from the outline.
 - A pit gentler than 0.01, or less than a thousandth of the cell's thickness deep, was not either. Now 0.002 is enough, at any depth.
 
-The fourth test's other cases and the fifth test fail at `a75dfef3`. In some 130 further valleys, which had no part in choosing the rules, 26 runs were drier before, and 2 are now.
+The fourth test's other cases and the fifth test fail at `a75dfef3`. Now 1 of the 620 is drier, by 3 m, in six blocks. They take a tenth more processor time, and 4 are not certified, as 4 were not before. In some 130 further valleys, which had no part in choosing the rules, 26 runs were drier before, and 2 are now.
 
-**What is left.** A block holds its neighbours' values where the dry pit has drawn them down, so a gentle pit near another block may dry again in the trial, though it need not. One of the 2 is that, 17 m low: the last test, which is expected to fail.
+**What is left.** A block holds its neighbours' values where the dry pit has drawn them down, so a gentle pit near another block may dry again in the trial, though it need not. One of the 2 is that, 17 m low: the last test, which is expected to fail, and did in 10 of 12 runs.
 The other is 0.6 m low, with as many dry cells, and was not traced. A pit that drains make on the outline still passes for a coast, and one whose trial runs out of [work](N60-a-pit-over-a-well-starts-the-night-again.md) stays dry.
-A fix is left to try: to doubt every gentle pit near another block, as steep ones are. It was not built, since the province's wells make such pits near its cliffs, and more of its nights would start again (N60).
-A cure for both needs a trial that spans blocks, and so new messages.
+
+**An attempt that was not kept.** Every pit as gentle as 0.002 was doubted, as steep ones are, unless it was seen to dry again clear of other blocks. That mended the last test's case.
+But of 300 windows of the province, in four blocks, 45 then started again, for 12, and one is enough to send the whole night to Newton's steps. What is left to try is a trial that spans blocks, which needs new messages.
 
 **Limits.** The 0.15 and the 0.002 are rules of thumb. The wrong answers had 0.3 to 18. The cells at the foot of a cliff must not start the province again every night ([N3](N3-methods-differ-at-the-foot-of-a-cliff.md)):
 of 92,000 dry cells in 64 windows of its coasts none had over 0.006. With wells of the largest size strewn over 44 of those windows, the most was 0.147. But its own wells do pass that on some nights: see [N60](N60-a-pit-over-a-well-starts-the-night-again.md).
