@@ -74,8 +74,10 @@ def test_the_space_is_measured_between_one_large_batch_and_the_next(tmp_path, mo
         cluster.run("load", "basin:side=8", "--name", "basin").json()
         # Or the measurement that follows the load would stand in for the one that is tested.
         time.sleep(2.5)
-        for number in range(24):
-            cluster.etcd("kv/put", key=encoded(f"ballast{number}"), value=encoded(os.urandom(1 << 20)))
+        # In small entries. etcd copies the neighbours of each, and large ones would by themselves fill its file.
+        for number in range(26):
+            puts = ({"key": encoded(f"ballast{number}-{at}"), "value": encoded(os.urandom(30_000))} for at in range(32))
+            cluster.etcd("kv/txn", success=[{"request_put": put} for put in puts])
         wait_until(lambda: int(cluster.etcd("maintenance/status")["dbSizeInUse"]) > 0.6 * quota, "etcd to count it")
         statuses = [cluster.persist("POST", "/v1/batches", heavy_batch(number))[0] for number in range(2)]
         assert statuses in ([200, 507], [507, 507])
