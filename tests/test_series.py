@@ -70,11 +70,13 @@ def test_each_time_step_starts_from_the_certified_result_before_it(place):
     a, b, model, options = place
     capacity, durations = np.where(np.arange(b.size) < 100, 9.0, 0.5), [1.0, 1.0, 25.0]
     storage = [{"capacity": 0.5}, {"unknown": (0, 100), "capacity": 9}]
-    outcomes = series.steps(model, storage, durations, [[{"scale": scale}] for scale in (1, 0, -3)], **options)
+    # A step's tolerance is a share of its own right-hand side, which storage makes 2,000 times as large as `b`.
+    edits, rtol = [[{"scale": scale}] for scale in (1, 0, -3)], RTOL / 100
+    outcomes = series.steps(model, storage, durations, edits, rtol=rtol, **options)
     assert relative_residual(a, b, outcomes[0].x) <= 10 * RTOL
     for before, after, duration, scale in zip(outcomes, outcomes[1:], durations[1:], (0, -3)):
         rate = capacity / duration
-        assert relative_residual(a + sparse.diags(rate), scale * b + rate * before.x, after.x) <= RTOL
+        assert relative_residual(a + sparse.diags(rate), scale * b + rate * before.x, after.x) <= rtol
     assert outcomes[0].job.json["model"] == outcomes[1].job.json["model"] != outcomes[2].job.json["model"]
 
 
