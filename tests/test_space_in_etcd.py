@@ -22,6 +22,13 @@ def heavy_batch(number):
     return {"each": {"model": "basin"}, "members": [{"name": f"{number:0700000}"}]}
 
 
+def add_ballast(cluster, megabytes):
+    """In small entries. etcd copies the neighbours of each, so large ones may grow its file by half as much again, or more."""
+    for number in range(megabytes):
+        puts = ({"key": encoded(f"ballast{number}-{at}"), "value": encoded(os.urandom(1 << 15))} for at in range(32))
+        cluster.etcd("kv/txn", success=[{"request_put": put} for put in puts])
+
+
 def finish(cluster, batch):
     wait_until(lambda: cluster.ask("GET", f"/v1/batches/{batch['id']}")["state"] == "finished", "the batch to end")
     return batch["id"]
@@ -74,10 +81,7 @@ def test_the_space_is_measured_between_one_large_batch_and_the_next(tmp_path, mo
         cluster.run("load", "basin:side=8", "--name", "basin").json()
         # Or the measurement that follows the load would stand in for the one that is tested.
         time.sleep(2.5)
-        # In small entries. etcd copies the neighbours of each, and large ones would by themselves fill its file.
-        for number in range(26):
-            puts = ({"key": encoded(f"ballast{number}-{at}"), "value": encoded(os.urandom(30_000))} for at in range(32))
-            cluster.etcd("kv/txn", success=[{"request_put": put} for put in puts])
+        add_ballast(cluster, megabytes=24)
         wait_until(lambda: int(cluster.etcd("maintenance/status")["dbSizeInUse"]) > 0.6 * quota, "etcd to count it")
         statuses = [cluster.persist("POST", "/v1/batches", heavy_batch(number))[0] for number in range(2)]
         assert statuses in ([200, 507], [507, 507])
@@ -147,8 +151,7 @@ def test_refusals_for_want_of_room_do_not_compact_away_the_revision_of_a_long_re
     monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", str(40 << 20))
     with OperatedCluster(tmp_path, *SMALL) as cluster:
         cluster.run("load", "basin:side=8", "--name", "basin").json()
-        for number in range(22):
-            cluster.etcd("kv/put", key=encoded(f"ballast{number}"), value=encoded(os.urandom(1 << 20)))
+        add_ballast(cluster, megabytes=22)
 
         def is_refused():
             return cluster.call("POST", "/v1/jobs", {"model": "basin", "key": os.urandom(8).hex()})[0] == 507

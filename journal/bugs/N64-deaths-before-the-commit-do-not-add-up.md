@@ -17,4 +17,6 @@ Then it started no job at all before its commit. In the lab a night of about 1 s
 **Cost.** A job's record has a new field (format 4), and so has the order for its run (wire 5). An earlier record is counted by its number.
 The very same submission, under the same key, is not tried again by workers that remember two deaths of it, unless it names the deleted job that it replaces. The command does that for six hours after a deletion. Another key always has a clean slate.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review upgraded clusters of `9350df9` and `6d137ec4`, with 88 archived jobs, 6 running, 8 queued and a running batch. All converged, and their keys still found them.
+It killed every worker eight times from outside, by `SIGKILL`, `SIGABRT` and `SIGSEGV`, under a job whose key was used again, one with no key and a batch. All were certified.
+After a planted abort had been taken out, the same work converged at once with no key, as a batch that was run again, and under its key after a deletion. The first test passed 40 times of 40 on a loaded machine.

@@ -20,5 +20,6 @@ In 11 bursts by one client or eight, the file reached 28 MB of 40 at most, and i
 By reading, a quota of a few megabytes can still be filled, since one write may hold 2 MB.
 
 **Attempt to break it.** An independent review had seven clients start, finish and delete 240 batches of 700 kB while another listed the jobs, at the usual quota and at 64 MB. No batch and no read was refused, and it took as long as on `a75dfef3` (47 and 33 s).
-In 20 runs of the second test the file reached 27 MB of 40 at most. But the first test failed 6 times of 20 on a loaded machine: its own ballast, in entries of 1 MB, grew etcd's file to the quota.
-It now puts as much in entries of 30 kB, and asserts the same. It still fails on `a75dfef3`, 3 times of 3.
+In 20 runs of the second test the file reached 27 MB of 40 at most. But the first test failed 8 times of 28 on a loaded machine: its own ballast, in entries of 1 MB, grew etcd's file to the quota.
+It now puts as much in entries of 32 kB, and asserts the same: it passed 32 times of 32, with a file of 28 MB at most, and still fails on `a75dfef3`, 3 times of 3.
+The like ballast of `test_refusals_for_want_of_room_do_not_compact_away_the_revision_of_a_long_read` took the file to 36 MB, and is made in the same way now.

@@ -12,4 +12,5 @@ Tests: `tests/test_tidying.py::test_a_batch_has_ended_when_its_command_returns`,
 
 **Cost.** `series` and `batches N` return about 50 ms later.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review ran 393 small batches, each by two commands at once, or with `--discard`, killed and repeated at once. No command hung, no batch was left running, and every repeat after a kill succeeded.
+Of two commands that both `--discard` the same batch at once, one often fails with `not-found`, since the other deletes what it is about to read. That is as before: on `a75dfef3` it happened in 20 pairs of 30.

@@ -14,4 +14,5 @@ Twelve loads just after a lead was killed missed the moment, with the fix and wi
 **Cost.** A load within ten seconds of a site's loss, or of a new coordinator's looking for a lost site, waits for up to ten seconds. That of a small model, which takes one site, does not.
 A site that answers all along, but has only one machine at that instant, still gets no share: it cannot keep two copies.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review lost one site of three for good. A load at once took 8 s, and the next 0.4 s. The first after each restart of the other workers took 9 or 10 s, even once the lost ones had been forgotten, and 3 s with `--patience 3`.
+None was refused. The impatient one, just after a restart, gave its blocks to only one of the two sites. The test passed 58 times of 58 on a loaded machine.

@@ -96,6 +96,10 @@ A sixth review attacked the fourth rule, and found that a drain took the kept fi
 It upgraded three sites from `6d137ec4` in the middle of a batch, with a simulation undertaken, an audited job and archived ones, once after `cluster down` and once after a kill. The earlier results verified, and all 82 jobs converged.
 The simulator's operator is stricter again: it counts only workers that are still on the roster, excuses no pair that is the whole cluster, and only files that the disk still calls unsettled. The first 2,500 storms and 3874 are clean. It still takes the worker's word for which those are, and a restart in turns for a stop.
 
+A seventh review attacked the hold on a drain. It killed a site in the middle of a batch and restarted it, whole or without one worker, and sent `SIGTERM` to two more: all twelve left with 0 within 6 s.
+So did a worker with 80 older results that had lost `lineage.json`, and one of a site that had three times had `SIGTERM` all at once. The test that replaced the expected failure fails on `a75dfef3`, and asks as much: no status 0 while the files are kept.
+The simulator's check of drains is less strict, as the cost says. By reading, its operator also helps a drain at a site that has restarted without half of its machines, whatever holds it.
+
 **A cluster of two machines still waits for a sick one.** There `submit` is refused with the disk's name, as on `9350df9`, and reads go on. But after the next confirmation, such as a deletion, they wait too.
 To have the sick worker stop by itself would undo the fix. The review stopped it by hand: the deletion was then confirmed, and that worker, started alone on a backup, served the job again.
 Its disk is the same as if nothing had been confirmed and the other machine were lost. So either the answers wait for a sick machine, or every restart waits for both, and the first was kept.
