@@ -105,13 +105,16 @@ def test_an_island_stays_at_its_guess_or_else_at_its_initial_head(connected, tmp
     for _ in "loaded", "loaded again":
         connected.load(name, store, blocks=blocks)
 
-    for method, (guess, levels) in itertools.product([None, "tiers"], [(None, (20, 14)), (7.0, (7, 7))]):
+    def drift(method, guess, levels):
         job = connected.watch(connected.submit(name, method=method, x0=guess and np.full(24 * 24 * 2, guess)))
         west, east, lone = islands_of(connected.fetch(job))
-        # A step of Newton's keeps a pin only as exactly as that step is solved, which on crowded cores may be to millimetres.
-        drift = 0.05 if convertible and job.method != "nonlinear-tiers" else 1e-3
-        assert west == pytest.approx(levels[0], abs=drift) and east == pytest.approx(levels[1], abs=0.5)
-        assert guess or lone == pytest.approx(14)
+        assert east == pytest.approx(levels[1], abs=0.5) and (guess or lone == pytest.approx(14))
+        return abs(west - levels[0]).max()
+
+    for method, start in itertools.product([None, "tiers"], [(None, (20, 14)), (7.0, (7, 7))]):
+        # A step of Newton's keeps a pin only as exactly as that step is solved, which is now and then to millimetres.
+        drifts = [drift(method, *start) for _ in range(3 if convertible else 1)]
+        assert np.median(drifts) <= 1e-3 and max(drifts) <= 0.05
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")

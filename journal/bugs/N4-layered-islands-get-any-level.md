@@ -42,4 +42,4 @@ A third review tried the way in which the last resort now keeps levels, in six b
 So were models that `6d137ec4` had loaded, a night with other wells, and time steps with and without storage. Edits that balance kept the level, and ones that do not were not certified or ran dry. A confined island given one weak lake was not certified in 30 s, nor by earlier builds. It did not try the simulator.
 
 **A test that asked too much.** `test_an_island_stays_at_its_guess_or_else_at_its_initial_head` failed once on a crowded machine, with an island 1.6 mm from its initial head where it allowed 1 mm. Any level solves the equations there, and the promise is "near".
-Each of Newton's steps keeps a pin only as exactly as that step is solved: of 900 starved solves, most were within 1e-10 m and the worst 2 mm out. For those steps the test now allows 5 cm, as its neighbours do. That is looser. For the other methods it is as it was.
+Each of Newton's steps keeps a pin only as exactly as that step is solved: of 900 starved solves, most were within 1e-10 m and the worst 2 mm out. A water table is now solved three times: two must be within 1 mm, and all within 5 cm. That asks less of a single solve. An independent review had found 5 cm alone too loose.
