@@ -193,9 +193,14 @@ def test_nor_are_they_if_their_pit_is_gentle_for_cells_so_thick(tmp_path, valley
     assert distance_from_newtons_heads(fields_of_wells(*valley)[1], tmp_path) < 1e-2
 
 
-@pytest.mark.xfail(raises=Breach, reason="N36: a block holds the part of a gentle pit that lies in another")
-def test_nor_if_it_lies_across_blocks(tmp_path):
-    distance = distance_from_newtons_heads(fields_of_wells(9, 4, 1.282, 350.0, 1.5)[1], tmp_path, blocks=9)
+@pytest.mark.parametrize("demand", [1.256, 1.282])
+def test_nor_if_it_lies_across_blocks(tmp_path, demand):
+    assert distance_from_newtons_heads(fields_of_wells(9, 4, demand, 350.0, 1.5)[1], tmp_path, blocks=9) < 1e-2
+
+
+@pytest.mark.xfail(raises=Breach, strict=False, reason="N36: a block can only guess how another's rows would rise")
+def test_nor_if_it_does_and_is_very_gentle(tmp_path):
+    distance = distance_from_newtons_heads(fields_of_wells(9, 4, 1.4035, 1500.0, 4.0)[1], tmp_path, blocks=9)
     with promised():
         assert distance < 1e-2
 

@@ -2,7 +2,7 @@
 
 Status: open
 
-Tests: `crates/model/tests/wetting.rs::a_dry_cell_with_water_on_every_side_is_likely_to_fill_with_the_rock_beneath_it`, `crates/model/tests/wetting.rs::so_are_several_side_by_side_if_water_stands_at_the_rim_of_their_pit`, `tests/test_several_solutions.py::test_cells_side_by_side_over_a_field_of_wells_are_not_left_dry`, `tests/test_several_solutions.py::test_nor_are_they_if_their_pit_is_gentle_for_cells_so_thick`, `tests/test_several_solutions.py::test_nor_if_drains_make_the_gentle_pit`, `tests/test_several_solutions.py::test_nor_if_it_lies_across_blocks`
+Tests: `crates/model/tests/wetting.rs::a_dry_cell_with_water_on_every_side_is_likely_to_fill_with_the_rock_beneath_it`, `crates/model/tests/wetting.rs::so_are_several_side_by_side_if_water_stands_at_the_rim_of_their_pit`, `tests/test_several_solutions.py::test_cells_side_by_side_over_a_field_of_wells_are_not_left_dry`, `tests/test_several_solutions.py::test_nor_are_they_if_their_pit_is_gentle_for_cells_so_thick`, `tests/test_several_solutions.py::test_nor_if_drains_make_the_gentle_pit`, `tests/test_several_solutions.py::test_nor_if_it_lies_across_blocks`, `tests/test_several_solutions.py::test_nor_if_it_does_and_is_very_gentle`
 
 **How it showed.** A valley's wells took 0.9 of the most, from thin confined rock under the water table. In 2 of 24 runs with no guess, one cell was certified 143 m under its bottom, where the others had 8 m of water. It did so before [N13](N13-wells-under-a-dry-layer-do-not-settle.md)'s fix too.
 
@@ -28,20 +28,30 @@ At `a75dfef3`, 47 of those 620 runs ended drier than by Newton's steps, 41 of th
 
 The fourth test's other cases and the fifth test fail at `a75dfef3`. Now 1 of the 620 is drier, by 3 m, in six blocks. They take a tenth more processor time, and 4 are not certified, as 4 were not before. In some 130 further valleys, which had no part in choosing the rules, 26 runs were drier before, and 2 are now.
 
-**What is left.** A block holds its neighbours' values where the dry pit has drawn them down, so a gentle pit near another block may dry again in the trial, though it need not. One of the 2 is that, 17 m low: the last test, which is expected to fail, and did in 10 of 12 runs.
-The other is 0.6 m low, with as many dry cells, and was not traced. A pit that drains make on the outline still passes for a coast, and one whose trial runs out of [work](N60-a-pit-over-a-well-starts-the-night-again.md) stays dry.
+**Across blocks.** A block held its neighbours' values where the dry pit had drawn them down, so a gentle pit near another block could dry again in the trial, though it need not. One of the 2 was that, 17 m low.
+Such a pit now gets a second trial, in which each of the other block's rows rises by 0.95 of what the row beside it does. The sixth test fails without that, and each of its cases was then solved rightly 30 times or more in a row.
+An independent review drew 300 valleys with thick cells, and ran the 155 that `6d137ec4` left too dry in 4, 6, 9 and 12 blocks. Of those 620 runs, 10 were drier than by Newton's steps, by 2 to 33 m, and 1 is with the second trial.
+The 0.95 was chosen on these: 0.8 left 2, and 0.99 started one more window of the province again.
+
+**What is left.** That one is 2.5 m low: the last test, which is expected to fail, and did in 6 of 8 runs. The other of the 2 above is 0.6 m low, with as many dry cells, and was not traced.
+A pit that drains make on the outline still passes for a coast, and one whose trial runs out of [work](N60-a-pit-over-a-well-starts-the-night-again.md) stays dry.
 
 **An attempt that was not kept.** Every pit as gentle as 0.002 was doubted, as steep ones are, unless it was seen to dry again clear of other blocks. That mended the last test's case.
-But of 300 windows of the province, in four blocks, 45 then started again, for 12, and one is enough to send the whole night to Newton's steps. What is left to try is a trial that spans blocks, which needs new messages.
+But of 300 windows of the province, in four blocks, 45 then started again, for 12, and one is enough to send the whole night to Newton's steps. An independent review built it again, and had 47 of 325 for 12. In one block, none of those 35 started again.
+`bench/nightly --model province --physics table`, at side 2340 in 96 blocks, kept to `nonlinear-tiers` with it, on both nights of seeds 1 to 3. But it met one gentle pit in all, and the windows are of the province at full size, which was not run.
+Doubting only undrained pits that touch another block still started 42 again. What is left to try is a trial that spans blocks, which needs new messages.
 
 **Limits.** The 0.15 and the 0.002 are rules of thumb. The wrong answers had 0.3 to 18. The cells at the foot of a cliff must not start the province again every night ([N3](N3-methods-differ-at-the-foot-of-a-cliff.md)):
 of 92,000 dry cells in 64 windows of its coasts none had over 0.006. With wells of the largest size strewn over 44 of those windows, the most was 0.147. But its own wells do pass that on some nights: see [N60](N60-a-pit-over-a-well-starts-the-night-again.md).
 
 **Cost.** A model in which such a cell must be dry is solved twice, unless its block can show that it must (N60). Seed 577 of `bench/aquifers` took 3 s for 0.1 before blocks could. None of the 720 dry cells of the province's coast is one, and 17 other windows have no dry cell. The whole province was not looked at.
 Closing the five holes starts no more of 325 windows of its coasts and wells again, in one block or in four, and they take no more processor time. `bench/nightly --model province --physics table` kept to `nonlinear-tiers` on both nights.
+Nor does the second trial start any more of those windows again in four blocks, or either night of seeds 1 and 2.
 
 **Attempt to break it.** An independent review looked for cells of the province that meet the rule, since one would send the main job to `grid-tiers`. It solved every stretch, 48 cells deep, where land whose bottom is near sea level or above it
 meets the edge of the box: at full size on seed 9202 and six others, and at side 2340 on seeds 8101 to 8103 and 8301. It also solved windows round the wells that take most for their ground, eight at full size and two on each small seed.
 Of 186,000 dry cells in those 135 windows none meets the rule, and the nearest misses it by 4 cm. Round the wells no cell has under 25 m of water. The windows have closed sides and only the first night's stresses, so this is no proof for a whole province.
 A second review did find such cells, on other seeds and nights: [N60](N60-a-pit-over-a-well-starts-the-night-again.md) over wells, and [N61](N61-the-provinces-cliffs-started-its-night-again.md) in the sea.
-It read the change to the first test, in which two sides went from -5 m to -145 m. The old heads are now pits, and the second test judges those very heads too, so it is as strict. Nobody else has tried to break the mend of the five holes.
+It read the change to the first test, in which two sides went from -5 m to -145 m. The old heads are now pits, and the second test judges those very heads too, so it is as strict.
+A third review attacked the mend of the five holes with 300 valleys in several blocks, and found the pits across blocks above, up to 41 m low. It saw no panic. It read the change to the fourth test: the two old cases are the same models, held to the same 1e-2, so it is as strict.
+It made the second trial, which nobody else has tried to break.

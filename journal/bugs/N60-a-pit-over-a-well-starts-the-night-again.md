@@ -21,7 +21,7 @@ None of N36's 156 runs is drier than by Newton's steps. Lifting a pit within the
 and so do a block's pits if together they need more than about 0.2 s of work. The second test is expected to fail. Of 162 windows round the wells nearest to drying, nearly all on a night of heavy pumping, none starts again in one block, and 11 do in four.
 How many of the province's nights that leaves was not measured. A trial that spans blocks is left to try. It needs new messages, and was not built.
 
-**Cost.** In the province a pit took 6 to 57 ms at each snapshot of its block. In deep rock a trial takes up to about 0.2 s, and a block makes one for its steep pits and up to 16 for other cells. That the heads 16 links away do not depend on the pit is a rule of thumb. Nothing changes on the wire or in a store.
+**Cost.** In the province a pit took 6 to 57 ms at each snapshot of its block. In deep rock a trial takes up to about 0.2 s, and a block makes one for its steep pits up to 16 for other cells, and up to 16 more for gentle pits near another block. That the heads 16 links away do not depend on the pit is a rule of thumb. Nothing changes on the wire or in a store.
 
 **Attempt to break it.** An independent review found no panic and no false certificate in 300 seeds of `bench/aquifers`, and no drier answer in 233 valleys at the edge of drying. The changed test is stricter.
 **But it found a cost.** With the valley's confined rock split into 5 to 14 layers, and wells that dry cells, five solves took 7 to 24 processor seconds, for 0.2 to 1.2 at `6d137ec4`.
@@ -30,4 +30,5 @@ One tally took 3 s, in which no sweep was made, so the coordinator took it for a
 **The mend.** The trial's linear systems are now solved with an incomplete Cholesky factorisation, which is exact along a column of thin layers. Its steps end once they have settled, and its work is bounded.
 A block's steep pits are solved together, since one that was held dry could clear another. The five now take 1.3 to 3.4 s, mostly to start again by Newton's steps, and none is taken for a fault. The hopeless one ends in a second.
 While a tally of `nonlinear-tiers` is awaited, the coordinator also allows twice the last one's time before it takes the lack of sweeps for a fault. So on a slow machine the first long tallies still count as faults, but not all.
-That costs this: a stall of a worker that short, during such a tally, is not noted as a fault. The rule has a unit test, and no run was seen to need it. Nobody else has tried to break the mend.
+That costs this: a stall of a worker that short, during such a tally, is not noted as a fault. The rule has a unit test, and no run was seen to need it.
+An independent review stalled, froze or killed one of four workers early in each of 6 jobs on a deep valley, and all were certified. The faults were not aimed at a tally, so it only read that rule. The bound on the work counts rows, and not seconds.

@@ -14,6 +14,8 @@ const RADIUS: usize = 16;
 const WIDEST_PIT: usize = 16;
 /// A pit that is nearer than so many links to another block's rows, which are held, is not judged.
 const CLEAR_OF_BORDER: usize = 6;
+/// Near a pit, another block's row may rise by this part of what the row beside it does. With 0.99, a window of the province started again.
+const FOLLOWING: f64 = 0.95;
 /// These three bound the work, since the block makes no sweep meanwhile. The last counts rows in iterations, and takes about 0.2 s.
 const MOST_ROWS: usize = 40_000;
 const MOST_STEPS: usize = 40;
@@ -35,10 +37,15 @@ pub(super) fn dry_again(rows: &Rows, bottoms: impl Iterator<Item = u32>) -> bool
 /// Whether some row of the pit around a dry one is seen to stay wet, and so is every row near it that is wet now,
 /// or with `must_all_fill` every one.
 pub(super) fn fills_freely(rows: &Rows, point: u32, must_all_fill: bool) -> bool {
-    let (mut around, mut now) = (Around::new(rows), Around::new(rows));
-    let pit = if must_all_fill { BTreeSet::from([point]) } else { now.pits(vec![point]) };
-    around.fill(&pit, 0).and_then(|()| around.dries(&pit)) == Some(false)
-        && around.points.clone().into_iter().all(|point| !around.is_dry(point) || (!must_all_fill && now.is_dry(point)))
+    let pit = if must_all_fill { BTreeSet::from([point]) } else { Around::new(rows).pits(vec![point]) };
+    Around::new(rows).fills(&pit, must_all_fill)
+}
+
+/// The same for a pit near another block. It has drawn down that block's rows, which would rise again as it filled.
+pub(super) fn fills_with_other_blocks(rows: &Rows, point: u32) -> bool {
+    let mut around = Around { following: FOLLOWING, ..Around::new(rows) };
+    let pit = around.pits(vec![point]);
+    around.reach(&pit, CLEAR_OF_BORDER).is_none() && around.fills(&pit, false)
 }
 
 /// The rows that are solved, and their values on the way down.
@@ -51,12 +58,13 @@ struct Around<'a> {
     /// The place of each entry's unknown, row after row, unless that is held.
     links: Vec<Option<usize>>,
     work_left: usize,
+    following: f64,
 }
 
 impl<'a> Around<'a> {
     fn new(rows: &'a Rows<'a>) -> Self {
         let (points, places, x, links) = Default::default();
-        Self { rows, equations: rows.patch.equations(), points, places, x, links, work_left: MOST_WORK }
+        Self { rows, equations: rows.patch.equations(), points, places, x, links, work_left: MOST_WORK, following: 0.0 }
     }
 
     fn is_own(&self, point: u32) -> bool {
@@ -93,15 +101,26 @@ impl<'a> Around<'a> {
         pits
     }
 
-    /// Finds the rows around these, and puts them where the kind starts. It must meet no other block's within `clearance`.
-    fn fill(&mut self, pit: &BTreeSet<u32>, clearance: usize) -> Option<()> {
+    fn fills(mut self, pit: &BTreeSet<u32>, must_all_fill: bool) -> bool {
+        let mut now = Self::new(self.rows);
+        self.fill(pit, 0).and_then(|()| self.dries(pit)) == Some(false)
+            && self.points.clone().into_iter().all(|point| !self.is_dry(point) || (!must_all_fill && now.is_dry(point)))
+    }
+
+    /// The rows around these. It must meet no other block's within `clearance`.
+    fn reach(&mut self, pit: &BTreeSet<u32>, clearance: usize) -> Option<BTreeSet<u32>> {
         let (mut all, mut shell) = (pit.clone(), Vec::from_iter(pit.iter().copied()));
         for distance in 1..=RADIUS {
             let next = Vec::from_iter(shell.iter().flat_map(|&point| self.neighbours(point)));
             (all.len() < MOST_ROWS && (distance > clearance || next.iter().all(|&it| self.is_own(it)))).then_some(())?;
             shell = next.into_iter().filter(|&it| self.is_own(it) && all.insert(it)).collect();
         }
-        for (place, point) in all.into_iter().enumerate() {
+        Some(all)
+    }
+
+    /// Puts those rows where the kind starts.
+    fn fill(&mut self, pit: &BTreeSet<u32>, clearance: usize) -> Option<()> {
+        for (place, point) in self.reach(pit, clearance)?.into_iter().enumerate() {
             let start = match self.equations.at(point as usize).nonlinear {
                 Some((kind, row)) => kind.keeps_symmetry(row).then(|| kind.start(row))?,
                 None => f64::NEG_INFINITY,
@@ -134,11 +153,13 @@ impl<'a> Around<'a> {
     fn step(&mut self) -> Option<f64> {
         let (mut system, mut rest) = (System::new(self.points.len()), &self.links[..]);
         let (mut near, mut slopes) = (Vec::new(), Vec::new());
-        for &point in &self.points {
+        let is_foreign = |column: u32| column as usize >= self.rows.patch.own_rows();
+        for (place, &point) in self.points.iter().enumerate() {
+            let lift = self.following * (self.x[place] - self.rows.x(point));
+            let held = |column| self.rows.x(column) + if is_foreign(column) { lift } else { 0.0 };
             let equation = self.equations.at(point as usize);
             let links = rest.split_off(..equation.columns.len())?;
-            let value =
-                |(link, &column): (&Option<usize>, _)| link.map_or_else(|| self.rows.x(column), |it| self.x[it]);
+            let value = |(link, &column): (&Option<usize>, _)| link.map_or_else(|| held(column), |it| self.x[it]);
             near.clear();
             near.extend(links.iter().zip(equation.columns).map(value));
             equation.entries.clone_into(&mut slopes);
@@ -147,7 +168,9 @@ impl<'a> Around<'a> {
                 None => dot(&slopes, &near),
             };
             let entries = links.iter().zip(&slopes).filter_map(|(&link, &slope)| Some((link?, slope)));
-            system.push(entries, self.rows.rhs[point as usize] - value);
+            let foreign = equation.columns.iter().zip(&slopes).filter(|&(&column, _)| is_foreign(column));
+            let followers = foreign.map(|(_, &slope)| (place, self.following * slope));
+            system.push(entries.chain(followers), self.rows.rhs[point as usize] - value);
         }
         let mut moved = 0.0;
         for ((x, &point), rise) in self.x.iter_mut().zip(&self.points).zip(system.solve(&mut self.work_left)?) {

@@ -7,7 +7,7 @@
 mod around;
 mod system;
 
-use around::{dry_again, fills_freely};
+use around::{dry_again, fills_freely, fills_with_other_blocks};
 use freewheel_model::kind::{HigherRoot, Presumption};
 
 use crate::rows::Rows;
@@ -22,6 +22,8 @@ pub(crate) struct Presumed {
     pits: Vec<(u32, HigherRoot)>,
     /// Each row at the edge of the water, and whether it is at a coast.
     edges: Vec<(u32, bool)>,
+    /// Those of them that are the bottom of a dip inland.
+    dips: Vec<u32>,
 }
 
 impl Presumed {
@@ -32,7 +34,10 @@ impl Presumed {
                 self.pits.push((row, says));
                 return or_else;
             }
-            Some(Presumption::StaysDry { is_at_a_coast }) => self.edges.push((row, is_at_a_coast)),
+            Some(Presumption::StaysDry { is_at_a_coast, is_in_a_dip }) => {
+                self.edges.push((row, is_at_a_coast));
+                self.dips.extend((is_in_a_dip && !is_at_a_coast).then_some(row));
+            }
             None => {}
         }
         says
@@ -46,10 +51,16 @@ impl Presumed {
         if !dry_again(rows, self.pits.iter().map(|&(bottom, _)| bottom)) {
             said = self.pits.iter().fold(said, |said, &(_, pit)| said.join(pit));
         }
-        let mut edges = self.edges.iter().step_by(self.edges.len().div_ceil(MOST).max(1));
-        if said != HigherRoot::Likely && edges.any(|&(row, is_at_a_coast)| fills_freely(rows, row, is_at_a_coast)) {
+        if said != HigherRoot::Likely
+            && (sample(&self.edges).any(|&(row, is_at_a_coast)| fills_freely(rows, row, is_at_a_coast))
+                || sample(&self.dips).any(|&row| fills_with_other_blocks(rows, row)))
+        {
             said = HigherRoot::Likely;
         }
         said
     }
+}
+
+fn sample<T>(all: &[T]) -> impl Iterator<Item = &T> {
+    all.iter().step_by(all.len().div_ceil(MOST).max(1))
 }

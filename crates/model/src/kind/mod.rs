@@ -67,7 +67,8 @@ pub enum Presumption {
     Fills { or_else: HigherRoot },
     /// It is at the edge of the water or in a dip, and is taken to stay dry, unless it or part of its dip is seen to fill at no other row's expense.
     /// At a coast a few dry rows among many always can, and accurate steps would dry others instead. So there, all must fill.
-    StaysDry { is_at_a_coast: bool },
+    /// A dip inland may go on in another block.
+    StaysDry { is_at_a_coast: bool, is_in_a_dip: bool },
 }
 
 /// A kind of nonlinear equation `fᵢ(x) = bᵢ`.

@@ -113,7 +113,7 @@ pub(super) fn presumption(row: Row, rhs: f64, x: &mut [f64]) -> Option<Presumpti
     let is_in_a_dip = is_under_its_sides(row, x, 0.0, GENTLE_PIT);
     // A dip on the outline that no boundary drains is a pit like any other.
     let is_at_a_coast = heads_beside(row, x).count() < SIDES && (is_drained || !is_in_a_dip);
-    let stays_dry = Presumption::StaysDry { is_at_a_coast };
+    let stays_dry = Presumption::StaysDry { is_at_a_coast, is_in_a_dip };
     // This moves the cell's own head, so it comes last.
     if Groundwater.under_higher_root(row, rhs, x).is_some() {
         (is_at_an_edge && !is_at_a_bottom).then_some(stays_dry)
