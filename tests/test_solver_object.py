@@ -15,6 +15,7 @@ from scipy import sparse
 from scipy.sparse.linalg import spsolve
 
 import freewheel
+from open_bugs import Breach, promised
 from support import aquifer, relative_residual
 
 
@@ -299,6 +300,28 @@ def test_so_is_one_whose_rates_are_only_uneven(seed):
     a = sparse.csr_matrix(sparse.diags(np.ravel(rates.sum(axis=0))) - rates)
     result = freewheel.solve(a, a @ random.normal(size=60**2), method="tiers", blocks=4, time_limit_s=60)
     assert abs(result.x).max() < 1e3
+
+
+def channel(seed):
+    """A long current whose rates are uneven, so that it has deep eddies. The matrix, and a right-hand side in its range."""
+    along, across = (rate * sparse.eye(n, k=1) + sparse.eye(n, k=-1) for n, rate in [(400, 1.5), (4, 1)])
+    random, rates = np.random.default_rng(seed), sparse.csr_matrix(sparse.kronsum(along, across))
+    rates.eliminate_zeros()
+    rates.data *= random.lognormal(0, 1, rates.nnz)
+    a = sparse.csr_matrix(sparse.diags(np.ravel(rates.sum(axis=0))) - rates)
+    return a, a @ random.normal(size=a.shape[0])
+
+
+@pytest.mark.parametrize("seed", [3, 7])
+def test_so_is_a_long_channel_with_eddies(seed):
+    assert abs(freewheel.solve(*channel(seed), blocks=1, time_limit_s=60).x).max() < 1e3
+
+
+@pytest.mark.xfail(raises=Breach, strict=False, reason="N54: an eddy may hold as much as the channel's end")
+def test_so_is_any_such_channel():
+    a, b = channel(6)
+    with promised(freewheel.NotCertified):
+        freewheel.solve(a, b, blocks=1, time_limit_s=3)
 
 
 def test_so_is_the_transpose_of_a_spiral():

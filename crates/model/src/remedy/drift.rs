@@ -11,6 +11,8 @@ const STEEPEST_LINK: f64 = 40.0;
 const WORST_EXCESS: f64 = 3.0;
 /// Each goes to and fro.
 const SWEEPS: usize = 50;
+/// A row that starts with this share leaves the others next to none.
+const LUMP: f64 = 1e30;
 
 /// Estimates the distribution by detailed balance, along a tree of the links. That is exact unless the drift goes round in circles.
 #[derive(Default)]
@@ -35,17 +37,18 @@ impl Drift {
         rows_sum_to_zero: bool,
     ) -> Option<usize> {
         // A wrong pin does less harm where the undetermined vector is level, and only a pin can keep that level.
-        self.busiest_row(rows, row, firmest, rows_sum_to_zero).or(rows_sum_to_zero.then_some(firmest))
+        self.busiest_row(rows, row, firmest, rows_sum_to_zero).ok().or(rows_sum_to_zero.then_some(firmest))
     }
 
-    /// The row through which most flows, in the part that has the row `first`, or `None` if the estimate contradicts itself.
+    /// The row through which most flows, in the part that has the row `first`. It is an `Err` if the estimate contradicts itself.
     pub(super) fn busiest_row<Entries: Iterator<Item = (usize, f64)>>(
         &mut self,
         rows: usize,
         row: impl Fn(usize) -> Entries,
         first: usize,
         rows_sum_to_zero: bool,
-    ) -> Option<usize> {
+    ) -> Result<usize, usize> {
+        let mut is_sound = true;
         let size = |i, j| row(i).find(|&(column, _)| column == j).map_or(0.0, |(_, value)| value.abs());
         let with_share = |i, share| Logarithms { share, flow: share + libm::log(size(i, i)) };
         self.0.resize(rows, None);
@@ -59,22 +62,24 @@ impl Drift {
                     other
                 });
                 let (from, to) = if rows_sum_to_zero { (own, other) } else { (other, own) };
-                if from.share + libm::log(value.abs()) > to.flow + WORST_EXCESS {
-                    return None;
-                }
+                is_sound &= !(from.share + libm::log(value.abs()) > to.flow + WORST_EXCESS);
             }
             done += 1;
         }
-        reached.into_iter().max_by(|(_, one), (_, other)| one.flow.total_cmp(&other.flow)).map(|(row, _)| row)
+        let busiest = reached.into_iter().max_by(|(_, one), (_, other)| one.flow.total_cmp(&other.flow));
+        let busiest = busiest.map_or(first, |(row, _)| row);
+        if is_sound { Ok(busiest) } else { Err(busiest) }
     }
 }
 
-/// Where most flows after some sweeps of Gauss-Seidel from an even start, in the part that has the row `first`.
+/// Where most flows after some sweeps of Gauss-Seidel, in the part that has the row `first`.
 ///
-/// Rates that are merely uneven contradict the tree's estimate too, and sweeps need no detailed balance.
+/// Rates that are merely uneven contradict the tree's estimate too, and sweeps need no detailed balance. But they carry the flow only so far,
+/// and a long current leaves it in some eddy on the way. So they start from the tree's `guess`, and evenly only if it comes to no rest from there.
 pub(super) fn busiest_after_sweeps(
     matrix: &Matrix,
     first: u32,
+    guess: u32,
     rows_sum_to_zero: bool,
     shares: &mut Vec<f64>,
 ) -> Option<u32> {
@@ -87,14 +92,27 @@ pub(super) fn busiest_after_sweeps(
         done += 1;
     }
     // It is no chain if some link has the diagonal's sign.
-    let diagonal = |row| matrix.row(row).find(|&(column, _)| column == row).map_or(0.0, |(_, value)| value);
-    let sign = diagonal(first).signum();
+    let sign = diagonal(matrix, first).signum();
     let is_a_rate = |row| matrix.row(row).all(|(column, value)| (value * sign > 0.0) == (column == row));
-    members.iter().all(|&row| is_a_rate(row) && diagonal(row) != 0.0).then_some(())?;
+    members.iter().all(|&row| is_a_rate(row) && diagonal(matrix, row) != 0.0).then_some(())?;
+    let mut from = |start| sweep(matrix, &members, start, rows_sum_to_zero, shares);
+    from(Some(guess)).filter(|&row| from(Some(row)) == Some(row)).or_else(|| from(None))
+}
+
+/// The busiest of a chain's `members` after the sweeps. These start with nearly all in one row, or else evenly.
+fn sweep(
+    matrix: &Matrix,
+    members: &[u32],
+    start: Option<u32>,
+    rows_sum_to_zero: bool,
+    shares: &mut [f64],
+) -> Option<u32> {
+    members.iter().for_each(|&row| shares[row as usize] = if Some(row) == start { LUMP } else { 1.0 });
+    let diagonal = |row| diagonal(matrix, row);
     let sweeps = || (0..SWEEPS).flat_map(|_| members.iter().chain(members.iter().rev()));
     if rows_sum_to_zero {
         // A row then says where its flow goes, and not whence it comes. So each in turn hands on all that it has.
-        let mut busiest = (0.0, first);
+        let mut busiest = (0.0, members[0]);
         for (turn, &row) in sweeps().enumerate() {
             let (flow, diagonal) = (std::mem::take(&mut shares[row as usize]), diagonal(row));
             let links = matrix.row(row).filter(|&(column, value)| column != row && value != 0.0);
@@ -112,4 +130,8 @@ pub(super) fn busiest_after_sweeps(
     }
     let flows = members.iter().map(|&row| (shares[row as usize] * diagonal(row).abs(), row));
     flows.max_by(|one, other| one.0.total_cmp(&other.0)).filter(|(flow, _)| flow.is_finite()).map(|(_, row)| row)
+}
+
+fn diagonal(matrix: &Matrix, row: u32) -> f64 {
+    matrix.row(row).find(|&(column, _)| column == row).map_or(0.0, |(_, value)| value)
 }

@@ -74,9 +74,11 @@ pub(super) fn of(matrix: &Matrix) -> Pins {
         let pin = if is_open[root] == [false; 2] {
             firmest
         } else {
-            let by_the_tree = drift.busiest_row(matrix.rows(), entries, firmest as usize, floats).map(|pin| pin as u32);
-            let by_sweeps = || busiest_after_sweeps(matrix, firmest, floats, &mut shares);
-            by_the_tree.or_else(by_sweeps).or(floats.then_some(firmest))?
+            match drift.busiest_row(matrix.rows(), entries, firmest as usize, floats) {
+                Ok(pin) => pin as u32,
+                Err(guess) => busiest_after_sweeps(matrix, firmest, guess as u32, floats, &mut shares)
+                    .or(floats.then_some(firmest))?,
+            }
         };
         Some((pin, part.closed))
     });
