@@ -161,9 +161,27 @@ def test_it_is_not_left_to_a_method_whose_coarse_cells_may_span_it_and_its_neigh
     assert job["method"] == "tiers" and islands_of(np.load(tmp_path / "x.npy"))[1] == pytest.approx(14, abs=0.5)
 
 
+@pytest.mark.parametrize(("slope", "blocks"), [(0.0, 1), (0.0, 3), (0.0997, 1), (0.0997, 3)])
+def test_but_one_at_rest_does_not_cost_the_mainland_its_method(tmp_path, slope, blocks):
+    """Some aquifers are solved by no other. On a slope most of the island is dry."""
+    active = np.ones((2, 24, 24), bool)
+    active[:, 11], active[:, 12:, 20:] = False, False
+    model = still(active).assign(top=200.0, convertible=True, upstream_weighting=True, initial_head=14.0)
+    model["bottom"] = model.bottom + xr.where(model.y > 900, slope * model.x, 0.0)
+    model["recharge"] = xr.where(model.y < 800, 1e-4, 0.0)
+    drains = xr.where((model.y == 1200) & (model.x == 0), 60.0, np.nan)
+    store = write(model.assign(drain_elevation=drains, drain_conductance=40.0), tmp_path / "m.zarr", encoding={"k": {}})
+    options = "--method", "nonlinear-tiers", "--blocks", blocks, "--out", tmp_path / "x.npy", "--json"
+    assert command("solve", store, *options).json()["method"] == "nonlinear-tiers"
+    assert np.load(tmp_path / "x.npy").reshape(24, 24, 2)[12:, :3] == pytest.approx(14)
+
+
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
-def test_nor_does_rounding_carry_it_off_in_the_last_resort(tmp_path):
-    store = write(with_drains(False, 60.0), tmp_path / "m.zarr", encoding={"k": {}})
+@pytest.mark.parametrize("seep", [0.0, 1e-3], ids=["at rest", "barely stirred"])
+def test_nor_does_rounding_carry_it_off_in_the_last_resort(tmp_path, seep):
+    model = with_drains(False, 60.0)
+    rain = seep / (80 * 50) * (model.y == 1040) * (1.0 * (model.x == 100) - 1.0 * (model.x == 150))
+    store = write(model.assign(recharge=rain), tmp_path / "m.zarr", encoding={"k": {}})
     west, east, _ = islands_of(freewheel.solve(store, method="gauss-seidel", blocks=4, rtol=1e-3).x)
     assert west == pytest.approx(20, abs=0.1) and east == pytest.approx(14, abs=0.5)
 

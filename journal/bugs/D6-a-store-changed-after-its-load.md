@@ -32,4 +32,5 @@ A later review ran some thirty nightly habits on `9350df9` and on the fixes. A s
 A change to a variable's attributes is still refused, since they can change its values.
 A third review compared that with `9350df9`. A stray file that has come since the load is passed over, sealed or not. If an unsealed store had one when it was loaded, and that had changed or gone, a conductivity was still refused, since the model's hash counted the file.
 An unsealed variable's hash now leaves such files out. Two of the test's three cases failed before; the third seals the store afterwards, which still works. A hash that counts them is accepted too, and a store with one that `9350df9` had loaded took a load under its name and a night.
-By reading, such an older model is still refused a conductivity once its stray file changes, and a night with one that was submitted before the upgrade cannot be repeated under its key.
+By reading, such an older model is still refused a conductivity once its stray file changes.
+A fourth review had `9350df9` and `6d137ec4` load stores with and without stray files and seals. After the upgrade they loaded under their names and took nights and conductivities, and a night's key could be repeated, at least where the stray files had not changed.

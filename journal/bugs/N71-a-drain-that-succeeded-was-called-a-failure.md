@@ -12,4 +12,4 @@ Tests: `tests/test_draining.py::test_a_drain_that_ends_between_two_requests_is_t
 
 **Cost.** A worker whose client has really gone exits 4 s later. A client that is held up for longer than that, or whose answer is lost, still says that the machine is not drained, which is the safe mistake.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review read the change and ran the tests of draining on a crowded machine. It found nothing, and tried no new case.

@@ -16,8 +16,6 @@ use crate::{Demand, Quantity, Size, flows::OPEN_BUDGET};
 
 /// An island is at rest unless some flow is this many times its rounding.
 const REAL_FLOW: f64 = 1e3;
-/// A head is at a level if it is this near, in any usual unit of length.
-const NEAR: f64 = 1e-3;
 
 /// By the islands' numbers. One with no flows takes no room.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -44,8 +42,11 @@ impl IslandBudgets {
         for (point, (island, &head)) in remedy.islands.iter().zip(heads).enumerate() {
             let Some((part, &sources)) = remedy.drained.get(island).zip(sources.get(island)) else { continue };
             let mut terms = rows.at(point).nonlinear.into_iter().flat_map(|(_, row)| Term::all(row));
-            let stays_dry = terms.any(|term| matches!(term, Term::Cell(cell) if head.max(part.level) <= cell.bottom));
-            drained.entry(*island).or_insert((sources, false)).1 |= !stays_dry && (head - part.level).abs() > NEAR;
+            let stays_dry = terms.any(
+                |term| matches!(term, Term::Cell(cell) if head.max(part.level) <= cell.bottom + DrainedPart::NEAR),
+            );
+            drained.entry(*island).or_insert((sources, false)).1 |=
+                !stays_dry && (head - part.level).abs() > DrainedPart::NEAR;
         }
         Self { drained, ..Self::default() }
     }

@@ -24,6 +24,8 @@ pub(crate) const OVERLAP: Channel = Channel::Start(9);
 pub(crate) const BUDGETS: Channel = Channel::Start(10);
 /// The same before the first of Newton's steps.
 pub(crate) const FIRST_BUDGETS: Channel = Channel::Start(11);
+/// The drained islands that a block knows not to be at rest.
+pub(crate) const STIRRED: Channel = Channel::Start(12);
 
 /// A time step's right-hand side, on a neighbour's overlap.
 pub(crate) const RHS: Channel = Channel::Start(14);

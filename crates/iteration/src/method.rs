@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Unit, UnitId,
     hierarchy::{aggregated, algebraic, layered, network},
+    islands::Resting,
     krylov::{KrylovBlock, Summer},
     lockstep::{LockstepBlock, LockstepUpper},
     nonlinear::Linearised,
@@ -131,6 +132,14 @@ impl Method {
 
     /// Makes a unit without doing any of its work. Blocks, and only blocks, come with a patch.
     pub fn unit(self, layout: Arc<Layout>, id: UnitId, patch: Option<Arc<Patch>>) -> Box<dyn Unit> {
+        let unit = self.solving_unit(layout, id, patch.clone());
+        match patch {
+            Some(patch) => Resting::wrap(patch, unit),
+            None => unit,
+        }
+    }
+
+    fn solving_unit(self, layout: Arc<Layout>, id: UnitId, patch: Option<Arc<Patch>>) -> Box<dyn Unit> {
         match patch {
             Some(patch) if self.linearises(&layout) => {
                 // Pinning the slopes keeps each pin where its step began.

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use freewheel_model::{
-    BlockId, Patch,
+    BlockId, Equation, Patch,
     groundwater::Flow,
     kind::groundwater::{BALANCE, NEARLY_DRY, Term},
 };
@@ -166,11 +166,14 @@ impl Census {
 }
 
 /// The level, or that of the support under the pin if it is higher. Held under that, a dry cell would draw water from it for ever.
-fn supported(patch: &Patch, point: usize, level: f64) -> f64 {
-    let is_dry = terms(patch, point).any(|term| matches!(term, Term::Cell(extent) if level < extent.bottom));
+pub(super) fn supported(patch: &Patch, point: usize, level: f64) -> f64 {
+    let mut equations = patch.equations();
+    let Equation { columns, nonlinear, .. } = equations.at(point);
+    let terms = || nonlinear.into_iter().flat_map(|(_, row)| Term::all(row));
+    let is_dry = terms().any(|term| matches!(term, Term::Cell(extent) if level < extent.bottom));
     let support = |term| if let Term::Support { level, .. } = term { Some(level) } else { None };
-    let mut others = patch.row(point).0.iter().map(|&other| other as usize).filter(|&other| other < patch.own_rows());
-    match terms(patch, point).find_map(support) {
+    let mut others = columns.iter().map(|&other| other as usize).filter(|&other| other < patch.stored_rows());
+    match terms().find_map(support) {
         Some(support) => level.max(support),
         None => match others.find(|&other| is_dry && patch.ids[other] == patch.ids[point] + 1) {
             Some(beneath) => supported(patch, beneath, level),

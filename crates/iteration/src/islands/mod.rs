@@ -6,10 +6,12 @@
 
 mod census;
 mod pins;
+mod resting;
 
 pub(crate) use census::{Census, Counted};
 use freewheel_model::{Patch, kind::groundwater::Term};
 pub(crate) use pins::Pins;
+pub(crate) use resting::Resting;
 
 /// The island of each own row, or 0. Empty if the block has no part of any.
 fn labels(patch: &Patch) -> &[u32] {

@@ -33,6 +33,9 @@ impl DrainedIslands {
 }
 
 impl DrainedPart {
+    /// A head is at a level if it is this near, in any usual unit of length.
+    pub const NEAR: f64 = 1e-3;
+
     /// A block's parts of those islands that have a `level`.
     pub fn all(labels: &[u32], level: impl Fn(u32) -> Option<f64>) -> BTreeMap<u32, Self> {
         let islands = labels.chunk_by(PartialEq::eq).map(|run| run[0]).filter(|&island| island > 0);
