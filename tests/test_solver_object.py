@@ -324,6 +324,15 @@ def test_so_is_any_such_channel():
         freewheel.solve(a, b, blocks=1, time_limit_s=3)
 
 
+def test_so_is_a_chain_on_a_small_world_whose_sweeps_a_pin_would_stall():
+    n, random = 20_000, np.random.default_rng(1)
+    links = sparse.csr_matrix((np.ones(3 * n), (np.repeat(np.arange(n), 3), random.integers(n, size=3 * n))), (n, n))
+    rates = sparse.csr_matrix(sparse.triu(links + links.T, 1) + sparse.tril(links + links.T, -1))
+    rates.data = random.lognormal(0, 1, rates.nnz)
+    a = sparse.csr_matrix(sparse.diags(np.ravel(rates.sum(axis=0))) - rates)
+    assert abs(freewheel.solve(a, a @ random.normal(size=n), blocks=4, method="plain", time_limit_s=60).x).max() < 1e3
+
+
 def test_so_is_the_transpose_of_a_spiral():
     a = closed_box(45, lambda z: (8j - 8) * z).T.tocsr()
     result = freewheel.solve(a, a @ np.random.default_rng(2).normal(size=45**2), method="tiers", time_limit_s=60)

@@ -54,4 +54,6 @@ Of 186,000 dry cells in those 135 windows none meets the rule, and the nearest m
 A second review did find such cells, on other seeds and nights: [N60](N60-a-pit-over-a-well-starts-the-night-again.md) over wells, and [N61](N61-the-provinces-cliffs-started-its-night-again.md) in the sea.
 It read the change to the first test, in which two sides went from -5 m to -145 m. The old heads are now pits, and the second test judges those very heads too, so it is as strict.
 A third review attacked the mend of the five holes with 300 valleys in several blocks, and found the pits across blocks above, up to 41 m low. It saw no panic. It read the change to the fourth test: the two old cases are the same models, held to the same 1e-2, so it is as strict.
-It made the second trial, which nobody else has tried to break.
+It made the second trial.
+A fourth review ran 149 fresh valleys with wells or drains, in 4 to 16 blocks. None was drier than by Newton's steps, for 14 at `a75dfef3`, and 119 ended by `grid-tiers`, for 99. Four met a limit of 12 s on crowded cores, as four did before, and were certified when run again.
+None of 105 windows of the coasts of five fresh provinces started again, in six blocks. The sixth test was an expected failure, and keeps its model and its 1e-2, so it is as strict.

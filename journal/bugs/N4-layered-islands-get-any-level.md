@@ -43,3 +43,4 @@ So were models that `6d137ec4` had loaded, a night with other wells, and time st
 
 **A test that asked too much.** `test_an_island_stays_at_its_guess_or_else_at_its_initial_head` failed once on a crowded machine, with an island 1.6 mm from its initial head where it allowed 1 mm. Any level solves the equations there, and the promise is "near".
 Each of Newton's steps keeps a pin only as exactly as that step is solved: of 900 starved solves, most were within 1e-10 m and the worst 2 mm out. A water table is now solved three times: two must be within 1 mm, and all within 5 cm. That asks less of a single solve. An independent review had found 5 cm alone too loose.
+Another read this form. It is less strict than the first for one solve of a water table, by any method, and as strict for a drift that comes every time, and for confined islands.

@@ -2,7 +2,7 @@
 
 Status: open
 
-Tests: `tests/test_solver_object.py::test_a_closed_box_with_a_current_is_solved_near_its_guess`, `tests/test_solver_object.py::test_so_is_the_generator_of_two_queues_in_tandem`, `tests/test_solver_object.py::test_so_is_one_whose_rates_are_only_uneven`, `tests/test_solver_object.py::test_so_is_the_transpose_of_a_spiral`, `tests/test_solver_object.py::test_so_is_a_long_channel_with_eddies`, `tests/test_solver_object.py::test_so_is_any_such_channel`
+Tests: `tests/test_solver_object.py::test_a_closed_box_with_a_current_is_solved_near_its_guess`, `tests/test_solver_object.py::test_so_is_the_generator_of_two_queues_in_tandem`, `tests/test_solver_object.py::test_so_is_one_whose_rates_are_only_uneven`, `tests/test_solver_object.py::test_so_is_the_transpose_of_a_spiral`, `tests/test_solver_object.py::test_so_is_a_long_channel_with_eddies`, `tests/test_solver_object.py::test_so_is_a_chain_on_a_small_world_whose_sweeps_a_pin_would_stall`, `tests/test_solver_object.py::test_so_is_any_such_channel`
 
 **How it showed.** [M2](M2-closed-parts-got-any-level.md)'s fix caused it. Of 45 closed systems of advection and diffusion that conserve their mass, `Solver` gave up on 17, where 9350df9 gave up on one. Others were certified with unknowns of 1e8 for 1.
 The command did much the same. The generator of a Markov chain is such a matrix.
@@ -28,9 +28,12 @@ Of 400 further closed boxes, with spirals, gyres, several sinks and random curre
 Their transposes, whose rows sum to zero, kept their firmest row, and two of 300 that `9350df9` solved were not certified in 20 s. The sweeps now serve those too, and the fourth test fails without that.
 Of 600 transposes, 567 were then certified in 3 s, for 559 before and 562 on `9350df9`. None was lost, but two that `9350df9` had finished in that time by a later method still were not.
 A fourth review **broke those two mends**. Of 240 closed meshes, rings, graphs, cubes, boxes and channels, 228 were certified with small unknowns, for 203 before. But three long channels with uneven rates were lost: 50 sweeps leave the flow in an eddy on the way, whose true share of it was e^-17 to e^-65.
-So the sweeps now start from the tree's estimate, and evenly only if they come to no rest from there. The fifth test fails without that. Of 240 more runs, by `tiers` alone, 206 were certified with small unknowns, for 191, and one box was lost. Nobody else has tried that.
+So the sweeps now start from the tree's estimate, and evenly only if they come to no rest from there. The fifth test fails without that. Of 240 more runs, by `tiers` alone, 206 were certified with small unknowns, for 191, and one box was lost.
 The sweeps are now up to 150. On a busy machine they took about 23 processor seconds for a million rows, where 50 took 11.
 Four such matrices that `9350df9` or `6d137ec4` had stored were submitted after a worker lost its folder, and again after another did. All were certified but one of `6d137ec4`'s, which keeps the pin that this bug gave it. Loading them again under their names was refused, with the cure, and under new names it can be repeated.
+A fifth review found that the sweeps **slowed chains on random graphs**. With 160,000 states and uneven rates, their pin stalled `plain` in several blocks, and the job took 18 processor seconds for 4.5 on `9350df9`.
+A part with more rows near its firmest than any mesh has now gets no sweeps, and is treated as before them. That job takes 3.3, and its transpose 9, for 18 before and 3.6 on `9350df9`. The sixth test fails without that. Nobody else has tried it.
+A mesh of a million such states still takes 23 processor seconds to start, for 9 on `9350df9`. `--pagerank` on a million pages took 0.7 for 0.6.
 
 **What is left.** Where several eddies are deep, the pin may still fall in the wrong one. Of 24 such channels, 3 are not certified in 4 s, for 8 before the last mend, and none on `9350df9`, which pinned nothing. The last test is one, and is expected to fail.
 Of 100 other channels and swirls, 4 are not certified in 6 s, and 4 were not on `9350df9`, which also left 17 with unknowns over 1e4, for 2. No certificate was false. In a model of the sweeps, 3,200 of them still missed one channel's peak.

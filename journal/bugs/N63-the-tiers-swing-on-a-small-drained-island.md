@@ -21,3 +21,7 @@ Of five that were left to run on crowded cores, three stepped down by the older 
 **Attempt to break it.** An independent review looked for sound jobs that the rule steps down. It fired in none of 543 solves of wetlands and of pieces of the province with a water table, in 1 to 32 blocks, a third of them four at a time on one core;
 nor in 55 jobs with a worker that was stopped again and again, or for 4 s; nor from 67 wild guesses. Of 102 drained islands it fired on 15, and `6d137ec4` certified none of those by `nonlinear-tiers` in 8 s. The islands showed what is left.
 The first test's limit had gone from 5 s to 60 s, which would have passed the 40 s in which the bug showed. It is now 40 s. Five would depend on the machine: 70 runs, four to a core, took up to 18 s. It fails on `6d137ec4` even with 60.
+
+**Other slow water tables** were left to run, on crowded cores. All ended. A window of the province's coast (seed 21, night 0, rows 21352 to 21400, columns 9100 to 9360, four blocks) stands still, steps down twice, and is certified by `gauss-seidel` after three minutes, as on `9350df9`.
+Four slow valleys with cells 1,500 m thick, over wells in tight rock, were certified in 8 to 58 s, and in 2 to 18 s on `9350df9`. On the one that was compared, that build's heads were up to 734 m lower ([N36](N36-a-cell-over-a-well-was-certified-dry.md)).
+With `--method nonlinear-tiers`, one of the four was given up after 65 s, and after 148 s on `9350df9`.

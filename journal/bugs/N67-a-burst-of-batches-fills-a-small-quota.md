@@ -23,3 +23,4 @@ By reading, a quota of a few megabytes can still be filled, since one write may 
 In 20 runs of the second test the file reached 27 MB of 40 at most. But the first test failed 8 times of 28 on a loaded machine: its own ballast, in entries of 1 MB, grew etcd's file to the quota.
 It now puts as much in entries of 32 kB, and asserts the same: it passed 32 times of 32, with a file of 28 MB at most, and still fails on `a75dfef3`, 3 times of 3.
 The like ballast of `test_refusals_for_want_of_room_do_not_compact_away_the_revision_of_a_long_read` took the file to 36 MB, and is made in the same way now.
+Another review read both changes: the megabytes, the quota and the assertions are the same, so they are as strict.

@@ -86,11 +86,17 @@ pub(super) fn busiest_after_sweeps(
     shares.resize(matrix.rows(), 0.0);
     let (mut members, mut done) = (vec![first], 0);
     shares[first as usize] = 1.0;
+    let (mut radius, mut end_of_shell) = (0_usize, 1);
     while let Some(&row) = members.get(done) {
         let linked = matrix.row(row).filter(|&(_, value)| value != 0.0).map(|(column, _)| column);
         members.extend(linked.filter(|&column| std::mem::replace(&mut shares[column as usize], 1.0) == 0.0));
         done += 1;
+        if done == end_of_shell {
+            (radius, end_of_shell) = (radius + 1, members.len());
+        }
     }
+    // No mesh has so many rows so near. A small world mixes fast, so a pin only slows its solve, and sweeps of it are dear.
+    (members.len() <= (2 * radius + 1).saturating_pow(3)).then_some(())?;
     // It is no chain if some link has the diagonal's sign.
     let sign = diagonal(matrix, first).signum();
     let is_a_rate = |row| matrix.row(row).all(|(column, value)| (value * sign > 0.0) == (column == row));
