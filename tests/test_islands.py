@@ -161,19 +161,49 @@ def test_it_is_not_left_to_a_method_whose_coarse_cells_may_span_it_and_its_neigh
     assert job["method"] == "tiers" and islands_of(np.load(tmp_path / "x.npy"))[1] == pytest.approx(14, abs=0.5)
 
 
-@pytest.mark.parametrize(("slope", "blocks"), [(0.0, 1), (0.0, 3), (0.0997, 1), (0.0997, 3)])
-def test_but_one_at_rest_does_not_cost_the_mainland_its_method(tmp_path, slope, blocks):
-    """Some aquifers are solved by no other. On a slope most of the island is dry."""
+def at_rest_on_a_slope(folder, slope, recharge):
+    """A drained island that is mostly dry if it slopes, and a mainland that has all the recharge."""
     active = np.ones((2, 24, 24), bool)
     active[:, 11], active[:, 12:, 20:] = False, False
     model = still(active).assign(top=200.0, convertible=True, upstream_weighting=True, initial_head=14.0)
     model["bottom"] = model.bottom + xr.where(model.y > 900, slope * model.x, 0.0)
-    model["recharge"] = xr.where(model.y < 800, 1e-4, 0.0)
+    model["recharge"] = xr.where(model.y < 800, recharge, 0.0)
     drains = xr.where((model.y == 1200) & (model.x == 0), 60.0, np.nan)
-    store = write(model.assign(drain_elevation=drains, drain_conductance=40.0), tmp_path / "m.zarr", encoding={"k": {}})
+    return write(model.assign(drain_elevation=drains, drain_conductance=40.0), folder / "m.zarr", encoding={"k": {}})
+
+
+@pytest.mark.parametrize(("slope", "blocks"), [(0.0, 1), (0.0, 3), (0.0997, 1), (0.0997, 3)])
+def test_but_one_at_rest_does_not_cost_the_mainland_its_method(tmp_path, slope, blocks):
+    """Some aquifers are solved by no other."""
+    store = at_rest_on_a_slope(tmp_path, slope, recharge=1e-4)
     options = "--method", "nonlinear-tiers", "--blocks", blocks, "--out", tmp_path / "x.npy", "--json"
     assert command("solve", store, *options).json()["method"] == "nonlinear-tiers"
     assert np.load(tmp_path / "x.npy").reshape(24, 24, 2)[12:, :3] == pytest.approx(14)
+
+
+def level_after_a_guess(folder, guess):
+    store, x0 = at_rest_on_a_slope(folder, slope=0.0997, recharge=1e-4), np.full((24, 24, 2), 25.0)
+    x0[12:] = guess
+    return freewheel.solve(store, x0=x0.ravel(), blocks=3, time_limit_s=20).x.reshape(24, 24, 2)[12:, :3]
+
+
+def test_one_is_at_rest_too_if_the_guess_has_even_its_dry_cells_at_its_level(tmp_path):
+    assert level_after_a_guess(tmp_path, 14.0) == pytest.approx(14)
+
+
+@pytest.mark.xfail(raises=Breach, strict=False, reason="N72: Newton's steps lift it")
+def test_one_that_is_partly_dry_stays_at_another_guess(tmp_path):
+    with promised(freewheel.NotCertified):
+        assert level_after_a_guess(tmp_path, 13.0) == pytest.approx(13, abs=0.5)
+
+
+@pytest.mark.xfail(raises=Breach, strict=False, reason="N72: the trickle from its dry cells is more than rounding")
+def test_one_that_is_partly_dry_is_certified_though_nothing_flows_anywhere(tmp_path):
+    store = at_rest_on_a_slope(tmp_path, slope=0.0997, recharge=0.0)
+    outcome = command("solve", store, "--blocks", 1, "--time-limit", 3, "--out", tmp_path / "x.npy", "--json")
+    with promised():
+        outcome.json()
+    assert np.load(tmp_path / "x.npy").reshape(24, 24, 2)[12:, :3] == pytest.approx(14, abs=0.5)
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")

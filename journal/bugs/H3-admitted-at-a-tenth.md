@@ -28,3 +28,4 @@ A second review gave two workers 1.13 and 1.25 times the estimate of seven model
 A third review read the larger reserve, for which no test was changed. Between about 50 and 100 MB it exceeds what a lead sets aside. Even so, basins at the edge of admission on workers of 60 and 80 MB were certified with nothing dropped. Another was not, as told above.
 A fourth review tried eight kinds of model, on workers of 50, 80 and 100 MB. All but `transport` were certified with nothing dropped, though three of them were not at the edge.
 `transport` by `tiers` takes over twice its estimate, which no reserve makes up, and ended with that reason and no kill.
+A fifth review measured the reserve that gives way, with the largest basins and cubes that three workers of 50, 66, 80, 110 and 160 MB would load in 24 blocks. In nine jobs no worker passed 85% of its limit. Seven were certified with nothing dropped, one ran out of its 30 s, and the cube on 50 MB ended as taking more than its estimate.

@@ -40,8 +40,11 @@ and ended by the same method as there and on `9350df9`. Eight transient ones end
 A third review checked the changed tests. The first expected failure's case and tolerance are in the plain test, with more beside them. Another had held an island at rest to 5 cm of its drain, and its successor only to 50; that is 5 again.
 A fourth review attacked the present fix on about 300 random wetlands with 9 to 49 cut-off columns, with 6 s each on a crowded machine. It **found a new failure**: an island with no flows at all cost the mainland the nonlinear tiers.
 Two models that `6d137ec4` certified in 1.4 s or less (one not every time), though with the island 4 and 50 m out, were not certified in a minute. They now are in under a second, at the level. Of 61 others with an island at rest, `9350df9` ended 36 by the nonlinear tiers, the fix 1, and the mend 34.
-That was before dry cells were allowed the rounding of a snapshot, which gave at least two more back. Mainlands agreed to 4 mm. The mend's test fails without it; nobody else has attacked the mend.
+That was before dry cells were allowed the rounding of a snapshot, which gave at least two more back. Mainlands agreed to 4 mm. The mend's test fails without it.
 The cost remains where an island's wells balance exactly: of 18 such models, two that `9350df9` certified, once with the island at -934 m, ran out of time.
 A small province with a water table stayed on the nonlinear tiers. Twelve jobs on an aquifer that only drains hold, in 16 blocks with rain on one corner, agreed to 0.1 mm, though some had a guess and in four a worker was killed.
 Models with drained islands that `9350df9` and `6d137ec4` had stored took loads under their names, repeated and new jobs, nights, conductivities and simulations, and a load restored their lost blocks. One from `9350df9` that also has a pinned island or a lone cell must still be loaded under another name.
 The test of rounding gained an island that is barely stirred, since one at rest no longer tries it.
+A fifth review attacked that mend, and found [N72](N72-a-partly-dry-island-under-a-drain.md), which is open, on islands that are partly dry. On wet ones in 2 to 16 blocks, with nights, guesses, and rain or a well in one cell, some 120 certified jobs passed `verify`, and the confined ones a residual computed outside.
+In 18 a worker was killed or terminated as they ran. Each island was at its level or over its drain, also in eight small simulations. Five jobs with a wet island ran out of their 8 or 25 s on a badly crowded machine; of two that were run again with no fault, both were certified, and `6d137ec4` certified one.
+The test of rounding keeps its old case and tolerances, and its stirred case is one that the mend leaves to the method, so it is as strict.

@@ -13,3 +13,4 @@ Tests: `tests/test_draining.py::test_a_drain_that_ends_between_two_requests_is_t
 **Cost.** A worker whose client has really gone exits 4 s later. A client that is held up for longer than that, or whose answer is lost, still says that the machine is not drained, which is the safe mistake.
 
 **Attempt to break it.** An independent review read the change and ran the tests of draining on a crowded machine. It found nothing, and tried no new case.
+Another ran twelve drains that had to wait 3 to 8 s for a third machine: with one client, two, one that gave up, and a SIGTERM besides. Each worker ended with 0 and left two copies, and each client that waited was told so, but for one of the two with a SIGTERM. That one said "not drained", which is the safe mistake.

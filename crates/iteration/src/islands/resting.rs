@@ -47,9 +47,9 @@ impl Resting {
                 self.untold.entry(block).or_default().insert(island);
             }
             let is_at_rest = || {
-                guess
-                    .as_ref()
-                    .is_none_or(|guess| (guess[point] - supported(patch, point, level)).abs() <= DrainedPart::NEAR)
+                // A guess need not know of the supports.
+                let heads = [level, supported(patch, point, level)];
+                guess.as_ref().is_none_or(|it| heads.iter().any(|head| (it[point] - head).abs() <= DrainedPart::NEAR))
                     && rhs.as_ref().is_some_and(|rhs| rhs[point] == 0.0)
                     && loses_nothing(patch, point, level)
             };
