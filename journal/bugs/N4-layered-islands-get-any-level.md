@@ -41,6 +41,4 @@ It found no wrong answer, but a further cost. With wells of 50 and -50 in place 
 A third review tried the way in which the last resort now keeps levels, in six blocks on four workers. In nine jobs a worker, at times the coordinator, was killed or paused before or just after the start. All were certified at their levels.
 So were models that `6d137ec4` had loaded, a night with other wells, and time steps with and without storage. Edits that balance kept the level, and ones that do not were not certified or ran dry. A confined island given one weak lake was not certified in 30 s, nor by earlier builds. It did not try the simulator.
 
-**A test that asked too much.** `test_an_island_stays_at_its_guess_or_else_at_its_initial_head` failed once on a crowded machine, with an island 1.6 mm from its initial head where it allowed 1 mm. Any level solves the equations there, and the promise is "near".
-Each of Newton's steps keeps a pin only as exactly as that step is solved: of 900 starved solves, most were within 1e-10 m and the worst 2 mm out. A water table is now solved three times: two must be within 1 mm, and all within 5 cm. That asks less of a single solve. An independent review had found 5 cm alone too loose.
-Another read this form. It is less strict than the first for one solve of a water table, by any method, and as strict for a drift that comes every time, and for confined islands.
+The level is not always kept to a millimetre: [N73](N73-an-island-drifts-by-centimetres.md).

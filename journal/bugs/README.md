@@ -51,3 +51,26 @@ The province with its water table (`--model province --physics table --seed 2701
 
 At `f718bd0b`, on seed 27010504, the three medians were 8.43, 8.27 and 6.46, against 7.94, 7.91 and 5.55. So the nights may be 5% slower, and the load 15%.
 Every night ended by `nonlinear-tiers`. One on which [N60](N60-a-pit-over-a-well-starts-the-night-again.md) strikes takes several times as long, and [G9](G9-a-night-kept-yesterdays-dry-wells.md) nearly triples the sweeps of a warm start on the coast.
+
+At `e6199b36`, on seed 27010505, in the same way. The medians, each with `9350df9`'s in brackets:
+
+| | Basin | Province |
+| --- | --- | --- |
+| From submit to a certified, stored result | 2.48 (2.43) | 7.68 (7.75) |
+| The next night | 2.05 (1.87) | 8.99 (7.58) |
+| The load | 2.45 (2.35) | 5.68 (5.22) |
+
+The province's next night was slower in every run, by about a fifth, with 41 to 44 sweeps against 33 to 35. So was its load, by about a tenth.
+
+## Tests that failed by chance
+
+The process tests were run over and over on 32 cores under a load of 100 to 200. That found [N73](N73-an-island-drifts-by-centimetres.md) and a hole in [H3](H3-admitted-at-a-tenth.md), and these faults of the tests themselves:
+
+- A killed etcd was taken for gone once it had lost its command line, while it still had its ports.
+- Two trials of a series started from two rough solutions, and were compared to ten micrometres.
+- A time step was held to the steady state more closely than its own tolerance asked.
+
+Two tests failed only at a load of about 200, or beside six busy loops a core, and are unchanged. Neither failure was traced to the end.
+
+- `test_with_the_queue_full_a_coordinator_takes_office_and_the_work_goes_on` lost a connection, twice. In the one log that was read, the worker lived on and seems to have stood still for ten seconds at a time, which is its limit on a handshake.
+- `test_a_job_runs_beside_an_endless_one_and_a_cancelled_job_has_no_result` had no first report in 60 s, once, while workers were set aside one after another. Its job was then left running, and a later test waited behind it in vain.
