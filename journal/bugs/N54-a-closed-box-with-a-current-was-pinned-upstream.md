@@ -32,8 +32,12 @@ So the sweeps now start from the tree's estimate, and evenly only if they come t
 The sweeps are now up to 150. On a busy machine they took about 23 processor seconds for a million rows, where 50 took 11.
 Four such matrices that `9350df9` or `6d137ec4` had stored were submitted after a worker lost its folder, and again after another did. All were certified but one of `6d137ec4`'s, which keeps the pin that this bug gave it. Loading them again under their names was refused, with the cure, and under new names it can be repeated.
 A fifth review found that the sweeps **slowed chains on random graphs**. With 160,000 states and uneven rates, their pin stalled `plain` in several blocks, and the job took 18 processor seconds for 4.5 on `9350df9`.
-A part with more rows near its firmest than any mesh has now gets no sweeps, and is treated as before them. That job takes 3.3, and its transpose 9, for 18 before and 3.6 on `9350df9`. The sixth test fails without that. Nobody else has tried it.
+A part with more rows near its firmest than any mesh has now gets no sweeps, and is treated as before them. That job takes 3.3, and its transpose 9, for 18 before and 3.6 on `9350df9`. The sixth test fails without that.
 A mesh of a million such states still takes 23 processor seconds to start, for 9 on `9350df9`. `--pagerank` on a million pages took 0.7 for 0.6.
+A sixth review gave that mend 46 chains with uneven rates, half of them transposes: random and dense graphs, and meshes with faint short cuts or a faint hub. 44 were certified in 6 s, as at `a75dfef3`, for 45 on `9350df9`.
+It **found that a hub makes a mesh pass for a small world**, which loses the pin that the sweeps gave it: see below.
 
 **What is left.** Where several eddies are deep, the pin may still fall in the wrong one. Of 24 such channels, 3 are not certified in 4 s, for 8 before the last mend, and none on `9350df9`, which pinned nothing. The last test is one, and is expected to fail.
 Of 100 other channels and swirls, 4 are not certified in 6 s, and 4 were not on `9350df9`, which also left 17 with unknowns over 1e4, for 2. No certificate was false. In a model of the sweeps, 3,200 of them still missed one channel's peak.
+A mesh of 45 by 45 rows whose columns sum to zero, with a link of about 1e-6 from every row to one hub, gets no sweeps and no pin. Of the eight worst of 14, run again in two blocks, six had unknowns over 1e4 for a few units, for one with the sweeps (`e6199b36`) and six on `9350df9`.
+One of them was given up for rounding in 2 runs of 6, for none with the sweeps, and 5 both at `a75dfef3` and on `9350df9`. No fix was tried, and this case has no test of its own.

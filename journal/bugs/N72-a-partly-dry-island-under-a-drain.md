@@ -18,4 +18,5 @@ A failed attempt showed islands at rest only under the grid's methods. The two j
 
 **Cost.** None known.
 
-**Attempt to break it.** Nobody else has tried yet.
+**Attempt to break it.** An independent review ran 24 partly dry islands on random slopes, under both formulations and in 1 to 6 blocks, each with its level for a guess, and found nothing. The 16 with no flows kept that level in their lowest cells, to a millimetre, for 8 at `a75dfef3` and 14 on `9350df9`.
+None of the 8 with rain or a loss in one cell was taken to be at rest: seven ended as at `a75dfef3`, and one with a loss ran out of its 5 s on all three builds.
