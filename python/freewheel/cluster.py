@@ -48,6 +48,7 @@ class Cluster:
     credentials: str | None
     patience_s: float
 
+    # `cells` is off by default: see `InputOptions::cells` in crates/cli/src/commands/options/input.rs.
     def load(
         self, name: str, A: Matrix, b: Values | None = None, *, blocks: int | None = None, cells: Values | None = None
     ) -> Model:
@@ -61,6 +62,7 @@ class Cluster:
         """As `freewheel.inspect`, but of a stored model, whose blocks are read where they lie."""
         return Inspection.from_json(self._run("inspect", self._name(model), model=True))
 
+    # For the job's options that are off by default, see `Submission` in crates/api/src/json/submission.rs.
     def submit(
         self,
         model: Model | str,
@@ -137,6 +139,7 @@ class Cluster:
         ended.certified()
         return ended
 
+    # `uncertified` is off by default: see `Which::uncertified` in crates/api/src/json/transfer.rs.
     def fetch(self, job: Job | int, start: int = 0, end: int | None = None, *, uncertified: bool = False) -> Vector:
         """`x[start:end]` of a certified result, checked against the certificate's hash.
 
@@ -169,6 +172,8 @@ class Cluster:
             x: Vector = np.load(out)
         return x
 
+    # For the job's options that are off by default, see `Submission` in crates/api/src/json/submission.rs.
+    # `cells` is off by default: see `InputOptions::cells` in crates/cli/src/commands/options/input.rs.
     def solve(
         self,
         A: Matrix,
@@ -204,6 +209,7 @@ class Cluster:
             job = self.watch(job, progress=progress)
             return Result(self.fetch(job), job.certified(), job)
 
+    # `live` is off by default: see `Live::live` in crates/api/src/server/jobs.rs.
     def status(self, job: Job | int, *, live: bool = False) -> Job:
         """The job as it is now. With `live`, its `loss` also says whether its result has been lost."""
         answer = self._run("status", _id(job), live=live)

@@ -36,6 +36,8 @@ AXES = ("y", "x", "layer")
 Ends = float | tuple[float, float] | None
 
 
+# For the job's options that are off by default, see `Submission` in crates/api/src/json/submission.rs.
+# With a `cluster` the model is sent from here: see `Simulate::send` in crates/cli/src/commands/simulate.rs.
 def solve(
     model: xr.Dataset | str | os.PathLike[str],
     *,
@@ -83,6 +85,7 @@ def solve(
         return xr.concat(results, dataset["time"], join="outer", fill_value={"inflow": 0.0, "outflow": 0.0})
 
 
+# A store has no seal by default: see `Seal` in crates/cli/src/commands/seal.rs.
 def seal(store: str | os.PathLike[str], *, check: bool = False) -> None:
     """Records the hash of every file of a Zarr store, so that a chunk that is later lost or changed is refused.
 
@@ -118,6 +121,7 @@ class State:
         """`inflow` and `outflow` by kind of `boundary`. The workers sum it from what they hold, and need no store."""
         return _budget(self.cluster._run("budget", self.job.id))
 
+    # `by_site` is off by default: see `ZarrOutput::by_site` in crates/cli/src/commands/options/zarr_output.rs.
     def to_zarr(self, store: str | os.PathLike[str], *, chunk: int | None = None, by_site: bool = False) -> None:
         """Has the workers write `head` with its coordinates, to a new store that `xarray.open_zarr` reads.
 
@@ -148,6 +152,9 @@ class State:
         return heads if names is None else heads.assign_coords(well=list(names))
 
 
+# `keep` is off by default: see `Plan::keep` in crates/api/src/json/simulation.rs.
+# `by_site` is off by default: see `ZarrOutput::by_site` in crates/cli/src/commands/options/zarr_output.rs.
+# For the job's options that are off by default, see `Submission` in crates/api/src/json/submission.rs.
 def simulate(
     store: str | os.PathLike[str],
     cluster: Cluster,
@@ -194,6 +201,7 @@ def simulate(
     return [State(it["time"], job.certified(), job, cluster) for it in lines for job in [Job.from_json(it)]]
 
 
+# For the job's options that are off by default, see `Submission` in crates/api/src/json/submission.rs.
 def night(
     model: Model | str,
     stresses: str | os.PathLike[str],

@@ -50,6 +50,7 @@ class Member(TypedDict, total=False):
     stresses: str
 
 
+# For the job's options that are off by default, see `Submission` in crates/api/src/json/submission.rs.
 class Options(TypedDict, total=False):
     b: Values
     """As for `freewheel.solve`, if the model is not a stored one."""
@@ -60,6 +61,7 @@ class Options(TypedDict, total=False):
     observe: Sequence[Zone]
     fetch: bool
     """Whether to bring each whole result back. The default is to, unless there is a `cluster` or `observe`."""
+    # Off by default: see `Keeping::discard` in crates/cli/src/commands/options/keeping.rs.
     discard: bool
     """Whether the cluster deletes each job once it has been read."""
     rtol: float
@@ -77,6 +79,7 @@ def scenarios(
     return dict(zip(edits, map(_outcome, _run(model, {"scenarios": members}, options)), strict=True))
 
 
+# `observe` keeps only those zones: see `BatchPlan::keep_only` in crates/api/src/json/batch.rs.
 def batch(model: Model | Matrix, members: Mapping[str, Member], **options: Unpack[Options]) -> "xarray.Dataset":
     """Solves an ensemble, and keeps of each member only its certificate and the values in the zones of `observe`,
     which must be given.

@@ -12,6 +12,7 @@ module freewheel
   integer(c_int), parameter, public :: FREEWHEEL_CERTIFIED = 1, FREEWHEEL_ROUNDING = 2, FREEWHEEL_STALLED = 3, &
                                        FREEWHEEL_STOPPED = 4, FREEWHEEL_NO_ERROR_BOUND = 5
 
+  ! For the options that are off by default, see crates/c/src/options.rs.
   type, bind(c), public :: freewheel_options
     real(c_double) :: rtol = 0, atol = 0, reduction = 0, max_error = 0, max_change = 0, time_limit_s = 0
     integer(c_int) :: norm = FREEWHEEL_NORM_TWO, route = FREEWHEEL_ROUTE_ANY

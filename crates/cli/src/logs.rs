@@ -12,6 +12,9 @@ pub enum Format {
 }
 
 pub fn start(format: Format, usual: LevelFilter) {
+    // `debug` gains the detail from which `bench/timeline` says where a job's time went (journal/storing-less.md). It
+    // is off by default, for no recorded reason. Turn it on to trace a slow job or a fault. Neither gain nor cost was
+    // measured.
     let asked = std::env::var("FREEWHEEL_LOG").ok().and_then(|targets| targets.parse().ok());
     let logs = tracing_subscriber::registry().with(asked.unwrap_or_else(|| Targets::new().with_default(usual)));
     let layer = fmt::layer().with_writer(stderr);

@@ -40,6 +40,8 @@ pub enum Method {
     /// this is value iteration. On any other nonlinear system, each block solves its whole patch in place of single rows.
     GaussSeidel,
     /// The best tiers' parts under conjugate gradients, with everybody waiting for everybody. Only a yardstick.
+    // Never chosen unless it is named, because it survives no fault and is slower: 16 sweeps for 37.1, but 3.08 s for
+    // 0.71 (journal/upper-tiers.md). It gains only a comparison, so name it only in a benchmark.
     Lockstep,
 }
 

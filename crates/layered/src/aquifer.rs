@@ -139,7 +139,13 @@ impl Aquifer {
             ));
         };
         let is_set = |name| store.get(name).map_or(Ok(false), |flag| flag.list("layer", 1).map(|flag| flag[0] > 0.0));
+        // Off by default: see `Formulation::Newton` in crates/model/src/groundwater/ground.rs.
         let is_newton = is_set("upstream_weighting")?;
+        // `dry_cells_seal` gains the right heads where dry gravel in the top layer lies on tight, confined rock: a
+        // sheet of it was certified at 48 m for 65. It is off by default because the province's stated equations leak,
+        // and a sealed solution misses their check of 1e-8 at 1.5e-4. A load seals by itself only where most columns
+        // have such a contrast. Set it unless you need those equations
+        // (journal/bugs/M3-dry-cells-carried-the-water.md).
         let top_layer_leaks = !is_newton && !is_set("dry_cells_seal")?;
         let formulation = if is_newton { Formulation::Newton } else { Formulation::Standard };
         Ok(Self { store, y, x, layers, times, formulation, top_layer_leaks, fields_read: Mutex::default() })

@@ -7,6 +7,8 @@ use zarrs::array::ArraySubset;
 
 use crate::{description::is_description, folder::Folder, invalid, seal::files_of, store::Variable};
 
+// It gains room: the province's store takes 1 MB in place of about 90 GB (journal/province-at-full-size.md). It is off
+// unless a variable has it, since it can give only the gallery's province. Use it only in benchmarks.
 pub(crate) const ATTRIBUTE: &str = "freewheel_formula";
 
 /// Other readers of Zarr would take the chunks, where we take the formula.

@@ -31,6 +31,7 @@ pub struct Config {
     /// How many of the jobs that ended last are kept out of the archive, where they are quicker to read and start from.
     pub recent_jobs: usize,
     /// Whether the jobs that it coordinates run strictly in turn, in the order in which they were submitted.
+    // Off by default: see `Worker::one_job_at_a_time` in crates/cli/src/commands/worker.rs.
     pub one_job_at_a_time: bool,
     pub folder: crate::FolderRecord,
     /// Drawn at random for each start.

@@ -115,6 +115,7 @@ pub struct JobSpec {
     pub replaces: Option<JobId>,
 }
 
+// For the options that are off by default, see `Submission` in crates/api/src/json/submission.rs.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JobOptions {
     pub tolerance: Tolerance,

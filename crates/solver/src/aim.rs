@@ -28,8 +28,15 @@ pub struct Aim<'a> {
     pub tolerance: Tolerance,
     /// Also go on until a step changes no unknown by more than this, or float64 allows no better. That is the usual closure
     /// of a simulator's inner iteration. It estimates the error and, unlike [`Tolerance::max_error`], proves nothing.
+    // It gains a solve that goes on although its guess meets a loose tolerance already, which MODFLOW would take for
+    // convergence (journal/under-modflow.md, "When to stop"). It is off by default because it adds steps and proves
+    // nothing. Turn it on inside a simulator's outer iteration. No gain was measured.
     pub max_change: Option<f64>,
     /// Use this route and no other.
+    // Off by default, because the solver factorises by itself once that would have paid, and a named route has no other
+    // to fall back on. Name `Direct` if many solves of a flat grid will follow: on 2-D Poisson it took 470 ns an entry
+    // for the first and 45 to 85 for each later one, where multigrid took 310 and 105. On a cube it gained nothing
+    // (journal/library.md).
     pub route: Option<Route>,
     /// Called after every step, those for a witness too, and may end the solve. This is the place for a time limit or a progress bar.
     pub monitor: Option<&'a mut dyn FnMut(Progress) -> ControlFlow<()>>,

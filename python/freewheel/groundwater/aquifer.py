@@ -55,6 +55,7 @@ class Aquifer:
     name: Callable[[int], str] = str
     """What the user calls a cell."""
     storage: Storage | None = None
+    # The others are off by default: see `Formulation` in crates/model/src/groundwater/ground.rs.
     formulation: Formulation = "standard"
 
     def require(self, holds: Mask, claim: str, cells: Cells | None = None) -> None:

@@ -66,6 +66,7 @@ class Run:
         return heads
 
 
+# `cluster` is off by default: see `Modflow::on_cluster` in crates/cli/src/commands/modflow/mod.rs.
 def run(simulation: Any, *, library: str | os.PathLike[str] | None = None, cluster: Cluster | None = None) -> Run:
     """Runs any simulation as `mf6` would, and leaves the same files in its folder.
 

@@ -65,6 +65,7 @@ class Solution:
         return self.steps[-1].budget
 
 
+# For the job's options that are off by default, see `Submission` in crates/api/src/json/submission.rs.
 def solve(
     simulation: str | os.PathLike[str] | Any,
     *,

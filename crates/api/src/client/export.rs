@@ -35,6 +35,7 @@ pub struct Destination {
     /// The rows and columns of a chunk.
     pub chunk: u32,
     /// Whether each site has a place of its own by that name, which is to get only its own chunks.
+    // Off by default: see `ZarrOutput::by_site` in crates/cli/src/commands/options/zarr_output.rs.
     pub is_by_site: bool,
 }
 

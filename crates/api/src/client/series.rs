@@ -27,6 +27,7 @@ pub struct Series {
     /// Zones whose values are wanted from every result.
     pub observe: Vec<Zone>,
     /// Whether a cluster keeps only those of each scenario, and deletes the rest of its result at once.
+    // Off by default: see `BatchPlan::keep_only` in crates/api/src/json/batch.rs.
     pub keep_only_observed: bool,
 }
 

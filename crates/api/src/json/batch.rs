@@ -21,6 +21,9 @@ pub struct BatchPlan {
     #[schema(value_type = Vec<Object>)]
     pub members: Vec<Scenario>,
     /// If there are any, only the values in these zones are kept of each result, with its certificate.
+    // It gains disk: a member leaves up to 2,048 values in place of 16 bytes an unknown (docs/series.md). It is off by
+    // default because the rest of each result is deleted. Turn it on for a large batch of which only some wells matter.
+    // Its gain was not measured (journal/sharing.md, "Batches").
     #[serde(default)]
     #[schema(value_type = Vec<Object>)]
     pub keep_only: Vec<Zone>,

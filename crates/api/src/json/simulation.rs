@@ -15,6 +15,9 @@ pub struct Plan {
     /// The model, and the tolerance and other options of every step.
     pub each: Submission,
     /// The steps whose results stay stored, counted from 0. The last always stays, and by default all do.
+    // It gains the disk that the other steps would take, and a kept step still has its budget (journal/simulations.md).
+    // It is off by default because it deletes results. Turn it on for a long run of which only some times are wanted.
+    // Its gain was not measured.
     pub keep: Option<Vec<u32>>,
 }
 

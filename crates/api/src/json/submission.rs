@@ -19,6 +19,9 @@ pub struct Submission {
     /// The name or number of a stored model.
     pub model: String,
     /// Submitting again with the same key gives the same job, so give one if you may retry.
+    // Off by default, since only the user knows which submissions are the same job; a client then draws a key that
+    // covers just its own retries. It gains a command that is safe to run twice, so give one in a script that may be
+    // repeated. No gain was measured, and no page of the journal is about this option: see docs/guarantees.md.
     pub key: Option<String>,
     /// To use a key again within hours of its job's deletion: that job. Otherwise this is refused as a late repeat.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -58,8 +61,14 @@ pub struct Submission {
     #[schema(value_type = Option<Object>, example = json!({"duration": 30, "storage": [{"capacity": 2}]}))]
     pub step: Option<TimeStep>,
     /// Start from the result of this job.
+    // A warm start is off by default because it gained nothing where that was tried: re-solves took 3.86, 3.26 and
+    // 3.72 s from last night's heads, and 3.70, 2.74 and 3.20 from zero (journal/storing-less.md). Turn it on for a
+    // nonlinear model that has changed little: the province's next night took 4.5 s for 7.4 with drains, and 5.0 for
+    // 8.0 with a water table, in one run each (docs/results.md). Since then a window of its coast has taken 73 sweeps
+    // with it and 45 without (journal/bugs/G9-a-night-kept-yesterdays-dry-wells.md).
     pub from_job: Option<u64>,
     /// Start from a vector that was uploaded under the same key.
+    // Off by default: see `from_job` above.
     pub x0: Option<Pinned>,
     /// Certify `‖b − A x‖ ≤ max(rtol · ‖b‖, atol, reduction · ‖b − A x₀‖)`. The default is 1e-8, or 0 if `reduction` or
     /// `max_error` is given.
@@ -72,23 +81,44 @@ pub struct Submission {
     #[schema(value_type = Option<String>, example = "max")]
     pub norm: Option<Norm>,
     /// Certify that no unknown is further than this from the exact solution.
+    // It gains a proved bound on the error, of which a residual says nothing. It is off by default because it needs an
+    // H-matrix or fences, and about doubles a job: to a millimetre, a basin's first job took a median of 1.9 to 2.0
+    // times the usual seconds (journal/error-bounds.md), and a wetland 4.3 to 5.5 s for 2.2 to 2.7 (journal/fences.md).
+    // Turn it on when the answer must be right to so many metres.
     pub max_error: Option<f64>,
+    // It gains an end by a known time, with checkpoints four times within it. It is off by default because hopeless
+    // jobs end by themselves, and a limit also ends a sound job that is waiting out a fault. Turn it on for a deadline,
+    // or with a `status_share` of 0. No gain was measured (journal/giving-up.md).
     pub time_limit_s: Option<f64>,
     /// The share of compute for status reports, checkpoints and supervision. The default is 0.0125. At 0 a snapshot is
     /// taken only when the end seems near or the residual soars, so a job that stalls runs until its time limit.
     pub status_share: Option<f64>,
     /// Use this method and no other.
+    // Off by default, because a job that names a method cannot step down when that fails. Naming one saves the time
+    // spent on those before it, and `krylov` then keeps its long patience (journal/giving-up.md). Turn it on to compare
+    // methods, or for a system that is known to be indefinite, where the methods before `krylov` were left within 0.7
+    // and 8 s (journal/krylov.md). The gain of the option itself was not measured.
     #[schema(value_type = Option<String>)]
     pub method: Option<Method>,
     /// Store the vector of every reported snapshot, so that the reports can be checked too.
+    // It gains reports that `verify` can check, as it can a result. It is off by default because it stores a whole
+    // vector for each of the latest 256 reports. Turn it on to check the solver, as the fault runs do. Neither gain nor
+    // cost was measured, and no page of the journal is about the choice;
+    // journal/bugs/R7-verify-compares-with-no-report.md has what it adds to a job's record.
     #[serde(default)]
     pub audit: bool,
     /// `low`, `normal`, which is the default, or `high`. A job starts before those of a lower priority, and gets 32 times
     /// their share of the processors while they run together.
+    // Jobs are equal by default, since what one gains the others lose. Use `high` for a job that somebody waits for,
+    // and `low` for a batch that can wait. Beside a batch, a job of high priority took 1.32 times as long as alone. The
+    // same job at normal priority was not measured (journal/sharing.md).
     #[schema(value_type = Option<String>, example = "high")]
     pub priority: Option<Priority>,
     /// Once it is certified, delete the older jobs on its model that also had this option, except the newest so many
     /// results. Without it a job is kept until somebody deletes it.
+    // It gains a bound on the disk that a nightly job takes, at 16 bytes an unknown for each result (docs/series.md).
+    // It is off by default because it deletes results. Turn it on for a job that recurs. Its gain was not measured, and
+    // no page of the journal is about the choice; journal/archive.md has what 10,000 kept jobs cost.
     #[schema(value_type = Option<u32>, minimum = 1)]
     pub keep_last: Option<std::num::NonZeroU32>,
 }

@@ -31,6 +31,9 @@ pub struct Which {
     /// A snapshot that was stored under audit, or as a checkpoint.
     pub snapshot: Option<u64>,
     /// If the job has no result, take its best stored snapshot.
+    // It gains the best vector of a job that failed. It is off by default because nothing is promised of that vector,
+    // and it must not pass for a result. Turn it on to see where a model goes wrong. No gain was measured
+    // (journal/giving-up.md, "The best vector").
     pub uncertified: Option<bool>,
     /// Take the witness that the job's error bound rests on, in place of the result.
     pub witness: Option<bool>,

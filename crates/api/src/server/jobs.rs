@@ -47,6 +47,10 @@ struct Watch {
 #[into_params(parameter_in = Query)]
 struct Live {
     /// Add estimates from live values to the events.
+    // It gains news between reports, which at 1,000 workers can be minutes old (journal/detection.md). It is off by
+    // default because an estimate is of no one vector, and proves nothing: one was 230 times too low
+    // (journal/province-at-full-size.md). Turn it on to show progress. No gain was measured, and no page of the journal
+    // is about this option.
     live: Option<bool>,
 }
 

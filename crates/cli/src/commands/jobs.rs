@@ -55,21 +55,26 @@ pub struct Submit {
     #[command(flatten)]
     job: JobOptions,
     /// Start from this job's result. `last` is the model's newest certified job
+    // Off by default: see `Submission::from_job` in crates/api/src/json/submission.rs.
     #[arg(long, value_name = "JOB", conflicts_with = "x0")]
     from_job: Option<FromJob>,
     /// Once certified, delete the older jobs on this model that also had this option, except the newest N results
+    // Off by default: see `Submission::keep_last` in crates/api/src/json/submission.rs.
     #[arg(long, value_name = "N")]
     keep_last: Option<NonZeroU32>,
     /// Submitting again with the same key gives the same job
+    // Off by default: see `Submission::key` in crates/api/src/json/submission.rs.
     #[arg(long)]
     key: Option<String>,
     /// Store the vector of every reported snapshot, so that the reports can be checked too
+    // Off by default: see `Submission::audit` in crates/api/src/json/submission.rs.
     #[arg(long)]
     audit: bool,
     /// Follow the job to its end
     #[arg(long)]
     wait: bool,
     /// With --wait and --json, also print estimates from live values
+    // Off by default: see `Live::live` in crates/api/src/server/jobs.rs.
     #[arg(long, requires = "wait")]
     live: bool,
     #[command(flatten)]
@@ -126,6 +131,7 @@ pub struct Status {
     /// The job's number
     job: u64,
     /// Add an estimate from live values and, with --json, the job ahead of this one and any loss of its result
+    // Off by default: see `Live::live` in crates/api/src/server/jobs.rs.
     #[arg(long)]
     live: bool,
     #[command(flatten)]
@@ -190,6 +196,7 @@ pub struct Watch {
     /// The job's number
     job: u64,
     /// With --json, also print estimates from live values
+    // Off by default: see `Live::live` in crates/api/src/server/jobs.rs.
     #[arg(long)]
     live: bool,
     #[command(flatten)]

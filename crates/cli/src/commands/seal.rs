@@ -18,6 +18,10 @@ Examples:
   freewheel seal valley.zarr --check    Is this copy still whole?
 
 A seal vouches for the store as it is now. Seal it again after any change that you mean.")]
+// A store has no seal unless it is given one, since other programs write it. A seal gains the refusal of any lost or
+// changed chunk, and sites then compare their copies by their seals, and not file by file. It costs reading a shard
+// whole, and sealing again after each change. Seal any store that is copied, or lies at an object store. No gain in
+// time was measured (journal/sealing.md).
 pub struct Seal {
     /// The Zarr folder, or s3://BUCKET/PREFIX
     store: PathBuf,

@@ -42,6 +42,7 @@ pub struct Series {
     /// The scenarios or steps, as JSON
     file: PathBuf,
     /// Solve on this machine, with no service
+    // Off by default: see `Simulate::here` in crates/cli/src/commands/simulate.rs.
     #[arg(long, conflicts_with = "from_job")]
     here: bool,
     /// With --here, the right-hand side, if it does not come with the matrix
@@ -50,6 +51,7 @@ pub struct Series {
     #[command(flatten)]
     form: Form,
     /// Start from this job's result, or from the `last` certified one [default: first solve the model as it is]
+    // Off by default: see `Submission::from_job` in crates/api/src/json/submission.rs.
     #[arg(long, value_name = "JOB")]
     from_job: Option<FromJob>,
     /// Write a row for each member, with its outcome and the values that are observed

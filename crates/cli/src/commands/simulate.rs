@@ -39,24 +39,36 @@ pub struct Simulate {
     /// The Zarr folder, or s3://BUCKET/PREFIX
     store: PathBuf,
     /// Solve on this machine, with no service
+    // It gains a run with no cluster. It is off by default because this one machine must then hold the model and take
+    // the steps, and nothing goes on if it dies. Turn it on for a model that fits here. No gain was measured, and no
+    // page of the journal is about this flag.
     #[arg(long)]
     here: bool,
     /// Read the folder here and send the blocks, since the workers cannot reach it
+    // It gains no speed, only a way in for a store that the workers cannot reach, so turn it on only then. It is off by
+    // default because a basin of 10 million cells took 46.1 s and 1,162 MB between sites with it, and 13.3 s and
+    // 10.0 MB without, in one run each on a busy machine (journal/zarr-windows.md).
     #[arg(long, conflicts_with = "here")]
     send: bool,
     /// Return as soon as the cluster has undertaken the time steps
     #[arg(long, conflicts_with_all = ["here", "send", "out", "discard"])]
     detach: bool,
     /// Keep and report only these steps, counted from 0, and the last [default: all]
+    // Off by default: see `Plan::keep` in crates/api/src/json/simulation.rs.
     #[arg(long, value_name = "STEP,..", value_delimiter = ',')]
     keep: Option<Vec<u32>>,
     /// Keep and report only every Nth step, and the last
+    // Off by default: see `Plan::keep` in crates/api/src/json/simulation.rs.
     #[arg(long, value_name = "N", conflicts_with = "keep", value_parser = clap::value_parser!(u32).range(1..))]
     keep_every: Option<u32>,
     /// Keep and report only the last step
+    // Off by default: see `Plan::keep` in crates/api/src/json/simulation.rs.
     #[arg(long, conflicts_with_all = ["keep", "keep_every"])]
     keep_last: bool,
     /// Leave out the water budgets
+    // It saves summing each step's budget. It is off by default because that is done while the next step is solved, and
+    // reads no model. Turn it on if nobody reads the budgets. Its own gain was not measured; twelve budgets took 9.3 s,
+    // where their steps took 28.4, in one run on a busy machine (journal/files-to-files.md).
     #[arg(long)]
     no_budget: bool,
     /// What to call the model [default: after the folder]

@@ -40,9 +40,11 @@ pub struct Solve {
     #[arg(long, value_name = "X.NPY")]
     out: Option<PathBuf>,
     /// If it is not certified, write the best vector that was kept all the same
+    // Off by default: see `Which::uncertified` in crates/api/src/json/transfer.rs.
     #[arg(long, requires = "out")]
     uncertified: bool,
     /// With --json, also print each report, and estimates from live values
+    // Off by default: see `Live::live` in crates/api/src/server/jobs.rs.
     #[arg(long)]
     live: bool,
 }

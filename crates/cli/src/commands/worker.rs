@@ -59,9 +59,16 @@ pub struct Worker {
     #[arg(long, value_name = "SECONDS", default_value = "21600", value_parser = seconds)]
     scrub_interval: Duration,
     /// The most memory to take. It also keeps within its control groups, its ulimits and its share of the machine
+    // It gains a limit that the worker keeps within from the start. It is off by default because a worker reads its
+    // control groups, its ulimits and its machine for itself. Turn it on if anything but the kernel kills by size.
+    // Without it such a limit is learnt from being killed: a job with a fifth of the memory that it needed was refused
+    // after 19 s and 39 kills (journal/room.md). The same case with the flag is not measured there.
     #[arg(long, env = "FREEWHEEL_MEMORY_MB", value_name = "MB")]
     memory_mb: Option<u32>,
     /// Run jobs strictly in turn and in order, whatever their priority. Give it to every worker or to none
+    // It gains a strict order, and the whole cluster for each job. It is off by default because a paused job then holds
+    // up all the others, and a job of 0.06 s once waited 28 s behind another (journal/sharing.md). Turn it on if jobs
+    // must end in the order in which they came. No gain was measured, and no page of the journal is about this flag.
     #[arg(long, env = "FREEWHEEL_ONE_JOB_AT_A_TIME")]
     one_job_at_a_time: bool,
     /// How long to spend on handing over after SIGTERM

@@ -54,6 +54,7 @@ pub struct Export {
     /// The time of each state. Without them there is one state, and no dimension for it.
     pub times: Option<Vec<f64>>,
     /// Whether each site writes to a place of its own, which then has only that site's chunks.
+    // Off by default: see `ZarrOutput::by_site` in crates/cli/src/commands/options/zarr_output.rs.
     pub is_by_site: bool,
 }
 

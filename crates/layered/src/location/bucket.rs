@@ -88,6 +88,9 @@ impl Bucket {
         self.ask(file, async |client, path| match client.put_opts(&path, bytes.clone().into(), mode.into()).await {
             Err(AlreadyExists { .. } | Precondition { .. }) => Ok(false),
             // The operator has said, with `AWS_CONDITIONAL_PUT=disabled`, that the server takes no conditions.
+            // That gains exports to such a server, so set it only there. It is not set by default, because conditions
+            // are what keeps a paused writer from spoiling a later store (journal/bugs/G8-export-held-other-heads.md).
+            // No gain in time was measured.
             Err(NotImplemented { .. }) => client.put(&path, bytes.into()).await.map(|_| true),
             put => put.map(|_| true),
         })
@@ -111,6 +114,7 @@ fn connect(bucket: &str) -> Result<AmazonS3> {
     let backoff = BackoffConfig { max_backoff: LONGEST_PAUSE, ..BackoffConfig::default() };
     let retry = RetryConfig { backoff, max_retries: usize::MAX, retry_timeout: PATIENCE };
     // Not every server can delete in bulk, and only a few files are ever deleted.
+    // What deleting in bulk would gain was not measured, and no page of the journal covers it. Nothing turns it on.
     let mut builder =
         AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry).with_disable_bulk_delete(true);
     builder = builder.with_http_connector(Vetting);

@@ -46,8 +46,14 @@ pub enum Formulation {
     #[default]
     Standard,
     /// The same, and water falls freely into a cell whose head is below its top.
+    // It gains only agreement with a MODFLOW model that has `PERCHED`, so turn it on for those. It is off by default,
+    // as it is there. No other gain was measured, and it settles least often: 9 of 393 random aquifers were missed
+    // (journal/hard-aquifers.md).
     Perched,
     /// Upstream weighting: the face is as wet as the cell with the higher head, so a dry cell fills from the side too.
+    // It gains one solution where the standard formulation can have several (journal/several-solutions.md), and settles
+    // more often: of 799 random aquifers none was missed, against 3 of 808 (journal/hard-aquifers.md). It is off by
+    // default because it changes the equations, and in MODFLOW too it must be asked for. Turn it on where cells dry.
     Newton,
 }
 

@@ -75,6 +75,8 @@ impl Credentials {
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(vec![worker.clone()], key.clone_key())?;
+        // Resuming would shorten a later handshake. That gain was not measured, no page of the journal says why it is
+        // off, and nothing turns it on.
         client.resumption = Resumption::disabled();
 
         let server = |verifier| -> Result<_, rustls::Error> {

@@ -44,8 +44,10 @@ pub struct NodeOptions {
     pub copies: usize,
     pub checkpoint_interval: Duration,
     pub scrub_interval: Duration,
+    // Off by default: see `Worker::one_job_at_a_time` in crates/cli/src/commands/worker.rs.
     pub one_job_at_a_time: bool,
     /// A limit on its memory, beside those that it can find for itself.
+    // Off by default: see `Worker::memory_mb` in crates/cli/src/commands/worker.rs.
     pub memory_bytes: Option<u64>,
 }
 

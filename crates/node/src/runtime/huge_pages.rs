@@ -16,6 +16,7 @@ const MOST_WASTED_S: f64 = 0.1;
 const LEAST_GROWTH_GIB: f64 = 1.0 / 1024.0;
 
 /// Large arrays get huge pages from now on, until those prove slow.
+// Off by default: see `tune_allocator` in memory.rs.
 pub fn try_huge_pages() {
     if let Some(first) = Usage::now()
         && thread::Builder::new().name("pages".into()).spawn(move || watch(first)).is_ok()

@@ -152,6 +152,11 @@ pub fn tune_allocator() {
     // SAFETY: these calls only store numbers, and take any value.
     unsafe {
         mi_option_set_default(mi_option_purge_delay, KEEP_FREED_MS);
+        // Huge pages save page faults, but are off because a worker gained nothing: its set-up took 6.8 processor
+        // seconds either way (journal/storing-less.md), and where a guest hands memory back its first sweep came at 1.4
+        // and 2.1 s, for 0.65 and 0.87 without (journal/layered-grids.md). Turn them on, by `try_huge_pages`, in a
+        // process that fills gigabytes once and ends. `solve` does, and ranked pages in 2.5 to 3.0 s for 3.0 to 3.6
+        // (journal/pagerank-again.md).
         mi_option_set_default(mi_option_allow_thp, 0);
         #[cfg(all(target_os = "linux", target_env = "gnu"))]
         {

@@ -30,6 +30,9 @@ pub struct Modflow {
     #[command(flatten)]
     simulation: Simulation,
     /// Have a cluster do the linear solves
+    // It gains a cluster's processors for the linear solves. It is off by default because the matrix is sent again
+    // whenever it changes. Turn it on only for a large system that is hard to solve (docs/modflow.md). No gain was
+    // measured, and no page of the journal covers it: journal/under-modflow.md is of solves on this machine.
     #[arg(long)]
     on_cluster: bool,
     #[command(flatten)]

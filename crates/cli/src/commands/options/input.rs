@@ -25,6 +25,10 @@ pub struct InputOptions {
     #[arg(long, value_name = "FILE")]
     pub rhs: Option<PathBuf>,
     /// For a matrix of a layered grid: each row's layer, row and column (.npy) [default: found, if the rows are in order]
+    // It gains the grid's multigrid for a matrix whose grid is not recognised. It is off by default because the grid is
+    // nearly always found from the order of the rows. Give it if `inspect` finds none. The flag itself was not timed,
+    // but a coast of 4.5 million rows took 11 s of processor time as a grid, and 23 and 28 by the algebraic path of an
+    // older build, in single runs (journal/inactive-cells.md).
     #[arg(long, value_name = "FILE", conflicts_with = "pagerank")]
     cells: Option<PathBuf>,
     #[command(flatten)]

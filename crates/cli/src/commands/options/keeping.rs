@@ -17,6 +17,10 @@ pub struct Keeping {
     #[arg(long, value_name = "DIR")]
     pub out: Option<PathBuf>,
     /// Delete each job once it has been read, except those needed to go on
+    // It gains the disk that each result takes, 16 bytes an unknown (docs/series.md). It is off by default because it
+    // deletes results. Turn it on for a long series of which `--out` or `observe` takes all that is wanted. Its gain
+    // was not measured, and no page of the journal is about the choice;
+    // journal/bugs/B1-a-series-deleted-anothers-results.md says what it may delete.
     #[arg(long)]
     discard: bool,
 }

@@ -18,6 +18,9 @@ pub struct ZarrOutput {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=2048))]
     chunk: Option<u32>,
     /// The sites share no file system or object store, so each writes its own chunks to its own
+    // It gains an export where the sites share no storage, so turn it on only there. It is off by default because each
+    // site's part opens like a whole store, with NaN for the other sites' cells. No gain in time or bytes was measured
+    // (journal/files-to-files.md, "Writing heads").
     #[arg(long)]
     by_site: bool,
 }
