@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of what the cluster claims of its copies at `9350df9`. Also by the review of machines of several slots and races between users (as B3).
+
 Tests: `tests/test_draining.py::test_a_machine_is_not_drained_while_one_of_its_workers_is_down`,
 `tests/test_draining.py::test_forgetting_a_worker_warns_while_blocks_have_no_copy_in_reach`,
 `tests/test_draining.py::test_one_worker_hands_over_to_other_machines_than_its_own`,

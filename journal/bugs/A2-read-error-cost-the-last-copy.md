@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of what the cluster claims of its copies at `9350df9`.
+
 Tests: `tests/test_failing_disks.py::test_last_copies_outlive_errors_of_reading`,
 `crates/node/src/storage/tests.rs::a_file_that_cannot_be_read_is_kept_until_it_is_read_replaced_or_deleted`,
 `crates/simulator/src/story/scenes/repair.rs::last_copies_that_cannot_be_read_are_not_called_lost_and_keep_their_worker_until_they_can`,

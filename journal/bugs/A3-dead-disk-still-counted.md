@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of what the cluster claims of its copies at `9350df9`.
+
 Tests: `tests/test_failing_disks.py::test_all_that_is_on_a_failed_disk_is_copied_again_though_nobody_reads_it`,
 `crates/simulator/src/story/scenes/repair.rs::all_that_is_on_a_disk_that_fails_is_copied_again`
 

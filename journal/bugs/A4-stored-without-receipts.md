@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of what the cluster claims of its copies at `9350df9`.
+
 Tests: `tests/test_losses.py::test_loading_a_model_again_is_not_confirmed_without_receipts`
 
 **How it showed.** A load that restored a stored model was refused, or was forgotten with its coordinator. Its next try was told that the model was stored.

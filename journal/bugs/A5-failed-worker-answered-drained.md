@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of what the cluster claims of its copies at `9350df9`.
+
 Tests: `tests/test_draining.py::test_a_worker_that_fails_while_it_drains_does_not_say_that_it_has_drained`
 
 **How it showed.** Drains were waiting when etcd was emptied. The workers stopped with 1, but some first answered 200, so `drain` ended with 0.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of what the cluster claims of its copies at `9350df9`.
+
 Tests: `tests/test_bad_input.py::test_a_file_on_a_mount_that_is_away_is_not_taken_for_absent`
 
 **How it showed.** With `terms.npz` a link into a mount that was away, the linear system was certified, 73 m wrong.

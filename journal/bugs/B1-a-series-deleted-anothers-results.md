@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of machines of several slots and races between users at `9350df9`.
+
 Tests: `tests/test_tidying.py::test_steps_that_are_discarded_leave_those_of_a_series_that_began_alike`, `tests/test_tidying.py::test_a_simulation_that_keeps_less_leaves_the_steps_of_one_that_kept_all`
 
 **How it showed.** `series what-if.json --discard` deleted the first four results of a kept baseline that began with the same steps. `simulate --send --keep-last` deleted

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of machines of several slots and races between users at `9350df9`.
+
 Tests: `crates/simulator/src/story/scenes/sickness.rs::a_hung_disk_is_not_waited_for_though_most_of_the_workers_share_it`, `crates/simulator/src/story/scenes/sickness.rs::a_processor_that_crawls_is_not_waited_for_though_most_of_the_workers_share_it`
 
 **How it showed.** A site has one machine of 6 slots and two of 2, and the large one's disk hangs. No worker is set aside, and a job had not ended after 60 s. By reading, a processor that crawls goes the same way.

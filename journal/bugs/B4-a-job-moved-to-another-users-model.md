@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of machines of several slots and races between users at `9350df9`.
+
 Tests: `tests/test_tidying.py::test_a_job_does_not_move_to_the_same_data_under_another_name`
 
 **How it showed.** Two users had the same small model under two names, at two sites. One's site went away, its job moved to the other's model, and its rule deleted five

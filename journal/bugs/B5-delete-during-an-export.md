@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of machines of several slots and races between users at `9350df9`.
+
 Tests: `tests/test_bystanders.py::test_a_job_that_is_deleted_during_its_export_holds_up_no_other_fetch`, `tests/test_bystanders.py::test_workers_say_at_once_that_a_deleted_result_is_gone`
 
 **How it showed.** A job of 256 blocks is deleted during `fetch JOB --out heads.zarr`. Another user's `fetch` and `submit --rhs`, on another model, then take 58 s each. The export ends with "gave the wrong bytes", and never says that its job is gone. By reading, a water budget does the same.

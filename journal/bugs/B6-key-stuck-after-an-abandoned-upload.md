@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of machines of several slots and races between users at `9350df9`.
+
 Tests: `crates/simulator/src/story/scenes/uploads.rs::a_key_whose_upload_was_abandoned_takes_another_vector`
 
 **How it showed.** One machine of two is rebooting, and the user interrupts `submit --rhs b.npy --key tonight`. Over a minute later a corrected vector under the same key ends with "the cluster did not answer in time". By reading, `--stresses` and `--edits` go the same way.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of the certificate and the doors to it at `9350df9`.
+
 Tests: `tests/test_languages.py::test_petsc_solves_the_operator_as_it_is_now`, `tests/test_languages.py::test_petsc_does_not_converge_on_entries_that_the_operators_product_denies`
 
 **How it showed.** With a nested, transposed, composite, shell or refilled operator, the second solve was `CONVERGED_RTOL` with a true relative residual of 92.

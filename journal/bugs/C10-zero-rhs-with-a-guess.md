@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of the certificate and the doors to it at `9350df9`.
+
 Tests: `tests/test_solver_object.py::test_a_right_hand_side_of_zeros_sets_the_guess_aside`, `tests/test_solver_object.py::test_a_right_hand_side_of_zeros_does_not_empty_a_closed_part`
 
 **How it showed.** It iterated down to 1e-307, and said that the tolerance was finer than float64 can prove.

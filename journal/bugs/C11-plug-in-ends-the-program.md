@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of the certificate and the doors to it at `9350df9`.
+
 Tests: `tests/test_languages.py::test_bad_values_give_petsc_a_reason_and_the_next_solve_goes_on`
 
 **How it showed.** A NaN in `b`, or a row of zeros in `A`, made `KSPSolve` return `PETSC_ERR_LIB`, which ends an ordinary program. GMRES gives a reason for both.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of the certificate and the doors to it at `9350df9`.
+
 Tests: `tests/test_solver_object.py::test_a_thread_may_solve_after_the_main_one_has_ended`
 
 **How it showed.** It raised "cannot schedule new futures after interpreter shutdown".

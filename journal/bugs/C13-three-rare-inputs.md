@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of the certificate and the doors to it at `9350df9`.
+
 Tests: `tests/test_bad_input.py::test_a_vector_from_a_complex_petsc_is_refused`, `tests/test_bad_input.py::test_a_matrix_market_file_that_is_cut_within_its_last_number_is_refused`, `tests/test_solver_object.py::test_an_update_sums_entries_that_were_made_to_repeat_in_place`
 
 **How it showed.** A complex PETSc vector was read as real, `2.5e-05` cut short as `2.5`, and `Solver.update` dropped an entry that was made to repeat in place.

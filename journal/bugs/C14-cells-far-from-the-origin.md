@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of the certificate and the doors to it at `9350df9`.
+
 Tests: `tests/test_stopping.py::test_cells_far_from_the_origin_are_solved_as_soon_as_near_ones`
 
 **How it showed.** A window of 10 by 10 cells whose indices start at row 500,000 and column 150,000 had not been cut after 30 s, under `--time-limit 1`. A layer index of 2e9 makes the command ask for 8 GB.

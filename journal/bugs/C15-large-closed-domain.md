@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of the certificate and the doors to it at `9350df9`.
+
 Tests: `tests/test_solver_object.py::test_multigrid_alone_solves_a_large_closed_square`
 
 **How it showed.** A closed square of 2,300 by 2,300, with a source and a sink, stalled at 6e-6.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of the certificate and the doors to it at `9350df9`.
+
 Tests: `tests/test_stopping.py::test_ctrl_c_leaves_no_half_written_file`, `tests/test_stopping.py::test_ctrl_c_leaves_no_matrix_without_its_right_hand_side`
 
 **How it showed.** With status 130, `solve --out` sometimes left a hidden `.partial` file of the result's full size. `gallery --out` left `A.npz.partial`, or a new `A.npz` with no new `b.npy`, or a truncated `links.npy` under its real name.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of the certificate and the doors to it at `9350df9`.
+
 Tests: `tests/test_fixed_points.py::test_a_series_solves_the_form_that_it_was_given`
 
 **How it showed.** A certified 1.79 where `freewheel.solve` gives 2.27. `PageRank` was refused.

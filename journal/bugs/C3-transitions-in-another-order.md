@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of the certificate and the doors to it at `9350df9`.
+
 Tests: `tests/test_nonlinear.py::test_a_process_with_a_matrix_for_each_action_or_with_complex_numbers_is_not_made_to_fit`
 
 **How it showed.** The documents' forest, as `np.array([wait, cut])`, gave 17.9 for 26.2 with a proved error of 3e-13.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of the certificate and the doors to it at `9350df9`.
+
 Tests: `tests/test_series.py::test_the_axes_that_were_guessed_for_a_matrix_are_not_taken_for_the_users`
 
 **How it showed.** On a matrix of 10 layers, 20 rows and 20 columns in MODFLOW's order, an edit to layer 0, row 1, column 2 reached layer 1, row 2, column 0, and was certified.

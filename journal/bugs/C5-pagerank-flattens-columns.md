@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of the certificate and the doors to it at `9350df9`.
+
 Tests: `tests/test_fixed_points.py::test_each_column_of_teleport_weights_is_a_ranking_of_its_own`
 
 **How it showed.** Four pages with two columns of weights gave the ranks of eight pages.

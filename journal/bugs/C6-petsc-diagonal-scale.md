@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of the certificate and the doors to it at `9350df9`.
+
 Tests: `tests/test_languages.py::test_petscs_scaling_does_not_change_what_is_certified`, `tests/test_languages.py::test_a_preconditioner_that_changes_the_system_is_never_in_force`
 
 **How it showed.** `-ksp_rtol 1e-3` converged with a true relative residual of 7.6e-3, and `max_error` 1e-6 with an error of 1.6e-4.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of the certificate and the doors to it at `9350df9`.
+
 Tests: `tests/test_solver_limits.py::test_a_solver_does_not_turn_to_a_factorisation_that_is_far_too_large`
 
 **How it showed.** A dominant matrix of 40,000 unknowns, of which some hundreds appear in 150 rows each, is solved five times in 25 ms each. The sixth solve changes to `direct`, takes 5.5 GB, and was still running after 45 s under `time_limit_s=1`.

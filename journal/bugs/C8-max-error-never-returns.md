@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of the certificate and the doors to it at `9350df9`.
+
 Tests: `tests/test_solver_limits.py::test_a_bound_on_the_error_of_a_singular_system_is_given_up`, `tests/test_solver_limits.py::test_every_hostile_system_is_given_up_or_has_a_true_bound`, `crates/solver/tests/solves.rs::the_monitor_can_stop_the_search_for_a_witness_and_the_next_solve_seeks_one_again`
 
 **How it showed.** `freewheel.solve` of a singular matrix of three rows, with `max_error=1e-6, time_limit_s=1`, spins until it is killed. It struck about one in 4,000 small networks that are tied to no boundary and have mixed units.

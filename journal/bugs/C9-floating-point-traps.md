@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of the certificate and the doors to it at `9350df9`.
+
 Tests: `tests/test_library_hosts.py::test_a_host_may_trap_floating_point_exceptions`
 
 **How it showed.** A Fortran program built with `-ffpe-trap=invalid,zero,overflow` dies of SIGFPE in its first solve. So did a C host on all of eight gallery models, and `plume.c` under PETSc's `-fp_trap`.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of durability at `9350df9`. Also by the review of hangs and crashes (as H6).
+
 Tests: `tests/test_space_in_etcd.py::test_the_longest_simulation_writes_little_at_each_step_and_old_versions_do_not_pile_up`, `tests/test_space_in_etcd.py::test_new_work_is_refused_long_before_the_quota_and_deleting_makes_room`, `tests/test_space_in_etcd.py::test_a_full_etcd_is_named_by_the_doctor_and_brought_back_with_every_result`, `tests/test_space_in_etcd.py::test_a_batch_whose_extracts_would_crowd_etcd_is_refused`, `crates/protocol/src/catalog/members.rs::a_step_of_the_longest_series_writes_one_page_and_nothing_outlasts_the_series`, `crates/protocol/src/catalog/members.rs::a_series_that_was_stored_whole_is_read_and_goes_into_pages_at_its_first_change`
 
 **How it showed.** One simulation of 20,000 steps reached etcd's quota of 2 GB in four minutes. Nothing could then be submitted, cancelled or deleted, and a restart hung. H6 is the same bug.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of durability at `9350df9`.
+
 Tests: `tests/test_space_in_etcd.py::test_a_new_coordinator_reads_no_plan_and_large_batches_that_come_together_depose_nobody`, `crates/node/src/etcd/tests.rs::a_read_of_many_pages_gives_every_entry_as_it_was_at_one_revision`, `tests/test_space_in_etcd.py::test_refusals_for_want_of_room_do_not_compact_away_the_revision_of_a_long_read`
 
 **How it showed.** With 740 finished batches of 600 kB, every claim to coordinate failed with "length limit exceeded" or "timed out". Large batches that were posted together also made writes that etcd refused.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of durability at `9350df9`.
+
 Tests: `tests/test_cluster_folder.py::test_a_cluster_starts_again_after_a_power_cut_in_its_first_seconds`
 
 **How it showed.** The data and etcd were whole, but `cluster.json` was empty.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of durability at `9350df9`. Also by the outside check of the promises (as P7), the review of groundwater (as G19) and the review of operators' changes and mistakes (as O12).
+
 Tests: `tests/test_tidying.py::test_a_nightly_command_gives_its_job_again_whatever_has_become_the_last`, `tests/test_tidying.py::test_steps_that_are_discarded_go_on_where_they_stopped_and_give_the_whole_table`, `tests/test_tidying.py::test_a_simulation_that_is_sent_goes_on_where_it_stopped`
 
 **How it showed.** `submit --from-job last --keep-last 1 --key K` was refused the second time (also P7). `simulate --send --keep-last` solved all again and then failed

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of durability at `9350df9`. Also by the outside check of the promises (as P1).
+
 Tests: `tests/test_reloads.py::test_a_job_with_its_own_vector_resumes_when_its_site_returns_after_a_reload`, `tests/test_series_without_a_site.py::test_members_of_every_kind_move_with_their_batch_and_stay_the_same_jobs`, `tests/test_series_without_a_site.py::test_what_has_not_moved_goes_on_when_the_site_returns`
 
 **How it showed.** A job with an uploaded right-hand side is running when a site is switched off. Somebody loads the model again. The site comes back with all its disks, and the job stays paused. So do the members of a batch, as the check of the promises found (P1).

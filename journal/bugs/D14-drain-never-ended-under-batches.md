@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of durability at `9350df9`.
+
 Tests: `crates/simulator/src/story/scenes/repair.rs::a_drain_that_misses_its_first_chance_ends_though_new_results_never_stop_coming`
 
 **How it showed.** With batches running, about one drain in three was not over after a minute, and ended when they were cancelled.

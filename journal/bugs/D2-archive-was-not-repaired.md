@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of durability at `9350df9`.
+
 Tests: `crates/simulator/tests/seeds.rs::and_repair_does_not_wait_for_quiet`,
 `tests/test_archive.py::test_the_archive_is_repaired_and_collected_while_a_job_runs`,
 `crates/simulator/src/story/scenes/repair.rs::a_machine_that_comes_back_empty_is_sent_the_archive`,

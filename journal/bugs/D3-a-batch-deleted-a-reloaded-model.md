@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of durability at `9350df9`.
+
 Tests: `tests/test_tidying.py::test_a_batch_does_not_delete_the_model_that_was_loaded_again_under_it`, `tests/test_tidying.py::test_a_batch_deletes_the_models_that_were_made_for_it_and_no_others`, `tests/test_tidying.py::test_a_batch_that_discards_leaves_none_of_the_models_that_its_wells_needed`
 
 **How it showed.** A site was lost under a batch, the model was loaded again, and the members moved to it. When they ended, the cluster deleted that model.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of durability at `9350df9`. Also by the review of groundwater (as G3).
+
 Tests: `tests/test_changing_data.py::test_what_is_derived_from_a_model_does_not_outlast_it_under_its_name`, `tests/test_changing_data.py::test_steps_with_rows_of_their_own_are_of_the_model_that_has_the_name_now`, `tests/test_changing_data.py::test_the_key_of_a_deleted_night_with_a_model_of_its_own_takes_another_night`, `tests/test_changing_data.py::test_every_answer_is_of_the_data_that_was_meant_whatever_is_rewritten_and_reloaded`, `tests/test_upgrading.py::test_the_key_of_a_job_on_a_model_that_an_earlier_build_derived_can_be_repeated`
 
 **How it showed.** A corrected aquifer was loaded under a deleted model's name. The same scenario was certified at 49.381 m, where 27.931 m is right. It was found again

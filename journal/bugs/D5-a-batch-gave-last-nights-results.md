@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of durability at `9350df9`. Also by the review of groundwater (as G2).
+
 Tests: `tests/test_changing_data.py::test_a_batch_on_new_files_at_the_same_paths_is_solved_anew_and_one_on_the_same_files_is_not`, `tests/test_changing_data.py::test_a_member_whose_store_changes_before_its_turn_or_is_missing_fails_alone`, `tests/test_changing_data.py::test_time_steps_on_a_new_field_at_the_same_path_are_solved_anew`, `tests/test_changing_data.py::test_every_answer_is_of_the_data_that_was_meant_whatever_is_rewritten_and_reloaded`
 
 **How it showed.** With new `stresses` and a new `field` at the old paths, `series` ended with 0 and gave 60.1 and 57.4 m for 96.2 and 85.4 m. It was found again as G2.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of durability at `9350df9`. Also by the review of groundwater (as G5).
+
 Tests: `tests/test_changing_data.py::test_a_conductivity_is_refused_once_an_unsealed_store_has_changed`, `tests/test_changing_data.py::test_but_not_for_a_stray_file_that_has_come_since`, `tests/test_changing_data.py::test_nor_for_one_that_was_there_at_the_load`, `tests/test_changing_data.py::test_a_simulation_stops_where_its_unsealed_store_changes_and_goes_on_once_that_is_put_back`, `tests/test_changing_data.py::test_a_conductivity_on_a_model_that_has_one_multiplies_both`, `tests/test_tidying.py::test_a_simulation_that_is_sent_is_not_taken_up_on_a_store_whose_later_steps_have_changed`, `tests/test_changing_data.py::test_every_answer_is_of_the_data_that_was_meant_whatever_is_rewritten_and_reloaded`, `crates/layered/src/folder.rs::a_change_to_a_shard_is_seen_though_it_is_undone_before_the_reading_ends`
 
 **How it showed.** After new recharge was written over the model's store, a conductivity times 1 gave 96.2 m for 48.0 m. As G5 it showed in the later steps of a running

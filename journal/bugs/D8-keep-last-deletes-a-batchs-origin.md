@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of durability at `9350df9`. Also by the outside check of the promises (as P2).
+
 Tests: `tests/test_repeats.py::test_a_batch_goes_on_when_keep_last_has_passed_the_job_that_it_starts_from`, `tests/test_repeats.py::test_a_batch_does_without_a_deleted_origin_unless_its_tolerance_is_measured_from_that`
 
 **How it showed.** A batch of 400 starts `--from-job last`. The next nightly job, with `--keep-last 1`, deletes that job, and 384 members are refused. The check of the promises found it again, as P2.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of groundwater at `9350df9`.
+
 Tests: `tests/test_containment.py::test_a_store_that_loses_its_times_stops_its_simulation_and_no_worker`, `tests/test_containment.py::test_a_member_whose_making_fails_is_refused_with_the_reason_and_its_batch_ends`
 
 **How it showed.** A store was replaced by one with fewer times under `simulate --detach --keep-last`. Each coordinator in turn panicked, and did so again after `cluster up`.

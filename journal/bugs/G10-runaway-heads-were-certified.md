@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of groundwater at `9350df9`.
+
 Tests: `tests/test_open_budgets.py::test_a_pumped_island_is_not_certified_at_any_datum`, `tests/test_open_budgets.py::test_a_boundary_too_stiff_for_the_budget_to_close_is_not_certified`, `tests/test_open_budgets.py::test_hills_beside_a_stiff_sea_near_the_datum_have_not_run_away`, `tests/test_open_budgets.py::test_an_aquifer_that_is_at_rest_or_barely_flows_still_is`, `tests/test_open_budgets.py::test_nor_does_it_from_a_guess_that_spreads_the_well_over_the_whole_island`
 
 **How it showed.** A pumped island at 1,500 m was certified with heads of 2.6e9 m. A general head of conductance 1e20 was certified with 4,000 in and 800 out.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of groundwater at `9350df9`.
+
 Tests: `tests/test_changing_data.py::test_a_finished_simulation_is_not_given_for_a_sealed_store_that_has_changed`, `tests/test_changing_data.py::test_a_seal_is_not_trusted_for_what_a_night_or_a_field_leaves_unread`, `tests/test_changing_data.py::test_every_answer_is_of_the_data_that_was_meant_whatever_is_rewritten_and_reloaded`
 
 **How it showed.** With more rain in the last step, `simulate` returned the old simulation. So did a rewritten `field`, and a night's whole store with other fixed heads.

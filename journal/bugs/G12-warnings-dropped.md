@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of groundwater at `9350df9`.
+
 Tests: `tests/test_islands.py::test_every_way_of_loading_a_store_passes_its_warnings_on`
 
 **How it showed.** `cluster.load`, `freewheel.solve`, `series.batch` and a transient `simulate` were silent about an island or a lost boundary.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of groundwater at `9350df9`.
+
 Tests: `tests/test_changing_data.py::test_a_model_whose_rows_were_edited_is_not_assembled_anew_from_its_store`, `tests/test_changing_data.py::test_a_conductivity_on_a_model_that_has_one_multiplies_both`
 
 **How it showed.** On a model that a wall or a night's wells had made, a factor of 1 lost the wall: 21.3 m for 55.5 m.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of groundwater at `9350df9`.
+
 Tests: `tests/test_changing_data.py::test_a_night_that_is_a_whole_model_must_have_every_boundary`
 
 **How it showed.** A whole model without its general heads was given as a night. They stayed: 17.5 m for 21.3 m.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of groundwater at `9350df9`.
+
 Tests: `tests/test_layered.py::test_a_well_is_found_in_an_uneven_grid_whose_widths_are_a_variable`, `tests/test_layered.py::test_a_well_is_found_along_a_falling_axis_of_unsigned_numbers`
 
 **How it showed.** With `dx` as a data variable, the well at x = 1275 got the head at x = 1475.

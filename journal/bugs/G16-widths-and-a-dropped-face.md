@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of groundwater at `9350df9`. Also by the review of what the other reviews had not reached (as R3).
+
 Tests: `tests/test_layered.py::test_a_wrong_model_is_refused_by_name_and_place`, `tests/test_layered.py::test_widths_fit_centres_that_were_rounded_or_are_held_in_single_precision`, `tests/test_dry_cells.py::test_cells_that_touch_at_a_side_and_at_a_top_pass_water_through_both`, `tests/test_layered.py::test_widths_fit_centres_that_were_rounded_to_a_decimal`, `tests/test_layered.py::test_widths_that_miss_whole_centres_by_one_in_every_cell_are_not_taken_for_rounding`
 
 **How it showed.** After `isel(x=slice(None, None, 2))` on a grid that carried `dx`, the widths said 100 m and the centres 200 m. The model was solved by the widths: 20.5 m, for 26.1 m by the centres.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of groundwater at `9350df9`.
+
 Tests: `tests/test_odd_cells.py::test_a_value_that_overflows_is_refused_with_its_cell`, `tests/test_containment.py::test_a_job_whose_block_is_unsound_though_its_hash_is_right_ends_with_the_reason`
 
 **How it showed.** One cell's recharge is −1.8e308, over a water table. The load succeeds. The job stays `running`, with "block 0 is damaged ... load the model again", which cannot help.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of groundwater at `9350df9`.
+
 Tests: `tests/test_odd_cells.py::test_a_lone_water_table_cell_may_lose_water_in_a_later_step`
 
 **How it showed.** A convertible cell has no active cell beside it, as in a patchy top layer. Once its recharge turns negative or a well begins there, the step is refused, and no cell is named. About one in ten random nights met it.

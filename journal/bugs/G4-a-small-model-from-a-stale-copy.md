@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of groundwater at `9350df9`.
+
 Tests: `tests/test_changing_data.py::test_a_small_model_is_not_made_from_another_copy_than_that_at_the_site_which_is_asked`
 
 **How it showed.** A small model goes to the coordinator's site. With last month's copy there, the heads were last month's, with no warning.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of groundwater at `9350df9`.
+
 Tests: `tests/test_edits.py::test_an_edit_is_that_change_to_the_store_beside_fixed_heads_and_in_a_water_table`, `tests/test_edits.py::test_an_edited_well_is_in_the_budget_and_its_job_can_be_repeated`, `tests/test_edits.py::test_the_water_that_a_time_step_has_in_store_is_not_scaled`, `tests/test_edits.py::test_an_aquifer_from_tables_refuses_an_edit_that_would_mean_something_else`, `tests/test_edits.py::test_a_new_river_that_crosses_a_fixed_head_leaves_it_as_it_is`
 
 **How it showed.** `set: 0` on a well in a convertible cell gave the unedited heads, a well made by `add` drew its cell to −1.9e7 m, and `scale: 0.8` beside a fixed head gave 18.3 m for 20.7 m. All were certified.

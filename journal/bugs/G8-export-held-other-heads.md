@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of groundwater at `9350df9`. Also by the review of durability (as D7).
+
 Tests: `tests/test_claims.py::test_of_two_exports_to_one_folder_just_one_succeeds`, `tests/test_claims.py::test_an_export_that_found_a_place_empty_leaves_the_store_that_was_finished_there_since`, `tests/test_claims.py::test_a_writer_that_wakes_after_its_store_was_replaced_changes_nothing`, `tests/test_claims.py::test_a_request_that_reaches_the_object_store_late_leaves_no_trace`, `tests/test_claims.py::test_what_another_model_left_unfinished_is_not_taken_up`, `tests/test_claims.py::test_a_command_that_was_killed_takes_its_store_up_again_though_it_solves_the_steps_anew`, `crates/layered/src/export/tests.rs::a_rival_that_comes_after_the_place_was_found_empty_keeps_it`, `crates/layered/src/export/tests.rs::a_writer_that_sleeps_after_it_has_seen_its_claim_writes_nothing_in_the_next_store`, `crates/layered/src/export/tests.rs::a_state_is_taken_over_and_its_earlier_writers_are_fenced_off`, `tests/test_claims.py::test_a_server_that_cannot_write_conditionally_is_refused_with_the_cure`
 
 **How it showed.** Two exports to one path both ended with 0 (also found as D7). A paused worker woke, and wrote over the next store at that path. `simulate --here --out` took up what another model had left. Each store opened, and said `certified`.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of hangs and crashes at `9350df9`.
+
 Tests: `tests/test_several_solutions.py::test_blocks_agree_on_which_cells_are_dry_at_the_foot_of_the_provinces_cliffs`, `tests/test_several_solutions.py::test_blocks_agree_on_which_wells_fail_when_some_must`
 
 **How it showed.** At full size, and in a window of 128 by 320 cells, runs stood still until they were started again.

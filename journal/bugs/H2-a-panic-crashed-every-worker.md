@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of hangs and crashes at `9350df9`.
+
 Tests: `tests/test_containment.py::test_a_block_whose_only_free_cell_is_an_island_in_a_sea_of_fixed_heads_is_solved`, `tests/test_containment.py::test_a_panic_in_a_unit_ends_its_job_with_the_reason_and_kills_nobody`, `tests/test_containment.py::test_an_abort_in_a_unit_ends_its_job_after_a_few_deaths_and_for_good`, `tests/test_containment.py::test_no_number_of_kills_from_outside_is_counted_against_a_job`, `tests/test_containment.py::test_a_panic_ends_a_job_that_has_waited_while_many_later_ones_failed`, `tests/test_containment.py::test_an_export_whose_writing_fails_ends_with_the_reason_and_leaves_no_store_that_opens`, `tests/test_containment.py::test_a_request_whose_handler_fails_is_answered_with_the_reason`, `tests/test_containment.py::test_a_panic_in_the_making_of_a_step_ends_its_simulation_with_the_reason_and_kills_nobody`, `tests/test_containment.py::test_a_job_that_is_refused_for_its_models_rows_is_told_why_although_its_upload_is_dropped`
 
 **How it showed.** A coast with one free cell out at sea aborted `solve`. On a cluster all nine workers crashed, 106 times in 40 s, while the job said `running`.

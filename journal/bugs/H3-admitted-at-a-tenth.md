@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of hangs and crashes at `9350df9`.
+
 Tests: `tests/test_memory_limits.py::test_a_job_that_takes_ten_times_its_estimate_has_no_worker_killed`, `tests/test_outgrowing.py::test_a_job_that_outgrows_every_worker_ends_with_that_reason_and_one_beside_it_is_certified`, `tests/test_outgrowing.py::test_a_job_that_outgrows_some_workers_is_finished_by_the_others`, `tests/test_outgrowing.py::test_a_set_up_makes_way_for_a_large_chunk`, `tests/test_outgrowing.py::test_on_a_machine_that_is_short_of_memory_only_the_work_that_is_over_its_estimate_gives_way`, `tests/test_outgrowing.py::test_a_large_machine_is_not_short_of_memory_while_plenty_is_left`, `tests/test_outgrowing.py::test_a_job_that_fits_is_not_ended_for_the_memory_of_a_model_that_is_loaded_beside_it`, `crates/node/src/runtime/allowance.rs::all_that_a_lead_may_plan_is_within_the_allowance_and_only_what_is_over_its_plan_meets_the_whole_reserve`
 
 **How it showed.** A Poisson problem of 490,000 unknowns, in which one cell in fifty is also joined to a far one, takes ten times its estimate by `tiers`. Nine workers that were told of their 200 MB were killed 21 to 57 times. A cube in random order, and eight convertible layers by `grid-tiers`, take twice theirs.

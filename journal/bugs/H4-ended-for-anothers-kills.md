@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of hangs and crashes at `9350df9`.
+
 Tests: `tests/test_outgrowing.py::test_kills_by_a_limit_that_nobody_has_told_of_are_held_only_against_the_job_that_caused_them`, `tests/test_memory_limits.py::test_a_sound_job_is_not_refused_or_ended_for_anothers_kills`, `crates/node/src/runtime/growth.rs::a_lesson_is_only_of_the_work_that_it_had_at_every_death`
 
 **How it showed.** After H3's job, a job that had just run alone on the same workers is refused, or ends as `not-certified`: "the job does not fit in memory". It killed nobody. Any other loop of crashes had the same effect.

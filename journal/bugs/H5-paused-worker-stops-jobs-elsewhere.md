@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of hangs and crashes at `9350df9`.
+
 Tests: `tests/test_bystanders.py::test_a_paused_worker_keeps_no_job_at_another_site_from_starting`, `crates/simulator/src/story/scenes/queue.rs::jobs_that_cannot_store_their_results_keep_none_at_another_site_from_ending`
 
 **How it showed.** A site has two machines, and one is stopped while 16 jobs that use that site are under way. A small job that lies wholly at a healthy site then stays `queued`, with no message, for as long as the pause lasts.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: an earlier independent review, most likely. It was traced by the independent review of failures that were already known at `9350df9`. Also by the outside check of the promises (as P5).
+
 Tests: `crates/simulator/src/story/scenes/slowness.rs::a_link_that_turns_slow_makes_no_job_step_down`, `crates/strategy/tests/jobs/pace.rs::a_snapshot_that_shows_a_great_gain_condemns_no_method`, `crates/strategy/tests/jobs/faults.rs::a_verdict_long_after_a_fault_counts_only_when_a_calm_attempt_repeats_it`, `crates/protocol/src/host/rounds.rs::a_round_takes_a_crossing_however_many_letters_are_on_their_way`, `tests/test_bad_links.py::test_links_that_turn_lossy_make_no_job_step_down`, `crates/simulator/src/story/scenes/slowness.rs::hopeless_jobs_end_behind_a_link_that_stays_slow`, `crates/simulator/src/story/scenes/slowness.rs::hopeless_jobs_end_on_a_cluster_that_is_never_idle`
 
 **How it showed.** A basin is certified by `grid-tiers` in 0.5 s. The links between sites then become congested, or lose 3% of packets, and the same job steps down. In one run none of 88 jobs stepped down in peace, and 4 of 26 on lossy links. The check of the promises found it again, as P5.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It was known before, and was listed by the independent review of failures that were already known at `9350df9`.
+
 Tests: `crates/simulator/src/story/scenes/repair.rs::the_archive_on_a_disk_that_hangs_is_copied_again`,
 `crates/simulator/src/story/scenes/repair.rs::a_worker_whose_disk_hangs_is_drained_by_way_of_the_other_copies`
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the simulator. Its failing seeds were traced by the independent review of failures that were already known at `9350df9`.
+
 Tests: `tests/test_witnesses.py::test_a_second_job_proves_what_the_first_did`, `crates/strategy/tests/jobs/bounds.rs::a_later_job_tailors_a_witness_if_polishing_is_not_enough_whatever_method_was_named`, `crates/strategy/tests/jobs/bounds.rs::a_polishing_that_drifts_off_the_floor_is_no_reason_to_fail_without_a_witness`
 
 **How it showed.** `submit --method tiers --max-error 0.003` on `contrast:side=60` is certified in 0.5 s. The very same job, with no fault, then ends `not-certified`, or runs past 40 s. These are the seeds `--crowd` 440, 52721040 and 72004260.

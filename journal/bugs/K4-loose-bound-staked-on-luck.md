@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the simulator. Its failing seeds were traced by the independent review of failures that were already known at `9350df9`.
+
 Tests: `crates/strategy/tests/jobs/bounds.rs::fences_are_tried_round_the_best_vector_before_newtons_steps_are_given_up`, `crates/strategy/tests/jobs/bounds.rs::newtons_steps_go_back_for_a_finer_centre_and_blame_rounding_only_once_its_fences_have_been_tried_too`
 
 **How it showed.** A wetland that takes Newton's steps is asked for 0.2 to 5 m. Its heads are soon right to far less than a millimetre, and the job then gives up or steps down. Five seeds of the simulator fail so, among them `--crowd` 52726050 and 52733130. On real processes it came in 0 of 54 jobs.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It was known before, and was listed by the independent review of failures that were already known at `9350df9`.
+
 Tests: `tests/test_several_solutions.py::test_blocks_agree_on_which_wells_fail_when_some_must`
 
 **How it showed.** About one job in 20, on a valley of 2,304 cells in 9 blocks, stood still for a minute and was then started again.

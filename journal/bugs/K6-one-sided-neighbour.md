@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It was known before, and was listed by the independent review of failures that were already known at `9350df9`.
+
 Tests: `tests/test_miscut.py::test_blocks_that_do_not_fit_together_end_the_job_with_the_reason`
 
 **How it showed.** Only blocks that are uploaded by hand can be so. The load is accepted, and the job stays `running`, blames a sound worker, and is set up anew without end.

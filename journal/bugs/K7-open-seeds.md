@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the simulator. Its failing seeds were traced by the independent review of failures that were already known at `9350df9`.
+
 Tests: `crates/simulator/tests/seeds.rs::the_seeds_in_which_a_job_once_stepped_down_or_stalled_are_clean`, `crates/simulator/src/story/scenes/runaways.rs::no_timing_makes_the_tiers_step_down_on_a_cut_where_they_run_away`, `crates/strategy/tests/jobs/ladder.rs::tiers_that_run_away_or_swing_about_are_tried_with_ever_shorter_steps`
 
 **How it showed.** In `--crowd` 71000855, `tiers` diverged on a wet basin of side 5 in 7 blocks, and `--varied` 38850 was once like it. In `--crowd` 52703080 and in 74010510, Newton's steps swung from a random guess, and the job outlasted its user's minute.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of failures that were already known at `9350df9`.
+
 Tests: `tests/test_witnesses.py::test_the_error_that_a_refusal_names_can_be_certified`, `crates/strategy/tests/jobs/bounds.rs::a_refusal_names_an_error_that_has_been_proved`
 
 **How it showed.** `channels:side=100` with `--max-error 1e-7` says "an error of 2e-5 or more can be certified". That job ended `not-certified` in 6 of 7 runs.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of failures that were already known at `9350df9`.
+
 Tests: `crates/simulator/src/story/scenes/sickness.rs::a_cut_between_sites_holds_no_job_up_for_long_on_many_seeds`, `crates/simulator/tests/seeds.rs::and_so_do_jobs_side_by_side`, `crates/simulator/tests/seeds.rs::the_seeds_in_which_a_job_once_stepped_down_or_stalled_are_clean`, `tests/test_nonlinear.py::test_a_saved_gallery_model_is_certified_on_its_true_residual`, `crates/simulator/tests/seeds.rs::the_seeds_that_the_checks_once_misjudged_are_clean`
 
 **How it showed.** A review compared the fault tests with those of `55860e6`.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of MODFLOW's routes at `9350df9`.
+
 Tests: `tests/test_import.py::test_no_file_outside_the_copy_is_changed_however_the_input_names_it`
 
 **How it showed.** `import` exited with 0, and the heads of the last MODFLOW run were 0 bytes long. The input had named them by a path that left the temporary copy.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of MODFLOW's routes at `9350df9`.
+
 Tests: `tests/test_import.py::test_an_interrupt_ends_modflow_cleanly_and_leaves_no_stray_file`, `tests/test_import.py::test_an_import_that_is_interrupted_as_it_writes_leaves_nothing_half_written`
 
 **How it showed.** An interrupt sometimes left `fort.1004` in the user's folder, or ended in a crash. One that came while `import` wrote left its draft.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of MODFLOW's routes at `9350df9`.
+
 Tests: `tests/test_solver_object.py::test_a_closed_part_beside_an_open_one_stays_near_its_guess_over_updates`, `tests/test_solver_object.py::test_rounding_does_not_set_the_level_of_a_part_that_leaks_next_to_nothing`, `tests/test_modflow_levels.py::test_a_closed_part_whose_flows_balance_stays_near_its_initial_heads`, `tests/test_modflow_levels.py::test_an_island_at_rest_is_imported_at_the_level_at_which_it_began`, `tests/test_modflow_levels.py::test_a_closed_part_of_a_steady_model_is_imported_with_a_level`, `tests/test_solve.py::test_a_closed_part_whose_flows_balance_ends_near_its_guess`, `tests/test_solve.py::test_a_closed_part_ends_near_its_guess_though_a_link_elsewhere_acts_one_way`, `tests/test_pins.py::test_a_successor_that_starts_from_a_checkpoint_pins_closed_parts_where_they_were`
 
 **How it showed.** A closed basin with balanced wells, or an island at rest, was certified at 380,000 m by `freewheel modflow`, `import` and `Solver`. The command, and so a cluster, put such a part at 0 or as far off as 4.6e5, whatever the guess.

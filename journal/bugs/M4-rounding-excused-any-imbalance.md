@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of MODFLOW's routes at `9350df9`.
+
 Tests: `tests/test_modflow_levels.py::test_a_lake_whose_rounding_outweighs_the_flows_is_not_certified`, `tests/test_modflow_levels.py::test_a_floor_that_leaves_the_heads_in_no_doubt_still_counts`, `tests/test_modflow_levels.py::test_a_lake_that_was_lost_in_an_earlier_solve_is_not_certified`
 
 **How it showed.** With a lake made of cells of a huge K, at 1,500 m, `mf6` did not converge, but `freewheel modflow` exited with 0 and heads that were 141 m out.

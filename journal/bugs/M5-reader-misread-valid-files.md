@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of MODFLOW's routes at `9350df9`.
+
 Tests: `tests/test_modflow_reader.py::test_valid_files_give_modflows_heads`, `tests/test_modflow_reader.py::test_what_we_are_not_sure_to_read_as_modflow_does_is_refused`
 
 **How it showed.** Certified heads were 1 to 3 m from MODFLOW's for surplus values in rows, rows after `OPEN/CLOSE`, an array given twice, a word before `FACTOR`, and `IRCH` with a `FACTOR`.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of MODFLOW's routes at `9350df9`.
+
 Tests: `tests/test_modflow_reader.py::test_flopys_simulation_is_solved_as_flopy_writes_it_and_nothing_is_written`
 
 **How it showed.** A period given as `None`, or removed, turned the wells off. `newtonoptions=False` meant `NEWTON`. A package named `storm_drains` raised `AttributeError`.

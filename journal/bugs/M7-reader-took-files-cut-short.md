@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of MODFLOW's routes at `9350df9`.
+
 Tests: `tests/test_modflow_reader.py::test_a_file_that_is_cut_short_anywhere_within_a_block_is_refused`, `tests/test_modflow_reader.py::test_what_we_are_not_sure_to_read_as_modflow_does_is_refused`
 
 **How it showed.** A list that ended in the middle of a rate was solved and certified, and a file that ended after a `BEGIN` line hung FloPy.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of MODFLOW's routes at `9350df9`.
+
 Tests: `tests/test_import.py::test_links_to_folders_are_followed_once`
 
 **How it showed.** Two folders each had a link to `..`, and the temporary copy doubled at each of 40 levels.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of MODFLOW's routes at `9350df9`.
+
 Tests: `tests/test_modflow_levels.py::test_a_steady_period_that_is_not_certified_is_not_imported`
 
 **How it showed.** A steady first period had no solution, but MODFLOW 6.7's outer loop ended. `freewheel modflow` exited with 3, and `import` with 0.

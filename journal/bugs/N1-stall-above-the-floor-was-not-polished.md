@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: a scene of the simulator, which failed after another change. Who ran it is not recorded.
+
 Tests: `crates/simulator/src/story/scenes/polishing.rs::a_method_that_stalls_just_above_the_floor_is_polished_too`
 
 **How it showed.** A few more bytes in a notice changed the simulator's timing, and `a_job_that_is_polished_keeps_its_method` failed. With no fault, 7 of 40 seeds of one of its trials stepped down from `tiers`.

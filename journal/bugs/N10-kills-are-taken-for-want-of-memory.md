@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: an independent review of the fix of [S4](S4-a-small-store-killed-every-worker.md).
+
 Tests: `tests/test_containment.py::test_two_kills_while_a_large_chunk_is_unpacked_only_delay_its_member`, `tests/test_containment.py::test_a_night_that_fits_is_solved_once_its_workers_are_no_longer_killed`
 
 **How it showed.** Workers of 1.5 GB were killed whenever they were unpacking a night's sound chunk of 268 MB. The member failed with "does not fit in memory", and the night was still refused once the kills had stopped. A fault should only delay.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: an independent review of the fix of [D5](D5-a-batch-gave-last-nights-results.md).
+
 Tests: `tests/test_upgrading.py::test_a_series_of_a_build_whose_edits_meant_something_else_is_solved_anew_once`
 
 **How it showed.** `9350df9` solved a batch that switches off a well in a water table, wrongly ([G7](G7-edits-miss-wells.md)). After the upgrade the same command ended with 0 and gave the

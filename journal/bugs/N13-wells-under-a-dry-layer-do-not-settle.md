@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: an independent review of the fix of [H1](H1-the-province-stood-still.md).
+
 Tests: `tests/test_several_solutions.py::test_the_nonlinear_tiers_settle_which_wells_fail_under_a_dry_layer`
 
 **How it showed.** While an independent review tried to break [H1](H1-the-province-stood-still.md). Under the standard formulation, three valleys lay beneath a dry layer, and their wells took 0.97 or 2.5 of the most.

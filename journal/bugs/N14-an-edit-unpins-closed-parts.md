@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: an independent review of the fix of [M2](M2-closed-parts-got-any-level.md).
+
 Tests: `tests/test_pins.py::test_a_closed_part_keeps_its_level_unless_its_own_diagonal_is_edited`, `tests/test_pins.py::test_a_closed_part_whose_columns_are_scaled_ends_near_its_guess`
 
 **How it showed.** A matrix had a closed part beside an open one, and was solved from a guess of 20. A scenario started from that job, and added to some diagonals of the open part. It was certified with the closed part at 0.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the outside check of the promises at `8e4aaeb`.
+
 Tests: `tests/test_detours.py::test_a_job_goes_round_two_leads_that_have_no_way_out`, `crates/simulator/src/story/scenes/sickness.rs::two_leads_with_no_way_out_are_not_waited_for_beside_a_third_site`, `crates/simulator/src/story/scenes/sickness.rs::two_leads_with_no_way_out_are_not_waited_for_though_there_is_no_third_site`, `crates/simulator/src/story/scenes/sickness.rs::a_site_that_is_cut_off_as_a_whole_keeps_its_lead`
 
 **How it showed.** In [the outside check](../../docs/promises.md#the-outside-check) at `8e4aaeb` (`sick`, seed 27011002), one worker of three at each site lost its route to the other sites. Two of them were leads.

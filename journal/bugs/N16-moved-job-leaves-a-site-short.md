@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the outside check of the promises at `8e4aaeb`.
+
 Tests: `tests/test_reloads.py::test_no_copy_is_short_once_a_moved_job_is_cancelled_and_its_site_is_back`
 
 **How it showed.** In [the outside check](../../docs/promises.md#the-outside-check) at `8e4aaeb` (`relocation`, seed 27011004), a job with edits was moved to a reloaded model, stayed paused ([D13](D13-moved-job-stays-paused.md)), and was cancelled.

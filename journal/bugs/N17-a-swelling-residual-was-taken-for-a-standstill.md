@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the test of [H1](H1-the-province-stood-still.md), on a loaded machine. Who ran it is not recorded.
+
 Tests: `crates/strategy/tests/jobs/pace.rs::a_nonlinear_run_that_dwells_for_a_while_is_left_alone_but_not_one_that_crawls_for_good`
 
 **How it showed.** [H1](H1-the-province-stood-still.md)'s test of the coast failed in 1 of 10 runs on a loaded machine, and a few such jobs in a thousand said that they stood still. Each was certified.

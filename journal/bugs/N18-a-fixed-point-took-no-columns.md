@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the test that takes every form through every door.
+
 Tests: `tests/test_every_form.py::test_the_command_solves_for_each_of_several_right_hand_sides`
 
 **How it showed.** A test that takes every form through every door found that `--rhs B.npy` with two columns was refused for a fixed point, as a vector of twice the length. The documents say that a fixed point goes wherever a matrix does.

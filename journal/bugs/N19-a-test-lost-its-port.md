@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: CI.
+
 Tests: `crates/node/src/transport/tests.rs::a_peer_that_dies_is_reported_without_another_send_and_heard_again_when_it_returns`
 
 **How it showed.** CI failed once with "Address already in use", where the test starts a dead peer again at its address.

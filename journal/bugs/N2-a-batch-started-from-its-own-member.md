@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the author of the fix of [D12](D12-commands-that-delete-could-not-be-repeated.md).
+
 Tests: `tests/test_tidying.py::test_a_batch_from_the_last_job_does_not_take_its_own_member_for_that`
 
 **How it showed.** It was found while [D12](D12-commands-that-delete-could-not-be-repeated.md) was fixed. The same `series --from-job last`, on the same data, gave new jobs each time.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the test of every writer.
+
 Tests: `tests/test_every_writer.py::test_a_disk_that_fills_costs_nothing_that_was_there`, `tests/test_every_writer.py::test_a_command_that_is_killed_leaves_the_old_or_the_new`, `tests/test_every_writer.py::test_of_two_writers_at_once_the_place_has_the_whole_output_of_one`, `tests/test_sets_of_files.py::test_a_reader_finds_all_the_old_files_or_all_the_new_and_the_next_writer_clears_up`, `tests/test_sets_of_files.py::test_whatever_a_kill_leaves_is_solved_although_the_terms_of_the_old_system_were_to_go`, `tests/test_sets_of_files.py::test_of_two_writers_the_second_waits_for_its_turn`, `tests/test_sets_of_files.py::test_where_there_are_no_symbolic_links_a_kill_leaves_no_matrix_beside_the_wrong_files`, `tests/test_sets_of_files.py::test_a_set_is_written_wherever_plain_files_can_be`, `tests/test_sets_of_files.py::test_a_set_that_is_replaced_between_the_reading_of_two_of_its_files_is_refused`, `tests/test_sets_of_files.py::test_a_set_is_written_in_a_folder_that_its_caller_has_locked`
 
 **How it showed.** The test of every writer wrote one basin over another. The folder was left with a whole `A.npz` and a whole `b.npy` that were not of one system: when the disk had no room for the second name,

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the test of every writer.
+
 Tests: `tests/test_every_writer.py::test_status_0_means_that_every_byte_and_every_name_is_synced`, `tests/test_every_writer.py::test_a_disk_that_fills_costs_nothing_that_was_there`, `tests/test_every_writer.py::test_ctrl_c_leaves_the_old_or_the_new_and_no_other_file`, `tests/test_every_writer.py::test_a_command_that_is_killed_leaves_the_old_or_the_new`, `tests/test_every_writer.py::test_of_two_writers_at_once_the_place_has_the_whole_output_of_one`, `tests/test_sets_of_files.py::test_a_reader_finds_all_the_old_files_or_all_the_new_and_the_next_writer_clears_up`, `tests/test_sets_of_files.py::test_a_set_is_written_wherever_plain_files_can_be`, `tests/test_sets_of_files.py::test_python_names_the_folder_in_which_it_may_make_no_draft`
 
 **How it showed.** In the test of every writer, a full disk, Ctrl-C or a kill left `modflow.solve(hds=)` with neither the last run's head file nor the new one. `Nonlinear.save` left files that were not of one problem,

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the test of every writer.
+
 Tests: `tests/test_every_writer.py::test_status_0_means_that_every_byte_and_every_name_is_synced`
 
 **How it showed.** The test of every writer follows each system call. `import`, `authority`, `gallery --out`, `series --out` and `simulate --out` to a folder each ended with 0, and had synced every file,

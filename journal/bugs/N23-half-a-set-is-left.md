@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the test of every writer.
+
 Tests: `tests/test_every_writer.py::test_a_command_that_is_killed_leaves_the_old_or_the_new`, `tests/test_every_writer.py::test_a_store_that_could_not_be_sealed_for_want_of_space_is_still_solved`, `tests/test_sets_of_files.py::test_credentials_appear_whole_and_private_or_can_be_made_again`, `tests/test_sets_of_files.py::test_part_of_a_set_of_credentials_is_left_alone_and_is_not_called_usable`, `tests/test_sets_of_files.py::test_a_store_whose_sealing_is_killed_is_as_it_was_or_is_wholly_sealed`
 
 **How it showed.** After `authority` was killed as it wrote, the next try said that the folder "already holds credentials; use them", though it had no `authority.pem`. After `seal` had run out of space,

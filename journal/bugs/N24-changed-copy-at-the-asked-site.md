@@ -2,6 +2,8 @@
 
 Status: open
 
+Found by: the test of identity across sites, in its random sequences.
+
 Tests: `tests/test_identity_across_sites.py::test_a_sealed_copy_that_was_changed_at_the_site_which_is_asked_is_not_passed_over`, `tests/test_identity_across_sites.py::test_every_answer_is_of_the_copy_that_was_meant_whatever_the_other_site_has`, `tests/test_identity_across_sites.py::test_nor_is_one_in_which_the_change_has_deleted_a_chunk`, `tests/test_identity_across_sites.py::test_nor_if_the_site_has_blocks_and_the_deleted_chunk_lies_away_from_them`, `tests/test_identity_across_sites.py::test_a_copy_may_still_leave_out_all_that_its_site_does_not_read`, `tests/test_identity_across_sites.py::test_a_stray_file_in_a_sealed_store_stops_no_night_and_no_repeat`, `tests/test_identity_across_sites.py::test_a_copy_may_be_cut_down_in_its_recharge_alone_though_most_of_that_is_empty`, `tests/test_identity_across_sites.py::test_a_copy_may_leave_out_a_single_chunk_that_its_site_does_not_read`, `tests/test_identity_across_sites.py::test_a_change_that_deletes_all_that_the_site_does_not_read_and_nothing_else_is_refused`
 
 **How it showed.** In seed 73 of the random sequences at two sites. A sealed store was copied to both. At one its recharge was then doubled, and it was not sealed again. `simulate`, asked at that site, certified

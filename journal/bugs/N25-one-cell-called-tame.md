@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the simulator's check in exact arithmetic.
+
 Tests: `crates/simulator/tests/exact/main.rs::an_aquifer_of_one_cell_is_told_to_name_an_absolute_tolerance`
 
 **How it showed.** Seed 7400398 of the exact check's nonlinear jobs failed with "a tame job was not certified". The job had a residual of 4e-17, and was told that an absolute tolerance of 7e-16 could be certified.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the test that kills commands and repeats them.
+
 Tests: `tests/test_interruptions.py::test_a_command_that_is_killed_and_repeated_does_what_it_does_in_peace`, `tests/test_tidying.py::test_a_batch_that_discards_solves_again_only_the_member_that_failed`, `tests/test_tidying.py::test_a_note_from_a_cluster_that_has_been_wiped_deletes_no_job_of_the_new_one`
 
 **How it showed.** That test kills twenty forms of `submit`, `series` and `simulate`, and repeats them. Both forms of `series --discard` on scenarios solved their first member a second time.

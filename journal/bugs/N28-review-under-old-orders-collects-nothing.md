@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the simulator.
+
 Tests: `crates/simulator/src/story/scenes/repair.rs::what_could_not_be_collected_in_one_review_of_the_archive_is_in_another`
 
 **How it showed.** In one storm of the simulator (seed 1780, before later changes moved its play), a crash brought a deleted file back, and it was still there after 90 s. Only room was lost.

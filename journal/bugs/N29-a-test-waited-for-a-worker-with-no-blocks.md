@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: a test of the project's own, on an overloaded machine. Who ran it is not recorded.
+
 Tests: `tests/test_stalls_and_kills.py::test_pagerank_certifies_after_a_worker_is_killed_in_its_sweeps`
 
 **How it showed.** At a load of five times the cores, the test waited 60 s for its victim to sweep, and failed before it had staged its fault.

@@ -2,6 +2,8 @@
 
 Status: open
 
+Found by: the author of the fix of [H1](H1-the-province-stood-still.md).
+
 Tests: `tests/test_several_solutions.py::test_two_methods_find_the_same_cells_dry_at_the_foot_of_the_provinces_cliffs`
 
 **How it showed.** While [H1](H1-the-province-stood-still.md) was being fixed. On its window of the province, with no guess, `nonlinear-tiers` and `grid-tiers` are both certified, with heads that differ

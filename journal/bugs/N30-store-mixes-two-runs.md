@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the outside check of the promises at `ce2a59e`.
+
 Tests: `tests/test_taking_up.py::test_a_simulation_that_begins_anew_does_not_leave_a_step_of_the_last_run_in_its_store`, `crates/layered/src/export/tests.rs::a_store_is_finished_with_a_state_or_that_is_taken_over_and_never_both`, `tests/test_taking_up.py::test_a_simulation_does_not_finish_a_store_in_which_another_run_has_taken_over_a_step`
 
 **How it showed.** In the outside check at `ce2a59e`, `blackout` 27011215, against promises Z1 and Z2. `simulate --out X.zarr` had written its first step when a site went away. Run again, it loaded the model anew,

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: an independent review's trial of workers with too little memory.
+
 Tests: `tests/test_untold_limit.py::test_a_job_is_refused_or_ended_although_its_workers_are_killed_for_storing_it`, `crates/node/src/runtime/growth.rs::deaths_under_other_work_do_not_put_off_a_lesson`, `crates/node/src/runtime/growth.rs::a_while_without_work_does_not_put_off_a_lesson`, `crates/simulator/src/story/scenes/memory.rs::a_job_that_cannot_be_stored_for_its_kills_is_refused_for_memory_also_when_it_is_repeated`, `crates/simulator/src/story/scenes/memory.rs::a_job_that_has_had_a_whole_site_killed_is_ended_although_the_kills_go_on`, `crates/simulator/src/story/scenes/memory.rs::a_job_that_has_had_half_of_a_site_killed_is_left_to_the_others_while_they_can_store_it`
 
 **How it showed.** An independent review's trial kills workers at a fifth of what its job needs, about 14 MB, and does not tell them of that limit. Copying blocks alone takes more.

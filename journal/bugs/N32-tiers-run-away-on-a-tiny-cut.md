@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the simulator, on new seeds.
+
 Tests: `crates/simulator/src/story/scenes/runaways.rs::the_tiers_do_not_run_away_where_every_patch_is_the_whole_model`, `crates/iteration/tests/tiers.rs::tiny_blocks_do_not_run_away_behind_a_slow_link`
 
 **How it showed.** In the new seeds `--crowd` 90002540 and `--sick` 92000803, a job stepped down from `tiers` to `plain`, which it did not in twelve retrials. Both jobs were certified.

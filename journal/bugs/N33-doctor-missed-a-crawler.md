@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: a test of the project's own, which failed now and then. Who ran it is not recorded.
+
 Tests: `tests/test_trouble.py::test_the_doctor_finds_cuts_and_crawlers_that_no_job_has_met`, `crates/node/src/runtime/speed.rs::a_twentieth_of_a_processor_is_not_taken_for_much_more_wherever_its_turns_fall`, `tests/test_trouble.py::test_the_doctor_finds_a_crawler_among_workers_that_are_short_of_processors_themselves`
 
 **How it showed.** The first test failed now and then, also on `9350df9`: a worker with a twentieth of a core was not named. With nine workers and two busy loops a core on four cores, it failed 3 times in 4.

@@ -2,6 +2,8 @@
 
 Status: open
 
+Found by: an independent review of the fix of [M3](M3-dry-cells-carried-the-water.md).
+
 Tests: `tests/test_dry_cells.py::test_perched_ponds_of_gravel_on_tight_rock_are_certified`
 
 **How it showed.** While an independent review tried to break [M3](M3-dry-cells-carried-the-water.md). Of 100 perched models of gravel on tight rock, 3 that 9350df9 certified now stall or run out of time.

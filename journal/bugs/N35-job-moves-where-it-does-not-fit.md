@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: an independent review of the fix of [D13](D13-moved-job-stays-paused.md).
+
 Tests: `tests/test_reloads.py::test_a_job_that_the_other_sites_cannot_hold_stays_and_resumes_when_its_site_returns`
 
 **How it showed.** A job with `--method plain` is running at two sites, and one is lost. The model is loaded again at the other, which has room for the usual method and not for this one. The job moved there all the same.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the simulator.
+
 Tests: `crates/simulator/src/story/scenes/uploads.rs::a_repeat_that_comes_after_the_deletion_of_its_job_is_refused`, `crates/simulator/tests/seeds.rs::a_repeat_that_a_deletion_overtakes_is_refused`
 
 **How it showed.** Seed 93005847 failed, because a submission was answered with a conflict.

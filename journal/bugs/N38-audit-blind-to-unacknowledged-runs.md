@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the simulator.
+
 Tests: `crates/simulator/tests/seeds.rs::a_job_that_is_not_yet_acknowledged_holds_a_place`
 
 **How it showed.** In `--crowd` 93000064, job 936 started while job 1904, of a higher priority and on another model, was queued.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: a full run of the tests on an overloaded machine. Who ran it is not recorded.
+
 Tests: `tests/test_page.py::test_a_running_job_is_shown_live_and_a_paused_one_says_what_to_do`, `tests/test_memory_limits.py::test_small_workers_keep_within_what_they_were_told`, `tests/test_outgrowing.py::test_a_job_that_outgrows_some_workers_is_finished_by_the_others`
 
 **How it showed.** In a full run at three times the cores' load, from a checkout on a tmpfs. The page never said `paused`, and workers seemed to take about 25 MB more than they were told.

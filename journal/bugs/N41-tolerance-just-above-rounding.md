@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the simulator.
+
 Tests: `crates/simulator/src/story/scenes/floor.rs::a_tolerance_just_above_rounding_ends_a_job_soon_after_it_comes_to_its_last_method`, `crates/strategy/tests/jobs/newton.rs::the_last_method_is_soon_given_up_if_only_luck_could_meet_the_tolerance`, `crates/simulator/tests/seeds.rs::a_job_that_only_luck_could_certify_ends`, `crates/strategy/tests/jobs/newton.rs::the_last_method_keeps_its_patience_once_it_has_nearly_met_the_tolerance`
 
 **How it showed.** The seeds `--chain` 94000753 and 97400012, `--switches` 95000209 and `--varied` 96212120 did not finish in minutes. On real processes such a job did end, after 46 s, of which all but 1.4 were spent in `gauss-seidel`.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the outside check of the promises at `bcbbcd86`.
+
 Tests: `tests/test_reloads.py::test_a_job_that_moves_keeps_the_vectors_of_its_audited_reports`
 
 **How it showed.** In [the outside check](../../docs/promises.md#the-outside-check) at `bcbbcd86`, `relocation` 27011304, against promise G22. Job 14235 had `--audit`, and had stored snapshot 14245 when a site went away.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the author of the test of [N43](N43-moved-job-drops-audited-vectors.md).
+
 Tests: `tests/test_repeats_after_a_reload.py::test_a_repeat_moves_its_job_although_the_worker_that_is_asked_has_not_seen_the_reload`
 
 **How it showed.** While the test of [N43](N43-moved-job-drops-audited-vectors.md) was written. A site was away, the model had been loaded again, and a job with `--audit` was submitted again, as its message advises.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: an independent review that ran random models against MODFLOW.
+
 Tests: `tests/test_modflow_levels.py::test_an_island_at_rest_is_still_at_rest_in_later_steps`
 
 **How it showed.** A model with a cut-off group of cells, and several steps in which those store nothing, was often refused after its first step: "joined to nothing that holds its level". 9350df9 did so too.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the fault runs of `bench/faults`.
+
 Tests: `tests/test_monitors.py::test_every_copy_is_in_place_again_once_all_that_the_doctor_calls_lost_is_mended`
 
 **How it showed.** A site lost all its disks. Its models were loaded again and every lost result was deleted, as `doctor` advised. `workers` and `doctor` then went on saying that 12 blobs were short of a copy

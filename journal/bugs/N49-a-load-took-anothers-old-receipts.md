@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the simulator, on new seeds.
+
 Tests: `crates/simulator/src/story/scenes/storage.rs::a_load_that_joins_another_is_not_confirmed_on_a_machine_that_died_before_it`, `crates/simulator/tests/seeds.rs::a_load_is_confirmed_by_receipts_of_its_own`
 
 **How it showed.** In the new seed 96007492, a user began a load 76 ms after a machine had been destroyed, and was told that the model was stored while one block had a single copy. Nothing was lost.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the outside check of the promises at `6020c78`.
+
 Tests: `tests/test_memory_limits.py::test_a_job_that_fits_is_not_called_too_large_while_a_worker_is_down`
 
 **How it showed.** In [the outside check](../../docs/promises.md#the-outside-check) at `6020c78`, scenario `memory` with seed 27010800, a worker was killed for five seconds while six jobs were being submitted. Three were refused with `too-large`, and the advice to add workers.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: an independent review of the fix of [X9](X9-confirmation-told-before-it-is-remembered.md).
+
 Tests: `tests/test_absent_disks.py::test_a_disk_that_is_replaced_under_a_running_worker_is_left_empty_and_is_taken_at_its_next_start`
 
 **How it showed.** An empty folder took the place of a running worker's, as when a new disk is mounted there, and a job was solved. At its next start the worker stopped, since the folder "has other files in it". On `9350df9` it started.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: an independent review of the fix of [X9](X9-confirmation-told-before-it-is-remembered.md).
+
 Tests: `tests/test_witnessing_machines.py::test_one_sick_disk_on_each_machine_stops_nothing_and_those_workers_cannot_start_the_cluster`,
 `tests/test_witnessing_machines.py::test_a_cluster_starts_although_its_workers_have_changed_their_addresses`
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the simulator, on new seeds.
+
 Tests: `crates/simulator/src/story/scenes/store.rs::a_repeat_is_not_told_that_a_job_runs_once_it_has_ended`, `crates/simulator/tests/seeds.rs::an_answer_that_waits_for_a_write_does_not_grow_stale`
 
 **How it showed.** In the new seed `--crowd` 96614270, a `submit` that was repeated 26 ms after its job's end had been committed got the record from before the end.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded.
+
 Tests: `tests/test_space_in_etcd.py::test_with_the_queue_full_a_coordinator_takes_office_and_the_work_goes_on`
 
 **How it showed.** With 1,500 jobs queued on one model, two submissions in three timed out, and the coordinator lost its office again and again. After a restart of all workers, a small job of high priority had no answer either.

@@ -2,6 +2,8 @@
 
 Status: open
 
+Found by: an independent review of the fix of [M2](M2-closed-parts-got-any-level.md).
+
 Tests: `tests/test_solver_object.py::test_a_closed_box_with_a_current_is_solved_near_its_guess`, `tests/test_solver_object.py::test_so_is_the_generator_of_two_queues_in_tandem`, `tests/test_solver_object.py::test_so_is_one_whose_rates_are_only_uneven`, `tests/test_solver_object.py::test_so_is_the_transpose_of_a_spiral`, `tests/test_solver_object.py::test_so_is_a_long_channel_with_eddies`, `tests/test_solver_object.py::test_so_is_a_chain_on_a_small_world_whose_sweeps_a_pin_would_stall`, `tests/test_solver_object.py::test_so_is_any_such_channel`
 
 **How it showed.** [M2](M2-closed-parts-got-any-level.md)'s fix caused it. Of 45 closed systems of advection and diffusion that conserve their mass, `Solver` gave up on 17, where 9350df9 gave up on one. Others were certified with unknowns of 1e8 for 1.

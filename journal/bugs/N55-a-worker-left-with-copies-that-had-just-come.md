@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the simulator, on new seeds.
+
 Tests: `crates/simulator/src/story/scenes/storage.rs::a_worker_does_not_leave_with_copies_that_came_after_its_release`, `crates/simulator/tests/seeds.rs::a_release_holds_only_for_what_the_lead_has_seen`
 
 **How it showed.** In the new seed 96017673, a worker ended its drain while it held four blocks that only one other machine had. Nothing was lost. Had that machine died meanwhile, it would have left with the last copies.

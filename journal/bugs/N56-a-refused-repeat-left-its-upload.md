@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the simulator, on new seeds.
+
 Tests: `crates/simulator/src/story/scenes/uploads.rs::what_a_late_repeat_has_uploaded_is_collected`, `crates/simulator/tests/seeds.rs::the_upload_of_a_repeat_that_is_refused_is_collected`
 
 **How it showed.** In the new seed 96024359, which fails on `6d137ec4`, a guess was still on the disks 90 s after the last job had ended.

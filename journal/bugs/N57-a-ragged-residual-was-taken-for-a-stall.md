@@ -2,6 +2,8 @@
 
 Status: open
 
+Found by: not recorded.
+
 Tests: `crates/strategy/tests/jobs/faults.rs::a_residual_that_is_only_ragged_at_the_borders_has_not_stalled`, `crates/strategy/tests/jobs/faults.rs::nor_has_a_ragged_one_whose_sum_falls_slowly`
 
 **How it showed.** An aquifer of 3,600 unknowns in six blocks was solved by `--method gauss-seidel` on four cores of a machine whose load was 190. It was given up as stalled after about a second, in 8 runs of 14 at `6d137ec4` and 2 of 6 at `9350df9`.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: an independent review of the fix of [X9](X9-confirmation-told-before-it-is-remembered.md).
+
 Tests: `tests/test_passing_over_disks.py::test_a_sites_only_machine_is_not_waited_for_and_does_not_start_the_cluster_on_a_backup`, `tests/test_passing_over_disks.py::test_a_sites_only_machine_is_waited_for_if_its_disk_was_sick_before_there_was_a_larger_site`
 
 **How it showed.** One site had two machines and the model, and another had one machine, whose disk became read-only. After the next `submit`, that and `jobs` were refused until they gave up. On `9350df9` the job ended within a second.

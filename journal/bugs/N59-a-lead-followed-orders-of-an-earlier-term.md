@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the simulator, on new seeds.
+
 Tests: `crates/simulator/src/story/scenes/storage.rs::a_dead_dataset_is_not_made_again_on_the_orders_of_an_earlier_term`, `crates/simulator/tests/seeds.rs::the_orders_of_an_earlier_term_are_not_followed_again`
 
 **How it showed.** In the new seed `--crowd` 96403823, a snapshot of a job that had ended 50 s before was stored again, and was still on the disks 90 s after the last job. Nothing was lost.

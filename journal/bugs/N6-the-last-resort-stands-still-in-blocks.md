@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the author of the fix of [G9](G9-a-night-kept-yesterdays-dry-wells.md).
+
 Tests: `tests/test_several_solutions.py::test_the_last_resort_solves_a_valley_in_several_blocks`
 
 **How it showed.** While [G9](G9-a-night-kept-yesterdays-dry-wells.md) was being fixed. A valley whose wells take half of what they could, in 4 blocks by `--method gauss-seidel`, often stays at a relative

@@ -2,6 +2,8 @@
 
 Status: open
 
+Found by: an independent review of the province at full size.
+
 Tests: `tests/test_several_solutions.py::test_nor_does_a_cell_that_one_of_its_wells_must_dry`, `tests/test_several_solutions.py::test_nor_does_one_that_is_near_another_block`, `crates/certificate/src/dry_rows/system.rs::thin_layers_take_little_work_and_no_more_than_is_left`, `crates/protocol/src/coordinator/vigil.rs::tallies_that_are_always_long_cease_to_be_faults_and_hide_none_between_them`
 
 **How it showed.** An independent review took 60 wells near the cliffs of the province at full size, on 25 seeds, each on the night of 1,500 on which it pumps most. Eight windows ended by `grid-tiers`, six of them by the rule of steep pits.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: an independent review of the province at full size.
+
 Tests: `tests/test_several_solutions.py::test_cells_that_are_dry_at_the_provinces_coast_do_not_start_its_night_again`, `tests/test_several_solutions.py::test_nor_are_cells_that_deep_drains_leave_wet`
 
 **How it showed.** An independent review solved the stretches where the province's high land meets the edge of its box, at full size, in windows of 48 by 260 cells, on three nights. With seeds 1, 3, 8 and 9, of some seventeen, a window with no large well

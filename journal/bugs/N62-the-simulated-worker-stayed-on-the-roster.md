@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the simulator, on new seeds.
+
 Tests: `crates/simulator/tests/seeds.rs::a_worker_that_has_drained_is_not_waited_for_to_delete`
 
 **How it showed.** In the new seed 96050669, a worker that had restarted during a load still had that model's blocks 90 s after it was deleted.

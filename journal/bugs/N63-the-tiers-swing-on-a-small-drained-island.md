@@ -2,6 +2,8 @@
 
 Status: open
 
+Found by: not recorded.
+
 Tests: `tests/test_islands.py::test_a_small_island_that_rain_lifts_to_its_drains_is_soon_certified`, `tests/test_islands.py::test_so_is_a_larger_one_with_strong_drains_that_is_closely_watched`, `crates/strategy/tests/jobs/pace.rs::a_nonlinear_run_that_goes_round_a_cycle_steps_down_but_not_one_that_wanders`
 
 **How it showed.** A water table of 20,000 cells in four blocks, with a drain in every top cell and 50 cells cut off, was not certified in 40 s. Its relative residual stayed at 2e3, largest on the island.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: an independent review of the fix of [H2](H2-a-panic-crashed-every-worker.md).
+
 Tests: `tests/test_containment.py::test_the_deaths_of_a_job_that_cannot_be_committed_add_up_and_its_key_is_clean_after_a_deletion`, `tests/test_containment.py::test_an_abort_in_a_unit_ends_its_job_after_a_few_deaths_and_for_good`
 
 **How it showed.** On a loaded machine, a job with an abort planted in its set-up killed three workers 8 times, where the test allows 6, in 2 runs of 13. It still ended with the reason, and a sound job then converged.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: a test of [H3](H3-admitted-at-a-tenth.md)'s, on a loaded machine. Who ran it is not recorded.
+
 Tests: `crates/simulator/src/story/scenes/memory.rs::set_ups_that_begin_together_do_not_each_claim_the_same_room`
 
 **How it showed.** With three jobs on workers of 80 MB, one of them far over its estimate, one worker dropped its set-ups again and again, for as long as it was watched. No job ended, not even the sound ones.

@@ -2,6 +2,8 @@
 
 Status: open
 
+Found by: the simulator, on new seeds.
+
 Tests: `crates/simulator/tests/seeds.rs::a_crowd_on_two_slow_machines_ends_within_its_story`
 
 **How it showed.** `--crowd` 96658840 fails since its jobs are still advancing when the story's 400 s are up. Given longer, the last ends at 495 s, and the seed is clean. It fails at `6d137ec4` too.

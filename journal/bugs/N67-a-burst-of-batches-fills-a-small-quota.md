@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: a test of the project's own, in a full run under load. Who ran it is not recorded.
+
 Tests: `tests/test_space_in_etcd.py::test_the_space_is_measured_between_one_large_batch_and_the_next`, `tests/test_space_in_etcd.py::test_new_work_is_refused_long_before_the_quota_and_deleting_makes_room`
 
 **How it showed.** The second test failed once, in a full run under load. With a quota of 40 MB, new work was refused as it should be, but etcd raised its alarm four seconds after its start all the same. `cancel` then got no answer.

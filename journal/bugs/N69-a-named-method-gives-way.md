@@ -2,6 +2,8 @@
 
 Status: open
 
+Found by: an independent review that held the documents to the list of promises.
+
 Tests: `tests/test_several_solutions.py::test_a_job_keeps_to_the_method_that_it_named_when_wells_fail`
 
 **How it showed.** An independent review held the documents to [the list of promises](../../docs/list-of-promises.md). Promise K6 says that `--method NAME` chooses that method and no other, and an exception had been written into it.

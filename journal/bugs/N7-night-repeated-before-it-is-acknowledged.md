@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the outside check of the promises at `c6999fa`.
+
 Tests: `tests/test_repeats.py::test_a_night_with_a_model_of_its_own_may_be_repeated_before_it_is_acknowledged`
 
 **How it showed.** In [the outside check](../../docs/promises.md#the-outside-check) at `c6999fa` (`relocation`, seed 27010904), a site went away as a night was submitted, and the request timed out.

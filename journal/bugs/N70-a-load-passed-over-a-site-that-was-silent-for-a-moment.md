@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: a test of the project's own, on a busy machine. Who ran it is not recorded.
+
 Tests: `tests/test_shares_of_sites.py::test_a_site_that_is_silent_for_a_moment_gets_its_share_of_a_model_that_is_loaded_just_then`
 
 **How it showed.** On a busy machine, a test's model was loaded just as a site's lead changed, and all its blocks went to the other site. A share is fixed at the load, so that site would have stood idle on every night. Nothing was lost or wrong.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: a test of the project's own, on crowded cores. Who ran it is not recorded.
+
 Tests: `tests/test_draining.py::test_a_drain_that_ends_between_two_requests_is_told_to_the_second`, `tests/test_draining.py::test_machines_that_are_retired_among_kills_and_restarts_take_nothing_with_them`
 
 **How it showed.** The second test failed once, on crowded cores and with delays put into the workers' system calls. Both workers of the machine handed over and left after 6 s, and `drain` failed when its patience of 30 s had run out. Nothing was lost.

@@ -2,6 +2,8 @@
 
 Status: open
 
+Found by: an independent review of the fix of [N45](N45-an-idle-outlet-leaves-an-island-at-any-level.md).
+
 Tests: `tests/test_islands.py::test_one_that_is_partly_dry_stays_at_another_guess`, `tests/test_islands.py::test_one_that_is_partly_dry_is_certified_though_nothing_flows_anywhere`, `tests/test_islands.py::test_one_is_at_rest_too_if_the_guess_has_even_its_dry_cells_at_its_level`
 
 **How it showed.** An independent review of [N45](N45-an-idle-outlet-leaves-an-island-at-any-level.md) took a drained island with no flows and an initial head of 14 m, on a slope that leaves most of it dry. Both parts are regressions on that model.

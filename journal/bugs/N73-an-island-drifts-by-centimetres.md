@@ -2,6 +2,8 @@
 
 Status: open
 
+Found by: a test of the project's own, which was run over and over on a crowded machine. Who ran it is not recorded.
+
 Tests: `tests/test_islands.py::test_one_with_a_water_table_comes_within_a_millimetre_of_its_initial_head`, `tests/test_islands.py::test_an_island_stays_at_its_guess_or_else_at_its_initial_head`
 
 **How it showed.** The second test failed on a crowded machine, with an island 1.6 mm from its initial head where it allowed 1 mm. Of 900 starved solves by `tiers`, most were within 1e-10 m, and the worst was 2 mm out.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: an independent review of the fix of [A1](A1-drain-passed-over-a-silent-worker.md).
+
 Tests: `tests/test_absent_disks.py::test_a_worker_that_has_started_without_its_disk_is_not_drained_while_that_has_last_copies`,
 `tests/test_absent_disks.py::test_a_worker_stops_when_its_disk_is_mounted_over_the_folder_that_it_has_made`,
 `tests/test_absent_disks.py::test_a_worker_with_a_new_disk_is_drained_once_the_archived_result_that_was_lost_is_deleted`,

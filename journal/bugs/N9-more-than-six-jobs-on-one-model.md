@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the outside check of the promises at `c6999fa`.
+
 Tests: `crates/simulator/src/story/scenes/queue.rs::no_more_than_six_jobs_run_on_one_model_under_a_new_coordinator`, `crates/simulator/src/story/scenes/queue.rs::no_more_than_six_jobs_on_one_model_resume_when_a_site_comes_back`
 
 **How it showed.** In [the outside check](../../docs/promises.md#the-outside-check) at `c6999fa` (`storm`, seed 27010905), one list had eight jobs of one priority running on one model, just after the coordinator had changed.

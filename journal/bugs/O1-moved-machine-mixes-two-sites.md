@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of operators' changes and mistakes at `9350df9`.
+
 Tests: `tests/test_identity.py::test_a_machine_that_moves_to_another_site_under_its_address_counts_only_there`, `crates/simulator/src/story/scenes/identity.rs::an_address_that_passes_to_another_site_belongs_to_that_site_alone`, `crates/node/src/transport/tests.rs::a_copy_for_an_address_that_has_passed_to_another_site_is_declined`, `tests/test_api.py::test_a_worker_stores_no_block_of_another_site`
 
 **How it showed.** A machine was drained, emptied and started at another site under its address. It counted at both, or one lead came to lead both, and an acknowledged model was stored at the wrong site.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of operators' changes and mistakes at `9350df9`.
+
 Tests: `tests/test_up_and_down.py::test_down_in_a_renamed_folder_stops_the_cluster_or_says_that_it_could_not`, `tests/test_up_and_down.py::test_down_stops_all_that_two_ups_at_once_have_started`, `tests/test_up_and_down.py::test_a_copy_of_a_running_cluster_is_not_said_to_be_up`, `tests/test_up_and_down.py::test_down_in_a_copy_of_hard_links_leaves_the_original_running`
 
 **How it showed.** After two `cluster up` at once, or in a folder that was renamed while it ran, `down` says "The cluster is down" and leaves processes running. `up --dir COPY`, beside the running original, often says that the copy is up, and later commands then act on the original.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of operators' changes and mistakes at `9350df9`.
+
 Tests: `tests/test_upgrading.py::test_what_an_earlier_format_stored_is_read_and_then_closed_to_its_build`, `tests/test_upgrading.py::test_records_from_before_formats_were_numbered_are_refused_if_they_cannot_be_read`, `tests/test_upgrading.py::test_a_later_format_in_etcd_stops_running_and_starting_workers`, `tests/test_upgrading.py::test_a_worker_that_cannot_read_the_catalog_stops_and_says_so`, `crates/node/src/storage/folder.rs::the_label_that_9350df9_wrote_is_read_and_brought_up_to_date`, `tests/test_upgrading.py::test_a_result_on_a_model_that_an_earlier_build_derived_from_the_gallery_keeps_its_axes`
 
 **How it showed.** On records that `55860e6` had written, every worker said "ready" and claimed the coordinator's seat for ever. Only a log named the cause.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of operators' changes and mistakes at `9350df9`.
+
 Tests: `tests/test_monitors.py::test_workers_does_not_say_that_every_copy_is_in_place_while_a_block_has_none`, `tests/test_monitors.py::test_a_worker_that_is_drained_and_forgotten_leaves_the_metrics`, `tests/test_monitors.py::test_the_doctor_tells_of_an_alarm_that_makes_etcd_refuse_every_write`, `tests/test_monitors.py::test_the_doctor_tells_of_a_worker_that_died_before_it_had_drained`
 
 **How it showed.** `workers` says "every copy in place" while blocks have no copy in reach, and operating.md makes those words the signal to reboot the next machine. A drained worker stays in the metrics with `worker_alive` 0, even after `forget`. `doctor` exits with 0 while etcd has its NOSPACE alarm and refuses every write.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of operators' changes and mistakes at `9350df9`.
+
 Tests: `tests/test_writing.py::test_a_link_is_written_through_and_a_private_file_stays_private`, `tests/test_writing.py::test_standard_output_is_never_replaced_and_takes_a_table`
 
 **How it showed.** The link's target kept the old values under status 0, and a file of mode 600 became 644.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of operators' changes and mistakes at `9350df9`.
+
 Tests: `tests/test_which_cluster.py::test_a_flag_outranks_every_variable`, `tests/test_which_cluster.py::test_two_clusters_that_are_named_at_one_rank_are_refused`
 
 **How it showed.** With production's variables exported, `delete --model m --cluster test.toml` deleted production's model.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of operators' changes and mistakes at `9350df9`.
+
 Tests: `tests/test_which_cluster.py::test_pythons_cluster_stays_the_one_that_it_reached`, `tests/test_which_cluster.py::test_a_job_or_a_model_of_another_cluster_is_not_taken_for_the_one_with_its_number`
 
 **How it showed.** After a `cluster up` elsewhere, `cluster.fetch(job)` returned the other cluster's vector.

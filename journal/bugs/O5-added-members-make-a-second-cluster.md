@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of operators' changes and mistakes at `9350df9`.
+
 Tests: `tests/test_added_members.py::test_a_member_that_is_added_is_refused_and_its_sites_workers_use_the_others`, `tests/test_added_members.py::test_members_that_are_added_while_the_first_is_down_are_given_no_cluster`, `tests/test_added_members.py::test_the_doctor_finds_a_second_cluster_among_the_files_machines`
 
 **How it showed.** Two sites with members were added to a cluster of one. There a certified job "did not exist", and `doctor` found no fault.

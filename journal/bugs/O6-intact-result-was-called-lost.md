@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of operators' changes and mistakes at `9350df9`.
+
 Tests: `crates/simulator/src/story/scenes/repair.rs::nothing_is_called_lost_while_a_worker_on_the_roster_has_yet_to_start`, `crates/simulator/src/story/scenes/repair.rs::nothing_is_called_lost_by_a_worker_that_leads_again`, `crates/simulator/src/story/scenes/repair.rs::a_worker_that_was_written_off_under_an_earlier_lead_holds_no_verdict_back`
 
 **How it showed.** A site was restarted, and two workers came over 15 s late. `status`, `doctor` and `fetch` said that a result was lost, and told the user to delete it.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of operators' changes and mistakes at `9350df9`.
+
 Tests: `tests/test_writing.py::test_output_that_cannot_be_written_is_a_failure_and_costs_no_result`, `tests/test_writing.py::test_help_that_cannot_be_written_is_a_failure`
 
 **How it showed.** `fetch JOB > x.txt` on a disk that filled wrote 1,122 of 7,200 values, and exited with 0.

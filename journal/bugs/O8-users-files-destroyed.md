@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of operators' changes and mistakes at `9350df9`. Also by the review of durability (as D15).
+
 Tests: `tests/test_writing.py::test_a_command_that_fails_leaves_the_last_file_as_it_was`, `tests/test_writing.py::test_a_new_authority_replaces_no_key`, `tests/test_identity.py::test_a_worker_leaves_a_folder_of_other_files_as_it_is`, `tests/test_identity.py::test_a_folder_without_its_label_that_strays_into_another_cluster_can_return_to_its_own`, `tests/test_writing.py::test_a_table_or_a_graph_that_is_protected_from_writing_is_not_replaced`
 
 **How it showed.** A mistyped model emptied last night's table (also found as D15). A worker replaced a `cluster.json` that was not its label. `authority` replaced another service's `etcd.key`.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of operators' changes and mistakes at `9350df9`.
+
 Tests: `tests/test_monitors.py::test_a_result_is_called_lost_once_its_site_is_destroyed_and_forgotten`,
 `tests/test_monitors.py::test_blocks_at_an_absent_site_are_missing_but_not_lost_while_it_is_on_the_roster`
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the outside check of the promises at `9350df9`.
+
 Tests: `tests/test_detours.py::test_an_export_goes_round_a_cut_between_two_sites`, `tests/test_detours.py::test_a_simulation_and_a_batch_of_nights_go_round`
 
 **How it showed.** Two sites cannot reach each other, and the user is at the third. `fetch --out x.npy` works, and `fetch --out heads.zarr` waits for as long as the cut lasts. The outside check (`sick`, seed 27010801) also saw an export wait when one worker had no route out of its site, which by reading is the same.

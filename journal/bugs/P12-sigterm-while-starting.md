@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the outside check of the promises at `9350df9`.
+
 Tests: `tests/test_draining.py::test_a_worker_that_is_terminated_while_it_starts_hands_over_before_it_ends_with_0`,
 `tests/test_draining.py::test_machines_that_are_retired_among_kills_and_restarts_take_nothing_with_them`,
 `tests/test_draining.py::test_a_folder_that_goes_away_while_its_worker_starts_is_not_taken_for_empty`

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the outside check of the promises at `9350df9`.
+
 Tests: `tests/test_repeats_after_a_reload.py::test_a_simulation_takes_up_its_own_store_after_a_site_was_away`, `tests/test_claims.py::test_a_steady_model_that_is_solved_again_takes_its_store_up`
 
 **How it showed.** A site was away for over 10 s, and the command was run again at once. From then on it ended with status 2: the store "exists, and nothing is ever written over".

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the outside check of the promises at `9350df9`.
+
 Tests: `tests/test_detours.py::test_a_load_from_zarr_goes_round_a_worker_that_has_no_way_out`, `tests/test_detours.py::test_a_simulation_and_a_batch_of_nights_go_round`
 
 **How it showed.** One worker of three loses its route to the other sites. A plain job is certified. A load from Zarr, a night with `--stresses` and a batch of nights wait for as long as the cut lasts.

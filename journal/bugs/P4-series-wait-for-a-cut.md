@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the outside check of the promises at `9350df9`.
+
 Tests: `tests/test_detours.py::test_a_batch_goes_round_a_cut_between_the_coordinators_site_and_another`, `tests/test_detours.py::test_a_simulation_and_a_batch_of_nights_go_round`, `tests/test_detours.py::test_a_user_whose_site_is_cut_from_the_data_uploads_and_reads_an_archived_result`, `tests/test_detours.py::test_a_relay_calls_only_other_workers_and_only_for_who_has_the_token`
 
 **How it showed.** The coordinator's site and one other cannot reach each other, and the third reaches both. A batch submits none of its members, and a simulation stops after its first step. Both say `running`, with no obstacle.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the outside check of the promises at `9350df9`.
+
 Tests: `tests/test_memory_limits.py::test_small_workers_keep_within_what_they_were_told`
 
 **How it showed.** Workers were told a third more than the cluster says that one job needs, and jobs on two models queued up. Told of 66 MB, one took 84 MB in peace, and 90 MB once another was lost.

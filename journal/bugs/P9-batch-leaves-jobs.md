@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the outside check of the promises at `9350df9`.
+
 Tests: `tests/test_repeats.py::test_a_batch_that_was_cancelled_and_finished_leaves_nothing_once_deleted`, `tests/test_tidying.py::test_the_sweep_for_a_batchs_earlier_attempts_takes_no_certified_job`
 
 **How it showed.** The cancelled jobs of the first attempt stay, and so do the models that were made for them. No fault is needed.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of what the other reviews had not reached at `9350df9`.
+
 Tests: `tests/test_dry_cells.py::test_a_dry_cell_pours_nothing_down_a_gap_onto_a_full_aquifer`, `tests/test_dry_cells.py::test_a_confined_layer_lifts_water_only_while_the_cell_beneath_has_some`, `tests/test_dry_cells.py::test_a_confined_layer_lifts_from_a_wet_cell_as_in_modflow`, `crates/model/tests/reach.rs::a_fall_that_fails_as_a_cell_dries_is_as_smooth_and_takes_nothing_from_a_dry_cell`
 
 **How it showed.** Dry cells at -22,000 km poured water down a layer that is passed through, and others sent it up to a confined layer. Wet heads were 2.8 m from MODFLOW's.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of what the other reviews had not reached at `9350df9`.
+
 Tests: `tests/test_solve.py::test_a_file_that_is_saved_again_during_a_run_does_not_change_its_answers`, `crates/model/src/storage.rs::a_file_that_is_being_written_over_is_refused_or_read_as_one_version`
 
 **How it showed.** 39 of 40 columns answered the next file, a shorter file gave SIGBUS, and a load stored blocks of two matrices.

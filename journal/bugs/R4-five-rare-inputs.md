@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of what the other reviews had not reached at `9350df9`.
+
 Tests: `crates/model/src/kind/mod.rs::a_kind_cannot_take_the_name_of_another`, `tests/test_bad_input.py::test_the_name_of_a_records_field_is_not_taken_for_its_type`, `tests/test_bad_input.py::test_a_folder_with_two_systems_is_refused`, `tests/test_bad_input.py::test_a_fixed_point_with_terms_is_refused`, `tests/test_layered.py::test_a_variable_that_has_both_a_formula_and_chunks_is_refused`
 
 **How it showed.** A kind under a taken name, a `.npy` of records, a folder with two matrices, `--fixed-point` beside `terms.npz`, and a formula store with chunks were each solved as something else.

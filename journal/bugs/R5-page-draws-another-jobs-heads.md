@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of what the other reviews had not reached at `9350df9`.
+
 Tests: `tests/test_page.py::test_one_jobs_heads_are_never_drawn_under_anothers_name`, `tests/test_page.py::test_a_job_that_is_gone_is_not_replaced_by_the_newest`
 
 **How it showed.** Choosing a layer before the next job's layout had come drew the last job's heads as "The certified result". A deleted job in the address showed the newest one.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of what the other reviews had not reached at `9350df9`.
+
 Tests: `tests/test_witnesses.py::test_the_witness_that_is_fetched_proves_its_own_jobs_bound`
 
 **How it showed.** Jobs with `--max-error` run side by side on a new model. The check of accuracy.md then failed to prove the `error_bound` of 14 to 21 jobs in 36. The three bounds that were held against a sparse LU were true, but the user cannot see that.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of what the other reviews had not reached at `9350df9`.
+
 Tests: `crates/simulator/src/story/scenes/audits.rs::every_audited_vector_keeps_its_report`
 
 **How it showed.** An audited job keeps 256 vectors, but halves its history at 128 reports. For 64 of 131 snapshots `verify` compared nothing, and ended with 0.

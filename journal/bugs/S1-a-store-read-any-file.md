@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of security at `9350df9`.
+
 Tests: `tests/test_confinement.py::test_a_store_cannot_make_a_worker_read_a_file_outside_it`, `tests/test_confinement.py::test_a_file_that_is_swapped_for_a_link_while_it_is_read_gives_nothing_away`, `tests/test_confinement.py::test_a_store_that_has_the_credentials_within_it_is_refused`, `tests/test_confinement.py::test_a_seal_is_not_written_through_a_link`, `tests/test_confinement.py::test_pipes_and_links_that_go_round_are_refused_at_once`, `tests/test_confinement.py::test_a_store_may_be_reached_through_a_link_and_have_links_within_itself`
 
 **How it showed.** A holder of the token made a store whose `layer` was `worker.key`, `authority.key` or `/proc/self/environ`, by a link or by a chunk key with `..`, and `POST /v1/stores` returned the bytes.

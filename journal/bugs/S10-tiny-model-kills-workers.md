@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of security at `9350df9`.
+
 Tests: `tests/test_memory_limits.py::test_a_tiny_model_with_a_huge_overlap_has_no_worker_killed`
 
 **How it showed.** `load basin:side=24 --blocks 576 --overlap 64` passes the check of room. Its job then killed 15 to 22 workers in 45 s or less.

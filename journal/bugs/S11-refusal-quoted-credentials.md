@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of security at `9350df9`.
+
 Tests: `tests/test_confinement.py::test_of_a_refusal_only_the_status_and_the_code_are_passed_on`, `tests/test_confinement.py::test_a_buckets_name_cannot_have_the_credentials_sent_to_another_host`
 
 **How it showed.** A gateway refused in JSON, quoting the request, and the client was shown the worker's `AWS_SESSION_TOKEN`.

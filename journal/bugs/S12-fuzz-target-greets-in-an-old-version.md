@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of security at `9350df9`.
+
 Tests: `crates/node/src/fuzzing.rs::the_fuzzers_hello_is_welcomed`, `crates/api/tests/fuzz_targets.rs::no_target_is_left_out`
 
 **How it showed.** It panicked with "the hello above is out of date", and `fuzz/run` never reached the other targets.

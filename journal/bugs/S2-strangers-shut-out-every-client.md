@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of security at `9350df9`.
+
 Tests: `tests/test_containment.py::test_strangers_who_hold_connections_cannot_keep_a_client_out`, `tests/test_containment.py::test_a_flood_from_one_address_does_not_displace_a_slow_client_at_another`, `tests/test_containment.py::test_strangers_leave_a_worker_that_may_open_few_files_enough_of_them`, `tests/test_containment.py::test_no_body_is_read_from_a_stranger`
 
 **How it showed.** Connections that asked for `/v1/health` every ten seconds, with no token, made `freewheel status` give up.

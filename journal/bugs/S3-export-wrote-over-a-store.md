@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of security at `9350df9`.
+
 Tests: `tests/test_claims.py::test_a_path_through_a_folder_that_does_not_exist_writes_over_nothing`
 
 **How it showed.** If `new` did not exist, the export ended with 0, and had replaced another job's heads or a model's coordinates.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of security at `9350df9`.
+
 Tests: `tests/test_containment.py::test_a_small_store_that_claims_all_memory_is_refused_as_a_night_and_as_a_member`, `tests/test_containment.py::test_a_member_whose_making_fails_is_refused_with_the_reason_and_its_batch_ends`, `tests/test_containment.py::test_a_member_that_has_workers_killed_for_its_memory_fails_after_a_few_deaths`, `tests/test_containment.py::test_a_chunk_of_a_sixth_of_the_memory_or_more_is_read_and_kills_nobody`, `tests/test_containment.py::test_a_submission_that_is_watched_is_refused_although_it_kills_whichever_worker_takes_it`
 
 **How it showed.** A night's store that claimed 2^30 wells, or had a chunk that unpacked to 2 GiB, killed every worker. As a member of a batch it did so again after every restart.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of security at `9350df9`.
+
 Tests: `tests/test_confinement.py::test_no_store_is_begun_in_a_data_folder_or_among_the_credentials`, `tests/test_confinement.py::test_a_worker_starts_with_a_folder_among_its_blobs`, `tests/test_confinement.py::test_an_export_cannot_put_the_stores_beside_it_out_of_bounds`
 
 **How it showed.** One request began a store among a worker's blobs. From its next restart the worker ended with "Is a directory".

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of security at `9350df9`.
+
 Tests: `crates/node/src/storage/tests.rs::a_folder_is_closed_to_other_users_even_if_it_was_open`, `tests/test_cluster_folder.py::test_the_logs_in_a_folder_that_is_open_are_closed_to_others`
 
 **How it showed.** `nobody` read every blob, and took a folder's lock while its worker was down.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of security at `9350df9`.
+
 Tests: `tests/test_containment.py::test_requests_that_ask_for_too_much_are_refused_and_kill_nobody`, `tests/test_containment.py::test_a_member_whose_making_fails_is_refused_with_the_reason_and_its_batch_ends`
 
 **How it showed.** An export with no times or with a tile larger than its chunk panicked. Pieces in 100,000 windows, a store of 2^20 layers and a block of 5e8 cells each ran out of memory. A vast gallery model kept a worker at its census.

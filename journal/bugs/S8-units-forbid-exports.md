@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of security at `9350df9`.
+
 Tests: `tests/test_systemd.py::test_under_systemd_workers_write_heads_as_zarr`
 
 **How it showed.** `fetch --out …/heads.zarr`, to a folder that the user `freewheel` owns, fails with "Read-only file system". By reading, `ProtectHome` and `PrivateTmp` also hide any store under `/home` or `/tmp`.

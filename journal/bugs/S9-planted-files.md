@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of security at `9350df9`.
+
 Tests: `tests/test_cluster_folder.py::test_credentials_that_another_user_may_have_planted_are_refused`, `tests/test_cluster_folder.py::test_an_etcd_that_another_user_planted_above_the_program_is_not_run`, `tests/test_cluster_folder.py::test_down_ends_no_process_that_another_users_folder_names`, `tests/test_cluster_folder.py::test_an_address_that_another_user_planted_is_neither_followed_nor_written_through`
 
 **How it showed.** Another user's token opened the cluster in `/scratch/freewheel`, and their `/scratch/.tools/usr/bin/etcd` ran as the victim.

@@ -2,6 +2,8 @@
 
 Status: open
 
+Found by: the simulator's check of promise 3. It was listed as a bug by the independent review of weakened promises at `9350df9`.
+
 Tests: `crates/simulator/src/story/scenes/pauses.rs::krylov_blocks_gain_while_others_are_paused`, `crates/simulator/src/story/scenes/pauses.rs::a_krylov_job_goes_on_and_ends_while_a_worker_stays_paused`
 
 **How it showed.** The simulator's check of promise 3 failed under `krylov`, and a limit was written into guarantees.md (`9d022a1`, `575990a`). The other blocks go on sweeping, but only to improve their next direction. The promise stands.

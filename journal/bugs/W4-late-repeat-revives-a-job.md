@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the long fault runs. It was listed as a bug by the independent review of weakened promises at `9350df9`.
+
 Tests: `tests/test_repeats.py::test_a_late_repeat_of_a_submission_does_not_bring_a_deleted_job_back`, `tests/test_repeats.py::test_a_key_may_be_used_again_on_purpose_and_no_restart_forgets_that_its_job_was_deleted`
 
 **How it showed.** The long fault runs met it, and a limit was written into guarantees.md (`6db70f9`, `3ed0b3a`). The promise stands: every request is safe to repeat, and what is deleted stays so.

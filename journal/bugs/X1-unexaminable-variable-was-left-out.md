@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of object stores and a restored etcd at `9350df9`.
+
 Tests: `tests/test_confinement.py::test_a_link_that_leads_nowhere_is_an_error_and_not_an_absent_variable_or_chunk`, `crates/layered/src/location/directory.rs::a_file_that_is_there_is_not_absent_because_opening_it_missed_it`
 
 **How it showed.** `recharge` was a link to a folder that was not mounted, or one `stat` of it failed. The model was certified without recharge.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of object stores and a restored etcd at `9350df9`.
+
 Tests: `tests/test_confinement.py::test_a_gateways_404_is_not_an_absent_chunk`, `tests/test_claims.py::test_a_gateways_answer_is_not_taken_for_an_empty_place`, `tests/test_confinement.py::test_a_chunk_that_is_listed_is_not_absent_whatever_the_server_says_of_it`, `tests/test_confinement.py::test_the_marks_of_folders_at_an_object_store_are_no_lost_chunks`
 
 **How it showed.** A chunk that got a gateway's 404 was read as fill, and the heads were certified 2 m wrong. An export whose first listing got a 404, or a page of HTML, wrote over a finished store.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of object stores and a restored etcd at `9350df9`.
+
 Tests: `tests/test_claims.py::test_tries_that_were_begun_at_places_of_one_name_do_not_add_up_to_a_store`, `tests/test_claims.py::test_a_store_that_lacks_a_chunk_is_not_finished`
 
 **How it showed.** Two machines saw different places by one name. After a failed try that each had begun, the third ended with 0, and half the heads were NaN.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of object stores and a restored etcd at `9350df9`.
+
 Tests: `tests/test_tidying.py::test_a_simulation_fails_if_its_last_step_is_deleted_before_it_is_written`, `tests/test_tidying.py::test_a_deleted_step_is_passed_over_only_if_the_folder_has_its_very_heads`
 
 **How it showed.** The last step's job was deleted while the export lagged. The command said nothing, and the store did not open. A folder lacked the step's file in the

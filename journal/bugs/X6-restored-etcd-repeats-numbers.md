@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of object stores and a restored etcd at `9350df9`. Also by the review of weakened promises (as W5).
+
 Tests: `tests/test_backups.py::test_a_backup_that_would_take_numbers_back_is_refused`, `tests/test_backups.py::test_a_worker_that_was_down_and_ran_on_a_backup_is_told_how_to_return`
 
 **How it showed.** After a backup that lacked only reports was restored, a job reported snapshots 1502 to 1506 after 1512, each for another vector. The documents admitted it (W5).

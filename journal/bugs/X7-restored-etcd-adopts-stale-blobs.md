@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of object stores and a restored etcd at `9350df9`.
+
 Tests: `crates/simulator/src/story/scenes/identity.rs::blobs_of_another_history_are_not_taken_for_what_a_recipe_makes`, `tests/test_backups.py::test_a_backup_that_would_take_numbers_back_is_refused`
 
 **How it showed.** After a backup was accepted, a night took an old snapshot for its right-hand side, and a gallery's model took another seed's blocks. Both were certified.

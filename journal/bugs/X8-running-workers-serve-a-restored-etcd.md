@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent review of object stores and a restored etcd at `9350df9`.
+
 Tests: `tests/test_backups.py::test_workers_that_keep_running_give_no_answer_from_a_backup`
 
 **How it showed.** Only etcd was restored, and its revision passed the old one. A job that had converged was `running`, and another did not exist.

@@ -2,6 +2,8 @@
 
 Status: open
 
+Found by: the independent review of object stores and a restored etcd at `9350df9`.
+
 Tests: `tests/test_backups.py::test_a_client_hears_of_nothing_that_no_workers_disk_has`, `crates/simulator/src/story/scenes/identity.rs::an_end_is_witnessed_only_once_it_is_on_every_disk`, `tests/test_backups.py::test_a_worker_whose_disk_was_sick_takes_back_nothing_that_a_client_was_told`,
 `tests/test_passing_over_disks.py::test_a_worker_that_was_not_waited_for_does_nothing_with_a_backup_until_others_have_started`, `tests/test_passing_over_disks.py::test_a_deletion_is_confirmed_though_no_disk_can_take_a_new_file`,
 `tests/test_passing_over_disks.py::test_a_cluster_starts_without_one_machine_and_without_more_once_they_are_forgotten`, `crates/simulator/src/story/scenes/identity.rs::a_worker_whose_disk_hung_waits_for_the_others_before_it_trusts_the_store`,
