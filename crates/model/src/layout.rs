@@ -210,6 +210,7 @@ impl Layout {
     }
 
     /// Whether the blocks are as large and lie at the same sites, as those of a model and of its edits do.
+    /// They may own other unknowns all the same, which only their rows can tell.
     pub fn is_cut_like(&self, other: &Self) -> bool {
         self.sites == other.sites && self.blocks == other.blocks
     }

@@ -118,7 +118,7 @@ impl Holders {
     }
 
     /// The block's tile, if all its cells are active.
-    fn full_tile(&self, block: BlockId) -> Option<(Grid, Tile)> {
+    pub fn full_tile(&self, block: BlockId) -> Option<(Grid, Tile)> {
         let (grid, tile) = self.layout.tile(block)?;
         (tile.area() * u64::from(grid.layers) == u64::from(self.layout.block(block).rows)).then(|| (grid, tile.clone()))
     }

@@ -21,6 +21,7 @@ mod inspect;
 mod layered;
 mod load;
 mod map;
+mod numbering;
 mod patience;
 mod pinning;
 mod points;

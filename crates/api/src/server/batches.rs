@@ -67,6 +67,7 @@ async fn start_batch(
             false => Ok(Json(Batch::from(&**old))),
         };
     }
+    gateway.check_start(&client, start.map(|start| start.job.0), &model).await?;
     let attempt = old.map_or(0, |old| old.spec.attempt + 1);
     let spec = SeriesSpec { name, attempt, model: model.id, plan, length, is_chain: false, start, method, spared };
     Ok(Json(Batch::from(&*gateway.begin_series(spec).await?)))

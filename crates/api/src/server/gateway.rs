@@ -60,6 +60,8 @@ pub(crate) struct Gateway {
     pub(super) intakes: Cache<Hash, Arc<Intake>>,
     layouts: Cache<ModelId, Arc<Layout>>,
     pub(super) manifests: Cache<Hash, Manifest>,
+    /// Pairs of loaded models whose blocks have been seen to own the same unknowns.
+    pub(super) numbered_alike: Cache<(ModelId, ModelId), ()>,
 }
 
 impl Gateway {
@@ -81,6 +83,7 @@ impl Gateway {
             intakes: Cache::new(64),
             layouts: Cache::new(8),
             manifests: Cache::new(32),
+            numbered_alike: Cache::new(64),
         })
     }
 
@@ -118,11 +121,15 @@ impl Gateway {
         key: String,
         pick: impl Fn(Catalog) -> Option<T>,
     ) -> Result<Option<T>> {
-        let nearby = tokio::time::timeout(NEARBY_PATIENCE, self.handle.read_nearby(vec![key.clone()])).await;
-        match nearby.ok().and_then(Result::ok).and_then(&pick) {
+        match self.read_nearby(vec![key.clone()]).await.and_then(&pick) {
             None => self.read(key).await.map(pick),
             found => Ok(found),
         }
+    }
+
+    /// What the nearest member of etcd has, however old, if it answers at once.
+    pub(super) async fn read_nearby(&self, prefixes: Vec<String>) -> Option<Catalog> {
+        tokio::time::timeout(NEARBY_PATIENCE, self.handle.read_nearby(prefixes)).await.ok()?.ok()
     }
 
     pub(super) async fn job(&self, id: u64) -> Result<Arc<JobRecord>> {

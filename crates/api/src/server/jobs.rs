@@ -133,7 +133,10 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
     }
     let has_uploads = submission.rhs.is_some() || submission.x0.is_some();
     // Usually the name still means what it did, and the only trips between sites are the commit's own.
-    if let Some(Ok(spec)) = gateway.models.get(&submission.model).map(|model| spec(submission.clone(), &model)) {
+    if let Some(model) = gateway.models.get(&submission.model)
+        && let Ok(spec) = spec(submission.clone(), &model)
+        && gateway.check_start(&client, submission.from_job, &model).await.is_ok()
+    {
         match gateway.handle.request(Request::Submit(spec), PATIENCE).await {
             // A repeat of a job that is paused may be meant to move it, to what the name means now.
             Ok(Reply::Job(job)) if job.state != JobState::Paused => return Ok(Job::from(&*job)),
@@ -148,6 +151,7 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
         }
     }
     let model = gateway.model(&submission.model).await?;
+    gateway.check_start(&client, submission.from_job, &model).await?;
     let mut spec = spec(submission, &model)?;
     match (gateway.handle.request(Request::Submit(spec.clone()), PATIENCE).await, &mut spec.guess) {
         (Ok(Reply::Job(job)), _) => return Ok(Job::from(&*job)),

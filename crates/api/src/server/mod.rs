@@ -18,6 +18,7 @@ mod models;
 mod page;
 mod relay;
 mod simulations;
+mod starts;
 mod uploads;
 mod vectors;
 mod watch;
