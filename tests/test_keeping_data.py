@@ -1,12 +1,17 @@
 """Two slow ways to lose data, on real processes: copies that rot unread, and an etcd that has forgotten what it confirmed."""
 
+import fcntl
+import os
 import shutil
+import struct
+import subprocess
 
 import numpy as np
 import pytest
 
 from lab import Cluster, Fleet, Lab, Link, wait_until
 from lab.client import CommandFailed
+from one_site import OneSite
 from support import aquifer, blobs_in, relative_residual, save_system, with_rotten_values
 
 A, B = aquifer()
@@ -70,6 +75,40 @@ def test_copies_that_rot_unread_are_replaced_before_the_others_rot_too(lab, tmp_
         wait_until(lambda: blobs(cluster.workers) == sound, "the rotten copies to be replaced")
     assert_fetches(cluster, job, tmp_path)
     cluster.check_for_crashes()
+
+
+def place_on_device(path):
+    """Where a file's first byte is, on a disk with blocks of 4,096."""
+    fibmap = 1
+    with path.open("rb") as file:
+        return 4096 * struct.unpack("i", fcntl.ioctl(file, fibmap, struct.pack("i", 0)))[0]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it takes root to mount a disk")
+def test_a_copy_that_rots_on_the_device_is_replaced_though_the_cache_has_it_sound(tmp_path):
+    """The blocks are small, since the body of a large file is always read past the cache."""
+    image = tmp_path / "disk.img"
+    subprocess.run(["mkfs.ext4", "-q", "-b", "4096", image, "32M"], check=True)
+    with OneSite(tmp_path, "ab") as site:
+        worker = site.workers[0]
+        worker.wipe(), worker.data.mkdir()
+        subprocess.run(["mount", "-o", "loop", image, worker.data], check=True)
+        try:
+            worker.start("--scrub-interval", 1)
+            wait_until(lambda: worker.log().count("is ready at") == 2, "the worker to join")
+            site.run("load", save_system(tmp_path / "aquifer", *aquifer(10)), "--blocks", 1).json()
+            job = site.run("submit", "aquifer", "--wait").json()
+            # The probe of the disk uncaches one file, that with the lowest hash.
+            blob = max(worker.blobs(), key=lambda name: name.split("-")[2])
+            with image.open("r+b") as device:
+                device.seek(place_on_device(worker.data / "blobs" / blob))
+                device.write(b"rot" * 30)
+            wait_until(lambda: f"dropping {worker.data}/blobs/" in worker.log(), "the rot to be noticed", 30)
+            wait_until(lambda: blob in worker.blobs(), "the copy to be replaced")
+            assert site.verifies(job)
+        finally:
+            worker.kill()
+            subprocess.run(["umount", "--lazy", worker.data], check=True)
 
 
 def swap_folders(etcd, suffix):

@@ -228,7 +228,7 @@ impl Driver {
             // The shelf itself tells the worker how these end.
             Output::Save { name, bytes, mirror } => detach(async move { services.save(name, bytes, mirror).await }),
             Output::Load(name) => detach(async move { services.shelf.load_for_worker(name).await }),
-            Output::Check(name) => detach(async move { services.shelf.load(name).await.is_ok() }),
+            Output::Check(name) => detach(async move { services.shelf.check(name).await }),
             Output::Recheck(name) => detach(async move { services.shelf.recheck(name).await }),
             Output::Copy { name, to } => detach(async move { services.network.offer(to, name, None).await }),
             Output::Delete(name) => detach(services.shelf.delete(name)),

@@ -120,7 +120,7 @@ impl Disk {
 
     /// Gives a blob's file a second, durable name. It is read first, since one that has rotted must not pass for new.
     pub fn link(&self, twin: BlobName, name: BlobName) -> io::Result<()> {
-        self.read(&self.path(twin), name.hash, Trust::Cache)?;
+        self.read(&self.path(twin), name.hash, Trust::Synced)?;
         fs::hard_link(self.path(twin), self.path(name))?;
         self.directory.sync_all()
     }

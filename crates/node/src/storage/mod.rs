@@ -198,6 +198,12 @@ impl Shelf {
         }
     }
 
+    /// For the scrub. The cache would hide rot for as long as each round kept it warm.
+    pub async fn check(&self, name: BlobName) {
+        let _turn = self.turn(name).lock().await;
+        self.read(name, Trust::Synced).await;
+    }
+
     pub async fn recheck(&self, name: BlobName) {
         let _turn = self.turn(name).lock().await;
         if self.read(name, Trust::Synced).await.is_some() {
