@@ -22,7 +22,7 @@ def load(cluster, name, model, quarry):
     active = xr.ones_like(model.y * model.x, bool)
     active[quarry, 3] = False
     store = write(model.assign(active=active), cluster.home / f"{name}.zarr", seal=True)
-    cluster.run("load", store, "--name", name, "--blocks", 1).json()
+    assert cluster.run("simulate" if "time" in model.dims else "load", store, "--name", name).status == 0
 
 
 @pytest.fixture(scope="module")
