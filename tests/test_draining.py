@@ -4,6 +4,7 @@ import contextlib
 import os
 import random
 import shutil
+import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -69,6 +70,17 @@ def test_a_machine_is_not_drained_while_one_of_its_workers_is_down(tmp_path):
         site.start(silent)
         assert silent.id in site.run("drain", silent.machine).json()["drained"]
         assert site.fewest_copies(last, without=[silent]) == 2 and site.verifies(job)
+
+
+def test_a_worker_that_returns_after_it_was_forgotten_is_drained_with_its_machine(tmp_path):
+    with OneSite(tmp_path, "abcc") as site:
+        job, hung = site.solve(), site.workers[-1]
+        hung.process.send_signal(signal.SIGSTOP)
+        wait_until(lambda: site.run("forget", hung.id, "--api", site.apis[0]).status == 0, "it to be forgotten")
+        hung.process.send_signal(signal.SIGCONT)
+        wait_until(lambda: hung.id in [it["id"] for it in site.ask("GET", "/v1/workers")], "it to be on the roster")
+        site.run("drain", "c").json()
+        assert [worker.process.wait(60) for worker in site.workers[2:]] == [0, 0] and site.verifies(job)
 
 
 def test_a_drain_that_ends_between_two_requests_is_told_to_the_second(tmp_path):

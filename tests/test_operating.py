@@ -105,6 +105,19 @@ def test_a_member_of_etcd_that_lost_its_disk_is_replaced_and_then_votes(cluster)
     assert cluster.run("status", job["id"]).json()["vector_hash"] == job["vector_hash"]
 
 
+def test_so_are_two_members_of_five(tmp_path):
+    with LocalCluster(tmp_path, "--sites=5", "--workers=10") as cluster:
+        model = cluster.run("load", "basin:side=20").json()
+        cluster.stop("etcd3", "etcd4")
+        for member in ("etcd3", "etcd4"):
+            shutil.rmtree(cluster.folder / member / "data")
+        cluster.run("cluster", "up").json()
+        wait_until(lambda: "etcd" not in problems(cluster), "the new members to catch up")
+
+        cluster.stop("etcd0", "etcd1")
+        assert [it["id"] for it in cluster.run("models").json()] == [model["id"]]
+
+
 @pytest.mark.parametrize("how", ["command", "SIGTERM"])
 def test_a_drained_worker_leaves_two_copies_behind(cluster, how):
     job = cluster.run("submit", "basin", "--wait").json()

@@ -80,6 +80,21 @@ def test_no_copy_is_short_once_a_moved_job_is_cancelled_and_its_site_is_back(clu
     wait_until(is_whole, "every copy to be in place")
 
 
+def test_a_site_that_returns_can_be_drained_though_a_night_has_moved_away_from_it(tmp_path):
+    with LocalCluster(tmp_path, "--sites=3", "--workers=9") as cluster:
+        load = ["load", "basin:side=60", "--blocks", 9]
+        model = cluster.run(*load).json()["id"]
+        endless = ["--method", "gauss-seidel", "--rtol", 1e-30, "--status-share", 0]
+        job = cluster.run("submit", "basin", "--night", 2, *endless).json()["id"]
+        cluster.stop("worker6", "worker7", "worker8")
+        reload(cluster, load)
+        wait_until(lambda: cluster.ask("GET", f"/v1/jobs/{job}")["model"] != model, "the job to move")
+        cluster.run("cluster", "up").json()
+        cluster.run("cancel", job).json()
+        holder = max(range(6, 9), key=lambda at: len(list(cluster.folder.glob(f"worker{at}/data/blobs/*"))))
+        cluster.run("drain", f"worker{holder}").json()
+
+
 def test_a_job_that_moves_keeps_the_vectors_of_its_audited_reports(cluster, tmp_path):
     """With each kind of right-hand side. The model is too large for this method to end a job before the site goes."""
 

@@ -41,6 +41,12 @@ pub struct Config {
 impl Config {
     /// Enough for the scenarios that a series runs at once, and the one that is being read.
     pub const RECENT_JOBS: usize = 4;
+
+    /// Its entry on the roster.
+    pub fn registration(&self) -> Bytes {
+        let Self { id, site, machine, api, folder, .. } = self.clone();
+        serde_json::to_vec(&crate::Registration { id, site, machine, api, folder }).expect("it has a JSON form").into()
+    }
 }
 
 pub enum Input {

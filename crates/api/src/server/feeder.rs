@@ -237,8 +237,12 @@ impl Feeder {
     }
 }
 
+/// Workers refuse one another's token while it is being changed, which says nothing of the member.
 fn is_obstacle(error: &Error) -> bool {
-    matches!(error.kind, ErrorKind::Unavailable | ErrorKind::UploadExpired | ErrorKind::Storage)
+    matches!(
+        error.kind,
+        ErrorKind::Unavailable | ErrorKind::UploadExpired | ErrorKind::Storage | ErrorKind::Unauthorized
+    )
 }
 
 async fn discard(

@@ -63,6 +63,7 @@ impl Server {
         tokio::select! {
             () = self.accept(listener) => {}
             () = feed_series(self.gateway.clone(), self.client.clone()) => {}
+            () = self.gateway.handle.stay_on_the_roster() => {}
             // The pause lets the answer out.
             () = self.gateway.drained.notified() => sleep(Duration::from_millis(200)).await,
         }

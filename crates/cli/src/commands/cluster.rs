@@ -128,7 +128,7 @@ Examples:
   freewheel forget node17
   freewheel forget south
 
-No data is deleted, and a worker that starts again is welcomed back. One that is drained is forgotten unasked.")]
+No data is deleted, and a worker that returns is welcomed back. One that is drained is forgotten unasked.")]
 pub struct Forget {
     /// A site's name, a machine's, or one worker's address
     workers: String,

@@ -53,7 +53,7 @@ impl Etcd {
             output.result(&json!({ "was_full": was_full }), || display::done(news));
             return Ok(Exit::Done);
         }
-        let (members, (member, folder)) = (file.members()?, file.member(self.site.as_deref())?);
+        let (mut members, (member, folder)) = (file.members()?, file.member(self.site.as_deref())?);
         let (program, credentials) = (find_etcd()?, Credentials::load(&file.credentials)?);
         if self.replace {
             if fs::read_dir(&folder).is_ok_and(|mut entries| entries.next().is_some()) {
@@ -62,7 +62,7 @@ impl Etcd {
                     "{folder} is not empty; stop that member and move it away first"
                 )));
             }
-            replace_member(&credentials, &members, &member).await?;
+            members = replace_member(&credentials, &members, &member, &[]).await?;
         } else if !folder.join("member").exists() {
             check_newcomer(&credentials, &members, &member).await?;
         }

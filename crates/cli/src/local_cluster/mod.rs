@@ -141,15 +141,15 @@ async fn start_etcd(
         members.iter().partition(|member| process(member).data().join("member").exists());
     // An empty member beside a majority that is not has lost its disk, and with it the memory of its votes.
     let replacing = intact.len() > empty.len();
-    for (member, joining) in
-        intact.iter().map(|member| (member, false)).chain(empty.iter().map(|member| (member, replacing)))
-    {
-        let process = process(member);
-        if joining {
+    for (at, &member) in intact.iter().chain(&empty).enumerate() {
+        let (process, mut peers) = (process(member), members.to_vec());
+        let joining = at.checked_sub(intact.len()).filter(|_| replacing);
+        if let Some(turn) = joining {
             process.kill();
-            etcd::replace_member(credentials, members, member).await?;
+            peers = etcd::replace_member(credentials, members, member, &empty[turn + 1..]).await?;
         }
-        newcomers.start(&process, &program, member.arguments(members, &process.data(), credentials, joining)).await?;
+        let arguments = member.arguments(&peers, &process.data(), credentials, joining.is_some());
+        newcomers.start(&process, &program, arguments).await?;
     }
     Ok(())
 }

@@ -80,8 +80,8 @@ fn url(address: SocketAddr) -> String {
 /// Refuses to let an empty member start beside an etcd that is running without it, since it could found a second one.
 pub async fn check_newcomer(credentials: &Credentials, members: &[Member], newcomer: &Member) -> Result<()> {
     let others = Vec::from_iter(members.iter().filter(|&member| member != newcomer).map(|member| member.client));
-    let is_listed = |list: &MemberList| list.members.iter().any(|it| it.peer_urls.contains(&url(newcomer.peer)));
-    let Some((other, _)) = roll_call::call(credentials, &others).await.into_iter().find(|(_, list)| !is_listed(list))
+    let Some((other, _)) =
+        roll_call::call(credentials, &others).await.into_iter().find(|(_, list)| !list.has(newcomer))
     else {
         return Ok(());
     };
@@ -92,43 +92,63 @@ pub async fn check_newcomer(credentials: &Credentials, members: &[Member], newco
     )))
 }
 
-/// Removes a member that has lost its disk and adds it anew. Then start it with an empty folder, as `joining`.
+/// Removes a member that has lost its disk and adds it anew. Then start it with an empty folder, as `joining` the
+/// members that are returned.
 ///
 /// It must not simply be restarted: it has forgotten what it voted for and acknowledged, and Raft relies on both.
-/// Safe to repeat. A majority of the members must be running.
-pub async fn replace_member(credentials: &Credentials, members: &[Member], lost: &Member) -> Result<()> {
-    let others: Vec<_> = members.iter().filter(|&member| member != lost).map(|member| member.client).collect();
+/// Safe to repeat. A majority of the members must be running. etcd adds nobody while another member is down, so those
+/// that are `also_lost` are removed first, and must be replaced in their turn.
+pub async fn replace_member(
+    credentials: &Credentials,
+    members: &[Member],
+    lost: &Member,
+    also_lost: &[&Member],
+) -> Result<Vec<Member>> {
+    let others = Vec::from_iter(members.iter().filter(|&member| member != lost));
     if others.len() < 2 {
         let advice = "with fewer than three members, etcd cannot outlive the loss of one; restore it from a snapshot";
         return Err(Error::Invalid(advice.into()));
     }
-    // A member that is added but cannot start still counts, and may cost etcd its majority for good.
-    let is_as_described = |list: &MemberList| {
-        let is_listed = |member: &Member| list.members.iter().any(|it| it.peer_urls.contains(&url(member.peer)));
-        members.iter().all(|member| member == lost || is_listed(member))
-    };
-    if let Some((other, _)) =
-        roll_call::call(credentials, &others).await.iter().find(|(_, list)| !is_as_described(list))
-    {
+    // A member that is added but cannot start still counts, and may cost etcd its majority for good. A few may be
+    // missing because they are being replaced too.
+    let is_as_described = |list: &MemberList| others.iter().filter(|it| list.has(it)).count() > members.len() / 2;
+    let addresses = Vec::from_iter(others.iter().map(|member| member.client));
+    let answers = roll_call::call(credentials, &addresses).await;
+    if let Some((other, _)) = answers.iter().find(|(_, list)| !is_as_described(list)) {
         return Err(Error::Invalid(format!(
             "the etcd at {other} lacks other members that the cluster file names, so none can be replaced; \
              take the `etcd` lines that were added out of the file"
         )));
     }
-    let (gateway, started) = (Gateway::new(credentials, &others), Instant::now());
-    loop {
-        match remove_and_add(&gateway, url(lost.peer)).await {
-            Err(_) if started.elapsed() < REPLACEMENT_TIMEOUT => tokio::time::sleep(Duration::from_millis(250)).await,
-            ended => return ended.trying_to(format_args!("replace etcd's member {}", lost.name)),
+    let (gateway, started) = (Gateway::new(credentials, &addresses), Instant::now());
+    let failure = loop {
+        match remove_and_add(&gateway, lost, also_lost).await {
+            Ok(list) => return Ok(members.iter().filter(|member| list.has(member)).cloned().collect()),
+            Err(failure) if started.elapsed() >= REPLACEMENT_TIMEOUT => break failure,
+            Err(_) => tokio::time::sleep(Duration::from_millis(250)).await,
         }
-    }
+    };
+    let is_silent = |it: &&&Member| !answers.contains_key(&it.client) && answers.values().any(|list| list.has(it));
+    let advice = others.iter().find(is_silent).map_or(String::new(), |Member { name, .. }| {
+        format!(" while {name} is down (start that one, or replace it if it has lost its disk too, and then try again)")
+    });
+    Err(failure).trying_to(format_args!("replace etcd's member {}{advice}", lost.name))
 }
 
-async fn remove_and_add(gateway: &Gateway, peer: String) -> Result<(), Failure> {
+/// Gives the members that there are afterwards.
+async fn remove_and_add(gateway: &Gateway, lost: &Member, also_lost: &[&Member]) -> Result<MemberList, Failure> {
     let list: MemberList = gateway.call("cluster/member/list", &json!({}), Repeat::Harmless).await?;
-    if let Some(old) = list.members.iter().find(|member| member.peer_urls.contains(&peer)) {
-        let removal = json!({ "ID": old.id.to_string() });
-        gateway.call::<IgnoredAny>("cluster/member/remove", &removal, Repeat::Never).await?;
+    for peer in [lost].iter().chain(also_lost).map(|member| url(member.peer)) {
+        if let Some(old) = list.members.iter().find(|member| member.peer_urls.contains(&peer)) {
+            let removal = json!({ "ID": old.id.to_string() });
+            gateway.call::<IgnoredAny>("cluster/member/remove", &removal, Repeat::Never).await?;
+        }
     }
-    gateway.call::<IgnoredAny>("cluster/member/add", &json!({ "peerURLs": [peer] }), Repeat::Never).await.map(drop)
+    gateway.call("cluster/member/add", &json!({ "peerURLs": [url(lost.peer)] }), Repeat::Never).await
+}
+
+impl MemberList {
+    fn has(&self, member: &Member) -> bool {
+        self.members.iter().any(|it| it.peer_urls.contains(&url(member.peer)))
+    }
 }

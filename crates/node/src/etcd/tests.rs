@@ -192,7 +192,7 @@ async fn a_member_that_lost_its_disk_is_replaced_and_counts_again() {
     cluster.wipe(0);
     insist(&etcd, put("k/during", "")).await.unwrap();
 
-    replace_member(&cluster.credentials, &cluster.members, &cluster.members[0]).await.unwrap();
+    replace_member(&cluster.credentials, &cluster.members, &cluster.members[0], &[]).await.unwrap();
     cluster.run(0, true);
     let through_new_member = cluster.join(&[0], "", Some(etcd.identity())).await.unwrap();
     cluster.kill(1);

@@ -125,14 +125,14 @@ impl Handle {
         Ok(entries.iter().filter_map(|entry| serde_json::from_slice(&entry.value).ok()).collect())
     }
 
-    /// Takes a worker off the roster, so that nobody misses it. It is put back if it ever starts again.
+    /// Takes a worker off the roster, so that nobody misses it. It is put back if it ever returns.
     pub async fn forget(&self, worker: WorkerId) -> Result<(), Refusal> {
         self.transact(Transaction { writes: vec![(keys::worker(worker), None)], ..Transaction::default() })
             .await
             .map(drop)
     }
 
-    async fn transact(&self, transaction: Transaction) -> Result<Outcome, Refusal> {
+    pub(super) async fn transact(&self, transaction: Transaction) -> Result<Outcome, Refusal> {
         self.with_services(|services| async move {
             let outcome = services.store.transact(transaction).await;
             outcome.map_err(|error| Refusal::Storage(error.to_string()))?.ok_or(Refusal::Unavailable)

@@ -8,6 +8,7 @@ mod commons;
 mod compute;
 mod driver;
 mod embedded;
+mod enrolment;
 mod growth;
 mod handle;
 mod huge_pages;

@@ -150,8 +150,9 @@ impl Coordinator {
         let former = last_audited.map(|last| FormerModel { model: job.model, rhs: job.rhs, last_audited: last.id });
         let rhs = match job.rhs_gallery {
             None if job.rhs.hash == twins_rhs.hash => twins_rhs,
-            // A dataset has one model, so what is generated again for the twin needs a number of its own.
-            Some(_) if former.is_some() => {
+            // A dataset has one model, so what is generated again for the twin needs a number of its own. The old blobs
+            // would otherwise live on at the site that returns, where no model has blocks for them.
+            Some(_) => {
                 let (number, manifest) = (self.ledger.take_number(), self.ledger.wanted.manifests[&job.rhs.id].clone());
                 self.ledger.pin(DatasetId(number), manifest)
             }

@@ -1,10 +1,7 @@
 //! A worker's start. It says nothing to its peers until the store has given it an incarnation.
 
 use super::{Outputs, beat::IDLE_BEAT};
-use crate::{
-    Config, Outcome, Output, Refusal, Registration, Request, RequestId, Time, Transaction, TransactionId, host::Host,
-    keys,
-};
+use crate::{Config, Outcome, Output, Refusal, Request, RequestId, Time, Transaction, TransactionId, host::Host, keys};
 
 pub(super) struct Registering {
     pub config: Config,
@@ -37,10 +34,7 @@ impl Registering {
         }
         if now >= self.next_attempt {
             self.next_attempt = now + IDLE_BEAT;
-            let Config { id, site, machine, api, folder, .. } = self.config.clone();
-            let registration =
-                serde_json::to_vec(&Registration { id, site, machine, api, folder }).expect("it has a JSON form");
-            let writes = vec![(keys::worker(id), Some(registration.into()))];
+            let writes = vec![(keys::worker(self.config.id), Some(self.config.registration()))];
             let reads = vec![keys::SEATS.into(), keys::LINEAGE.into()];
             let register = || self.out.transact(|_| Transaction { writes, reads, ..Transaction::default() });
             self.attempt.get_or_insert_with(register);

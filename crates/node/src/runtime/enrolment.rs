@@ -1,0 +1,48 @@
+//! Getting back on the roster after being forgotten.
+//!
+//! A worker that hung or was cut off may be written off, and then return without a restart. Drains, losses and the guard
+//! against backups all go by the roster, so they would overlook what it holds. Nobody can tell it when it is forgotten,
+//! since it is out of reach then. So it looks for itself, at the nearest member of etcd.
+
+use std::time::Duration;
+
+use freewheel_protocol::{Refusal, Reply, Request, Transaction, keys};
+
+use super::{Handle, driver::Life};
+
+const BETWEEN_LOOKS: Duration = Duration::from_secs(5);
+const PATIENCE: Duration = Duration::from_secs(4);
+
+impl Handle {
+    /// Never returns.
+    pub async fn stay_on_the_roster(&self) {
+        loop {
+            tokio::time::sleep(BETWEEN_LOOKS).await;
+            self.enrol_if_forgotten().await.ok();
+        }
+    }
+
+    async fn enrol_if_forgotten(&self) -> Result<(), Refusal> {
+        let key = keys::worker(self.config().id);
+        let read = Transaction { reads: vec![key.clone()], may_lag: true, ..Transaction::default() };
+        let is_enrolled = self.transact(read).await?.entries.iter().any(|entry| entry.key == key);
+        // One that is drained has left the roster itself.
+        if is_enrolled || !self.is_seen_alive().await? || !matches!(*self.0.life.borrow(), Life::Working) {
+            return Ok(());
+        }
+        let writes = vec![(key.clone(), Some(self.config().registration()))];
+        if self.transact(Transaction { guard: Some((key, 0)), writes, ..Transaction::default() }).await?.held {
+            tracing::warn!("this worker had been forgotten, and is back on the roster");
+        }
+        Ok(())
+    }
+
+    /// One that reaches only etcd must stay forgotten, or the others would go on waiting for it.
+    async fn is_seen_alive(&self) -> Result<bool, Refusal> {
+        let site = self.config().site.clone();
+        let Reply::Cluster(view) = self.ask(Request::Cluster, PATIENCE).await? else { return Ok(false) };
+        let is_in_reach = view.sites.iter().any(|it| it.name == site && it.reachable);
+        let Reply::Workers(workers, _) = self.ask(Request::Workers { site }, PATIENCE).await? else { return Ok(false) };
+        Ok(is_in_reach && workers.iter().any(|it| it.id == self.config().id && it.alive))
+    }
+}

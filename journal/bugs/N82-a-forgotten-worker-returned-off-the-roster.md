@@ -1,0 +1,17 @@
+# N82 A forgotten worker that returned without a restart stayed off the roster
+
+Status: fixed
+
+Found by: an independent tester of the operator's tools.
+
+Tests: `tests/test_draining.py::test_a_worker_that_returns_after_it_was_forgotten_is_drained_with_its_machine`
+
+**How it showed.** A machine hung, was forgotten, and resumed. It was given new blocks. `drain` then passed over one of its workers and ended with 0, and one more loss cost a certified result. After `forget SITE`, intact results were called lost.
+
+**Cause.** A worker wrote its entry only when it started. Drains, losses and the guard against backups all go by the roster.
+
+**Fix.** Every 5 s a worker looks for its entry. If that is gone, while its lead and the coordinator see it alive and it is not drained, it writes it again (`node/src/runtime/enrolment.rs`). The test fails on `dd2d9d99`. For those few seconds after its return it is still off the roster.
+
+**Cost.** One small read of the nearest member of etcd for each worker every 5 s: 600 a second in all at 3,000 workers. Not timed.
+
+**Attempt to break it.** None yet.
