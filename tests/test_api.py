@@ -86,6 +86,8 @@ def test_every_route_but_health_needs_the_token(cluster):
         ("POST", "/v1/layouts", {"unknowns": 5}, 400, "nonzeros"),
         ("POST", "/v1/checks", b"\xff" * 999, 400, ""),
         ("GET", "/v1/jobs/first", None, 400, "first"),
+        ("GET", "/v1/jobs?kye=tonight&limit=1", None, 400, "kye"),
+        ("GET", "/v1/jobs/1/values?strat=5&end=8", None, 400, "strat"),
         ("GET", "/v2/jobs", None, 404, "openapi.json"),
     ],
 )

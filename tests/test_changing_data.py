@@ -100,6 +100,14 @@ def test_what_is_derived_from_a_model_does_not_outlast_it_under_its_name(cluster
         delete_with_its_jobs(cluster, model)
 
 
+def test_a_name_with_a_plus_before_its_digits_is_not_taken_for_a_number(cluster, name, tmp_path):
+    other = cluster.run("load", write(valley(k=1.0), tmp_path / "other.zarr"), "--name", name).json()["id"]
+    cluster.run("load", write(valley(), tmp_path / "valley.zarr"), "--name", f"+{other}").json()
+    (edits := tmp_path / "edits.json").write_text(json.dumps([WELL | {"add": -100}]))
+    job = cluster.run("submit", f"+{other}", "--edits", edits, "--wait").json()
+    assert head_of(cluster, job) == pytest.approx(true_head(valley(), added=-100))
+
+
 def test_steps_with_rows_of_their_own_are_of_the_model_that_has_the_name_now(cluster, name, tmp_path):
     for k in (5.0, 20.0):
         model = through([1, 3], valley(k))

@@ -1,5 +1,6 @@
 """Nightly commands and batches can be repeated, and what one of them tidies away is what it should."""
 
+import functools
 import json
 import subprocess
 import time
@@ -8,6 +9,7 @@ import pytest
 
 from lab import Cluster, Fleet, Lab, wait_until
 from local_cluster import LocalCluster
+from object_store import ObjectStore
 from test_nights import varied, write_stresses
 from test_zarr import write
 
@@ -106,6 +108,20 @@ def test_a_batch_that_was_cancelled_and_finished_leaves_nothing_once_deleted(clu
     assert cluster.call("DELETE", path)[0] < 300
     wait_until(lambda: not cluster.ask("GET", "/v1/jobs"), "its jobs to go")
     wait_until(lambda: len(cluster.ask("GET", "/v1/models")) == 1, "its models to go")
+
+
+def test_a_night_finds_another_start_if_the_last_job_is_deleted_while_its_stresses_are_read(tmp_path, monkeypatch):
+    write_stresses(varied("linear"), tmp_path / "s3/nights/tonight.zarr")
+    with ObjectStore(tmp_path / "s3") as store:
+        for name, value in store.environment.items():
+            monkeypatch.setenv(name, value)
+        with LocalCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
+            cluster.run("load", write(varied("linear"), tmp_path / "plain.zarr")).json()
+            older, last = (cluster.run("submit", "plain", "--wait").json()["id"] for _ in range(2))
+            deleted = functools.cache(lambda: cluster.persist("DELETE", f"/v1/jobs/{last}"))
+            store.fault = lambda request: deleted() and None
+            night = "--stresses", "s3://nights/tonight.zarr", "--from-job", "last", "--key", "tonight", "--wait"
+            assert cluster.run("submit", "plain", *night).json()["from_job"] == older
 
 
 def test_a_late_repeat_of_a_submission_does_not_bring_a_deleted_job_back(cluster):

@@ -13,7 +13,7 @@ import pytest
 from lab import wait_until
 from lab.build import program
 from local_cluster import LocalCluster
-from support import aquifer, save_system
+from support import NOT_CERTIFIED, aquifer, save_system
 from test_reloads import reload
 from valley import STRESSES, WELL, field, head_of, refusal, scenarios, through, true_head, valley, write
 
@@ -309,3 +309,52 @@ def test_a_simulation_that_discards_deletes_a_model_whose_job_an_interrupted_run
         cluster.ask("DELETE", f"/v1/jobs/{job['id']}")
     cluster.run(*simulate, "--discard").json()
     assert stored(cluster, name) == ({last["id"]}, {last["model"]})
+
+
+ENDLESS = ["--method", "gauss-seidel", "--rtol", 1e-30, "--status-share", 0]
+
+
+def test_a_members_model_that_has_outlived_its_job_goes_before_the_batch_ends(cluster, name, tmp_path):
+    cluster.run("load", write(valley(), tmp_path / "valley.zarr"), "--name", name).json()
+    origin = cluster.run("submit", name, "--wait").json()["id"]
+    members = [{"conductivity": [{"factor": factor}]} for factor in (2, 3)]
+    [batch] = scenarios(cluster, name, members, "--from-job", origin, *ENDLESS, "--detach")
+
+    def read():
+        return cluster.ask("GET", f"/v1/batches/{batch['id']}")
+
+    first, second = wait_until(lambda: all(members := read()["members"]) and members, "both members to have jobs")
+    # All that a coordinator has done if it dies between its two deletions.
+    orphan = cluster.run("cancel", first["job"]).json()["model"]
+    cluster.ask("DELETE", f"/v1/jobs/{first['job']}")
+    kept = cluster.run("cancel", second["job"]).json()["model"]
+    wait_until(lambda: read()["state"] == "finished", "the batch to end")
+    assert {orphan, kept} & stored(cluster, name)[1] == {kept}
+
+
+def test_a_model_is_not_deleted_from_under_a_simulation_whose_steps_are_on_other_models(cluster, name, tmp_path):
+    store = write(through(np.cumsum(range(1, 1000)), valley()), tmp_path / "years.zarr")
+    cluster.run("simulate", store, "--name", name, "--keep-last", "--detach").json()
+    model = cluster.ask("GET", f"/v1/models/{name}")["id"]
+
+    def is_past_its_first_step():
+        (simulation,) = [it for it in cluster.run("simulations").json() if it["name"] == name]
+        return simulation["certified"] and all(job["model"] != model for job in cluster.ask("GET", "/v1/jobs"))
+
+    wait_until(is_past_its_first_step, "the first step to be discarded")
+    status, answer = cluster.persist("DELETE", f"/v1/models/{model}")
+    assert status == 409 and b"cancel it first" in answer
+    cluster.run("simulations", "--cancel", name).json()
+    cluster.ask("DELETE", f"/v1/models/{model}")
+
+
+def test_a_series_goes_on_after_the_job_that_it_starts_from_was_cancelled(cluster, basin, tmp_path):
+    """Six endless jobs keep it in the queue."""
+    endless = [cluster.run("submit", basin, *ENDLESS).json()["id"] for _ in range(6)]
+    command = "series", basin, steps_file(tmp_path / "steps.json", [MONTH, PUMPED])
+    with held_up(cluster, *command) as first:
+        [origin] = wait_until(lambda: stored(cluster, basin)[0] - set(endless), "it to be submitted")
+        for job in (origin, *endless):
+            cluster.run("cancel", job).json()
+        assert first.wait(60) == NOT_CERTIFIED
+    assert ids(cluster.run(*command)) == ids(cluster.run(*command))

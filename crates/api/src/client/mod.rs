@@ -202,14 +202,16 @@ impl Client {
     }
 
     /// The number of the newest certified job on a model, or on one that stands in for it.
-    pub async fn last_certified(&self, model: &str) -> Result<Option<u64>> {
+    /// One that `must_last` is no member of a series, which may be deleted at any moment.
+    pub async fn last_certified(&self, model: &str, must_last: bool) -> Result<Option<u64>> {
         let ((model, all), mut before) = (tokio::try_join!(self.model(model), self.models())?, None);
         let parent_of = |other: &Model| Some(other.derivation.as_ref()?.stands_in_for()?.0);
         let stand_ins = all.iter().filter(|other| parent_of(other) == Some(model.id));
         let models = Vec::from_iter(stand_ins.chain([&model]).map(|model| model.id));
         loop {
             let page = self.jobs(JobPage { before, ..JobPage::default() }).await?;
-            let last = page.iter().rfind(|job| job.certified && models.contains(&job.model)).map(|job| job.id);
+            let lasting = page.iter().filter(|job| !must_last || crate::json::MemberKey::of(job).is_none());
+            let last = lasting.rev().find(|job| job.certified && models.contains(&job.model)).map(|job| job.id);
             before = page.first().map(|job| job.id);
             if last.is_some() || before.is_none() {
                 return Ok(last);

@@ -83,7 +83,19 @@ impl Client {
         let hash = Hash::of(serde_json::json!([name, submission]).to_string().as_bytes());
         // A user cannot choose another key, so none must be taken by a step whose edits meant something else.
         let edition = if submission.step.is_some() { format!("{EDITION}-") } else { String::new() };
-        submission.key.get_or_insert_with(|| format!("series-{edition}{hash:.32}"));
+        if submission.key.is_none() {
+            submission.key = Some(self.unspoilt_key(format!("series-{edition}{hash:.32}")).await?);
+        }
         self.run(submission, &Vectors::default(), false, |_| {}).await
+    }
+
+    /// A shared job that was cancelled or has failed is nobody's to delete, so the next try has the next key.
+    async fn unspoilt_key(&self, first: String) -> Result<String> {
+        let (mut key, mut tries) = (first.clone(), 0);
+        while self.job_with_key(&key).await?.is_some_and(|job| job.state.has_ended() && !job.certified) {
+            tries += 1;
+            key = format!("{first}.{tries}");
+        }
+        Ok(key)
     }
 }

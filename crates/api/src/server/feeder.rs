@@ -140,11 +140,7 @@ impl Feeder {
         let is_discarding = self.chores.iter().any(|it| matches!(it, (Chore::Discard(_), Progress::UnderWay(_))));
         let state = if needless.is_empty() && !is_discarding { state } else { SeriesState::Running };
         // An earlier feeder may have died between a member's job and its model.
-        if state == SeriesState::Finished
-            && series.spec.is_chain
-            && !self.has_swept
-            && self.lasting_error(Chore::Sweep).is_none()
-        {
+        if state == SeriesState::Finished && !self.has_swept && self.lasting_error(Chore::Sweep).is_none() {
             let (client, owner) = (self.client.clone(), owner_named(series.id));
             return self.see_to(Chore::Sweep, async move { client.discard_models_of(&owner).await });
         }

@@ -34,6 +34,11 @@ macro_rules! ask {
 }
 pub(super) use ask;
 
+/// Digits alone, which no name may be. Rust's parser would take the name `+7` for a number too.
+fn number_in(name: &str) -> Option<ModelId> {
+    name.parse().ok().filter(|_| name.bytes().all(|digit| digit.is_ascii_digit())).map(ModelId)
+}
+
 pub(crate) struct Gateway {
     pub(super) handle: Handle,
     /// The worker's own. One that is embedded has no paths that could be cut.
@@ -145,7 +150,7 @@ impl Gateway {
     pub(super) async fn model(&self, name: &str) -> Result<Arc<ModelRecord>> {
         let models = self.read(keys::MODELS).await?.models;
         let named = models.values().rfind(|model| model.name == name);
-        let Some(model) = named.or_else(|| models.get(&ModelId(name.parse().ok()?))) else {
+        let Some(model) = named.or_else(|| models.get(&number_in(name)?)) else {
             self.models.remove(name);
             return Err(Error::not_found(format!("there is no model {name:?}; load it first")));
         };
@@ -166,9 +171,9 @@ impl Gateway {
 
     /// A name is read afresh. A number always means the same model, and the coordinator refuses one that is gone.
     pub(super) async fn model_to_submit_on(&self, name: &str) -> Result<Arc<ModelRecord>> {
-        match name.parse() {
-            Ok(number) => self.numbered_model(ModelId(number)).await,
-            Err(_) => self.model(name).await,
+        match number_in(name) {
+            Some(number) => self.numbered_model(number).await,
+            None => self.model(name).await,
         }
     }
 

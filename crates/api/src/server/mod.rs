@@ -16,6 +16,7 @@ mod manifests;
 mod metrics;
 mod models;
 mod page;
+mod queries;
 mod relay;
 mod simulations;
 mod starts;
@@ -74,6 +75,7 @@ fn routes() -> Routes {
 /// Lets anybody in. Requests must carry a [`Client`](crate::Client) as an extension.
 pub(crate) fn router(gateway: Arc<Gateway>) -> Router {
     Router::from(routes().with_state::<()>(gateway))
+        .route_layer(middleware::from_fn(queries::refuse_unknown_names))
         .fallback(async || StatusCode::NOT_FOUND)
         .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
         .layer(middleware::from_fn(guard::contain_failures))

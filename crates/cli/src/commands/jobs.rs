@@ -98,25 +98,26 @@ impl Submit {
             let x0 = open_vector(job.x0, unknowns).await?;
             if let Some(columns) = columns_of(rhs.as_deref(), unknowns)? {
                 let first = submission.key.as_deref().map(|key| key_of_column(key, 0));
-                submission.from_job = FromJob::find(from_job, &client, &model, first.as_deref()).await?;
+                submission.from_job =
+                    FromJob::find(from_job.map(FromJob::lasting), &client, &model, first.as_deref()).await?;
                 return ColumnJobs { client: &client, columns, usual: submission, x0, started }
                     .submit(wait, output)
                     .await;
             }
             vectors = Vectors { rhs: open_vector(rhs, unknowns).await?, x0 };
         }
-        submission.from_job = FromJob::find(from_job, &client, &model, submission.key.as_deref()).await?;
-
         if !wait {
-            let job = client.submit(submission, &vectors).await?;
+            let job =
+                FromJob::submit(from_job, &client, submission, async |it| client.submit(it, &vectors).await).await?;
             let (id, state) = (job.id, job.state.name());
             output
                 .result(&job, || display::done(format!("Job {id} is {state}. Follow it with `freewheel watch {id}`.")));
             return Ok(Exit::Done);
         }
         let mut follower = Follower::new(output);
-        let job =
-            client.run(submission, &vectors, live || follower.wants_estimates(), |news| follower.hear(news)).await?;
+        let live = live || follower.wants_estimates();
+        let run = async |it| client.run(it, &vectors, live, |news| follower.hear(news)).await;
+        let job = FromJob::submit(from_job, &client, submission, run).await?;
         drop(follower);
         let timed = TimedJob::since(started, job);
         output.result(&timed, || display::status(&timed.job, Some(timed.wall_s)));

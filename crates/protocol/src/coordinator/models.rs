@@ -131,6 +131,10 @@ impl Coordinator {
         if let Some(batch) = batches.find(|batch| has_answers(batch)).or_else(moved) {
             return Err(Refusal::Conflict(format!("batch {} uses this model; delete it first", batch.id)));
         }
+        // A simulation's steps may all be on models that were derived from this one.
+        if let Some(chain) = self.ledger.wanted.series.values().find(|it| it.spec.model == id && !it.is_over()) {
+            return Err(Refusal::Conflict(format!("simulation {} uses this model; cancel it first", chain.id)));
+        }
         for series in Vec::from_iter(self.ledger.wanted.series.values().filter(|it| it.spec.model == id).cloned()) {
             // There may be more of them than one write can delete.
             if !self.ledger.has_room() {

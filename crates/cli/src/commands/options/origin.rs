@@ -2,7 +2,7 @@
 
 use std::str::FromStr;
 
-use freewheel_api::Client;
+use freewheel_api::{Client, ErrorKind, json::Submission};
 
 use crate::{display, exit::Result};
 
@@ -11,6 +11,8 @@ pub enum FromJob {
     Number(u64),
     /// The newest certified job on the same model.
     Last,
+    /// The same, but for the members of a series, which may delete them.
+    Lasting,
 }
 
 impl FromStr for FromJob {
@@ -31,18 +33,47 @@ impl FromJob {
         match asked {
             None => Ok(None),
             Some(Self::Number(job)) => Ok(Some(job)),
-            Some(Self::Last) => {
+            Some(last) => {
                 // A submission that is repeated must ask for the same, whatever has been certified or deleted since.
                 if let Some(key) = key
                     && let Some(job) = client.job_with_key(key).await?
                 {
                     return Ok(job.from_job);
                 }
-                let last = client.last_certified(model).await?;
+                let last = client.last_certified(model, matches!(last, Self::Lasting)).await?;
                 if last.is_none() {
                     display::warn(format!("{model} has no certified job yet, so there is none to start from"));
                 }
                 Ok(last)
+            }
+        }
+    }
+
+    /// For a start that is needed for long, or that has been deleted once already.
+    pub fn lasting(self) -> Self {
+        if let Self::Last = self { Self::Lasting } else { self }
+    }
+
+    /// Submits from that job. The last one may be deleted while the submission's data is being stored, and another is
+    /// then sought.
+    pub async fn submit<T>(
+        mut asked: Option<Self>,
+        client: &Client,
+        submission: Submission,
+        mut submit: impl AsyncFnMut(Submission) -> freewheel_api::Result<T>,
+    ) -> Result<T> {
+        let mut refused = None;
+        loop {
+            let from_job = Self::find(asked, client, &submission.model, submission.key.as_deref()).await?;
+            let outcome = submit(Submission { from_job, ..submission.clone() }).await;
+            let is_refused =
+                outcome.as_ref().is_err_and(|it| matches!(it.kind, ErrorKind::Invalid | ErrorKind::NotFound));
+            let may_seek = is_refused && !matches!(asked, Some(Self::Number(_))) && from_job != refused;
+            match from_job.filter(|_| may_seek) {
+                Some(job) if client.status(job).await.is_err_and(|it| it.kind == ErrorKind::NotFound) => {
+                    (asked, refused) = (Some(Self::Lasting), from_job);
+                }
+                _ => return Ok(outcome?),
             }
         }
     }

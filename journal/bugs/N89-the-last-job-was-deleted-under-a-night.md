@@ -1,0 +1,17 @@
+# N89 The nightly command was refused now and then beside a batch
+
+Status: fixed
+
+Found by: an independent tester of the operator's tools.
+
+Tests: `tests/test_repeats.py::test_a_night_finds_another_start_if_the_last_job_is_deleted_while_its_stresses_are_read`
+
+**How it showed.** Beside a batch with `keep_only_observed`, up to 7 of 40 nights with `--from-job last` ended with status 2.
+
+**Cause.** The newest certified job was a member, which the cluster deleted while the night's data was being stored.
+
+**Fix.** If that job has gone, `submit` seeks another, passes over the members of series, and submits again. A matrix of right-hand sides needs its start for long, and passes over them from the first. The test fails on `dd2d9d99`. `series` stores nothing between finding its start and beginning, and is as it was.
+
+**Cost.** In that race the night's data is made twice.
+
+**Attempt to break it.** None yet.
