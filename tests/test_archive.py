@@ -1,5 +1,6 @@
 """Old jobs cost etcd next to nothing, and are still all that they were."""
 
+import re
 import shutil
 import time
 
@@ -9,6 +10,7 @@ import pytest
 from lab import Cluster, Fleet, Lab, Link, wait_until
 from lab.client import CommandFailed
 from one_site import OneSite
+from operated_cluster import OperatedCluster
 from support import aquifer, relative_residual, save_system, with_rotten_values
 
 A, B = aquifer()
@@ -89,6 +91,21 @@ def test_archived_results_outlive_one_disk_after_another(cluster, folder, jobs):
         wait_until(is_whole, "the copies to be made again")
     for scale in (1, 2, 5):
         assert_fetches(cluster, folder, jobs[scale], scale)
+
+
+def test_an_archived_result_whose_manifest_is_lost_is_read_by_the_names_of_its_blocks(tmp_path):
+    with OperatedCluster(tmp_path, "--sites=1", "--workers=2") as site:
+        site.run("load", "basin:side=40", "--blocks", 4).json()
+        job, *_ = (site.run("submit", "basin", "--night", night, "--wait").json() for night in range(2 + RECENT))
+        in_etcd = re.compile(rf"manifest.*\D0*{job['snapshot']}$")
+        wait_until(lambda: not any(map(in_etcd.search, site.records())), "its manifest to leave etcd")
+        site.stop(*site.workers)
+        manifests = list(site.folder.glob(f"worker*/data/blobs/{job['snapshot']}-{2**32 - 1}-*"))
+        assert len(manifests) == 2
+        for path in manifests:
+            path.unlink()
+        site.up().json()
+        assert site.run("verify", job["id"]).json()["verified"]
 
 
 def test_an_archived_result_that_rots_is_reported_as_lost_and_deleting_it_frees_the_disks(cluster, folder, jobs):

@@ -5,8 +5,10 @@ import dataclasses
 import pytest
 
 import freewheel as package
+from freewheel import layered
 from local_cluster import LocalCluster
 from support import BAD_INPUT, aquifer, freewheel, relative_residual
+from valley import valley, write
 
 
 @pytest.fixture(scope="module")
@@ -82,3 +84,13 @@ def test_a_job_or_a_model_of_another_cluster_is_not_taken_for_the_one_with_its_n
         with pytest.raises(package.BadInput, match="from another cluster"):
             call(dataclasses.replace(models[1], id=models[0].id))
     assert production.fetch(own).size == models[0].unknowns
+
+
+def test_nor_does_a_state_read_the_heads_of_the_job_that_has_its_number(clusters, tmp_path):
+    production, trial = (package.connect(it.apis, it.authority.parent) for it in clusters)
+    (own,) = layered.simulate(write(valley(), tmp_path / "dry.zarr"), production)
+    (foreign,) = layered.simulate(write(valley(rain=2e-3), tmp_path / "wet.zarr"), trial)
+    stale = dataclasses.replace(foreign, cluster=production, job=dataclasses.replace(foreign.job, id=own.job.id))
+    for call in stale.window, lambda: stale.at_wells(x=250, y=50, layer=1), lambda: stale.to_zarr(tmp_path / "h.zarr"):
+        with pytest.raises(package.BadInput, match="from another cluster"):
+            call()

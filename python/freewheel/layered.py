@@ -119,7 +119,7 @@ class State:
     @functools.cached_property
     def budget(self) -> xr.Dataset:
         """`inflow` and `outflow` by kind of `boundary`. The workers sum it from what they hold, and need no store."""
-        return _budget(self.cluster._run("budget", self.job.id))
+        return _budget(self.cluster._run("budget", self.cluster._number(self.job)))
 
     # `by_site` is off by default: see `ZarrOutput::by_site` in crates/cli/src/commands/options/zarr_output.rs.
     def to_zarr(self, store: str | os.PathLike[str], *, chunk: int | None = None, by_site: bool = False) -> None:
@@ -130,12 +130,12 @@ class State:
             chunk: The rows and columns of each chunk. The default is 128.
             by_site: Whether the sites share no storage, so that each is to write its own chunks to its own.
         """
-        self.cluster._run("fetch", self.job.id, out=_zarr_name(store), chunk=chunk, by_site=by_site)
+        self.cluster._run("fetch", self.cluster._number(self.job), out=_zarr_name(store), chunk=chunk, by_site=by_site)
 
     def window(self, *, x: Ends = None, y: Ends = None, layer: Ends = None) -> xr.DataArray:
         """The heads of the cells whose centres lie between these ends, which are included. NaN where inactive."""
         spans = {axis: _joined(":", ends) for axis, ends in zip(AXES, (y, x, layer), strict=True) if ends is not None}
-        found = self.cluster._run("heads", self.job.id, **spans)
+        found = self.cluster._run("heads", self.cluster._number(self.job), **spans)
         heads = np.array(found["head"], dtype=float).reshape([len(found[axis]) for axis in AXES])
         return xr.DataArray(heads, {axis: found[axis] for axis in AXES}, name="head").transpose("layer", "y", "x")
 
@@ -146,7 +146,7 @@ class State:
         wells = np.column_stack(np.broadcast_arrays(*map(np.atleast_1d, (x, y, layer))))
         if not wells.size:
             raise BadInput("no wells were given")
-        found = self.cluster._run("heads", self.job.id, well=[_joined(",", well) for well in wells])
+        found = self.cluster._run("heads", self.cluster._number(self.job), well=[_joined(",", well) for well in wells])
         coordinates = {axis: ("well", found[axis]) for axis in AXES}
         heads = xr.DataArray(np.array(found["head"], dtype=float), coordinates, "well", "head")
         return heads if names is None else heads.assign_coords(well=list(names))

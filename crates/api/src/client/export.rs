@@ -94,17 +94,10 @@ impl Reader {
         let token = Hash::of(json!([identity, times, to.chunk, to.is_by_site]).to_string().as_bytes());
         let export = Export { store: to.store.clone(), token, grid, chunk: to.chunk, times, is_by_site: to.is_by_site };
 
-        let (places, vector) = (self.begin(&export).await?, self.hash());
-        let open = |place: &Place| self.order(place.block, &export, place.nonce, ExportPart::Open { state, vector });
-        let opened = try_join_all(Vec::from_iter(places.iter().map(open))).await?;
-        if opened.iter().all(|place| !place.has_state) {
-            self.write_state(&export, &places, state, progress).await?;
-        } else if !opened.iter().all(|place| place.has_state) {
-            let store = &export.store;
-            return Err(Error::conflict(format!(
-                "only some sites' {store} has these heads, from another solve; remove all"
-            )));
-        }
+        let places = match self.left_to_finish(&export).await? {
+            Some(places) => places,
+            None => self.write_everywhere(&export, state, progress).await?,
+        };
         // The sites' places may be the same after all, so they are finished in turn.
         for place in places.iter().filter(|_| state + 1 == export.states()) {
             let expected = known.iter().map(|it| it.attributes()).collect();
@@ -113,12 +106,45 @@ impl Reader {
         Ok(())
     }
 
-    /// Claims the one place, or each site's in turn.
-    async fn begin(&self, export: &Export) -> Result<Vec<Place>> {
+    /// A block for the one place, or for each site's.
+    fn blocks_at_places(&self, export: &Export) -> Vec<BlockId> {
         let firsts = self.layout.distinct_sites().into_iter().filter_map(|site| self.layout.blocks_at(site).next());
-        let mut places = Vec::new();
-        for block in Vec::from_iter(firsts.take(if export.is_by_site { usize::MAX } else { 1 })) {
+        firsts.take(if export.is_by_site { usize::MAX } else { 1 }).collect()
+    }
+
+    /// If an earlier attempt had finished the first site's place and not every other's, those that it still holds.
+    /// All their states are written, since the first is finished only then.
+    async fn left_to_finish(&self, export: &Export) -> Result<Option<Vec<Place>>> {
+        let (blocks, mut places) = (self.blocks_at_places(export), Vec::new());
+        if blocks.len() == 1 {
+            return Ok(None);
+        }
+        for (at, block) in blocks.into_iter().enumerate() {
+            let Written { has_state: is_finished, nonce, .. } =
+                self.order(block, export, 0, ExportPart::Survey).await?;
+            if !is_finished && (at == 0 || nonce == 0) {
+                return Ok(None);
+            }
+            places.extend((nonce != 0).then_some(Place { block, nonce }));
+        }
+        Ok(Some(places).filter(|places| !places.is_empty()))
+    }
+
+    /// Claims each place in turn, and sees that all have this state.
+    async fn write_everywhere(&self, export: &Export, state: usize, progress: &Progress) -> Result<Vec<Place>> {
+        let (mut places, vector) = (Vec::new(), self.hash());
+        for block in self.blocks_at_places(export) {
             places.push(Place { block, nonce: self.order(block, export, 0, ExportPart::Begin).await?.nonce });
+        }
+        let open = |place: &Place| self.order(place.block, export, place.nonce, ExportPart::Open { state, vector });
+        let opened = try_join_all(Vec::from_iter(places.iter().map(open))).await?;
+        if opened.iter().all(|place| !place.has_state) {
+            self.write_state(export, &places, state, progress).await?;
+        } else if !opened.iter().all(|place| place.has_state) {
+            let store = &export.store;
+            return Err(Error::conflict(format!(
+                "only some sites' {store} has these heads, from another solve; remove all"
+            )));
         }
         Ok(places)
     }

@@ -24,6 +24,8 @@ pub struct ExportOrder {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ExportPart {
+    /// Asks whether the store is finished, as `has_state`, and for the nonce of a claim that still stands.
+    Survey,
     Begin,
     /// Names the vector from which a state is to be written.
     Open {

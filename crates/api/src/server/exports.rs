@@ -48,6 +48,10 @@ async fn carry_out(gateway: Arc<Gateway>, client: Client, order: ExportOrder) ->
     export.check()?;
     let nothing = Written::default();
     match part {
+        ExportPart::Survey => {
+            let (has_state, nonce) = blocking(move || Ok(export.survey()?)).await?;
+            Ok(Written { has_state, nonce, ..nothing })
+        }
         ExportPart::Begin => blocking(move || Ok(Written { nonce: export.begin(&layout)?, ..nothing })).await,
         ExportPart::Open { state, vector } => {
             blocking(move || Ok(Written { has_state: !export.open(nonce, state, vector)?, ..nothing })).await

@@ -1,7 +1,9 @@
 //! Finding a dataset's manifest: in etcd, or on the workers' disks once its job has been archived.
 
-use freewheel_model::Hash;
-use freewheel_protocol::{Dataset, Manifest, ModelId, keys};
+use std::collections::BTreeMap;
+
+use freewheel_model::{Hash, Layout};
+use freewheel_protocol::{BlobName, Dataset, Manifest, ModelId, keys};
 
 use super::Gateway;
 use crate::{Error, Result, hedge, json::Pinned};
@@ -29,7 +31,27 @@ impl Gateway {
         let mut sites = Vec::from_iter(layout.distinct_sites());
         sites.sort_by_key(|&site| site != self.handle.config().site);
         let fetches = sites.into_iter().map(|site| self.blob_at(site, dataset.manifest_blob()));
-        let bytes = hedge::first_success(fetches.collect()).await?;
+        let bytes = match hedge::first_success(fetches.collect()).await {
+            Ok(bytes) => bytes,
+            Err(error) => return self.manifest_from_names(dataset, &layout).await?.ok_or(error),
+        };
         dataset.decode_manifest(&bytes).ok_or_else(|| Error::unavailable("a worker gave the wrong manifest"))
+    }
+
+    /// Its copies need not lie with any block's, so they may be lost alone. But each block's name has its hash, and
+    /// the record has the hash of them all.
+    async fn manifest_from_names(&self, dataset: Dataset, layout: &Layout) -> Result<Option<Manifest>> {
+        let mut hashes = BTreeMap::new();
+        for site in layout.distinct_sites() {
+            for location in self.locations(site, dataset.id).await? {
+                if location.is_lost && location.block != Dataset::MANIFEST {
+                    let hash = Hash::default();
+                    return Err(Error::lost(BlobName { dataset: dataset.id, block: location.block, hash }, site));
+                }
+                hashes.extend(location.copies.first().map(|&(hash, _)| (location.block, hash)));
+            }
+        }
+        let manifest: Option<Manifest> = layout.block_ids().map(|block| hashes.get(&block).copied()).collect();
+        Ok(manifest.filter(|manifest| Hash::of_list(&**manifest) == dataset.hash))
     }
 }

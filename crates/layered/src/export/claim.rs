@@ -29,7 +29,7 @@ pub(super) struct Claim {
 impl Claim {
     /// Takes up this token's unfinished store, or else claims an empty place once `prepare` has succeeded.
     pub fn stake(store: &str, token: Hash, prepare: impl FnOnce() -> Result<()>) -> Result<Self> {
-        let nonce_of = |marker: &str| u64::from_str_radix(marker.strip_prefix(&markers_of(token))?, 16).ok();
+        let nonce_of = |marker: &str| nonce_in(marker, token);
         if let Some(location) = Location::if_present(store)? {
             let top = location.top()?;
             if let Some(nonce) = top.files.iter().find_map(|file| nonce_of(file)) {
@@ -54,6 +54,13 @@ impl Claim {
         }
         claim.release()?;
         Err(taken(store))
+    }
+
+    /// This token's claim to a place, if anything is there. Its nonce is 0 if it has ended, or was never staked.
+    pub fn find(store: &str, token: Hash) -> Result<Option<Self>> {
+        let Some(location) = Location::if_present(store)? else { return Ok(None) };
+        let nonce = location.top()?.files.iter().find_map(|file| nonce_in(file, token)).unwrap_or(0);
+        Ok(Some(Self { location, token, nonce }))
     }
 
     /// A claim that another process has staked. It is not yet known to stand at the place that this one sees.
@@ -151,6 +158,10 @@ impl Claim {
 
 fn markers_of(token: Hash) -> String {
     format!("{SCAFFOLDING}-{token:.32}-")
+}
+
+fn nonce_in(marker: &str, token: Hash) -> Option<u64> {
+    u64::from_str_radix(marker.strip_prefix(&markers_of(token))?, 16).ok()
 }
 
 /// A listing may lag behind what is there, so the description is also asked for by name.

@@ -73,6 +73,11 @@ impl Export {
         Ok(Claim::stake(&self.store, self.token, || coordinates(layout, self.grid).map(drop))?.nonce)
     }
 
+    /// Whether this export has finished its store here, and the nonce of its claim, or 0 if none stands. Changes nothing.
+    pub fn survey(&self) -> Result<(bool, u64)> {
+        Claim::find(&self.store, self.token)?.map_or(Ok((false, 0)), |claim| Ok((claim.is_finished()?, claim.nonce)))
+    }
+
     /// Lets a state be written from this vector. Returns false if an earlier attempt has finished the store.
     pub fn open(&self, nonce: u64, state: usize, vector: Hash) -> Result<bool> {
         self.claim(nonce)?.open_state(state, vector)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freewheel_certificate::{Amplification, Certificate, Residual};
 use freewheel_iteration::Method;
-use freewheel_model::{BlockId, Forcing, Gallery, Hash};
+use freewheel_model::{BlockId, Forcing, Gallery, Hash, Layout};
 use freewheel_strategy::Findings;
 use serde::{Deserialize, Serialize};
 
@@ -276,6 +276,13 @@ impl JobRecord {
     /// The certified result that a time step goes on from. It is part of the step's equations, and is kept as long as those.
     pub fn past(&self) -> Option<Dataset> {
         self.guess.filter(|_| self.is_time_step())
+    }
+
+    /// Whether it starts from the heads before a time step. A step that a client sends has those in its model's
+    /// right-hand side, and is an ordinary job in all else.
+    pub(crate) fn starts_from_a_past(&self, layout: &Layout) -> bool {
+        let after = layout.origin.as_ref().and_then(|origin| origin.after);
+        self.is_time_step() || self.guess.is_some() && after.is_some() && after == self.from_job.map(|job| job.0)
     }
 
     /// A guess only saves time, unless the tolerance is relative to its residual and that is not yet known.

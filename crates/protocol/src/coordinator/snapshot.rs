@@ -104,7 +104,8 @@ impl Coordinator {
         // If a snapshot with a sequel fails, its vector is all that is left of the run.
         let is_stored_anyway = is_of_solution && (catalog.jobs[&id].options.audit || snapshot.order.sequel.is_some());
         // A time step starts from its past, which is where the kind would start it.
-        let higher_root = if past.is_none() { tally.higher_root() } else { Default::default() };
+        let is_step = catalog.jobs[&id].starts_from_a_past(layout);
+        let higher_root = if is_step { Default::default() } else { tally.higher_root() };
         if run.order.method == Method::NonlinearTiers {
             run.vigil.note_tally(now - snapshot.called_at, run.progress.sweep_s);
         }

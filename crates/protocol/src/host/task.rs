@@ -192,15 +192,16 @@ impl Beginning {
             && !method.linearises(&layout)
             && guess.as_ref() == past.as_ref().map(|(_, heads)| heads);
         let [mut guess, centre] = [guess, centre].map(|bytes| vector(bytes?, patch.own_rows()));
-        let mut equations = Equations::new(&Territory::of(&layout, patch.block), patch, patch_hash, rhs, rhs_hash)
-            .balancing_water(layout.is_water_balance())
-            .after_rough_steps(method == Method::NonlinearTiers);
+        let mut equations =
+            Equations::new(&Territory::of(&layout, patch.block), patch.clone(), patch_hash, rhs, rhs_hash)
+                .balancing_water(layout.is_water_balance())
+                .after_rough_steps(method == Method::NonlinearTiers);
         let inputs = Inputs { rhs: rhs_hash, past: past.as_ref().map(|(hash, _)| *hash) };
         let mut step = None;
         if let Some((hash, heads)) = past {
             step = Slab::from_bytes(heads.clone()).map(|past| LastStep { past, frozen: None });
             let prediction = last_step.zip(guess.as_ref()).filter(|_| may_predict);
-            guess = prediction.map(|(last, heads)| last.predict(heads)).or(guess);
+            guess = prediction.map(|(last, heads)| last.predict(heads, &patch)).or(guess);
             equations = equations.after(&rows, heads, hash).ok_or("the heads before this step do not fit its rows")?;
         }
         let levels = centre.clone().or(guess.clone()).filter(|_| !began_at_zero);

@@ -34,7 +34,7 @@ impl Coordinator {
         let (tolerance, chosen) = (job.options.tolerance, job.options.method);
         let strategy = Strategy::new(layout.clone(), model.rows.hash, tolerance, chosen, job.findings(model), stage);
         let strategy = strategy.without(|method| sites.can_never_hold(&layout, method));
-        let strategy = strategy.of_a_time_step(job.is_time_step());
+        let strategy = strategy.of_a_time_step(job.starts_from_a_past(&layout));
         let so_far = JobSoFar {
             strategy,
             clock: (now, job.elapsed_s),

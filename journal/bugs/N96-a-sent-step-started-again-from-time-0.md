@@ -1,0 +1,17 @@
+# N96 A time step that was sent started again from the heads of time 0
+
+Status: fixed
+
+Found by: an independent tester of the core.
+
+Tests: `tests/test_pasts.py::test_a_step_that_is_sent_does_not_start_again_from_the_heads_of_time_0`
+
+**How it showed.** With `simulate --send`, a well that the cluster's own steps supply was certified dry, 7.8 m too low. It came in 3 of about 140 random drying models.
+
+**Cause.** A sent step was an ordinary job with a guess. So where a dry cell could be wet it gave that guess up, and its rows then start it at the store's `initial_head`.
+
+**Fix.** A job on a sent step's model that starts from that step's past keeps to it, as any time step does (`JobRecord::starts_from_a_past`). The test fails on `dd2d9d99`.
+
+**Cost.** None known.
+
+**Attempt to break it.** None yet.
