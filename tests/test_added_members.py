@@ -86,3 +86,16 @@ def test_the_doctor_finds_a_second_cluster_among_the_files_machines(grown):
     wait_until(lambda: "is ready" in grown.log("east1") and "is ready" in grown.log("east2"), "the second cluster")
     for site in ("north", "east"):
         assert "are of two different clusters" in str(grown.run("doctor", "--near", site).json(1))
+
+
+def test_a_cluster_whose_credentials_are_made_anew_keeps_its_models_by_the_refusals_advice(grown):
+    grown.stop(*grown.processes)
+    grown.describe("north")
+    (grown.folder / "credentials").rename(grown.folder / "leaked")
+    grown.run("authority").json()
+    grown.start("north")
+    assert grown.start("north1").wait(30) != 0 and "remove the file cluster.json" in grown.log("north1")
+    for label in grown.folder.glob("data/**/cluster.json"):
+        label.unlink()
+    grown.start("north1"), grown.start("north2")
+    assert grown.run("submit", "basin", "--wait").json()["certified"]

@@ -5,11 +5,13 @@ import json
 import subprocess
 import time
 
+import numpy as np
 import pytest
 
 from lab import Cluster, Fleet, Lab, wait_until
 from local_cluster import LocalCluster
 from object_store import ObjectStore
+from open_bugs import Breach, promised
 from test_nights import varied, write_stresses
 from test_zarr import write
 
@@ -122,6 +124,29 @@ def test_a_night_finds_another_start_if_the_last_job_is_deleted_while_its_stress
             store.fault = lambda request: deleted() and None
             night = "--stresses", "s3://nights/tonight.zarr", "--from-job", "last", "--key", "tonight", "--wait"
             assert cluster.run("submit", "plain", *night).json()["from_job"] == older
+
+
+def test_columns_go_on_when_their_own_rule_has_deleted_the_job_that_they_start_from(cluster, tmp_path):
+    unknowns = cluster.run("load", "basin:side=12").json()["unknowns"]
+    np.save(tmp_path / "B.npy", np.random.default_rng(1).normal(size=(unknowns, 24)))
+    cluster.run("submit", "basin", "--keep-last", 3, "--wait").json()
+    night = "--rhs", tmp_path / "B.npy", "--from-job", "last", "--keep-last", 9, "--wait"
+    assert [line.get("certified") for line in cluster.run("submit", "basin", *night).lines] == [True] * 24
+
+
+@pytest.mark.xfail(reason="N113: a job that is overtaken stays until the next", raises=Breach, strict=True)
+def test_a_result_that_comes_after_a_newer_one_is_not_kept_beyond_the_rule(cluster):
+    """Six endless jobs keep the older in the queue."""
+    cluster.run("load", "basin:side=12").json()
+    endless = {"model": "basin", "method": "gauss-seidel", "rtol": 1e-30, "status_share": 0}
+    blockers = [cluster.ask("POST", "/v1/jobs", endless)["id"] for _ in range(6)]
+    older = cluster.run("submit", "basin", "--keep-last", 1).json()["id"]
+    cluster.run("submit", "basin", "--keep-last", 1, "--priority", "high", "--wait").json()
+    for job in blockers:
+        cluster.run("cancel", job).json()
+    cluster.run("watch", older)
+    with promised():
+        wait_until(lambda: cluster.call("GET", f"/v1/jobs/{older}")[0] == 404, "the older to go", 3)
 
 
 def test_a_late_repeat_of_a_submission_does_not_bring_a_deleted_job_back(cluster):

@@ -2,6 +2,7 @@
 
 import math
 import re
+import signal
 import threading
 
 import pytest
@@ -44,6 +45,40 @@ def test_a_model_that_does_not_fit_is_refused_with_what_each_site_needs_and_has(
     cluster.client("load", "basin:side=48")
     assert cluster.client("submit", "basin", "--wait")["certified"]
     cluster.check_for_crashes()
+
+
+def test_a_batch_waits_for_a_machine_that_reboots_if_it_needs_its_memory(tmp_path, monkeypatch):
+    """A reboot sends SIGTERM, which drains the worker and takes it off the roster."""
+    with LocalCluster(tmp_path, "--sites=1", "--workers=3") as cluster:
+
+        def limit_memory(mb):
+            monkeypatch.setenv("FREEWHEEL_MEMORY_MB", str(PROGRAM_MB + mb))
+            cluster.run("cluster", "down").json(), cluster.run("cluster", "up").json()
+            wait_until(lambda: cluster.run("workers").json()["sites"][0]["memory_bytes"] == 3e6 * mb, "the limits")
+
+        def read():
+            return cluster.ask("GET", f"/v1/batches/{batch}")
+
+        cluster.run("load", "basin:side=192", "--blocks", 6, "--overlap", 2).json()
+        plan = {"each": {"model": "basin"}, "members": [{"night": 1}, {"night": 2}]}
+        batch = cluster.ask("POST", "/v1/batches", plan)["id"]
+        wait_until(lambda: read()["state"] == "finished", "the batch to end")
+        # So that it has a member to go when it is run again.
+        cluster.ask("DELETE", f"/v1/jobs/{read()['members'][1]['job']}")
+        limit_memory(1)
+        refused = cluster.run("submit", "basin").json(1)["error"]["message"]
+        limit_memory(math.ceil(float(re.search(r"needs about ([\d.]+) MB", refused)[1]) / 2.1))
+        cluster.kill("worker2", signal.SIGTERM)
+        wait_until(lambda: not cluster.is_running("worker2"), "the worker to be drained")
+        wait_until(lambda: b"too-large" in cluster.call("POST", "/v1/jobs", {"model": "basin"})[1], "it to be missed")
+
+        batch = cluster.ask("POST", "/v1/batches", plan)["id"]
+        # What its feeder is asking too.
+        member = {"model": "basin", "night": 2, "member": {"series": batch, "index": 1}}
+        wait_until(lambda: b"no longer fits" in cluster.call("POST", "/v1/jobs", member)[1], "the member to wait")
+        cluster.run("cluster", "up").json()
+        wait_until(lambda: read()["state"] == "finished", "the batch to end")
+        assert [member["outcome"] for member in read()["members"]] == ["converged"] * 2
 
 
 def test_a_job_is_refused_or_waits_rather_than_be_given_to_workers_without_room(tmp_path, monkeypatch):

@@ -175,6 +175,13 @@ def test_a_part_that_all_but_holds_its_water_still_rises_when_it_is_filled(metho
     assert freewheel.Solver(a).solve(b, rtol=1e-6, method=method).x.mean() == pytest.approx(100, rel=1e-3)
 
 
+def test_a_closed_part_keeps_its_level_though_multigrid_stalls_on_rows_in_uneven_units():
+    case = np.load(Path(__file__).parent / "data/uneven-closed-part.npz")
+    a = sparse.csr_matrix((case["data"], case["indices"], case["indptr"]))
+    x = freewheel.solve(a, case["b"], x0=case["x0"]).x
+    assert abs((x - case["x0"])[case["closed"]].mean()) < 1e-6
+
+
 def test_multigrid_alone_solves_a_large_closed_square():
     a, b = poisson(400), np.r_[1.0, np.zeros(400**2 - 2), -1.0]
     a -= sparse.diags(np.ravel(a.sum(axis=1)))

@@ -19,7 +19,11 @@ pub enum Error {
         .0.display()
     )]
     FolderReplaced(PathBuf),
-    #[error("{} belongs to a cluster with other credentials; use those, or an empty folder", .0.display())]
+    #[error(
+        "{} belongs to a cluster with other credentials; use those, or an empty folder. If this is that cluster, \
+         and its credentials were made anew, remove the file cluster.json from the folder",
+        .0.display()
+    )]
     ForeignFolder(PathBuf),
     #[error("{} has other files in it, and is no worker's data folder; give a worker an empty folder of its own", .0.display())]
     OccupiedFolder(PathBuf),

@@ -141,6 +141,11 @@ impl ClosedParts {
         let mut balanced = r.to_vec();
         self.balance(&mut balanced);
         correct(&balanced, z);
+        self.keep_levels(z);
+    }
+
+    /// Takes any change of a level out of a correction.
+    pub fn keep_levels(&self, z: &mut [f64]) {
         for part in self.held() {
             if part.floats {
                 let mean = part.sum(|i| z[i]) / part.rows.len() as f64;

@@ -170,6 +170,8 @@ impl<'a, 'm> Search<'a, 'm> {
     /// Adds the correction to `x`, unless that is clearly for the worse, as when a singular matrix has sent it far away.
     fn take_trial(&mut self) {
         let Workspace { r, trial, .. } = &mut *self.workspace;
+        // A pass that stalls adds up directions that nearly cancel, and with them their rounding along a level.
+        self.closed.keep_levels(trial);
         trial.iter_mut().zip(&*self.x).for_each(|(trial, x)| *trial += x);
         let residual = judge(self.matrix, self.b, trial, r);
         let at_worst = |residual: &Residual| residual.norm + residual.rounding_bound;

@@ -10,7 +10,7 @@ use freewheel_model::{Columns, Vector, VectorWriter};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
-use super::{blocking, following::TimedJob};
+use super::{blocking, following::TimedJob, options::FromJob};
 use crate::{
     display::{self, Output},
     exit::{Exit, Result},
@@ -45,15 +45,15 @@ pub fn key_of_column(key: &str, column: usize) -> String {
 }
 
 impl ColumnJobs<'_> {
-    /// On a cluster, where they run side by side.
-    pub async fn submit(&self, wait: bool, output: Output) -> Result {
+    /// On a cluster, where they run side by side. The first columns' `keep_last` may delete the job that they start from.
+    pub async fn submit(&self, from_job: Option<FromJob>, wait: bool, output: Output) -> Result {
         let one = async |column| {
             let (submission, vectors) = self.input(column).await?;
-            let job = match wait {
-                true => self.client.run(submission, &vectors, false, |_| {}).await?,
-                false => self.client.submit(submission, &vectors).await?,
+            let submit = async |submission| match wait {
+                true => self.client.run(submission, &vectors, false, |_| {}).await,
+                false => self.client.submit(submission, &vectors).await,
             };
-            Result::Ok((column, job))
+            Result::Ok((column, FromJob::submit(from_job, self.client, submission, submit).await?))
         };
         let (mut jobs, mut exit) = (stream::iter(0..self.columns.count).map(one).buffered(AT_ONCE), Exit::Done);
         while let Some((column, job)) = jobs.try_next().await? {

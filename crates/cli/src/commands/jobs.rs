@@ -90,7 +90,7 @@ impl Submit {
         let rhs = rhs.filter(|_| gallery.is_none());
         let edits = edits.as_deref().map(read_json).transpose()?.unwrap_or_default();
         let stresses = stresses.as_deref().map(store_path).transpose()?;
-        let mut submission =
+        let submission =
             Submission { key, night, gallery, stresses, edits, keep_last, audit, ..job.submission(&model)? };
         let mut vectors = Vectors::default();
         if rhs.is_some() || job.x0.is_some() {
@@ -98,10 +98,9 @@ impl Submit {
             let x0 = open_vector(job.x0, unknowns).await?;
             if let Some(columns) = columns_of(rhs.as_deref(), unknowns)? {
                 let first = submission.key.as_deref().map(|key| key_of_column(key, 0));
-                submission.from_job =
-                    FromJob::find(from_job.map(FromJob::lasting), &client, &model, first.as_deref()).await?;
+                let from_job = FromJob::settle(from_job, &client, &model, first.as_deref()).await?;
                 return ColumnJobs { client: &client, columns, usual: submission, x0, started }
-                    .submit(wait, output)
+                    .submit(from_job, wait, output)
                     .await;
             }
             vectors = Vectors { rhs: open_vector(rhs, unknowns).await?, x0 };

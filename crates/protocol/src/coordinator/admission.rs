@@ -33,7 +33,9 @@ impl Coordinator {
         if spec.member.is_none() {
             self.check_room_in_queue(spec.options.priority)?;
         }
-        sites.check_room_for_job(&layout, method, self.copies)?;
+        let series = spec.member.and_then(|member| self.series(member.series).ok());
+        let has_fitted = series.is_some_and(|series| series.members.iter().flatten().any(|it| it.is_certified()));
+        sites.check_room_for_job(&layout, method, self.copies, has_fitted)?;
         sites.check_past_kills(&layout, &model, method, self.copies)?;
         let mut manifests = self.uploads_of(spec, &layout)?;
         let (guess, of_result) = match &spec.guess {

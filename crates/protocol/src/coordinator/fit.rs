@@ -28,10 +28,10 @@ const MOST_SHEDDINGS: u32 = 100;
 
 impl Sites {
     /// A model must fit on the disks with one job, and that job in memory.
-    pub fn check_room_for_model(&self, layout: &Layout, copies: usize) -> Result<(), Refusal> {
+    pub fn check_room_for_model(&self, layout: &Layout, copies: usize, has_fitted: bool) -> Result<(), Refusal> {
         let footprint = Footprint::of(layout);
         let on_disk = |block| footprint.model_on_disk(block).saturating_add(footprint.job_on_disk(block));
-        self.check_room("model", layout, Method::ladder(layout)[0], copies, on_disk)?;
+        self.check_room("model", layout, Method::ladder(layout)[0], copies, has_fitted, on_disk)?;
         let largest = layout.block_ids().map(|block| footprint.model_on_disk(block)).max().unwrap_or(0);
         if largest > MAX_BLOB_BYTES as u64 {
             let (largest, most) = (name_bytes(largest), name_bytes(MAX_BLOB_BYTES as u64));
@@ -42,9 +42,15 @@ impl Sites {
         Ok(())
     }
 
-    pub fn check_room_for_job(&self, layout: &Layout, method: Method, copies: usize) -> Result<(), Refusal> {
+    pub fn check_room_for_job(
+        &self,
+        layout: &Layout,
+        method: Method,
+        copies: usize,
+        has_fitted: bool,
+    ) -> Result<(), Refusal> {
         let footprint = Footprint::of(layout);
-        self.check_room("job", layout, method, copies, |block| footprint.job_on_disk(block))
+        self.check_room("job", layout, method, copies, has_fitted, |block| footprint.job_on_disk(block))
     }
 
     /// Refuses a job if its model and method have lately had a site's workers killed, and no longer fit there. It runs
@@ -73,12 +79,15 @@ impl Sites {
         Ok(())
     }
 
+    /// What is for a series, and whose like `has_fitted`, lacks memory only because a site has shrunk. A machine that
+    /// reboots is drained like one that is retired, so the series waits for it.
     fn check_room(
         &self,
         what: &str,
         layout: &Layout,
         method: Method,
         copies: usize,
+        has_fitted: bool,
         on_disk: impl Fn(BlockId) -> u64,
     ) -> Result<(), Refusal> {
         let (mut accounts, mut lacks_memory, mut lacks_disk) = (Vec::new(), false, false);
@@ -113,6 +122,11 @@ impl Sites {
                 "the {what} does not fit {place} while workers of {} are down. At {accounts}. Start them, or write them \
                  off with `freewheel forget`",
                 short_handed.join(" and ")
+            )));
+        }
+        if has_fitted && !lacks_disk {
+            return Err(Refusal::OutOfReach(format!(
+                "the {what} no longer fits {place}. At {accounts}. Start the workers that have left, or add others"
             )));
         }
         Err(Refusal::TooLarge(format!("the {what} does not fit {place}. At {accounts}. {remedy}")))

@@ -58,7 +58,8 @@ impl Coordinator {
             }
             _ => {
                 self.ledger.check_room_in_store()?;
-                sites.check_room_for_model(layout, self.copies)?;
+                let is_for_a_series = derivation.as_ref().is_some_and(|it| it.owner.is_some());
+                sites.check_room_for_model(layout, self.copies, is_for_a_series)?;
                 let mut number = || self.ledger.take_number();
                 (ModelId(number()), DatasetId(number()), DatasetId(number()))
             }

@@ -60,6 +60,9 @@ pub(super) struct Timing {
     least_learnt_bias: f64,
     predicted: f64,
     began: Time,
+    /// How long the job had been at this method before. Snapshots thin out with age, and a slow method is judged from
+    /// one to the next, so a fault that made it young again would have it condemned.
+    pub earlier_s: f64,
     last_ended: Time,
     last_checkpoint: Time,
     snapshot_s: Option<f64>,
@@ -83,6 +86,7 @@ impl Timing {
             least_learnt_bias: if method.lets_blocks_rest() { GRID_BIAS } else { 0.0 },
             predicted,
             began,
+            earlier_s: 0.0,
             last_ended,
             last_checkpoint,
             snapshot_s: None,
@@ -90,6 +94,10 @@ impl Timing {
             last_norm: 0.0,
             snapshot_link_s: 0.0,
         }
+    }
+
+    pub fn age_s(&self, now: Time) -> f64 {
+        self.earlier_s + (now - self.began).as_secs_f64()
     }
 
     /// To be called only with progress from every block.
@@ -121,7 +129,7 @@ impl Timing {
         let cost_s = self.snapshot_s.unwrap_or(SWEEPS_PER_SNAPSHOT * progress.sweep_s);
         // A worker that was paused in mid-snapshot would otherwise put off the next by eighty times its pause.
         let cost_s = cost_s.min(MOST_SWEEPS_PER_SNAPSHOT * progress.sweep_s);
-        let age_s = (now - self.began).as_secs_f64();
+        let age_s = self.age_s(now);
         let link_rest_s = self.snapshot_link_s / LINK_SHARE;
         let mut compute_rest_s = cost_s / status_share.unwrap_or(STATUS_SHARE);
         if status_share.is_none() && self.snapshot_s.is_none() {

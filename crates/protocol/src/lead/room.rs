@@ -54,7 +54,9 @@ impl Lead {
             machines: disk_by_machine.len(),
             disk: disk.try_into().unwrap_or(u64::MAX),
             is_cramped: self.casts.values().any(|cast| cast.work.running && leaves_some_out(cast)),
-            is_everybody_here: self.attendance.is_full(&self.members),
+            // One that is draining may only be rebooting.
+            is_everybody_here: self.attendance.is_full(&self.members)
+                && self.members.alive.values().all(|member| !member.profile.draining),
             is_anybody_aside: self.members.fit().count() < usable.len(),
             ..room
         }

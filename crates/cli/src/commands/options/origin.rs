@@ -13,6 +13,8 @@ pub enum FromJob {
     Last,
     /// The same, but for the members of a series, which may delete them.
     Lasting,
+    /// The one that was the last when the command began.
+    Found(u64),
 }
 
 impl FromStr for FromJob {
@@ -40,6 +42,9 @@ impl FromJob {
                 {
                     return Ok(job.from_job);
                 }
+                if let Self::Found(job) = last {
+                    return Ok(Some(job));
+                }
                 let last = client.last_certified(model, matches!(last, Self::Lasting)).await?;
                 if last.is_none() {
                     display::warn(format!("{model} has no certified job yet, so there is none to start from"));
@@ -49,9 +54,12 @@ impl FromJob {
         }
     }
 
-    /// For a start that is needed for long, or that has been deleted once already.
-    pub fn lasting(self) -> Self {
-        if let Self::Last = self { Self::Lasting } else { self }
+    /// For several jobs, which should all have one start. `key` is the first's.
+    pub async fn settle(asked: Option<Self>, client: &Client, model: &str, key: Option<&str>) -> Result<Option<Self>> {
+        match asked {
+            Some(Self::Last) => Ok(Self::find(Some(Self::Lasting), client, model, key).await?.map(Self::Found)),
+            asked => Ok(asked),
+        }
     }
 
     /// Submits from that job. The last one may be deleted while the submission's data is being stored, and another is

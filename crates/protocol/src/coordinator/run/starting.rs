@@ -53,6 +53,9 @@ impl Coordinator {
             let how = if inherited.is_some() { "took the job over" } else { "resumed the job from what was stored" };
             run.note(now, format!("worker {me} became coordinator, and {how}"));
             run.job.strategy.handle_upset();
+            if !run.is_linearised() {
+                run.timing.earlier_s = run.job.clock.1;
+            }
         }
     }
 
@@ -62,6 +65,9 @@ impl Coordinator {
         let order = self.new_order(id, last.order.track, &last.job.strategy, set_up_anew, last.elapsed_s(now));
         let run = self.begin(now, order, last.layout, last.job);
         run.vigil.follow(last.vigil);
+        if (order.method, order.aim) == (last.order.method, last.order.aim) && !run.is_linearised() {
+            run.timing.earlier_s = last.timing.age_s(now);
+        }
         if order.guess == last.order.guess {
             run.gaps = last.gaps;
         }

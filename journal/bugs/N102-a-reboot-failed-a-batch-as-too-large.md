@@ -1,0 +1,17 @@
+# N102 A reboot failed a batch's members for good as too large
+
+Status: fixed
+
+Found by: an independent tester of the operator's tools.
+
+Tests: `tests/test_room.py::test_a_batch_waits_for_a_machine_that_reboots_if_it_needs_its_memory`
+
+**How it showed.** A machine whose memory the model needed got SIGTERM. 29 to 39 of 60 members were refused as `too-large`. A crash of it failed none.
+
+**Cause.** A lack of room was final unless some worker was down. One that drains was counted as there but not as room, and one that is drained leaves the roster.
+
+**Fix.** A worker that is draining counts as down. And a lack of memory is waited out for a series that has had a certified member, or for a model that is derived for a series. The test fails on `dd2d9d99`. A single job on a site that has drained a machine is still refused, since the cluster cannot know that it will return.
+
+**Cost.** A series at a site that has shrunk for good waits, and says why, until workers are added or it is cancelled.
+
+**Attempt to break it.** None yet.

@@ -1,0 +1,17 @@
+# N111 A change of coordinator made a slow but steady job give up
+
+Status: fixed
+
+Found by: an independent tester who checked a record of clients' requests against the promises.
+
+Tests: `tests/test_takeovers.py::test_an_old_jobs_snapshots_stay_as_far_apart_under_a_new_coordinator`
+
+**How it showed.** A `gauss-seidel` job that is certified in 13 s in peace ended as stalled within a second of its coordinator's death, 8 times of 8.
+
+**Cause.** Snapshots thin out with a run's age, and a method must gain 1% between two that are 1,000 rounds apart or more. So an old run has more patience. A new coordinator, and the calm retry, each began a young one.
+
+**Fix.** A run that is taken over, or begun again by the same method for the same aim, keeps its age. The test fails on `dd2d9d99`. It checks the spacing, since whether so marginal a job ends in peace depends on the machine. The tester's job is now certified, 3 times of 3.
+
+**Cost.** Reports after a fault are as sparse as before it. A hopeless job may take a few seconds longer to be given up.
+
+**Attempt to break it.** None yet.
