@@ -172,7 +172,7 @@ def test_it_is_not_left_to_a_method_whose_coarse_cells_may_span_it_and_its_neigh
     assert job["method"] == "tiers" and islands_of(np.load(tmp_path / "x.npy"))[1] == pytest.approx(14, abs=0.5)
 
 
-def at_rest_on_a_slope(folder, slope, recharge):
+def on_a_slope(folder, slope, recharge, **changes):
     """A drained island that is mostly dry if it slopes, and a mainland that has all the recharge."""
     active = np.ones((2, 24, 24), bool)
     active[:, 11], active[:, 12:, 20:] = False, False
@@ -180,41 +180,63 @@ def at_rest_on_a_slope(folder, slope, recharge):
     model["bottom"] = model.bottom + xr.where(model.y > 900, slope * model.x, 0.0)
     model["recharge"] = xr.where(model.y < 800, recharge, 0.0)
     drains = xr.where((model.y == 1200) & (model.x == 0), 60.0, np.nan)
-    return write(model.assign(drain_elevation=drains, drain_conductance=40.0), folder / "m.zarr", encoding={"k": {}})
+    model = model.assign(drain_elevation=drains, drain_conductance=40.0)
+    return write(model.assign(changes), folder / "m.zarr", encoding={"k": {}})
+
+
+def pond_of(x):
+    return x.reshape(24, 24, 2)[12:, :3]
 
 
 @pytest.mark.parametrize(("slope", "blocks"), [(0.0, 1), (0.0, 3), (0.0997, 1), (0.0997, 3)])
 def test_but_one_at_rest_does_not_cost_the_mainland_its_method(tmp_path, slope, blocks):
     """Some aquifers are solved by no other."""
-    store = at_rest_on_a_slope(tmp_path, slope, recharge=1e-4)
+    store = on_a_slope(tmp_path, slope, recharge=1e-4)
     options = "--method", "nonlinear-tiers", "--blocks", blocks, "--out", tmp_path / "x.npy", "--json"
     assert command("solve", store, *options).json()["method"] == "nonlinear-tiers"
     assert np.load(tmp_path / "x.npy").reshape(24, 24, 2)[12:, :3] == pytest.approx(14)
 
 
-def level_after_a_guess(folder, guess):
-    store, x0 = at_rest_on_a_slope(folder, slope=0.0997, recharge=1e-4), np.full((24, 24, 2), 25.0)
+def level_after_a_guess(folder, guess, slope=0.0997, method=None, **changes):
+    store, x0 = on_a_slope(folder, slope, recharge=1e-4, **changes), np.full((24, 24, 2), 25.0)
     x0[12:] = guess
-    return freewheel.solve(store, x0=x0.ravel(), blocks=3, time_limit_s=20).x.reshape(24, 24, 2)[12:, :3]
+    return pond_of(freewheel.solve(store, x0=x0.ravel(), method=method, blocks=3, time_limit_s=60).x)
 
 
 def test_one_is_at_rest_too_if_the_guess_has_even_its_dry_cells_at_its_level(tmp_path):
     assert level_after_a_guess(tmp_path, 14.0) == pytest.approx(14)
 
 
-@pytest.mark.xfail(raises=Breach, strict=False, reason="N72: Newton's steps lift it")
-def test_one_that_is_partly_dry_stays_at_another_guess(tmp_path):
+@pytest.mark.parametrize(("guess", "method"), [(10.0, None), (13.0, None), (14.01, "plain"), (13.0, "krylov")])
+def test_one_that_is_partly_dry_stays_at_another_guess(tmp_path, guess, method):
+    assert level_after_a_guess(tmp_path, guess, method=method) == pytest.approx(guess, abs=1e-3)
+
+
+def test_so_it_does_if_its_wells_balance(tmp_path):
+    wells = dict(well_y=("well", [1040.0, 1680]), well_x=0.0, well_rate=("well", [1.0, -1]), well_layer=2)
+    assert level_after_a_guess(tmp_path, 13.0, **wells) == pytest.approx(13, abs=0.5)
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+def test_the_dry_slope_above_it_is_no_reason_to_start_again_without_the_guess(tmp_path):
+    assert level_after_a_guess(tmp_path, 18.0, slope=0.12, upstream_weighting=False) == pytest.approx(18, abs=1e-3)
+
+
+@pytest.mark.parametrize("blocks", [1, 3])
+def test_one_that_is_partly_dry_is_certified_though_nothing_flows_anywhere(tmp_path, blocks):
+    store = on_a_slope(tmp_path, slope=0.0997, recharge=0.0)
+    assert pond_of(freewheel.solve(store, blocks=blocks, time_limit_s=60).x) == pytest.approx(14, abs=1e-3)
+
+
+@pytest.mark.xfail(raises=Breach, strict=False, reason="N92: the job starts again with no guess at all")
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+def test_an_island_stays_at_a_guess_that_the_mainland_sets_aside(tmp_path):
+    model = with_islands(True).assign(top=200.0)
+    model["bottom"] = model.bottom + xr.where((model.y > 500) & (model.y < 800), (model.y - 400) / 3, 0.0)
+    store = write(model, tmp_path / "m.zarr", encoding={"k": {}})
     with promised(freewheel.NotCertified):
-        assert level_after_a_guess(tmp_path, 13.0) == pytest.approx(13, abs=0.5)
-
-
-@pytest.mark.xfail(raises=Breach, strict=False, reason="N72: the trickle from its dry cells is more than rounding")
-def test_one_that_is_partly_dry_is_certified_though_nothing_flows_anywhere(tmp_path):
-    store = at_rest_on_a_slope(tmp_path, slope=0.0997, recharge=0.0)
-    outcome = command("solve", store, "--blocks", 1, "--time-limit", 3, "--out", tmp_path / "x.npy", "--json")
-    with promised():
-        outcome.json()
-    assert np.load(tmp_path / "x.npy").reshape(24, 24, 2)[12:, :3] == pytest.approx(14, abs=0.5)
+        west, *_ = islands_of(freewheel.solve(store, x0=np.full(24 * 24 * 2, 25.0), blocks=1, time_limit_s=60).x)
+        assert west == pytest.approx(25, abs=0.5)
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")

@@ -47,6 +47,6 @@ The cost remains where an island's wells balance exactly: of 18 such models, two
 A small province with a water table stayed on the nonlinear tiers. Twelve jobs on an aquifer that only drains hold, in 16 blocks with rain on one corner, agreed to 0.1 mm, though some had a guess and in four a worker was killed.
 Models with drained islands that `9350df9` and `6d137ec4` had stored took loads under their names, repeated and new jobs, nights, conductivities and simulations, and a load restored their lost blocks. One from `9350df9` that also has a pinned island or a lone cell must still be loaded under another name.
 The test of rounding gained an island that is barely stirred, since one at rest no longer tries it.
-A fifth review attacked that mend, and found [N72](N72-a-partly-dry-island-under-a-drain.md), which is open, on islands that are partly dry. On wet ones in 2 to 16 blocks, with nights, guesses, and rain or a well in one cell, some 120 certified jobs passed `verify`, and the confined ones a residual computed outside.
+A fifth review attacked that mend, and found [N72](N72-a-partly-dry-island-under-a-drain.md) on islands that are partly dry. On wet ones in 2 to 16 blocks, with nights, guesses, and rain or a well in one cell, some 120 certified jobs passed `verify`, and the confined ones a residual computed outside.
 In 18 a worker was killed or terminated as they ran. Each island was at its level or over its drain, also in eight small simulations. Five jobs with a wet island ran out of their 8 or 25 s on a badly crowded machine; of two that were run again with no fault, both were certified, and `6d137ec4` certified one.
 The test of rounding keeps its old case and tolerances, and its stirred case is one that the mend leaves to the method, so it is as strict.

@@ -1,24 +1,41 @@
-# N72 A partly dry island under an idle drain is lifted, or not certified
+# N72 A partly dry island under an idle drain was lifted, or not certified
 
-Status: open
+Status: fixed
 
 Found by: an independent review of the fix of [N45](N45-an-idle-outlet-leaves-an-island-at-any-level.md).
 
-Tests: `tests/test_islands.py::test_one_that_is_partly_dry_stays_at_another_guess`, `tests/test_islands.py::test_one_that_is_partly_dry_is_certified_though_nothing_flows_anywhere`, `tests/test_islands.py::test_one_is_at_rest_too_if_the_guess_has_even_its_dry_cells_at_its_level`
+Tests: `tests/test_islands.py::test_one_that_is_partly_dry_stays_at_another_guess`, `tests/test_islands.py::test_so_it_does_if_its_wells_balance`, `tests/test_islands.py::test_the_dry_slope_above_it_is_no_reason_to_start_again_without_the_guess`, `tests/test_islands.py::test_one_that_is_partly_dry_is_certified_though_nothing_flows_anywhere`, `tests/test_islands.py::test_one_is_at_rest_too_if_the_guess_has_even_its_dry_cells_at_its_level`
 
-**How it showed.** An independent review of [N45](N45-an-idle-outlet-leaves-an-island-at-any-level.md) took a drained island with no flows and an initial head of 14 m, on a slope that leaves most of it dry. Both parts are regressions on that model.
+**How it showed.** An independent review of [N45](N45-an-idle-outlet-leaves-an-island-at-any-level.md) took a drained island with no flows and an initial head of 14 m, on a slope that leaves most of it dry. Both parts were regressions on that model.
 
 - Under upstream weighting, guesses of 10, 13, 14 and 14.01 m were certified with the island's water at 20 to 21 m. `9350df9` kept each guess, and `6d137ec4` took the three that it was given to the drain, at 60 m. Under the standard formulation the one guess that was tried was kept.
 - With no flows on the mainland either, four jobs of four were not certified: the residual stood at 1.0e-10, where rounding excused 8.5e-11. `9350df9` and `6d137ec4` certified all four, but with the island 5 to 46 m from its level. With `--atol 1e-9` the two that were tried are certified.
 
-**Cause.** An island that is away from its initial level makes the job start again by Newton's steps. Those lift this one; why was not traced.
-By reading, in the second part the trickle from sealed dry cells counts as nothing for an island at rest, but not for a certificate that only rounding can excuse.
+**Cause.** Sealed dry cells and their supports ([M3](M3-dry-cells-carried-the-water.md)) gave the island water, which nothing took away again. The origin of each of Newton's steps was printed, and random islands showed the rest.
 
-**Fix.** Only for a guess that is the island's level throughout, also in dry cells that a support holds above it. The island is then at rest, and stays at 14 m. That test fails without the change. The rest is open.
+1. A guess has the dry cells under their supports. The first of them is level with the pond, so their face is open, and its support filled the pond: from 13 to 14.94 m in two steps.
+2. A sealed cell still passes a trickle. A step balanced that with a film of a micrometre, which passes a million times as much, and the slopes do not conserve water where it is so thin. A wave of films ran down the slope and lifted the pond to 19.9 m, since only the idle drain's seepage held it.
+3. Trimming a snapshot rounded dry heads up from their supports, and so made such films too.
+4. Under the standard formulation a support's level was taken for water beside the dry cell downhill. So the job started again from above, without its guess.
+5. The trickle has nowhere to go on an island, so no vector near its level has a smaller residual. With no flows anywhere, the tolerance was under that.
 
-A failed attempt showed islands at rest only under the grid's methods. The two jobs of one block were then certified, within 0.5 m, and the two of three were not. But `tiers` and `plain` then certified the island 6 and 11 m too high with no guess at all, so it was undone.
+**Fix.** In the same order (`crates/iteration/src/islands/supports.rs`, `crates/model/src/remedy/supports.rs`):
 
-**Cost.** None known.
+1. An island's dry cells start on their supports.
+2. Newton's steps and the last resort take a row that is *at rest*, with no flows but the trickle, as solved. A drained island that balances, and whose outlets are idle, is also pinned in each step's slopes. The blocks choose its firmest wet cell by their census.
+3. An island that has supports is not trimmed.
+4. The head of an island's column that is dry down to its support is no reason to think that its neighbour could be wet.
+5. The residual of a row at rest is charged to the bound on rounding, twice. No other row's bound changes, and the certificate shows the true residual and the `atol` as before.
 
-**Attempt to break it.** An independent review ran 24 partly dry islands on random slopes, under both formulations and in 1 to 6 blocks, each with its level for a guess, and found nothing. The 16 with no flows kept that level in their lowest cells, to a millimetre, for 8 at `a75dfef3` and 14 on `9350df9`.
+An island whose guess is its level throughout was already shown at rest.
+
+Of 240 random islands, drained or pinned, with 1 to 3 layers on smooth and rough slopes, under both formulations, in 1 to 6 blocks and by each method, `dd2d9d99` certified 34 over half a metre from their levels. Now one is, which is [N92](N92-a-guess-that-is-set-aside-loses-levels.md).
+With 3 s each, 187 are certified for 156. Most of the rest named a method that does not suit their cut, or that does not settle on a dry slope. `9350df9`, whose dry cells leak, certifies many of those, at times tens of metres out.
+
+**Attempts that failed.** One showed islands at rest only under the grid's methods. `tiers` and `plain` then certified the island 6 and 11 m too high with no guess at all, so it was undone.
+
+**Cost.** The blocks that share an island take a census before each of Newton's steps, and not only the first. Its message has two more fields (wire 5). The results of an island that has supports pack less well.
+Where dry cells part an island into ponds, only one is pinned. The others keep their levels if they are at rest.
+
+**Attempt to break it.** Before this fix, an independent review tried the island whose guess is its level. It ran 24 partly dry islands on random slopes, under both formulations and in 1 to 6 blocks, each with its level for a guess, and found nothing. The 16 with no flows kept that level in their lowest cells, to a millimetre, for 8 at `a75dfef3` and 14 on `9350df9`.
 None of the 8 with rain or a loss in one cell was taken to be at rest: seven ended as at `a75dfef3`, and one with a loss ran out of its 5 s on all three builds.

@@ -6,13 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use freewheel_model::{
-    BlockId, Equation, Patch,
+    BlockId, Patch,
     groundwater::Flow,
     kind::groundwater::{BALANCE, NEARLY_DRY, Term},
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Pins, drained_level, labels, pinned_rows, terms};
+use super::{Pins, drained_level, extent, labels, pinned_rows, supported, terms};
 use crate::{Channel, Payload, Update};
 
 /// By the island's number, and the block that the part is in.
@@ -49,6 +49,10 @@ struct Part {
     thickness: f64,
     is_firm: bool,
     leads_to: BTreeSet<BlockId>,
+    /// Of a drained island as it starts: how firmly the best cell for a pin is tied to the others, and its id.
+    firmest: Option<(f64, u64)>,
+    /// An outlet takes water from it there, or a well fails. Then it must be free to fall or to rise.
+    must_move: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -58,6 +62,8 @@ pub(super) struct Level {
     pub slack: f64,
     /// Some block needs the pin not to drift at all.
     pub is_firm: bool,
+    /// The id of the cell by which to hold a drained island, if nothing else does.
+    pin: Option<u64>,
 }
 
 impl Census {
@@ -81,6 +87,13 @@ impl Census {
                     Term::Cell(cell) if cell.bottom.is_finite() => part.thickness = part.thickness.max(cell.thickness),
                     _ => {}
                 }
+            }
+            if part.is_drained {
+                let firmness = firmness(patch, point, x[point]);
+                if firmness > part.firmest.map_or(0.0, |(firmest, _)| firmest) {
+                    part.firmest = Some((firmness, patch.ids[point]));
+                }
+                part.must_move = part.must_move || must_move(patch, point, x[point]);
             }
         }
         for pin in pinned_rows(patch) {
@@ -121,8 +134,8 @@ impl Census {
     /// Sets the own cells of every island that has a level to that. Returns false, and does nothing, until all are known.
     pub fn bring_to_levels(&self, patch: &Patch, x: &mut [f64]) -> bool {
         let is_complete = self.is_complete();
-        for (x, &island) in x.iter_mut().zip(labels(patch)).filter(|_| is_complete) {
-            *x = self.level(island).flatten().map_or(*x, |level| level.head);
+        for (point, (x, &island)) in x.iter_mut().zip(labels(patch)).enumerate().filter(|_| is_complete) {
+            *x = self.level(island).flatten().map_or(*x, |level| supported(patch, point, level.head));
         }
         is_complete
     }
@@ -134,7 +147,13 @@ impl Census {
         self.is_complete().then(|| rows.collect())
     }
 
-    fn is_complete(&self) -> bool {
+    /// The stored rows by which to hold the drained islands that balance, and whose outlets are idle.
+    pub fn pins_adrift(&self, patch: &Patch) -> Vec<usize> {
+        let pins = BTreeSet::from_iter(self.wholes.values().filter_map(|level| level.as_ref()?.pin));
+        (0..patch.stored_rows()).filter(|&row| !pins.is_empty() && pins.contains(&patch.ids[row])).collect()
+    }
+
+    pub fn is_complete(&self) -> bool {
         self.wholes.len() == self.parts.len()
     }
 
@@ -160,24 +179,26 @@ impl Census {
             let slack = if thickness > 0.0 { NEARLY_DRY * thickness } else { f64::INFINITY };
             let head = parts.values().find_map(|part| part.level).filter(|_| has_a_level);
             let is_firm = parts.values().any(|part| part.is_firm);
-            self.wholes.insert(island, head.map(|head| Level { head, slack, is_firm }));
+            let firmest = parts.values().filter_map(|part| part.firmest).max_by(|one, other| one.0.total_cmp(&other.0));
+            let pin = firmest.map(|(_, id)| id).filter(|_| !parts.values().any(|part| part.must_move));
+            self.wholes.insert(island, head.map(|head| Level { head, slack, is_firm, pin }));
         }
     }
 }
 
-/// The level, or that of the support under the pin if it is higher. Held under that, a dry cell would draw water from it for ever.
-pub(super) fn supported(patch: &Patch, point: usize, level: f64) -> f64 {
-    let mut equations = patch.equations();
-    let Equation { columns, nonlinear, .. } = equations.at(point);
-    let terms = || nonlinear.into_iter().flat_map(|(_, row)| Term::all(row));
-    let is_dry = terms().any(|term| matches!(term, Term::Cell(extent) if level < extent.bottom));
-    let support = |term| if let Term::Support { level, .. } = term { Some(level) } else { None };
-    let mut others = columns.iter().map(|&other| other as usize).filter(|&other| other < patch.stored_rows());
-    match terms().find_map(support) {
-        Some(support) => level.max(support),
-        None => match others.find(|&other| is_dry && patch.ids[other] == patch.ids[point] + 1) {
-            Some(beneath) => supported(patch, beneath, level),
-            None => level,
-        },
-    }
+/// Not positive for a dry cell, which would hold nothing.
+fn firmness(patch: &Patch, point: usize, head: f64) -> f64 {
+    let wet = extent(patch, point).map_or(1.0, |cell| ((head - cell.bottom) / cell.thickness).min(1.0));
+    wet * patch.diagonal(point)
+}
+
+fn must_move(patch: &Patch, point: usize, head: f64) -> bool {
+    terms(patch, point).any(|term| match term {
+        Term::Boundary { conductance, floor, .. } => conductance > 0.0 && head > floor,
+        Term::Evapotranspiration { rate, surface, depth } => rate > 0.0 && head > surface - depth,
+        Term::Well { rate } => {
+            rate > 0.0 && extent(patch, point).is_some_and(|it| head < it.bottom + NEARLY_DRY * it.thickness)
+        }
+        _ => false,
+    })
 }

@@ -1,17 +1,23 @@
-//! How the last resort keeps each island of a layered model at its level.
+//! How the last resort and Newton's steps keep each island of a layered model at its level.
 //!
-//! It has no coarse level, so to bring a whole island anywhere through one pinned cell would take it very long. The blocks instead
-//! learn each island's level by a [`Census`], and start there. [`Pins`] then only keep it from drifting. Newton's steps need the census
-//! only for [drained](freewheel_model::DrainedPart) islands, which have no pins.
+//! The last resort has no coarse level, so to bring a whole island anywhere through one pinned cell would take it very long. The blocks instead
+//! learn each island's level by a [`Census`], and start there. [`Pins`] then only keep it from drifting. Newton's steps start there too, and
+//! have the census choose a pin for each [drained](freewheel_model::DrainedPart) island that needs one.
 
 mod census;
 mod pins;
 mod resting;
+mod supports;
 
 pub(crate) use census::{Census, Counted};
-use freewheel_model::{Patch, kind::groundwater::Term};
+use freewheel_model::{
+    Patch,
+    kind::groundwater::{Extent, Term},
+};
 pub(crate) use pins::Pins;
 pub(crate) use resting::Resting;
+use supports::supported;
+pub(crate) use supports::{is_left_at_rest, lift_onto_supports};
 
 /// The island of each own row, or 0. Empty if the block has no part of any.
 fn labels(patch: &Patch) -> &[u32] {
@@ -25,8 +31,8 @@ fn drained_level(patch: &Patch, island: u32) -> Option<f64> {
 /// What a block with no guess shows of its own rows until its census is complete. An island at rest solves its equations at
 /// any level, so a snapshot would certify it wherever it was shown.
 pub(crate) fn pending_census(patch: &Patch, mut values: Vec<f64>) -> Vec<f64> {
-    for (value, &island) in values.iter_mut().zip(labels(patch)) {
-        *value = drained_level(patch, island).unwrap_or(*value);
+    for (point, (value, &island)) in values.iter_mut().zip(labels(patch)).enumerate() {
+        *value = drained_level(patch, island).map_or(*value, |level| supported(patch, point, level));
     }
     values
 }
@@ -35,6 +41,10 @@ pub(crate) fn pending_census(patch: &Patch, mut values: Vec<f64>) -> Vec<f64> {
 fn pinned_rows(patch: &Patch) -> impl Iterator<Item = usize> {
     let remedy = patch.remedy.iter().filter(|remedy| !remedy.islands.is_empty());
     remedy.flat_map(|remedy| remedy.pins.iter().map(|&pin| pin as usize))
+}
+
+fn extent(patch: &Patch, point: usize) -> Option<Extent> {
+    Extent::of(patch.nonlinear_row(point)?.1)
 }
 
 fn terms(patch: &Patch, point: usize) -> impl Iterator<Item = Term> {

@@ -11,11 +11,8 @@ use std::{
 
 use freewheel_model::{BlockId, DrainedPart, Equation, Patch};
 
-use super::{census::supported, drained_level, labels};
+use super::{drained_level, labels, supported};
 use crate::{Payload, Readiness, Start, Step, Unit, Update, channels::STIRRED};
-
-/// A dry cell that seals still passes less than this part of what it would if it were full, and at rest that counts as nothing.
-const TRICKLE: f64 = 1e-13;
 
 pub(crate) struct Resting {
     patch: Arc<Patch>,
@@ -68,12 +65,10 @@ impl Resting {
 fn loses_nothing(patch: &Patch, point: usize, level: f64) -> bool {
     let head = |point| if point < patch.stored_rows() { supported(patch, point, level) } else { level };
     let mut equations = patch.equations();
-    let Equation { columns, entries, nonlinear, .. } = equations.at(point);
+    let Equation { columns, nonlinear, .. } = equations.at(point);
     let heads = Vec::from_iter(columns.iter().map(|&column| head(column as usize)));
-    let own = head(point);
-    let if_full = entries.iter().zip(&heads).map(|(entry, head)| (entry * (head - own)).abs()).sum::<f64>();
     // A linear row of an island has no boundary, and so loses only to other cells.
-    nonlinear.map_or(if_full, |(kind, row)| kind.value(row, &heads).least_size()) <= TRICKLE * if_full
+    nonlinear.map_or_else(|| heads.iter().all(|&it| it == heads[0]), |(kind, row)| kind.is_at_rest(row, &heads))
 }
 
 impl Unit for Resting {

@@ -2,8 +2,8 @@
 //!
 //! A run's guess is the step's *origin*. Each block sends its part to its neighbours, takes the slopes `J` and the
 //! residual `r` of its patch there, and has a new block of the linear method solve `J δ = r`. Its values are the origin
-//! plus `δ`. A successor finds the same origin in the same guess, and so the very same `J`. With no guess, the blocks
-//! first take a [`Census`] of any drained islands, to know which of those start at their levels.
+//! plus `δ`. A successor finds the same origin in the same guess, and so the very same `J`. The blocks also take
+//! a [`Census`] of any islands, to know which of the drained ones to pin, and with no guess which start at their levels.
 //!
 //! The coordinator decides when a step has gone far enough, and starts the next run from a snapshot.
 
@@ -49,18 +49,31 @@ impl Linearised {
         let Self { patch, run, .. } = self;
         if !std::mem::replace(&mut run.has_opened, true) {
             run.spread.own = first_values(patch, &run.start);
-            if let (None, Some(b)) = (&run.start.guess, &run.start.rhs) {
-                run.census.count(patch, b, &run.spread.own, &Pins::default(), Counted::Drained);
+            if let Some(b) = &run.start.rhs {
+                let at_levels = run.start.guess.is_none().then(|| pending_census(patch, run.spread.own.clone()));
+                run.census.count(
+                    patch,
+                    b,
+                    at_levels.as_ref().unwrap_or(&run.spread.own),
+                    &Pins::default(),
+                    Counted::Drained,
+                );
             }
         }
         run.census.pass_on(FIRST_BUDGETS, publish);
-        if run.census.bring_to_levels(patch, &mut run.spread.own) {
+        if !run.spread.has_spoken()
+            && (run.start.guess.is_some() || run.census.bring_to_levels(patch, &mut run.spread.own))
+        {
             run.spread.speak(patch, publish);
         }
     }
 
-    fn is_waiting_for_census(&self) -> bool {
-        self.run.has_opened && !self.run.spread.has_spoken() && !self.run.census.has_news()
+    fn has_news(&self) -> bool {
+        !self.run.has_opened || self.run.census.has_news()
+    }
+
+    fn is_waiting(&self) -> bool {
+        !self.run.census.is_complete() || self.run.spread.is_waiting()
     }
 
     fn wait(&mut self) {
@@ -76,7 +89,13 @@ impl Linearised {
     fn linearise(&mut self) {
         let Self { patch, make_linear, run } = self;
         run.origin = run.spread.on_every_point(patch);
-        let (slopes, residual) = linearise(patch, run.start.rhs.as_ref().expect("it has begun"), &run.origin);
+        let (mut slopes, residual) = linearise(patch, run.start.rhs.as_ref().expect("it has begun"), &run.origin);
+        // The slopes do not conserve water where it is thin, and with so little to hold it an island would rise by metres.
+        // A block that has only a copy of such a pin does not know of it, but then its own rows are not on that island.
+        for pin in run.census.pins_adrift(patch) {
+            let entries = slopes.starts[pin] as usize..slopes.starts[pin + 1] as usize;
+            entries.filter(|&at| slopes.columns[at] as usize == pin).for_each(|at| slopes.values[at] *= 2.0);
+        }
         let entries = Entries::sparse(slopes.starts, slopes.columns, slopes.values);
         let mut linear = make_linear(Arc::new(Patch { entries, terms: None, ..Patch::clone(patch) }));
         linear.begin(Start { rhs: Some(residual.into()), guess: None, ..run.start.clone() });
@@ -104,8 +123,7 @@ impl Unit for Linearised {
         match &self.run.linear {
             Some(linear) => linear.readiness(),
             None if self.run.start.rhs.is_none() => Readiness::Blocked,
-            None if self.is_waiting_for_census() => Readiness::Stale,
-            None if !self.run.spread.is_waiting() => Readiness::Urgent,
+            None if self.has_news() || !self.is_waiting() => Readiness::Urgent,
             None => Readiness::Stale,
         }
     }
@@ -113,9 +131,9 @@ impl Unit for Linearised {
     fn step(&mut self, publish: &mut Vec<Update>) -> Step {
         if let Some(linear) = &mut self.run.linear {
             return linear.step(publish);
-        } else if !self.run.spread.has_spoken() {
+        } else if self.has_news() || !self.run.spread.has_spoken() {
             self.open(publish);
-        } else if !self.run.spread.is_waiting() {
+        } else if !self.is_waiting() {
             self.linearise();
         } else {
             self.wait();

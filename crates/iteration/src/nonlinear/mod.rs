@@ -13,12 +13,18 @@ use freewheel_model::Patch;
 use freewheel_numerics::Csr;
 pub(crate) use linearised::Linearised;
 
-use crate::{Start, patches::rows_of};
+use crate::{
+    Start,
+    islands::{is_left_at_rest, lift_onto_supports},
+    patches::rows_of,
+};
 
 /// The guess for the own rows, or else where their kind or their island would have them start.
 pub(crate) fn first_values(patch: &Patch, start: &Start) -> Vec<f64> {
     if let Some(guess) = &start.guess {
-        return guess.to_vec();
+        let mut values = guess.to_vec();
+        start.rhs.iter().for_each(|b| lift_onto_supports(patch, b, &mut values));
+        return values;
     }
     let mut equations = patch.equations();
     let unguessed = |point| equations.at(point).nonlinear.map_or(0.0, |(kind, row)| kind.start(row));
@@ -58,7 +64,11 @@ fn linearise(patch: &Patch, b: &[f64], x: &[f64]) -> (Csr, Vec<f64>) {
                 kind.slopes(row, &near, &mut slopes);
                 // The linear methods are promised finite entries and a diagonal, whatever a kind makes of a wild origin.
                 let are_sound = slopes[row.own] != 0.0 && slopes.iter().all(|slope| slope.is_finite());
-                (if are_sound { &slopes } else { entries }, kind.value(row, &near).value())
+                let is_at_rest = is_left_at_rest(patch, *b, kind, row, &near);
+                (
+                    if are_sound { &slopes } else { entries },
+                    if is_at_rest { 0.0 } else { kind.value(row, &near).value() },
+                )
             }
         };
         all_slopes.push_wanted(columns.len(), columns.iter().zip(entries).map(|(&j, &slope)| (j, slope, slope != 0.0)));
@@ -77,6 +87,9 @@ pub(crate) fn relax(patch: &Patch, b: &[f64], x: &mut [f64], rows: impl Iterator
         near.clear();
         near.extend(columns.iter().map(|&j| x[j as usize]));
         let (value, residual) = if let Some((kind, row)) = patch.nonlinear_row(i) {
+            if is_left_at_rest(patch, b[i], kind, row, &near) {
+                continue;
+            }
             room.resize(near.len(), 0.0);
             kind.relax(row, b[i], &near, &mut room)
         } else {

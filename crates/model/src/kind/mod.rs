@@ -93,6 +93,11 @@ pub trait Kind: Sync {
         Rounded::exact(0.0)
     }
 
+    /// Whether `fᵢ(x)` is exactly 0, but for a *trickle*: what comes of a floor that only keeps it from dividing by zero.
+    fn is_at_rest(&self, _row: Row, _x: &[f64]) -> bool {
+        false
+    }
+
     /// Sets `∂fᵢ/∂xⱼ` for each entry, or something near it. They come as zeros, and the own one must not stay so.
     fn slopes(&self, row: Row, x: &[f64], slopes: &mut [f64]);
 

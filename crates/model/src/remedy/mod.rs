@@ -13,6 +13,7 @@ mod part;
 mod pins;
 mod sample;
 mod scales;
+mod supports;
 
 use std::collections::BTreeMap;
 

@@ -3,7 +3,7 @@
 use freewheel_model::{Patch, kind::Rounded};
 use freewheel_numerics::{ConjugateResiduals, Csr, algebraic::Multigrid};
 
-use crate::islands::Pins;
+use crate::islands::{Pins, is_left_at_rest};
 
 /// Newton's correction is solved for until its residual has shrunk this much, or for so many cycles.
 const LINEAR_SOLVE: (f64, usize) = (1e-4, 20);
@@ -42,7 +42,11 @@ impl<'a> Step<'a> {
         }
         let entries = self.gather(row, x);
         let value = match self.patch.nonlinear_row(row) {
-            Some((kind, equation)) => kind.value(equation, &self.near),
+            Some((kind, equation)) => {
+                let value = kind.value(equation, &self.near);
+                let is_at_rest = is_left_at_rest(self.patch, self.b[row], kind, equation, &self.near);
+                if is_at_rest { Rounded::within(0.0, value.error()) } else { value }
+            }
             None => entries.iter().zip(&self.near).map(|(&entry, &x)| Rounded::exact(entry) * x).sum(),
         };
         Rounded::exact(self.b[row]) - value - self.mass(row) * (x[row] - self.past[row])

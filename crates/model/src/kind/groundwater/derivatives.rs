@@ -1,15 +1,12 @@
 //! The true derivatives of a cell's flows. Unlike the slopes they are not symmetric, and are 0 for what is switched off.
 
-use super::{Beyond, Extent, Row, Term, own_extent};
+use super::{Extent, Row, Term, own_extent};
 
 impl Term {
     /// By the own head and by the head beyond. `None` where they are the slopes.
     pub(super) fn derivatives(self, row: Row, x: &[f64]) -> Option<[f64; 2]> {
         let head = x[row.own];
-        let other = self.beyond().map_or(0.0, |beyond| match beyond {
-            Beyond::Entry(entry) => x[entry],
-            Beyond::Fixed(head) => head,
-        });
+        let other = self.beyond().map_or(0.0, |beyond| beyond.head(x));
         // A cell's wet thickness, and its derivative.
         let wet = |extent: Extent, head| (extent.conducting(head).value(), f64::from(extent.is_thinning(head)));
         // Those of `conductance · (head − other)`, given the conductance's own by each of the heads.

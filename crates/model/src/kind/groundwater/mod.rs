@@ -83,13 +83,22 @@ impl Term {
         }
     }
 
+    /// Whether it is a face that a dry cell seals.
+    fn is_sealed(self, row: Row, x: &[f64]) -> bool {
+        let (Self::Face { beyond, extent, .. } | Self::Upstream { beyond, extent, .. }) = self else { return false };
+        let (head, other) = (x[row.own], beyond.head(x));
+        let (here, there) = (own_extent(row).is_some_and(|own| own.is_sealed(head)), extent.is_sealed(other));
+        match self {
+            Self::Upstream { .. } if head > other => here,
+            Self::Upstream { .. } => there,
+            _ => here || there,
+        }
+    }
+
     /// What the row's cell loses by this term.
     #[inline(always)]
     pub fn flow(self, row: Row, x: &[f64]) -> Flow {
-        let other = self.beyond().map_or(0.0, |beyond| match beyond {
-            Beyond::Entry(entry) => x[entry],
-            Beyond::Fixed(head) => head,
-        });
+        let other = self.beyond().map_or(0.0, |beyond| beyond.head(x));
         self.flow_between(own_extent(row), x[row.own], other)
     }
 
@@ -171,6 +180,15 @@ impl Extent {
     #[inline(always)]
     fn least_wet(self) -> f64 {
         if self.seals { LEAST_WET_IF_SEALED } else { LEAST_WET }
+    }
+
+    /// Of a row's own cell, if its terms give it.
+    pub fn of(row: Row) -> Option<Self> {
+        own_extent(row)
+    }
+
+    fn is_sealed(self, head: f64) -> bool {
+        self.seals && self.holds(head, f64::NEG_INFINITY..LEAST_WET_IF_SEALED)
     }
 
     /// The thickness through which water passes sideways.
@@ -269,6 +287,11 @@ impl Kind for Groundwater {
     fn outer_loss(&self, row: Row, x: &[f64]) -> Rounded {
         let outer = Term::all(row).filter(|term| !matches!(term.beyond(), Some(Beyond::Entry(_))));
         outer.map(|term| term.flow(row, x).out).sum()
+    }
+
+    fn is_at_rest(&self, row: Row, x: &[f64]) -> bool {
+        Term::all(row).all(|term| term.flow(row, x).out.value() == 0.0 || term.is_sealed(row, x))
+            && plain_entries(row).all(|entry| x[entry] == x[row.own])
     }
 
     fn slopes(&self, row: Row, x: &[f64], slopes: &mut [f64]) {

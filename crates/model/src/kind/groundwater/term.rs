@@ -29,6 +29,16 @@ pub enum Beyond {
     Fixed(f64),
 }
 
+impl Beyond {
+    #[inline(always)]
+    pub(super) fn head(self, x: &[f64]) -> f64 {
+        match self {
+            Self::Entry(entry) => x[entry],
+            Self::Fixed(head) => head,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Term {
     /// The cell's own extent. It comes first, if the cell has a term that [needs it](Self::needs_extent).
