@@ -107,25 +107,19 @@ def test_an_island_stays_at_its_guess_or_else_at_its_initial_head(connected, tmp
     def solved(**options):
         return connected.fetch(connected.watch(connected.submit(name, **options)))
 
-    # The next test asks a millimetre of a water table too.
-    drift = 0.5 if convertible else 1e-3
     for method in None, "tiers":
         west, east, lone = islands_of(solved(method=method))
-        assert west == pytest.approx(20, abs=drift) and east == pytest.approx(14, abs=0.5) and lone == pytest.approx(14)
+        assert west == pytest.approx(20, abs=1e-3) and east == pytest.approx(14, abs=0.5) and lone == pytest.approx(14)
         west, east, _ = islands_of(solved(method=method, x0=np.full(24 * 24 * 2, 7.0)))
         assert west == pytest.approx(7, abs=1e-3) and east == pytest.approx(7, abs=0.5)
 
 
-@pytest.mark.xfail(raises=Breach, strict=False, reason="N73: on crowded cores it may end centimetres from there")
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
-@pytest.mark.parametrize("blocks", [1, 9])
-def test_one_with_a_water_table_comes_within_a_millimetre_of_its_initial_head(connected, tmp_path, blocks):
-    store = write(with_islands(True), tmp_path / "m.zarr", encoding={"k": {}})
-    connected.load(name := f"exact{blocks}", store, blocks=blocks)
-    for method in None, "tiers":
-        west, *_ = islands_of(connected.fetch(connected.watch(connected.submit(name, method=method))))
-        with promised():
-            assert west == pytest.approx(20, abs=1e-3)
+@pytest.mark.parametrize("method", ["tiers", "plain", "krylov"])
+def test_newtons_steps_start_all_of_a_water_table_at_its_initial_head(tmp_path, method):
+    """To carry it there by its pin, they would take it down a slope."""
+    store = on_a_slope(tmp_path, slope=0.0997, recharge=1e-4, drain_elevation=np.nan)
+    assert pond_of(freewheel.solve(store, method=method, blocks=3).x) == pytest.approx(14, abs=1e-3)
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")

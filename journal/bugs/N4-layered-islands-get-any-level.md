@@ -43,4 +43,4 @@ It found no wrong answer, but a further cost. With wells of 50 and -50 in place 
 A third review tried the way in which the last resort now keeps levels, in six blocks on four workers. In nine jobs a worker, at times the coordinator, was killed or paused before or just after the start. All were certified at their levels.
 So were models that `6d137ec4` had loaded, a night with other wells, and time steps with and without storage. Edits that balance kept the level, and ones that do not were not certified or ran dry. A confined island given one weak lake was not certified in 30 s, nor by earlier builds. It did not try the simulator.
 
-The level is not always kept to a millimetre: [N73](N73-an-island-drifts-by-centimetres.md).
+The level was not always kept to a millimetre: [N73](N73-an-island-drifts-by-centimetres.md).

@@ -1,23 +1,24 @@
-# N73 An island with a water table may end centimetres from its initial head
+# N73 An island with a water table could end centimetres from its initial head
 
-Status: open
+Status: fixed
 
 Found by: a test of the project's own, which was run over and over on a crowded machine. Who ran it is not recorded.
 
-Tests: `tests/test_islands.py::test_one_with_a_water_table_comes_within_a_millimetre_of_its_initial_head`, `tests/test_islands.py::test_an_island_stays_at_its_guess_or_else_at_its_initial_head`
+Tests: `tests/test_islands.py::test_an_island_stays_at_its_guess_or_else_at_its_initial_head`, `tests/test_islands.py::test_newtons_steps_start_all_of_a_water_table_at_its_initial_head`
 
-**How it showed.** The second test failed on a crowded machine, with an island 1.6 mm from its initial head where it allowed 1 mm. Of 900 starved solves by `tiers`, most were within 1e-10 m, and the worst was 2 mm out.
+**How it showed.** The first test failed on a crowded machine, with an island 1.6 mm from its initial head where it allowed 1 mm. Of 900 starved solves by `tiers`, most were within 1e-10 m, and the worst was 2 mm out.
 Under a load of 200 an independent review saw 5 of 15 over 1 mm, and up to 3.4 cm. With a guess it saw no drift. Any level solves the equations there, so the certificate is true. Before [N4](N4-layered-islands-get-any-level.md) was fixed, the island was 10 m out.
 
-**Cause.** By reading: with no guess only the pinned cell starts at the level, so the first of Newton's steps must carry the rest of the island there. A step keeps the pin only as exactly as it is solved, and the next one takes the pin from where it then is.
+**Cause.** With no guess only the pinned cell started at the level, so the first of Newton's steps had to carry the rest of the island there. A step keeps the pin only as exactly as it is solved, and the next one takes the pin from where it then is.
+On a slope that leaves part of the island dry, it ended up to 39 m out.
 
-**Fix.** None was tried. The whole island could start at its level, but only the block that has the pin knows that, so what blocks store would change.
+**Fix.** The whole island starts at its level. The blocks learn that by the census which they already took of drained islands, so nothing that is stored changes.
+In 200 solves on starved cores the worst was 7e-11 m out, where `dd2d9d99` had 3.5 mm in 100.
 
-**The tests.** The second test now allows such an island half a metre with no guess, as it always did its neighbour. That is looser, and so the millimetre that it asked is the first test, which is expected to fail now and then. All its other bounds are as they were.
-Two other forms were tried. An independent review found a bound of 5 cm less strict, and another found that a median of three within 1 mm failed 4 times of 22 under load.
-A third compared the present form with `a75dfef3`'s. **It is not as strict.** Only that one bound differs, but the first test cannot fail the suite, so a drift of under half a metre would now pass there even if it came every time.
-The old test was not wrong: it showed this bug, which is recorded and not fixed. Both tests passed twice of twice on a crowded machine, so that review did not see the drift itself.
+**Limit.** A job that steps down from `nonlinear-tiers` goes on from its checkpoint, and keeps the pin where that has it. One of 240 random islands, partly dry, then ended 1.7 cm from its level, as it did before.
 
-**Cost.** None.
+**The tests.** For a time the first test allowed such an island half a metre, and an expected failure asked the millimetre. The first asks it again, and the other is gone. The second test fails every time without the fix.
 
-**Attempt to break it.** There is no fix to break.
+**Cost.** With no guess, a block that has part of a pinned island waits to hear from the others that do, before its first step.
+
+**Attempt to break it.** None yet.

@@ -33,7 +33,6 @@ pub(crate) struct Census {
 #[derive(Clone, Copy)]
 pub(crate) enum Counted {
     All,
-    Drained,
     Undrained,
 }
 
@@ -74,7 +73,7 @@ impl Census {
         let owners = BTreeMap::from_iter(neighbours.flat_map(|it| it.imports[0].iter().map(|&at| (at, it.block))));
         for (point, &island) in labels.iter().enumerate().filter(|&(_, &island)| island > 0) {
             let level = drained_level(patch, island);
-            if matches!((counted, level), (Counted::Drained, None) | (Counted::Undrained, Some(_))) {
+            if matches!((counted, level), (Counted::Undrained, Some(_))) {
                 continue;
             }
             let part = parts.entry(island).or_insert(Part { level, is_drained: level.is_some(), ..Part::default() });

@@ -56,7 +56,7 @@ impl Linearised {
                     b,
                     at_levels.as_ref().unwrap_or(&run.spread.own),
                     &Pins::default(),
-                    Counted::Drained,
+                    Counted::All,
                 );
             }
         }
