@@ -11,7 +11,7 @@ Any level solves their equations, so the certificate is true, but an island is [
 
 **Cause.** A job sets its guess aside if [dry cells could be wet](G9-a-night-kept-yesterdays-dry-wells.md), or if its method [goes astray from it](N39-nonlinear-tiers-cycle-from-a-random-guess.md). The next run has no guess at all, so each island starts at its `initial_head`.
 
-**Fix.** None was tried. That run would need the guess for the levels of islands alone, which the orders of a run cannot say. An island's own dry slope no longer sets a guess aside (N72).
+**Fix.** None was tried. That run would need the guess for the levels of islands alone, which the orders of a run cannot say. An island's dry slope is no longer a reason by itself (N72), but the nonlinear tiers may still go astray on one, or dry a cell of its shore: 3 of 360 random islands lost their guesses, all pinned and under the standard formulation.
 
 **Cost.** None.
 
