@@ -109,3 +109,31 @@ def test_an_aquifer_from_tables_refuses_an_edit_that_would_mean_something_else(t
     else:
         expected = 20 if convertible else 20 - 2 / 30
         assert series.scenarios(tmp_path, {"edited": [edit]})["edited"].x[1] == pytest.approx(expected)
+
+
+def test_couplings_are_not_scaled_where_the_face_of_a_fixed_head_would_be_passed_over(connected, tmp_path):
+    model = valley(convertible=False).drop_vars(["general_head", "general_head_conductance"])
+    connected.load("walled", write(model, tmp_path / "valley.zarr"), blocks=4)
+    for zone in {}, {"column": (0, 2)}, {"row": 19, "column": (0, 2)}:
+        with pytest.raises(BadInput, match="which is a fixed head, and the faces .* `conductivity`"):
+            connected.submit("walled", edits=[zone | {"scale_couplings": 0.1}])
+
+    # None of these has a face between a fixed head and a free cell that would change.
+    sound = [{"column": 0, "scale_couplings": 7}, {"scale_couplings": 1}, {"column": (1, 3), "scale_couplings": 0.1}]
+    job = connected.watch(connected.submit("walled", edits=sound, rtol=1e-10))
+    expected = series.scenarios(tmp_path / "valley.zarr", {"wall": sound[2:]}, rtol=1e-10)["wall"].x
+    assert abs(connected.fetch(job) - expected).max() < 1e-4
+    # The model that they made has forgotten which of its rows are fixed heads.
+    with pytest.raises(BadInput, match="the faces of a fixed head cannot be scaled"):
+        connected.submit(str(job.json["model"]), edits=[{"column": (0, 3), "scale_couplings": 0.1}])
+
+
+@pytest.mark.parametrize("head", [20, 0])
+def test_an_aquifer_from_tables_scales_couplings_past_an_inactive_cell_but_not_at_a_fixed_head(tmp_path, head):
+    cells = [[cell != 2, 1, 0, 100, 1, 1, 1, 0, np.nan if cell else head, head] for cell in range(4)]
+    faces = [[0, 1, 0, 10, 5, 5, 0], [1, 3, 0, 10, 5, 5, 0]]
+    np.savez(tmp_path / "aquifer.npz", cells=cells, faces=faces, wells=[[3, 1.0]])
+    with pytest.raises(BadInput, match="unknown 0, which is a fixed head"):
+        series.scenarios(tmp_path, {"wall": [{"unknown": (0, 2), "scale_couplings": 0.5}]})
+    heads = series.scenarios(tmp_path, {"wall": [{"unknown": (1, 4), "scale_couplings": 0.5}]})["wall"].x
+    assert heads == pytest.approx([head, head + 1, 0, head + 3], abs=1e-6)

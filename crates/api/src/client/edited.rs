@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use freewheel_model::{Edit, Editor, Hash, Layout};
+use freewheel_model::{Change, Edit, Editor, Hash, Layout};
 use freewheel_protocol::Difference;
 use futures::future;
 use serde_json::json;
@@ -84,8 +84,14 @@ impl Client {
             };
             return self.submit_stored(&Submission { model: model.to_string(), ..submission }).await;
         }
+        let scales_faces = (layout.is_aquifer || layout.origin.is_some())
+            && of_matrix.iter().any(|edit| matches!(edit.change, Change::ScaleCouplings(_)));
         let recipe = Recipe::Model { model, edits: of_matrix, step };
-        let label = Label::derived(original, &submission, Difference::Edited, &json!(recipe));
+        let mut label = Label::derived(original, &submission, Difference::Edited, &json!(recipe));
+        // Format 3 passed over the faces of fixed heads, so its models are left to the repeats of its jobs.
+        if scales_faces && self.model_of_key(submission.key.as_deref().unwrap_or_default(), &label).await?.is_none() {
+            label = Label::derived(original, &submission, Difference::Edited, &json!([recipe, "between free cells"]));
+        }
         let name = label.name.clone();
         // Most time steps find their model stored, and asking first would cost each a trip between sites.
         let must_be_made = match on(name.clone()).await {

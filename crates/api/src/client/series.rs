@@ -129,13 +129,14 @@ impl Client {
             let model = self.model(&run.usual.model).await?;
             let start = origin.and_then(|job| job.report).map(|it| it.residual.vector_hash);
             let data = json!([model.matrix_hash, model.rhs_hash, start]);
-            let mut trail = Trail::new(&json!([run.usual, data, scenarios, steps, storage, observe, run.stores]));
+            let identity = json!([EDITION, run.usual, data, scenarios, steps, storage, observe, run.stores]);
+            let mut trail = Trail::new(&identity);
             if let Some(origin) = origin.filter(|_| !self.is_batch(series)) {
                 self.take_up(&mut trail, origin.id).await?;
                 run.name_for_notes = (!steps.is_empty()).then(|| trail.owner.clone());
                 run.trail = Some(trail);
             } else {
-                run.name_for_notes = Some(format!("{}-batch-{EDITION}", trail.owner));
+                run.name_for_notes = Some(format!("{}-batch", trail.owner));
             }
         }
         Ok(run)

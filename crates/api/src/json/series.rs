@@ -8,7 +8,7 @@ use crate::{Error, Result};
 
 /// Is in the name of every batch and the key of every step that is given as edits. It must rise whenever the same members
 /// come to mean other equations, or whoever runs a series again to have that correction is given the old answers.
-pub(crate) const EDITION: u32 = 2;
+pub(crate) const EDITION: u32 = 3;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]

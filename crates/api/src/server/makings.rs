@@ -187,7 +187,10 @@ impl Edited {
         blocking(move || {
             let patch = Patch::decode(rows.clone())?;
             let fixed = Intake::of(&rows).ok().and_then(|intake| intake.fixed_heads(&self.layout, &patch.ids));
-            let edited = self.editor()?.with_fixed_heads(fixed).rows(&patch)?;
+            let editor = self.editor()?.with_fixed_heads(fixed);
+            let b = StoredRhs::decode(rhs.clone(), patch.stored_rows()).map(|rhs| rhs.values);
+            editor.check_faces(&patch, b.as_deref().unwrap_or(&[]))?;
+            let edited = editor.rows(&patch)?;
             Ok(vec![edited.map_or(rows, |patch| patch.encode()), rhs])
         })
         .await

@@ -2,6 +2,7 @@
 //!
 //! What becomes of a row depends only on that row and the edits. So the blocks that overlap on it agree, bit for bit.
 
+mod faces;
 mod step;
 mod supply;
 mod zone;

@@ -8,7 +8,7 @@ use super::{Change, Editor};
 use crate::{BlockId, Error, Patch, Result, error::invalid, groundwater::Exchange, kind::groundwater::Term};
 
 /// What a row with no couplings may be.
-const MAY_BE_FIXED: &str = "is a fixed head, is inactive or has no free neighbour";
+pub(super) const MAY_BE_FIXED: &str = "is a fixed head, is inactive or has no free neighbour";
 
 /// One cell's recharge and wells.
 #[derive(Clone, Debug, PartialEq)]
@@ -89,7 +89,7 @@ impl Editor<'_> {
         }
     }
 
-    fn is_of_aquifer(&self) -> bool {
+    pub(super) fn is_of_aquifer(&self) -> bool {
         self.layout.is_aquifer || self.layout.origin.is_some()
     }
 
@@ -131,7 +131,7 @@ impl Editor<'_> {
     }
 }
 
-fn obstructed(change: &str, id: u64, obstacle: &str) -> Error {
+pub(super) fn obstructed(change: &str, id: u64, obstacle: &str) -> Error {
     invalid!(
         "`{change}` reaches unknown {id}, which {obstacle}; leave it out of the zone, or load the model again with that change"
     )

@@ -176,6 +176,9 @@ impl Unstructured {
                 balance.meet(stress).map_err(|flaw| refuse(index, flaw))?;
             }
             let diagonal = balance.end().map_err(|flaw| refuse(index, flaw))?;
+            // The row `1 · x = 0` is left to inactive cells, so that an edit can tell them from fixed heads.
+            let is_fixed_at_zero = cell.is_some_and(|cell| cell.fixed_head == Some(0.0));
+            let diagonal = if is_fixed_at_zero && diagonal == 1.0 { 2.0 } else { diagonal };
             row.insert(row.partition_point(|&(other, _)| other < index), (index, diagonal));
             visit(index, &balance, &row);
         }
