@@ -151,6 +151,23 @@ def test_a_step_that_does_not_converge_ends_the_run(libmf6, tmp_path):
         modflow.run(made)
 
 
+@pytest.mark.parametrize(
+    ("dvclose", "rclose"), [(1e-8, 1e3), (1e3, 1e-7), (1e-15, 1e-6)], ids=["by change", "by residual", "in rounding"]
+)
+def test_strict_holds_the_outer_iteration_to_the_inner_closure(libmf6, tmp_path, dvclose, rclose):
+    closure = dict(outer_dvclose=0.5, inner_dvclose=dvclose, rcloserecord=[rclose, "strict"])
+    heads = []
+    for name, options in {"strict": closure, "tight": {}}.items():
+        plain(made := simulation(tmp_path / name, **options), side=20)
+        modflow.run(written(made))
+        heads.append(utils.HeadFile(tmp_path / name / "flow.hds").get_data())
+    assert abs(heads[0] - heads[1]).max() < 1e-7
+
+    plain(made := simulation(tmp_path / "short", outer_maximum=2, **closure), side=20)
+    with pytest.raises(NotCertified):
+        modflow.run(written(made))
+
+
 def test_input_that_modflow_refuses_is_refused_in_its_words(libmf6, tmp_path):
     made = simulation(tmp_path)
     plain(made, side=6).npf.k = -1.0

@@ -32,6 +32,10 @@ pub(crate) struct Solution {
     x: Vec<f64>,
     solver: Option<Solver>,
     pub solves: Solves,
+    /// Whether the IMS file says `STRICT`. See [`Self::has_converged`].
+    is_strict: bool,
+    /// Whether the latest solve that we finished found the unknowns within the inner closure already.
+    was_needless: bool,
     /// Whether the latest solve of this time step, if there has been one, is uncertified.
     is_in_doubt: bool,
     /// How many unknowns there were when a solve of this time step was first lost in rounding. Cells that dry on the strength
@@ -70,13 +74,26 @@ impl Solution {
         };
         let (b, x, solves) = (vec![0.0; unknowns], vec![0.0; unknowns], Solves::new(name, unknowns, closure));
         let (is_in_doubt, unknowns_when_lost, was_too_stiff) = (false, None, false);
-        Ok(Self { arrays, matrix, b, x, solver: None, solves, is_in_doubt, unknowns_when_lost, was_too_stiff })
+        Ok(Self {
+            arrays,
+            matrix,
+            b,
+            x,
+            solver: None,
+            solves,
+            is_strict: option == 1,
+            was_needless: false,
+            is_in_doubt,
+            unknowns_when_lost,
+            was_too_stiff,
+        })
     }
 
     /// Solves the system that MODFLOW has assembled, and returns true. Or returns false and leaves its unknowns alone.
     pub fn solve(&mut self, mut elsewhere: Option<Correct>) -> bool {
         let started = Instant::now();
         self.read();
+        let start = self.is_strict.then(|| self.x.clone());
         let outcome = self.certify(elsewhere.as_mut().map(|correct| &mut **correct as _));
         (self.solves.solves, self.is_in_doubt) = (self.solves.solves + 1, false);
         let (residual, count) = match &outcome {
@@ -95,6 +112,7 @@ impl Solution {
             Err(Error::BadInput(_)) => 0,
         });
         if let Some(residual) = residual {
+            self.was_needless = start.is_some_and(|start| self.meets_closure(&start));
             self.record(residual);
             self.write();
         } else {
@@ -102,6 +120,12 @@ impl Solution {
         }
         self.solves.solve_s += started.elapsed().as_secs_f64();
         residual.is_some()
+    }
+
+    /// What to tell MODFLOW of a solve that we have finished. Under `STRICT` its outer iteration may end only once the inner
+    /// closure is met by the first inner iteration. Ours are not its own, so we ask that of the whole solve.
+    pub fn has_converged(&self) -> bool {
+        !self.is_strict || self.was_needless
     }
 
     /// Judges what MODFLOW's own solver has made of a system that [`Self::solve`] could not finish.
@@ -134,6 +158,17 @@ impl Solution {
             Some(correct) => solver.solve_by(&self.b, &mut self.x, aim, correct),
             None => solver.solve(&self.b, &mut self.x, aim),
         }
+    }
+
+    /// Whether the unknowns with which a solve began had the residual that is asked for, and have moved by no more than is allowed.
+    fn meets_closure(&self, start: &[f64]) -> bool {
+        let Some(Ok(residual)) = self.solver.as_ref().map(|it| it.residual(&self.b, start)) else { return false };
+        let Closure { inner_rclose, inner_dvclose, norm, .. } = self.solves.closure;
+        let size = residual.size(norm);
+        let has_stayed = start.iter().zip(&self.x).all(|(before, after)| (after - before).abs() <= inner_dvclose);
+        // A whole solve magnifies rounding far more than one iteration does, so such a move would never die away.
+        let is_rounding = residual.scaled.computed <= residual.scaled.rounding;
+        size.computed <= inner_rclose.max(size.rounding) && (has_stayed || is_rounding)
     }
 
     /// Whether a floor that the residual has reached is low enough to mean that the unknowns are right.

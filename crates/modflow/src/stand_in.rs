@@ -115,9 +115,10 @@ unsafe extern "C" fn linear_solver(
     // SAFETY: MODFLOW passes its arguments by reference.
     let iteration = unsafe { outer_iteration.read() };
     let Some((their_solver, is_first)) = with_stand_in(|it| it.solve(has_converged, iteration)) else {
+        let is_closed = with_stand_in(|it| it.is_idle || find(&mut it.solutions, has_converged).has_converged());
         // SAFETY: as above. MODFLOW has a record for each of its own inner iterations, and it has made none.
         return unsafe {
-            has_converged.write(1);
+            has_converged.write(is_closed.into());
             inner_iterations.write(0);
         };
     };
