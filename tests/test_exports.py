@@ -7,11 +7,14 @@ import subprocess
 import numpy as np
 import pytest
 import xarray as xr
+from scipy import sparse
 
-from freewheel import BadInput, layered
+from freewheel import BadInput, connect, layered
 from lab import Cluster, CommandFailed, Fleet, Lab, s3
 from lab.build import program
 from lab.waiting import wait_until
+from local_cluster import LocalCluster
+from support import BAD_INPUT
 from test_nights import write_stresses
 from test_zarr import archipelago, imbalance, plain, write
 
@@ -45,6 +48,22 @@ def test_xarray_opens_the_heads_with_their_coordinates_and_their_certificate(con
     for taken in (out, tmp_path / "islands.zarr"):
         with pytest.raises(BadInput, match="exists, and nothing is ever written over"):
             state.to_zarr(taken)
+
+
+def test_the_axes_that_were_guessed_for_a_matrix_are_neither_written_nor_drawn(tmp_path):
+    line = sparse.diags([-1.0, 2.1, -1.0], [-1, 0, 1], (10, 10))
+    sheet = sparse.kronsum(line, line)
+    with LocalCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
+        client = connect(cluster.apis, cluster.authority.parent)
+        flat, cube = (
+            client.watch(client.submit(client.load(name, a, np.ones(a.shape[0])))).id
+            for name, a in {"flat": sheet, "cube": sparse.kronsum(sheet, line)}.items()
+        )
+        refusal = cluster.run("fetch", cube, "--out", tmp_path / "heads.zarr").json(BAD_INPUT)["error"]["message"]
+        assert "as a .npy" in refusal and not (tmp_path / "heads.zarr").exists()
+        status, answer = cluster.persist("GET", f"/v1/jobs/{cube}/map?layer=0")
+        assert status == 400 and b"this model is a matrix" in answer
+        assert len(cluster.ask("GET", f"/v1/jobs/{flat}/map")["values"]) == 100
 
 
 def test_a_grid_that_is_not_from_zarr_has_its_cells_counted(connected, tmp_path):

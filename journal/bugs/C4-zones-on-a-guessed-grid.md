@@ -14,4 +14,4 @@ Tests: `tests/test_series.py::test_the_axes_that_were_guessed_for_a_matrix_are_n
 
 **Cost.** A matrix whose axes were guessed rightly must now be addressed by `unknown` too, since nothing can tell that case from the others. So must edits to a model that an earlier build derived from the gallery, though its results are read as before. Reading such zones takes one more request.
 
-**Attempt to break it.** An independent review reran the reproduction, edited by cell a gallery model and a layered one that `9350df9` had stored, and read the benchmarks and documents for zones on a matrix. Nothing was broken. By reading, the page's map of such a matrix still labels the guessed axes as layers, rows and columns.
+**Attempt to break it.** An independent review reran the reproduction, edited by cell a gallery model and a layered one that `9350df9` had stored, and read the benchmarks and documents for zones on a matrix. Nothing was broken. By reading, the page's map of such a matrix still labelled the guessed axes as layers, rows and columns: see [N76](N76-heads-were-written-under-guessed-axes.md).

@@ -95,7 +95,13 @@ async fn a_verification_finds_the_residual_of_the_stored_vector() {
 #[tokio::test]
 async fn a_map_is_every_so_many_cells_of_one_layer() {
     let (client, _) = loaded(GRID).await;
-    let job = solve(&client, &Vectors::default()).await;
+    let of_matrix = solve(&client, &Vectors::default()).await;
+    let refusal = client.reader(of_matrix.id, Which::default()).await.unwrap().map(2, 5).await.unwrap_err();
+    assert!(refusal.message.contains("this model is a matrix"), "{refusal}");
+
+    let (source, cut) = (Source::Gallery(GRID.parse().unwrap()), Cut { blocks: Some(4), overlap: None });
+    let model = client.load("grid", source, cut, &Progress::default()).await.unwrap().name;
+    let job = client.run(Submission { model, ..submission() }, &Vectors::default(), false, |_| {}).await.unwrap();
     let x = all_values(&client, job.id, Which::default()).await;
     let map = client.reader(job.id, Which::default()).await.unwrap().map(2, 5).await.unwrap();
     let cell = |at: usize| (at / 5 * 5 * 24 + at % 5 * 5) * 8 + 2;

@@ -83,6 +83,7 @@ impl Reader {
         let is_tiled = self.layout.block_ids().all(|block| self.layout.tile(block).is_some());
         let grid = self.layout.grid.filter(|_| is_tiled);
         let grid = grid.ok_or(Error::invalid("only the heads of a layered grid can be written as Zarr"))?;
+        self.check_axes("fetch its result as a .npy, and give that your grid's shape").await?;
         let earlier = slot.iter().flat_map(|slot| slot.earlier.iter().copied());
         let known = Vec::from_iter(earlier.chain([KnownAs::Vector(self.hash())]));
         let (identity, times, state) = match slot {

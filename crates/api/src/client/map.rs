@@ -12,6 +12,10 @@ impl Reader {
     /// Takes every so many cells each way, for a picture with at most `side` values along each edge.
     pub async fn map(&self, layer: u32, side: u32) -> Result<Map> {
         let grid = self.layout.grid.ok_or(Error::invalid("this model is not a grid, so it has no map"))?;
+        // A picture of a whole vector is true whichever way up it is, but a guessed layer may be a vertical slice.
+        if grid.layers > 1 {
+            self.check_axes("fetch its result, and draw it in your grid's shape").await?;
+        }
         if layer >= grid.layers {
             return Err(Error::invalid(format!("there is no layer {layer}; the {} layers count from 0", grid.layers)));
         }

@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use super::{Client, Reader, blocks_at_once};
 use crate::{
     Error, Result,
-    json::{Extent, Which},
+    json::{Extent, Model, Which},
 };
 
 /// The most values that are read in one go.
@@ -34,12 +34,20 @@ impl Reader {
         Ok(self.zones_where_active(zones).await?.into_iter().map(|value| value.unwrap_or(0.0)).collect())
     }
 
-    pub(super) async fn zones_where_active(&self, zones: &[Zone]) -> Result<Vec<Option<f64>>> {
+    /// Refuses a grid whose axes were guessed, and names this cure.
+    pub(super) async fn check_axes(&self, cure: &str) -> Result<()> {
         // A layered model says what its axes are, and of any other only its record tells.
-        if self.layout.origin.is_none() && zones.iter().any(Zone::names_cells) {
-            let client = &self.values.client;
-            let model = client.source_of_axes(client.model(&self.job.model.to_string()).await?, &self.layout).await?;
-            model.check_axes(&self.layout, zones.iter().copied())?;
+        if self.layout.origin.is_some() {
+            return Ok(());
+        }
+        let client = &self.values.client;
+        let model = client.source_of_axes(client.model(&self.job.model.to_string()).await?, &self.layout).await?;
+        if model.has_guessed_axes(&self.layout) { Err(Model::lacks_axes(cure)) } else { Ok(()) }
+    }
+
+    pub(super) async fn zones_where_active(&self, zones: &[Zone]) -> Result<Vec<Option<f64>>> {
+        if zones.iter().any(Zone::names_cells) {
+            self.check_axes("give an `unknown`").await?;
         }
         let mut unknowns = Vec::new();
         for zone in zones {

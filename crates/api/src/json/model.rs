@@ -94,16 +94,23 @@ impl Model {
         self.gallery.is_some() || self.derivation.as_ref().is_some_and(|derivation| derivation.is_of_gallery)
     }
 
-    /// Refuses rows, columns and layers where they are only guessed. A matrix shows that it is of a grid, but not which
-    /// axis is which, and its layout has whichever suited the cutting.
+    /// A matrix shows that it is of a grid, but not which axis is which, and its layout has whichever suited the cutting.
+    pub(crate) fn has_guessed_axes(&self, layout: &Layout) -> bool {
+        layout.grid.is_some() && layout.origin.is_none() && !self.is_of_gallery()
+    }
+
+    /// Refuses rows, columns and layers where they are only guessed.
     pub(crate) fn check_axes(&self, layout: &Layout, zones: impl IntoIterator<Item = Zone>) -> crate::Result<()> {
-        let are_guessed = layout.grid.is_some() && layout.origin.is_none() && !self.is_of_gallery();
-        if are_guessed && zones.into_iter().any(|zone| zone.names_cells()) {
-            return Err(crate::Error::invalid(
-                "this model is a matrix, which does not say what its rows, columns and layers are; give an `unknown`",
-            ));
+        if self.has_guessed_axes(layout) && zones.into_iter().any(|zone| zone.names_cells()) {
+            return Err(Self::lacks_axes("give an `unknown`"));
         }
         Ok(())
+    }
+
+    pub(crate) fn lacks_axes(cure: &str) -> crate::Error {
+        crate::Error::invalid(format!(
+            "this model is a matrix, which does not say what its rows, columns and layers are; {cure}"
+        ))
     }
 }
 
