@@ -233,6 +233,47 @@ def test_a_deleted_step_is_passed_over_only_if_the_folder_has_its_very_heads(clu
         assert "of step 1 was deleted" in refusal(cluster.run(*simulate, "--out", tmp_path / folder).json(2))
 
 
+def renumber_receipts(folder, jobs):
+    """As if the run that wrote here last had been on another cluster, whose jobs happened to have these numbers and keys."""
+    file = folder / ".freewheel-receipts"
+    receipts = [json.loads(line) for line in file.read_text().split()]
+    for receipt, job in zip(receipts[-len(jobs) :], jobs, strict=True):
+        receipt.update(job=job["id"], key=job["key"])
+    file.write_text("\n".join(map(json.dumps, receipts)))
+
+
+def test_another_clusters_files_are_not_taken_for_the_discarded_steps_of_a_series(cluster, basin, tmp_path):
+    def run(step):
+        file = steps_file(tmp_path / "year.json", [step] * 3)
+        return cluster.run("series", basin, file, "--discard", "--out", tmp_path / "heads").lines
+
+    first = run(MONTH)
+    run(PUMPED)
+    renumber_receipts(tmp_path / "heads", first)
+    found = [(np.load(line["out"]).reshape(16, 16, 8)[5, 7, 3], line["observed"][0]) for line in run(MONTH)]
+    assert len(found) == 3 and all(in_file == certified for in_file, certified in found)
+
+
+@pytest.mark.parametrize("options", [[], ["--send"]], ids=["by the cluster", "by the client"])
+def test_nor_for_those_of_a_simulation(cluster, name, tmp_path, options):
+    def run(rain):
+        store = tmp_path / f"{rain}.zarr"
+        if not store.exists():
+            write(through([1, 2, 3], valley(rain=rain)), store)
+        return cluster.run("simulate", store, "--name", f"{name}-{rain}", "--discard", "--out", out, *options)
+
+    out = tmp_path / "heads"
+    first, heads = run(1e-3).lines, np.load(out / "0.npy")
+    assert ids(run(1e-3)) == [first[-1]["id"]]
+    run(5e-3)
+    renumber_receipts(out, first)
+    again = run(1e-3)
+    if options:
+        assert len(again.lines) == 3 and np.load(out / "0.npy") == pytest.approx(heads)
+    else:
+        assert again.status == 2 and "of step 0 was deleted" in refusal(again.lines[-1])
+
+
 def test_a_nightly_command_gives_its_job_again_whatever_has_become_the_last(cluster, basin, tmp_path):
     def night(number):
         options = ["--night", number, "--from-job", "last", "--keep-last", 1, "--key", f"{basin}-{number}", "--wait"]

@@ -52,14 +52,15 @@ impl Client {
     /// of one that is not certified, which is the last. `warn` is told of any warning from the model's load.
     ///
     /// A step's job may have been deleted before it is heard of, by an earlier run or by anybody. `can_spare` is asked whether
-    /// the caller can do without it. If not, the steps are taken anew if the client takes them, and otherwise this fails.
+    /// the caller can do without it, and is given the layout, which says what data was loaded. If not, the steps are taken
+    /// anew if the client takes them, and otherwise this fails.
     pub async fn simulate<E: From<Error>>(
         &self,
         model: &Layered,
         plan: &Plan,
         afterwards: Afterwards,
         warn: impl FnMut(String),
-        can_spare: impl Fn(usize, &JobName) -> bool,
+        can_spare: impl Fn(usize, &JobName, &Layout) -> bool,
         hear: impl AsyncFnMut(usize, &Job) -> Result<(), E>,
     ) -> Result<(), E> {
         let is_remote = model.read_by == ReadBy::Workers && matches!(self.shared.transport, Transport::Tls { .. });
@@ -83,11 +84,12 @@ impl Client {
         mut simulation: Simulation,
         model: &Layered,
         afterwards: Afterwards,
-        can_spare: impl Fn(usize, &JobName) -> bool,
+        can_spare: impl Fn(usize, &JobName, &Layout) -> bool,
         mut hear: impl AsyncFnMut(usize, &Job) -> Result<(), E>,
     ) -> Result<(), E> {
         let (attempt, steps, name) = (simulation.attempt, simulation.steps as usize, simulation.name.clone());
         let (owner, mut seen, mut before, mut missed) = (owner_named(SeriesId(simulation.id)), 0, None, Vec::new());
+        let layout = self.layout(simulation.model).await?;
         loop {
             for (step, &id) in simulation.certified.iter().enumerate().skip(seen) {
                 let job = match simulation.plan.keeps(step, steps) {
@@ -96,7 +98,8 @@ impl Client {
                 };
                 let job = match job {
                     Err(Error { kind: ErrorKind::NotFound, .. }) => {
-                        missed.extend((step + 1 == steps || !can_spare(step, &JobName::Number(id))).then_some(step));
+                        let is_spared = step + 1 < steps && can_spare(step, &JobName::Number(id), &layout);
+                        missed.extend((!is_spared).then_some(step));
                         continue;
                     }
                     job => job?,
@@ -141,7 +144,7 @@ impl Client {
         plan: &Plan,
         afterwards: Afterwards,
         warn: impl FnMut(String),
-        can_spare: impl Fn(usize, &JobName) -> bool,
+        can_spare: impl Fn(usize, &JobName, &Layout) -> bool,
         mut hear: impl AsyncFnMut(usize, &Job) -> Result<(), E>,
     ) -> Result<(), E> {
         let (first, steps) = (self.load_first_step(model, plan).await?, model.summary.times.len().max(1));
@@ -153,10 +156,11 @@ impl Client {
             let identity = json!([usual, first.matrix_hash, first.rhs_hash, plan.keep, afterwards == Afterwards::Keep]);
             let trail = trail.insert(Trail::new(&identity));
             self.take_up(trail, first.id).await?;
+            let layout = self.layout(first.id).await?;
             let is_missed = |step| {
                 plan.keeps(step, steps)
                     && !trail.left.contains_key(&step)
-                    && !can_spare(step, &JobName::Key(trail.key(step)))
+                    && !can_spare(step, &JobName::Key(trail.key(step)), &layout)
             };
             if (0..trail.left.keys().last().copied().unwrap_or(0)).any(is_missed) {
                 self.begin_anew(trail, stays).await?;

@@ -9,7 +9,7 @@ use freewheel_api::{
     Client, Error, JobName,
     json::{Extract, Job, Which},
 };
-use freewheel_model::Zone;
+use freewheel_model::{Hash, Zone};
 use serde::Serialize;
 
 use super::{notes::Notes, options::Keeping, table::Table};
@@ -65,7 +65,10 @@ impl<'a> Hearer<'a> {
     pub fn take_up_notes(&mut self, series: &str) -> Vec<Extract> {
         let notes = self.notes.insert(Notes::at(home().join("series").join(series))).read();
         let has_saved = self.keeping.map(Keeping::has_saved);
-        let is_whole = |name: &str, job: &Job| has_saved.as_ref().is_none_or(|has| has(name, &JobName::Number(job.id)));
+        let is_whole = |name: &str, job: &Job| {
+            let is_saved = |heads| has_saved.as_ref().is_none_or(|has| has(name, &JobName::Number(job.id), heads));
+            vector_hash(job).is_some_and(is_saved)
+        };
         notes
             .into_iter()
             .filter(|(name, note)| note.job.as_ref().is_some_and(|job| is_whole(name, job)))
@@ -75,7 +78,7 @@ impl<'a> Hearer<'a> {
 
     fn note(&mut self, name: &str, job: &Job, observed: &[f64]) -> Result<()> {
         let Some(notes) = &self.notes else { return Ok(()) };
-        self.keeping.map_or(Ok(()), |keeping| keeping.sign(name, job))?;
+        self.keeping.zip(vector_hash(job)).map_or(Ok(()), |(keeping, heads)| keeping.sign(name, job, heads))?;
         let note = Extract { job: Some(job.clone()), values: Some(observed.into()), refusal: None };
         if let Err(why) = notes.add(&(name.into(), note)) {
             display::warn(format!(
@@ -118,6 +121,10 @@ impl<'a> Hearer<'a> {
     pub fn finish(self) -> Result {
         self.table.map_or(Ok(()), |table| table.finish(&HEADINGS)).map(|()| self.exit)
     }
+}
+
+fn vector_hash(job: &Job) -> Option<Hash> {
+    job.report.map(|report| report.residual.vector_hash)
 }
 
 impl Outcome<'_> {

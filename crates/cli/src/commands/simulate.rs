@@ -6,7 +6,7 @@ use freewheel_api::{
     Cut, JobName, KnownAs, Layered, Progress, ReadBy, Source, TimeSlot,
     json::{self, Job, Plan, Which},
 };
-use freewheel_model::Layout;
+use freewheel_model::{Hash, Layout};
 use serde::Serialize;
 use serde_json::json;
 
@@ -153,7 +153,7 @@ impl Simulate {
                     None => self.keeping.save(&step.to_string(), &reader).await?,
                 };
                 if destination.is_none() && !self.here && !times.is_empty() {
-                    self.keeping.sign(&step.to_string(), job)?;
+                    self.keeping.sign(&step.to_string(), job, content(reader.layout(), &plan))?;
                 }
             }
             exit = Exit::after(job);
@@ -169,11 +169,11 @@ impl Simulate {
         };
         // A store knows which steps it has, and cannot be finished without all.
         let has_saved = self.keeping.has_saved();
-        let can_spare = |step: usize, job: &JobName| {
+        let can_spare = |step: usize, job: &JobName, layout: &Layout| {
             if let JobName::Number(job) = job {
                 known.borrow_mut()[step] = KnownAs::Job(*job);
             }
-            destination.is_some() || has_saved(&step.to_string(), job)
+            destination.is_some() || has_saved(&step.to_string(), job, content(layout, &plan))
         };
         client.simulate(&model, &plan, self.keeping.afterwards(self.here), warn, can_spare, hear).await?;
         let kept = (0..heard.last().copied().unwrap_or(0)).filter(|&step| plan.keeps(step, times.len()));
@@ -188,6 +188,12 @@ impl Simulate {
         }
         Ok(exit)
     }
+}
+
+/// Of all that a simulation's heads follow from. The hash of a step's own heads is lost with its job.
+fn content(layout: &Layout, plan: &Plan) -> Hash {
+    let data = layout.origin.as_ref().map(|origin| (&origin.variables, origin.plan));
+    Hash::of(json!([data, plan.each]).to_string().as_bytes())
 }
 
 /// Where a step comes among those that are kept. A steady state has a slot too, since it may be solved again as well.

@@ -30,6 +30,8 @@ pub struct Keeping {
 struct Receipt {
     job: u64,
     key: String,
+    /// Tells the job from any of another cluster, which may have the same number and key.
+    content: Hash,
     file: Hash,
 }
 
@@ -57,18 +59,19 @@ impl Keeping {
         Some(self.out.as_ref()?.join(format!("{name}.npy")))
     }
 
-    /// Notes in the folder that the file which was just saved under this name is this job's.
-    pub fn sign(&self, name: &str, job: &Job) -> Result<()> {
+    /// Notes in the folder that the file which was just saved under this name is this job's. `content` is of its heads, or of
+    /// all that they follow from.
+    pub fn sign(&self, name: &str, job: &Job, content: Hash) -> Result<()> {
         let Some((path, receipts)) = self.file(name).zip(self.receipts()) else { return Ok(()) };
         let file = File::open(&path).and_then(Hash::of_stream).trying_to(format_args!("read {}", path.display()))?;
-        let receipt = Receipt { job: job.id, key: job.key.clone(), file };
+        let receipt = Receipt { job: job.id, key: job.key.clone(), content, file };
         receipts.add(&receipt).trying_to(format_args!("write {}", receipts.path.display()))
     }
 
     /// Tells whether the folder has a job's result under some name, as it was signed for. So it does if there is no folder.
-    pub fn has_saved(&self) -> impl Fn(&str, &JobName) -> bool {
+    pub fn has_saved(&self) -> impl Fn(&str, &JobName, Hash) -> bool {
         let receipts = self.receipts().map(|receipts| receipts.read()).unwrap_or_default();
-        move |name, job| {
+        move |name, job, content| {
             let Some(path) = self.file(name) else { return true };
             let is_its = |receipt: &&Receipt| match job {
                 JobName::Number(number) => receipt.job == *number,
@@ -76,7 +79,7 @@ impl Keeping {
             };
             let is_intact =
                 |receipt: &Receipt| File::open(path).and_then(Hash::of_stream).is_ok_and(|it| it == receipt.file);
-            receipts.iter().rfind(is_its).is_some_and(is_intact)
+            receipts.iter().filter(|receipt| receipt.content == content).rfind(is_its).is_some_and(is_intact)
         }
     }
 
