@@ -79,6 +79,26 @@ def test_a_member_whose_store_changes_before_its_turn_or_is_missing_fails_alone(
     assert "night.zarr has changed since its series was begun" in refusal(lines[0]) and lines[2]["certified"]
 
 
+def test_a_relative_path_is_from_the_users_folder_and_never_from_the_workers(tmp_path, monkeypatch):
+    for day, factor in ("monday", 2), ("tuesday", 3):
+        write(valley(rain=factor * 1e-3)[STRESSES], tmp_path / day / "night.zarr")
+        write(field(factor), tmp_path / day / "draw.zarr")
+    members = [{"stresses": "night.zarr"}, {"conductivity": [{"field": "draw.zarr"}]}]
+    monkeypatch.chdir(tmp_path / "monday")
+    with LocalCluster(tmp_path / "home", "--sites=1", "--workers=2") as cluster:
+        monkeypatch.chdir(tmp_path / "tuesday")
+        load(cluster, "valley", write(valley(), tmp_path / "valley.zarr"))
+        assert heads(scenarios(cluster, "valley", members)) == [true_head(valley(rain=3e-3)), true_head(valley(), 3)]
+
+        for member in members:
+            status, answer = cluster.persist("POST", "/v1/jobs", {"model": "valley", **member})
+            assert status == 400 and b"is a relative path" in answer
+        batch = cluster.ask("POST", "/v1/batches", {"each": {"model": "valley"}, "members": members})
+        assert ["is a relative path" in refusal(line) for line in cluster.run("batches", batch["id"]).lines] == [
+            True
+        ] * 2
+
+
 def test_time_steps_on_a_new_field_at_the_same_path_are_solved_anew(cluster, name, tmp_path):
     load(cluster, name, write(valley(), tmp_path / "valley.zarr"))
     step = {"duration": 1e9, "conductivity": [{"field": str(tmp_path / "draw.zarr")}]}

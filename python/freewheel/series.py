@@ -38,7 +38,7 @@ class Outcome:
 class Conductivity(Zone, total=False):
     factor: float
     field: str
-    """The absolute path of a Zarr store whose variable `multiplier` has a further factor for each cell."""
+    """The path of a Zarr store whose variable `multiplier` has a further factor for each cell."""
 
 
 class Member(TypedDict, total=False):

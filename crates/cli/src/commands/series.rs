@@ -6,7 +6,7 @@ use freewheel_api::{Client, Cut, json::Submission};
 
 use super::{
     hearer::Hearer,
-    options::{Form, FromJob, InputOptions, JobOptions, Keeping, read_json},
+    options::{Form, FromJob, InputOptions, JobOptions, Keeping, read_json, store_path},
     solve::embedded,
 };
 use crate::{
@@ -70,7 +70,7 @@ pub struct Series {
 
 impl Series {
     pub async fn run(self, output: Output) -> Result {
-        let (started, series) = (Instant::now(), read_json::<freewheel_api::Series>(&self.file)?);
+        let (started, series) = (Instant::now(), self.read()?);
         if self.job.x0.is_some() {
             return Err(Failure::bad_input("a series starts from a certified result; give --from-job, not --x0"));
         }
@@ -111,6 +111,18 @@ impl Series {
         let notes = run.name_for_notes().filter(|_| !self.here).map(|name| hearer.take_up_notes(name));
         client.series(run, notes.unwrap_or_default(), async |name, member| hearer.hear(name, member).await).await?;
         hearer.finish()
+    }
+
+    /// Its stores are named as the workers must be told them.
+    fn read(&self) -> Result<freewheel_api::Series> {
+        let mut series = read_json::<freewheel_api::Series>(&self.file)?;
+        for member in series.scenarios.iter_mut().chain(&mut series.steps) {
+            let fields = member.conductivity.iter_mut().flat_map(|conductivity| &mut conductivity.field);
+            for store in fields.chain(&mut member.stresses) {
+                *store = store_path(store.as_ref())?;
+            }
+        }
+        Ok(series)
     }
 
     async fn load_here(&self, usual: Submission) -> Result<(ManuallyDrop<Client>, Submission)> {

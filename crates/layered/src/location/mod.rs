@@ -92,6 +92,12 @@ impl Location {
     fn of(name: &str, open: fn(&Path) -> io::Result<Directory>) -> Result<Self> {
         let files: Box<dyn Files> = match name.strip_prefix(S3_SCHEME) {
             Some(place) => Box::new(Bucket::new(place)?),
+            // Whoever named it meant their own current folder, and the worker's may have another store of that name.
+            None if private::is_worker() && Path::new(name).is_relative() => {
+                return Err(invalid!(
+                    "{name:?} is a relative path, which a worker cannot follow; give an absolute one"
+                ));
+            }
             None => Box::new(open(name.as_ref()).map_err(|cause| failed(name.into(), cause))?),
         };
         Ok(Self { name: name.into(), files })

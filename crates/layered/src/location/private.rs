@@ -33,6 +33,11 @@ pub fn keep_stores_apart_from(folder: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Whether this process has such folders, and so opens stores for others.
+pub(super) fn is_worker() -> bool {
+    !OWN.read().expect("no holder panics").is_empty()
+}
+
 /// Refuses a store's root if it is within a private folder, or above one.
 pub(super) fn check_apart(root: impl AsFd) -> io::Result<()> {
     check_outside(&root)?;
