@@ -33,6 +33,26 @@ def test_integers_and_columns_are_taken_as_they_are():
     assert result.x == pytest.approx([1, 1])
 
 
+@pytest.mark.parametrize("dtype", [np.float32, np.int8])
+@pytest.mark.parametrize("workers", [None, 1], ids=["in this process", "by the command"])
+def test_repeated_entries_are_summed_in_float64_as_scipys_product_sums_them(dtype, workers):
+    k, i = np.random.default_rng(0).uniform(70, 120, 99).astype(dtype), np.arange(99)
+    places = np.r_[i, i + 1, i, i + 1, 0], np.r_[i, i + 1, i + 1, i, 0]
+    a, b = sparse.coo_matrix((np.r_[k, k, -k, -k, k[:1]], places)), np.ones(100)
+    for x in freewheel.solve(a, b, workers=workers).x, freewheel.Solver(a).solve(b).x:
+        assert np.linalg.norm(b - a @ x) <= 1e-8 * np.linalg.norm(b)
+    assert (a.dtype, a.nnz) == (dtype, 397)
+
+
+@pytest.mark.parametrize("workers", [None, 1], ids=["in this process", "by the command"])
+def test_what_lies_under_a_mask_is_never_taken_for_data(workers):
+    a, b, holed = 2 * np.eye(3), np.ma.masked_equal([2.0, 4, 6], -9999), np.ma.masked_equal([1, -9999.0, 1], -9999)
+    for name, system in {"b": (a, holed), "A": (np.ma.masked_equal(a, 2), b)}.items():
+        with pytest.raises(freewheel.BadInput, match=f"^{name} has masked values"):
+            freewheel.solve(*system, workers=workers)
+    assert freewheel.solve(a, b, x0=holed, workers=workers).x == pytest.approx([1, 2, 3])
+
+
 def test_a_tolerance_out_of_reach_raises_and_returns_nothing():
     with pytest.raises(freewheel.NotCertified, match="not certified") as raised:
         freewheel.solve(*aquifer(), rtol=1e-30, time_limit_s=1)

@@ -47,7 +47,7 @@ class Files:
     def _links(self, links: Values) -> str:
         if isinstance(links, str | os.PathLike):
             return os.fspath(links)
-        array = np.asarray(links)
+        array = arrays.plain("links", links)
         if array.dtype.kind not in "iu":
             raise BadInput(f"links must be pairs of integers, but their type is {array.dtype}")
         np.save(self.folder / "links.npy", array)
@@ -56,7 +56,7 @@ class Files:
     def cells(self, cells: Values | None) -> str | None:
         if cells is None or isinstance(cells, str | os.PathLike):
             return None if cells is None else os.fspath(cells)
-        np.save(self.folder / "cells.npy", np.asarray(cells))
+        np.save(self.folder / "cells.npy", arrays.plain("cells", cells))
         return str(self.folder / "cells.npy")
 
     def vector(self, name: str, values: Values | None) -> str | None:
