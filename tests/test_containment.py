@@ -150,6 +150,8 @@ def test_the_deaths_of_a_job_that_cannot_be_committed_add_up_and_its_key_is_clea
     cluster.restart()
     (cluster.home / "defect").write_text("abort slopes")
     submission = {"model": "chain", "key": "fails"}
+    status, answer = cluster.insist("POST", "/v1/jobs", submission)
+    assert status == 507, answer
     wait_until(lambda: cluster.insist("POST", "/v1/jobs", submission)[0] == 507 and cluster.deaths >= 2, "a refusal")
     assert cluster.deaths <= 2 * WORKERS
 

@@ -179,7 +179,6 @@ def test_a_sites_only_machine_is_waited_for_if_its_disk_was_sick_before_there_wa
         wait_until(lambda: cluster.answer("/v1/jobs", cluster.apis[0]) == 200, "the larger site to go on without it")
 
 
-@pytest.mark.xfail(raises=Breach, strict=False, reason="X9: a new lead does not know since when the disk has been sick")
 def test_nor_does_it_start_the_cluster_on_a_backup_from_then_if_it_has_restarted_meanwhile(tmp_path):
     def answer():
         return cluster.answer(f"/v1/jobs/{job}", cluster.apis[2])
@@ -199,8 +198,76 @@ def test_nor_does_it_start_the_cluster_on_a_backup_from_then_if_it_has_restarted
         cluster.restore()
         worker = cluster.start("worker2", site="far")
         wait_until(lambda: worker.poll() or AWAITING in cluster.log("worker2") or answer() == 200, "it to decide")
-        with promised():
-            assert not (is_confirmed and answer() == 200)
+        assert not (is_confirmed and answer() == 200)
+
+
+def forget(cluster, name):
+    cluster.stop(name)
+    wait_until(lambda: cluster.run("forget", name).status == 0, "it to be forgotten")
+
+
+def start_and_await(cluster, name, **place):
+    cluster.start(name, **place)
+    wait_until(lambda: "is ready at" in cluster.log(name), "it to start")
+
+
+def sicken_once_up_to_date(cluster, name):
+    lineage = cluster.data(name) / "lineage.json"
+    wait_until(
+        lambda: lineage.exists() and json.loads(lineage.read_text())["lineage"] == cluster.lineage(), "it to catch up"
+    )
+    return sicken_lineage(cluster, name, os.mkfifo)
+
+
+def test_it_is_waited_for_too_if_the_larger_site_shrank_and_grew_again_while_it_was_stopped(tmp_path):
+    with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
+        job = solve_and_add_a_site(cluster)
+        draft = sicken_once_up_to_date(cluster, "worker2")
+        cluster.stop("worker2")
+        forget(cluster, "worker1")
+        start_and_await(cluster, "worker1")
+        start_far_site(cluster)
+        wait_until(lambda: "leading site far" in cluster.log("worker2"), "it to lead again")
+        assert cluster.run("delete", "--job", job, "--patience", 8).status == 1
+
+        cluster.stop("worker2")
+        draft.unlink()
+        start_far_site(cluster)
+        wait_until(lambda: cluster.answer("/v1/jobs", cluster.apis[2]) == 200, "its mended disk to catch up")
+
+
+@pytest.mark.parametrize(("sick", "before", "after"), [(1, 1, 3), (1, 2, 3), (2, 3, 5)])
+def test_sick_machines_that_could_start_the_cluster_are_still_waited_for_once_their_site_has_grown(
+    tmp_path, sick, before, after
+):
+    with BackedUp(tmp_path, "--sites=1", f"--workers={after}") as cluster:
+        cluster.run("load", "basin:side=20").json()
+        job = cluster.run("submit", "basin", "--wait").json()["id"]
+        for name in cluster.workers[before:]:
+            forget(cluster, name)
+        wait_until(lambda: cluster.answer(f"/v1/jobs/{job}", cluster.apis[0]) == 200, "the rest to go on")
+        for name in cluster.workers[:sick]:
+            sicken_once_up_to_date(cluster, name)
+        for name in cluster.workers[before:]:
+            start_and_await(cluster, name)
+        assert cluster.run("delete", "--job", job, "--patience", 8).status == 1
+        cluster.stop(*cluster.workers[:sick])
+        wait_until(lambda: cluster.answer("/v1/jobs", cluster.apis[-1]) == 200, "the others to go on without them")
+
+
+def test_it_is_still_passed_over_after_the_larger_site_has_changed_a_machine_and_all_have_restarted(tmp_path):
+    with BackedUp(tmp_path, "--sites=1", "--workers=4") as cluster:
+        job = solve_and_add_a_site(cluster)
+        forget(cluster, "worker3")
+        shutil.rmtree(cluster.data("worker3"))
+        sicken_once_up_to_date(cluster, "worker2")
+        cluster.run("submit", "basin", "--night", 1, "--wait").json()
+        start_and_await(cluster, "worker3")
+        forget(cluster, "worker1")
+        cluster.stop(*cluster.workers)
+        cluster.start("worker0"), cluster.start("worker3"), cluster.start("worker2", site="far")
+        wait_until(lambda: "leading site far" in cluster.log("worker2"), "it to lead again")
+        cluster.run("delete", "--job", job, "--patience", 30).json()
 
 
 def test_a_site_deletes_nothing_on_the_word_of_one_that_was_down(tmp_path):

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BlobName, Bundle, Computed, Culprit, Lineage, Refusal, Reply, Request, RequestId, Room, Task, TransactionId,
-    UnreadableEntry, Unsettled, WorkerId,
+    UnreadableEntry, Unsettled, WorkerId, keys,
 };
 
 #[derive(Clone, Debug)]
@@ -42,10 +42,19 @@ impl Config {
     /// Enough for the scenarios that a series runs at once, and the one that is being read.
     pub const RECENT_JOBS: usize = 4;
 
-    /// Its entry on the roster.
-    pub fn registration(&self) -> Bytes {
+    /// Writes its entry on the roster, if that still has this revision, and otherwise reads it.
+    /// Without a `joining`, the outcome [has one](crate::Joining::found_by) to write next.
+    pub fn enrolment(&self, revision: u64, joining: Option<crate::Joining>) -> Transaction {
         let Self { id, site, machine, api, folder, .. } = self.clone();
-        serde_json::to_vec(&crate::Registration { id, site, machine, api, folder }).expect("it has a JSON form").into()
+        let entry = crate::Registration { id, site, machine, api, folder, joining };
+        let (key, roster) = (keys::worker(id), joining.is_none().then_some(keys::WORKERS));
+        Transaction {
+            guard: Some((key.clone(), revision)),
+            writes: vec![(key.clone(), Some(serde_json::to_vec(&entry).expect("it has a JSON form").into()))],
+            reads: [keys::SEATS, keys::LINEAGE].into_iter().chain(roster).map(String::from).collect(),
+            otherwise: vec![key],
+            may_lag: false,
+        }
     }
 }
 

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use freewheel_protocol::{Refusal, Reply, Request, Transaction, keys};
+use freewheel_protocol::{Joining, Refusal, Registration, Reply, Request, Transaction, keys};
 
 use super::{Handle, driver::Life};
 
@@ -25,14 +25,18 @@ impl Handle {
     async fn enrol_if_forgotten(&self) -> Result<(), Refusal> {
         let key = keys::worker(self.config().id);
         let read = Transaction { reads: vec![key.clone()], may_lag: true, ..Transaction::default() };
-        let is_enrolled = self.transact(read).await?.entries.iter().any(|entry| entry.key == key);
+        let entry = self.transact(read).await?.entries.into_iter().find(|entry| entry.key == key);
+        // An earlier try may have made only the first of its two writes.
+        let former = entry.as_ref().and_then(|entry| serde_json::from_slice::<Registration>(&entry.value).ok());
+        let is_enrolled = former.is_some_and(|it| it.joining.is_some());
         // One that is drained has left the roster itself.
         if is_enrolled || !self.is_seen_alive().await? || !matches!(*self.0.life.borrow(), Life::Working) {
             return Ok(());
         }
-        let writes = vec![(key.clone(), Some(self.config().registration()))];
-        if self.transact(Transaction { guard: Some((key, 0)), writes, ..Transaction::default() }).await?.held {
+        let first = self.transact(self.config().enrolment(entry.map_or(0, |it| it.revision), None)).await?;
+        if first.held {
             tracing::warn!("this worker had been forgotten, and is back on the roster");
+            self.transact(self.config().enrolment(first.revision, Some(Joining::found_by(&first)))).await?;
         }
         Ok(())
     }

@@ -7,6 +7,7 @@
 
 mod derivation;
 mod index;
+mod joining;
 pub mod keys;
 mod lineage;
 mod members;
@@ -24,6 +25,8 @@ use bytes::Bytes;
 pub use derivation::{Derivation, Difference};
 use freewheel_model::Layout;
 pub use index::{ArchiveIndex, ArchivedJob};
+pub use joining::Joining;
+pub(crate) use joining::alone_until;
 pub use lineage::Lineage;
 pub use records::{
     Checkpoint, Dataset, Enclosing, Event, FolderRecord, FormerModel, JobRecord, JobState, Manifest, Milestone,

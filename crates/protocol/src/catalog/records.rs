@@ -9,6 +9,7 @@ use freewheel_model::{BlockId, Forcing, Gallery, Hash, Layout};
 use freewheel_strategy::Findings;
 use serde::{Deserialize, Serialize};
 
+use super::Joining;
 use crate::{
     BlobName, Culprit, DatasetId, Derivation, Guess, JobId, JobOptions, JobSpec, Membership, ModelId, SnapshotNumber,
     WorkerId,
@@ -57,6 +58,9 @@ pub struct Registration {
     pub api: String,
     #[serde(default)]
     pub folder: FolderRecord,
+    /// It is set just after the worker has joined, and outlasts its restarts.
+    #[serde(default)]
+    pub joining: Option<Joining>,
 }
 
 /// Which data folder a worker has. One that it had before may be on a disk that is only away.

@@ -40,7 +40,7 @@ pub use task::{Computed, Task};
 use troupe::Troupe;
 
 use crate::{
-    BlobName, Config, Culprit, DatasetId, Input, JobId, Lesson, Lineage, ModelId, Output, Room, Time, TrackId,
+    BlobName, Config, Culprit, DatasetId, Input, JobId, Joining, Lesson, Lineage, ModelId, Output, Room, Time, TrackId,
     Unsettled, Vitals, WorkerId,
     defect::Defects,
     notice::{Briefing, Holdings},
@@ -50,6 +50,8 @@ use crate::{
 
 pub(crate) struct Host {
     machine: String,
+    /// As on the roster, once it has registered.
+    pub joining: Option<Joining>,
     api: String,
     folder_replaced_at: u64,
     speed: f64,
@@ -108,6 +110,7 @@ impl Host {
     pub fn new(config: &Config, holdings: Vec<BlobName>, lineage: Lineage, unsettled: Unsettled) -> Self {
         Self {
             machine: config.machine.clone(),
+            joining: None,
             api: config.api.clone(),
             folder_replaced_at: config.folder.replaced_at,
             speed: config.speed,

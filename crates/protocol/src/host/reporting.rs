@@ -27,6 +27,7 @@ impl Host {
         Profile {
             term: lead.term,
             machine: self.machine.clone(),
+            joining: self.joining,
             api: self.api.clone(),
             speed: self.speed,
             room: self.room(),

@@ -15,6 +15,7 @@ pub(super) struct Attendance {
     vacated: BTreeSet<WorkerId>,
     /// Whether some other site has two machines or more on the roster.
     has_a_larger_site: bool,
+    has_another_site: bool,
     has_asked: bool,
 }
 
@@ -37,9 +38,9 @@ impl Attendance {
         self.has_a_larger_site && self.has_one_machine()
     }
 
-    /// Whether a backup that is made now would let a lone machine start the cluster.
-    pub fn knows_of_no_larger_site(&self) -> bool {
-        self.roster.is_some() && !self.has_a_larger_site
+    /// One that has joined has its seat only a little later.
+    pub fn knows_of_another_site(&self) -> bool {
+        self.has_another_site
     }
 
     fn has_one_machine(&self) -> bool {
@@ -71,6 +72,7 @@ impl Attendance {
         let mut first_machines = BTreeMap::new();
         self.has_a_larger_site =
             workers.any(|it| *first_machines.entry(&it.site).or_insert(&it.machine) != &it.machine);
+        self.has_another_site = !first_machines.is_empty();
     }
 
     /// Returns whether that is news.

@@ -9,8 +9,8 @@ use std::collections::BTreeSet;
 
 use freewheel_model::{BlockId, Hash};
 
-use super::Lead;
-use crate::{DatasetId, Entry, Registration, WorkerId, keys, post::Post};
+use super::{Lead, growth::Growth};
+use crate::{DatasetId, Outcome, Registration, WorkerId, keys, post::Post};
 
 #[derive(Default)]
 pub(super) struct Losses {
@@ -45,7 +45,9 @@ impl Lead {
 
     /// Whether to read the roster now: at once when something goes missing, and then whenever the store `is_read` anyway.
     pub fn wants_the_roster(&mut self, is_read: bool) -> bool {
-        let is_for_others = self.attendance.wants_the_roster(is_read, &self.members) | self.way_out.wants_the_roster();
+        let is_for_others = self.attendance.wants_the_roster(is_read, &self.members)
+            | self.way_out.wants_the_roster()
+            | (is_read && self.growth.wants_the_roster(&self.members));
         if self.storage.missing.is_empty() {
             self.losses = Losses::default();
             return is_for_others;
@@ -54,8 +56,8 @@ impl Lead {
     }
 
     /// Takes the roster from what was read of the store, if it is among that.
-    pub fn learn_from_store(&mut self, entries: &[Entry]) {
-        let mut entries = Vec::from_iter(entries.iter().filter(|entry| entry.key.starts_with(keys::WORKERS)));
+    pub fn learn_from_store(&mut self, read: &Outcome) {
+        let mut entries = Vec::from_iter(read.entries.iter().filter(|entry| entry.key.starts_with(keys::WORKERS)));
         if entries.is_empty() {
             return;
         }
@@ -65,6 +67,7 @@ impl Lead {
         self.way_out.handle_roster(workers.iter());
         self.attendance.note_moves(workers.iter().filter(|worker| worker.site == self.site));
         self.attendance.note_other_sites(workers.iter().filter(|worker| worker.site != self.site));
+        self.growth = Growth::of(&self.site, &workers, read);
         let roster =
             workers.iter().filter(|worker| worker.site == self.site).map(|it| (it.id, it.machine.clone())).collect();
         self.plan_is_stale |= self.attendance.handle_roster(&roster);

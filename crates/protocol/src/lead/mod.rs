@@ -12,6 +12,7 @@ mod cast;
 mod census;
 mod curator;
 mod directing;
+mod growth;
 mod health;
 mod hedging;
 mod lateness;
@@ -45,6 +46,7 @@ use census::Census;
 use curator::Curator;
 use freewheel_iteration::UnitId;
 
+use growth::Growth;
 use hedging::Arrivals;
 use lateness::Lateness;
 use losses::Losses;
@@ -102,9 +104,8 @@ pub(crate) struct Lead {
     storage: Storage,
     room: SiteRoom,
     attendance: Attendance,
+    growth: Growth,
     clearance: Clearance,
-    /// A bystander's disks are passed over only once they have so many confirmations, which take in a larger site's joining.
-    least_to_stand_by: u64,
     losses: Losses,
     curator: Curator,
     /// When it first saw the horizon that its receipts answer, and whether one is withheld until a holder has answered.
@@ -154,8 +155,8 @@ impl Lead {
             storage: Storage::default(),
             room: SiteRoom::default(),
             attendance: Attendance::default(),
+            growth: Growth::default(),
             clearance: Clearance::Nothing,
-            least_to_stand_by: 0,
             losses: Losses::default(),
             curator: Curator::default(),
             roll_called_at: now,

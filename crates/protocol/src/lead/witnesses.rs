@@ -3,6 +3,7 @@
 //! A sick disk is not waited for, and after a restart its worker cannot tell what it has missed. So two rules meet: a
 //! client is told only what enough machines have synced, and after a stop of the whole cluster the coordinator
 //! [trusts](crate::coordinator) the store only once one of any such machines must have started, and so accepted it.
+//! A backup from before the roster [grew](super::growth) needs fewer machines, so a disk from that time is waited for.
 //!
 //! The site that vouches may itself have been down. So each site deletes nothing until its own machines would know.
 //! Most of them may have been down too, so what a backup could lack is kept until all have started.
@@ -27,9 +28,6 @@ const SPARED_WORKERS: usize = 1;
 impl Lead {
     pub(super) fn report_witnesses(&mut self, coordinator: WorkerId, is_only_site: bool, post: &mut Post) {
         let Some(heard) = self.witnesses(post).map(|it| it.heard).max() else { return };
-        if self.attendance.knows_of_no_larger_site() {
-            self.least_to_stand_by = heard + 1;
-        }
         let vouches = heard > 0 || (self.clearance > Clearance::Nothing && !self.attendance.is_a_bystander());
         let synced = if self.mustering.is_empty() { self.synced_enough(heard, is_only_site, post) } else { 0 };
         post.tell(coordinator, Notice::SiteWitnessed(SiteWitnessed { synced, heard, vouches }));
@@ -78,9 +76,12 @@ impl Lead {
             !self.members.aside.contains_key(&id) && pulse.is_none_or(|pulse| pulse.disk_lately_s < SLOW_DISK_S)
         };
         let (mut machines, mut on_well_disks) = (BTreeMap::<_, Vec<_>>::new(), u64::MAX);
+        let mut not_blank = BTreeMap::<_, Vec<_>>::new();
         for (&id, member) in &self.members.alive {
             let synced = post.heard(id).and_then(|heard| heard.witnessed).map_or(0, |it| it.synced);
             machines.entry(&member.profile.machine).or_default().push(synced);
+            let unless_blank = if self.growth.is_blank(member, synced) { u64::MAX } else { synced };
+            not_blank.entry(&member.profile.machine).or_default().push(unless_blank);
             if member.profile.trouble.is_none() && is_prompt(id) {
                 on_well_disks = on_well_disks.min(synced);
             }
@@ -91,11 +92,12 @@ impl Lead {
         };
         let mut counts = Vec::from_iter(machines.into_values().map(of_machine));
         counts.sort_by_key(|&count| Reverse(count));
+        let not_blank = not_blank.into_values().map(of_machine).filter(|&count| count < u64::MAX).collect();
+        let on_awaited_disks = on_well_disks.min(self.growth.limit(&self.members, not_blank).unwrap_or(u64::MAX));
         if self.attendance.is_a_bystander() {
             // Even a sick disk will do once it has caught up, since there may be no other in reach.
-            let is_passed_over = (self.least_to_stand_by..heard).contains(&counts[0]);
-            let on_sick_disks = if is_passed_over { SiteWitnessed::PASSED_OVER } else { counts[0] };
-            return if on_well_disks < u64::MAX { on_well_disks } else { on_sick_disks };
+            let on_sick_disks = if counts[0] < heard { SiteWitnessed::PASSED_OVER } else { counts[0] };
+            return if on_awaited_disks < u64::MAX { on_awaited_disks } else { on_sick_disks };
         }
         let enrolled = self.attendance.roster().map_or(0, |roster| BTreeSet::from_iter(roster.values()).len());
         let enough = match counts.len() {
@@ -105,7 +107,7 @@ impl Lead {
             // Of a pair one will do where there are other sites, since the other may not then start alone.
             _ => 1,
         };
-        on_well_disks.min(counts[enough - 1])
+        on_awaited_disks.min(counts[enough - 1])
     }
 
     /// Whether most of the machines on the roster are present, or one of a pair if there is no other site.
@@ -118,6 +120,7 @@ impl Lead {
         }
         let is_present = |&&(started, enrolled): &&_| started > SPARED_WORKERS || started == enrolled;
         let (present, all) = (machines.values().filter(is_present).count(), machines.len());
+        let is_only_site = is_only_site && !self.attendance.knows_of_another_site();
         2 * present > all || (present > 0 && all - present <= usize::from(is_only_site))
     }
 }

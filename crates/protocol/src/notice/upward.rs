@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{RunOrder, Scope, Tenure};
 use crate::{
-    BlobName, BlockView, DatasetId, JobId, Room, RunId, SetupId, SnapshotNumber, Term, Time, TrackId, Vitals, WorkerId,
-    defect::Defects, mutuality::Mutuality, room::SiteRoom,
+    BlobName, BlockView, DatasetId, JobId, Joining, Room, RunId, SetupId, SnapshotNumber, Term, Time, TrackId, Vitals,
+    WorkerId, defect::Defects, mutuality::Mutuality, room::SiteRoom,
 };
 
 /// What a new lead needs in order to carry on where the last one stopped.
@@ -24,6 +24,7 @@ pub(crate) struct Profile {
     /// The term of the lead that it follows.
     pub term: Term,
     pub machine: String,
+    pub joining: Option<Joining>,
     pub api: String,
     pub speed: f64,
     pub room: Room,

@@ -80,13 +80,12 @@ impl Worker {
     pub fn handle(&mut self, now: Time, input: Input) {
         match (&mut self.0, input) {
             (Stage::Running(running), input) => running.handle(now, input),
-            (Stage::Registering(start), Input::Transacted(_, Some(outcome))) if start.is_ahead_of(&outcome) => {
-                start.out.push(Output::StoreRolledBack);
-            }
             (Stage::Registering(start), Input::Transacted(_, Some(outcome))) => {
-                let mut running = Running::new(now, start, Incarnation(outcome.revision));
-                running.directory.learn_from_store(&outcome.entries);
-                self.0 = Stage::Running(Box::new(running));
+                if start.handle_outcome(now, &outcome) {
+                    let mut running = Running::new(now, start, Incarnation(outcome.revision));
+                    running.directory.learn_from_store(&outcome.entries);
+                    self.0 = Stage::Running(Box::new(running));
+                }
             }
             (Stage::Registering(start), Input::Transacted(_, None)) => start.handle_failure(now),
             (Stage::Registering(start), Input::Request { id, request, patience }) => {

@@ -174,7 +174,7 @@ impl Running {
             self.note_new_directory();
         }
         if let Some((lead, outcome)) = self.lead.as_mut().zip(outcome.as_ref()) {
-            lead.learn_from_store(&outcome.entries);
+            lead.learn_from_store(outcome);
         }
         let held = outcome.as_ref().filter(|outcome| outcome.held);
         if self.lead_seat.settle(now, id) {

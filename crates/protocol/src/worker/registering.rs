@@ -1,21 +1,46 @@
 //! A worker's start. It says nothing to its peers until the store has given it an incarnation.
+//!
+//! It reads its entry on the roster, and writes it again. One that is new there writes it once more, with the
+//! [`Joining`] that the first write found: until that write, the roster and the lineage could still have changed.
 
 use super::{Outputs, beat::IDLE_BEAT};
-use crate::{Config, Outcome, Output, Refusal, Request, RequestId, Time, Transaction, TransactionId, host::Host, keys};
+use crate::{
+    Config, Joining, Outcome, Output, Refusal, Registration, Request, RequestId, Time, Transaction, TransactionId,
+    host::Host, keys,
+};
 
 pub(super) struct Registering {
     pub config: Config,
     pub host: Host,
     pub out: Outputs,
+    step: Step,
     attempt: Option<TransactionId>,
     pub next_attempt: Time,
     /// Clients' requests that came too early, each with its deadline.
     pub asked: Vec<(RequestId, Time, Request)>,
 }
 
+#[derive(Clone, Copy)]
+enum Step {
+    Reading,
+    /// If its entry still has this revision. It may have been forgotten meanwhile, and then it joins anew.
+    Writing {
+        revision: u64,
+        joining: Option<Joining>,
+    },
+}
+
 impl Registering {
     pub fn new(config: Config, host: Host) -> Self {
-        Self { config, host, out: Outputs::default(), attempt: None, next_attempt: Time::ZERO, asked: Vec::new() }
+        Self {
+            config,
+            host,
+            out: Outputs::default(),
+            step: Step::Reading,
+            attempt: None,
+            next_attempt: Time::ZERO,
+            asked: Vec::new(),
+        }
     }
 
     /// The store gave no answer.
@@ -23,8 +48,37 @@ impl Registering {
         (self.attempt, self.next_attempt) = (None, now + IDLE_BEAT);
     }
 
+    /// Returns whether it is registered.
+    pub fn handle_outcome(&mut self, now: Time, outcome: &Outcome) -> bool {
+        self.step = match self.step {
+            Step::Writing { .. } if outcome.held && self.is_ahead_of(outcome) => {
+                self.out.push(Output::StoreRolledBack);
+                return false;
+            }
+            Step::Writing { joining: joining @ Some(_), .. } if outcome.held => {
+                self.host.joining = joining;
+                return true;
+            }
+            Step::Writing { joining: None, .. } if outcome.held => {
+                Step::Writing { revision: outcome.revision, joining: Some(Joining::found_by(outcome)) }
+            }
+            Step::Reading | Step::Writing { .. } => self.step_after_reading(outcome),
+        };
+        (self.attempt, self.next_attempt) = (None, now);
+        false
+    }
+
+    fn step_after_reading(&self, outcome: &Outcome) -> Step {
+        let key = keys::worker(self.config.id);
+        let entry = outcome.entries.iter().find(|entry| entry.key == key);
+        let former = entry.and_then(|entry| serde_json::from_slice::<Registration>(&entry.value).ok());
+        // Its address may have been that of another machine.
+        let former = former.filter(|it| it.site == self.config.site && it.machine == self.config.machine);
+        Step::Writing { revision: entry.map_or(0, |it| it.revision), joining: former.and_then(|it| it.joining) }
+    }
+
     /// Whether its disk knows of something that the store does not.
-    pub fn is_ahead_of(&self, store: &Outcome) -> bool {
+    fn is_ahead_of(&self, store: &Outcome) -> bool {
         self.host.lineage().is_ahead_of(store, self.host.newest_dataset())
     }
 
@@ -34,11 +88,16 @@ impl Registering {
         }
         if now >= self.next_attempt {
             self.next_attempt = now + IDLE_BEAT;
-            let writes = vec![(keys::worker(self.config.id), Some(self.config.registration()))];
-            let reads = vec![keys::SEATS.into(), keys::LINEAGE.into()];
-            let register = || self.out.transact(|_| Transaction { writes, reads, ..Transaction::default() });
-            self.attempt.get_or_insert_with(register);
+            let transaction = self.transaction();
+            self.attempt.get_or_insert_with(|| self.out.transact(|_| transaction));
         }
         std::mem::take(&mut self.out.list)
+    }
+
+    fn transaction(&self) -> Transaction {
+        match self.step {
+            Step::Reading => Transaction { reads: vec![keys::worker(self.config.id)], ..Transaction::default() },
+            Step::Writing { revision, joining } => self.config.enrolment(revision, joining),
+        }
     }
 }
