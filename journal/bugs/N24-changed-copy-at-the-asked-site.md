@@ -57,3 +57,4 @@ The changed tests are stricter than the old ones. But their eight blocks were sh
 One then failed in its set-up, in one run of three on a busy machine: its model was loaded just as a site's lead changed, and got no blocks there. The set-up now sees to it that both sites have some.
 A sixth review read those changes. Every assertion is kept, and a load that is refused still fails its test; only a model that one site holds whole is loaded again. With two blocks, though, no site shares a model among its workers.
 The test of stray files had lost its case of an unsealed one among a simulation's steps. That is back, and passes.
+A seventh checked the changes to `tests/test_identity_across_sites.py` since `a75dfef3`. They are one comment and the new expected failure of a single chunk, which is strict and covers only its verdict. Every older test is as strict as before.

@@ -20,3 +20,4 @@ A later seed, `--crowd` 96637250, showed that `nonlinear-tiers` wandered for a t
 **Attempt to break it.** An independent review solved twelve models from guesses that were exact, rounded, noisy, or up to 5 m too low, also with `--reduction` and `--max-error`, and compared `6d137ec4`. Every job that it certified was certified, and `--reduction` kept the guess's residual as its measure.
 Only guesses that were 2 m or more too low were set aside, which took at most 1.6 times as long. The one test that was changed, of a job at its last resort, keeps its assertions, and a new one covers its former case.
 A second review gave that test its former case back, beside the new one.
+A third found that stricter than before: the case that was there is judged as it was, and the restored one has the same assertions. It takes three rounds of steps where it took one, as this fix requires.

@@ -25,3 +25,4 @@ One that misses by less keeps its thousand rounds, and may spend them in vain.
 Hence the condition of a fifth, and the last test, which fails without it. That job was then certified 11 times in 12, and the other ran into a time limit of 10 s. Sparing all that miss by a third made the seed 94000753 run for over five minutes again.
 The first test asks less than the expected failure that it replaced, which forbade the step down itself. A second review found that demand wrong: of 40 jobs on four new wetlands, at 1.01 to 1.1 times the bound, 5 were certified only by `gauss-seidel`, one at 1.03.
 All 16 at 1.06 or more were certified, none falsely. Sixteen ended within 7 s and named a tolerance, and two at 1.045 ran into a limit of 8 s. `6d137ec4` certified the same 22. The test now also requires that the first method meets the tolerance which is named.
+A third review found that change stricter than before. The seed, the limit of 3 s and every assertion are kept, and the second job is judged with no setback excused.

@@ -19,12 +19,11 @@ A cluster in which every site has one machine waits for them all, as before.
 Two tests of X9 had a lone machine accept a backup. Their second site now has two machines, and their assertions are the same.
 
 **Attempt to break it.** An independent review **broke it**. With one machine at each of two sites, a disk hung and a backup was made. The other site then grew, and a deletion was confirmed without that disk. Started alone on the backup, its worker served the job again.
-Such a disk is now waited for until it has something from after the site grew. The second test fails without that. Only the lead remembers this, so a disk that stays sick through a restart of its worker, or a change of lead, is passed over as before. That belongs to what is left of X9.
+Such a disk is now waited for until it has something from after the site grew. The second test fails without that. At first only the lead remembered this, so a disk that stayed sick through a restart of its worker, or a change of lead, was passed over as before.
 It also put a backup under sick lone machines, with the larger site down, and then paused each worker and etcd, and killed a lead that had a successor on its machine. None answered. With sites of 2, 1 and 1 machines, a restart of all answered, and so did the lone ones when the pair died under them, and when they were then restarted in turn.
 A restart without one or both of the pair waited, and went on after one `forget`. The two changed tests of X9 ask as much as before, of a far site that still vouches.
-A second review reproduced that remainder: the sick worker was restarted after the other site had grown, and later served the deleted job from the backup. It is an expected failure under X9.
-No fix was tried. A new lead cannot tell since when the disk has been sick unless etcd records when each site grew, and to wait for every such disk would bring this bug back at each restart.
-In one try of three the mend also waited for a disk that fell sick just after the growth, since the lead had read the roster late. That can last only until the disk has taken one more confirmation, and the refusal names the cure.
+A second review reproduced that remainder: the sick worker was restarted after the other site had grown, and later served the deleted job from the backup. The roster now records when the cluster grew, which mends that, as X9's page says.
+A third review checked the second's change to the tests. The second test's staging moved into two helpers, step for step, and its assertions are the same. It is as strict as before.
 
 **Why a lone machine cannot vouch again**, as it did on `9350df9`, which had no wait. A backup is made, its disk hangs, and a deletion is confirmed without it. Everything stops, the backup is put back, and it starts alone.
 That leaves the same bytes as a stop before the deletion, with etcd as it was. If it goes on in the second case, it takes back the deletion in the first. So either every answer waits for its disk, or a restart waits for another site.

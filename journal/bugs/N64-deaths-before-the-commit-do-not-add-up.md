@@ -22,3 +22,5 @@ The very same submission, under the same key, is not tried again by workers that
 **Attempt to break it.** An independent review upgraded clusters of `9350df9` and `6d137ec4`, with 88 archived jobs, 6 running, 8 queued and a running batch. All converged, and their keys still found them.
 It killed every worker eight times from outside, by `SIGKILL`, `SIGABRT` and `SIGSEGV`, under a job whose key was used again, one with no key and a batch. All were certified.
 After a planted abort had been taken out, the same work converged at once with no key, as a batch that was run again, and under its key after a deletion. The first test passed 40 times of 40 on a loaded machine.
+A second review checked the changes to the tests. The second is stricter: the same bounds, of which the upper is no longer an expected failure.
+The first had been made to repeat its submission until two workers have died, which can only add deaths. But it then passed over a first answer that was not the refusal. That is required again.

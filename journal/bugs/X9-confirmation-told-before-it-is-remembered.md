@@ -10,6 +10,8 @@ Tests: `tests/test_backups.py::test_a_client_hears_of_nothing_that_no_workers_di
 `tests/test_passing_over_disks.py::test_a_cluster_starts_with_most_of_a_sites_machines_and_until_then_does_not_blame_etcd`, `crates/simulator/src/story/scenes/identity.rs::nothing_is_witnessed_while_most_of_a_sites_disks_hang`,
 `tests/test_passing_over_disks.py::test_a_site_deletes_nothing_on_the_word_of_one_that_was_down`, `tests/test_witnessing_machines.py::test_what_a_backup_could_lack_is_kept_until_every_worker_of_the_site_has_accepted_it`,
 `tests/test_witnessing_machines.py::test_a_worker_is_not_drained_while_it_keeps_what_an_accepted_backup_lacks`, `tests/test_witnessing_machines.py::test_a_worker_is_drained_after_a_restart_without_another_if_etcd_knows_all_that_it_has`,
+`tests/test_passing_over_disks.py::test_nor_does_it_start_the_cluster_on_a_backup_from_then_if_it_has_restarted_meanwhile`, `tests/test_passing_over_disks.py::test_it_is_waited_for_too_if_the_larger_site_shrank_and_grew_again_while_it_was_stopped`,
+`tests/test_passing_over_disks.py::test_sick_machines_that_could_start_the_cluster_are_still_waited_for_once_their_site_has_grown`, `tests/test_passing_over_disks.py::test_it_is_still_passed_over_after_the_larger_site_has_changed_a_machine_and_all_have_restarted`,
 `tests/test_passing_over_disks.py::test_a_worker_whose_disk_was_sick_takes_nothing_back_on_the_word_of_a_site_that_was_down`
 
 The review's case is fixed. The last test is expected to fail, for the part that is left. It is shown below to have no fix.
@@ -46,12 +48,22 @@ Such files also hold an ordinary drain at that site, until the missing worker re
 Two of the first 10,000 storms (4825 and 6583) never ended for that reason. So after 20 s of a drain the simulator's operator forgets workers that are gone, on the same terms as for dead blobs, and all are clean.
 A worker that has lost `lineage.json` keeps all that it had. That file has a new field (format 4), and so have the orders (wire 5). A file of an earlier format leaves nothing unsettled, until it is first replaced.
 
+**A backup from before the cluster grew** has a shorter roster, on which fewer machines may start. A site's only machine accepted one from when no site had more, if its disk had been sick since then and its worker had restarted ([N58](N58-a-sites-only-machine-stopped-every-answer.md)).
+No restart was needed if its own site had grown, or if it was one of a pair that got a third machine. Nor for two sick machines of three that became five.
+Now a worker that joins notes on the roster how many confirmations there have been, and how many there were when one machine could last start alone (`catalog/joining.rs`). That outlasts every lead, and is handed on when machines are replaced.
+Machines whose disks could start the cluster on such a backup are waited for, however sick (`lead/growth.rs`). An empty disk is not, since it has nothing to take back.
+The four tests before the last are of this. The first three fail on `dd2d9d99`, and the fourth shows that N58 has not come back.
+
+Its cost is that adding machines no longer ends a wait for a sick disk, though two others are then well. The disk must be mended, or its worker stopped. There is no other way: started alone on the backup, it has the same bytes as if the cluster had stopped before it grew, and must go on.
+For up to 3 s after a worker joins, its lead waits for every sick disk, until it has read the roster again. Two sick machines are also waited for if so many others have been replaced since that their site seems to have grown.
+A worker's start takes one more round trip to etcd, and its first start takes two and reads the roster. The roster has a new field (format 4), and so has a worker's profile (wire 5).
+
+By reading, three narrow cases of it remain, and no test stages them. A lead hears of a `forget` up to 3 s late, and may pass over a disk meanwhile. The end of a pair's time is noted only by those who joined later, so it is lost if a second site comes and goes while the disk stays sick and its worker is stopped.
+And a machine that gains a worker is not taken to have grown ([N51](N51-one-sick-worker-stops-every-answer.md)).
+
 **What is left.** A worker that was down or cut off can still accept a backup, as docs/guarantees.md says. One whose disk was sick then follows it and answers from the backup, which no limit excuses.
 It takes a restored etcd, a sick disk, and no witness among the first to start. It also takes up the backup's lineage, so its `lineage.json` must be removed before it returns to the true etcd.
 It keeps what the backup lacks. The witnesses still refuse, and keep their copies.
-
-A site's only machine may also accept a backup from when no site had more, if its disk has been sick since then and its worker has restarted ([N58](N58-a-sites-only-machine-stopped-every-answer.md)).
-`tests/test_passing_over_disks.py::test_nor_does_it_start_the_cluster_on_a_backup_from_then_if_it_has_restarted_meanwhile` is expected to fail for that.
 
 **Why following others cannot be prevented.** Let site A have the machines a, b and c, and let site B, of two machines or more, be down. A backup is made, and c's disk hangs.
 1. A job is deleted. That must be confirmed, since one sick machine is not waited for while two are well, and nor is an absent site. Everything stops, the backup is put back, and B and c start.
