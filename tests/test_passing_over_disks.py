@@ -119,6 +119,11 @@ def solve_and_add_a_site(cluster):
 
 def solve_and_add_a_site_that_is_down(cluster):
     job = solve_and_add_a_site(cluster)
+    # Until a disk has heard that the pair is no longer the whole cluster, it is waited for however sick.
+    roster = [json.loads(entry) for key, entry in cluster.records().items() if key.startswith("worker/")]
+    grown = max(worker["joining"]["alone_until"] for worker in roster)
+    disk = cluster.data("worker1") / "lineage.json"
+    wait_until(lambda: json.loads(disk.read_text())["lineage"]["reigns"][-1]["to"] > grown, "it to hear of the site")
     cluster.stop(*cluster.workers[2:])
     return job
 
