@@ -275,6 +275,17 @@ def test_it_is_still_passed_over_after_the_larger_site_has_changed_a_machine_and
         cluster.run("delete", "--job", job, "--patience", 30).json()
 
 
+def test_a_machine_that_returns_from_being_forgotten_lets_a_sick_one_be_passed_over_again(tmp_path):
+    with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
+        cluster.run("load", "basin:side=20").json()
+        with cluster.paused("worker2"):
+            wait_until(lambda: cluster.run("forget", "worker2").status == 0, "it to be forgotten")
+        wait_until(lambda: "back on the roster" in cluster.log("worker2"), "it to return")
+        job = cluster.run("submit", "basin", "--wait").json()["id"]
+        sicken_once_up_to_date(cluster, "worker0")
+        cluster.run("delete", "--job", job, "--patience", 30).json()
+
+
 def test_a_site_deletes_nothing_on_the_word_of_one_that_was_down(tmp_path):
     with BackedUp(tmp_path, "--sites=1", "--workers=4") as cluster:
         solve_and_add_a_site_that_is_down(cluster)

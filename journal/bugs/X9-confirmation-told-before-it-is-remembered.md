@@ -12,6 +12,7 @@ Tests: `tests/test_backups.py::test_a_client_hears_of_nothing_that_no_workers_di
 `tests/test_witnessing_machines.py::test_a_worker_is_not_drained_while_it_keeps_what_an_accepted_backup_lacks`, `tests/test_witnessing_machines.py::test_a_worker_is_drained_after_a_restart_without_another_if_etcd_knows_all_that_it_has`,
 `tests/test_passing_over_disks.py::test_nor_does_it_start_the_cluster_on_a_backup_from_then_if_it_has_restarted_meanwhile`, `tests/test_passing_over_disks.py::test_it_is_waited_for_too_if_the_larger_site_shrank_and_grew_again_while_it_was_stopped`,
 `tests/test_passing_over_disks.py::test_sick_machines_that_could_start_the_cluster_are_still_waited_for_once_their_site_has_grown`, `tests/test_passing_over_disks.py::test_it_is_still_passed_over_after_the_larger_site_has_changed_a_machine_and_all_have_restarted`,
+`tests/test_passing_over_disks.py::test_a_machine_that_returns_from_being_forgotten_lets_a_sick_one_be_passed_over_again`,
 `tests/test_passing_over_disks.py::test_a_worker_whose_disk_was_sick_takes_nothing_back_on_the_word_of_a_site_that_was_down`
 
 The review's case is fixed. The last test is expected to fail, for the part that is left. It is shown below to have no fix.
@@ -52,7 +53,8 @@ A worker that has lost `lineage.json` keeps all that it had. That file has a new
 No restart was needed if its own site had grown, or if it was one of a pair that got a third machine. Nor for two sick machines of three that became five.
 Now a worker that joins notes on the roster how many confirmations there have been, and how many there were when one machine could last start alone (`catalog/joining.rs`). That outlasts every lead, and is handed on when machines are replaced.
 Machines whose disks could start the cluster on such a backup are waited for, however sick (`lead/growth.rs`). An empty disk is not, since it has nothing to take back.
-The four tests before the last are of this. The first three fail on `dd2d9d99`, and the fourth shows that N58 has not come back.
+The five tests before the last are of this. The first three fail on `dd2d9d99`, and the other two show that a sick disk is otherwise still passed over.
+The two tests with a site that was down now let the disk hear of that site before they stop it, since it would otherwise be waited for. Their assertions are the same. Nobody else has checked that change, or tried to break this mend.
 
 Its cost is that adding machines no longer ends a wait for a sick disk, though two others are then well. The disk must be mended, or its worker stopped. There is no other way: started alone on the backup, it has the same bytes as if the cluster had stopped before it grew, and must go on.
 For up to 3 s after a worker joins, its lead waits for every sick disk, until it has read the roster again. Two sick machines are also waited for if so many others have been replaced since that their site seems to have grown.
