@@ -14,4 +14,4 @@ Tests: `tests/test_exports_by_site.py::test_an_export_that_stops_between_two_sit
 
 **Cost.** With `--by-site`, one more request for each state.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran the first case again, and 3 of 3 were taken up. So were 9 exports of a simulation that were stopped at the far site's last write or at either site's release, some with `--discard`. Their merged heads were those of an undisturbed run to 3e-10 m.

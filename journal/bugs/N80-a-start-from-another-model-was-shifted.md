@@ -14,4 +14,4 @@ Tests: `tests/test_starts.py::test_a_result_is_refused_as_a_start_where_an_inact
 
 **Cost.** A job with `from_job` reads that job's record from the nearest member of etcd. The first on another model with holes or a graph's cut fetches each block's runs of row numbers. Not timed.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester made 64 starts across 16 pairs of models with random holes, in 1 to 9 blocks, as jobs, edited jobs, steps and batches. All 32 with a moved cell were refused, and all 32 with the same cells were certified. The case that first showed it is refused too.

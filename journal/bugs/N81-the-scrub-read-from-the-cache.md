@@ -14,4 +14,4 @@ Tests: `tests/test_keeping_data.py::test_a_copy_that_rots_on_the_device_is_repla
 
 **Cost.** The scrub reads small blobs from the disk, and so does a block that is stored again under another name. Not timed.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran the first case again, once: the flipped bit was noticed, and the result outlived the other copy's disk. No other kind of rot was tried.

@@ -14,4 +14,4 @@ Tests: `tests/test_draining.py::test_a_worker_that_returns_after_it_was_forgotte
 
 **Cost.** One small read of the nearest member of etcd for each worker every 5 s: 600 a second in all at 3,000 workers. Not timed.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran the first case again, and it passed. But in the seconds off the roster the worker is already given data: in 3 of 5 drains that began within 3 s of its return and after a load, `drain` passed over it and ended with 0, with 11 or 12 blobs on only one other machine. Both drains that began 12 s later were sound.

@@ -14,4 +14,4 @@ Tests: `tests/test_operating.py::test_so_are_two_members_of_five`
 
 **Cost.** By hand, the first `--replace` still fails after 30 s, and is run again after the second.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester started `--replace` at the same moment for two lost members of five, and for three of seven, once each. All joined, and the cluster then solved a job with as many of the old members down.

@@ -14,4 +14,4 @@ Tests: `tests/test_reloads.py::test_a_site_that_returns_can_be_drained_though_a_
 
 **Cost.** None known.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester moved 14 jobs and 3 batches from an absent site in 6 runs, with nights, uploads, edits, stresses, guesses and an audit. After the site's return all 6 drains ended with 0.

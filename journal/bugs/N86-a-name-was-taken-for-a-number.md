@@ -14,4 +14,4 @@ Tests: `tests/test_changing_data.py::test_a_name_with_a_plus_before_its_digits_i
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran the first case again, with 12 right jobs, and tried 12 more names that look like another model's number. Two were refused at the load, and the other ten were solved and deleted as themselves.

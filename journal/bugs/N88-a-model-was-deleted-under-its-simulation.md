@@ -14,4 +14,4 @@ Tests: `tests/test_tidying.py::test_a_model_is_not_deleted_from_under_a_simulati
 
 **Cost.** Such a simulation must be cancelled first.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran the first case again: the deletion was refused, and the simulation went on. A cancelled simulation's model could be deleted. So could that of a running `simulate --send`, which still ended with the right heads in the one run that was followed to its end.

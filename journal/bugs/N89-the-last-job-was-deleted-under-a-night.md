@@ -14,4 +14,4 @@ Tests: `tests/test_repeats.py::test_a_night_finds_another_start_if_the_last_job_
 
 **Cost.** In that race the night's data is made twice.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran the first case again, with none of 100 nights refused, nor any of 60 submissions with edits, a right-hand side or a matrix of them. But `series --from-job last` beside such a batch was refused in 48 runs of 60, and in none of 51 beside a batch that keeps its results.

@@ -14,4 +14,4 @@ Tests: `tests/test_api.py::test_a_bad_request_is_refused_in_json_with_the_reason
 
 **Cost.** A client that sent a needless parameter is now refused.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran the first cases again, and sent 5 unknown queries to each of the 62 operations. All 310 were refused, and the sound queries that were tried were still answered.

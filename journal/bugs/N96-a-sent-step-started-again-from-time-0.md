@@ -14,4 +14,4 @@ Tests: `tests/test_pasts.py::test_a_step_that_is_sent_does_not_start_again_from_
 
 **Cost.** None known.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran the first case again, and it passed 3 times of 3. But a sent step that loses both copies of its start goes on from time 0, where the cluster's own step pauses. In 4 runs of 4 an island was then certified 4.5 m too low, and in neither of 2 with nothing lost.

@@ -14,4 +14,4 @@ Tests: `tests/test_pasts.py::test_an_island_that_is_cut_off_while_it_rises_then_
 
 **Cost.** None known.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran the first case again, and 18 simulations in which an island lost a face, a general head or a fixed head: confined and convertible, of up to 145,000 cells, and by all three routes. Every island stayed at its level. For a sent step that loses its start, see N96.

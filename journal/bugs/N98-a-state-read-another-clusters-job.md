@@ -14,4 +14,4 @@ Tests: `tests/test_which_cluster.py::test_nor_does_a_state_read_the_heads_of_the
 
 **Cost.** One more request for each call.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran the first case again, and the old `State` was refused. Twelve states of one simulation still gave the same heads after all their workers had been restarted.

@@ -14,4 +14,4 @@ Tests: `tests/test_archive.py::test_an_archived_result_whose_manifest_is_lost_is
 
 **Cost.** Each worker that reads such a result asks every site where its blocks are, once.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran the first case again, and all 30 results were fetched. With every stored manifest of 14 jobs at two sites removed, old results could be verified, exported, summed and started from, and all 14 were read bit for bit after a drain and two more lost disks.
