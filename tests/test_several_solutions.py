@@ -16,6 +16,7 @@ from support import freewheel
 
 SIDE, CELL, TOP, RECHARGE, RIVER_BED = 48, 250.0, 35.0, 1e-4, 2000.0
 FROM_ABOVE = "some dry cells could be wet, so the job started again from above, by grid-tiers"
+OVERLAP_OF_LARGE_TILES = ("--overlap", 17)
 
 
 class Valley:
@@ -174,10 +175,10 @@ def fields_of_wells(seed, cells, demand, top, rock):
     return valley, model
 
 
-def distance_from_newtons_heads(model, folder, blocks=1):
+def distance_from_newtons_heads(model, folder, *options, blocks=1):
     model.to_zarr(store := folder / "valley.zarr", consolidated=False)
     wet = solve(store, "--method", "grid-tiers", "--blocks", 1)[1]
-    return abs(solve(store, "--method", "nonlinear-tiers", "--blocks", blocks)[1] - wet).max()
+    return abs(solve(store, "--method", "nonlinear-tiers", "--blocks", blocks, *options)[1] - wet).max()
 
 
 @pytest.mark.parametrize(
@@ -198,11 +199,10 @@ def test_nor_if_it_lies_across_blocks(tmp_path, demand):
     assert distance_from_newtons_heads(fields_of_wells(9, 4, demand, 350.0, 1.5)[1], tmp_path, blocks=9) < 1e-2
 
 
-@pytest.mark.xfail(raises=Breach, strict=False, reason="N36: a block can only guess how another's rows would rise")
-def test_nor_if_it_does_and_is_very_gentle(tmp_path):
-    distance = distance_from_newtons_heads(fields_of_wells(9, 4, 1.4035, 1500.0, 4.0)[1], tmp_path, blocks=9)
-    with promised():
-        assert distance < 1e-2
+@pytest.mark.parametrize("overlap", [(), OVERLAP_OF_LARGE_TILES], ids=["out of sight", "in the overlap"])
+def test_nor_if_it_does_and_is_very_gentle(tmp_path, overlap):
+    model = fields_of_wells(9, 4, 1.4035, 1500.0, 4.0)[1]
+    assert distance_from_newtons_heads(model, tmp_path, *overlap, blocks=9) < 1e-2
 
 
 def with_drains_for_wells(valley, model, depth):
@@ -215,6 +215,11 @@ def with_drains_for_wells(valley, model, depth):
 
 def test_nor_if_drains_make_the_gentle_pit(tmp_path):
     model = with_drains_for_wells(*fields_of_wells(15, 4, 1.196, 1500.0, 0.5), depth=40)
+    assert distance_from_newtons_heads(model, tmp_path) < 1e-2
+
+
+def test_nor_if_the_water_far_around_would_fall_as_a_drained_cell_filled(tmp_path):
+    model = with_drains_for_wells(*fields_of_wells(1048, 2, 1.602, 1500.0, 1.5), depth=5)
     assert distance_from_newtons_heads(model, tmp_path) < 1e-2
 
 
@@ -313,7 +318,19 @@ def test_nor_does_a_cell_that_one_of_its_wells_must_dry(tmp_path, place):
     assert np.nanmax(abs(found - from_above)) < 1e-2
 
 
-@pytest.mark.xfail(raises=Breach, reason="N60: a block cannot look into a pit that lies across its border")
+@pytest.mark.parametrize(
+    ("place", "cut"),
+    [
+        pytest.param((1248, 17, range(48), range(8435, 8483)), (9, *OVERLAP_OF_LARGE_TILES), id="a steep pit"),
+        pytest.param((138, 14, range(128), range(12075, 12331)), (2,), id="a gentle one, wider than the overlap"),
+    ],
+)
+def test_nor_does_one_on_the_border_of_a_large_tile(tmp_path, place, cut):
+    job, _ = solve(coast(tmp_path / "coast.zarr", *place), "--blocks", *cut)
+    assert job["method"] == "nonlinear-tiers", job["events"]
+
+
+@pytest.mark.xfail(raises=Breach, reason="N60: a small tile sees too little of a pit that lies across its border")
 def test_nor_does_one_that_is_near_another_block(tmp_path):
     job, _ = solve(coast(tmp_path / "coast.zarr", 1248, 17, range(48), range(8435, 8483)), "--blocks", 9)
     with promised():

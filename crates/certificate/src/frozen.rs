@@ -36,6 +36,7 @@ pub struct Frozen {
     equations: Equations,
     values: Slab<f64>,
     hash: Hash,
+    overlap: Slab<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -88,7 +89,13 @@ impl Frozen {
     pub fn new(equations: Equations, values: Slab<f64>) -> Self {
         assert_eq!(values.len(), equations.patch.own_rows());
         assert_eq!(equations.rhs.len(), equations.patch.stored_rows());
-        Self { hash: Hash::of(values.bytes()), equations, values }
+        Self { hash: Hash::of(values.bytes()), equations, values, overlap: Vec::new().into() }
+    }
+
+    /// Adds the block's own copy of the points that follow its own rows, with NaN where it has none. That lets it follow a
+    /// dry pit into other blocks. No residual reads it.
+    pub fn with_overlap(self, overlap: Slab<f64>) -> Self {
+        Self { overlap, ..self }
     }
 
     pub fn values(&self) -> &Slab<f64> {
@@ -138,7 +145,7 @@ impl Frozen {
 
         let (outside, tailored) = (&outsides[0], tailoring.as_ref().map(|tailoring| tailoring.rhs(rhs, &outsides[1])));
         tally.sums = Rows::new(patch, tailored.as_deref().unwrap_or(rhs), &self.values, outside)
-            .sums(self.equations.is_from_rough_steps);
+            .sums(self.equations.is_from_rough_steps, &self.overlap);
         if *is_water_balance {
             let (flows, islands) = FlowSums::of(patch, rhs, &self.values);
             (tally.flows, tally.islands) = (Some(flows), islands);

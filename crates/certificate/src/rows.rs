@@ -6,7 +6,7 @@ use freewheel_model::{
 };
 
 use crate::{
-    dry_rows::Presumed,
+    dry_rows::{Presumed, View},
     sums::{Row, Sums},
 };
 
@@ -26,8 +26,8 @@ impl<'a> Rows<'a> {
         Self { patch, ids: &patch.ids, rhs, own, outside, underflow: underflow(own.iter().chain(outside)) }
     }
 
-    /// See [`Equations::after_rough_steps`](crate::Equations::after_rough_steps).
-    pub fn sums(&self, is_from_rough_steps: bool) -> Sums {
+    /// See [`Equations::after_rough_steps`](crate::Equations::after_rough_steps) and [`Frozen::with_overlap`](crate::Frozen::with_overlap).
+    pub fn sums(&self, is_from_rough_steps: bool, overlap: &[f64]) -> Sums {
         let (mut sums, mut near, rows) = (Sums::default(), Vec::new(), 0..self.own.len());
         // Apart, so that the loop which a linear job's end waits for calls nothing.
         if self.patch.terms.is_none() {
@@ -47,7 +47,7 @@ impl<'a> Rows<'a> {
                 let higher = presumed.note(row as u32, higher, presumption);
                 sums.higher_root = sums.higher_root.join(higher);
             }
-            sums.higher_root = presumed.judge(self, sums.higher_root);
+            sums.higher_root = presumed.judge(View { rows: self, overlap }, sums.higher_root);
         }
         sums
     }

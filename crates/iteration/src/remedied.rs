@@ -12,6 +12,7 @@ use crate::{Readiness, Start, Step, Unit, Update};
 pub(crate) struct Remedied {
     block: Box<dyn Unit>,
     remedy: Remedy,
+    own_rows: usize,
     /// About how much larger the squared residual is in the given units.
     residual_factor: f64,
 }
@@ -35,7 +36,7 @@ impl Remedied {
         }
         let block =
             make(Arc::new(Patch { remedy: None, terms: remedy.pinned_terms(&patch), ..patch.with_values(values) }));
-        Box::new(Self { block, remedy, residual_factor: given_size / scaled_size })
+        Box::new(Self { block, remedy, own_rows: patch.own_rows(), residual_factor: given_size / scaled_size })
     }
 }
 
@@ -74,5 +75,9 @@ impl Unit for Remedied {
 
     fn values(&mut self) -> Vec<f64> {
         self.block.values().into_iter().enumerate().map(|(i, y)| y * self.remedy.column_scale(i)).collect()
+    }
+
+    fn overlap(&self) -> Vec<f64> {
+        (self.own_rows..).zip(self.block.overlap()).map(|(i, y)| y * self.remedy.column_scale(i)).collect()
     }
 }

@@ -161,4 +161,10 @@ pub trait Unit: Send {
 
     /// A block's best values for its own rows, at any time after `begin`. Empty for other units.
     fn values(&mut self) -> Vec<f64>;
+
+    /// A block's own copy of the points that follow its own rows, with NaN where it has none. At rest that is what their
+    /// owners have. Only a method that may leave a row at the lower of several roots need give it.
+    fn overlap(&self) -> Vec<f64> {
+        Vec::new()
+    }
 }

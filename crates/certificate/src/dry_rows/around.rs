@@ -5,17 +5,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use freewheel_model::EquationCursor;
 use freewheel_numerics::dot;
 
-use super::system::System;
-use crate::rows::Rows;
+use super::{View, system::System};
 
 /// The rows within so many links are solved.
 const RADIUS: usize = 16;
 /// A pit has the dry rows that lie up to so many links uphill of its bottom.
 const WIDEST_PIT: usize = 16;
-/// A pit that is nearer than so many links to another block's rows, which are held, is not judged.
-const CLEAR_OF_BORDER: usize = 6;
-/// Near a pit, another block's row may rise by this part of what the row beside it does. With 0.99, a window of the province started again.
-const FOLLOWING: f64 = 0.95;
+/// A pit that is nearer than so many links to rows that the block cannot solve is not judged. It has drawn those down, and
+/// to hold them there could dry it again.
+const CLEARANCE: usize = 6;
+/// A large tile can solve so many rings of its neighbours' rows, and so sees this far from each of its own.
+const FAR: usize = 15;
 /// These three bound the work, since the block makes no sweep meanwhile. The last counts rows in iterations, and takes about 0.2 s.
 const MOST_ROWS: usize = 40_000;
 const MOST_STEPS: usize = 40;
@@ -28,29 +28,33 @@ const SETTLED: f64 = 1e-5;
 /// Whether every dry row of the pits around these `bottoms` is seen to dry again.
 ///
 /// They are solved together, since a pit that was held dry would drain the others, and so dry them too.
-pub(super) fn dry_again(rows: &Rows, bottoms: impl Iterator<Item = u32>) -> bool {
-    let mut around = Around::new(rows);
+pub(super) fn dry_again(view: View, bottoms: impl Iterator<Item = u32>) -> bool {
+    let mut around = Around::new(view);
     let pits = around.pits(bottoms.collect());
-    pits.is_empty() || around.fill(&pits, CLEAR_OF_BORDER).and_then(|()| around.dries(&pits)) == Some(true)
+    pits.is_empty() || around.fill(&pits, CLEARANCE).and_then(|()| around.dries(&pits)) == Some(true)
+}
+
+/// The same for gentle pits, or `None` if the block cannot tell.
+///
+/// At a coast the dry ground uphill of one may be wider than any overlap, so it is enough to see far from its bottom.
+pub(super) fn dips_dry_again(view: View, bottoms: &[u32]) -> Option<bool> {
+    let mut around = Around::new(view);
+    let sees_far = around.reach(&BTreeSet::from_iter(bottoms.iter().copied()), FAR).is_some();
+    let pits = around.pits(bottoms.to_vec());
+    around.fill(&pits, if sees_far { 0 } else { CLEARANCE })?;
+    around.dries(&pits)
 }
 
 /// Whether some row of the pit around a dry one is seen to stay wet, and so is every row near it that is wet now,
 /// or with `must_all_fill` every one.
-pub(super) fn fills_freely(rows: &Rows, point: u32, must_all_fill: bool) -> bool {
-    let pit = if must_all_fill { BTreeSet::from([point]) } else { Around::new(rows).pits(vec![point]) };
-    Around::new(rows).fills(&pit, must_all_fill)
-}
-
-/// The same for a pit near another block. It has drawn down that block's rows, which would rise again as it filled.
-pub(super) fn fills_with_other_blocks(rows: &Rows, point: u32) -> bool {
-    let mut around = Around { following: FOLLOWING, ..Around::new(rows) };
-    let pit = around.pits(vec![point]);
-    around.reach(&pit, CLEAR_OF_BORDER).is_none() && around.fills(&pit, false)
+pub(super) fn fills_freely(view: View, point: u32, must_all_fill: bool) -> bool {
+    let pit = if must_all_fill { BTreeSet::from([point]) } else { Around::new(view).pits(vec![point]) };
+    Around::new(view).fills(&pit, must_all_fill)
 }
 
 /// The rows that are solved, and their values on the way down.
 struct Around<'a> {
-    rows: &'a Rows<'a>,
+    view: View<'a>,
     equations: EquationCursor<'a>,
     points: Vec<u32>,
     places: BTreeMap<u32, usize>,
@@ -58,17 +62,16 @@ struct Around<'a> {
     /// The place of each entry's unknown, row after row, unless that is held.
     links: Vec<Option<usize>>,
     work_left: usize,
-    following: f64,
 }
 
 impl<'a> Around<'a> {
-    fn new(rows: &'a Rows<'a>) -> Self {
+    fn new(view: View<'a>) -> Self {
         let (points, places, x, links) = Default::default();
-        Self { rows, equations: rows.patch.equations(), points, places, x, links, work_left: MOST_WORK, following: 0.0 }
+        Self { view, equations: view.rows.patch.equations(), points, places, x, links, work_left: MOST_WORK }
     }
 
-    fn is_own(&self, point: u32) -> bool {
-        (point as usize) < self.rows.patch.own_rows()
+    fn can_solve(&mut self, point: u32) -> bool {
+        self.view.can_solve(&mut self.equations, point)
     }
 
     fn neighbours(&mut self, point: u32) -> Vec<u32> {
@@ -76,7 +79,7 @@ impl<'a> Around<'a> {
     }
 
     fn near(&mut self, point: u32) -> Vec<f64> {
-        let value = |point: &u32| self.places.get(point).map_or_else(|| self.rows.x(*point), |&place| self.x[place]);
+        let value = |point: &u32| self.places.get(point).map_or_else(|| self.view.x(*point), |&place| self.x[place]);
         self.equations.at(point as usize).columns.iter().map(value).collect()
     }
 
@@ -91,8 +94,8 @@ impl<'a> Around<'a> {
         for _ in 0..WIDEST_PIT {
             for point in std::mem::take(&mut rim) {
                 for next in self.neighbours(point) {
-                    let is_uphill = self.rows.x(next) >= self.rows.x(point);
-                    if is_uphill && self.is_own(next) && self.is_dry(next) && pits.insert(next) {
+                    let is_uphill = self.view.x(next) >= self.view.x(point);
+                    if is_uphill && self.can_solve(next) && self.is_dry(next) && pits.insert(next) {
                         rim.push(next);
                     }
                 }
@@ -102,18 +105,19 @@ impl<'a> Around<'a> {
     }
 
     fn fills(mut self, pit: &BTreeSet<u32>, must_all_fill: bool) -> bool {
-        let mut now = Self::new(self.rows);
+        let mut now = Self::new(self.view);
         self.fill(pit, 0).and_then(|()| self.dries(pit)) == Some(false)
             && self.points.clone().into_iter().all(|point| !self.is_dry(point) || (!must_all_fill && now.is_dry(point)))
     }
 
-    /// The rows around these. It must meet no other block's within `clearance`.
+    /// The rows around these. It must be able to solve all within `clearance`.
     fn reach(&mut self, pit: &BTreeSet<u32>, clearance: usize) -> Option<BTreeSet<u32>> {
         let (mut all, mut shell) = (pit.clone(), Vec::from_iter(pit.iter().copied()));
         for distance in 1..=RADIUS {
             let next = Vec::from_iter(shell.iter().flat_map(|&point| self.neighbours(point)));
-            (all.len() < MOST_ROWS && (distance > clearance || next.iter().all(|&it| self.is_own(it)))).then_some(())?;
-            shell = next.into_iter().filter(|&it| self.is_own(it) && all.insert(it)).collect();
+            (all.len() < MOST_ROWS && (distance > clearance || next.iter().all(|&it| self.can_solve(it))))
+                .then_some(())?;
+            shell = next.into_iter().filter(|&it| !all.contains(&it) && self.can_solve(it) && all.insert(it)).collect();
         }
         Some(all)
     }
@@ -127,7 +131,7 @@ impl<'a> Around<'a> {
             };
             self.points.push(point);
             self.places.insert(point, place);
-            self.x.push(self.rows.x(point).max(start));
+            self.x.push(self.view.x(point).max(start));
         }
         for &point in &self.points {
             let columns = self.equations.at(point as usize).columns;
@@ -153,13 +157,11 @@ impl<'a> Around<'a> {
     fn step(&mut self) -> Option<f64> {
         let (mut system, mut rest) = (System::new(self.points.len()), &self.links[..]);
         let (mut near, mut slopes) = (Vec::new(), Vec::new());
-        let is_foreign = |column: u32| column as usize >= self.rows.patch.own_rows();
-        for (place, &point) in self.points.iter().enumerate() {
-            let lift = self.following * (self.x[place] - self.rows.x(point));
-            let held = |column| self.rows.x(column) + if is_foreign(column) { lift } else { 0.0 };
+        for &point in &self.points {
             let equation = self.equations.at(point as usize);
             let links = rest.split_off(..equation.columns.len())?;
-            let value = |(link, &column): (&Option<usize>, _)| link.map_or_else(|| held(column), |it| self.x[it]);
+            let value =
+                |(link, &column): (&Option<usize>, _)| link.map_or_else(|| self.view.x(column), |it| self.x[it]);
             near.clear();
             near.extend(links.iter().zip(equation.columns).map(value));
             equation.entries.clone_into(&mut slopes);
@@ -168,9 +170,7 @@ impl<'a> Around<'a> {
                 None => dot(&slopes, &near),
             };
             let entries = links.iter().zip(&slopes).filter_map(|(&link, &slope)| Some((link?, slope)));
-            let foreign = equation.columns.iter().zip(&slopes).filter(|&(&column, _)| is_foreign(column));
-            let followers = foreign.map(|(_, &slope)| (place, self.following * slope));
-            system.push(entries.chain(followers), self.rows.rhs[point as usize] - value);
+            system.push(entries, self.view.rows.rhs[point as usize] - value);
         }
         let mut moved = 0.0;
         for ((x, &point), rise) in self.x.iter_mut().zip(&self.points).zip(system.solve(&mut self.work_left)?) {

@@ -126,4 +126,8 @@ impl Unit for Resting {
         }
         values
     }
+
+    fn overlap(&self) -> Vec<f64> {
+        self.inner.overlap()
+    }
 }

@@ -39,6 +39,11 @@ pub trait Roots {
         Vec::new()
     }
 
+    /// See [`Unit::overlap`](crate::Unit::overlap).
+    fn overlap(&self) -> Vec<f64> {
+        Vec::new()
+    }
+
     /// Goes on from other such values, in the same run.
     fn move_to(&mut self, _x: &[f64]) {}
 }

@@ -43,7 +43,7 @@ pub struct Row<'a> {
 pub enum HigherRoot {
     #[default]
     Absent,
-    /// The row is at the bottom of a steep pit. That is likely to fill, if any row is `Possible`: it may be on the rim.
+    /// The row is at the bottom of a pit. That is likely to fill, if any row is `Possible`: it may be on the rim.
     InAPit,
     /// The row is where a lower root would be. It cannot rise alone, but might together with its neighbours.
     Possible,
@@ -65,10 +65,14 @@ impl HigherRoot {
 pub enum Presumption {
     /// It is in a pit, which is taken to fill. If that is seen to dry again, the row says only this.
     Fills { or_else: HigherRoot },
-    /// It is at the edge of the water or in a dip, and is taken to stay dry, unless it or part of its dip is seen to fill at no other row's expense.
+    /// It is at the bottom of a gentle pit. Unless that is seen to dry again, it counts as a steep one does.
+    FillsGently,
+    /// It is at the edge of the water, and is taken to stay dry, unless it or the dry ground above it is seen to fill at no other row's expense.
     /// At a coast a few dry rows among many always can, and accurate steps would dry others instead. So there, all must fill.
-    /// A dip inland may go on in another block.
-    StaysDry { is_at_a_coast: bool, is_in_a_dip: bool },
+    StaysDry { is_at_a_coast: bool },
+    /// Its sink would take more if it were wet, so the values farther off depend on it, and no trial that holds them can clear it.
+    /// A higher root is likely.
+    BeyondTrial,
 }
 
 /// A kind of nonlinear equation `fᵢ(x) = bᵢ`.

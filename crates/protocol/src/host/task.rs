@@ -232,7 +232,8 @@ impl Freezing {
         if order.noise > 0.0 {
             trimmer.get_or_init(|| Trimmer::new(&equations.patch)).trim(&mut values, order.noise);
         }
-        Done::Froze(unit, Frozen::new(equations, values.into()), order.number)
+        let frozen = Frozen::new(equations, values.into()).with_overlap(unit.overlap().into());
+        Done::Froze(unit, frozen, order.number)
     }
 }
 

@@ -326,4 +326,11 @@ impl Unit for TieredBlock {
             _ => vec![0.0; self.patch.own_rows()],
         }
     }
+
+    fn overlap(&self) -> Vec<f64> {
+        match &self.stage {
+            Stage::Ready(hierarchy) if self.run.interim.is_none() => hierarchy.overlap(),
+            _ => Vec::new(),
+        }
+    }
 }

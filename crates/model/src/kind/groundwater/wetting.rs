@@ -48,7 +48,13 @@ fn has_an_outlet(row: Row, x: &[f64]) -> bool {
     Groundwater.outer_loss(row, x).value() > 0.0
 }
 
-/// The same where the pit is several cells wide, so that its lowest cell has dry ones beside it. The sea makes no pit of a coast's cell.
+/// Whether a drain or a river takes water from it. The sea has no floor.
+fn has_a_drain(row: Row, x: &[f64]) -> bool {
+    let has_a_floor = |term: &Term| matches!(term, Term::Boundary { floor, .. } if floor.is_finite());
+    Term::all(row).filter(has_a_floor).any(|term| term.flow(row, x).out.value() > 0.0)
+}
+
+/// As [`is_in_a_pit`], where the pit is several cells wide, so that its lowest cell has dry ones beside it. The sea makes no pit of a coast's cell.
 fn is_at_the_bottom_of_a_pit(row: Row, x: &[f64]) -> bool {
     is_in_a_steep_pit(row, x) && !has_an_outlet(row, x)
 }
@@ -113,15 +119,20 @@ pub(super) fn presumption(row: Row, rhs: f64, x: &mut [f64]) -> Option<Presumpti
     let is_in_a_dip = is_under_its_sides(row, x, 0.0, GENTLE_PIT);
     // A dip on the outline that no boundary drains is a pit like any other.
     let is_at_a_coast = heads_beside(row, x).count() < SIDES && (is_drained || !is_in_a_dip);
-    let stays_dry = Presumption::StaysDry { is_at_a_coast, is_in_a_dip };
+    // Only the sea is trusted to keep a cell dry beside water, since it does so every night at the foot of a cliff.
+    if is_drained && has_water_beside && (!is_at_a_coast || has_a_drain(row, x)) {
+        return Some(Presumption::BeyondTrial);
+    }
+    let otherwise =
+        if is_in_a_dip && !is_at_a_coast { Presumption::FillsGently } else { Presumption::StaysDry { is_at_a_coast } };
     // This moves the cell's own head, so it comes last.
     if Groundwater.under_higher_root(row, rhs, x).is_some() {
-        (is_at_an_edge && !is_at_a_bottom).then_some(stays_dry)
+        (is_at_an_edge && !is_at_a_bottom).then_some(otherwise)
     } else if is_sunk && !is_drained {
         Some(Presumption::Fills { or_else: if has_water_beside { HigherRoot::Possible } else { HigherRoot::Absent } })
     } else if is_at_a_coast {
-        (is_sunk && has_water_beside).then_some(stays_dry)
+        (is_sunk && has_water_beside).then_some(otherwise)
     } else {
-        (is_sunk || is_in_a_dip).then_some(stays_dry)
+        (is_sunk || is_in_a_dip).then_some(otherwise)
     }
 }

@@ -203,6 +203,12 @@ impl Roots for Nonlinear {
         (0..cells.patch.stored_rows() as u32).map(value).collect()
     }
 
+    fn overlap(&self) -> Vec<f64> {
+        let (x, cells) = (self.linear.frame.x(), &self.linear.cells);
+        let value = |point| cells.slot_of(point).map_or(f64::NAN, |slot| x[slot as usize]);
+        (cells.patch.own_rows() as u32..cells.patch.stored_rows() as u32).map(value).collect()
+    }
+
     fn move_to(&mut self, x: &[f64]) {
         self.linear.frame.amend(|frame| self.linear.cells.place(x, frame.x));
         self.take_afresh(|_| {});
