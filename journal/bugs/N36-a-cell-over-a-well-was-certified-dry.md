@@ -1,10 +1,10 @@
 # N36 A cell over a well in confined rock was certified dry, with no guess
 
-Status: open
+Status: fixed
 
 Found by: an independent review of the fix of [N3](N3-methods-differ-at-the-foot-of-a-cliff.md).
 
-Tests: `crates/model/tests/wetting.rs::a_dry_cell_with_water_on_every_side_is_likely_to_fill_with_the_rock_beneath_it`, `crates/model/tests/wetting.rs::so_are_several_side_by_side_if_water_stands_at_the_rim_of_their_pit`, `tests/test_several_solutions.py::test_cells_side_by_side_over_a_field_of_wells_are_not_left_dry`, `tests/test_several_solutions.py::test_nor_are_they_if_their_pit_is_gentle_for_cells_so_thick`, `tests/test_several_solutions.py::test_nor_if_drains_make_the_gentle_pit`, `tests/test_several_solutions.py::test_nor_if_it_lies_across_blocks`, `tests/test_several_solutions.py::test_nor_if_it_does_and_is_very_gentle`
+Tests: `crates/model/tests/wetting.rs::a_dry_cell_with_water_on_every_side_is_likely_to_fill_with_the_rock_beneath_it`, `crates/model/tests/wetting.rs::so_are_several_side_by_side_if_water_stands_at_the_rim_of_their_pit`, `tests/test_several_solutions.py::test_cells_side_by_side_over_a_field_of_wells_are_not_left_dry`, `tests/test_several_solutions.py::test_nor_are_they_if_their_pit_is_gentle_for_cells_so_thick`, `tests/test_several_solutions.py::test_nor_if_drains_make_the_gentle_pit`, `tests/test_several_solutions.py::test_nor_if_it_lies_across_blocks`, `tests/test_several_solutions.py::test_nor_if_it_does_and_is_very_gentle`, `tests/test_several_solutions.py::test_nor_if_the_water_far_around_would_fall_as_a_drained_cell_filled`, `crates/model/tests/wetting.rs::only_the_sea_is_trusted_to_drain_a_cell_dry_beside_water`
 
 **How it showed.** A valley's wells took 0.9 of the most, from thin confined rock under the water table. In 2 of 24 runs with no guess, one cell was certified 143 m under its bottom, where the others had 8 m of water. It did so before [N13](N13-wells-under-a-dry-layer-do-not-settle.md)'s fix too.
 
@@ -31,24 +31,37 @@ At `a75dfef3`, 47 of those 620 runs ended drier than by Newton's steps, 41 of th
 The fourth test's other cases and the fifth test fail at `a75dfef3`. Now 1 of the 620 is drier, by 3 m, in six blocks. They take a tenth more processor time, and 4 are not certified, as 4 were not before. In some 130 further valleys, which had no part in choosing the rules, 26 runs were drier before, and 2 are now.
 
 **Across blocks.** A block held its neighbours' values where the dry pit had drawn them down, so a gentle pit near another block could dry again in the trial, though it need not. One of the 2 was that, 17 m low.
-Such a pit now gets a second trial, in which each of the other block's rows rises by 0.95 of what the row beside it does. The sixth test fails without that, and each of its cases was then solved rightly 30 times or more in a row.
+Such a pit then got a second trial, in which each of the other block's rows rose by 0.95 of what the row beside it did. The sixth test fails without that, and each of its cases was then solved rightly 30 times or more in a row.
 An independent review drew 300 valleys with thick cells, and ran the 155 that `6d137ec4` left too dry in 4, 6, 9 and 12 blocks. Of those 620 runs, 10 were drier than by Newton's steps, by 2 to 33 m, and 1 is with the second trial.
 The 0.95 was chosen on these: 0.8 left 2, and 0.99 started one more window of the province again.
 
-**What is left.** That one is 2.5 m low: the last test, which is expected to fail, and did in 6 of 8 runs. The other of the 2 above is 0.6 m low, with as many dry cells, and was not traced.
-A pit that drains make on the outline still passes for a coast, and one whose trial runs out of [work](N60-a-pit-over-a-well-starts-the-night-again.md) stays dry.
+That one was 2.5 m low, in 6 of 8 runs: the seventh test. The other of the 2 above was 0.6 m low, with as many dry cells, and was not traced.
 
-**An attempt that was not kept.** Every pit as gentle as 0.002 was doubted, as steep ones are, unless it was seen to dry again clear of other blocks. That mended the last test's case.
+**The trial across blocks** took the place of that guess. It needs no messages, since a block already solves a copy of its overlap, and at rest that is what the owners have. A snapshot now keeps the copy for the trial, which goes on into it:
+15 links for a tile of 128 cells a side or more, as the province's are, and 3 or 7 for a smaller one. No residual reads the copy. And the burden of proof has changed sides:
+
+- A gentle pit now casts doubt unless it is *seen* to dry again. So it does if the block cannot see 6 links beyond it or 15 from its bottom, if the trial runs out of work, or if it fills at another cell's expense. None is left out by sampling.
+- A dry cell that a boundary drains, with water beside it, always casts doubt, unless that is a general head on the outline, as the sea is. A drain takes more from a wet cell, so the heads far off depend on it, and the trial holds those.
+  In one block it had cleared a cell that was 3 m low, and a pit of drains on the outline, 5 m low, had passed for a coast.
+
+The seventh test's first case and the eighth test fail at `dd2d9d99`, and the seventh's second case did in 3 of 4 runs. After these rules were chosen, 249 new valleys were drawn, near the most that their wells or drains can take, with tops of 35 to 1,500 m.
+Each was solved in 4 to 16 blocks. At `dd2d9d99`, 6 were drier than by Newton's steps, by 0.5 to 15 m: five with drains, and one with wells. Now none has a head 5 cm lower.
+Nor has any of 147 whose strongest wells lie on borders, or of 217 in nine blocks with the overlap of a large tile. But `dd2d9d99` had none of those 147 wrong either.
+
+**An earlier attempt, with no overlap.** Every pit as gentle as 0.002 was doubted, as steep ones are, unless it was seen to dry again clear of other blocks. That mended the last test's case.
 But of 300 windows of the province, in four blocks, 45 then started again, for 12, and one is enough to send the whole night to Newton's steps. An independent review built it again, and had 47 of 325 for 12. In one block, none of those 35 started again.
 `bench/nightly --model province --physics table`, at side 2340 in 96 blocks, kept to `nonlinear-tiers` with it, on both nights of seeds 1 to 3. But it met one gentle pit in all, and the windows are of the province at full size, which was not run.
-Doubting only undrained pits that touch another block still started 42 again. What is left to try is a trial that spans blocks, which needs new messages.
+Doubting only undrained pits that touch another block still started 42 again.
+With the overlap, but asking for 6 links beyond every gentle pit, 1 of 120 windows started again that need not: its pit was 353 cells of a dry coast. Hence the 15 links from the bottom.
 
-**Limits.** The 0.15 and the 0.002 are rules of thumb. The wrong answers had 0.3 to 18. The cells at the foot of a cliff must not start the province again every night ([N3](N3-methods-differ-at-the-foot-of-a-cliff.md)):
+**Limits.** Nothing proves that the wettest solution is found, and cells that the sea drains, or where the water runs out, belong to N3. The 0.15, the 0.002 and the numbers of links are rules of thumb. The wrong answers had 0.3 to 18. The cells at the foot of a cliff must not start the province again every night ([N3](N3-methods-differ-at-the-foot-of-a-cliff.md)):
 of 92,000 dry cells in 64 windows of its coasts none had over 0.006. With wells of the largest size strewn over 44 of those windows, the most was 0.147. But its own wells do pass that on some nights: see [N60](N60-a-pit-over-a-well-starts-the-night-again.md).
 
 **Cost.** A model in which such a cell must be dry is solved twice, unless its block can show that it must (N60). Seed 577 of `bench/aquifers` took 3 s for 0.1 before blocks could. None of the 720 dry cells of the province's coast is one, and 17 other windows have no dry cell. The whole province was not looked at.
 Closing the five holes starts no more of 325 windows of its coasts and wells again, in one block or in four, and they take no more processor time. `bench/nightly --model province --physics table` kept to `nonlinear-tiers` on both nights.
-Nor does the second trial start any more of those windows again in four blocks, or either night of seeds 1 and 2.
+With the trial across blocks, 212 of the 249 valleys end by `grid-tiers`, for 172, since their tiles are small or they have deep drains. A small tile of the province is doubted more often too, as in the earlier attempt.
+Its real tiles are not. Windows of 128 by 256 cells were cut in two, from 30 seeds at full size. None of 259 on the coasts started again. Of 160 with a well in poor ground on the border, on its heaviest night of 600, 2 did, as they did before.
+Of the 68 likeliest of those, 6 did at `dd2d9d99`. No whole province was solved.
 
 **Attempt to break it.** An independent review looked for cells of the province that meet the rule, since one would send the main job to `grid-tiers`. It solved every stretch, 48 cells deep, where land whose bottom is near sea level or above it
 meets the edge of the box: at full size on seed 9202 and six others, and at side 2340 on seeds 8101 to 8103 and 8301. It also solved windows round the wells that take most for their ground, eight at full size and two on each small seed.

@@ -4,7 +4,7 @@ Status: open
 
 Found by: an independent review of the province at full size.
 
-Tests: `tests/test_several_solutions.py::test_nor_does_a_cell_that_one_of_its_wells_must_dry`, `tests/test_several_solutions.py::test_nor_does_one_that_is_near_another_block`, `crates/certificate/src/dry_rows/system.rs::thin_layers_take_little_work_and_no_more_than_is_left`, `crates/protocol/src/coordinator/vigil.rs::tallies_that_are_always_long_cease_to_be_faults_and_hide_none_between_them`
+Tests: `tests/test_several_solutions.py::test_nor_does_a_cell_that_one_of_its_wells_must_dry`, `tests/test_several_solutions.py::test_nor_does_one_that_is_near_another_block`, `tests/test_several_solutions.py::test_nor_does_one_on_the_border_of_a_large_tile`, `crates/certificate/src/dry_rows/system.rs::thin_layers_take_little_work_and_no_more_than_is_left`, `crates/protocol/src/coordinator/vigil.rs::tallies_that_are_always_long_cease_to_be_faults_and_hide_none_between_them`
 
 **How it showed.** An independent review took 60 wells near the cliffs of the province at full size, on 25 seeds, each on the night of 1,500 on which it pumps most. Eight windows ended by `grid-tiers`, six of them by the rule of steep pits.
 It also happened on 2 of about 65 nights that were not chosen (seed 4, night 2, and seed 9, night 0), with wells of 841 and 271. The wells inland were not searched.
@@ -19,11 +19,13 @@ worked by hand, it is higher in the province than in N36's valley. Dropping the 
 A pit whose every cell dries again casts no doubt. The ten windows above now keep to `nonlinear-tiers` in one block, take 0.2 to 0.4 s for 1.0 to 2.3, and end within a millimetre of Newton's heads. The first test fails without that.
 None of N36's 156 runs is drier than by Newton's steps. Lifting a pit within the tiers was not built: a tally could not tell whether its chances had been spent.
 
-**What is left.** A block has only the first ring of its neighbours' values, and holding those where a dry pit has drawn them down could clear a pit that would fill. So a pit within 6 links of another block still starts the job again,
-and so do a block's pits if together they need more than about 0.2 s of work. The second test is expected to fail. Of 162 windows round the wells nearest to drying, nearly all on a night of heavy pumping, none starts again in one block, and 11 do in four.
-How many of the province's nights that leaves was not measured. A trial that spans blocks is left to try. It needs new messages, and was not built.
+**Across blocks.** To hold rows where a dry pit has drawn them down could clear a pit that would fill. So a pit within 6 links of another block started the job again: of 162 windows round the wells nearest to drying, none did in one block, and 11 in four.
+The trial now [goes on into the block's overlap](N36-a-cell-over-a-well-was-certified-dry.md), which for a tile of 128 cells a side or more is 15 links deep. Of 68 windows with such a well on the border of two such tiles, 2 start again, for 6.
 
-**Cost.** In the province a pit took 6 to 57 ms at each snapshot of its block. In deep rock a trial takes up to about 0.2 s, and a block makes one for its steep pits up to 16 for other cells, and up to 16 more for gentle pits near another block. That the heads 16 links away do not depend on the pit is a rule of thumb. Nothing changes on the wire or in a store.
+**What is left.** A smaller tile sees 3 or 7 links into its neighbours. A pit within 6 links of where its block's sight ends still starts the job again, and so do a block's pits if together they need more than about 0.2 s of work.
+The second test is expected to fail. How many of the province's nights that leaves was not measured.
+
+**Cost.** In the province a pit took 6 to 57 ms at each snapshot of its block. In deep rock a trial takes up to about 0.2 s, and a block makes one for its steep pits, up to 16 for gentle ones, and up to 16 for other cells. That the heads 16 links away do not depend on the pit is a rule of thumb. Nothing changes on the wire or in a store.
 
 **Attempt to break it.** An independent review found no panic and no false certificate in 300 seeds of `bench/aquifers`, and no drier answer in 233 valleys at the edge of drying. The changed test is stricter.
 **But it found a cost.** With the valley's confined rock split into 5 to 14 layers, and wells that dry cells, five solves took 7 to 24 processor seconds, for 0.2 to 1.2 at `6d137ec4`.

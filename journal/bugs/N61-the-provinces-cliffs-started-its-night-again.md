@@ -26,3 +26,4 @@ So a block now [solves the rows around](N60-a-pit-over-a-well-starts-the-night-a
 For a cell on the model's outline, all those rows must end wet: with seed 9 four cells of the coast can fill, but Newton's steps then dry three others, 40 cells away. A block with more than 16 such cells looks at a sample.
 None of 612 windows of the coasts, on 11 seeds, starts again.
 A second review put such drains in twelve new valleys, in one layer and two, at 0.92 and 0.99 of the most, and cut each into 1, 4, 9 and 16 blocks. All 384 runs were within a centimetre of Newton's steps.
+In thicker cells that trial still missed some, so such a drain now [always casts doubt](N36-a-cell-over-a-well-was-certified-dry.md).
