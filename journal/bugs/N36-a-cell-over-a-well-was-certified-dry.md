@@ -46,7 +46,9 @@ That one was 2.5 m low, in 6 of 8 runs: the seventh test. The other of the 2 abo
 
 The seventh test's first case and the eighth test fail at `dd2d9d99`, and the seventh's second case did in 3 of 4 runs. After these rules were chosen, 249 new valleys were drawn, near the most that their wells or drains can take, with tops of 35 to 1,500 m.
 Each was solved in 4 to 16 blocks. At `dd2d9d99`, 6 were drier than by Newton's steps, by 0.5 to 15 m: five with drains, and one with wells. Now none has a head 5 cm lower.
-Nor has any of 147 whose strongest wells lie on borders, or of 217 in nine blocks with the overlap of a large tile. But `dd2d9d99` had none of those 147 wrong either.
+Nor had any of 147 whose strongest wells lie on borders, with the rules nearly final, but `dd2d9d99` had none of those wrong either.
+Of 217 earlier valleys, in nine blocks with the overlap of a large tile, 181 were certified in 8 s on crowded cores, and none was lower. Of the rest 19 were given 40 s: 14 were right, 4 ran out of time, as the one that was compared also could before,
+and one stepped down and was 10 m low. That is another way to the same fault, and is [N105](N105-a-step-down-keeps-what-the-tiers-dried.md).
 
 **An earlier attempt, with no overlap.** Every pit as gentle as 0.002 was doubted, as steep ones are, unless it was seen to dry again clear of other blocks. That mended the last test's case.
 But of 300 windows of the province, in four blocks, 45 then started again, for 12, and one is enough to send the whole night to Newton's steps. An independent review built it again, and had 47 of 325 for 12. In one block, none of those 35 started again.
