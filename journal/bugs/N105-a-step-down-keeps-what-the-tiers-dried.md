@@ -7,7 +7,7 @@ Found by: a search of random valleys, made to check the fix of [N36](N36-a-cell-
 Tests: `tests/test_several_solutions.py::test_nor_if_the_job_steps_down_from_the_tiers`
 
 **How it showed.** In a valley with deep drains and cells 1,500 m thick, in nine blocks with an overlap of 17, `nonlinear-tiers` stalled and the job stepped down to `grid-tiers`.
-That certified one more cell dry than it does from above, 10 m low. It did so in 2 of 2 runs at `dd2d9d99`, and in 1 of 3 since N36's fix. No other of some 600 valleys showed it.
+That certified one more cell dry than it does from above, 10 m low. It did so in 2 of 2 runs at `dd2d9d99`, and in 3 of 9 since N36's fix. No other of some 600 valleys showed it.
 
 **Cause**, by reading. Newton's steps go on from the tiers' best vector, and so keep what those had dried. But only a tally of `nonlinear-tiers` weighs N36's presumptions and makes its trials.
 

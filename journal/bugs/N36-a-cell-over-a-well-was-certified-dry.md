@@ -63,7 +63,7 @@ of 92,000 dry cells in 64 windows of its coasts none had over 0.006. With wells 
 Closing the five holes starts no more of 325 windows of its coasts and wells again, in one block or in four, and they take no more processor time. `bench/nightly --model province --physics table` kept to `nonlinear-tiers` on both nights.
 With the trial across blocks, 212 of the 249 valleys end by `grid-tiers`, for 172, since their tiles are small or they have deep drains. A small tile of the province is doubted more often too, as in the earlier attempt.
 Its real tiles are not. Windows of 128 by 256 cells were cut in two, from 30 seeds at full size. None of 259 on the coasts started again. Of 160 with a well in poor ground on the border, on its heaviest night of 600, 2 did, as they did before.
-Of the 68 likeliest of those, 6 did at `dd2d9d99`. No whole province was solved.
+Of the 68 likeliest of those, 6 did at `dd2d9d99`. No whole province of that size was solved.
 
 **Attempt to break it.** An independent review looked for cells of the province that meet the rule, since one would send the main job to `grid-tiers`. It solved every stretch, 48 cells deep, where land whose bottom is near sea level or above it
 meets the edge of the box: at full size on seed 9202 and six others, and at side 2340 on seeds 8101 to 8103 and 8301. It also solved windows round the wells that take most for their ground, eight at full size and two on each small seed.
