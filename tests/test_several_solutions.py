@@ -16,6 +16,7 @@ from support import freewheel
 
 SIDE, CELL, TOP, RECHARGE, RIVER_BED = 48, 250.0, 35.0, 1e-4, 2000.0
 FROM_ABOVE = "some dry cells could be wet, so the job started again from above, by grid-tiers"
+OVERLAP_OF_LARGE_TILES = ("--overlap", 17)
 
 
 class Valley:
@@ -174,10 +175,10 @@ def fields_of_wells(seed, cells, demand, top, rock):
     return valley, model
 
 
-def distance_from_newtons_heads(model, folder, blocks=1):
+def distance_from_newtons_heads(model, folder, *options, blocks=1):
     model.to_zarr(store := folder / "valley.zarr", consolidated=False)
     wet = solve(store, "--method", "grid-tiers", "--blocks", 1)[1]
-    return abs(solve(store, "--method", "nonlinear-tiers", "--blocks", blocks)[1] - wet).max()
+    return abs(solve(store, "--method", "nonlinear-tiers", "--blocks", blocks, *options)[1] - wet).max()
 
 
 @pytest.mark.parametrize(
@@ -198,11 +199,10 @@ def test_nor_if_it_lies_across_blocks(tmp_path, demand):
     assert distance_from_newtons_heads(fields_of_wells(9, 4, demand, 350.0, 1.5)[1], tmp_path, blocks=9) < 1e-2
 
 
-@pytest.mark.xfail(raises=Breach, strict=False, reason="N36: a block can only guess how another's rows would rise")
-def test_nor_if_it_does_and_is_very_gentle(tmp_path):
-    distance = distance_from_newtons_heads(fields_of_wells(9, 4, 1.4035, 1500.0, 4.0)[1], tmp_path, blocks=9)
-    with promised():
-        assert distance < 1e-2
+@pytest.mark.parametrize("overlap", [(), OVERLAP_OF_LARGE_TILES], ids=["out of sight", "in the overlap"])
+def test_nor_if_it_does_and_is_very_gentle(tmp_path, overlap):
+    model = fields_of_wells(9, 4, 1.4035, 1500.0, 4.0)[1]
+    assert distance_from_newtons_heads(model, tmp_path, *overlap, blocks=9) < 1e-2
 
 
 def with_drains_for_wells(valley, model, depth):
@@ -216,6 +216,24 @@ def with_drains_for_wells(valley, model, depth):
 def test_nor_if_drains_make_the_gentle_pit(tmp_path):
     model = with_drains_for_wells(*fields_of_wells(15, 4, 1.196, 1500.0, 0.5), depth=40)
     assert distance_from_newtons_heads(model, tmp_path) < 1e-2
+
+
+def test_nor_if_the_water_far_around_would_fall_as_a_drained_cell_filled(tmp_path):
+    model = with_drains_for_wells(*fields_of_wells(1048, 2, 1.602, 1500.0, 1.5), depth=5)
+    assert distance_from_newtons_heads(model, tmp_path) < 1e-2
+
+
+@pytest.mark.xfail(raises=Breach, strict=False, reason="N105: after a step down nobody looks into what the tiers dried")
+def test_nor_if_the_job_steps_down_from_the_tiers(tmp_path):
+    valley, model = fields_of_wells(1000, 2, 1, 1500.0, 0.1)
+    rows, columns = [44, 24, 46, 0, 36, 31, 13, 34, 21, 15, 41, 35], [0, 46, 42, 7, 0, 45, 21, 13, 22, 45, 32, 39]
+    valley.wells = np.tile(rows, 2), np.append(columns, np.add(columns, 1))
+    valley.rates = np.tile([524.0, 173, 59, 302, 149, 226, 128, 436, 612, 146, 152, 458], 2)
+    with_drains_for_wells(valley, model, depth=5).to_zarr(store := tmp_path / "valley.zarr", consolidated=False)
+    _, wet = solve(store, "--method", "grid-tiers", "--blocks", 1)
+    with promised():
+        _, found = solve(store, "--blocks", 9, *OVERLAP_OF_LARGE_TILES, "--workers", 1, "--time-limit", 20)
+        assert abs(found - wet).max() < 1e-2
 
 
 @pytest.mark.parametrize(("layers", "depth", "strength"), [(1, 5, 1.15), (2, 40, 1.045)])
@@ -313,7 +331,19 @@ def test_nor_does_a_cell_that_one_of_its_wells_must_dry(tmp_path, place):
     assert np.nanmax(abs(found - from_above)) < 1e-2
 
 
-@pytest.mark.xfail(raises=Breach, reason="N60: a block cannot look into a pit that lies across its border")
+@pytest.mark.parametrize(
+    ("place", "cut"),
+    [
+        pytest.param((1248, 17, range(48), range(8435, 8483)), (9, *OVERLAP_OF_LARGE_TILES), id="a steep pit"),
+        pytest.param((138, 14, range(128), range(12075, 12331)), (2,), id="a gentle one, wider than the overlap"),
+    ],
+)
+def test_nor_does_one_on_the_border_of_a_large_tile(tmp_path, place, cut):
+    job, _ = solve(coast(tmp_path / "coast.zarr", *place), "--blocks", *cut)
+    assert job["method"] == "nonlinear-tiers", job["events"]
+
+
+@pytest.mark.xfail(raises=Breach, reason="N60: a small tile sees too little of a pit that lies across its border")
 def test_nor_does_one_that_is_near_another_block(tmp_path):
     job, _ = solve(coast(tmp_path / "coast.zarr", 1248, 17, range(48), range(8435, 8483)), "--blocks", 9)
     with promised():
