@@ -83,6 +83,14 @@ def test_a_worker_that_returns_after_it_was_forgotten_is_drained_with_its_machin
         assert [worker.process.wait(60) for worker in site.workers[2:]] == [0, 0] and site.verifies(job)
 
 
+def test_so_is_one_that_is_not_yet_back_on_the_roster(tmp_path):
+    with OneSite(tmp_path, "abcc") as site:
+        job = site.solve()
+        site.ask("DELETE", f"/v1/workers/{site.workers[-1].id}")
+        assert len(site.run("drain", "c").json()["drained"]) == 2
+        assert [worker.process.wait(60) for worker in site.workers[2:]] == [0, 0] and site.verifies(job)
+
+
 def test_a_drain_that_ends_between_two_requests_is_told_to_the_second(tmp_path):
     def is_enrolled():
         return any(it["id"] == leaver.id for it in site.ask("GET", "/v1/workers", api=f"https://{stayer.api}"))

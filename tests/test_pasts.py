@@ -5,6 +5,9 @@ import pytest
 import xarray as xr
 
 from freewheel import layered
+from lab import wait_until
+from local_cluster import LocalCluster
+from valley import through, valley, write
 
 CELLS = "layer", "y", "x"
 
@@ -38,3 +41,17 @@ def test_an_island_that_is_cut_off_while_it_rises_then_stays():
     model = model.assign(active=(CELLS, active), barrier_x=(("time", *CELLS), wall))
     model["fixed_head"] = xr.where(model.x == 0, 25.0, np.nan)
     assert np.ptp(layered.solve(model)["head"].values[2:, 2, 5, -2]) < 0.1
+
+
+def test_a_step_that_is_sent_pauses_if_its_past_is_lost(tmp_path):
+    """The step is submitted again, on the model that was sent for it, with a method that keeps it from ending."""
+    with LocalCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
+        cluster.run("simulate", write(through([1, 2], valley()), tmp_path / "days.zarr"), "--send").json()
+        before, step = cluster.run("jobs").json()
+        endless = {"method": "gauss-seidel", "rtol": 1e-30, "status_share": 0}
+        job = cluster.ask("POST", "/v1/jobs", {"model": str(step["model"]), "from_job": before["id"]} | endless)["id"]
+        cluster.stop("worker0", "worker1")
+        for path in cluster.folder.glob(f"worker*/data/blobs/{before['snapshot']}-*"):
+            path.unlink()
+        cluster.run("cluster", "up").json()
+        wait_until(lambda: cluster.ask("GET", f"/v1/jobs/{job}")["state"] == "paused", "the step to pause")

@@ -398,4 +398,19 @@ def test_a_series_goes_on_after_the_job_that_it_starts_from_was_cancelled(cluste
         for job in (origin, *endless):
             cluster.run("cancel", job).json()
         assert first.wait(60) == NOT_CERTIFIED
-    assert ids(cluster.run(*command)) == ids(cluster.run(*command))
+    jobs = ids(cluster.run(*command))
+    assert ids(cluster.run(*command)) == jobs
+    cluster.ask("DELETE", f"/v1/jobs/{origin}")
+    assert ids(cluster.run(*command)) == jobs
+
+
+def test_a_series_does_not_start_from_a_member_of_a_batch_that_may_yet_delete_it(cluster, basin, tmp_path):
+    night = cluster.run("submit", basin, "--wait").json()["id"]
+    plan = {"each": {"model": basin, "priority": "low"}, "members": [{"night": at} for at in range(1, 2000)]}
+    batch = f"/v1/batches/{cluster.ask('POST', '/v1/batches', plan)['id']}"
+    try:
+        wait_until(lambda: (cluster.ask("GET", batch)["members"][0] or {}).get("outcome"), "a member to end")
+        file = steps_file(tmp_path / "steps.json", [MONTH])
+        assert cluster.run("series", basin, file, "--from-job", "last").json()["from_job"] == night
+    finally:
+        cluster.ask("POST", f"{batch}/cancel")

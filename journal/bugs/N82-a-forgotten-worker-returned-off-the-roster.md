@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: an independent tester of the operator's tools.
 
-Tests: `tests/test_draining.py::test_a_worker_that_returns_after_it_was_forgotten_is_drained_with_its_machine`
+Tests: `tests/test_draining.py::test_a_worker_that_returns_after_it_was_forgotten_is_drained_with_its_machine`, `tests/test_draining.py::test_so_is_one_that_is_not_yet_back_on_the_roster`
 
 **How it showed.** A machine hung, was forgotten, and resumed. It was given new blocks. `drain` then passed over one of its workers and ended with 0, and one more loss cost a certified result. After `forget SITE`, intact results were called lost.
 
@@ -15,3 +15,4 @@ Tests: `tests/test_draining.py::test_a_worker_that_returns_after_it_was_forgotte
 **Cost.** One small read of the nearest member of etcd for each worker every 5 s: 600 a second in all at 3,000 workers. Not timed.
 
 **Attempt to break it.** An independent tester ran the first case again, and it passed. But in the seconds off the roster the worker is already given data: in 3 of 5 drains that began within 3 s of its return and after a load, `drain` passed over it and ended with 0, with 11 or 12 blobs on only one other machine. Both drains that began 12 s later were sound.
+So `drain` now also takes the workers that are seen alive, if the cluster says who they are within 5 s. The second test fails without that.

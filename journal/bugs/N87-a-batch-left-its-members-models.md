@@ -12,6 +12,6 @@ Tests: `tests/test_tidying.py::test_a_members_model_that_has_outlived_its_job_go
 
 **Fix.** Every series is swept before it ends. The test fails on `dd2d9d99`.
 
-**Cost.** A batch reads the list of models once more before it ends.
+**Cost.** A batch reads the list of models once more before it ends, and tries to delete each of its own.
 
 **Attempt to break it.** An independent tester ran the first case again, with 8 deaths of the coordinator, and no model was left. A batch of 60 that keeps its results kept all 30 of its models, and the 10 results that were verified were sound.

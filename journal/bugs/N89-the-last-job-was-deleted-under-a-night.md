@@ -4,14 +4,15 @@ Status: fixed
 
 Found by: an independent tester of the operator's tools.
 
-Tests: `tests/test_repeats.py::test_a_night_finds_another_start_if_the_last_job_is_deleted_while_its_stresses_are_read`
+Tests: `tests/test_repeats.py::test_a_night_finds_another_start_if_the_last_job_is_deleted_while_its_stresses_are_read`, `tests/test_tidying.py::test_a_series_does_not_start_from_a_member_of_a_batch_that_may_yet_delete_it`
 
 **How it showed.** Beside a batch with `keep_only_observed`, up to 7 of 40 nights with `--from-job last` ended with status 2.
 
 **Cause.** The newest certified job was a member, which the cluster deleted while the night's data was being stored.
 
-**Fix.** If that job has gone, `submit` seeks another, passes over the members of series, and submits again. A matrix of right-hand sides needs its start for long, and passes over them from the first. The test fails on `dd2d9d99`. `series` stores nothing between finding its start and beginning, and is as it was.
+**Fix.** If that job has gone, `submit` seeks another, passes over the members of running batches, and submits again. A matrix of right-hand sides needs its start for long, and passes over them from the first. The test fails on `dd2d9d99`.
 
 **Cost.** In that race the night's data is made twice.
 
 **Attempt to break it.** An independent tester ran the first case again, with none of 100 nights refused, nor any of 60 submissions with edits, a right-hand side or a matrix of them. But `series --from-job last` beside such a batch was refused in 48 runs of 60, and in none of 51 beside a batch that keeps its results.
+So `series` now passes over such members too, unless they are its own. The second test fails without that. For `series` and for a matrix of right-hand sides, `last` is therefore no longer the very newest job while a batch runs.

@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: an independent tester of the core.
 
-Tests: `tests/test_pasts.py::test_a_step_that_is_sent_does_not_start_again_from_the_heads_of_time_0`
+Tests: `tests/test_pasts.py::test_a_step_that_is_sent_does_not_start_again_from_the_heads_of_time_0`, `tests/test_pasts.py::test_a_step_that_is_sent_pauses_if_its_past_is_lost`
 
 **How it showed.** With `simulate --send`, a well that the cluster's own steps supply was certified dry, 7.8 m too low. It came in 3 of about 140 random drying models.
 
@@ -15,3 +15,4 @@ Tests: `tests/test_pasts.py::test_a_step_that_is_sent_does_not_start_again_from_
 **Cost.** None known.
 
 **Attempt to break it.** An independent tester ran the first case again, and it passed 3 times of 3. But a sent step that loses both copies of its start goes on from time 0, where the cluster's own step pauses. In 4 runs of 4 an island was then certified 4.5 m too low, and in neither of 2 with nothing lost.
+So a sent step now pauses without its past, and does not move to a twin. The second test fails without that.

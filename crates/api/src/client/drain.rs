@@ -1,21 +1,29 @@
 //! Retiring a machine.
 //!
-//! Its workers are taken from the roster, and not from those that are seen alive: one that is down or still starting may
+//! Its workers are taken from the roster, and not only from those that are seen alive: one that is down or still starting may
 //! have the last copy of something.
+
+use std::time::Duration;
 
 use axum::http::Method;
 use futures::future::join_all;
+use tokio::time::timeout;
 
 use super::{Call, Client};
 use crate::{
     Error, Result,
-    json::{Enrolled, Leaver},
+    json::{Enrolled, Leaver, Worker},
 };
+
+/// A drain must not wait for a coordinator.
+const SURVEY_PATIENCE: Duration = Duration::from_secs(5);
 
 impl Client {
     /// Waits until every worker that has this machine's name, id or API has handed over its work and data. Gives their ids.
     pub async fn drain(&self, name: &str) -> Result<Vec<String>> {
-        let (mut roster, mut drained) = (self.ask::<Vec<Enrolled>>(roster_call()).await?, Vec::new());
+        let (roster, seen) = tokio::join!(self.ask::<Vec<Enrolled>>(roster_call()), self.workers_at_work());
+        let (mut roster, mut drained) = (roster?, Vec::new());
+        roster.extend(Vec::from_iter(seen.into_iter().filter(|worker| roster.iter().all(|it| it.id != worker.id))));
         loop {
             roster.retain(|worker| !drained.contains(&worker.id));
             let is_meant = |worker: &Enrolled| [&worker.machine, &worker.id, &worker.api].iter().any(|it| *it == name);
@@ -29,6 +37,13 @@ impl Client {
             // Another may have started there meanwhile.
             roster = self.roster_from(&others).await?;
         }
+    }
+
+    /// One that has returned after it was forgotten is given data a few seconds before it is back on the roster.
+    async fn workers_at_work(&self) -> Vec<Enrolled> {
+        let Ok(Ok(cluster)) = timeout(SURVEY_PATIENCE, self.cluster()).await else { return Vec::new() };
+        let at_work = cluster.workers.into_iter().filter(|worker| worker.alive && !worker.draining);
+        at_work.map(|Worker { id, site, machine, api, .. }| Enrolled { id, site, machine, api }).collect()
     }
 
     async fn drain_all(&self, name: &str, leavers: &[Enrolled]) -> Result<()> {

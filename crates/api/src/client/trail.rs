@@ -89,13 +89,18 @@ impl Client {
         self.run(submission, &Vectors::default(), false, |_| {}).await
     }
 
-    /// A shared job that was cancelled or has failed is nobody's to delete, so the next try has the next key.
+    /// A shared job that was cancelled or has failed is nobody's to delete, so the next try has the next key. If a user
+    /// has tidied it away, that next key still holds.
     async fn unspoilt_key(&self, first: String) -> Result<String> {
         let (mut key, mut tries) = (first.clone(), 0);
-        while self.job_with_key(&key).await?.is_some_and(|job| job.state.has_ended() && !job.certified) {
+        loop {
             tries += 1;
-            key = format!("{first}.{tries}");
+            let next = format!("{first}.{tries}");
+            let (job, later) = tokio::try_join!(self.job_with_key(&key), self.job_with_key(&next))?;
+            if !job.map_or(later.is_some(), |job| job.state.has_ended() && !job.certified) {
+                return Ok(key);
+            }
+            key = next;
         }
-        Ok(key)
     }
 }

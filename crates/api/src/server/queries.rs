@@ -14,8 +14,10 @@ use utoipa::openapi::path::{Operation, ParameterIn};
 
 use crate::{Error, Result};
 
-/// By path and method.
-static NAMES: LazyLock<BTreeMap<String, Vec<(Method, Vec<String>)>>> = LazyLock::new(|| {
+type NamesByMethod = Vec<(Method, Vec<String>)>;
+
+/// By path.
+static NAMES: LazyLock<BTreeMap<String, NamesByMethod>> = LazyLock::new(|| {
     let names = |(method, operation): (Method, Option<Operation>)| {
         let parameters = operation?.parameters.into_iter().flatten();
         Some((method, parameters.filter(|it| it.parameter_in != ParameterIn::Path).map(|it| it.name).collect()))

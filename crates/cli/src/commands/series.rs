@@ -90,7 +90,10 @@ impl Series {
         let mut hearer =
             Hearer::new(&client, &series.observe, Some(&self.keeping), self.table.as_deref(), started, output)?;
         let from_job = match (self.from_job, FromJob::find(self.from_job, &client, &usual.model, None).await?) {
-            (Some(FromJob::Last), Some(last)) => Some(client.origin_at_last(last, &usual, &series).await?),
+            (Some(FromJob::Last), Some(last)) => match client.origin_at_last(last, &usual, &series).await? {
+                origin if origin != last => Some(origin),
+                _ => FromJob::find(Some(FromJob::Lasting), &client, &usual.model, None).await?,
+            },
             (_, job) => job,
         };
         let (origin, usual) = client.prepare_series(Submission { from_job, ..usual }, &series).await?;

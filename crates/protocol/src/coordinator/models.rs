@@ -133,8 +133,10 @@ impl Coordinator {
             return Err(Refusal::Conflict(format!("batch {} uses this model; delete it first", batch.id)));
         }
         // A simulation's steps may all be on models that were derived from this one.
-        if let Some(chain) = self.ledger.wanted.series.values().find(|it| it.spec.model == id && !it.is_over()) {
-            return Err(Refusal::Conflict(format!("simulation {} uses this model; cancel it first", chain.id)));
+        if self.ledger.wanted.series.values().any(|it| it.spec.model == id && !it.is_over()) {
+            return Err(Refusal::Conflict(format!(
+                "a simulation uses this model; cancel it first, with `freewheel simulations --cancel {id}`"
+            )));
         }
         for series in Vec::from_iter(self.ledger.wanted.series.values().filter(|it| it.spec.model == id).cloned()) {
             // There may be more of them than one write can delete.

@@ -166,8 +166,8 @@ impl Coordinator {
     pub(super) fn claim(&self, job: &JobRecord, sites: &Sites) -> Claim {
         let catalog = &self.ledger.wanted;
         let (layout, rows) = (&catalog.layouts[&job.model], catalog.models[&job.model].rows);
-        let guess = job.guess.filter(|_| job.needs_its_guess());
-        let needs = Vec::from_iter([rows, job.rhs].into_iter().chain(job.past()).chain(guess).map(|it| it.id));
+        let guess = job.guess.filter(|_| job.needs_its_guess() || job.starts_from_a_past(layout));
+        let needs = Vec::from_iter([rows, job.rhs].into_iter().chain(guess).map(|it| it.id));
         let lacks_blocks = || sites.unreachable(layout).is_some() || !sites.missing(layout, &needs).is_empty();
         let cannot_end = sites.are_stuck(layout) || job.state == JobState::Paused && lacks_blocks();
         (!cannot_end).then_some(job.options.priority)

@@ -170,6 +170,9 @@ impl Coordinator {
         let is_outranked = self.is_outranked(id, sites);
         let Some(run) = self.runs.get_mut(&id) else { return };
         let guess = run.order.guess.filter(|_| run.is_measuring_its_guess());
+        // Without it a step that was sent would start from time 0.
+        let job = self.ledger.wanted.jobs.get(&id);
+        let sent_past = job.filter(|job| job.starts_from_a_past(&run.layout)).and_then(|job| job.guess).map(|it| it.id);
         run.progress = sites.progress(run.order.run);
         // The record knows nothing of the time since the last coordinator's last write.
         let witnessed_s = run.order.began_s + run.progress.age_s;
@@ -181,7 +184,9 @@ impl Coordinator {
         }
         let mut missing = sites.missing(
             &run.layout,
-            &Vec::from_iter([run.order.rows, run.order.rhs].into_iter().chain(guess).chain(run.order.past)),
+            &Vec::from_iter(
+                [run.order.rows, run.order.rhs].into_iter().chain(guess).chain(run.order.past.or(sent_past)),
+            ),
         );
         // A new coordinator has yet to find a site absent, but a job that was paused for it must not seem to resume.
         let is_paused = self.ledger.wanted.jobs.get(&run.order.job).is_some_and(|job| job.state == JobState::Paused);
