@@ -137,3 +137,69 @@ def test_an_aquifer_from_tables_scales_couplings_past_an_inactive_cell_but_not_a
         series.scenarios(tmp_path, {"wall": [{"unknown": (0, 2), "scale_couplings": 0.5}]})
     heads = series.scenarios(tmp_path, {"wall": [{"unknown": (1, 4), "scale_couplings": 0.5}]})["wall"].x
     assert heads == pytest.approx([head, head + 1, 0, head + 3], abs=1e-6)
+
+
+def over_an_island():
+    """The top layer is all mainland. The next is missing in the east, so the east of the third is an island, at 20 m."""
+    centres, active = np.arange(24) * 100.0, np.ones((3, 24, 24), bool)
+    active[1, :, 12:] = active[2, :, 12] = False
+    ground = {"top": 30.0, "bottom": ("layer", [0.0, -10, -30]), "k": 5.0, "active": (("layer", "y", "x"), active)}
+    model = xr.Dataset(ground, {"layer": [1, 2, 3], "y": centres, "x": centres})
+    return model.assign(initial_head=20.0, recharge=1e-4, fixed_head=xr.where(model.x == 0, 25.0, np.nan))
+
+
+ISLAND_WELLS = [{"row": 1, "column": 21, "layer": 2, "add": -5}, {"row": 23, "column": 21, "layer": 2, "add": 5}]
+
+
+@pytest.mark.filterwarnings("ignore:nothing holds the level")
+@pytest.mark.parametrize("blocks", [1, 9])
+def test_an_island_keeps_its_level_unless_a_river_or_storage_is_in_its_own_cells(connected, tmp_path, blocks):
+    model = connected.load(f"over-an-island-{blocks}", write(over_an_island(), tmp_path / "m.zarr"), blocks=blocks)
+    options = {"cluster": connected, "start": connected.submit(model), "fetch": True}
+
+    def island(outcome):
+        return outcome.x.reshape(24, 24, 3)[:, 13:, 2]
+
+    reaches = {"above": {"layer": 0, "column": 19}}
+    reaches |= {f"in row {row}": {"layer": 2, "row": row, "column": 23} for row in (0, 23)}
+    rivers = {name: [it | {"add_diagonal": 100}, it | {"add": 2400}, *ISLAND_WELLS] for name, it in reaches.items()}
+    outcomes = series.scenarios(model, rivers, **options)
+    for name, level in zip(rivers, (20, 24, 24)):
+        assert island(outcomes[name]) == pytest.approx(level, abs=0.5), name
+    for step in series.steps(model, [{"layer": 0, "capacity": 1500}], [30.0] * 2, [ISLAND_WELLS] * 2, **options):
+        assert island(step) == pytest.approx(20, abs=0.5)
+
+
+def test_a_time_step_from_other_fixed_heads_has_those_of_its_own_model(connected, tmp_path):
+    low = valley(convertible=False)
+    start = connected.submit(connected.load("low-lake", write(low, tmp_path / "low.zarr"), blocks=4))
+    high = connected.load(
+        "high-lake", write(low.assign(fixed_head=low.fixed_head + 5), tmp_path / "high.zarr"), blocks=4
+    )
+    # A model with other couplings has forgotten which of its cells are fixed.
+    tighter = connected.submit(high, edits=[{"column": [1, 20], "scale_couplings": 0.5}])
+    for model in high, str(connected._run("status", tighter.id)["model"]):
+        everywhere, but_for_the_lake = (
+            next(
+                iter(
+                    series.steps(model, [zone | {"capacity": 1500}], [1.0], cluster=connected, start=start, fetch=True)
+                )
+            )
+            for zone in ({}, {"column": [1, 20]})
+        )
+        assert everywhere.x[::20] == pytest.approx(25)
+        assert everywhere.x == pytest.approx(but_for_the_lake.x, abs=1e-3)
+
+
+def test_a_time_step_of_an_aquifer_from_tables_tells_a_fixed_head_from_a_cell_with_no_free_neighbour(
+    connected, tmp_path
+):
+    """The face between the two has a conductance of 32, so both rows are one power of two."""
+    for head in 20, 25:
+        cells = [[1, 32, 0, 100, 1, 1, 1, 0, fixed, 20] for fixed in (head, np.nan)]
+        (tmp_path / str(head)).mkdir()
+        np.savez(tmp_path / str(head) / "aquifer.npz", cells=cells, faces=[[0, 1, 0, 10, 5, 5, 0]])
+        connected.load(f"pair-{head}", tmp_path / str(head), blocks=1)
+    start = connected.submit("pair-20")
+    [step] = series.steps("pair-25", [{"capacity": 32}], [1.0], cluster=connected, start=start, fetch=True)
+    assert step.x == pytest.approx([25, 22.5])

@@ -67,3 +67,35 @@ def test_a_closed_part_whose_columns_are_scaled_ends_near_its_guess(connected, t
     edits = {"tighter": [{"unknown": (0, 18), "scale_couplings": 0.5}]}
     model = connected.load(f"scaled-island-{seed}", a, b, blocks=6)
     assert series.scenarios(model, edits, cluster=connected)["tighter"].certificate
+
+
+def test_a_closed_part_keeps_its_level_in_a_time_step_unless_it_has_storage(connected):
+    a, b = beside_an_open_part()
+    model = connected.load("stepped-island", a, b, blocks=6)
+    start = connected.submit(model, x0=np.full(a.shape[0], 20.0))
+    beside, within = {"unknown": (36, b.size), "capacity": 2}, {"unknown": 35, "capacity": 2}
+    for storage, well, level in [
+        ([beside], 0, 20),
+        ([{"capacity": 2}, {"unknown": (0, 36), "capacity": 0}], 0, 20),
+        ([beside, within], 10, 25),
+    ]:
+        edits = [[{"unknown": 35, "add": well}]]
+        [step] = series.steps(model, storage, [1.0], edits, cluster=connected, start=start, fetch=True)
+        assert step.x[:36] == pytest.approx(level, abs=0.5)
+
+
+def test_a_closed_part_that_is_scattered_among_other_rows_keeps_its_level_when_those_are_edited(connected):
+    """It has every other unknown, which makes more runs than its pin can store."""
+    line = sparse.diags([-1.0, 2, -1], [-1, 0, 1], (260, 260)).tolil()
+    line[0, 0] = line[-1, -1] = 1
+    closed = sparse.kronsum(line, line)
+    size = closed.shape[0]
+    a = sparse.kron(closed, sparse.eye(2)) + sparse.diags(np.tile([0, 1.0], size))
+    model = connected.load("scattered-island", a.tocsr(), np.tile([0, 1.0], size), blocks=6)
+    start = connected.submit(model, x0=np.full(2 * size, 20.0))
+    wells = [{"unknown": 0, "add": 0.1}, {"unknown": 2 * size - 2, "add": -0.1}]
+    edits = {"between": [*wells, {"unknown": 101, "add_diagonal": 3}]}
+    edits["within"] = [{"unknown": 100, "add_diagonal": 3}, {"unknown": 100, "add": 15}]
+    outcomes = series.scenarios(model, edits, cluster=connected, start=start, fetch=True)
+    for name, level in zip(edits, (20, 5)):
+        assert abs(outcomes[name].x[::2] - level).max() < 1

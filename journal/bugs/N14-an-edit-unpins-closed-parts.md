@@ -15,10 +15,10 @@ The command also certified a closed part 90 from its guess once the matrix's col
 **Fix.** Each pin is stored with its part's unknowns, as runs (`crates/model/src/remedy/part.rs`), and goes only if an edit opens that part. A part whose *columns* sum to zero is pinned too, which scaling them does not change.
 `scale_couplings` opens such a one. The tests fail without the fix.
 
-**Limits.** Beyond 65,536 runs the narrowest gaps are filled, and an edit in one of those takes the pin out too. A part that is scaled on both sides has no sum that shows it to be closed, and has no pin.
+**Limits.** Beyond 65,536 runs the narrowest gaps are filled, and an edit in one of those took the pin out too, until [N94](N94-an-edit-beside-an-island-unpinned-it.md). A part that is scaled on both sides has no sum that shows it to be closed, and has no pin.
 Twelve such parts, of 36 and 1,600 unknowns, all ended at their guess's level.
 
-**Cost.** A load sums the columns, in one more pass and 16 bytes a row. A block with a pin stores three more arrays. Pins that were stored earlier lack them, and all go at an edit of any diagonal until the model is deleted and loaded again.
+**Cost.** A load sums the columns, in one more pass and 16 bytes a row. A block with a pin stores three more arrays. Pins that were stored earlier lack them, and until N94 all went at an edit of any diagonal.
 
 **Attempt to break it.** An independent review shuffled the unknowns of eight such matrices, four with scaled columns, so that each part lay in many runs. From a guess, in five blocks, every closed part ended within 0.02 of its level.
 An edit of any one of its diagonals gave it the right level, and edits elsewhere, or that cancelled, were certified. It found nothing.

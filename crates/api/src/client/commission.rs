@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use freewheel_layered::Reading;
-use freewheel_model::{BlockId, Hash, Layout};
+use freewheel_model::{BlockId, Hash, Layout, Reach};
 use freewheel_node::containment::Suspect;
 use futures::{StreamExt, future::try_join_all, stream};
 use serde_json::json;
@@ -32,6 +32,7 @@ pub(super) struct Commission<'a, const N: usize> {
     homes: Homes<'a>,
     made: BTreeMap<BlockId, Vec<Hash>>,
     loose_pieces: LoosePieces,
+    reaches: BTreeMap<BlockId, Reach>,
     /// Those that have yet to be [held](Self::hold_to) against their stores' hashes.
     readings: Vec<Reading>,
 }
@@ -45,6 +46,7 @@ impl<'a, const N: usize> Commission<'a, N> {
             homes: Homes::new(reservation, datasets[0]),
             made: BTreeMap::new(),
             loose_pieces: LoosePieces::new(),
+            reaches: BTreeMap::new(),
             readings: Vec::new(),
         }
     }
@@ -91,20 +93,21 @@ impl<'a, const N: usize> Commission<'a, N> {
         let order = |(home, blocks): (String, Vec<_>)| async move {
             let making = Making { recipe: recipe.clone(), datasets: datasets.into(), blocks, asker: Suspect::asker() };
             let call = Call::post("/v1/makings", &making).slow();
-            let Made { hashes, loose_pieces, readings } = homes.ask(&home, client.json_from(&home, &call)).await?;
-            if !hashes.iter().map(Vec::len).eq(making.blocks.iter().map(|_| N)) {
+            let made: Made = homes.ask(&home, client.json_from(&home, &call)).await?;
+            if !made.hashes.iter().map(Vec::len).eq(making.blocks.iter().map(|_| N)) {
                 return Err(Error::unavailable(format!("{home} made something else")));
             }
-            Ok((Vec::from_iter(making.blocks.iter().map(|&(block, _)| block).zip(hashes)), loose_pieces, readings))
+            Ok((making.blocks, made))
         };
         let orders: Vec<_> = batches.into_iter().map(order).collect();
         let (mut orders, mut outcome) = (stream::iter(orders).buffer_unordered(HOMES_AT_ONCE), Ok(()));
         let round = async {
             while let Some(made) = orders.next().await {
                 match made {
-                    Ok((made, loose_pieces, readings)) => {
-                        left -= made.len();
-                        self.made.extend(made);
+                    Ok((blocks, Made { hashes, loose_pieces, reaches, readings })) => {
+                        left -= blocks.len();
+                        self.made.extend(blocks.into_iter().map(|(block, _)| block).zip(hashes));
+                        self.reaches.extend(reaches);
                         self.loose_pieces.extend(loose_pieces);
                         self.readings.extend(readings);
                     }
@@ -149,8 +152,19 @@ impl Client {
         let mut commission = Commission::new(&reservation, recipe, [loading.rows, loading.rhs]);
         let mut made = commission.fulfil(progress).await?;
         let islands = islands(std::mem::take(&mut commission.loose_pieces));
-        let marks = marking.marks(&islands);
-        let marked = (!marks.is_empty()).then(|| Recipe::Layered(reservation.layout.clone(), marks));
+        // No block can tell by itself which pins the system needs, so all are made again once that is known.
+        let marked = if let Recipe::Model { model, edits, step, .. } = recipe {
+            let spared_pins = Reach::pins_to_spare(&commission.reaches);
+            (!spared_pins.is_empty()).then(|| Recipe::Model {
+                model: *model,
+                edits: edits.clone(),
+                step: step.clone(),
+                spared_pins,
+            })
+        } else {
+            let marks = marking.marks(&islands);
+            (!marks.is_empty()).then(|| Recipe::Layered(reservation.layout.clone(), marks))
+        };
         if let Some(recipe) = &marked {
             commission.hold_to(sources).await?;
             commission = Commission::new(&reservation, recipe, [loading.rows, loading.rhs]);

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use freewheel_model::{Change, Edit, Editor, Hash, Layout};
+use freewheel_model::{Edit, Editor, Hash, Layout};
 use freewheel_protocol::Difference;
 use futures::future;
 use serde_json::json;
@@ -84,17 +84,20 @@ impl Client {
             };
             return self.submit_stored(&Submission { model: model.to_string(), ..submission }).await;
         }
-        let scales_faces = (layout.is_aquifer || layout.origin.is_some())
-            && of_matrix.iter().any(|edit| matches!(edit.change, Change::ScaleCouplings(_)));
-        let recipe = Recipe::Model { model, edits: of_matrix, step };
-        let mut label = Label::derived(original, &submission, Difference::Edited, &json!(recipe));
-        // Format 3 passed over the faces of fixed heads, so its models are left to the repeats of its jobs.
-        if scales_faces && self.model_of_key(submission.key.as_deref().unwrap_or_default(), &label).await?.is_none() {
-            label = Label::derived(original, &submission, Difference::Edited, &json!([recipe, "between free cells"]));
+        let recipe = Recipe::Model { model, edits: of_matrix, step, spared_pins: Vec::new() };
+        // Format 3 dropped pins that were needed and passed over the faces of fixed heads, so its models are left to the repeats of its jobs.
+        let [former, mut label] = [json!(recipe), json!([recipe, "between free cells, and with pins"])]
+            .map(|inputs| Label::derived(original, &submission, Difference::Edited, &inputs));
+        // Most time steps find their model stored, and asking first would cost each a trip between sites.
+        let mut outcome = on(label.name.clone()).await;
+        if matches!(outcome, Err(Error { kind: ErrorKind::NotFound | ErrorKind::Conflict, .. }))
+            && self.model_of_key(submission.key.as_deref().unwrap_or_default(), &former).await?.is_some()
+        {
+            label = former;
+            outcome = on(label.name.clone()).await;
         }
         let name = label.name.clone();
-        // Most time steps find their model stored, and asking first would cost each a trip between sites.
-        let must_be_made = match on(name.clone()).await {
+        let must_be_made = match outcome {
             Err(Error { kind: ErrorKind::NotFound, .. }) => self.model(&name).await.is_err(),
             // Making it again restores any blocks that were lost.
             Ok(job) if !job.missing_blocks.is_empty() => true,

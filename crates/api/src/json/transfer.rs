@@ -6,7 +6,7 @@ use bytes::Bytes;
 use freewheel_certificate::{Tally, Territory};
 use freewheel_layered::Reading;
 use freewheel_model::{
-    BlockId, Edit, Forcing, Hash, Layout, TimeStep,
+    BlockId, Edit, Forcing, Hash, Layout, Reach, TimeStep,
     groundwater::{IslandMark, LoosePiece},
 };
 use freewheel_protocol::{BlobName, DatasetId, Derivation, Location, Upload, WorkerId};
@@ -121,6 +121,9 @@ pub struct Made {
     /// By block, and then by dataset.
     pub hashes: Vec<Vec<Hash>>,
     pub loose_pieces: LoosePieces,
+    /// Of each block that was edited, if its system has pins.
+    #[serde(default)]
+    pub reaches: BTreeMap<BlockId, Reach>,
     /// Of the stores from which the blocks were made.
     pub readings: Vec<Reading>,
 }
@@ -132,7 +135,14 @@ pub type LoosePieces = BTreeMap<BlockId, Vec<LoosePiece>>;
 #[serde(rename_all = "kebab-case", deny_unknown_fields)]
 pub enum Recipe {
     /// A stored model's rows, edited, and its right-hand side as it is.
-    Model { model: u64, edits: Vec<Edit>, step: Option<TimeStep> },
+    Model {
+        model: u64,
+        edits: Vec<Edit>,
+        step: Option<TimeStep>,
+        /// They are known only once every block has been made without them.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        spared_pins: Vec<u64>,
+    },
     /// A stored model's right-hand side, or a gallery model's, edited. A step comes with the job that it follows.
     Rhs { model: u64, gallery: Option<String>, edits: Vec<Edit>, step: Option<(TimeStep, u64)> },
     /// A stored layered model's right-hand side under other stresses, edited.

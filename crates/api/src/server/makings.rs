@@ -1,11 +1,11 @@
 //! The route by which a worker makes blocks from a recipe, and stores them as if a client had sent them.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use axum::{Extension, Json, extract::State};
 use bytes::Bytes;
 use freewheel_layered::{Intake, Night, Stresses};
-use freewheel_model::{BlockId, Edit, Editor, Gallery, Hash, Layout, Outline, Patch, StoredRhs, TimeStep};
+use freewheel_model::{BlockId, Edit, Editor, Gallery, Hash, Layout, Outline, Patch, Reach, StoredRhs, TimeStep};
 use freewheel_node::containment::{Suspect, contain_future};
 use freewheel_protocol::{BlobName, DatasetId, ModelId, WorkerId};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
@@ -39,9 +39,16 @@ async fn make(
 
 async fn follow(gateway: Arc<Gateway>, client: Client, recipe: Recipe, batch: Batch<'_>) -> Result<Made> {
     match recipe {
-        Recipe::Model { model, edits, step } => {
+        Recipe::Model { model, edits, step, spared_pins } => {
             let edited = Edited::open(&gateway, model, edits, step).await?;
-            batch.each(&edited.layout, |block| edited.clone().model(block)).await
+            let (spared_pins, reaches) = (Arc::<[u64]>::from(spared_pins), Mutex::new(BTreeMap::new()));
+            let make = async |block| {
+                let (made, reach) = edited.clone().model(block, spared_pins.clone()).await?;
+                reaches.lock().await.extend(reach.map(|reach| (block, reach)));
+                Ok(made)
+            };
+            let made = batch.each(&edited.layout, &make).await?;
+            Ok(Made { reaches: reaches.into_inner(), ..made })
         }
         Recipe::Rhs { model, gallery, edits, step } => {
             let (step, before) = step.unzip();
@@ -110,7 +117,7 @@ impl Batch<'_> {
         };
         let blocks: Vec<_> = self.blocks.iter().copied().map(one).collect();
         let hashes = stream::iter(blocks).buffered(Gateway::MAKINGS).try_collect().await?;
-        Ok(Made { hashes, loose_pieces: LoosePieces::new(), readings: Vec::new() })
+        Ok(Made { hashes, loose_pieces: LoosePieces::new(), reaches: BTreeMap::new(), readings: Vec::new() })
     }
 
     async fn save(&self, dataset: u64, block: BlockId, bytes: Bytes, mirror: Option<WorkerId>) -> Result<Hash> {
@@ -181,17 +188,41 @@ impl Edited {
         blocking(move || Ok(vec![intake.rows_for(&night, rows)?, night.stored()])).await
     }
 
-    async fn model(self: Arc<Self>, block: BlockId) -> Result<Vec<Bytes>> {
-        let (rows, rhs) =
-            tokio::try_join!(self.gateway.blob(self.rows.blob(block)), self.gateway.blob(self.rhs.blob(block)))?;
+    async fn stored(&self, block: BlockId) -> Result<(Bytes, Bytes)> {
+        tokio::try_join!(self.gateway.blob(self.rows.blob(block)), self.gateway.blob(self.rhs.blob(block)))
+    }
+
+    /// A block's stored rows, and an editor that knows all that they say of their fixed heads.
+    fn open_rows(&self, rows: &Bytes) -> Result<(Patch, Editor<'_>)> {
+        let patch = Patch::decode(rows.clone())?;
+        let fixed = Intake::of(rows).ok().and_then(|intake| intake.fixed_heads(&self.layout, &patch.ids));
+        Ok((patch, self.editor()?.with_fixed_heads(fixed)))
+    }
+
+    async fn model(self: Arc<Self>, block: BlockId, spared_pins: Arc<[u64]>) -> Result<(Vec<Bytes>, Option<Reach>)> {
+        let (rows, rhs) = self.stored(block).await?;
         blocking(move || {
-            let patch = Patch::decode(rows.clone())?;
-            let fixed = Intake::of(&rows).ok().and_then(|intake| intake.fixed_heads(&self.layout, &patch.ids));
-            let editor = self.editor()?.with_fixed_heads(fixed);
+            let (patch, editor) = self.open_rows(&rows)?;
+            let editor = editor.with_spared_pins(&spared_pins);
             let b = StoredRhs::decode(rhs.clone(), patch.stored_rows()).map(|rhs| rhs.values);
             editor.check_faces(&patch, b.as_deref().unwrap_or(&[]))?;
             let edited = editor.rows(&patch)?;
-            Ok(vec![edited.map_or(rows, |patch| patch.encode()), rhs])
+            Ok((vec![edited.map_or(rows, |patch| patch.encode()), rhs], editor.reach(&patch)))
+        })
+        .await
+    }
+
+    /// The values of a block's stored rows before a time step that follows this result.
+    async fn past(self: Arc<Self>, block: BlockId, outline: &Outline, result: &Reader) -> Result<Vec<f64>> {
+        let result = result.on_patch(block, outline).await?;
+        if !self.editor()?.is_of_aquifer() {
+            return Ok(result);
+        }
+        let (rows, rhs) = self.stored(block).await?;
+        blocking(move || {
+            let (patch, editor) = self.open_rows(&rows)?;
+            let b = StoredRhs::decode(rhs, patch.stored_rows()).map(|rhs| rhs.values);
+            Ok(editor.past(&patch, b.as_deref().unwrap_or(&[]), result)?)
         })
         .await
     }
@@ -202,7 +233,7 @@ impl Edited {
             Some(outline) => outline,
             None => self.gateway.outline(self.rows.blob(block)).await?,
         };
-        let past = if let Some(past) = past { Some(past.on_patch(block, &outline).await?) } else { None };
+        let past = if let Some(past) = past { Some(self.clone().past(block, &outline, past).await?) } else { None };
         // Most edits to `b` need no rows, so these are read only if they must be.
         let mut rows = None;
         if self.editor()?.may_change_supply(block) {

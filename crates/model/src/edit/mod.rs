@@ -3,17 +3,21 @@
 //! What becomes of a row depends only on that row and the edits. So the blocks that overlap on it agree, bit for bit.
 
 mod faces;
+mod reach;
 mod step;
 mod supply;
 mod zone;
 
+use std::collections::BTreeSet;
+
+pub use reach::Reach;
 use serde::{Deserialize, Serialize};
 pub use step::{Capacity, TimeStep};
 pub use supply::Supply;
 pub use zone::{Bounds, Span, Zone};
 
 use crate::{
-    BlockId, ClosedPart, Layout, Patch, Remedy, Result, Slab,
+    BlockId, Layout, Patch, Result, Slab,
     error::{ensure, invalid},
 };
 
@@ -114,6 +118,7 @@ pub struct Editor<'a> {
     step: Option<step::Rates>,
     /// Sorted. `None` unless the model knows which of its rows they are.
     fixed_heads: Option<Vec<u64>>,
+    spared_pins: BTreeSet<u64>,
 }
 
 impl<'a> Editor<'a> {
@@ -131,7 +136,7 @@ impl<'a> Editor<'a> {
         let numbered = edits.iter().enumerate();
         let edits = numbered.map(|(at, edit)| fit(edit).map_err(|flaw| flaw.within(format_args!("edit {at}"))));
         let step = step.map(|step| step.rates(layout)).transpose()?;
-        Ok(Self { layout, edits: edits.collect::<Result<_>>()?, step, fixed_heads: None })
+        Ok(Self { layout, edits: edits.collect::<Result<_>>()?, step, fixed_heads: None, spared_pins: BTreeSet::new() })
     }
 
     pub fn layout(&self) -> Layout {
@@ -163,12 +168,7 @@ impl<'a> Editor<'a> {
             let is_sound = row[diagonal] != 0.0 && row.iter().all(|value| value.is_finite());
             ensure!(is_sound, "the edits leave row {} with no diagonal, or with an entry out of range", ids[point]);
         }
-        // A pin chooses among the solutions of a singular system, and would change that of any other.
-        let stays = |part: &ClosedPart| {
-            self.step.is_none() && self.edits.iter().all(|(bounds, change)| part.survives(bounds, *change))
-        };
-        let may_unpin = |remedy: &Remedy| self.adds_to_diagonal() || !remedy.parts.is_empty();
-        let remedy = patch.remedy.as_ref().map(|it| if may_unpin(it) { it.keeping(stays) } else { it.clone() });
+        let remedy = patch.remedy.as_ref().map(|remedy| remedy.keeping(|at| self.keeps_pin(patch, remedy, at)));
         Ok((values != *given.values || remedy != patch.remedy).then(|| Patch { remedy, ..patch.with_values(values) }))
     }
 
@@ -176,7 +176,7 @@ impl<'a> Editor<'a> {
         Changes(self.near(block).into_iter().filter(|(_, change)| !change.is_to_matrix()).collect())
     }
 
-    /// A block's edited right-hand side. `ids` are its stored rows, and `past` their values before a time step.
+    /// A block's edited right-hand side. `ids` are its stored rows, and `past` their values [before a time step](Self::past).
     pub fn rhs(&self, block: BlockId, ids: &[u64], rhs: &[f64], past: Option<&[f64]>) -> Result<Slab<f64>> {
         ensure!(rhs.len() == ids.len(), "block {block}'s right-hand side does not fit its rows");
         let mut rhs = rhs.to_vec();

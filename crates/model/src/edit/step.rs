@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Bounds, Zone};
-use crate::{Layout, Result, error::ensure};
+use super::{Bounds, Editor, Zone};
+use crate::{Layout, Patch, Result, error::ensure, groundwater::Balance};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -41,5 +41,29 @@ impl TimeStep {
 impl Rates {
     pub fn at(&self, unknown: u64) -> f64 {
         self.0.iter().find(|(bounds, _)| bounds.contains(unknown)).map_or(0.0, |&(_, rate)| rate)
+    }
+
+    pub fn zones(&self) -> &[(Bounds, f64)] {
+        &self.0
+    }
+}
+
+impl Editor<'_> {
+    /// The values of a block's stored rows before a step, given the `result` that it follows and the model's own `rhs`.
+    ///
+    /// A fixed head counts as having been where it is fixed, so that it stays there whatever its storage.
+    pub fn past(&self, patch: &Patch, rhs: &[f64], mut result: Vec<f64>) -> Result<Vec<f64>> {
+        ensure!(rhs.len() == patch.stored_rows(), "block {}'s right-hand side does not fit its rows", patch.block);
+        let mut rows = patch.cursor();
+        for (point, (value, b)) in result.iter_mut().zip(rhs).enumerate() {
+            let is_fixed = match &self.fixed_heads {
+                Some(fixed) => fixed.binary_search(&patch.ids[point]).is_ok(),
+                None => self.is_of_aquifer() && Balance::is_row_of_fixed_head(rows.row(point).1),
+            };
+            if is_fixed {
+                *value = b / patch.diagonal(point);
+            }
+        }
+        Ok(result)
     }
 }

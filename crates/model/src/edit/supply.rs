@@ -89,7 +89,7 @@ impl Editor<'_> {
         }
     }
 
-    pub(super) fn is_of_aquifer(&self) -> bool {
+    pub fn is_of_aquifer(&self) -> bool {
         self.layout.is_aquifer || self.layout.origin.is_some()
     }
 

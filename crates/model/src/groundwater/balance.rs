@@ -151,6 +151,12 @@ impl Balance {
         Ok(())
     }
 
+    /// Whether these entries are such as [`end`](Self::end) gives a fixed head: one power of two.
+    pub(crate) fn is_row_of_fixed_head(entries: &[f64]) -> bool {
+        let mut entries = entries.iter().filter(|&&entry| entry != 0.0);
+        entries.next().is_some_and(|&entry| libm::frexp(entry).0 == 0.5) && entries.next().is_none()
+    }
+
     /// Returns the row's own entry. A cell that nothing holds would make the system singular, so it is held at 0.
     #[inline]
     pub fn end(&mut self) -> Result<f64, Flaw> {

@@ -87,13 +87,21 @@ impl Unstructured {
     pub fn system(&self) -> Result<System> {
         let (mut starts, mut columns, mut values, mut rhs) = (vec![0], Vec::new(), Vec::new(), Vec::new());
         let (mut term_starts, mut numbers) = (vec![0], Vec::new());
+        let mut like_fixed_heads = Vec::new();
         self.for_each_cell(|_, balance, row| {
+            let start = values.len();
             columns.extend(row.iter().map(|&(column, _)| column));
             values.extend(row.iter().map(|&(_, value)| value));
+            like_fixed_heads
+                .extend((balance.is_free() && Balance::is_row_of_fixed_head(&values[start..])).then_some(start));
             starts.push(columns.len());
             rhs.push(balance.write(&mut numbers));
             term_starts.push(numbers.len() as u64);
         })?;
+        // Only by its row can a time step tell a fixed head, and only a linear system takes one.
+        for entry in like_fixed_heads.into_iter().filter(|_| numbers.is_empty()) {
+            values[entry] = values[entry].next_up();
+        }
         let system = System {
             is_aquifer: true,
             drained: self.drained.clone(),

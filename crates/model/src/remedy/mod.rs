@@ -78,13 +78,13 @@ impl Remedy {
         self.pins.iter().map(|&pin| pin as usize).zip(self.levels.iter().copied())
     }
 
-    /// With only the pins whose parts are known, and pass this test.
-    pub(crate) fn keeping(&self, stays: impl Fn(&ClosedPart) -> bool) -> Self {
-        let kept = Vec::from_iter((0..self.parts.len()).filter(|&at| stays(&self.parts[at])));
+    /// With only the pins whose places in the list pass this test.
+    pub(crate) fn keeping(&self, stays: impl Fn(usize) -> bool) -> Self {
+        let kept = Vec::from_iter((0..self.pins.len()).filter(|&at| stays(at)));
         Self {
             pins: kept.iter().map(|&at| self.pins[at]).collect(),
             levels: kept.iter().filter_map(|&at| self.levels.get(at).copied()).collect(),
-            parts: kept.iter().map(|&at| self.parts[at].clone()).collect(),
+            parts: kept.iter().filter_map(|&at| self.parts.get(at).cloned()).collect(),
             ..self.clone()
         }
     }

@@ -1,4 +1,4 @@
-//! The closed part that a pin holds. A block knows nothing of distant rows, so this is how it tells whether an edit opens the part.
+//! The closed part that a pin holds. A block knows nothing of distant rows, so this is how it tells whether an edit may open the part.
 
 use std::ops::Range;
 

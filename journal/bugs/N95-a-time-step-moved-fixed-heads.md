@@ -1,0 +1,22 @@
+# N95 A time step moved fixed heads
+
+Status: fixed
+
+Found by: an independent tester of the core.
+
+Tests: `tests/test_edits.py::test_a_time_step_from_other_fixed_heads_has_those_of_its_own_model`, `tests/test_edits.py::test_a_time_step_of_an_aquifer_from_tables_tells_a_fixed_head_from_a_cell_with_no_free_neighbour`
+
+**How it showed.** A model was loaded again with its lake raised from 20 m to 25 m, and stepped from a job on the old one. The lake's cells were certified at 20.2, 20.4 and 20.6 m, while their neighbours saw 25.
+
+**Cause.** A step that is given as edits gave storage to every row, and so made a fixed head's `d x = d H` into `(d + S/Δt) x = d H + (S/Δt) x₀`.
+
+**Fix.** `x₀` is `H` there (`Editor::past`). The rows stay as they were, so blocks agree on them whatever each knows of its cells.
+A layered model knows its fixed heads. In an `aquifer.npz`, or once coefficients have been edited, they are the rows of one entry that is a power of two.
+A free cell with no free neighbour may have such a row by chance, so a linear `aquifer.npz` now stores that entry one bit larger.
+
+**Limits.** That free cell is taken for a fixed head in an `aquifer.npz` that an earlier version stored, and in steps that name a layered model's edited copy as their model.
+It then has its steady head at once, which matters only if the step follows a job with other boundaries or wells for that cell.
+
+**Cost.** Each step of an aquifer reads its blocks' rows once more. An `aquifer.npz` with such a free cell has another hash. A step of an earlier version that is repeated with its key may be refused as other data: use a new key.
+
+**Attempt to break it.** None yet.
