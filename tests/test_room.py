@@ -47,7 +47,8 @@ def test_a_model_that_does_not_fit_is_refused_with_what_each_site_needs_and_has(
     cluster.check_for_crashes()
 
 
-def test_a_batch_waits_for_a_machine_that_reboots_if_it_needs_its_memory(tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_new", [False, True], ids=["under-way", "begun-meanwhile"])
+def test_a_batch_waits_for_a_machine_that_reboots_if_it_needs_its_memory(tmp_path, monkeypatch, is_new):
     """A reboot sends SIGTERM, which drains the worker and takes it off the roster."""
     with LocalCluster(tmp_path, "--sites=1", "--workers=3") as cluster:
 
@@ -63,6 +64,8 @@ def test_a_batch_waits_for_a_machine_that_reboots_if_it_needs_its_memory(tmp_pat
         plan = {"each": {"model": "basin"}, "members": [{"night": 1}, {"night": 2}]}
         batch = cluster.ask("POST", "/v1/batches", plan)["id"]
         wait_until(lambda: read()["state"] == "finished", "the batch to end")
+        if is_new:
+            plan["each"]["from_job"] = read()["members"][0]["job"]
         # So that it has a member to go when it is run again.
         cluster.ask("DELETE", f"/v1/jobs/{read()['members'][1]['job']}")
         limit_memory(1)
@@ -74,7 +77,7 @@ def test_a_batch_waits_for_a_machine_that_reboots_if_it_needs_its_memory(tmp_pat
 
         batch = cluster.ask("POST", "/v1/batches", plan)["id"]
         # What its feeder is asking too.
-        member = {"model": "basin", "night": 2, "member": {"series": batch, "index": 1}}
+        member = plan["each"] | {"night": 2, "member": {"series": batch, "index": 1}}
         wait_until(lambda: b"no longer fits" in cluster.call("POST", "/v1/jobs", member)[1], "the member to wait")
         cluster.run("cluster", "up").json()
         wait_until(lambda: read()["state"] == "finished", "the batch to end")

@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: an independent tester of the core.
 
-Tests: `tests/test_pasts.py::test_a_step_that_is_sent_does_not_start_again_from_the_heads_of_time_0`, `tests/test_pasts.py::test_a_step_that_is_sent_pauses_if_its_past_is_lost`
+Tests: `tests/test_pasts.py::test_a_step_that_is_sent_does_not_start_again_from_the_heads_of_time_0`, `tests/test_pasts.py::test_a_step_that_is_sent_pauses_if_its_past_is_lost_and_goes_on_when_that_returns`
 
 **How it showed.** With `simulate --send`, a well that the cluster's own steps supply was certified dry, 7.8 m too low. It came in 3 of about 140 random drying models.
 

@@ -33,9 +33,7 @@ impl Coordinator {
         if spec.member.is_none() {
             self.check_room_in_queue(spec.options.priority)?;
         }
-        let series = spec.member.and_then(|member| self.series(member.series).ok());
-        let has_fitted = series.is_some_and(|series| series.members.iter().flatten().any(|it| it.is_certified()));
-        sites.check_room_for_job(&layout, method, self.copies, has_fitted)?;
+        sites.check_room_for_job(&layout, method, self.copies, self.has_fitted(spec))?;
         sites.check_past_kills(&layout, &model, method, self.copies)?;
         let mut manifests = self.uploads_of(spec, &layout)?;
         let (guess, of_result) = match &spec.guess {
@@ -85,6 +83,14 @@ impl Coordinator {
             upload.check(reserved, layout).map(|()| (upload.dataset, upload.manifest.clone()))
         };
         uploads.into_iter().map(checked).collect()
+    }
+
+    /// Whether it is a member of a series, and its like has been certified: another member, or the job that they start from.
+    fn has_fitted(&self, spec: &JobSpec) -> bool {
+        let Some(series) = spec.member.and_then(|member| self.series(member.series).ok()) else { return false };
+        let is_alike = |job: &JobRecord| job.result.is_some() && job.options.method == spec.options.method;
+        series.members.iter().flatten().any(|it| it.is_certified())
+            || series.spec.start.and_then(|start| self.job(start.job)).is_some_and(is_alike)
     }
 
     fn can_spare_guess(&self, spec: &JobSpec) -> bool {

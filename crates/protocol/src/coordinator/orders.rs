@@ -6,7 +6,7 @@ use freewheel_model::Layout;
 
 use super::{Coordinator, run::Run, sites::Sites};
 use crate::{
-    DatasetId, JobState, ModelId, Priority, Time,
+    DatasetId, JobRecord, JobState, ModelId, Priority, Time,
     notice::{DatasetOrder, Guessing, Live, ModelOrder, Notice, Orders, Recipe, RunOrder, TrackOrder, Work},
     post::Post,
 };
@@ -69,9 +69,19 @@ impl Coordinator {
             snapshot: run.and_then(|run| run.snapshot.as_ref()).map(|snapshot| snapshot.order),
             ample: run.map(|run| run.timing.ample).unwrap_or_default(),
         };
-        let guessing = run.map_or(Guessing::Loose { checkpoint: None }, Run::guessing);
+        let guessing = match self.job(latest.job).is_some_and(|job| self.starts_from_a_sent_past(job, &latest)) {
+            true => Guessing::Strict { gaps: Vec::new() },
+            false => run.map_or(Guessing::Loose { checkpoint: None }, Run::guessing),
+        };
         let underway = run.is_some_and(|run| run.is_underway() || self.tracks.was_foretold(&run.order));
         TrackOrder { work, underway, guessing }
+    }
+
+    /// A block must wait for such a guess, or it would start from time 0. The cluster's own steps name their past apart.
+    fn starts_from_a_sent_past(&self, job: &JobRecord, run: &RunOrder) -> bool {
+        run.past.is_none()
+            && run.guess == job.guess.map(|guess| guess.id)
+            && self.ledger.wanted.layouts.get(&job.model).is_some_and(|layout| job.starts_from_a_past(layout))
     }
 
     /// Every model that is or may come to be in the catalog.

@@ -49,13 +49,13 @@ impl Coordinator {
         if inherited.is_some() {
             run.gaps = None;
         }
+        if !run.is_linearised() {
+            run.timing.earlier_s = run.job.clock.1;
+        }
         if was_running {
             let how = if inherited.is_some() { "took the job over" } else { "resumed the job from what was stored" };
             run.note(now, format!("worker {me} became coordinator, and {how}"));
             run.job.strategy.handle_upset();
-            if !run.is_linearised() {
-                run.timing.earlier_s = run.job.clock.1;
-            }
         }
     }
 
