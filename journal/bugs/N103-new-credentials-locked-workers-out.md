@@ -14,4 +14,4 @@ Tests: `tests/test_added_members.py::test_a_cluster_whose_credentials_are_made_a
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester followed the advice once on two sites: a result was the same bit for bit and was verified, and the old credentials were refused. Another cluster's folder with its label removed was refused too, and kept all its 142 blobs.

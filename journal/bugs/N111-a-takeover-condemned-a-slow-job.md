@@ -14,4 +14,4 @@ Tests: `tests/test_takeovers.py::test_an_old_jobs_snapshots_stay_as_far_apart_un
 
 **Cost.** Reports after a fault are as sparse as before it. A hopeless job may take a few seconds longer to be given up.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester's slow job was certified after each of 6 faults: a killed coordinator, worker, site or cluster, a pause and a drain. It still gave up, 3 times of 3, after giving way to a job of higher priority, and once in 6 while it only shared the processors with such jobs.

@@ -18,4 +18,4 @@ The face is not scaled instead, because its conductance is stored neither by nei
 **Cost.** Such an edit takes one more request. Every batch and every series of steps is solved once more when it is run again after the upgrade.
 An `aquifer.npz` with a head fixed at 0 in a cell whose transmissivity is from 1 to 2 has another hash, and must be loaded again under another name for the refusal to see that cell.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester made 590 random edits on 59 layered models: all 407 that were accepted gave the heads of a matrix assembled apart, and 182 of the 183 refusals had such a face. A fixed head and a free cell with an inactive cell between them are refused too, though they do not touch.

@@ -16,4 +16,4 @@ A residual that is within its rounding passes, as it does for a solve that is "a
 **Cost.** One more residual in each solve, and more outer iterations. Of the 39 of MODFLOW's examples that have `STRICT` and that 6.2.1 reads, all still end with 0, and three take 2 to 16% more solves.
 On 40 random models with `STRICT`, we converged wherever `mf6` did, mostly within 3 outer iterations of it, and at worst in 26 for its 18. So a run with hardly any `OUTER_MAXIMUM` to spare may now need more.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran 534 random models with `STRICT` beside `mf6`, with and without Newton, storage and a water table. We converged on all 533 that `mf6` did, with heads within 100 times `INNER_DVCLOSE` or 0.1 mm of its own, and on one where it failed.

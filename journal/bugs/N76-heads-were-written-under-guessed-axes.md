@@ -15,4 +15,4 @@ Tests: `tests/test_exports.py::test_the_axes_that_were_guessed_for_a_matrix_are_
 **Cost.** A matrix whose axes were guessed rightly is refused too, since nothing can tell that case from the others. An export or a map of a gallery's model takes one more request.
 The test of a map's values used a matrix. It now expects that refusal, and makes the same claims of the gallery's own grid.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester tried 24 exports, with and without edits and by site: the 12 of matrices were refused, and the 12 of true grids were written. Maps of 6 flat matrices had the right shape and values. The tester found the changed test as strict as before: it makes the same claims of the same grid in the same blocks, and adds the refusal.

@@ -15,4 +15,4 @@ Numbers coincide only by chance, so the tests write another run's numbers into t
 
 **Cost.** Earlier receipts count for nothing. A series then begins anew, and a simulation on a cluster names the deleted step and says how to solve it again.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester repeated the case on two real clusters whose numbers coincided, 6 times, and no file was the other's. Ten simulations with `--discard`, some with boundaries or wells that vary, were run again, and each still passed over what it had saved.

@@ -14,4 +14,4 @@ Tests: `tests/test_changing_data.py::test_a_relative_path_is_from_the_users_fold
 
 **Cost.** A program that gave the API a path from the workers' folder must give the whole path. A model that was loaded in that way is still solved, but must be loaded again for whatever reads its store.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester gave a member's `stresses` in 8 spellings, from another folder than the workers', which had a store of the same name. The 5 that named a store were read from the user's folder, and the other 3 failed.

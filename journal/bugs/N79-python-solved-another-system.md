@@ -14,4 +14,4 @@ Tests: `tests/test_python.py::test_repeated_entries_are_summed_in_float64_as_sci
 
 **Cost.** For a moment, a float64 copy of the entries of a matrix that has another type.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester gave 68 combinations of format, type and route with repeated entries: each was solved rightly, and the user's matrix kept its values. Of 17 uses of masks, 3 still went wrong: a list of masked rows loses its masks, as a matrix or as rewards, and a masked index in an edit's zone is taken for no limit.
