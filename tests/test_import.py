@@ -103,6 +103,19 @@ def test_it_warns_where_our_equations_may_part_from_modflows(libmf6, tmp_path):
         modflow.to_zarr(tmp_path, tmp_path / "store.zarr")
 
 
+@pytest.mark.parametrize("is_mixed", [True, False])
+def test_it_warns_of_confined_cells_beside_convertible_ones_under_newton(libmf6, tmp_path, is_mixed):
+    types = np.zeros((3, 5, 7), int)
+    types[0, 2 * is_mixed :] = 1
+    names = valley(tmp_path, npf=dict(k=1.0, icelltype=types)) / "valley.nam"
+    edit(names, "BEGIN options", "BEGIN options\n  NEWTON")
+    (tmp_path / "sim.ims").write_text("BEGIN options\n  COMPLEXITY complex\nEND options\n")
+    with warnings.catch_warnings(record=True) as heard:
+        warnings.simplefilter("always")
+        modflow.to_zarr(tmp_path, tmp_path / "store.zarr")
+    assert any("older versions of MODFLOW" in str(it.message) for it in heard) == is_mixed
+
+
 TWO_PERIODS, STORAGE = [(1.0, 1, 1.0)] * 2, dict(iconvert=[1, 0, 0], sy=0.1)
 WELL = dict(
     nmawwells=1, packagedata=[(0, 0.1, -30.0, 20.0, "thiem", 1)], connectiondata=[(0, 0, (2, 2, 2), 0, -30, 0, 0)]
@@ -118,6 +131,7 @@ REFUSED = {
     "DRN_0 in a cell that has another": dict(drn=[((0, 1, 3), 19.0, 20.0), ((0, 1, 3), 18.0, 20.0)]),
     "RCH_\\d beneath the highest": dict(rch=[((1, 2, 2), 1e-3)]),
     "negative HYDCHR": dict(hfb=[((2, 1, 4), (2, 1, 3), -0.5)]),
+    "beside an ICELLTYPE other than 0 or 1": dict(npf=dict(k=1.0, icelltype=[2, 0, 0])),
     "dry at the start": dict(ic=dict(strt=1.0)),
     "ICONVERT": dict(sto=dict(transient={0: True})),
     "steady period after": dict(periods=TWO_PERIODS, sto=STORAGE | dict(steady_state={1: True}, transient={0: True})),

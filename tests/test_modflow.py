@@ -281,6 +281,41 @@ def test_a_triangle_beside_a_square_has_its_own_area_and_distance(build):
     assert found == pytest.approx([10, 10 + 18 / (2 * 20 * 6 / (3 + 2))])
 
 
+@pytest.mark.parametrize(("corners", "width"), [((0, 1, 2, 6, 3), 4), ((6, 3, 0, 1, 2), 2), ((3, 0, 1, 2, 6), 4)])
+def test_cells_that_share_two_edges_touch_along_the_first_as_in_modflow(build, corners, width):
+    places = (0, 0), (0, 6), (6, 6), (6, 0), (12, 6), (12, 0), (6, 2)
+    vertices = [(number, float(x), float(y)) for number, (x, y) in enumerate(places)]
+    cell2d = [(0, 3.0, 3.0, 5, *corners), (1, 9.0, 3.0, 5, 2, 4, 5, 3, 6)]
+    disv = dict(nlay=1, ncpl=2, nvert=7, top=20.0, botm=0.0, vertices=vertices, cell2d=cell2d)
+    found = heads(build(disv=disv, chd=[((0, 0), 10.0)], wel=[((0, 1), 8.0)]))
+    assert found == pytest.approx([10, 10 + 8 / (2 * 20 * width / 6)])
+
+
+@pytest.mark.filterwarnings("error::RuntimeWarning")
+def test_a_barrier_beside_a_type_of_cell_that_modflow_may_misread_is_refused_or_warned_of(build):
+    def solve(icelltype, **model):
+        walled = dict(chd=[at(0, 15.0), at(2, 5.0)], hfb=[((0, 0, 0), (0, 0, 1), 0.01)])
+        return heads(build(model=model, dis=strip(3), npf={"icelltype": icelltype}, **walled))
+
+    with pytest.raises(BadInput, match="column 1 has a barrier and an ICELLTYPE above 1"):
+        solve(2)
+    with pytest.warns(RuntimeWarning, match="negative ICELLTYPE"):
+        assert solve(-1) == pytest.approx(solve(1))
+    assert solve(2, newtonoptions="newton") == pytest.approx(solve(1, newtonoptions="newton"))
+
+
+@pytest.mark.filterwarnings("error::RuntimeWarning")
+def test_under_newton_it_warns_of_a_confined_cell_that_feeds_a_water_table_from_below_its_top(build):
+    def solve(icelltype, level):
+        ground = dict(dis=strip(3), npf={"icelltype": np.array([[icelltype]])}, chd=[at(0, level), at(2, 5.0)])
+        return heads(build(model={"newtonoptions": "newton"}, **ground))
+
+    with pytest.warns(RuntimeWarning, match="feed convertible ones .*column 1"):
+        solve([0, 1, 1], 15.0)
+    solve([0, 1, 1], 25.0)
+    solve([1, 0, 0], 15.0)
+
+
 def test_k22_acts_along_columns(build):
     dis, npf = strip(1, nrow=2), {"k": 100.0, "k22": 0.3}
     assert heads(build(dis=dis, npf=npf, chd=[at(0, 10.0)], wel=[((0, 1, 0), -20.0)])) == pytest.approx([10, 9])

@@ -87,6 +87,20 @@ def test_the_space_is_measured_between_one_large_batch_and_the_next(tmp_path, mo
         assert statuses in ([200, 507], [507, 507])
 
 
+def test_the_doctor_says_when_etcd_is_so_full_that_new_work_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", str(quota := 40 << 20))
+
+    def problems():
+        findings = json.loads(cluster.run("doctor").stdout)
+        return " ".join(problem for it in findings if it["subject"] == "etcd" for problem in it["problems"])
+
+    with OperatedCluster(tmp_path, *SMALL) as cluster:
+        assert "half full" not in problems()
+        add_ballast(cluster, megabytes=20)
+        wait_until(lambda: int(cluster.etcd("maintenance/status")["dbSizeInUse"]) > quota / 2, "etcd to count it")
+        wait_until(lambda: "half full" in problems(), "the doctor to say so", 30)
+
+
 def fill(cluster):
     """With old versions of one entry, while no coordinator is there to compact them."""
     with cluster.paused(*cluster.workers), contextlib.suppress(urllib.error.HTTPError):

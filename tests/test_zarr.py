@@ -143,6 +143,14 @@ def test_inactive_cells_are_not_stored_and_whole_vectors_still_have_a_place_for_
     assert len(hashes) == 1
 
 
+def test_a_negative_convertible_is_not_taken_for_confined_unless_its_cell_is_inactive():
+    model = plain(24).assign(top=30.0)
+    with pytest.raises(BadInput, match="layer 1, .* has a negative convertible"):
+        layered.solve(model.assign(convertible=("layer", [-1, 0, 0])))
+    heads = layered.solve(model.assign(convertible=xr.where(model.active, 0, -1)))["head"]
+    assert np.allclose(heads, layered.solve(model)["head"], rtol=0, atol=1e-4, equal_nan=True)
+
+
 def test_a_well_in_the_open_sea_is_refused(tmp_path):
     model = archipelago(96)
     far = {"well_x": ("well", [400, float(model.x[-1])]), "well_y": ("well", [160, 0])}

@@ -62,6 +62,10 @@ impl<'a> Ground<'a> {
                     ..Packed::default()
                 };
                 let cell = [row, column, layer as u32];
+                if at(&convertible) < 0.0 {
+                    // MODFLOW's ICELLTYPE of -1 means either, by an option that a store does not have.
+                    return Err(aquifer.refuse(cell, "has a negative convertible; give 1 for a water table, or else 0"));
+                }
                 packed.unpack(ground.widths(cell)).check().map_err(|flaw| aquifer.refuse(cell, flaw))?;
                 ground.cells.push(packed);
             }

@@ -35,6 +35,8 @@ pub struct Checkup {
     pub etcd: Vec<(SocketAddr, Result<Duration, String>)>,
     /// Whether some member says that etcd has reached its quota.
     pub etcd_is_full: bool,
+    /// Whether the nearest member holds so much that new work is refused.
+    pub etcd_is_half_full: bool,
 }
 
 pub struct Disk {
@@ -53,6 +55,9 @@ impl Checkup {
         let probes: Vec<_> = options.etcd.iter().map(probe).collect();
         let ask = |&member| tokio::spawn(etcd::is_full(options.credentials.clone(), member));
         let alarms: Vec<_> = options.etcd.iter().map(ask).collect();
+        let was_short = worker.found_etcd_short_of_space();
+        let measure = |&member| tokio::spawn(etcd::is_half_full(options.credentials.clone(), member, was_short));
+        let measurement = options.etcd.first().map(measure);
         let call = |&peer| (peer, tokio::spawn(async move { TcpStream::connect(peer).await.is_ok() }));
         let calls: Vec<_> = peers.iter().map(call).collect();
         let folder = options.folder.clone();
@@ -75,8 +80,12 @@ impl Checkup {
         for alarm in alarms {
             etcd_is_full |= by(deadline, alarm).await == Some(true);
         }
+        let etcd_is_half_full = match measurement {
+            Some(measurement) => by(deadline, measurement).await == Some(true),
+            None => false,
+        };
         let certificate_lasts = options.credentials.lasts(CERTIFICATE_NOTICE);
-        Self { cluster, disk, speed, out_of_reach, certificate_lasts, etcd, etcd_is_full }
+        Self { cluster, disk, speed, out_of_reach, certificate_lasts, etcd, etcd_is_full, etcd_is_half_full }
     }
 }
 

@@ -39,7 +39,10 @@ class Plan:
 
     @classmethod
     def of_polygons(cls, vertices: Vector, centres: Vector, polygons: list[list[int]]) -> Self:
-        """Columns touch where they share two consecutive vertices. `vertices` and `centres` are rows of (x, y)."""
+        """Columns touch where they share two consecutive vertices. `vertices` and `centres` are rows of (x, y).
+
+        As in MODFLOW, two that share several edges touch only along the one that the earlier column lists first.
+        """
         column = np.repeat(np.arange(len(polygons)), [len(polygon) for polygon in polygons])
         start = np.concatenate(polygons)
         end = np.concatenate([polygon[1:] + polygon[:1] for polygon in polygons])
@@ -49,6 +52,9 @@ class Plan:
         edge = np.minimum(start, end) * len(vertices) + np.maximum(start, end)
         order = np.argsort(edge, kind="stable")
         shared = np.flatnonzero((np.diff(edge[order]) == 0) & (width[order][1:] > 0))
+        shared = shared[np.argsort(order[shared])]
+        _, firsts = np.unique(column[order[shared]] * len(polygons) + column[order[shared + 1]], return_index=True)
+        shared = np.sort(shared[firsts])
         one, other = order[shared], order[shared + 1]
         near, far = (abs(twice_triangle[side]) / width[side] for side in (one, other))
         area = abs(np.bincount(column, twice_triangle)) / 2

@@ -31,7 +31,7 @@ class Grid:
         """How one layer's values are read. DISU is all one layer."""
         self._arrays = self._read_arrays()
         self.aquifer = self._read_aquifer()
-        self.start = self._read("strt")
+        self.start, self.icelltype = self._read("strt"), self._read("icelltype")
         self.aquifer.require(np.isfinite(self.start), "must have a finite STRT")
 
     def name(self, cell: int) -> str:

@@ -16,7 +16,7 @@ from ..errors import BadInput
 from ..extras import needing
 from ..groundwater import Flow, Solver, State
 from ..records import Vector
-from . import drying, objects
+from . import drying, objects, versions
 from .grid import Grid
 from .periods import Periods
 from .simulation import read
@@ -109,6 +109,7 @@ def solve(
         for step, duration in enumerate(durations):
             state = solver.settle(grid.aquifer, stresses, heads, duration if is_transient else None)
             drying.warn_of_differences(grid.aquifer, heads, state)
+            versions.warn_of_confined_cells(grid.aquifer, state)
             heads, period_time, time = state.heads, period_time + duration, time + duration
             shaped: dict[str, Any] = vars(state) | {name: grid.shaped(getattr(state, name)) for name in BY_CELL}
             steps.append(Step(**shaped, period=period, step=step, period_time=period_time, time=time))

@@ -9,7 +9,7 @@ import numpy as np
 from ..errors import BadInput
 from ..groundwater import Barriers, Stresses
 from ..groundwater.stresses import Kind
-from . import lists, support
+from . import lists, support, versions
 from .grid import Grid
 from .simulation import Package, Simulation
 
@@ -113,6 +113,7 @@ def _add_list(found: Stresses, package: Package, rows: lists.Rows, grid: Grid) -
     columns = list(rows.values.T.copy())
     if package.kind == "hfb":
         one, other = (grid.cells(ids, package) for ids in np.hsplit(rows.ids, 2))
+        versions.check_barriers(grid, np.concatenate([one, other]))
         found.barriers.append(Barriers(one, other, *columns))
         return
     cells = grid.cells(rows.ids, package)

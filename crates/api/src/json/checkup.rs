@@ -33,6 +33,9 @@ pub struct Checkup {
     pub etcd: Vec<EtcdMember>,
     /// Whether etcd has reached its quota, and takes no write.
     pub etcd_is_full: bool,
+    /// Whether etcd holds so much that new work is refused.
+    #[serde(default)]
+    pub etcd_is_half_full: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
@@ -52,9 +55,8 @@ pub struct EtcdMember {
 }
 
 impl From<freewheel_node::Checkup> for Checkup {
-    fn from(
-        freewheel_node::Checkup { cluster, disk, speed, out_of_reach, certificate_lasts, etcd, etcd_is_full }: freewheel_node::Checkup,
-    ) -> Self {
+    fn from(checkup: freewheel_node::Checkup) -> Self {
+        let freewheel_node::Checkup { cluster, disk, speed, out_of_reach, certificate_lasts, etcd, .. } = checkup;
         let members = etcd.into_iter().map(|(address, read)| EtcdMember {
             address: address.to_string(),
             read_s: read.as_ref().ok().map(|took| took.as_secs_f64()),
@@ -74,7 +76,8 @@ impl From<freewheel_node::Checkup> for Checkup {
             speed,
             out_of_reach: out_of_reach.iter().map(ToString::to_string).collect(),
             etcd: members.collect(),
-            etcd_is_full,
+            etcd_is_full: checkup.etcd_is_full,
+            etcd_is_half_full: checkup.etcd_is_half_full,
         }
     }
 }

@@ -2,10 +2,10 @@
 
 use std::{
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use axum::{Extension, Router, middleware};
@@ -24,7 +24,13 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 use tower::{BoxError, ServiceExt};
 
-use super::{Gateway, feeder::feed_series, guard, page, relay, router};
+use super::{
+    Gateway,
+    feeder::feed_series,
+    guard, page,
+    pauses::{Arrival, Pauses},
+    relay, router,
+};
 use crate::{Access, Client};
 
 /// Connections that have shown the token. While there are so many, further ones wait in the kernel's queue.
@@ -71,14 +77,15 @@ impl Server {
 
     async fn accept(&self, listener: TcpListener) {
         let seats = Arc::new(Semaphore::new(MAX_CLIENTS));
-        let mut strangers = Strangers::default();
+        let (mut strangers, pauses) = (Strangers::default(), Pauses::watch());
         loop {
             drop(seats.acquire().await);
             match listener.accept().await {
                 Ok((socket, peer)) => {
                     let (token, seats, is_known) = (self.token, seats.clone(), Arc::new(AtomicBool::new(false)));
                     let caller = Arc::new(Caller { token, is_known: is_known.clone(), seats, seat: OnceCell::new() });
-                    let conversation = converse(socket, self.tls.clone(), self.router.clone(), caller);
+                    let first = Arrival { after: Instant::now(), pauses: pauses.clone() };
+                    let conversation = converse(socket, self.tls.clone(), self.router.clone(), caller, first);
                     let task = tokio::spawn(async move {
                         // An answer that is streamed is made here, after its handler has returned.
                         if let Ok(Err(error)) = contain_future(Suspect::Nobody, conversation).await {
@@ -105,10 +112,19 @@ struct Caller {
     seat: OnceCell<OwnedSemaphorePermit>,
 }
 
-async fn converse(socket: TcpStream, tls: TlsAcceptor, router: Router, caller: Arc<Caller>) -> Result<(), BoxError> {
+async fn converse(
+    socket: TcpStream,
+    tls: TlsAcceptor,
+    router: Router,
+    caller: Arc<Caller>,
+    first: Arrival,
+) -> Result<(), BoxError> {
     socket.set_nodelay(true)?;
     let stream = TokioIo::new(timeout(HANDSHAKE_LIMIT, tls.accept(socket)).await??);
-    let answer = service_fn(move |request: Request<Incoming>| {
+    let previous = Mutex::new(first.after);
+    let answer = service_fn(move |mut request: Request<Incoming>| {
+        let after = std::mem::replace(&mut *previous.lock().expect("nothing panics under this lock"), Instant::now());
+        request.extensions_mut().insert(Arrival { after, ..first.clone() });
         let (caller, router) = (caller.clone(), router.clone());
         async move {
             if guard::shows_token(request.headers(), caller.token) {

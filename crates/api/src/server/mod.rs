@@ -16,6 +16,7 @@ mod manifests;
 mod metrics;
 mod models;
 mod page;
+mod pauses;
 mod queries;
 mod relay;
 mod simulations;
@@ -55,13 +56,15 @@ type Worker = axum::extract::State<Arc<Gateway>>;
 struct Description;
 
 fn routes() -> Routes {
+    // What these change goes by a name or a plan. A job goes by its number, or by a key that leaves a tombstone.
+    let by_name = |routes: Routes| routes.route_layer(middleware::from_fn(pauses::give_up_old_changes));
     let parts = [
         cluster::routes(),
         metrics::routes(),
-        models::routes(),
+        by_name(models::routes()),
         jobs::routes(),
-        simulations::routes(),
-        batches::routes(),
+        by_name(simulations::routes()),
+        by_name(batches::routes()),
         vectors::routes(),
         blocks::routes(),
         uploads::routes(),

@@ -108,6 +108,18 @@ impl Ground {
         [cell / (rows * columns), cell / columns % rows, cell % columns]
     }
 
+    /// Whether a confined cell lies beside a convertible one.
+    pub fn mixes_types_in_a_layer(&self) -> bool {
+        let [_, rows, columns] = self.shape;
+        (0..self.cells.len()).any(|node| {
+            let [_, row, column] = self.place(node);
+            let steps =
+                [(column + 1 < columns).then_some(1), (row + 1 < rows).then_some(columns)].into_iter().flatten();
+            let mut neighbours = steps.filter_map(|step| self.cells.binary_search(&(self.cells[node] + step)).ok());
+            neighbours.any(|neighbour| self.convertible[neighbour] != self.convertible[node])
+        })
+    }
+
     pub fn is_highest_in_its_column(&self, node: usize) -> bool {
         let layer = self.shape[1] * self.shape[2];
         (self.cells[node] % layer..self.cells[node]).step_by(layer).all(|above| self.active[above] <= 0.0)

@@ -125,6 +125,11 @@ fn cautions(model: Model, ground: &Ground, History { changes, times, .. }: &Hist
             has_water_table && !times.is_empty() && model.has("STO/SC1"),
             "specific storage under a water table is that of later versions of MODFLOW than this one",
         ),
+        (
+            ground.is_newton && ground.mixes_types_in_a_layer(),
+            "a confined cell whose head is below its top feeds a convertible one through its whole thickness, unlike in \
+             older versions of MODFLOW",
+        ),
     ];
     cautions.into_iter().filter_map(|(applies, caution)| applies.then_some(caution)).collect()
 }

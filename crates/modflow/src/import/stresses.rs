@@ -164,6 +164,7 @@ impl Stresses {
             return Ok(());
         }
         let (ones, others) = (model.array::<i32>("HFB/NODEN")?, model.array::<i32>("HFB/NODEM")?);
+        let types = model.array::<i32>("NPF/ICELLTYPE")?;
         for ((one, other), value) in ones.into_iter().zip(others).zip(model.array::<f64>("HFB/HYDCHR")?).take(count) {
             // A barrier belongs to the first of its two cells.
             let [first, second] = [one.min(other), one.max(other)].map(|node| node as usize - 1);
@@ -172,6 +173,10 @@ impl Stresses {
                 refusals.add("a barrier between layers in HFB");
             } else if value < 0.0 {
                 refusals.add("a negative HYDCHR in HFB");
+            } else if !ground.is_newton && [first, second].iter().any(|&node| !matches!(types[node], 0 | 1)) {
+                // HFB knows no other types. Later versions have by now turned a negative one into 1.
+                refusals
+                    .add("a barrier in HFB beside an ICELLTYPE other than 0 or 1, which MODFLOW misreads (make it 1)");
             }
             self.add(if row == other_row { Kind::BarrierX } else { Kind::BarrierY }, first, [value, 0.0, 0.0]);
         }

@@ -35,6 +35,7 @@ pub use member::{Member, check_newcomer, replace_member};
 use messages::{Compare, Operation, Txn, TxnResponse};
 use paging::FIRST_PAGE;
 use space::Upkeep;
+pub(crate) use space::is_half_full;
 pub use space::make_room;
 
 use crate::{Credentials, NodeOptions, Result, format};
@@ -79,6 +80,11 @@ pub(crate) struct Etcd {
 impl Etcd {
     pub fn identity(&self) -> Hash {
         self.identity.cluster
+    }
+
+    /// At this worker's last measurement, which only a coordinator makes.
+    pub fn was_short_of_space(&self) -> bool {
+        self.upkeep.space().is_some_and(|space| space.is_short())
     }
 
     /// `None` if the outcome is unknown.

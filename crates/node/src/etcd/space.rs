@@ -160,6 +160,14 @@ impl Upkeep {
     }
 }
 
+/// Whether the coordinator would refuse new work, by this member's figures.
+pub async fn is_half_full(credentials: Credentials, member: SocketAddr, was_short: bool) -> bool {
+    let gateway = Gateway::new(&credentials, &[member]);
+    tokio::try_join!(status(gateway.best()), quota(gateway.best())).is_ok_and(|(status, quota_bytes)| {
+        StoreSpace { used_bytes: status.used_bytes, quota_bytes, was_short }.is_short()
+    })
+}
+
 /// An operator may have set it, and only etcd's metrics tell of it.
 async fn quota(member: &Endpoint) -> Result<u64, Failure> {
     let metrics = member.metrics().await?;

@@ -61,6 +61,10 @@ impl Handle {
         }
     }
 
+    pub(crate) fn found_etcd_short_of_space(&self) -> bool {
+        matches!(&self.0.services.store, Store::Etcd(etcd) if etcd.was_short_of_space())
+    }
+
     pub async fn request(&self, request: Request, patience: Duration) -> Result<Reply, Refusal> {
         let is_of_the_catalog = request.is_of_the_catalog();
         let answer = self.ask(request, patience).await;

@@ -132,7 +132,11 @@ pub fn etcd(examined: &[Examined]) -> Finding {
          that started it"
             .into()
     });
-    Finding::new("etcd", summary, members.iter().filter_map(problem).chain(alarm).collect())
+    let crowding = examined
+        .iter()
+        .any(|(_, checkup)| checkup.etcd_is_half_full)
+        .then(|| "it is half full, so no new work is taken; delete old batches, jobs and models".into());
+    Finding::new("etcd", summary, members.iter().filter_map(problem).chain(alarm.or(crowding)).collect())
 }
 
 pub fn links(cluster: &Cluster, examined: &[Examined]) -> Finding {
