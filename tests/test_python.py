@@ -53,6 +53,14 @@ def test_what_lies_under_a_mask_is_never_taken_for_data(workers):
     assert freewheel.solve(a, b, x0=holed, workers=workers).x == pytest.approx([1, 2, 3])
 
 
+def test_nor_is_a_mask_dropped_from_a_list_of_rows_or_from_an_edits_index(connected):
+    a, index = 2 * np.eye(3), np.ma.masked_equal([1, -1], -1)[1]
+    with pytest.raises(freewheel.BadInput, match=r"^A has masked values"):
+        freewheel.solve(list(np.ma.masked_equal(a, 2)), np.ones(3))
+    with pytest.raises(freewheel.BadInput, match="has masked values"):
+        connected.submit(connected.load("masked", a, np.ones(3)), edits=[{"unknown": index, "add": 1.0}])
+
+
 def test_a_tolerance_out_of_reach_raises_and_returns_nothing():
     with pytest.raises(freewheel.NotCertified, match="not certified") as raised:
         freewheel.solve(*aquifer(), rtol=1e-30, time_limit_s=1)

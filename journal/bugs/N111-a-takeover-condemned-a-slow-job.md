@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: an independent tester who checked a record of clients' requests against the promises.
 
-Tests: `tests/test_takeovers.py::test_an_old_jobs_snapshots_stay_as_far_apart_under_a_new_coordinator`
+Tests: `tests/test_takeovers.py::test_an_old_jobs_snapshots_stay_as_far_apart_when_its_run_begins_again`
 
 **How it showed.** A `gauss-seidel` job that is certified in 13 s in peace ended as stalled within a second of its coordinator's death, 8 times of 8.
 
@@ -15,3 +15,4 @@ Tests: `tests/test_takeovers.py::test_an_old_jobs_snapshots_stay_as_far_apart_un
 **Cost.** Reports after a fault are as sparse as before it. A hopeless job may take a few seconds longer to be given up.
 
 **Attempt to break it.** An independent tester's slow job was certified after each of 6 faults: a killed coordinator, worker, site or cluster, a pause and a drain. It still gave up, 3 times of 3, after giving way to a job of higher priority, and once in 6 while it only shared the processors with such jobs.
+So every run that a job begins now has the job's age, and the tester's job is certified after giving way. That a job with little of the processor can be given up is [N57](N57-a-ragged-residual-was-taken-for-a-stall.md), which is open.

@@ -15,3 +15,4 @@ Tests: `tests/test_repeats.py::test_columns_go_on_when_their_own_rule_has_delete
 **Cost.** Later columns may start from an earlier column's result.
 
 **Attempt to break it.** An independent tester ran 24 columns from `last` 12 times, with `--keep-last` 1, 3 and 9, with and without `--wait`, and none was refused. With the start given by its number, the command is still refused half way, after 10 columns.
+That is left: the user has asked for that very job, and for a rule that deletes it.

@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: an independent tester of the clients and connectors.
 
-Tests: `tests/test_python.py::test_repeated_entries_are_summed_in_float64_as_scipys_product_sums_them`, `tests/test_python.py::test_what_lies_under_a_mask_is_never_taken_for_data`
+Tests: `tests/test_python.py::test_repeated_entries_are_summed_in_float64_as_scipys_product_sums_them`, `tests/test_python.py::test_what_lies_under_a_mask_is_never_taken_for_data`, `tests/test_python.py::test_nor_is_a_mask_dropped_from_a_list_of_rows_or_from_an_edits_index`
 
 **How it showed.** A float32 COO matrix that was assembled face by face was certified at 1.7e-11, while `b - A @ x` gave 3.3e-3. Small integers wrapped. A masked `b` was solved for the −9999 beneath its mask.
 
@@ -15,3 +15,4 @@ Tests: `tests/test_python.py::test_repeated_entries_are_summed_in_float64_as_sci
 **Cost.** For a moment, a float64 copy of the entries of a matrix that has another type.
 
 **Attempt to break it.** An independent tester gave 68 combinations of format, type and route with repeated entries: each was solved rightly, and the user's matrix kept its values. Of 17 uses of masks, 3 still went wrong: a list of masked rows loses its masks, as a matrix or as rewards, and a masked index in an edit's zone is taken for no limit.
+Both are now refused, and the last test shows it.

@@ -15,4 +15,5 @@ Tests: `tests/test_pasts.py::test_a_step_that_is_sent_does_not_start_again_from_
 **Cost.** None known.
 
 **Attempt to break it.** An independent tester ran the first case again, and it passed 3 times of 3. But a sent step that loses both copies of its start goes on from time 0, where the cluster's own step pauses. In 4 runs of 4 an island was then certified 4.5 m too low, and in neither of 2 with nothing lost.
-So a sent step now pauses without its past, and does not move to a twin. The second test fails without that.
+A first mend only had the job say that it was paused, and a second tester still got the wrong answer, 7 times of 7: its test's job could never end.
+Now the blocks wait for the past too, and the step does not move to a twin. The tester's step pauses. The second test judges the answer, and fails on the first mend.

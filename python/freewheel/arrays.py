@@ -43,9 +43,15 @@ def real(name: str, values: Any) -> Any:
 
 def plain(name: str, values: Any) -> Any:
     """As `np.asarray`, which would drop a mask and give whatever lies beneath it."""
-    if isinstance(values, np.ma.MaskedArray) and np.ma.is_masked(values):
+    if _has_masked(values):
         raise BadInput(f"{name} has masked values; say what they stand for, as with `.filled(0)`")
     return np.asarray(values)
+
+
+def _has_masked(values: Any) -> bool:
+    if isinstance(values, list | tuple):
+        return any(map(_has_masked, values))
+    return isinstance(values, np.ma.MaskedArray) and bool(np.ma.is_masked(values))
 
 
 def _widened(a: Any) -> Any:

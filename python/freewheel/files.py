@@ -68,8 +68,9 @@ class Files:
         return str(self.folder / f"{name}.npy")
 
     def json(self, name: str, value: object) -> str:
-        """NumPy's numbers are taken too."""
-        (self.folder / f"{name}.json").write_text(json.dumps(value, default=lambda number: number.tolist()))
+        """NumPy's numbers are taken too, but no masked one, which would become a null: in a zone, no limit."""
+        text = json.dumps(value, default=lambda number: arrays.plain(name, number).tolist())
+        (self.folder / f"{name}.json").write_text(text)
         return str(self.folder / f"{name}.json")
 
 
