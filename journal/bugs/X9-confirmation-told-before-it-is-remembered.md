@@ -54,7 +54,7 @@ No restart was needed if its own site had grown, or if it was one of a pair that
 Now a worker that joins notes on the roster how many confirmations there have been, and how many there were when one machine could last start alone (`catalog/joining.rs`). That outlasts every lead, and is handed on when machines are replaced.
 Machines whose disks could start the cluster on such a backup are waited for, however sick (`lead/growth.rs`). An empty disk is not, since it has nothing to take back.
 The five tests before the last are of this. The first three fail on `dd2d9d99`, and the other two show that a sick disk is otherwise still passed over.
-The two tests with a site that was down now let the disk hear of that site before they stop it, since it would otherwise be waited for. Their assertions are the same. Nobody else has checked that change, or tried to break this mend.
+The two tests with a site that was down now let the disk hear of that site before they stop it, since it would otherwise be waited for. Their assertions are the same.
 
 Its cost is that adding machines no longer ends a wait for a sick disk, though two others are then well. The disk must be mended, or its worker stopped. There is no other way: started alone on the backup, it has the same bytes as if the cluster had stopped before it grew, and must go on.
 For up to 3 s after a worker joins, its lead waits for every sick disk, until it has read the roster again. Two sick machines are also waited for if so many others have been replaced since that their site seems to have grown.
@@ -115,6 +115,17 @@ The simulator's operator is stricter again: it counts only workers that are stil
 A seventh review attacked the hold on a drain. It killed a site in the middle of a batch and restarted it, whole or without one worker, and sent `SIGTERM` to two more: all twelve left with 0 within 6 s.
 So did a worker with 80 older results that had lost `lineage.json`, and one of a site that had three times had `SIGTERM` all at once. The test that replaced the expected failure fails on `a75dfef3`, and asks as much: no status 0 while the files are kept.
 The simulator's check of drains is less strict, as the cost says. By reading, its operator also helps a drain at a site that has restarted without half of its machines, whatever holds it.
+
+An independent tester attacked the mend for backups from before the cluster grew, on real processes, and broke it. None of this was mended at `a0f5a2d9`.
+- Two waits are new. After a forgotten machine of three has returned, a disk that hangs before the next confirmation stops every answer (3 of 3), since no confirmation follows its return to the roster. The test of that return runs a job in between, which hides it.
+  And a disk that was sick and behind at an upgrade from `dd2d9d99` is waited for from then on, even with three sites of three (4 of 5, and the fifth asked at once).
+- A confirmed deletion was taken back in each of the three cases that were known by reading (2 of 2 each). The second needs only a new lead, and no stop of the sick worker (2 of 2).
+- So it was in three more. A pair gets a third machine at a stop, and is upgraded or its sick worker gets another address (8 of 8). A machine is forgotten and returns between two of the lead's reads, which then never reads the roster again (4 of 4).
+  Or a disk hangs from when it was empty, in a pair that grows (2 of 2) or in three machines (6 of 6). Each but the last had a control without the trigger, in which the deletion waited (12 of 12).
+- A sick disk was still passed over after both other machines were replaced (2 of 2), after `SIGTERM` and a start of each worker in turn (2 of 2), after an upgrade with well disks (1 of 1), after starts under an etcd that kept pausing (2 of 2), and after 65 kills of a starting worker, of which none fell between its two writes.
+
+The 15 tests of `test_passing_over_disks.py` behaved in each of nine runs, six of them on a starved core. The two with a site that was down are as strict as before: they only wait longer before the fault, and a wait in vain fails them, even the one that is expected to fail.
+With a like wait they end the same on `dd2d9d99` (3 of 3). They were not run against a build without the third rule.
 
 **A cluster of two machines still waits for a sick one.** There `submit` is refused with the disk's name, as on `9350df9`, and reads go on. But after the next confirmation, such as a deletion, they wait too.
 To have the sick worker stop by itself would undo the fix. The review stopped it by hand: the deletion was then confirmed, and that worker, started alone on a backup, served the job again.
