@@ -14,9 +14,10 @@ def kill_the_coordinator(cluster, job):
 
 
 def make_it_give_way(cluster, job):
-    """A model has six places."""
-    endless = {"model": "basin", "method": "gauss-seidel", "rtol": 1e-30, "status_share": 0, "priority": "high"}
-    urgent = [cluster.ask("POST", "/v1/jobs", endless)["id"] for _ in range(7)]
+    """To as many as a cluster runs at once, of which a model may have six."""
+    models = [cluster.run("load", "basin:side=12", "--name", f"m{at}").json()["name"] for at in range(3)]
+    endless = {"method": "gauss-seidel", "rtol": 1e-30, "status_share": 0, "priority": "high"}
+    urgent = [cluster.ask("POST", "/v1/jobs", endless | {"model": it})["id"] for it in (6 * models)[:16]]
     wait_until(lambda: cluster.run("status", job).json()["state"] == "queued", "it to give way")
     for other in urgent:
         cluster.run("cancel", other).json()
@@ -32,7 +33,8 @@ def test_an_old_jobs_snapshots_stay_as_far_apart_when_its_run_begins_again(tmp_p
             times = [it["elapsed_s"] for it in cluster.run("status", job).json()["history"]]
             return [time for time in times if time > seconds]
 
-        (*_, age) = wait_until(lambda: reports_since(6), "the job to be six seconds old", 120)
+        wait_until(lambda: reports_since(6), "the job to be six seconds old", 120)
         interrupt(cluster, job)
+        (*_, age) = reports_since(6)
         times = wait_until(lambda: len(since := reports_since(age)) > 5 and since, "six more reports", 120)
         assert np.median(np.diff(times)) > 0.4
