@@ -7,6 +7,7 @@ import xarray as xr
 from freewheel import layered
 from lab import wait_until
 from local_cluster import LocalCluster
+from open_bugs import Breach, promised
 from valley import write
 
 CELLS = "layer", "y", "x"
@@ -71,3 +72,67 @@ def test_a_step_that_is_sent_pauses_if_its_past_is_lost_and_goes_on_when_that_re
         island = [{"row": 5, "column": 18, "layer": 2}]
         first, again = (cluster.persist("POST", f"/v1/jobs/{it}/values", island)[1] for it in (step["id"], job))
         assert np.frombuffer(again) == pytest.approx(np.frombuffer(first), abs=0.1)
+
+
+def lakeside(times):
+    """Flat, with 6 m of water beside a lake at 16 m. The well in the middle can be fed at 13.71 m, and the other cannot."""
+    model = grid(1, 10, times).assign(top=30.0, bottom=("layer", [0.0]), k=10.0, convertible=True, initial_head=6.0)
+    model = model.assign(general_head=xr.where(model.x == 0, 16.0, np.nan), general_head_conductance=1000.0)
+    model = model.assign(specific_storage=1e-5, specific_yield=0.1, well_layer=1, well_rate=("well", [-300.0, -1500.0]))
+    return model.assign(well_x=("well", [500.0, 800.0]), well_y=("well", [500.0, 200.0]))
+
+
+def simulate(cluster, folder, model, **options):
+    """Each step's job."""
+    model.to_zarr(folder / "model.zarr", consolidated=False)
+    layered.seal(folder / "model.zarr")
+    jobs = []
+    cluster._run("simulate", folder / "model.zarr", name=folder.name, no_budget=True, hear=jobs.append, **options)
+    return jobs
+
+
+def has_said(job, words):
+    return any(words in event["text"] for event in job["events"])
+
+
+@pytest.mark.parametrize(
+    ("times", "options"),
+    [
+        ([3650.0], {}),
+        ([3650.0], {"method": "grid-tiers"}),
+        ([1e-6, 3650.0], {"method": "grid-tiers"}),
+        ([1e-6, 3650.0], {"method": "grid-tiers", "send": True}),
+    ],
+)
+def test_a_well_that_rising_water_can_feed_does_not_fail(connected, tmp_path, times, options):
+    job = simulate(connected, tmp_path, lakeside(times), **options)[-1]
+    heads = connected.fetch(job["id"]).reshape(10, 10)
+    assert (heads[5, 5], heads[2, 8]) == pytest.approx((13.71, 0), abs=0.05)
+    assert not has_said(job, "from above")
+
+
+def test_a_well_that_must_fail_is_tried_again_only_in_the_step_that_dries_it(connected, tmp_path):
+    jobs = simulate(connected, tmp_path, lakeside(1e6 * np.arange(1, 4)), method="grid-tiers")
+    assert [has_said(job, "tried wet again") for job in jobs] == [True, False, False]
+
+
+def test_nor_does_a_well_under_a_dry_layer_fail_if_rising_water_can_feed_it(connected, tmp_path):
+    model = lakeside([3650.0]).drop_vars(["bottom", "layer"]).assign_coords(layer=[1, 2])
+    model = model.assign(bottom=("layer", [9.0, 0.0]), k_vertical=1.0, initial_head=1.0, well_layer=2)
+    [job] = simulate(connected, tmp_path, model.assign(well_rate=("well", [-150.0, -150.0])))
+    assert connected.fetch(job["id"]).reshape(10, 10, 2)[2, 8, 1] == pytest.approx(13.08, abs=0.05)
+
+
+def test_nor_does_one_beside_a_well_that_must(connected, tmp_path):
+    model = lakeside([3650.0]).assign(well_x=("well", [500.0, 600.0]), well_y=500.0)
+    [job] = simulate(connected, tmp_path, model.assign(well_rate=("well", [-300.0, -5000.0])), method="grid-tiers")
+    assert connected.fetch(job["id"]).reshape(10, 10)[5, 5] > 10
+
+
+@pytest.mark.xfail(raises=Breach, strict=True, reason="N114: only rising water gives a failed well another chance")
+def test_a_failed_well_is_wet_again_once_it_takes_less(connected, tmp_path):
+    rates = ("time", "well"), [[-1500.0, 0], [-1500.0, 0], [-300.0, 0]]
+    jobs = simulate(connected, tmp_path, lakeside([1e6, 2e6, 3e6]).assign(well_rate=rates), method="grid-tiers")
+    head = connected.fetch(jobs[-1]["id"]).reshape(10, 10)[5, 5]
+    with promised():
+        assert head == pytest.approx(14.32, abs=0.05)

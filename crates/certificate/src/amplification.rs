@@ -131,6 +131,7 @@ impl Equations {
             is_water_balance: false,
             fencing: None,
             tailoring: None,
+            past: None,
             ..*self
         }
     }

@@ -24,6 +24,8 @@ pub struct Equations {
     pub(crate) ownership: Ownership,
     pub(crate) is_water_balance: bool,
     pub(crate) is_from_rough_steps: bool,
+    /// The own rows' heads before a time step, if they were given [apart](Self::after).
+    pub(crate) past: Option<Slab<f64>>,
     /// Present if they are [shifted](Self::shifted).
     pub(crate) fencing: Option<Fencing>,
     /// Present if they are [tailored](Self::tailored).
@@ -54,6 +56,7 @@ impl Equations {
             ownership,
             is_water_balance: false,
             is_from_rough_steps: false,
+            past: None,
             fencing: None,
             tailoring: None,
         }
@@ -145,6 +148,7 @@ impl Frozen {
 
         let (outside, tailored) = (&outsides[0], tailoring.as_ref().map(|tailoring| tailoring.rhs(rhs, &outsides[1])));
         tally.sums = Rows::new(patch, tailored.as_deref().unwrap_or(rhs), &self.values, outside)
+            .after(self.equations.past.as_deref())
             .sums(self.equations.is_from_rough_steps, &self.overlap);
         if *is_water_balance {
             let (flows, islands) = FlowSums::of(patch, rhs, &self.values);

@@ -97,6 +97,8 @@ pub struct Start {
     pub late: bool,
     /// How often the tiers halve their steps from the start, since they ran away in earlier runs.
     pub halvings: u8,
+    /// This step of Newton's is to end by lifting the [fallen](freewheel_model::kind::HigherRoot::Fallen) rows of these grades.
+    pub lifts: u8,
 }
 
 /// How much good a step would do now.

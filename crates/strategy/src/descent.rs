@@ -29,14 +29,18 @@ pub(crate) enum Descent {
 impl<V: Copy + PartialEq> Strategy<V> {
     /// Whether the vector may be the wrong solution, and so must not be certified whatever its residual.
     pub fn distrusts(&self, sighting: &Sighting) -> bool {
-        self.has_lost_a_level(sighting)
-            || match self.descent {
-                Descent::NotBegun if self.guess_in_use().is_some() => sighting.higher_root != HigherRoot::Absent,
-                Descent::NotBegun | Descent::WithoutGuess | Descent::AfterAFault => {
-                    sighting.higher_root == HigherRoot::Likely && self.ladder[0] == Method::NonlinearTiers
-                }
-                Descent::InPlaceOfTiers | Descent::Begun => false,
+        self.has_lost_a_level(sighting) || self.is_lifting() || self.must_descend(sighting) || self.must_lift(sighting)
+    }
+
+    pub(crate) fn must_descend(&self, sighting: &Sighting) -> bool {
+        match self.descent {
+            _ if self.keeps_to_its_past => false,
+            Descent::NotBegun if self.guess_in_use().is_some() => sighting.higher_root != HigherRoot::Absent,
+            Descent::NotBegun | Descent::WithoutGuess | Descent::AfterAFault => {
+                sighting.higher_root == HigherRoot::Likely && self.ladder[0] == Method::NonlinearTiers
             }
+            Descent::InPlaceOfTiers | Descent::Begun => false,
+        }
     }
 
     /// Even if the user chose the nonlinear tiers, since a second start by them may end no better. Whatever suits them suits the grid's.
@@ -47,7 +51,9 @@ impl<V: Copy + PartialEq> Strategy<V> {
     pub(crate) fn descend(&mut self, higher_root: HigherRoot) -> Next {
         let accurate = self.accurate_method();
         let (method, descent) = match (self.stage.method, higher_root) {
-            (Method::NonlinearTiers, HigherRoot::Possible) => (Method::NonlinearTiers, Descent::WithoutGuess),
+            (Method::NonlinearTiers, HigherRoot::Possible | HigherRoot::Fallen { .. }) => {
+                (Method::NonlinearTiers, Descent::WithoutGuess)
+            }
             // A successor that started low may have dried them. But wells also really fail, and each new start throws a
             // whole solve away, so on a cluster that is never calm for so long a sound job would never end.
             (Method::NonlinearTiers, _) if self.chances.is_upset && self.descent != Descent::AfterAFault => {

@@ -26,12 +26,14 @@ pub(crate) enum Suspicion {
 impl<V: Copy + PartialEq> Strategy<V> {
     /// A time step keeps to its past, which decides between its solutions if it has several.
     pub fn of_a_time_step(self, is_time_step: bool) -> Self {
-        Self { suspicion: if is_time_step { Suspicion::Cleared } else { self.suspicion }, ..self }
+        let suspicion = if is_time_step { Suspicion::Cleared } else { self.suspicion };
+        Self { suspicion, keeps_to_its_past: is_time_step, ..self }
     }
 
     /// The user's guess, unless the job is doing without it.
     pub(crate) fn guess_in_use(&self) -> Option<V> {
-        self.findings.guess.filter(|_| self.descent == Descent::NotBegun && self.suspicion != Suspicion::SetAside)
+        let is_trusted = self.descent == Descent::NotBegun && self.suspicion != Suspicion::SetAside;
+        self.findings.guess.filter(|_| is_trusted || self.keeps_to_its_past)
     }
 
     /// The method has failed. Begins another run of it, if that may have been for its start.

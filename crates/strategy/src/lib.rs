@@ -11,6 +11,7 @@
 //! | Newton's method | a linearised run has gained enough | `newton` |
 //! | Doing without the guess | a nonlinear method has gone astray before it came near a solution | `guess` |
 //! | Coming down from above | a run has ended at what may be the lower of several solutions | `descent` |
+//! | Lifting what has fallen | Newton's steps have dried a cell in a time step, and it might be wet | `lifting` |
 //! | Starting the last resort afresh | the steps that failed before it may have spoilt an aquifer's vector | `inheritance` |
 //! | Bounds on the error | a witness or a fence is needed, or has been found | `witness`, `enclosing`, `tailoring` |
 //!
@@ -34,6 +35,7 @@ mod hopeless;
 mod inheritance;
 mod ladder;
 mod levelling;
+mod lifting;
 mod newton;
 mod pace;
 mod solving;

@@ -11,6 +11,8 @@ pub(crate) enum Role {
     Mirage,
     /// It would pass, but may be [the wrong solution](crate::descent).
     LowerRoot,
+    /// It would pass, but has rows to be [lifted](crate::lifting) first.
+    Fallen,
     /// Its method has let an island [leave its level](crate::levelling).
     Astray,
     Status,
@@ -25,7 +27,7 @@ impl Role {
         match self {
             Self::Mirage | Self::LowerRoot | Self::Astray => Worth::Nothing,
             Self::Status => Worth::Telling,
-            Self::Checkpoint | Self::Centre => Worth::Keeping,
+            Self::Fallen | Self::Checkpoint | Self::Centre => Worth::Keeping,
         }
     }
 }
@@ -38,8 +40,11 @@ impl<V: Copy + PartialEq> Strategy<V> {
             Role::Astray
         } else if !residual.is_finite() || has_run_away {
             Role::Mirage
+        } else if self.is_lifting() {
+            // Until the step's end some blocks may not have lifted their rows.
+            if self.ends_step(sighting) { Role::Checkpoint } else { Role::Mirage }
         } else if self.distrusts(sighting) && meets_all(self.demands(residual)) {
-            Role::LowerRoot
+            if self.must_descend(sighting) { Role::LowerRoot } else { Role::Fallen }
         } else if self.demands_on_centre(residual).is_some_and(meets_all) {
             Role::Centre
         } else if self.is_checkpoint(sighting) {
@@ -76,7 +81,9 @@ impl<V: Copy + PartialEq> Strategy<V> {
         if role.worth() == Worth::Keeping {
             self.findings.checkpoint = Some(Checkpoint { vector: stored(), residual_norm: residual.norm });
         }
-        if role == Role::Centre {
+        if role == Role::Fallen {
+            self.lift(sighting)
+        } else if role == Role::Centre {
             self.begin_enclosing(&residual)
         } else if self.needs_exact_zero() && self.live.has_guess && self.guess().is_none() {
             self.restart(false)

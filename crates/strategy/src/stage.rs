@@ -14,6 +14,8 @@ pub struct Stage<V> {
     pub polishes: Option<Method>,
     /// How often the tiers have run away in this job. Each time halves their steps from then on.
     pub halvings: u8,
+    /// If not 0, the run is a step of Newton's that ends by lifting the [fallen](HigherRoot::Fallen) rows of these grades.
+    pub lifts: u8,
 }
 
 /// What a run solves for.
@@ -120,7 +122,7 @@ pub enum Next {
 
 impl<V> Stage<V> {
     pub fn solving_by(method: Method) -> Self {
-        Self { aim: Aim::Solution, method, polishes: None, halvings: 0 }
+        Self { aim: Aim::Solution, method, polishes: None, halvings: 0, lifts: 0 }
     }
 }
 

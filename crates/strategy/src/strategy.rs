@@ -40,6 +40,10 @@ pub struct Strategy<V> {
     pub(crate) chances: Chances,
     pub(crate) descent: Descent,
     pub(crate) suspicion: Suspicion,
+    /// The guess is the heads before a time step.
+    pub(crate) keeps_to_its_past: bool,
+    /// The grades of fallen rows that are lifted no more. A successor does not know, and at worst tries them again.
+    pub(crate) spent_grades: u8,
     pub(crate) levellers: Vec<Method>,
     pub(crate) newton: Newton,
     pub(crate) diagnosis: Diagnosis,
@@ -75,6 +79,8 @@ impl<V: Copy + PartialEq> Strategy<V> {
             chances: Chances::default(),
             descent: Descent::default(),
             suspicion: Suspicion::default(),
+            keeps_to_its_past: false,
+            spent_grades: 0,
             newton: Newton::default(),
             diagnosis: Diagnosis::default(),
             shown_target: None,
@@ -219,6 +225,9 @@ impl<V: Copy + PartialEq> Strategy<V> {
 
     pub(crate) fn begin(&mut self, stage: Stage<V>, set_up_anew: bool) -> Next {
         (self.stage, self.live, self.pace, self.cycle) = (stage, Live::default(), Pace::default(), Cycle::default());
+        if !(self.is_linearised() && stage.aim.is_solution()) {
+            self.stage.lifts = 0;
+        }
         self.supervisor = supervisor_of(stage, &self.ladder, &self.layout);
         self.newton.handle_run();
         self.chances.handle_run();

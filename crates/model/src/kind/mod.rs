@@ -48,6 +48,24 @@ pub enum HigherRoot {
     /// The row is where a lower root would be. It cannot rise alone, but might together with its neighbours.
     Possible,
     Likely,
+    /// The row is at a lower root in a time step, and might be lifted. To start again would be no cure,
+    /// since it starts at its past, which may be under the higher root too.
+    Fallen {
+        /// A bit for each grade of row that has. The higher the bit, the more easily the row would stay up.
+        grades: u8,
+        claim: Claim,
+    },
+}
+
+/// The claim of a [fallen](HigherRoot::Fallen) row to be lifted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Claim {
+    /// It [had its chance](Kind::had_its_chance) in an earlier time step.
+    Spent,
+    /// A method that makes [the trial](Kind::under_higher_root) as it goes has done what can be done.
+    Plain,
+    /// That trial fails, but only for holding still some rows that would rise too.
+    Hidden,
 }
 
 impl HigherRoot {
@@ -55,6 +73,9 @@ impl HigherRoot {
     pub fn join(self, other: Self) -> Self {
         match (self.min(other), self.max(other)) {
             (Self::InAPit, Self::Possible) => Self::Likely,
+            (Self::Fallen { grades, claim }, Self::Fallen { grades: others, claim: other }) => {
+                Self::Fallen { grades: grades | others, claim: claim.max(other) }
+            }
             (_, greater) => greater,
         }
     }
@@ -188,6 +209,11 @@ pub trait Kind: Sync {
             Some(_) if self.under_higher_root(row, rhs, x).is_some() => HigherRoot::Likely,
             Some(_) => HigherRoot::Possible,
         }
+    }
+
+    /// Whether a row that has [fallen](HigherRoot::Fallen) had done so in the `past` too, when it was no worse placed to rise.
+    fn had_its_chance(&self, _row: Row, _x: &[f64], _past: &[f64]) -> bool {
+        false
     }
 
     /// Whether [what the row says](Kind::higher_root) is only a presumption, which solving the rows around it may overturn.

@@ -47,7 +47,7 @@ impl Posed {
                 (patch, shifted.rhs.clone(), Some(guess), Some(shifted))
             }
         };
-        Ok(Self { patch, start: Start { rhs: Some(rhs), guess, late, halvings: 0 }, aside })
+        Ok(Self { patch, start: Start { rhs: Some(rhs), guess, late, ..Start::default() }, aside })
     }
 
     /// A pinned row is drawn to 0, and its closed part with it. This draws the block's own pins to the run's guess instead,

@@ -62,6 +62,7 @@ pub(super) struct Beginning {
     pub last_step: Option<LastStep>,
     pub late: bool,
     pub halvings: u8,
+    pub lifts: u8,
 }
 
 pub(super) struct BlockBlobs {
@@ -173,7 +174,7 @@ fn generate(&Make { dataset, block, ref recipe, .. }: &Make, layout: &Layout) ->
 
 impl Beginning {
     fn begin(self) -> Result<Begun, String> {
-        let Self { run, id, method, aim, layout, unit, patch, blobs, last_step, late, halvings } = self;
+        let Self { run, id, method, aim, layout, unit, patch, blobs, last_step, late, halvings, lifts } = self;
         let Some(BlockBlobs { rows: (patch_hash, rows), rhs: (rhs_hash, rhs), past, guess, centre, began_at_zero }) =
             blobs
         else {
@@ -211,7 +212,7 @@ impl Beginning {
         if may_have_pins {
             posed.pin_at(levels.as_deref());
         }
-        posed.start.halvings = halvings;
+        (posed.start.halvings, posed.start.lifts) = (halvings, lifts);
         let Posed { patch, start, aside } = posed;
 
         let tailoring = match (aim, aside.as_ref().and_then(Equations::centre)) {

@@ -5,5 +5,6 @@ mod descent;
 mod faults;
 mod job;
 mod ladder;
+mod lifting;
 mod newton;
 mod pace;

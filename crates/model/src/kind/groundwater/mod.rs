@@ -384,6 +384,10 @@ impl Kind for Groundwater {
         wetting::higher_root(row, rhs, x)
     }
 
+    fn had_its_chance(&self, row: Row, x: &[f64], past: &[f64]) -> bool {
+        wetting::had_its_chance(row, x, past)
+    }
+
     fn presumption(&self, row: Row, rhs: f64, x: &mut [f64]) -> Option<Presumption> {
         wetting::presumption(row, rhs, x)
     }

@@ -5,6 +5,7 @@
 //! from above in accurate steps. A method that takes rough steps must instead ask each dry cell whether it could be wet.
 
 use super::{Beyond, Groundwater, HigherRoot, Kind, NEARLY_DRY, Presumption, Row, Term, own_extent};
+use crate::kind::Claim;
 
 /// The inflow from a neighbour, `2 t T (T − t) / (t + T)`, is greatest at this ratio of the wet thicknesses `t` and `T`.
 const GREATEST_INFLOW: f64 = std::f64::consts::SQRT_2 - 1.0;
@@ -81,29 +82,50 @@ fn is_where_the_water_runs_out(row: Row, x: &[f64]) -> bool {
     })
 }
 
+/// In a time step. A well's grade goes up by one each time that what the sides could give it, over its rate, grows by √2.
+fn fallen(row: Row, rhs: f64, x: &mut [f64]) -> HigherRoot {
+    let rate: f64 = Term::all(row).map(|term| if let Term::Well { rate } = term { rate } else { 0.0 }).sum();
+    // This leaves the cell at its trial head.
+    let can_rise_alone = Groundwater.under_higher_root(row, rhs, x).is_some();
+    if !(can_rise_alone || rate > 0.0) {
+        return HigherRoot::Absent;
+    }
+    let faces = Term::all(row).filter(|term| matches!(term, Term::Face { .. }));
+    let inflow: f64 = faces.map(|term| (-term.flow(row, x).out.value()).max(0.0)).sum();
+    let grade = (2.0 * (inflow / rate).log2()).ceil() as u32;
+    let claim = if !can_rise_alone && grade > 0 { Claim::Hidden } else { Claim::Plain };
+    HigherRoot::Fallen { grades: 1 << grade.min(u8::BITS - 1), claim }
+}
+
+/// Whether the cell was dry before the time step, and no water beside it has risen since.
+pub(super) fn had_its_chance(row: Row, x: &[f64], past: &[f64]) -> bool {
+    let Some(own) = own_extent(row) else { return false };
+    let has_risen = |(now, before): (f64, f64)| now - before.max(own.bottom) > NEARLY_DRY * own.thickness;
+    trial_head(row, past).is_some() && !heads_beside(row, x).zip(heads_beside(row, past)).any(has_risen)
+}
+
 /// The trial holds the cells above and beneath where they are, though they would rise with this one. So in a model of several
 /// layers it loses to them all that it gains, and to fail it proves nothing.
 pub(super) fn higher_root(row: Row, rhs: f64, x: &mut [f64]) -> HigherRoot {
     let Some(trial) = trial_head(row, x) else { return HigherRoot::Absent };
-    // A time step is meant to start from its past.
-    let is_steady = !Term::all(row).any(|term| matches!(term, Term::Store { .. }));
-    let pit = if is_steady && is_at_the_bottom_of_a_pit(row, x) { HigherRoot::InAPit } else { HigherRoot::Absent };
+    if Term::all(row).any(|term| matches!(term, Term::Store { .. })) {
+        return if trial > x[row.own] { fallen(row, rhs, x) } else { HigherRoot::Absent };
+    }
+    let pit = if is_at_the_bottom_of_a_pit(row, x) { HigherRoot::InAPit } else { HigherRoot::Absent };
     if !(trial > x[row.own]) {
         return pit;
     }
-    let has_failed_well = is_steady && Term::all(row).any(|term| matches!(term, Term::Well { rate } if rate > 0.0));
-    let (is_surrounded, is_drained) = (is_steady && is_in_a_pit(row, x), has_an_outlet(row, x));
+    let has_failed_well = Term::all(row).any(|term| matches!(term, Term::Well { rate } if rate > 0.0));
+    let (is_surrounded, is_drained) = (is_in_a_pit(row, x), has_an_outlet(row, x));
     // Wet, a cell there would drain those that feed it. Accurate steps from above leave its like dry too, so they would be no cure.
-    let is_at_an_edge = is_steady && !is_surrounded && (is_drained || is_where_the_water_runs_out(row, x));
+    let is_at_an_edge = !is_surrounded && (is_drained || is_where_the_water_runs_out(row, x));
     if has_failed_well
         || (is_surrounded && !is_drained)
         || (!is_at_an_edge && Groundwater.under_higher_root(row, rhs, x).is_some())
     {
         HigherRoot::Likely
-    } else if is_steady {
-        HigherRoot::Possible.join(pit)
     } else {
-        HigherRoot::Absent
+        HigherRoot::Possible.join(pit)
     }
 }
 

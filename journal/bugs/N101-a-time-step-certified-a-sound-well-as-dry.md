@@ -1,0 +1,31 @@
+# N101 A time step certified a sound well as dry
+
+Status: fixed
+
+Found by: an independent tester of the core.
+
+Tests: `tests/test_pasts.py::test_a_well_that_rising_water_can_feed_does_not_fail`, `tests/test_pasts.py::test_nor_does_a_well_under_a_dry_layer_fail_if_rising_water_can_feed_it`, `tests/test_pasts.py::test_nor_does_one_beside_a_well_that_must`, `tests/test_pasts.py::test_a_well_that_must_fail_is_tried_again_only_in_the_step_that_dries_it`, `crates/strategy/tests/jobs/lifting.rs::each_further_lift_leaves_out_the_hardest_grade_and_old_news_calls_for_none`
+
+**How it showed.** Under the standard formulation, beside a lake that stood above the water table, a well that can be fed at 13.71 m was certified dry. That came in a simulation's first step by default, and in any step by `grid-tiers`.
+
+**Cause.** Newton's steps start from the past, dry the well's cell before the water arrives, and never tried it wet again. And a first step was an ordinary job, which set the tiers' wet answer aside
+to start "from above" ([G9](G9-a-night-kept-yesterdays-dry-wells.md)), which in a time step is from its past.
+
+**Fix.** A row with a store no longer calls for that start. It says that it has *fallen*, if it is dry beside higher water and has a well or could rise alone. When Newton's steps have settled, such rows are lifted to their highest neighbours,
+and the steps go on from there (`crates/strategy/src/lifting.rs`). A cell that was dry before the step calls for that only if water beside it has risen.
+`nonlinear-tiers` try dry cells themselves, but their trial is blind to a well under a dry layer. For such a well alone they hand their vector to Newton's steps, and take it back if those do not settle.
+
+The Python tests fail on `a8b15ac7`. Both builds solved 67 random drying models of one to three layers, by default and by `grid-tiers`, in 300 steps and one block.
+Now 9 and 19 of the models keep more wells wet, and none fewer. In two blocks, 1,200 sound wells among as many that fail all stayed wet.
+
+**Attempts that were not kept.** One lift of all rows left 9 of 53 models drier by `grid-tiers` than by default, and two drier than before: a well that must fail takes a sound neighbour with it. So there are up to eight lifts, and each leaves out the wells that are hardest to feed.
+The store's own term cannot say whether a cell was dry before the step, since it holds the heads of time 0.
+
+**Cost.** One lift made a step two to three times as long. By Newton's steps, that is each step in which a well fails, or water rises beside a failed one. Blocks do not have the past of a step that is sent, so each of those lifts while a well has failed beside water.
+The same goes for the tiers with a well under a dry layer, even if they were named ([N69](N69-a-named-method-gives-way.md)). The twelve months of the province, at side 300 on two seeds, kept to `nonlinear-tiers` with no event. It was not run at full size.
+Lifts give Newton's steps more occasions not to settle. With `grid-tiers` named, 6 of the 67 were not certified before, and 9 now: two met a limit of 8 s on crowded cores, and one gave up. Those three were certified in 3 of 3 further runs. By default all 67 are.
+A run's order and a tally say more on the wire.
+
+**Limits.** See [N114](N114-a-time-step-may-leave-a-sound-well-dry.md).
+
+**Attempt to break it.** None yet.
