@@ -74,3 +74,10 @@ A third review attacked the mend of the five holes with 300 valleys in several b
 It made the second trial.
 A fourth review ran 149 fresh valleys with wells or drains, in 4 to 16 blocks. None was drier than by Newton's steps, for 14 at `a75dfef3`, and 119 ended by `grid-tiers`, for 99. Four met a limit of 12 s on crowded cores, as four did before, and were certified when run again.
 None of 105 windows of the coasts of five fresh provinces started again, in six blocks. The sixth test was an expected failure, and keeps its model and its 1e-2, so it is as strict.
+An independent tester attacked the trial across blocks, and **found two holes that are older than it**, both where the water is thin for its cells.
+First, water under 0.0024 of a cell's thickness does not count as water beside it. With 3 m in cells 1,500 m thick, the cell over one well was certified 5.5 to 7.5 m lower than by Picard's iteration, every time, in one block and with `--max-error` too. With cells of 1,000 or 350 m it was right.
+Second, by reading, the trial takes a cell with under a thousandth of its thickness for dry. Of 1,124 runs on 684 random valleys, in 1 to 16 blocks with overlaps of 0 to 30, 1,026 were certified. Two had one more dry cell than by Newton's steps, 1.2 and 1.6 m low, as before this trial.
+Five others were up to 1.8 m lower in one place, but had fewer dry cells and were 3 to 43 m higher in another. They were not traced. None of the 50 certified with `--max-error` was lower. Of 70 uncertified runs that were compared, the older programs certified none in the same 3 s.
+All of 29 whole provinces of sides 300 to 520 kept to `nonlinear-tiers`, in about as much memory as before. Of 252 windows of its coasts and wells at full size, each in two large tiles, 5 started again, and each of those did in some runs before too.
+But one of them now does so in one block as well, in 16 of 16 runs for none, though not in a larger window. One of 96 in eight small tiles also does in 16 of 16, for none.
+The seventh test keeps its model and its 1e-2, and may no longer fail, so it is stricter. The five cases that were changed or added to pass did so in 65 runs each, 18 of them on one crowded core.
