@@ -16,3 +16,4 @@ Tests: `tests/test_draining.py::test_a_worker_that_returns_after_it_was_forgotte
 
 **Attempt to break it.** An independent tester ran the first case again, and it passed. But in the seconds off the roster the worker is already given data: in 3 of 5 drains that began within 3 s of its return and after a load, `drain` passed over it and ended with 0, with 11 or 12 blobs on only one other machine. Both drains that began 12 s later were sound.
 So `drain` now also takes the workers that are seen alive, if the cluster says who they are within 5 s. The second test fails without that.
+Another independent tester ran that case again, from 0.5 to 2.5 s after the return, and all 3 drains took both workers and left no blob short.

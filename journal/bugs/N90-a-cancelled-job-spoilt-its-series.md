@@ -16,3 +16,4 @@ Tests: `tests/test_tidying.py::test_a_series_goes_on_after_the_job_that_it_start
 
 **Attempt to break it.** An independent tester ran the first cases again, and all 4 went on. But once the cancelled job is deleted its key is free, and the next run solves everything anew: so it was for a batch and for a series of steps, one run each. No answer was seen to be wrong.
 So a free key is now passed over if the next has a job, and the test deletes the cancelled one too. Deleting two tries in a row still has the series solved anew.
+Another independent tester deleted the cancelled job in 3 runs, and each series then gave the same jobs as before.

@@ -16,4 +16,4 @@ The client joins those. If a pin went though its part stays closed, the blocks a
 **Cost.** Editing the coefficients of a model with pins or scales takes one more pass over its rows, and its blocks are made twice where the first guess was wrong. A report has one entry for each run of a border that lies in one piece:
 a few for most blocks, and at worst one for each cell of the border, where an island lies under the mainland. A making and its answer have one more field each.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester tried 278 certified random steps and scenarios, in 1 to 36 blocks and 75 of them while workers were killed 49 times. All 596 parts that stayed closed kept their level, and all 481 that were opened matched a direct solution. After an upgrade, 2 repeats by key gave their old jobs, and 4 submissions and series without a key were solved anew.

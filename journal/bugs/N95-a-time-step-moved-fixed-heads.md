@@ -19,4 +19,4 @@ It then has its steady head at once, which matters only if the step follows a jo
 
 **Cost.** Each step of an aquifer reads its blocks' rows once more. An `aquifer.npz` with such a free cell has another hash. A step of an earlier version that is repeated with its key may be refused as other data: use a new key.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester tried 274 certified random steps and scenarios on layered models and tables, about half of them from other fixed heads, and none was wrong. But an `aquifer.npz` stores an island at rest as fixed heads, so a step with storage now takes it from 24 m to its initial 20 m at once, in 3 runs of 3, where the earlier version gave 23.999. The first test failed in 1 round of 21, on a starved core, because its start was refused as of another model or cut.

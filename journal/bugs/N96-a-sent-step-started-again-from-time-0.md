@@ -16,3 +16,4 @@ Tests: `tests/test_pasts.py::test_a_step_that_is_sent_does_not_start_again_from_
 
 **Attempt to break it.** An independent tester ran the first case again, and it passed 3 times of 3. But a sent step that loses both copies of its start goes on from time 0, where the cluster's own step pauses. In 4 runs of 4 an island was then certified 4.5 m too low, and in neither of 2 with nothing lost.
 So a sent step now pauses without its past, and does not move to a twin. The second test fails without that.
+Another independent tester found that this does not hold: the same case was still certified 4.5 m too low in 8 runs of 8, because nothing holds back the work of a step that should pause. With two machines of five only down for 10 s, all 10 runs were right, though in just one of them was part of the past out of reach.
