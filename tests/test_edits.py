@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 import xarray as xr
 
+import freewheel
 from freewheel import BadInput, layered, series
+from local_cluster import LocalCluster
 
 WELL = {"row": 10, "column": 12, "layer": 0}
 
@@ -170,20 +172,25 @@ def test_an_island_keeps_its_level_unless_a_river_or_storage_is_in_its_own_cells
         assert island(step) == pytest.approx(20, abs=0.5)
 
 
-def test_a_time_step_from_other_fixed_heads_has_those_of_its_own_model(connected, tmp_path):
+@pytest.fixture(scope="module")
+def one_site(tmp_path_factory):
+    """Sites' shares follow their speeds at the moment, so only here are two loads sure to be cut alike."""
+    with LocalCluster(tmp_path_factory.mktemp("home"), "--sites=1", "--workers=2") as cluster:
+        yield freewheel.connect(cluster.apis, cluster.authority.parent)
+
+
+def test_a_time_step_from_other_fixed_heads_has_those_of_its_own_model(one_site, tmp_path):
     low = valley(convertible=False)
-    start = connected.submit(connected.load("low-lake", write(low, tmp_path / "low.zarr"), blocks=4))
-    high = connected.load(
+    start = one_site.submit(one_site.load("low-lake", write(low, tmp_path / "low.zarr"), blocks=4))
+    high = one_site.load(
         "high-lake", write(low.assign(fixed_head=low.fixed_head + 5), tmp_path / "high.zarr"), blocks=4
     )
     # A model with other couplings has forgotten which of its cells are fixed.
-    tighter = connected.submit(high, edits=[{"column": [1, 20], "scale_couplings": 0.5}])
-    for model in high, str(connected._run("status", tighter.id)["model"]):
+    tighter = one_site.submit(high, edits=[{"column": [1, 20], "scale_couplings": 0.5}])
+    for model in high, str(one_site._run("status", tighter.id)["model"]):
         everywhere, but_for_the_lake = (
             next(
-                iter(
-                    series.steps(model, [zone | {"capacity": 1500}], [1.0], cluster=connected, start=start, fetch=True)
-                )
+                iter(series.steps(model, [zone | {"capacity": 1500}], [1.0], cluster=one_site, start=start, fetch=True))
             )
             for zone in ({}, {"column": [1, 20]})
         )
@@ -192,14 +199,28 @@ def test_a_time_step_from_other_fixed_heads_has_those_of_its_own_model(connected
 
 
 def test_a_time_step_of_an_aquifer_from_tables_tells_a_fixed_head_from_a_cell_with_no_free_neighbour(
-    connected, tmp_path
+    one_site, tmp_path
 ):
     """The face between the two has a conductance of 32, so both rows are one power of two."""
     for head in 20, 25:
         cells = [[1, 32, 0, 100, 1, 1, 1, 0, fixed, 20] for fixed in (head, np.nan)]
         (tmp_path / str(head)).mkdir()
         np.savez(tmp_path / str(head) / "aquifer.npz", cells=cells, faces=[[0, 1, 0, 10, 5, 5, 0]])
-        connected.load(f"pair-{head}", tmp_path / str(head), blocks=1)
-    start = connected.submit("pair-20")
-    [step] = series.steps("pair-25", [{"capacity": 32}], [1.0], cluster=connected, start=start, fetch=True)
+        one_site.load(f"pair-{head}", tmp_path / str(head), blocks=1)
+    start = one_site.submit("pair-20")
+    [step] = series.steps("pair-25", [{"capacity": 32}], [1.0], cluster=one_site, start=start, fetch=True)
     assert step.x == pytest.approx([25, 22.5])
+
+
+@pytest.mark.parametrize("duration", [0.01, 1000])
+def test_a_group_of_its_cells_that_is_at_rest_stays_where_the_step_finds_it(one_site, tmp_path, duration):
+    """A pond held it at 24 m, and has gone. Its initial head is 20 m."""
+    cells = [[1, 32, 0, 100, 1, 1, 1, 0, 25 if at == 0 else np.nan, 20] for at in range(8)]
+    faces = [[at, at + 1, 0, 10, 5, 5, 0] for at in range(7) if at != 3]
+    for name, more in {"pond": {"general_heads": [[5, 24, 100]]}, "none": {}}.items():
+        (tmp_path / name).mkdir()
+        np.savez(tmp_path / name / "aquifer.npz", cells=cells, faces=faces, **more)
+        one_site.load(name, tmp_path / name, blocks=1)
+    start = one_site.submit("pond")
+    [step] = series.steps("none", [{"capacity": 1500}], [duration], cluster=one_site, start=start, fetch=True)
+    assert step.x[4:] == pytest.approx(24, abs=1e-3)

@@ -47,14 +47,20 @@ def test_an_island_that_is_cut_off_while_it_rises_then_stays():
     assert np.ptp(layered.solve(cut_off_island(12, 2))["head"].values[2:, 2, 5, -2]) < 0.1
 
 
-def test_a_step_that_is_sent_pauses_if_its_past_is_lost_and_goes_on_when_that_returns(tmp_path):
+@pytest.mark.parametrize("as_edits", [False, True], ids=["sent", "as-edits"])
+def test_a_step_that_is_sent_pauses_if_its_past_is_lost_and_goes_on_when_that_returns(tmp_path, as_edits):
     """The step is submitted again, on the model that was sent for it. Six endless jobs keep it in the queue."""
     with LocalCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
         cluster.run("simulate", write(cut_off_island(2, 1), tmp_path / "days.zarr"), "--send").json()
         before, step = cluster.run("jobs").json()
+        again = {"model": str(step["model"]), "from_job": before["id"]}
+        if as_edits:
+            storage = {"duration": 30, "storage": [{"layer": 0, "capacity": 15}]}
+            before, again = step, again | {"from_job": step["id"], "step": storage}
+            step = cluster.run("watch", cluster.ask("POST", "/v1/jobs", again)["id"]).json()
         endless = {"model": str(step["model"]), "method": "gauss-seidel", "rtol": 1e-30, "status_share": 0}
         blockers = [cluster.ask("POST", "/v1/jobs", endless)["id"] for _ in range(6)]
-        job = cluster.ask("POST", "/v1/jobs", {"model": str(step["model"]), "from_job": before["id"]})["id"]
+        job = cluster.ask("POST", "/v1/jobs", again)["id"]
         cluster.stop("worker0", "worker1")
         past = {path: path.read_bytes() for path in cluster.folder.glob(f"worker*/data/blobs/{before['snapshot']}-*")}
         for path in past:
@@ -70,8 +76,8 @@ def test_a_step_that_is_sent_pauses_if_its_past_is_lost_and_goes_on_when_that_re
         cluster.run("cluster", "up").json()
         cluster.run("watch", job).json()
         island = [{"row": 5, "column": 18, "layer": 2}]
-        first, again = (cluster.persist("POST", f"/v1/jobs/{it}/values", island)[1] for it in (step["id"], job))
-        assert np.frombuffer(again) == pytest.approx(np.frombuffer(first), abs=0.1)
+        first, second = (cluster.persist("POST", f"/v1/jobs/{it}/values", island)[1] for it in (step["id"], job))
+        assert np.frombuffer(second) == pytest.approx(np.frombuffer(first), abs=0.1)
 
 
 def lakeside(times):

@@ -13,7 +13,7 @@ from valley import WELL, head_of, through, valley, write
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with LocalCluster(tmp_path_factory.mktemp("home")) as cluster:
+    with LocalCluster(tmp_path_factory.mktemp("home"), "--sites=1", "--workers=2") as cluster:
         yield cluster
 
 

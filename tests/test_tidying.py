@@ -404,6 +404,19 @@ def test_a_series_goes_on_after_the_job_that_it_starts_from_was_cancelled(cluste
     assert ids(cluster.run(*command)) == jobs
 
 
+def test_a_series_does_not_start_from_a_step_that_a_simulation_may_yet_delete(cluster, name, tmp_path):
+    store = write(through(np.arange(1, 3000), valley()), tmp_path / "days.zarr")
+    cluster.run("simulate", store, "--name", name, "--keep-last", "--detach").json()
+    try:
+        wait_until(
+            lambda: any(it["name"] == name and it["certified"] for it in cluster.run("simulations").json()), "a step"
+        )
+        [line] = scenarios(cluster, name, [{"edits": [WELL | {"add": -100}]}], "--from-job", "last")
+        assert line["certified"] and "-member-" not in cluster.run("status", line["from_job"]).json()["key"]
+    finally:
+        cluster.run("simulations", "--cancel", name).json()
+
+
 def test_a_series_does_not_start_from_a_member_of_a_batch_that_may_yet_delete_it(cluster, basin, tmp_path):
     night = cluster.run("submit", basin, "--wait").json()["id"]
     plan = {"each": {"model": basin, "priority": "low"}, "members": [{"night": at} for at in range(1, 2000)]}

@@ -16,3 +16,4 @@ Edited models have new names, and series a new edition, so that no earlier answe
 **Cost.** That of N94. The first job on an edited model takes one more request. A model that an earlier version edited, and whose pins would now differ, cannot be restored by a repeat once every copy is lost: use a new key.
 
 **Attempt to break it.** An independent tester held 278 certified random steps and scenarios on layered models and matrices against a direct solution, and none was wrong. But a step that loses both copies of its start puts an island without storage back at its initial head: it was certified 4 m too low in 5 runs of 5, and in neither of 2 with nothing lost.
+So a step that is given as edits now waits for its start, as [a sent one](N96-a-sent-step-started-again-from-time-0.md) does; that page's second test has the case. Its model's record has a new kind of difference, `stepped`.

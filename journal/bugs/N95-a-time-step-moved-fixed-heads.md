@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: an independent tester of the core.
 
-Tests: `tests/test_edits.py::test_a_time_step_from_other_fixed_heads_has_those_of_its_own_model`, `tests/test_edits.py::test_a_time_step_of_an_aquifer_from_tables_tells_a_fixed_head_from_a_cell_with_no_free_neighbour`
+Tests: `tests/test_edits.py::test_a_time_step_from_other_fixed_heads_has_those_of_its_own_model`, `tests/test_edits.py::test_a_time_step_of_an_aquifer_from_tables_tells_a_fixed_head_from_a_cell_with_no_free_neighbour`, `tests/test_edits.py::test_a_group_of_its_cells_that_is_at_rest_stays_where_the_step_finds_it`
 
 **How it showed.** A model was loaded again with its lake raised from 20 m to 25 m, and stepped from a job on the old one. The lake's cells were certified at 20.2, 20.4 and 20.6 m, while their neighbours saw 25.
 
@@ -20,3 +20,5 @@ It then has its steady head at once, which matters only if the step follows a jo
 **Cost.** Each step of an aquifer reads its blocks' rows once more. An `aquifer.npz` with such a free cell has another hash. A step of an earlier version that is repeated with its key may be refused as other data: use a new key.
 
 **Attempt to break it.** An independent tester tried 274 certified random steps and scenarios on layered models and tables, about half of them from other fixed heads, and none was wrong. But an `aquifer.npz` stores an island at rest as fixed heads, so a step with storage now takes it from 24 m to its initial 20 m at once, in 3 runs of 3, where the earlier version gave 23.999. The first test failed in 1 round of 21, on a starved core, because its start was refused as of another model or cut.
+So a load now marks a cell that is fixed only for being at rest, by one bit of its entry, and a step leaves it where it was. The last test fails without that. Such an `aquifer.npz` has a new hash, and one that was stored before must be loaded again for this.
+The two tests that load two models now run on one site, where the cut cannot differ. Their assertions are the same.

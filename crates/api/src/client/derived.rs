@@ -83,10 +83,9 @@ fn parent_by_name(name: &str) -> Option<&str> {
 
 fn is_edited(model: &Model) -> bool {
     let looks_derived = parent_by_name(&model.name).is_some();
-    model
-        .derivation
-        .as_ref()
-        .map_or(looks_derived, |it| matches!(it.difference, Difference::Edited | Difference::Wells))
+    model.derivation.as_ref().map_or(looks_derived, |it| {
+        matches!(it.difference, Difference::Edited | Difference::Stepped | Difference::Wells)
+    })
 }
 
 impl Client {

@@ -84,10 +84,12 @@ impl Client {
             };
             return self.submit_stored(&Submission { model: model.to_string(), ..submission }).await;
         }
+        let difference = if step.is_some() { Difference::Stepped } else { Difference::Edited };
         let recipe = Recipe::Model { model, edits: of_matrix, step, spared_pins: Vec::new() };
         // Format 3 dropped pins that were needed and passed over the faces of fixed heads, so its models are left to the repeats of its jobs.
-        let [former, mut label] = [json!(recipe), json!([recipe, "between free cells, and with pins"])]
-            .map(|inputs| Label::derived(original, &submission, Difference::Edited, &inputs));
+        let former = Label::derived(original, &submission, Difference::Edited, &json!(recipe));
+        let mut label =
+            Label::derived(original, &submission, difference, &json!([recipe, "between free cells, and with pins"]));
         // Most time steps find their model stored, and asking first would cost each a trip between sites.
         let mut outcome = on(label.name.clone()).await;
         if matches!(outcome, Err(Error { kind: ErrorKind::NotFound | ErrorKind::Conflict, .. }))

@@ -203,23 +203,28 @@ impl Client {
     }
 
     /// The number of the newest certified job on a model, or on one that stands in for it.
-    /// One that `must_last` is no member of a batch that is running, which may delete it at any moment.
+    /// One that `must_last` is no member of a batch or a simulation that is running, which may delete it at any moment.
     pub async fn last_certified(&self, model: &str, must_last: bool) -> Result<Option<u64>> {
         let ((model, all), mut before) = (tokio::try_join!(self.model(model), self.models())?, None);
-        let batches = if must_last { self.batches().await? } else { Vec::new() };
-        let has_ended = |series| batches.iter().all(|it| it.id != series || it.state != SimulationState::Running);
+        let running = if must_last { self.running_series().await? } else { Vec::new() };
         let parent_of = |other: &Model| Some(other.derivation.as_ref()?.stands_in_for()?.0);
         let stand_ins = all.iter().filter(|other| parent_of(other) == Some(model.id));
         let models = Vec::from_iter(stand_ins.chain([&model]).map(|model| model.id));
         loop {
             let page = self.jobs(JobPage { before, ..JobPage::default() }).await?;
-            let lasting = page.iter().filter(|job| MemberKey::of(job).is_none_or(|key| has_ended(key.series)));
+            let lasting = page.iter().filter(|job| MemberKey::of(job).is_none_or(|key| !running.contains(&key.series)));
             let last = lasting.rev().find(|job| job.certified && models.contains(&job.model)).map(|job| job.id);
             before = page.first().map(|job| job.id);
             if last.is_some() || before.is_none() {
                 return Ok(last);
             }
         }
+    }
+
+    async fn running_series(&self) -> Result<Vec<u64>> {
+        let (batches, simulations) = tokio::try_join!(self.batches(), self.simulations())?;
+        let all = batches.iter().map(|it| (it.id, it.state)).chain(simulations.iter().map(|it| (it.id, it.state)));
+        Ok(all.filter(|&(_, state)| state == SimulationState::Running).map(|(id, _)| id).collect())
     }
 
     pub async fn status(&self, job: u64) -> Result<Job> {

@@ -131,7 +131,7 @@ impl Scenario {
         self.conductivity == other.conductivity
             && match difference {
                 Difference::Conductivity | Difference::Step(_) => true,
-                Difference::Edited => own.eq(theirs),
+                Difference::Edited | Difference::Stepped => own.eq(theirs),
                 // It has other wells in a water table. Those of a night make a model for one job alone.
                 Difference::Wells => self.stresses.is_none() && other.stresses.is_none() && self.edits == other.edits,
             }

@@ -92,7 +92,10 @@ impl Series {
         let from_job = match (self.from_job, FromJob::find(self.from_job, &client, &usual.model, None).await?) {
             (Some(FromJob::Last), Some(last)) => match client.origin_at_last(last, &usual, &series).await? {
                 origin if origin != last => Some(origin),
-                _ => FromJob::find(Some(FromJob::Lasting), &client, &usual.model, None).await?,
+                _ => match FromJob::find(Some(FromJob::Lasting), &client, &usual.model, None).await? {
+                    Some(other) if other != last => Some(client.origin_at_last(other, &usual, &series).await?),
+                    lasting => lasting,
+                },
             },
             (_, job) => job,
         };

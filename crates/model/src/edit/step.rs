@@ -51,7 +51,8 @@ impl Rates {
 impl Editor<'_> {
     /// The values of a block's stored rows before a step, given the `result` that it follows and the model's own `rhs`.
     ///
-    /// A fixed head counts as having been where it is fixed, so that it stays there whatever its storage.
+    /// A fixed head counts as having been where it is fixed, so that it stays there whatever its storage. A cell that is
+    /// fixed only for being at rest, whose entry is one bit less, is given the past that leaves it where it was.
     pub fn past(&self, patch: &Patch, rhs: &[f64], mut result: Vec<f64>) -> Result<Vec<f64>> {
         ensure!(rhs.len() == patch.stored_rows(), "block {}'s right-hand side does not fit its rows", patch.block);
         let mut rows = patch.cursor();
@@ -62,6 +63,12 @@ impl Editor<'_> {
             };
             if is_fixed {
                 *value = b / patch.diagonal(point);
+            } else if let Some(rate) = self.step.as_ref().map(|rates| rates.at(patch.ids[point])).filter(|&it| it > 0.0)
+                && self.is_of_aquifer()
+                && let &[entry] = rows.row(point).1
+                && Balance::is_row_of_fixed_head(&[entry.next_up()])
+            {
+                *value += (entry * *value - b) / rate;
             }
         }
         Ok(result)

@@ -31,6 +31,8 @@ pub struct Unstructured {
     /// For each cell, the lowest level at which water can leave its [stack](mark_stacks).
     outlets: Vec<f64>,
     drained: Option<Arc<DrainedIslands>>,
+    /// The cells that are fixed only because nothing holds their level.
+    at_rest: Vec<usize>,
 }
 
 /// Where the water goes at some heads.
@@ -79,7 +81,8 @@ impl Unstructured {
         let mut connections = Vec::from_iter(connections.iter().filter(is_open).flat_map(both_sides));
         connections.sort_by_key(|connection| connection.cells);
         let outlets = mark_stacks(&mut cells, &connections, &stresses);
-        let mut aquifer = Self { formulation, cells, connections, stresses, outlets, drained: None };
+        let mut aquifer =
+            Self { formulation, cells, connections, stresses, outlets, drained: None, at_rest: Vec::new() };
         aquifer.hold_what_is_adrift(initial_heads)?;
         Ok(aquifer)
     }
@@ -101,6 +104,9 @@ impl Unstructured {
         // Only by its row can a time step tell a fixed head, and only a linear system takes one.
         for entry in like_fixed_heads.into_iter().filter(|_| numbers.is_empty()) {
             values[entry] = values[entry].next_up();
+        }
+        for &cell in self.at_rest.iter().filter(|_| numbers.is_empty()) {
+            values[starts[cell]] = values[starts[cell]].next_down();
         }
         let system = System {
             is_aquifer: true,
@@ -157,6 +163,7 @@ impl Unstructured {
                 return Err(refuse(cell, format!("is joined to nothing that holds its level: {advice}")));
             }
             self.cells[cell].iter_mut().for_each(|it| it.fixed_head = Some(initial_heads[cell]));
+            self.at_rest.extend(self.cells[cell].is_some().then_some(cell));
         }
         self.drained = Drained::islands(drained.into_values(), initial_heads).map(Arc::new);
         Ok(())

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ModelId;
+use crate::{Catalog, JobRecord, ModelId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -25,6 +25,8 @@ pub struct Derivation {
 pub enum Difference {
     /// The stored rows were edited, so no store has them.
     Edited,
+    /// The same, and they were given the storage of a time step.
+    Stepped,
     /// It was assembled from the store, with other conductivities.
     Conductivity,
     /// It was assembled from the store, for this time step.
@@ -40,5 +42,16 @@ impl Derivation {
     /// A series looks after its own jobs.
     pub fn stands_in_for(&self) -> Option<ModelId> {
         (self.difference == Difference::Wells && self.owner.is_none()).then_some(self.parent)
+    }
+}
+
+impl Catalog {
+    /// Whether the job is a time step of any kind, and so cannot do without its guess: that is its past, and all that
+    /// tells the level of a part that stores no water.
+    pub(crate) fn is_step_from_its_guess(&self, job: &JobRecord) -> bool {
+        let derivation = self.models.get(&job.model).and_then(|model| model.derivation.as_ref());
+        let is_stepped = derivation.is_some_and(|it| it.difference == Difference::Stepped);
+        is_stepped && job.from_job.is_some() && job.guess.is_some()
+            || self.layouts.get(&job.model).is_some_and(|layout| job.starts_from_a_past(layout))
     }
 }

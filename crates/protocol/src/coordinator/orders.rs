@@ -81,7 +81,7 @@ impl Coordinator {
     fn starts_from_a_sent_past(&self, job: &JobRecord, run: &RunOrder) -> bool {
         run.past.is_none()
             && run.guess == job.guess.map(|guess| guess.id)
-            && self.ledger.wanted.layouts.get(&job.model).is_some_and(|layout| job.starts_from_a_past(layout))
+            && self.ledger.wanted.is_step_from_its_guess(job)
     }
 
     /// Every model that is or may come to be in the catalog.

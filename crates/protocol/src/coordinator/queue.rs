@@ -166,7 +166,7 @@ impl Coordinator {
     pub(super) fn claim(&self, job: &JobRecord, sites: &Sites) -> Claim {
         let catalog = &self.ledger.wanted;
         let (layout, rows) = (&catalog.layouts[&job.model], catalog.models[&job.model].rows);
-        let guess = job.guess.filter(|_| job.needs_its_guess() || job.starts_from_a_past(layout));
+        let guess = job.guess.filter(|_| job.needs_its_guess() || catalog.is_step_from_its_guess(job));
         let needs = Vec::from_iter([rows, job.rhs].into_iter().chain(guess).map(|it| it.id));
         let lacks_blocks = || sites.unreachable(layout).is_some() || !sites.missing(layout, &needs).is_empty();
         let cannot_end = sites.are_stuck(layout) || job.state == JobState::Paused && lacks_blocks();

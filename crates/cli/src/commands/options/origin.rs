@@ -11,7 +11,7 @@ pub enum FromJob {
     Number(u64),
     /// The newest certified job on the same model.
     Last,
-    /// The same, but for the members of a running batch, which may delete them.
+    /// The same, but for the members of a running batch or simulation, which may delete them.
     Lasting,
     /// The one that was the last when the command began.
     Found(u64),

@@ -172,7 +172,8 @@ impl Coordinator {
         let guess = run.order.guess.filter(|_| run.is_measuring_its_guess());
         // Without it a step that was sent would start from time 0.
         let job = self.ledger.wanted.jobs.get(&id);
-        let sent_past = job.filter(|job| job.starts_from_a_past(&run.layout)).and_then(|job| job.guess).map(|it| it.id);
+        let sent_past =
+            job.filter(|job| self.ledger.wanted.is_step_from_its_guess(job)).and_then(|job| job.guess).map(|it| it.id);
         run.progress = sites.progress(run.order.run);
         // The record knows nothing of the time since the last coordinator's last write.
         let witnessed_s = run.order.began_s + run.progress.age_s;
