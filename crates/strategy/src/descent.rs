@@ -6,7 +6,8 @@
 //! kind's own start, in accurate steps. Any other is set aside, and the job starts again in that way, once.
 //!
 //! A guess may also leave cells dry that could be wet only together, which no single row shows. So where that is even possible,
-//! the guess is set aside, and the job goes on as one that had none.
+//! the guess is set aside, and the job goes on as one that had none. So is what another method inherits from the nonlinear tiers:
+//! only their own snapshots try such cells together.
 
 use freewheel_iteration::Method;
 use freewheel_model::kind::HigherRoot;
@@ -36,11 +37,24 @@ impl<V: Copy + PartialEq> Strategy<V> {
         match self.descent {
             _ if self.keeps_to_its_past => false,
             Descent::NotBegun if self.guess_in_use().is_some() => sighting.higher_root != HigherRoot::Absent,
+            _ if self.has_inherited_rough_steps() => sighting.higher_root != HigherRoot::Absent,
             Descent::NotBegun | Descent::WithoutGuess | Descent::AfterAFault => {
                 sighting.higher_root == HigherRoot::Likely && self.ladder[0] == Method::NonlinearTiers
             }
             Descent::InPlaceOfTiers | Descent::Begun => false,
         }
+    }
+
+    fn has_inherited_rough_steps(&self) -> bool {
+        let is_settled = matches!(self.descent, Descent::InPlaceOfTiers | Descent::Begun);
+        self.is_from_rough_steps && self.stage.method != Method::NonlinearTiers && !is_settled
+    }
+
+    /// For a run that has just begun. A centre has been judged already.
+    pub(crate) fn trace_rough_steps(&mut self) {
+        let inherits = self.is_from_rough_steps && self.origin().is_some();
+        self.is_from_rough_steps =
+            self.stage.aim.is_solution() && (self.stage.method == Method::NonlinearTiers || inherits);
     }
 
     /// Even if the user chose the nonlinear tiers, since a second start by them may end no better. Whatever suits them suits the grid's.
@@ -60,6 +74,12 @@ impl<V: Copy + PartialEq> Strategy<V> {
                 (Method::NonlinearTiers, Descent::AfterAFault)
             }
             (Method::NonlinearTiers, _) => (accurate, Descent::InPlaceOfTiers),
+            // The job has an answer that is only in doubt, so it keeps the way back to that.
+            (_, HigherRoot::InAPit | HigherRoot::Possible)
+                if self.has_inherited_rough_steps() && self.guess_in_use().is_none() =>
+            {
+                (accurate, Descent::InPlaceOfTiers)
+            }
             // The last resort may be able to finish what Newton's steps began, and yet not to start from above by itself.
             _ => (accurate, Descent::Begun),
         };

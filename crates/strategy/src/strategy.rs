@@ -38,6 +38,8 @@ pub struct Strategy<V> {
     pub(crate) cycle: Cycle,
 
     pub(crate) chances: Chances,
+    /// The nonlinear tiers have had a hand in the run's vector. A successor assumes so, and at worst starts again once more.
+    pub(crate) is_from_rough_steps: bool,
     pub(crate) descent: Descent,
     pub(crate) suspicion: Suspicion,
     /// The guess is the heads before a time step.
@@ -67,6 +69,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         Self {
             supervisor: supervisor_of(stage, &ladder, &layout),
             levellers: levellers(&layout),
+            is_from_rough_steps: stage.aim.is_solution() && ladder[0] == Method::NonlinearTiers,
             layout,
             matrix_hash,
             tolerance,
@@ -92,6 +95,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
     /// Leaves off the ladder the methods that cannot be run here, other than the one in use.
     pub fn without(mut self, is_ruled_out: impl Fn(Method) -> bool) -> Self {
         self.ladder.retain(|&method| method == self.stage.method || !is_ruled_out(method));
+        self.is_from_rough_steps &= self.ladder.contains(&Method::NonlinearTiers);
         self.levellers.retain(|&method| !is_ruled_out(method));
         Self { supervisor: supervisor_of(self.stage, &self.ladder, &self.layout), ..self }
     }
@@ -231,6 +235,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         self.supervisor = supervisor_of(stage, &self.ladder, &self.layout);
         self.newton.handle_run();
         self.chances.handle_run();
+        self.trace_rough_steps();
         Next::Begin { set_up_anew }
     }
 

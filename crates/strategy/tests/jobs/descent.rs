@@ -56,6 +56,28 @@ fn a_cell_that_could_be_wet_only_with_its_neighbours_casts_doubt_on_a_guess_and_
 }
 
 #[test]
+fn it_casts_doubt_too_on_what_a_step_down_inherits_from_them() {
+    let doubtful = Sighting { higher_root: HigherRoot::Possible, ..dry() };
+    let mut job = job(None, None);
+    let _ = job.runs([1e-3]);
+    assert_eq!((job.strategy.handle_unsuited(), job.method()), (AGAIN, Method::GridTiers));
+    let _ = job.steps_to(1e-5);
+    assert!(!job.strategy.distrusts(&Sighting { higher_root: HigherRoot::Absent, ..dry() }));
+    assert_eq!((job.sights(doubtful), job.strategy.guess(), job.method()), (AGAIN, None, Method::GridTiers));
+    assert!(!job.strategy.distrusts(&doubtful));
+    (0..21).for_each(|_| _ = job.steps_to(0.1));
+    assert_eq!(job.method(), Method::NonlinearTiers);
+}
+
+#[test]
+fn but_a_step_down_that_inherits_nothing_has_come_from_above() {
+    let mut job = job(None, None);
+    assert_eq!((job.strategy.handle_unsuited(), job.strategy.guess()), (AGAIN, None));
+    let _ = job.steps_to(1e-5);
+    assert!(!job.strategy.distrusts(&Sighting { higher_root: HigherRoot::Possible, ..dry() }));
+}
+
+#[test]
 fn a_job_that_had_come_down_to_its_last_resort_starts_again_with_newtons_steps() {
     // Steps that never come near are taken without the guess too, and then with it again.
     for (norm, attempts) in [(1e-3, 1), (0.1, 3)] {
