@@ -1,15 +1,21 @@
 # N105 A step down keeps a cell that the tiers dried
 
-Status: open
+Status: fixed
 
 Found by: a search of random valleys, made to check the fix of [N36](N36-a-cell-over-a-well-was-certified-dry.md).
 
-Tests: `tests/test_several_solutions.py::test_nor_if_the_job_steps_down_from_the_tiers`
+Tests: `tests/test_several_solutions.py::test_nor_if_the_job_steps_down_from_the_tiers`, `crates/strategy/tests/jobs/descent.rs::it_casts_doubt_too_on_what_a_step_down_inherits_from_them`
 
 **How it showed.** In a valley with deep drains and cells 1,500 m thick, in nine blocks with an overlap of 17, `nonlinear-tiers` stalled and the job stepped down to `grid-tiers`.
 That certified one more cell dry than it does from above, 10 m low. It did so in 2 of 2 runs at `dd2d9d99`, and in 3 of 9 since N36's fix. No other of some 600 valleys showed it.
 
 **Cause**, by reading. Newton's steps go on from the tiers' best vector, and so keep what those had dried. But only a tally of `nonlinear-tiers` weighs N36's presumptions and makes its trials.
 
-**A fix that has not been tried.** Treat the vector that a step down inherits from `nonlinear-tiers` as a guess, in `Strategy::distrusts`: any dry cell beside higher water would then start the job again from above.
-The province has such cells every night, so a night that steps down would be solved once more. Making the trials at those later tallies too would spare it that, and needs a field in the run's order.
+**Fix.** The strategy notes whether its vector has come from `nonlinear-tiers`, and under any other method doubts that as it does a guess: a dry cell beside higher water starts the job again from above.
+If Newton's steps then do not settle, it goes back to the tiers. A step down that has no stored vector to inherit has come from above already.
+The second test fails every time without this. The first seldom does: the fault needs the tiers to stand still, and so to store a vector, before they step down. It showed in 1 of 23 more runs of the old code, 14 m low.
+
+**Cost.** A night of the province that steps down from a stored vector is solved once more, since it has such cells every night. One that keeps to `nonlinear-tiers` is judged as before.
+A new coordinator cannot tell where an inherited run of Newton's steps came from, so it too may start again once. Making the trials at the later tallies would spare both, but those methods keep no overlap to make them in.
+
+**Attempt to break it.** None yet.
