@@ -29,7 +29,7 @@ Tests: `tests/test_islands.py::test_one_that_is_partly_dry_stays_at_another_gues
 
 An island whose guess is its level throughout was already shown at rest.
 
-Of 240 random islands, drained or pinned, with 1 to 3 layers on smooth and rough slopes, under both formulations, in 1 to 6 blocks and by each method, `dd2d9d99` certified 34 over half a metre from their levels. Now one is, which is [N92](N92-a-guess-that-is-set-aside-loses-levels.md).
+Of 240 random islands, drained or pinned, with 1 to 3 layers on smooth and rough slopes, under both formulations, in 1 to 6 blocks and by each method, `dd2d9d99` certified 34 over half a metre from their levels. After this fix one was, which is [N92](N92-a-guess-that-is-set-aside-loses-levels.md).
 With 3 s each, 187 are certified for 156. Most of the rest named a method that does not suit their cut, or that does not settle on a dry slope. `9350df9`, whose dry cells leak, certifies many of those, at times tens of metres out.
 Of 120 more, drawn after the last change, 17 had been so far out, and 3 are: two by N92, and one by 0.52 m, after Newton's steps did not settle and it stepped down. Of seeds 0 to 200 of `bench/aquifers` none is certified falsely, and the three that run out of 6 s did so before.
 
