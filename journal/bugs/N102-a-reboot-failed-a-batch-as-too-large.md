@@ -16,3 +16,4 @@ Tests: `tests/test_room.py::test_a_batch_waits_for_a_machine_that_reboots_if_it_
 
 **Attempt to break it.** An independent tester repeated the case, and 0 of 60 members failed. A batch that is begun from an earlier job while the machine is drained and away still failed all its 20 members as too large, 2 times of 2, and none after a crash. In about a dozen other reboots under a series the drain timed out, and once, under heavy load, 18 of 20 members then failed, the first for outgrowing its memory, which did not repeat.
 So the job from which a batch starts now counts as one that has fitted, and the tester's batch had no failure. That is the test's second case. A lack of disk is still final, and so is one of memory for steps that a client drives, which can be run again.
+A second tester ran that batch again, and none of its 20 members failed. The test's two cases passed 18 times of 18, ten of them on a shared core.

@@ -17,4 +17,5 @@ A request that is late for another reason is [N107](N107-a-request-by-name-that-
 
 **Cost.** After a pause, a client that still waits, or that uses a connection from before, gets a 503 and must ask again. The command and the clients do that by themselves. A worker has one more thread, which wakes ten times a second.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester woke a worker with an old request 72 times, on new, used and half-written connections and on a crowded core, and each was refused; nor did a deleted batch come back in 71 pauses that came while the worker waited for the coordinator.
+Of 1,447 sound requests to a worker that shared its core with up to 100 busy processes, none was taken for an old one. While workers were paused again and again, 260 commands that load, begin, follow and delete batches and simulate all succeeded.

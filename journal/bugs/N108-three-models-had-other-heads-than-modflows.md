@@ -23,4 +23,5 @@ Tests: `tests/test_modflow.py::test_cells_that_share_two_edges_touch_along_the_f
 
 **Cost.** Heads change on DISV grids with such sides, and are further from the physics there. Models with a barrier beside a type above 1 are refused until that is made 1, which changes nothing else.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester built MODFLOW 6.7, and the three cases agree with it to 2e-6 m, so the second and third are indeed habits of 6.2.1.
+Of 58 strips with mixed types and barriers, all that were not refused agreed with 6.7, and the 16 that differed from 6.2.1 were warned of. On 30 random DISV grids with split and bent sides, the heads agreed with both versions to 3e-12 m.

@@ -15,4 +15,4 @@ The same review asked about NaN in `recharge`. That means none, as it does for t
 
 **Cost.** A store that meant confined by a negative value must say 0.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester gave a negative value in 7 forms, each to a solve in Python and to `load`, and also as a coordinate and to both kinds of simulation. All 17 were refused. NaN and -0 are taken for confined.

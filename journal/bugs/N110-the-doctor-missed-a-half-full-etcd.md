@@ -14,4 +14,4 @@ Tests: `tests/test_space_in_etcd.py::test_the_doctor_says_when_etcd_is_so_full_t
 
 **Cost.** Two more requests to etcd in each checkup, and a new field in its answer. Old versions that are about to be compacted count too, so near the mark it may warn a moment early.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester compared `doctor` with a submission at 31 moments while a small etcd was filled past the mark and partly emptied. They agreed each time: 7 times work was taken, and 24 times refused.

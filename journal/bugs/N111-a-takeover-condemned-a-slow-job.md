@@ -16,3 +16,4 @@ Tests: `tests/test_takeovers.py::test_an_old_jobs_snapshots_stay_as_far_apart_wh
 
 **Attempt to break it.** An independent tester's slow job was certified after each of 6 faults: a killed coordinator, worker, site or cluster, a pause and a drain. It still gave up, 3 times of 3, after giving way to a job of higher priority, and once in 6 while it only shared the processors with such jobs.
 So every run that a job begins now has the job's age, and the tester's job is certified after giving way. That a job with little of the processor can be given up is [N57](N57-a-ragged-residual-was-taken-for-a-stall.md), which is open.
+A second tester's run of the slow job was certified after giving way, 3 times of 3. The test's two cases passed 18 times of 18, ten of them on a shared core.

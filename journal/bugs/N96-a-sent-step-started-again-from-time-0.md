@@ -17,3 +17,4 @@ Tests: `tests/test_pasts.py::test_a_step_that_is_sent_does_not_start_again_from_
 **Attempt to break it.** An independent tester ran the first case again, and it passed 3 times of 3. But a sent step that loses both copies of its start goes on from time 0, where the cluster's own step pauses. In 4 runs of 4 an island was then certified 4.5 m too low, and in neither of 2 with nothing lost.
 A first mend only had the job say that it was paused, and a second tester still got the wrong answer, 7 times of 7: its test's job could never end.
 Now the blocks wait for the past too, and the step does not move to a twin. The tester's step pauses. The second test judges the answer, and fails on the first mend.
+A third tester's step paused without its past, 3 times of 3. But a step that keeps its past and loses both copies of its checkpoint was certified with the island at its head of time 0: 6 times of 6 if it was sent, 3 of 3 as the cluster's own step, and in none of 3 with nothing lost.
