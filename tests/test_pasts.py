@@ -8,6 +8,7 @@ from freewheel import layered
 from lab import wait_until
 from local_cluster import LocalCluster
 from open_bugs import Breach, promised
+from operated_cluster import OperatedCluster
 from valley import write
 
 CELLS = "layer", "y", "x"
@@ -32,11 +33,11 @@ def test_a_step_that_is_sent_does_not_start_again_from_the_heads_of_time_0(conne
     assert layered.solve(model, cluster=connected)["head"].values[1, 0, 5, 5] == pytest.approx(12.26, abs=1)
 
 
-def cut_off_island(steps, cut):
+def cut_off_island(steps, cut, side=20):
     """The far end of the lowest layer, which stores no water, is walled off from this step on."""
-    active, wall = np.ones((3, 20, 20), bool), np.full((steps, 3, 20, 20), np.nan)
+    active, wall = np.ones((3, side, side), bool), np.full((steps, 3, side, side), np.nan)
     active[1, :, 10:], wall[cut:, 2, :, 11] = False, 0
-    model = grid(3, 20, 10.0 * np.arange(1, steps + 1)).assign(top=60.0, bottom=("layer", [0, -10.0, -30]), k=5.0)
+    model = grid(3, side, 10.0 * np.arange(1, steps + 1)).assign(top=60.0, bottom=("layer", [0, -10.0, -30]), k=5.0)
     model = model.assign(initial_head=20.0, recharge=1e-4, specific_storage=("layer", [1e-4, 0, 0]))
     model = model.assign(active=(CELLS, active), barrier_x=(("time", *CELLS), wall))
     return model.assign(fixed_head=xr.where(model.x == 0, 25.0, np.nan))
@@ -142,3 +143,34 @@ def test_a_failed_well_is_wet_again_once_it_takes_less(connected, tmp_path):
     head = connected.fetch(jobs[-1]["id"]).reshape(10, 10)[5, 5]
     with promised():
         assert head == pytest.approx(14.32, abs=0.05)
+
+
+def test_a_step_that_loses_its_checkpoint_goes_back_to_its_past(tmp_path):
+    """The step is submitted again, with a method that is too slow to end it."""
+    with OperatedCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
+
+        def start():
+            for name in cluster.workers:
+                cluster.start(name, **{"checkpoint-interval": 0.1})
+
+        def status():
+            return cluster.run("status", job).json()
+
+        def island(job, *options):
+            cluster.run("fetch", job, "--zone", "row=5,column=18,layer=2", "--out", tmp_path / "x.npy", *options).json()
+            return np.load(tmp_path / "x.npy").item()
+
+        cluster.stop(*cluster.workers), start()
+        cluster.run("simulate", write(cut_off_island(2, 1, side=150), tmp_path / "days.zarr"), "--send").json()
+        before, step = cluster.run("jobs").json()
+        slow = "--method", "gauss-seidel", "--rtol", 1e-11, "--audit"
+        job = cluster.run("submit", step["model"], "--from-job", before["id"], *slow).json()["id"]
+        wait_until(lambda: status()["checkpoint"], "a checkpoint")
+        cluster.stop(*cluster.workers)
+        for path in cluster.folder.glob("worker*/data/blobs/*-*"):
+            if int(path.name.split("-")[0]) > job:
+                path.unlink()
+        start()
+        known = status()["audited"]
+        snapshot = wait_until(lambda: (now := status()["audited"])[-1:] != known[-1:] and now[-1], "another report")
+        assert island(job, "--snapshot", snapshot) == pytest.approx(island(step["id"]), abs=0.1)

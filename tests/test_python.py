@@ -58,6 +58,8 @@ def test_nor_is_a_mask_dropped_from_a_list_of_rows_or_from_an_edits_index(connec
     with pytest.raises(freewheel.BadInput, match=r"^A has masked values"):
         freewheel.solve(list(np.ma.masked_equal(a, 2)), np.ones(3))
     with pytest.raises(freewheel.BadInput, match="has masked values"):
+        connected.fetch_zones(1, [{"unknown": np.ma.masked_equal([1, 3], 3)}])
+    with pytest.raises(freewheel.BadInput, match="has masked values"):
         connected.submit(connected.load("masked", a, np.ones(3)), edits=[{"unknown": index, "add": 1.0}])
 
 

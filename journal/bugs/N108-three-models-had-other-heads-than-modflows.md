@@ -11,7 +11,7 @@ Tests: `tests/test_modflow.py::test_cells_that_share_two_edges_touch_along_the_f
 2. under `NEWTON`, with confined cells whose heads are below their tops, beside convertible ones;
 3. with a barrier between cells whose `ICELLTYPE` is -1.
 
-**Cause.** Each is a habit of MODFLOW's that its equations do not state. We read its later source, and ran only 6.2.1.
+**Cause.** Each is a habit of MODFLOW's that its equations do not state. MODFLOW 6.7 has neither of the last two, and agrees with our heads.
 1. Two cells touch only along the first edge that they share, in the order of the earlier cell's vertices. We added up all of them. The later source does the same as 6.2.1.
 2. 6.2.1 weights the face by the wet part of the upstream cell even if that is confined. The later source takes a confined cell as full, as we do.
 3. Without `NEWTON`, HFB knows only the types 0 and 1, and may pass over a barrier beside any other. The later source first turns a negative type into 1, as we do. It still misreads a type above 1.

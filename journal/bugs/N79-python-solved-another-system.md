@@ -17,3 +17,4 @@ Tests: `tests/test_python.py::test_repeated_entries_are_summed_in_float64_as_sci
 **Attempt to break it.** An independent tester gave 68 combinations of format, type and route with repeated entries: each was solved rightly, and the user's matrix kept its values. Of 17 uses of masks, 3 still went wrong: a list of masked rows loses its masks, as a matrix or as rewards, and a masked index in an edit's zone is taken for no limit.
 Both are now refused, and the last test shows it.
 A second tester tried 18 more uses of masks, and 16 were refused. Masked rows in a `deque`, and a masked array as a span in `fetch_zones`, still lose their masks.
+Masks in a zone to fetch, and in any sequence, are now refused too, and a list of plain numbers is passed over at once.

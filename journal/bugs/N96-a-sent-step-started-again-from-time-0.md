@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: an independent tester of the core.
 
-Tests: `tests/test_pasts.py::test_a_step_that_is_sent_does_not_start_again_from_the_heads_of_time_0`, `tests/test_pasts.py::test_a_step_that_is_sent_pauses_if_its_past_is_lost_and_goes_on_when_that_returns`
+Tests: `tests/test_pasts.py::test_a_step_that_is_sent_does_not_start_again_from_the_heads_of_time_0`, `tests/test_pasts.py::test_a_step_that_is_sent_pauses_if_its_past_is_lost_and_goes_on_when_that_returns`, `tests/test_pasts.py::test_a_step_that_loses_its_checkpoint_goes_back_to_its_past`
 
 **How it showed.** With `simulate --send`, a well that the cluster's own steps supply was certified dry, 7.8 m too low. It came in 3 of about 140 random drying models.
 
@@ -18,3 +18,4 @@ Tests: `tests/test_pasts.py::test_a_step_that_is_sent_does_not_start_again_from_
 A first mend only had the job say that it was paused, and a second tester still got the wrong answer, 8 times of 8: its test's job could never end.
 Now the blocks wait for the past too, and the step does not move to a twin. The tester's step pauses. The second test judges the answer, and fails on the first mend.
 A third tester's step paused without its past, 3 times of 3. But a step that keeps its past and loses both copies of its checkpoint was certified with the island at its head of time 0: 6 times of 6 if it was sent, 3 of 3 as the cluster's own step, and in none of 3 with nothing lost.
+So there is now one rule for every kind of step: a block that has no other guess waits for the past. The last test fails without that. A track's order has a field for it (wire 5).

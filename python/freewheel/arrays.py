@@ -1,6 +1,7 @@
 """Takes a user's matrix or vector in any of NumPy's and SciPy's forms, and copies it only if its form must change."""
 
 import copy
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -49,8 +50,8 @@ def plain(name: str, values: Any) -> Any:
 
 
 def _has_masked(values: Any) -> bool:
-    if isinstance(values, list | tuple):
-        return any(map(_has_masked, values))
+    if isinstance(values, Sequence) and not isinstance(values, str):
+        return not set(map(type, values)) <= {int, float} and any(map(_has_masked, values))
     return isinstance(values, np.ma.MaskedArray) and bool(np.ma.is_masked(values))
 
 

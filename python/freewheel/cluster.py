@@ -10,7 +10,7 @@ from typing import Any, Literal
 
 import numpy as np
 
-from . import command
+from . import arrays, command
 from .errors import BadInput, Error
 from .files import Matrix, Values, temporary_files
 from .inspection import Inspection
@@ -161,7 +161,7 @@ class Cluster:
         """The values in each zone in turn, such as a window or some wells. Only they leave the workers."""
 
         def text(zone: Zone) -> str:
-            spans = {name: ":".join(map(str, np.atleast_1d(np.asarray(span)))) for name, span in zone.items()}
+            spans = {name: ":".join(map(str, np.atleast_1d(arrays.plain(name, span)))) for name, span in zone.items()}
             return ",".join(f"{name}={span}" for name, span in spans.items())
 
         if not zones:

@@ -6,8 +6,8 @@ use freewheel_model::Layout;
 
 use super::{Coordinator, run::Run, sites::Sites};
 use crate::{
-    DatasetId, JobRecord, JobState, ModelId, Priority, Time,
-    notice::{DatasetOrder, Guessing, Live, ModelOrder, Notice, Orders, Recipe, RunOrder, TrackOrder, Work},
+    DatasetId, JobState, ModelId, Priority, Time,
+    notice::{Aim, DatasetOrder, Guessing, Live, ModelOrder, Notice, Orders, Recipe, RunOrder, TrackOrder, Work},
     post::Post,
 };
 
@@ -69,19 +69,12 @@ impl Coordinator {
             snapshot: run.and_then(|run| run.snapshot.as_ref()).map(|snapshot| snapshot.order),
             ample: run.map(|run| run.timing.ample).unwrap_or_default(),
         };
-        let guessing = match self.job(latest.job).is_some_and(|job| self.starts_from_a_sent_past(job, &latest)) {
-            true => Guessing::Strict { gaps: Vec::new() },
-            false => run.map_or(Guessing::Loose { checkpoint: None }, Run::guessing),
-        };
+        let guessing = run.map_or(Guessing::Loose { checkpoint: None }, Run::guessing);
+        let step = self.job(latest.job).filter(|job| self.ledger.wanted.is_step_from_its_guess(job));
+        let is_for_heads = latest.guess.is_some() && latest.aim == Aim::Solution;
+        let last_resort = step.and_then(|job| job.guess).filter(|_| is_for_heads).map(|past| past.id);
         let underway = run.is_some_and(|run| run.is_underway() || self.tracks.was_foretold(&run.order));
-        TrackOrder { work, underway, guessing }
-    }
-
-    /// A block must wait for such a guess, or it would start from time 0. The cluster's own steps name their past apart.
-    fn starts_from_a_sent_past(&self, job: &JobRecord, run: &RunOrder) -> bool {
-        run.past.is_none()
-            && run.guess == job.guess.map(|guess| guess.id)
-            && self.ledger.wanted.is_step_from_its_guess(job)
+        TrackOrder { work, underway, guessing, last_resort }
     }
 
     /// Every model that is or may come to be in the catalog.

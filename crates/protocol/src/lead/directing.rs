@@ -100,6 +100,7 @@ impl Lead {
                 }
                 Guessing::Strict { gaps } => run.guess.and_then(blob).filter(|name| !gaps.contains(&name.block)),
             };
+            let guess = guess.or(order.last_resort.and_then(blob));
             // Until it is pinned, the right-hand side is whichever has been made.
             let made = |block| Some(BlobName { dataset: run.rhs, block, hash: self.census.made_hash(run.rhs, block)? });
             let rhs = rhs.or_else(|| made(unit.block()?));

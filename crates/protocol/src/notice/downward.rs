@@ -47,6 +47,8 @@ pub(crate) struct TrackOrder {
     /// Blocks have swept, so any unit that starts now is late.
     pub underway: bool,
     pub guessing: Guessing,
+    /// A time step's past. A block that has no other guess waits for this one, or it would start from time 0.
+    pub last_resort: Option<DatasetId>,
 }
 
 /// How strictly a block is held to the run's guess.
