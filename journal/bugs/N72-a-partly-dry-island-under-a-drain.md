@@ -40,3 +40,11 @@ Where dry cells part an island into ponds, only one is pinned. The others keep t
 
 **Attempt to break it.** Before this fix, an independent review tried the island whose guess is its level. It ran 24 partly dry islands on random slopes, under both formulations and in 1 to 6 blocks, each with its level for a guess, and found nothing. The 16 with no flows kept that level in their lowest cells, to a millimetre, for 8 at `a75dfef3` and 14 on `9350df9`.
 None of the 8 with rain or a loss in one cell was taken to be at rest: seven ended as at `a75dfef3`, and one with a loss ran out of its 5 s on all three builds.
+
+After the fix, an independent tester found no false certificate, but found regressions. What follows is of the fix as it was first committed.
+Of 361 random partly dry models 218 were certified, for 150 before, and none had a residual over its tolerance in rational arithmetic. Of 248 jobs on a cluster, under 22 kills and 24 pauses, all kept their levels to a millimetre.
+Of 100 seeds of `bench/aquifers`, 97 were certified, as before. The new tests passed in 18 runs of 18, 12 of them on starved cores. The changed tests had their time limits raised to 60 s, from 3 and 20, and passed three times of three with the old limits too.
+
+- The trickle now counts three times against a limit. So of 19 results that the earlier programs had stored, all were read unchanged, but `verify` rejected 6, of which 4 had the default tolerance. Three models that had met an `rtol` of 1e-11 no longer did.
+- Of 128 islands with wells, 100 were certified for 92, and 7 were over half a metre from their levels for 37. But two that `tiers` had certified now fail by it. By the default method in 6 blocks, one of those was certified once in three tries, in 22 s where it had taken one.
+- A pinned island on a dry slope, under the standard formulation and the default method, lost its guess in 16 runs of 16, and the job said that it started again. That is [N92](N92-a-guess-that-is-set-aside-loses-levels.md).

@@ -21,4 +21,7 @@ In 200 solves on starved cores the worst was 7e-11 m out, where `dd2d9d99` had 3
 
 **Cost.** With no guess, a block that has part of a pinned island waits to hear from the others that do, before its first step.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester found that the fix, as it was first committed, holds for Newton's steps on islands with no flows. Of 248 jobs by `tiers`, `plain` and `krylov`, on pinned and drained islands in 9 blocks, under 22 kills and 24 pauses, all kept their levels to a millimetre.
+The two tests passed in 18 runs of 18, 12 of them on starved cores. The first asks all that the expected failure did, and the second failed 3 times of 3 on the earlier programs.
+But the limit above takes only the default method. With the second test's slope reversed, or made a valley, 5 runs of 8 ended 2 to 13 cm from the initial head, where the earlier programs had 8 of 8 at 3 to 11 cm.
+Of 128 random islands with wells, two that were pinned and had no guess ended 2 to 7 m from their level, where they had been 17 and 19 m out.
