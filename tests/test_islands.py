@@ -166,13 +166,13 @@ def test_it_is_not_left_to_a_method_whose_coarse_cells_may_span_it_and_its_neigh
     assert job["method"] == "tiers" and islands_of(np.load(tmp_path / "x.npy"))[1] == pytest.approx(14, abs=0.5)
 
 
-def on_a_slope(folder, slope, recharge, **changes):
-    """A drained island that is mostly dry if it slopes, and a mainland that has all the recharge."""
-    active = np.ones((2, 24, 24), bool)
+def on_a_slope(folder, slope, recharge, rain=0.0, layers=2, **changes):
+    """A drained island that is mostly dry if it slopes, and a mainland. `rain` is all that the island gets."""
+    active = np.ones((layers, 24, 24), bool)
     active[:, 11], active[:, 12:, 20:] = False, False
     model = still(active).assign(top=200.0, convertible=True, upstream_weighting=True, initial_head=14.0)
     model["bottom"] = model.bottom + xr.where(model.y > 900, slope * model.x, 0.0)
-    model["recharge"] = xr.where(model.y < 800, recharge, 0.0)
+    model["recharge"] = xr.where(model.y < 800, recharge, xr.where(model.y > 900, rain / (240 * 80 * 50), 0.0))
     drains = xr.where((model.y == 1200) & (model.x == 0), 60.0, np.nan)
     model = model.assign(drain_elevation=drains, drain_conductance=40.0)
     return write(model.assign(changes), folder / "m.zarr", encoding={"k": {}})
@@ -220,6 +220,12 @@ def test_the_dry_slope_above_it_is_no_reason_to_start_again_without_the_guess(tm
 def test_one_that_is_partly_dry_is_certified_though_nothing_flows_anywhere(tmp_path, blocks):
     store = on_a_slope(tmp_path, slope=0.0997, recharge=0.0)
     assert pond_of(freewheel.solve(store, blocks=blocks, time_limit_s=60).x) == pytest.approx(14, abs=1e-3)
+
+
+def test_the_trickle_from_its_dry_cells_counts_once_against_a_tolerance_that_is_named(tmp_path):
+    """It comes to 1.0e-10, and rounding to less. `verify` holds a stored result to the same test."""
+    store = on_a_slope(tmp_path, slope=0.0997, recharge=0.0)
+    assert pond_of(freewheel.solve(store, blocks=3, rtol=0, atol=2e-10).x) == pytest.approx(14, abs=1e-3)
 
 
 def beside_a_dry_hill(folder, model, guess, **options):

@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: an independent review of the fix of [N45](N45-an-idle-outlet-leaves-an-island-at-any-level.md).
 
-Tests: `tests/test_islands.py::test_one_that_is_partly_dry_stays_at_another_guess`, `tests/test_islands.py::test_so_it_does_if_its_wells_balance`, `tests/test_islands.py::test_the_dry_slope_above_it_is_no_reason_to_start_again_without_the_guess`, `tests/test_islands.py::test_one_that_is_partly_dry_is_certified_though_nothing_flows_anywhere`, `tests/test_islands.py::test_one_is_at_rest_too_if_the_guess_has_even_its_dry_cells_at_its_level`
+Tests: `tests/test_islands.py::test_one_that_is_partly_dry_stays_at_another_guess`, `tests/test_islands.py::test_so_it_does_if_its_wells_balance`, `tests/test_islands.py::test_the_dry_slope_above_it_is_no_reason_to_start_again_without_the_guess`, `tests/test_islands.py::test_one_that_is_partly_dry_is_certified_though_nothing_flows_anywhere`, `tests/test_islands.py::test_one_is_at_rest_too_if_the_guess_has_even_its_dry_cells_at_its_level`, `tests/test_islands.py::test_the_trickle_from_its_dry_cells_counts_once_against_a_tolerance_that_is_named`
 
 **How it showed.** An independent review of [N45](N45-an-idle-outlet-leaves-an-island-at-any-level.md) took a drained island with no flows and an initial head of 14 m, on a slope that leaves most of it dry. Both parts were regressions on that model.
 
@@ -25,7 +25,7 @@ Tests: `tests/test_islands.py::test_one_that_is_partly_dry_stays_at_another_gues
 2. Newton's steps and the last resort take a row that is *at rest*, with no flows but the trickle, as solved. A drained island that balances, and whose outlets are idle, is also pinned in each step's slopes. The blocks choose its firmest wet cell by their census.
 3. An island that has supports is not trimmed.
 4. The head of an island's column that is dry down to its support is no reason to think that its neighbour could be wet.
-5. The residual of a row at rest is charged to the bound on rounding, twice. No other row's bound changes, and the certificate shows the true residual and the `atol` as before.
+5. The residuals of rows at rest are summed apart, and the default tolerance gives way to that sum as it does to rounding. The certificate shows the `atol` that came of it. No bound on rounding changes.
 
 An island whose guess is its level throughout was already shown at rest.
 
@@ -35,7 +35,7 @@ Of 120 more, drawn after the last change, 17 had been so far out, and 3 are: two
 
 **Attempts that failed.** One showed islands at rest only under the grid's methods. `tiers` and `plain` then certified the island 6 and 11 m too high with no guess at all, so it was undone.
 
-**Cost.** The blocks that share an island take a census before each of Newton's steps, and not only the first. Its message has two more fields (wire 5). The results of an island that has supports pack less well.
+**Cost.** The blocks that share an island take a census before each of Newton's steps, and not only the first. Its message has two more fields, and a tally has one (wire 5). The results of an island that has supports pack less well.
 Where dry cells part an island into ponds, only one is pinned. The others keep their levels if they are at rest.
 
 **Attempt to break it.** Before this fix, an independent review tried the island whose guess is its level. It ran 24 partly dry islands on random slopes, under both formulations and in 1 to 6 blocks, each with its level for a guess, and found nothing. The 16 with no flows kept that level in their lowest cells, to a millimetre, for 8 at `a75dfef3` and 14 on `9350df9`.
@@ -48,3 +48,8 @@ Of 100 seeds of `bench/aquifers`, 97 were certified, as before. The new tests pa
 - The trickle now counts three times against a limit. So of 19 results that the earlier programs had stored, all were read unchanged, but `verify` rejected 6, of which 4 had the default tolerance. Three models that had met an `rtol` of 1e-11 no longer did.
 - Of 128 islands with wells, 100 were certified for 92, and 7 were over half a metre from their levels for 37. But two that `tiers` had certified now fail by it. By the default method in 6 blocks, one of those was certified once in three tries, in 22 s where it had taken one.
 - A pinned island on a dry slope, under the standard formulation and the default method, lost its guess in 16 runs of 16, and the job said that it started again. That is [N92](N92-a-guess-that-is-set-aside-loses-levels.md).
+
+**What came of that.**
+
+- The trickle had been charged to the bound on rounding, and is now kept out of it. Nothing that is stored changes. All 19 results pass `verify`, and the three models meet their `rtol` again.
+  Of 88 random models 52 are certified, for 48 with the first fix, and none is over its tolerance in rational arithmetic.

@@ -12,7 +12,7 @@
 use freewheel_model::{Equation, Patch, kind::Rounded};
 use serde::{Deserialize, Serialize};
 
-use crate::{Demand, Equations, Quantity, Residual, Size, islands::IslandBudgets, norm::SumOfSquares, sums::raise};
+use crate::{Demand, Equations, Norm, Quantity, Residual, Size, islands::IslandBudgets, norm::SumOfSquares, sums::raise};
 
 /// A flow is no doubt real if it is this many times what one rounding of its cell's head would move.
 const REAL_FLOW: f64 = 1e6;
@@ -37,6 +37,14 @@ pub struct OuterFlows {
     pub(crate) on_islands: Option<Demand>,
     #[serde(skip)]
     pub(crate) has_an_island_astray: bool,
+    #[serde(skip)]
+    trickle: f64,
+}
+
+impl OuterFlows {
+    pub(crate) fn with_trickle(self, trickle: f64) -> Self {
+        Self { trickle, ..self }
+    }
 }
 
 impl PartialEq for OuterFlows {
@@ -118,6 +126,7 @@ impl FlowSums {
             setting: Some(self.setting),
             on_islands: None,
             has_an_island_astray: false,
+            trickle: 0.0,
         }
     }
 }
@@ -155,6 +164,11 @@ impl Residual {
         };
         let size = Size { computed: self.imbalance.abs(), rounding: 0.0 };
         Some(Demand { on: Quantity::Imbalance, size, limit })
+    }
+
+    /// The part of the residual that trickles through sealed cells at rest, or in the max norm a bound on it.
+    pub(crate) fn trickle(&self, norm: Norm) -> f64 {
+        self.outer_flows.map_or(0.0, |flows| flows.trickle.min(self.size(norm).computed))
     }
 
     /// Whether the flows of some island of a layered model are far from balancing.

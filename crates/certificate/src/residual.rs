@@ -44,7 +44,7 @@ impl Residual {
             rows: sums.rows,
             norm: sums.residual.root(),
             rhs_norm: sums.rhs.root(),
-            outer_flows,
+            outer_flows: outer_flows.map(|flows| flows.with_trickle(sums.trickle.root())),
             rounding_bound: sums.rounding.root(),
             worst_row: sums.worst_row,
             worst_residual: sums.worst_residual,

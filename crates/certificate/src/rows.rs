@@ -41,8 +41,12 @@ impl<'a> Rows<'a> {
             let (mut equations, mut presumed) = (self.patch.equations(), Presumed::default());
             for row in rows {
                 let equation @ Equation { nonlinear, .. } = equations.at(row);
-                sums.include(self.any(row, equation, &mut near));
+                let found = self.any(row, equation, &mut near);
+                sums.include(found);
                 let Some((kind, it)) = nonlinear else { continue };
+                if self.rhs[row] == 0.0 && kind.is_at_rest(it, &near) {
+                    sums.trickle.include(found.residual);
+                }
                 // A cell under them would seem able to be wet, and to start again from above would lose the island's guess.
                 self.patch.hide_dry_columns(row, equation.columns, it, &mut near);
                 let mut higher = kind.higher_root(it, self.rhs[row], &mut near);
@@ -116,16 +120,13 @@ impl<'a> Rows<'a> {
         // A kind might overlook a NaN, as `max` does.
         let is_finite = near.iter().all(|value| value.is_finite());
         let residual = Rounded::exact(if is_finite { self.rhs[row] } else { f64::NAN }) - kind.value(equation, near);
-        // A trickle is no part of the model, and on an island it has nowhere to go. So it counts as an error of the arithmetic,
-        // and like any other is charged twice.
-        let is_a_trickle = self.rhs[row] == 0.0 && kind.is_at_rest(equation, near);
         Row {
             id: self.ids[row],
             rhs: of_zero.least_size(),
             value: self.own[row],
             diagonal: equation.entries[equation.own],
             residual: residual.value(),
-            rounding: residual.error() + if is_a_trickle { 2.0 * residual.value().abs() } else { 0.0 },
+            rounding: residual.error(),
         }
     }
 }

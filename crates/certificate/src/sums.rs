@@ -32,6 +32,8 @@ pub(crate) struct Sums {
     pub rhs: SumOfSquares,
     pub residual: SumOfSquares,
     pub rounding: SumOfSquares,
+    /// The residuals of the rows that are [at rest](freewheel_model::kind::Kind::is_at_rest).
+    pub trickle: SumOfSquares,
     pub imbalance: f64,
     pub worst_row: u64,
     pub worst_residual: f64,
@@ -51,6 +53,7 @@ impl Default for Sums {
             rhs: SumOfSquares::default(),
             residual: SumOfSquares::default(),
             rounding: SumOfSquares::default(),
+            trickle: SumOfSquares::default(),
             imbalance: 0.0,
             worst_row: 0,
             worst_residual: 0.0,
@@ -89,6 +92,7 @@ impl Sums {
         self.rhs.merge(other.rhs);
         self.residual.merge(other.residual);
         self.rounding.merge(other.rounding);
+        self.trickle.merge(other.trickle);
         self.imbalance += other.imbalance;
         self.consider_worst(other.worst_row, other.worst_residual);
         raise(&mut self.largest_rhs, other.largest_rhs);

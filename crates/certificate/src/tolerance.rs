@@ -74,9 +74,11 @@ impl Tolerance {
     ///
     /// An aquifer at rest has no flows to be relative to, and one that lies high above its datum may have too few. So
     /// where none was named, an absolute tolerance at float64's floor is added, which the certificate then shows.
+    /// The floor includes what trickles through sealed cells, which on an island has nowhere to go.
     /// It is at most `relative · ‖b‖`, since a vector that has run away has a floor as high as you like.
     pub fn settled_by(self, residual: &Residual) -> Self {
-        let floor = (FLOOR * residual.size(self.norm).rounding).min(self.relative * residual.rhs_size(self.norm));
+        let least = residual.size(self.norm).rounding + residual.trickle(self.norm);
+        let floor = (FLOOR * least).min(self.relative * residual.rhs_size(self.norm));
         let gives_way = self.is_default && floor > self.relative * residual.scale(self.norm);
         Self { absolute: if gives_way { floor.max(self.absolute) } else { self.absolute }, is_default: false, ..self }
     }
