@@ -211,6 +211,21 @@ def test_so_it_does_if_its_wells_balance(tmp_path):
     assert level_after_a_guess(tmp_path, 13.0, **wells) == pytest.approx(13, abs=0.5)
 
 
+def test_but_it_rises_if_rain_on_its_dry_slope_must_reach_its_well(tmp_path):
+    well = dict(well_y=("well", [1040.0]), well_x=0.0, well_rate=-0.1, well_layer=1)
+    store = on_a_slope(tmp_path, 0.025, 1e-4, rain=0.1, layers=1, upstream_weighting=False, **well)
+    assert freewheel.solve(store, method="tiers", blocks=3).x.reshape(24, 24)[12:, :20].min() > 0.025 * 950
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+def test_a_well_may_feed_another_across_a_ridge_that_is_dry_at_the_initial_head(tmp_path):
+    wells = dict(well_y=("well", [1040.0, 1040]), well_x=("well", [0.0, 950]), well_rate=("well", [0.1, -0.1]))
+    bottom = np.zeros((2, 24, 24)) + [[[0.0]], [[-5.0]]]
+    bottom[:, 12:] += np.maximum(22 - 2.2 * abs(np.arange(24) - 10), 0)
+    store = on_a_slope(tmp_path, 0.0, 1e-4, bottom=(CELL, bottom), drain_elevation=np.nan, well_layer=2, **wells)
+    assert pond_of(freewheel.solve(store, method="tiers", blocks=1).x).min() > 17
+
+
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
 def test_the_dry_slope_above_it_is_no_reason_to_start_again_without_the_guess(tmp_path):
     assert level_after_a_guess(tmp_path, 18.0, slope=0.12, upstream_weighting=False) == pytest.approx(18, abs=1e-3)

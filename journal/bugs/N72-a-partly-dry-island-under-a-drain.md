@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: an independent review of the fix of [N45](N45-an-idle-outlet-leaves-an-island-at-any-level.md).
 
-Tests: `tests/test_islands.py::test_one_that_is_partly_dry_stays_at_another_guess`, `tests/test_islands.py::test_so_it_does_if_its_wells_balance`, `tests/test_islands.py::test_the_dry_slope_above_it_is_no_reason_to_start_again_without_the_guess`, `tests/test_islands.py::test_one_that_is_partly_dry_is_certified_though_nothing_flows_anywhere`, `tests/test_islands.py::test_one_is_at_rest_too_if_the_guess_has_even_its_dry_cells_at_its_level`, `tests/test_islands.py::test_the_trickle_from_its_dry_cells_counts_once_against_a_tolerance_that_is_named`
+Tests: `tests/test_islands.py::test_one_that_is_partly_dry_stays_at_another_guess`, `tests/test_islands.py::test_so_it_does_if_its_wells_balance`, `tests/test_islands.py::test_the_dry_slope_above_it_is_no_reason_to_start_again_without_the_guess`, `tests/test_islands.py::test_one_that_is_partly_dry_is_certified_though_nothing_flows_anywhere`, `tests/test_islands.py::test_one_is_at_rest_too_if_the_guess_has_even_its_dry_cells_at_its_level`, `tests/test_islands.py::test_the_trickle_from_its_dry_cells_counts_once_against_a_tolerance_that_is_named`, `tests/test_islands.py::test_but_it_rises_if_rain_on_its_dry_slope_must_reach_its_well`
 
 **How it showed.** An independent review of [N45](N45-an-idle-outlet-leaves-an-island-at-any-level.md) took a drained island with no flows and an initial head of 14 m, on a slope that leaves most of it dry. Both parts were regressions on that model.
 
@@ -53,3 +53,6 @@ Of 100 seeds of `bench/aquifers`, 97 were certified, as before. The new tests pa
 
 - The trickle had been charged to the bound on rounding, and is now kept out of it. Nothing that is stored changes. All 19 results pass `verify`, and the three models meet their `rtol` again.
   Of 88 random models 52 are certified, for 48 with the first fix, and none is over its tolerance in rational arithmetic.
+- One of the two islands had rain on its dry slope, which under the standard formulation can reach its well only if it rises by 11 m. Such an island is no longer pinned, and is certified in about a second again, 7 times of 7. The other was [N73](N73-an-island-drifts-by-centimetres.md)'s.
+  Of 110 islands with wells, 90 are now certified for 82 before any fix, and 7 are over half a metre from their levels for 34. Two were lost. One only needs more than its 3 s at times.
+  The other is overdrawn. `tiers` by name had certified it in 4 tries of 5, and since the first fix does not; why was not traced. The default method certifies it at once.

@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: a test of the project's own, which was run over and over on a crowded machine. Who ran it is not recorded.
 
-Tests: `tests/test_islands.py::test_an_island_stays_at_its_guess_or_else_at_its_initial_head`, `tests/test_islands.py::test_newtons_steps_start_all_of_a_water_table_at_its_initial_head`
+Tests: `tests/test_islands.py::test_an_island_stays_at_its_guess_or_else_at_its_initial_head`, `tests/test_islands.py::test_newtons_steps_start_all_of_a_water_table_at_its_initial_head`, `tests/test_islands.py::test_a_well_may_feed_another_across_a_ridge_that_is_dry_at_the_initial_head`
 
 **How it showed.** The first test failed on a crowded machine, with an island 1.6 mm from its initial head where it allowed 1 mm. Of 900 starved solves by `tiers`, most were within 1e-10 m, and the worst was 2 mm out.
 Under a load of 200 an independent review saw 5 of 15 over 1 mm, and up to 3.4 cm. With a guess it saw no drift. Any level solves the equations there, so the certificate is true. Before [N4](N4-layered-islands-get-any-level.md) was fixed, the island was 10 m out.
@@ -25,3 +25,6 @@ In 200 solves on starved cores the worst was 7e-11 m out, where `dd2d9d99` had 3
 The two tests passed in 18 runs of 18, 12 of them on starved cores. The first asks all that the expected failure did, and the second failed 3 times of 3 on the earlier programs.
 But the limit above takes only the default method. With the second test's slope reversed, or made a valley, 5 runs of 8 ended 2 to 13 cm from the initial head, where the earlier programs had 8 of 8 at 3 to 11 cm.
 Of 128 random islands with wells, two that were pinned and had no guess ended 2 to 7 m from their level, where they had been 17 and 19 m out.
+
+**What came of that.** One island that `tiers` had certified now diverged. At its level a dry ridge parts it into two ponds, each with a well, whose slopes are singular.
+Once the tiers have run away, a pinned water table with flows therefore starts from above, as it did before. That island is certified again, and as before 4 m over its initial head, where its ponds meet.

@@ -12,7 +12,9 @@
 use freewheel_model::{Equation, Patch, kind::Rounded};
 use serde::{Deserialize, Serialize};
 
-use crate::{Demand, Equations, Norm, Quantity, Residual, Size, islands::IslandBudgets, norm::SumOfSquares, sums::raise};
+use crate::{
+    Demand, Equations, Norm, Quantity, Residual, Size, islands::IslandBudgets, norm::SumOfSquares, sums::raise,
+};
 
 /// A flow is no doubt real if it is this many times what one rounding of its cell's head would move.
 const REAL_FLOW: f64 = 1e6;

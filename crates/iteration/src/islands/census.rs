@@ -52,7 +52,7 @@ struct Part {
     firmest: Option<(f64, u64)>,
     /// The same by a guess that has been set aside, with that cell's head. Then the island starts there.
     guessed: Option<(f64, u64, f64)>,
-    /// An outlet takes water from it there, or a well fails. Then it must be free to fall or to rise.
+    /// An outlet takes water from it there, a well fails, or water is stranded on a dry cell. Then it must be free to fall or to rise.
     must_move: bool,
 }
 
@@ -65,6 +65,8 @@ pub(super) struct Level {
     pub is_firm: bool,
     /// The id of the cell by which to hold a drained island, if nothing else does.
     pin: Option<u64>,
+    /// It is a pinned water table with flows. At its level, dry cells may part it into ponds that do not balance.
+    may_be_parted: bool,
 }
 
 impl Census {
@@ -101,7 +103,7 @@ impl Census {
                 if firmness > part.firmest.map_or(0.0, |(firmest, _)| firmest) {
                     part.firmest = Some((firmness, patch.ids[point]));
                 }
-                part.must_move = part.must_move || must_move(patch, point, x[point]);
+                part.must_move = part.must_move || must_move(patch, point, b[point], x[point]);
             }
         }
         for pin in pinned_rows(patch) {
@@ -148,6 +150,11 @@ impl Census {
         is_complete
     }
 
+    /// Leaves each island that may be parted to come down from above, with only its pin at its level.
+    pub fn forget_levels_that_may_part(&mut self) {
+        self.wholes.values_mut().for_each(|level| _ = level.take_if(|it| it.may_be_parted));
+    }
+
     /// Once all are known, the own rows of the drained islands that balance.
     pub fn rows_adrift(&self, patch: &Patch) -> Option<Vec<usize>> {
         let is_adrift = |island| drained_level(patch, island).is_some() && self.level(island).flatten().is_some();
@@ -192,7 +199,8 @@ impl Census {
             let firmest = parts.values().filter_map(|part| part.firmest).max_by(|one, other| one.0.total_cmp(&other.0));
             let pin = guessed.map(|(_, id, _)| id).or(firmest.map(|(_, id)| id));
             let pin = pin.filter(|_| !parts.values().any(|part| part.must_move));
-            self.wholes.insert(island, head.map(|head| Level { head, slack, is_firm, pin }));
+            let may_be_parted = thickness > 0.0 && flows.inflow > 0.0 && !parts.values().any(|part| part.is_drained);
+            self.wholes.insert(island, head.map(|head| Level { head, slack, is_firm, pin, may_be_parted }));
         }
     }
 }
@@ -203,13 +211,14 @@ fn firmness(patch: &Patch, point: usize, head: f64) -> f64 {
     wet * patch.diagonal(point)
 }
 
-fn must_move(patch: &Patch, point: usize, head: f64) -> bool {
+fn must_move(patch: &Patch, point: usize, source: f64, head: f64) -> bool {
+    let is_nearly_dry = extent(patch, point).is_some_and(|it| head < it.bottom + NEARLY_DRY * it.thickness);
     terms(patch, point).any(|term| match term {
         Term::Boundary { conductance, floor, .. } => conductance > 0.0 && head > floor,
         Term::Evapotranspiration { rate, surface, depth } => rate > 0.0 && head > surface - depth,
-        Term::Well { rate } => {
-            rate > 0.0 && extent(patch, point).is_some_and(|it| head < it.bottom + NEARLY_DRY * it.thickness)
-        }
+        Term::Well { rate } => rate > 0.0 && is_nearly_dry,
+        // Without upstream weighting no film runs down a dry slope, so the water table must come up to it.
+        Term::Face { .. } => source > 0.0 && is_nearly_dry,
         _ => false,
     })
 }

@@ -55,6 +55,10 @@ impl Linearised {
             run.census.count(patch, &run.start, x, &Pins::default(), Counted::All);
         }
         run.census.pass_on(FIRST_BUDGETS, publish);
+        // The tiers have run away, as they do where a pond does not balance: its slopes are singular.
+        if run.start.halvings > 0 {
+            run.census.forget_levels_that_may_part();
+        }
         if !run.spread.has_spoken()
             && (run.start.guess.is_some() || run.census.bring_to_levels(patch, &mut run.spread.own))
         {
