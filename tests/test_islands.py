@@ -114,6 +114,19 @@ def test_an_island_stays_at_its_guess_or_else_at_its_initial_head(connected, tmp
         assert west == pytest.approx(7, abs=1e-3) and east == pytest.approx(7, abs=0.5)
 
 
+@pytest.mark.xfail(
+    raises=Breach, strict=False, reason="N73: a step down keeps the pin where the nonlinear tiers left it"
+)
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+def test_the_default_method_leaves_the_pond_in_a_dry_valley_at_its_initial_head(tmp_path):
+    bottom = np.zeros((2, 24, 24)) + [[[0.0]], [[-5.0]]]
+    bottom[:, 12:] += 6 * abs(np.arange(24) - 10)
+    store = on_a_slope(tmp_path, 0.0, 1e-4, bottom=(CELL, bottom), drain_elevation=np.nan)
+    with promised(freewheel.NotCertified):
+        heads = freewheel.solve(store, blocks=1, time_limit_s=30).x.reshape(24, 24, 2)
+        assert heads[12:, 10] == pytest.approx(14, abs=1e-3)
+
+
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
 @pytest.mark.parametrize("method", ["tiers", "plain", "krylov"])
 def test_newtons_steps_start_all_of_a_water_table_at_its_initial_head(tmp_path, method):

@@ -56,3 +56,4 @@ Of 100 seeds of `bench/aquifers`, 97 were certified, as before. The new tests pa
 - One of the two islands had rain on its dry slope, which under the standard formulation can reach its well only if it rises by 11 m. Such an island is no longer pinned, and is certified in about a second again, 7 times of 7. The other was [N73](N73-an-island-drifts-by-centimetres.md)'s.
   Of 110 islands with wells, 90 are now certified for 82 before any fix, and 7 are over half a metre from their levels for 34. Two were lost. One only needs more than its 3 s at times.
   The other is overdrawn. `tiers` by name had certified it in 4 tries of 5, and since the first fix does not; why was not traced. The default method certifies it at once.
+- The pinned island keeps its guess since N92 was fixed.

@@ -7,6 +7,7 @@ Found by: the random islands that checked the fix of [N72](N72-a-partly-dry-isla
 Tests: `tests/test_islands.py::test_an_island_stays_at_a_guess_that_the_mainland_sets_aside`, `tests/test_islands.py::test_but_not_at_one_that_leaves_it_dry_and_would_fail_its_wells`
 
 **How it showed.** Under the standard formulation, a mainland had a dry hill, and two islands had initial heads of 20 and 14 m. From a guess of 25 m the job said that it started again from above, and certified the islands at 20 and 14 m. `9350df9` left them at 25.
+An independent tester found it far commoner than that: under the standard formulation and the default method, a pinned island's own dry slope cost it its guess in 16 runs of 16.
 Any level solves their equations, so the certificate is true, but an island is [meant to stay near the guess](../../docs/python.md#islands).
 
 **Cause.** A job sets its guess aside if [dry cells could be wet](G9-a-night-kept-yesterdays-dry-wells.md), or if its method [goes astray from it](N39-nonlinear-tiers-cycle-from-a-random-guess.md). The next run has no guess at all, so each island starts at its `initial_head`.
@@ -15,6 +16,7 @@ Any level solves their equations, so the certificate is true, but an island is [
 A cell that the guess leaves dry gives no level. So an island whose pin is dry there, or a drained one that is all dry, still goes to its `initial_head`: to hold it so low would fail its wells.
 
 Of 60 random islands beside a dry hill, each with a guess, 12 were certified in 2 s, before and after. The old code left 9 of those over half a metre from their guesses, by up to 15 m. Now none is 7 cm out.
+The tester's pinned slopes still have the job start again, but kept their guesses to a millimetre in 6 runs of 6.
 
 **Cost.** One more field in a run's order, on wire version 5. A drained island at another level than its `initial_head` may send the job from `grid-tiers` to `tiers` once more.
 
