@@ -207,7 +207,7 @@ def test_but_one_at_rest_does_not_cost_the_mainland_its_method(tmp_path, slope, 
 def level_after_a_guess(folder, guess, slope=0.0997, method=None, **changes):
     store, x0 = on_a_slope(folder, slope, recharge=1e-4, **changes), np.full((24, 24, 2), 25.0)
     x0[12:] = guess
-    return pond_of(freewheel.solve(store, x0=x0.ravel(), method=method, blocks=3, time_limit_s=60).x)
+    return pond_of(freewheel.solve(store, x0=x0.ravel(), method=method, blocks=3, time_limit_s=20).x)
 
 
 def test_one_is_at_rest_too_if_the_guess_has_even_its_dry_cells_at_its_level(tmp_path):
@@ -247,7 +247,7 @@ def test_the_dry_slope_above_it_is_no_reason_to_start_again_without_the_guess(tm
 @pytest.mark.parametrize("blocks", [1, 3])
 def test_one_that_is_partly_dry_is_certified_though_nothing_flows_anywhere(tmp_path, blocks):
     store = on_a_slope(tmp_path, slope=0.0997, recharge=0.0)
-    assert pond_of(freewheel.solve(store, blocks=blocks, time_limit_s=60).x) == pytest.approx(14, abs=1e-3)
+    assert pond_of(freewheel.solve(store, blocks=blocks, time_limit_s=20).x) == pytest.approx(14, abs=1e-3)
 
 
 def test_the_trickle_from_its_dry_cells_counts_once_against_a_tolerance_that_is_named(tmp_path):

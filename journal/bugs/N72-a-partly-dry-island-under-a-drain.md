@@ -57,3 +57,4 @@ Of 100 seeds of `bench/aquifers`, 97 were certified, as before. The new tests pa
   Of 110 islands with wells, 90 are now certified for 82 before any fix, and 7 are over half a metre from their levels for 34. Two were lost. One only needs more than its 3 s at times.
   The other is overdrawn. `tiers` by name had certified it in 4 tries of 5, and since the first fix does not; why was not traced. The default method certifies it at once.
 - The pinned island keeps its guess since N92 was fixed.
+- Both tests' time limits are now 20 s. On one core beside 12 busy loops, 18 of their solves took 0.4 to 1.4 s. So the old 20 s is safe, but the old 3 s, which only kept an expected failure short, would be chancy.
