@@ -114,6 +114,19 @@ def test_an_island_stays_at_its_guess_or_else_at_its_initial_head(connected, tmp
         assert west == pytest.approx(7, abs=1e-3) and east == pytest.approx(7, abs=0.5)
 
 
+@pytest.mark.xfail(
+    raises=Breach, strict=False, reason="N73: a step down keeps the pin where the nonlinear tiers left it"
+)
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+def test_the_default_method_leaves_the_pond_in_a_dry_valley_at_its_initial_head(tmp_path):
+    bottom = np.zeros((2, 24, 24)) + [[[0.0]], [[-5.0]]]
+    bottom[:, 12:] += 6 * abs(np.arange(24) - 10)
+    store = on_a_slope(tmp_path, 0.0, 1e-4, bottom=(CELL, bottom), drain_elevation=np.nan)
+    with promised(freewheel.NotCertified):
+        heads = freewheel.solve(store, blocks=1, time_limit_s=30).x.reshape(24, 24, 2)
+        assert heads[12:, 10] == pytest.approx(14, abs=1e-3)
+
+
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
 @pytest.mark.parametrize("method", ["tiers", "plain", "krylov"])
 def test_newtons_steps_start_all_of_a_water_table_at_its_initial_head(tmp_path, method):
@@ -166,13 +179,13 @@ def test_it_is_not_left_to_a_method_whose_coarse_cells_may_span_it_and_its_neigh
     assert job["method"] == "tiers" and islands_of(np.load(tmp_path / "x.npy"))[1] == pytest.approx(14, abs=0.5)
 
 
-def on_a_slope(folder, slope, recharge, **changes):
-    """A drained island that is mostly dry if it slopes, and a mainland that has all the recharge."""
-    active = np.ones((2, 24, 24), bool)
+def on_a_slope(folder, slope, recharge, rain=0.0, layers=2, **changes):
+    """A drained island that is mostly dry if it slopes, and a mainland. `rain` is all that the island gets."""
+    active = np.ones((layers, 24, 24), bool)
     active[:, 11], active[:, 12:, 20:] = False, False
     model = still(active).assign(top=200.0, convertible=True, upstream_weighting=True, initial_head=14.0)
     model["bottom"] = model.bottom + xr.where(model.y > 900, slope * model.x, 0.0)
-    model["recharge"] = xr.where(model.y < 800, recharge, 0.0)
+    model["recharge"] = xr.where(model.y < 800, recharge, xr.where(model.y > 900, rain / (240 * 80 * 50), 0.0))
     drains = xr.where((model.y == 1200) & (model.x == 0), 60.0, np.nan)
     model = model.assign(drain_elevation=drains, drain_conductance=40.0)
     return write(model.assign(changes), folder / "m.zarr", encoding={"k": {}})
@@ -194,7 +207,7 @@ def test_but_one_at_rest_does_not_cost_the_mainland_its_method(tmp_path, slope, 
 def level_after_a_guess(folder, guess, slope=0.0997, method=None, **changes):
     store, x0 = on_a_slope(folder, slope, recharge=1e-4, **changes), np.full((24, 24, 2), 25.0)
     x0[12:] = guess
-    return pond_of(freewheel.solve(store, x0=x0.ravel(), method=method, blocks=3, time_limit_s=60).x)
+    return pond_of(freewheel.solve(store, x0=x0.ravel(), method=method, blocks=3, time_limit_s=20).x)
 
 
 def test_one_is_at_rest_too_if_the_guess_has_even_its_dry_cells_at_its_level(tmp_path):
@@ -211,6 +224,21 @@ def test_so_it_does_if_its_wells_balance(tmp_path):
     assert level_after_a_guess(tmp_path, 13.0, **wells) == pytest.approx(13, abs=0.5)
 
 
+def test_but_it_rises_if_rain_on_its_dry_slope_must_reach_its_well(tmp_path):
+    well = dict(well_y=("well", [1040.0]), well_x=0.0, well_rate=-0.1, well_layer=1)
+    store = on_a_slope(tmp_path, 0.025, 1e-4, rain=0.1, layers=1, upstream_weighting=False, **well)
+    assert freewheel.solve(store, method="tiers", blocks=3).x.reshape(24, 24)[12:, :20].min() > 0.025 * 950
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+def test_a_well_may_feed_another_across_a_ridge_that_is_dry_at_the_initial_head(tmp_path):
+    wells = dict(well_y=("well", [1040.0, 1040]), well_x=("well", [0.0, 950]), well_rate=("well", [0.1, -0.1]))
+    bottom = np.zeros((2, 24, 24)) + [[[0.0]], [[-5.0]]]
+    bottom[:, 12:] += np.maximum(22 - 2.2 * abs(np.arange(24) - 10), 0)
+    store = on_a_slope(tmp_path, 0.0, 1e-4, bottom=(CELL, bottom), drain_elevation=np.nan, well_layer=2, **wells)
+    assert pond_of(freewheel.solve(store, method="tiers", blocks=1).x).min() > 17
+
+
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
 def test_the_dry_slope_above_it_is_no_reason_to_start_again_without_the_guess(tmp_path):
     assert level_after_a_guess(tmp_path, 18.0, slope=0.12, upstream_weighting=False) == pytest.approx(18, abs=1e-3)
@@ -219,7 +247,13 @@ def test_the_dry_slope_above_it_is_no_reason_to_start_again_without_the_guess(tm
 @pytest.mark.parametrize("blocks", [1, 3])
 def test_one_that_is_partly_dry_is_certified_though_nothing_flows_anywhere(tmp_path, blocks):
     store = on_a_slope(tmp_path, slope=0.0997, recharge=0.0)
-    assert pond_of(freewheel.solve(store, blocks=blocks, time_limit_s=60).x) == pytest.approx(14, abs=1e-3)
+    assert pond_of(freewheel.solve(store, blocks=blocks, time_limit_s=20).x) == pytest.approx(14, abs=1e-3)
+
+
+def test_the_trickle_from_its_dry_cells_counts_once_against_a_tolerance_that_is_named(tmp_path):
+    """It comes to 1.0e-10, and rounding to less. `verify` holds a stored result to the same test."""
+    store = on_a_slope(tmp_path, slope=0.0997, recharge=0.0)
+    assert pond_of(freewheel.solve(store, blocks=3, rtol=0, atol=2e-10).x) == pytest.approx(14, abs=1e-3)
 
 
 def beside_a_dry_hill(folder, model, guess, **options):
