@@ -28,4 +28,10 @@ A run's order and a tally say more on the wire.
 
 **Limits.** See [N114](N114-a-time-step-may-leave-a-sound-well-dry.md).
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester ran 453 random drying models of one to three layers, each in two ways, on the programs from before the fix and after. 159 of the 906 runs kept more wells wet. Two regressions were found, and repeated on a cluster.
+- With `grid-tiers` named, 2 of 112 simulations that were certified before now give up, since the steps after a lift do not settle. That came in 10 of 10 further runs, though each job had twice reached its tolerance.
+- In three models a well that was wet before is now certified dry, and no other is gained. In one, by `grid-tiers`, that came in 5 of 5 runs against 0 of 5. In another, by default, it came in 138 of 138 against 5 of 17, and once two more wells dried, which did not repeat.
+
+By default, 54 of the 453 took over ten times as long as before, and one 51 times, on shared cores. A new coordinator begins the lifts again, so five restarts made a step of 6 s take 26 s.
+The rest held. The wet cells of 1,579 certified steps balanced by the tester's own sums. No error bound of 28 was exceeded by a finer solve, though only one came after a lift.
+In 46 runs, some of them sent, workers were killed or paused after a lift had begun, and each ended at the right head. 13 results of the older programs were verified, and a simulation that was upgraded on its way went on to its end. The new Python tests passed 5 of 5 times on one core, twice beside three busy loops.
