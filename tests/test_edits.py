@@ -212,8 +212,7 @@ def test_a_time_step_of_an_aquifer_from_tables_tells_a_fixed_head_from_a_cell_wi
     assert step.x == pytest.approx([25, 22.5])
 
 
-@pytest.mark.parametrize("duration", [0.01, 1000])
-def test_a_group_of_its_cells_that_is_at_rest_stays_where_the_step_finds_it(one_site, tmp_path, duration):
+def test_a_group_of_its_cells_that_is_at_rest_does_not_jump_to_its_initial_head(one_site, tmp_path):
     """A pond held it at 24 m, and has gone. Its initial head is 20 m."""
     cells = [[1, 32, 0, 100, 1, 1, 1, 0, 25 if at == 0 else np.nan, 20] for at in range(8)]
     faces = [[at, at + 1, 0, 10, 5, 5, 0] for at in range(7) if at != 3]
@@ -221,6 +220,25 @@ def test_a_group_of_its_cells_that_is_at_rest_stays_where_the_step_finds_it(one_
         (tmp_path / name).mkdir()
         np.savez(tmp_path / name / "aquifer.npz", cells=cells, faces=faces, **more)
         one_site.load(name, tmp_path / name, blocks=1)
-    start = one_site.submit("pond")
-    [step] = series.steps("none", [{"capacity": 1500}], [duration], cluster=one_site, start=start, fetch=True)
-    assert step.x[4:] == pytest.approx(24, abs=1e-3)
+
+    def step_after(model):
+        return series.steps(
+            "none", [{"capacity": 1500}], [1.0], cluster=one_site, start=one_site.submit(model), fetch=True
+        )
+
+    with pytest.raises(BadInput, match=r"held at its initial head, 20\.000, but the step finds it at 24"):
+        list(step_after("pond"))
+    assert next(iter(step_after("none"))).x[4:] == pytest.approx(20)
+
+
+def test_nor_is_a_free_cell_taken_for_one_at_rest_by_the_last_bit_of_its_entry(one_site, tmp_path):
+    """Its conductances add up to one bit under 1."""
+    for head in 20, 30:
+        (tmp_path / str(head)).mkdir()
+        lakes = [[0, head, conductance] for conductance in (0.7, 0.2, 0.1)]
+        cells, faces = [[1, 32, 0, 100, 1, 1, 1, 0, np.nan, 20]], np.empty((0, 7))
+        np.savez(tmp_path / str(head) / "aquifer.npz", cells=cells, faces=faces, general_heads=lakes)
+        one_site.load(f"lone-{head}", tmp_path / str(head), blocks=1)
+    start = one_site.submit("lone-20")
+    [step] = series.steps("lone-30", [{"capacity": 1}], [1.0], cluster=one_site, start=start, fetch=True)
+    assert step.x == pytest.approx([25])

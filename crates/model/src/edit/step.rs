@@ -22,6 +22,9 @@ pub struct Capacity {
     pub capacity: f64,
 }
 
+/// How far a solve may have left a cell from where it is held.
+const AT_REST: f64 = 0.01;
+
 /// `S/Δt`.
 pub(super) struct Rates(Vec<(Bounds, f64)>);
 
@@ -52,7 +55,7 @@ impl Editor<'_> {
     /// The values of a block's stored rows before a step, given the `result` that it follows and the model's own `rhs`.
     ///
     /// A fixed head counts as having been where it is fixed, so that it stays there whatever its storage. A cell that is
-    /// fixed only for being at rest, whose entry is one bit less, is given the past that leaves it where it was.
+    /// fixed only for being at rest, whose entry is one bit less, has lost its faces, and so must be there already.
     pub fn past(&self, patch: &Patch, rhs: &[f64], mut result: Vec<f64>) -> Result<Vec<f64>> {
         ensure!(rhs.len() == patch.stored_rows(), "block {}'s right-hand side does not fit its rows", patch.block);
         let mut rows = patch.cursor();
@@ -63,12 +66,17 @@ impl Editor<'_> {
             };
             if is_fixed {
                 *value = b / patch.diagonal(point);
-            } else if let Some(rate) = self.step.as_ref().map(|rates| rates.at(patch.ids[point])).filter(|&it| it > 0.0)
+            } else if self.fixed_heads.is_none()
                 && self.is_of_aquifer()
                 && let &[entry] = rows.row(point).1
                 && Balance::is_row_of_fixed_head(&[entry.next_up()])
             {
-                *value += (entry * *value - b) / rate;
+                let (cell, held) = (patch.ids[point], b / entry);
+                ensure!(
+                    (*value - held).abs() <= AT_REST,
+                    "cell {cell} is joined to no boundary, so it is held at its initial head, {held:.3}, but the step \
+                     finds it at {value:.3}; give its group that initial head, or a weak general head"
+                );
             }
         }
         Ok(result)

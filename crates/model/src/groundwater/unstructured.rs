@@ -88,15 +88,17 @@ impl Unstructured {
     }
 
     pub fn system(&self) -> Result<System> {
-        let (mut starts, mut columns, mut values, mut rhs) = (vec![0], Vec::new(), Vec::new(), Vec::new());
+        let (mut starts, mut columns, mut values, mut rhs) = (vec![0], Vec::new(), Vec::<f64>::new(), Vec::new());
         let (mut term_starts, mut numbers) = (vec![0], Vec::new());
-        let mut like_fixed_heads = Vec::new();
+        let (mut like_fixed_heads, mut like_resting) = (Vec::new(), Vec::new());
         self.for_each_cell(|_, balance, row| {
             let start = values.len();
             columns.extend(row.iter().map(|&(column, _)| column));
             values.extend(row.iter().map(|&(_, value)| value));
             like_fixed_heads
                 .extend((balance.is_free() && Balance::is_row_of_fixed_head(&values[start..])).then_some(start));
+            let looks_at_rest = matches!(values[start..], [entry] if Balance::is_row_of_fixed_head(&[entry.next_up()]));
+            like_resting.extend(looks_at_rest.then_some(start));
             starts.push(columns.len());
             rhs.push(balance.write(&mut numbers));
             term_starts.push(numbers.len() as u64);
@@ -105,8 +107,8 @@ impl Unstructured {
         for entry in like_fixed_heads.into_iter().filter(|_| numbers.is_empty()) {
             values[entry] = values[entry].next_up();
         }
-        for &cell in self.at_rest.iter().filter(|_| numbers.is_empty()) {
-            values[starts[cell]] = values[starts[cell]].next_down();
+        for entry in self.at_rest.iter().map(|&cell| starts[cell]).chain(like_resting).filter(|_| numbers.is_empty()) {
+            values[entry] = values[entry].next_down();
         }
         let system = System {
             is_aquifer: true,
