@@ -117,13 +117,23 @@ def solve_and_add_a_site(cluster):
     return job
 
 
+def roster(cluster):
+    return {key: json.loads(entry) for key, entry in cluster.records().items() if key.startswith("worker/")}
+
+
+def await_news_of_the_growth(cluster, name):
+    def has_heard():
+        joinings = [worker["joining"] for worker in roster(cluster).values()]
+        count = json.loads((cluster.data(name) / "lineage.json").read_text())["lineage"]["reigns"][-1]["to"]
+        return all(joining and count > joining["alone_until"] for joining in joinings)
+
+    wait_until(has_heard, "it to hear that the cluster has grown")
+
+
 def solve_and_add_a_site_that_is_down(cluster):
     job = solve_and_add_a_site(cluster)
     # Until a disk has heard that the pair is no longer the whole cluster, it is waited for however sick.
-    roster = [json.loads(entry) for key, entry in cluster.records().items() if key.startswith("worker/")]
-    grown = max(worker["joining"]["alone_until"] for worker in roster)
-    disk = cluster.data("worker1") / "lineage.json"
-    wait_until(lambda: json.loads(disk.read_text())["lineage"]["reigns"][-1]["to"] > grown, "it to hear of the site")
+    await_news_of_the_growth(cluster, "worker1")
     cluster.stop(*cluster.workers[2:])
     return job
 
@@ -277,13 +287,161 @@ def test_it_is_still_passed_over_after_the_larger_site_has_changed_a_machine_and
 
 def test_a_machine_that_returns_from_being_forgotten_lets_a_sick_one_be_passed_over_again(tmp_path):
     with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
-        cluster.run("load", "basin:side=20").json()
+        job = solve(cluster)
         with cluster.paused("worker2"):
             wait_until(lambda: cluster.run("forget", "worker2").status == 0, "it to be forgotten")
         wait_until(lambda: "back on the roster" in cluster.log("worker2"), "it to return")
-        job = cluster.run("submit", "basin", "--wait").json()["id"]
+        await_news_of_the_growth(cluster, "worker0")
         sicken_once_up_to_date(cluster, "worker0")
         cluster.run("delete", "--job", job, "--patience", 30).json()
+
+
+def solve(cluster):
+    cluster.run("load", "basin:side=20").json()
+    return cluster.run("submit", "basin", "--wait").json()["id"]
+
+
+def solve_and_leave_a_pair(cluster):
+    job = solve(cluster)
+    forget(cluster, "worker2")
+    shutil.rmtree(cluster.data("worker2"))
+    wait_until(lambda: cluster.answer(f"/v1/jobs/{job}", cluster.apis[0]) == 200, "the pair to go on")
+    return job
+
+
+def await_living_workers(cluster, count):
+    wait_until(lambda: sum(it["alive"] for it in cluster.run("workers").json()["workers"]) == count, "all to be alive")
+
+
+def takes_back_a_deletion(cluster, job, name, **place):
+    """Whether it is confirmed, and this worker, whose disk hangs until then, serves the job from the backup."""
+
+    def answer():
+        return cluster.answer(f"/v1/jobs/{job}", cluster.apis[cluster.workers.index(name)])
+
+    if cluster.run("delete", "--job", job, "--patience", 8).status != 0:
+        return False
+    cluster.stop(*cluster.workers)
+    (cluster.data(name) / "lineage.part").unlink()
+    cluster.restore()
+    worker = cluster.start(name, **place)
+    wait_until(lambda: worker.poll() or AWAITING in cluster.log(name) or answer() == 200, "it to decide")
+    return answer() == 200
+
+
+def test_a_sick_disk_is_waited_for_if_another_machine_was_off_the_roster_however_briefly(tmp_path):
+    with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
+        job = solve(cluster)
+        sicken_once_up_to_date(cluster, "worker1")
+        (address,) = (it["id"] for it in roster(cluster).values() if it["machine"] == "worker2")
+        # Its lead never misses it, as when it returns just after `forget`.
+        assert cluster.call("DELETE", f"/v1/workers/{address}")[0] == 200
+        cluster.back_up()
+        wait_until(lambda: "back on the roster" in cluster.log("worker2"), "it to return")
+        await_news_of_the_growth(cluster, "worker0")
+        assert not takes_back_a_deletion(cluster, job, "worker1")
+
+
+def test_a_sick_one_of_a_pair_is_waited_for_though_it_got_a_new_address_as_a_third_joined(tmp_path):
+    with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
+        job = solve_and_leave_a_pair(cluster)
+        sicken_once_up_to_date(cluster, "worker1")
+        cluster.stop(*cluster.workers)
+        cluster.back_up()
+        start_all_with_a_third(cluster, listen="127.0.0.1:0")
+        assert not takes_back_a_deletion(cluster, job, "worker1", listen="127.0.0.1:0")
+
+
+def start_all_with_a_third(cluster, **place_of_the_sick):
+    """Nothing is confirmed until they have all joined."""
+    joined = {it["id"] for it in roster(cluster).values() if it["joining"]}
+    newcomers = [cluster.start("worker2"), cluster.start("worker1", **place_of_the_sick)]
+    wait_until(
+        lambda: (
+            sum(bool(it["joining"]) and it["id"] not in joined for it in roster(cluster).values()) == len(newcomers)
+        ),
+        "them to join",
+    )
+    start_and_await(cluster, "worker0")
+    await_living_workers(cluster, 3)
+
+
+def test_a_sick_one_of_a_pair_is_waited_for_though_a_second_site_came_and_went(tmp_path):
+    with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
+        job = solve_and_leave_a_pair(cluster)
+        sicken_once_up_to_date(cluster, "worker1")
+        cluster.back_up()
+        cluster.stop("worker1")
+        start_far_site(cluster)
+        wait_until(lambda: "leading site far" in cluster.log("worker2"), "it to lead")
+        forget(cluster, "worker2")
+        # So that no lead remembers that site.
+        cluster.stop("worker0")
+        start_and_await(cluster, "worker0"), start_and_await(cluster, "worker1")
+        await_living_workers(cluster, 2)
+        assert not takes_back_a_deletion(cluster, job, "worker1")
+
+
+def upgrade_a_pair_as_it_grows(cluster):
+    job = solve_and_leave_a_pair(cluster)
+    sicken_once_up_to_date(cluster, "worker1")
+    cluster.stop(*cluster.workers)
+    # As an earlier build leaves the roster.
+    for key, worker in roster(cluster).items():
+        cluster.put(key, json.dumps(worker | {"joining": None}))
+    cluster.back_up()
+    start_all_with_a_third(cluster)
+    return job
+
+
+def give_the_sick_one_of_a_pair_another_worker(cluster):
+    job = solve_and_leave_a_pair(cluster)
+    sicken_once_up_to_date(cluster, "worker1")
+    cluster.back_up()
+    start_and_await(cluster, "worker2", machine="worker1")
+    await_living_workers(cluster, 3)
+    return job
+
+
+def add_an_empty_disk_that_hangs(cluster):
+    job = solve_and_leave_a_pair(cluster)
+    wait_until(lambda: cluster.run("doctor").status == 0, "the pair to have all the copies")
+    with cluster.paused("etcd0"):
+        cluster.start("worker2")
+        wait_until((cluster.data("worker2") / "blobs").exists, "its folder")
+        sicken_lineage(cluster, "worker2", os.mkfifo)
+    await_living_workers(cluster, 3)
+    cluster.back_up()
+    return job
+
+
+def forget_another_just_before(cluster):
+    job = solve_and_add_a_site(cluster)
+    await_news_of_the_growth(cluster, "worker2")
+    sicken_once_up_to_date(cluster, "worker2")
+    cluster.run("submit", "basin", "--night", 1, "--wait").json()
+    cluster.stop("worker1")
+    wait_until(lambda: cluster.answer(f"/v1/jobs/{job}", cluster.apis[0]) == 200, "the rest to go on")
+    forget(cluster, "worker1")
+    cluster.back_up()
+    return job
+
+
+@pytest.mark.xfail(raises=Breach, strict=False, reason="X9: a disk is passed over that can start the cluster alone")
+@pytest.mark.parametrize(
+    ("stage", "sick", "site"),
+    [
+        (upgrade_a_pair_as_it_grows, "worker1", "site0"),
+        (give_the_sick_one_of_a_pair_another_worker, "worker1", "site0"),
+        (add_an_empty_disk_that_hangs, "worker2", "site0"),
+        (forget_another_just_before, "worker2", "far"),
+    ],
+)
+def test_no_disk_is_passed_over_that_could_start_the_cluster_alone(tmp_path, stage, sick, site):
+    with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
+        is_taken_back = takes_back_a_deletion(cluster, stage(cluster), sick, site=site)
+        with promised():
+            assert not is_taken_back
 
 
 def test_a_site_deletes_nothing_on_the_word_of_one_that_was_down(tmp_path):

@@ -13,9 +13,11 @@ Tests: `tests/test_backups.py::test_a_client_hears_of_nothing_that_no_workers_di
 `tests/test_passing_over_disks.py::test_nor_does_it_start_the_cluster_on_a_backup_from_then_if_it_has_restarted_meanwhile`, `tests/test_passing_over_disks.py::test_it_is_waited_for_too_if_the_larger_site_shrank_and_grew_again_while_it_was_stopped`,
 `tests/test_passing_over_disks.py::test_sick_machines_that_could_start_the_cluster_are_still_waited_for_once_their_site_has_grown`, `tests/test_passing_over_disks.py::test_it_is_still_passed_over_after_the_larger_site_has_changed_a_machine_and_all_have_restarted`,
 `tests/test_passing_over_disks.py::test_a_machine_that_returns_from_being_forgotten_lets_a_sick_one_be_passed_over_again`,
+`tests/test_passing_over_disks.py::test_a_sick_disk_is_waited_for_if_another_machine_was_off_the_roster_however_briefly`, `tests/test_passing_over_disks.py::test_a_sick_one_of_a_pair_is_waited_for_though_it_got_a_new_address_as_a_third_joined`,
+`tests/test_passing_over_disks.py::test_a_sick_one_of_a_pair_is_waited_for_though_a_second_site_came_and_went`, `tests/test_passing_over_disks.py::test_no_disk_is_passed_over_that_could_start_the_cluster_alone`,
 `tests/test_passing_over_disks.py::test_a_worker_whose_disk_was_sick_takes_nothing_back_on_the_word_of_a_site_that_was_down`
 
-The review's case is fixed. The last test is expected to fail, for the part that is left. It is shown below to have no fix.
+The review's case is fixed. The last two tests are expected to fail, for the parts that are left. That of the last is shown below to have no fix.
 
 **How it showed.** The workers died just after a client had heard `converged`. A backup from before the end was accepted, the result was deleted, and the job converged again with another vector.
 
@@ -53,15 +55,30 @@ A worker that has lost `lineage.json` keeps all that it had. That file has a new
 No restart was needed if its own site had grown, or if it was one of a pair that got a third machine. Nor for two sick machines of three that became five.
 Now a worker that joins notes on the roster how many confirmations there have been, and how many there were when one machine could last start alone (`catalog/joining.rs`). That outlasts every lead, and is handed on when machines are replaced.
 Machines whose disks could start the cluster on such a backup are waited for, however sick (`lead/growth.rs`). An empty disk is not, since it has nothing to take back.
-The five tests before the last are of this. The first three fail on `dd2d9d99`, and the other two show that a sick disk is otherwise still passed over.
+The five tests from `test_nor_does_it_start_the_cluster_on_a_backup_from_then_if_it_has_restarted_meanwhile` on are of this. The first three fail on `dd2d9d99`, and the other two show that a sick disk is otherwise still passed over.
 The two tests with a site that was down now let the disk hear of that site before they stop it, since it would otherwise be waited for. Their assertions are the same.
 
 Its cost is that adding machines no longer ends a wait for a sick disk, though two others are then well. The disk must be mended, or its worker stopped. There is no other way: started alone on the backup, it has the same bytes as if the cluster had stopped before it grew, and must go on.
 For up to 3 s after a worker joins, its lead waits for every sick disk, until it has read the roster again. Two sick machines are also waited for if so many others have been replaced since that their site seems to have grown.
 A worker's start takes one more round trip to etcd, and its first start takes two and reads the roster. The roster has a new field (format 4), and so has a worker's profile (wire 5).
 
-By reading, three narrow cases of it remain, and no test stages them. A lead hears of a `forget` up to 3 s late, and may pass over a disk meanwhile. The end of a pair's time is noted only by those who joined later, so it is lost if a second site comes and goes while the disk stays sick and its worker is stopped.
-And a machine that gains a worker is not taken to have grown ([N51](N51-one-sick-worker-stops-every-answer.md)).
+**An upgrade costs more.** The history of an earlier build's roster is unknown, so the upgrade counts as growth. A disk that is sick and behind then is waited for, in a cluster of any size, until it is mended or its worker is stopped. On `dd2d9d99` it was passed over.
+
+An independent tester broke that mend, as told below. Four of its cases are mended. Each has a test that fails on `1aac4258`.
+- A forgotten machine is alive before it is back on the roster, so no confirmation followed its joining. Now each lead reports the count at which the roster last grew, and the coordinator confirms once more if it is still at that count.
+  That takes up to 3 s, and a disk that hangs sooner is waited for. The test of the return no longer runs a job in between.
+- A lead could miss a short `forget` for good. Now that also writes the key `departure`, which each lead reads with the seats. If it is newer than the lead's roster, the lead reads that again at once.
+- A worker with a new address was taken for one that had only just joined. Now its machine must have joined then too.
+- The end of a pair's time was noted only in the entries of the second site, and went with them. Now it is also under `site/`, where it stays.
+
+That adds two kinds of key to etcd (format 4), a field to a lead's report (wire 5), one small key to its check of the seats, and a read of the roster by each lead after a `forget` or a drain.
+
+**Four cases are still open**, in which a disk is passed over that can start the cluster alone on a backup. The test before the last stages them. The cures below were worked out on paper and not built, since each makes a cluster wait for one sick disk where it need not.
+- *A pair gets a third machine at the stop for an upgrade.* All join anew at one count, so the sick disk seems to have only just joined. To excuse only folders that joined empty would have every upgrade wait for a sick disk that has missed nothing.
+  To date the old entries one confirmation earlier is unsafe, since an entry between its two writes looks the same. By reading, it is the same if the sick worker is forgotten at that stop and joins again.
+- *The sick machine of a pair gains a worker.* The machine then counts as its well worker ([N51](N51-one-sick-worker-stops-every-answer.md)). To count it as the sick one until that has heard of the second would bring N51's wait back whenever the well one is replaced.
+- *A disk hangs from when it was empty, and holds no blob.* Alone, it looks like a site whose disks are all new, which may start. Either a new machine with a bad disk stops every answer, or such a site cannot start until the old machines are forgotten.
+- *A backup and a confirmation both come within 3 s of a `forget`*, before the lead has heard of it. The lead would have to read etcd after each confirmation before it passed a disk over, and a site that cannot reach etcd would then stop every answer.
 
 **What is left.** A worker that was down or cut off can still accept a backup, as docs/guarantees.md says. One whose disk was sick then follows it and answers from the backup, which no limit excuses.
 It takes a restored etcd, a sick disk, and no witness among the first to start. It also takes up the backup's lineage, so its `lineage.json` must be removed before it returns to the true etcd.
@@ -116,7 +133,7 @@ A seventh review attacked the hold on a drain. It killed a site in the middle of
 So did a worker with 80 older results that had lost `lineage.json`, and one of a site that had three times had `SIGTERM` all at once. The test that replaced the expected failure fails on `a75dfef3`, and asks as much: no status 0 while the files are kept.
 The simulator's check of drains is less strict, as the cost says. By reading, its operator also helps a drain at a site that has restarted without half of its machines, whatever holds it.
 
-An independent tester attacked the mend for backups from before the cluster grew, on real processes, and broke it. None of this was mended at `a0f5a2d9`.
+An independent tester attacked the mend for backups from before the cluster grew, on real processes, and broke it. That was at `a0f5a2d9`, and what has been mended since is told above.
 - Two waits are new. After a forgotten machine of three has returned, a disk that hangs before the next confirmation stops every answer (3 of 3), since no confirmation follows its return to the roster. The test of that return runs a job in between, which hides it.
   And a disk that was sick and behind at an upgrade from `dd2d9d99` is waited for from then on, even with three sites of three (4 of 5, and the fifth asked at once).
 - A confirmed deletion was taken back in each of the three cases that were known by reading (2 of 2 each). The second needs only a new lead, and no stop of the sick worker (2 of 2).

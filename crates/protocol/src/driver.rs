@@ -47,11 +47,13 @@ impl Config {
     pub fn enrolment(&self, revision: u64, joining: Option<crate::Joining>) -> Transaction {
         let Self { id, site, machine, api, folder, .. } = self.clone();
         let entry = crate::Registration { id, site, machine, api, folder, joining };
-        let (key, roster) = (keys::worker(id), joining.is_none().then_some(keys::WORKERS));
+        let (key, roster) = (keys::worker(id), if joining.is_none() { &keys::ROSTER[..] } else { &[] });
+        let mut writes = vec![(key.clone(), Some(serde_json::to_vec(&entry).expect("it has a JSON form").into()))];
+        writes.extend(joining.map(|it| (keys::site(&self.site), Some(it.alone_until.to_string().into()))));
         Transaction {
             guard: Some((key.clone(), revision)),
-            writes: vec![(key.clone(), Some(serde_json::to_vec(&entry).expect("it has a JSON form").into()))],
-            reads: [keys::SEATS, keys::LINEAGE].into_iter().chain(roster).map(String::from).collect(),
+            writes,
+            reads: [keys::SEATS, keys::LINEAGE].iter().chain(roster).copied().map(String::from).collect(),
             otherwise: vec![key],
             may_lag: false,
         }
@@ -180,6 +182,14 @@ pub struct Transaction {
     pub otherwise: Vec<String>,
     /// Reads may be answered by the nearest member alone, as of any revision no older than the last that this worker saw.
     pub may_lag: bool,
+}
+
+impl Transaction {
+    /// Takes these workers off the roster.
+    pub fn forgetting(workers: impl IntoIterator<Item = WorkerId>) -> Self {
+        let entries = workers.into_iter().map(|worker| (keys::worker(worker), None));
+        Self { writes: entries.chain([(keys::DEPARTURE.into(), Some(Bytes::new()))]).collect(), ..Self::default() }
+    }
 }
 
 #[derive(Clone, Debug)]

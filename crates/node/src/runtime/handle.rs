@@ -131,9 +131,7 @@ impl Handle {
 
     /// Takes a worker off the roster, so that nobody misses it. It is put back if it ever returns.
     pub async fn forget(&self, worker: WorkerId) -> Result<(), Refusal> {
-        self.transact(Transaction { writes: vec![(keys::worker(worker), None)], ..Transaction::default() })
-            .await
-            .map(drop)
+        self.transact(Transaction::forgetting([worker])).await.map(drop)
     }
 
     pub(super) async fn transact(&self, transaction: Transaction) -> Result<Outcome, Refusal> {

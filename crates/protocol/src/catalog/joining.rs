@@ -33,7 +33,7 @@ impl Joining {
 }
 
 /// No backup with more confirmations than this lets one machine start the cluster. `None` if even a new one may.
-/// `entries` were read with the roster, and have the seats.
+/// `entries` were read with the roster, and have the seats and the [sites](keys::SITES).
 pub(crate) fn alone_until(roster: &[Registration], entries: &[Entry]) -> Option<u64> {
     let mut noted = Vec::from_iter(roster.iter().filter_map(|worker| Some((worker.joining?.alone_until, worker))));
     noted.sort_by_key(|&(count, _)| count);
@@ -47,6 +47,8 @@ pub(crate) fn alone_until(roster: &[Registration], entries: &[Entry]) -> Option<
             _ => return Some(count),
         }
     }
-    // A pair that has once had another site beside it starts only together.
-    as_a_pair.filter(|_| entries.iter().filter(|entry| entry.key.starts_with(keys::LEAD_SEATS)).count() > 1)
+    // A pair that has once had another site beside it starts only together. Since when, only that site has noted.
+    let under = |prefix| entries.iter().filter(move |entry| entry.key.starts_with(prefix));
+    let by_sites = under(keys::SITES).filter_map(|entry| serde_json::from_slice(&entry.value).ok());
+    as_a_pair.filter(|_| under(keys::LEAD_SEATS).count() > 1).map(|count| by_sites.fold(count, u64::max))
 }

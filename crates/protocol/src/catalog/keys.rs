@@ -36,6 +36,12 @@ pub(crate) const LEAD_SEATS: &str = "seat/lead/";
 pub const RESERVATION: &str = "reservation";
 /// The [`Registration`](crate::Registration) of each worker.
 pub const WORKERS: &str = "worker/";
+/// Written whenever a worker leaves the roster. Its revision tells a lead that the roster which it has read is old.
+pub(crate) const DEPARTURE: &str = "departure";
+/// For each site, what one of its workers [noted](crate::Joining::alone_until) as it joined. It stays, as the seat does.
+pub(crate) const SITES: &str = "site/";
+/// What tells how the roster has grown, together with the seats.
+pub(crate) const ROSTER: [&str; 2] = [WORKERS, SITES];
 
 pub fn job(id: JobId) -> String {
     format!("{JOBS}{:020}", id.0)
@@ -84,6 +90,10 @@ pub fn manifest(id: DatasetId) -> String {
 
 pub(crate) fn lead_seat(site: &str) -> String {
     format!("{LEAD_SEATS}{site}")
+}
+
+pub(crate) fn site(name: &str) -> String {
+    format!("{SITES}{name}")
 }
 
 pub fn worker(id: WorkerId) -> String {

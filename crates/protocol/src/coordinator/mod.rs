@@ -132,7 +132,9 @@ impl Coordinator {
         }
         let sites = Sites::survey(now, directory, post, self.copies, &mut self.sites_last_well);
         // A backup whose roster lacks a machine would not have it waited for as a witness, so it must be out of date.
-        if std::mem::replace(&mut self.machines, sites.machines()) < self.machines {
+        if std::mem::replace(&mut self.machines, sites.machines()) < self.machines
+            || self.has_just_grown(directory, post)
+        {
             self.ledger.outdate_backups();
         }
         let answered = self.answer_requests(now, &sites);

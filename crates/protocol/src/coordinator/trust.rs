@@ -8,6 +8,7 @@ use std::time::Duration;
 use super::{Coordinator, sites::Sites};
 use crate::{
     Time,
+    notice::SiteWitnessed,
     post::{Errand, Post},
     worker::Directory,
 };
@@ -26,12 +27,17 @@ pub(super) enum Trust {
 impl Coordinator {
     /// A site that has heard of more than the store has is about to stop its workers.
     pub(super) fn seek_trust(&mut self, now: Time, directory: &Directory, post: &Post) -> bool {
-        let sites = || directory.leads.values().filter_map(|lead| post.heard(lead.worker)?.site_witnessed);
+        let sites = || witnesses(directory, post);
         let is_up_to_date = || sites().all(|site| site.heard <= self.ledger.agreed.lineage.confirmations());
         if self.trust != Trust::Given && sites().any(|site| site.vouches) && is_up_to_date() {
             (self.trust, self.took_office) = (Trust::Given, now);
         }
         self.trust == Trust::Given
+    }
+
+    /// Whether nothing has been confirmed since a machine joined. One that had been forgotten is alive before it joins.
+    pub(super) fn has_just_grown(&self, directory: &Directory, post: &Post) -> bool {
+        witnesses(directory, post).any(|site| site.grown_at == Some(self.ledger.wanted.lineage.confirmations()))
     }
 
     pub(super) fn stand_by(&mut self, now: Time, directory: &Directory, post: &mut Post) -> Vec<Errand> {
@@ -48,4 +54,8 @@ impl Coordinator {
         self.give_orders(now, &sites, post);
         self.answer_monitors(now, &sites)
     }
+}
+
+fn witnesses(directory: &Directory, post: &Post) -> impl Iterator<Item = SiteWitnessed> {
+    directory.leads.values().filter_map(|lead| post.heard(lead.worker)?.site_witnessed)
 }

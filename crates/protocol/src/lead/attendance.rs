@@ -58,6 +58,10 @@ impl Attendance {
         !std::mem::replace(&mut self.has_asked, true) || (is_read && (!agrees || self.has_one_machine()))
     }
 
+    pub fn ask_again(&mut self) {
+        self.has_asked = false;
+    }
+
     /// `workers` are in the order in which they started. One of format 2 names no folder, and was never a witness.
     pub fn note_moves<'a>(&mut self, workers: impl DoubleEndedIterator<Item = &'a Registration>) {
         let mut later = BTreeMap::<_, BTreeSet<_>>::new();

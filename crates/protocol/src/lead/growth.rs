@@ -13,7 +13,9 @@ pub(super) struct Growth {
     revision: u64,
     alone_until: Option<u64>,
     joinings: BTreeMap<WorkerId, Joining>,
-    /// When each of the site's machines joined, the earliest first.
+    /// When each of the site's machines joined.
+    machines: BTreeMap<String, u64>,
+    /// The same, the earliest first.
     machines_joined_at: Vec<u64>,
 }
 
@@ -22,22 +24,34 @@ impl Growth {
         let at_site = || roster.iter().filter(|worker| worker.site == site);
         let mut machines = BTreeMap::new();
         for worker in at_site() {
-            let joined_at = machines.entry(&worker.machine).or_insert(u64::MAX);
+            let joined_at = machines.entry(worker.machine.clone()).or_insert(u64::MAX);
             *joined_at = worker.joining.map_or(u64::MAX, |it| it.at).min(*joined_at);
         }
-        let mut machines_joined_at = Vec::from_iter(machines.into_values());
+        let mut machines_joined_at = Vec::from_iter(machines.values().copied());
         machines_joined_at.sort_unstable();
         Self {
             revision: read.revision,
             alone_until: alone_until(roster, &read.entries),
             joinings: at_site().filter_map(|worker| Some((worker.id, worker.joining?))).collect(),
+            machines,
             machines_joined_at,
         }
     }
 
-    /// While one machine may start alone, a worker that joins at any site can change that.
+    pub fn is_older_than(&self, revision: u64) -> bool {
+        self.revision < revision
+    }
+
+    /// While one machine may start alone, a worker that joins at any site can change that. One that returns without a
+    /// restart may have been read between its two writes.
     pub fn wants_the_roster(&self, members: &Members) -> bool {
-        self.alone_until.is_none() || self.is_stale(members)
+        let is_joining = |id| !self.joinings.contains_key(id);
+        self.alone_until.is_none() || self.is_stale(members) || members.alive.keys().any(is_joining)
+    }
+
+    /// How many confirmations there were when the roster last grew. A disk needs one more to be passed over.
+    pub fn grown_at(&self) -> Option<u64> {
+        self.machines_joined_at.iter().copied().filter(|&at| at < u64::MAX).chain(self.alone_until).max()
     }
 
     /// Whether a member has joined since. It may have been forgotten in between, which the roster would not show.
@@ -47,9 +61,11 @@ impl Growth {
     }
 
     /// An empty disk has nothing to take back. Nor has one that has had no news since it joined, if the roster was long
-    /// enough with it: on a backup from just before, its worker would join again.
+    /// enough with it: on a backup from just before, its worker would join again. Not so if it only has a new address,
+    /// since that backup has its machine already.
     pub fn is_blank(&self, member: &Member, synced: u64) -> bool {
-        let is_as_it_joined = member.profile.joining.is_some_and(|joining| joining.at == synced);
+        let is_as_it_joined = member.profile.joining.is_some_and(|joining| joining.at == synced)
+            && self.machines.get(&member.profile.machine).is_none_or(|&at| at >= synced);
         synced == 0 || (is_as_it_joined && self.alone_until.is_some_and(|until| until <= synced))
     }
 

@@ -57,6 +57,10 @@ impl Lead {
 
     /// Takes the roster from what was read of the store, if it is among that.
     pub fn learn_from_store(&mut self, read: &Outcome) {
+        // That worker may be back already, so that nothing else would show that the roster has been shorter.
+        if read.entries.iter().any(|entry| entry.key == keys::DEPARTURE && self.growth.is_older_than(entry.revision)) {
+            self.attendance.ask_again();
+        }
         let mut entries = Vec::from_iter(read.entries.iter().filter(|entry| entry.key.starts_with(keys::WORKERS)));
         if entries.is_empty() {
             return;

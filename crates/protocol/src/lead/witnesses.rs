@@ -30,7 +30,8 @@ impl Lead {
         let Some(heard) = self.witnesses(post).map(|it| it.heard).max() else { return };
         let vouches = heard > 0 || (self.clearance > Clearance::Nothing && !self.attendance.is_a_bystander());
         let synced = if self.mustering.is_empty() { self.synced_enough(heard, is_only_site, post) } else { 0 };
-        post.tell(coordinator, Notice::SiteWitnessed(SiteWitnessed { synced, heard, vouches }));
+        let grown_at = self.growth.grown_at();
+        post.tell(coordinator, Notice::SiteWitnessed(SiteWitnessed { synced, heard, vouches, grown_at }));
     }
 
     /// By the site's own machines, and not on the word of another site.

@@ -73,6 +73,8 @@ pub(crate) struct SiteWitnessed {
     pub heard: u64,
     /// Whether they would know if the store were a backup.
     pub vouches: bool,
+    /// How many confirmations there were when the roster last grew, as far as its lead knows.
+    pub grown_at: Option<u64>,
 }
 
 impl SiteWitnessed {

@@ -24,8 +24,8 @@ const DEFERENCE: Duration = Duration::from_secs(5);
 const MEMBERS_PER_PATIENCE: u32 = 100;
 /// How often a site's first heir calls on the other sites' leads.
 const KEEP_IN_TOUCH: Duration = Duration::from_secs(10);
-/// How often a lead reads the seats, in case it has been deposed by someone who does not know of it, and the lineage,
-/// in case the store has been restored.
+/// How often a lead reads the seats, in case it has been deposed by someone who does not know of it, the lineage,
+/// in case the store has been restored, and whether a worker has left the roster.
 const SEAT_CHECK: Duration = Duration::from_secs(3);
 
 impl Running {
@@ -153,10 +153,11 @@ impl Running {
             });
         }
         let is_due = now >= self.next_seat_check;
-        let roster = self.lead.as_mut().and_then(|lead| lead.wants_the_roster(is_due).then_some(keys::WORKERS));
-        if is_due || roster.is_some() {
+        let wants_the_roster = self.lead.as_mut().is_some_and(|lead| lead.wants_the_roster(is_due));
+        if is_due || wants_the_roster {
             self.next_seat_check = now + SEAT_CHECK;
-            let reads = [keys::SEATS, keys::LINEAGE].into_iter().chain(roster).map(String::from).collect();
+            let roster = if wants_the_roster { &keys::ROSTER[..] } else { &[keys::DEPARTURE] };
+            let reads = [keys::SEATS, keys::LINEAGE].iter().chain(roster).copied().map(String::from).collect();
             let check = Transaction { reads, ..Transaction::default() };
             self.seat_check = Some((self.out.transact(|_| check), self.host.lineage().clone()));
         }

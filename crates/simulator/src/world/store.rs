@@ -104,9 +104,8 @@ impl World {
     }
 
     fn forget(&mut self, nodes: Vec<Node>) {
-        let writes = Vec::from_iter(nodes.into_iter().map(|node| (keys::worker(node.id()), None)));
-        if !writes.is_empty() {
-            self.store.contents.transact(Transaction { writes, ..Transaction::default() });
+        if !nodes.is_empty() {
+            self.store.contents.transact(Transaction::forgetting(nodes.into_iter().map(Node::id)));
         }
     }
 
