@@ -18,3 +18,4 @@ Tests: `tests/test_repeats.py::test_a_night_finds_another_start_if_the_last_job_
 So `series` now passes over such members too, unless they are its own. The second test fails without that. For `series` and for a matrix of right-hand sides, `last` is therefore no longer the very newest job while a batch runs.
 Another independent tester ran that case again, and none of 60 series was refused, nor any of 60 submissions. But beside a running simulation that deletes its steps, 30 of 40 series were refused, and none of 20 beside one that keeps them. A batch that had ended, and was run again while another ran, started from a member of its own in 2 runs of 2.
 So a running simulation's steps are passed over too, which the last test shows, and a batch is known as its own whichever job was found.
+A third independent tester ran both cases again. Beside such a simulation none of 20 series was refused, nor any of 10 matrices, and the batch that was run again gave the same jobs in 2 runs of 2.

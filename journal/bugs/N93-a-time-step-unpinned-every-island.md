@@ -17,3 +17,4 @@ Edited models have new names, and series a new edition, so that no earlier answe
 
 **Attempt to break it.** An independent tester held 278 certified random steps and scenarios on layered models and matrices against a direct solution, and none was wrong. But a step that loses both copies of its start puts an island without storage back at its initial head: it was certified 4 m too low in 5 runs of 5, and in neither of 2 with nothing lost.
 So a step that is given as edits now waits for its start, as [a sent one](N96-a-sent-step-started-again-from-time-0.md) does; that page's second test has the case. Its model's record has a new kind of difference, `stepped`.
+Another independent tester saw that step pause in 2 runs of 2, and ran 13 series of steps again after kills, lost disks, an absent site or an upgrade, with and without `--discard`: none had a wrong head. But a job that is no step, and loses both copies of its guess, still puts the island at its initial head, in 3 runs of 3.

@@ -22,3 +22,4 @@ It then has its steady head at once, which matters only if the step follows a jo
 **Attempt to break it.** An independent tester tried 274 certified random steps and scenarios on layered models and tables, about half of them from other fixed heads, and none was wrong. But an `aquifer.npz` stores an island at rest as fixed heads, so a step with storage now takes it from 24 m to its initial 20 m at once, in 3 runs of 3, where the earlier version gave 23.999. The first test failed in 1 round of 21, on a starved core, because its start was refused as of another model or cut.
 So a load now marks a cell that is fixed only for being at rest, by one bit of its entry, and a step leaves it where it was. The last test fails without that. Such an `aquifer.npz` has a new hash, and one that was stored before must be loaded again for this.
 The two tests that load two models now run on one site, where the cut cannot differ. Their assertions are the same.
+Another independent tester found both as strict on one site, where they still fail on the earlier version; they and the new tests passed 13 rounds of 13, nine on a starved core. But a group at rest is right only if it starts level and has storage in every cell: otherwise it was certified up to 4 m out, in 4 runs of 4. And a free cell with no free neighbour whose entry has the mark by chance (conductances of 0.7, 0.2 and 0.1) now never moves: it was certified at 20 m in 4 runs of 4, where the earlier version gave the right 29.9.
