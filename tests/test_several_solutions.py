@@ -205,6 +205,40 @@ def test_nor_if_it_does_and_is_very_gentle(tmp_path, overlap):
     assert distance_from_newtons_heads(model, tmp_path, *overlap, blocks=9) < 1e-2
 
 
+def thin_water_over_wells(depth, recharge, rate, width):
+    """A flat layer 1,500 m thick with water of about this depth. A square of wells in the rock beneath shares the rate."""
+    cells, centres = ("y", "x", "layer"), CELL * np.arange(21)
+    stage = np.full((21, 21, 2), np.nan)
+    stage[:, 0, 0] = depth
+    y, x = np.meshgrid(*[centres[10 - width // 2 :][:width]] * 2)
+    variables = {
+        "top": 1500.0,
+        "bottom": (cells, np.broadcast_to([0.0, -10.0], stage.shape)),
+        "k": (cells, np.broadcast_to([20.0, 0.5], stage.shape)),
+        "convertible": ("layer", [True, False]),
+        "recharge": recharge,
+        "general_head": (cells, stage),
+        "general_head_conductance": RIVER_BED,
+        "well_layer": 1,
+        "well_y": ("well", y.ravel()),
+        "well_x": ("well", x.ravel()),
+        "well_rate": ("well", np.full(width**2, -rate / width**2)),
+    }
+    return xr.Dataset(variables, {"y": centres, "x": centres, "layer": [0, 1]})
+
+
+@pytest.mark.parametrize(
+    "layer",
+    [
+        pytest.param((3, 1e-5, 120, 1), id="one cell"),
+        pytest.param((2, 4e-6, 78, 2), id="four cells"),
+        pytest.param((2, 4e-6, 75, 1), id="that still counts as dry when it has filled"),
+    ],
+)
+def test_nor_if_the_water_is_thin_for_its_cells(tmp_path, layer):
+    assert distance_from_newtons_heads(thin_water_over_wells(*layer), tmp_path) < 1e-2
+
+
 def with_drains_for_wells(valley, model, depth):
     elevation, conductance = np.full(model["k"].shape, np.nan), np.zeros(model["k"].shape)
     elevation[*valley.wells, 0] = valley.bottom[valley.wells] - depth

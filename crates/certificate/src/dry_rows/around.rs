@@ -31,7 +31,8 @@ const SETTLED: f64 = 1e-5;
 pub(super) fn dry_again(view: View, bottoms: impl Iterator<Item = u32>) -> bool {
     let mut around = Around::new(view);
     let pits = around.pits(bottoms.collect());
-    pits.is_empty() || around.fill(&pits, CLEARANCE).and_then(|()| around.dries(&pits)) == Some(true)
+    pits.is_empty()
+        || around.fill(&pits, CLEARANCE).and_then(|()| around.dries(&pits, Around::is_dry_again)) == Some(true)
 }
 
 /// The same for gentle pits, or `None` if the block cannot tell.
@@ -42,7 +43,7 @@ pub(super) fn dips_dry_again(view: View, bottoms: &[u32]) -> Option<bool> {
     let sees_far = around.reach(&BTreeSet::from_iter(bottoms.iter().copied()), FAR).is_some();
     let pits = around.pits(bottoms.to_vec());
     around.fill(&pits, if sees_far { 0 } else { CLEARANCE })?;
-    around.dries(&pits)
+    around.dries(&pits, Around::is_dry_again)
 }
 
 /// Whether some row of the pit around a dry one is seen to stay wet, and so is every row near it that is wet now,
@@ -89,6 +90,13 @@ impl<'a> Around<'a> {
         row.is_some_and(|(kind, row)| kind.trial_for_higher_root(row, &near).is_some())
     }
 
+    /// In a thick cell, the water of a pit that has filled may be so thin that the cell still counts as dry.
+    fn is_dry_again(&mut self, point: u32) -> bool {
+        let (near, before) = (self.near(point), self.view.x(point));
+        let row = self.equations.at(point as usize).nonlinear;
+        row.is_some_and(|(kind, row)| !kind.has_risen(row, &near, before)) && self.is_dry(point)
+    }
+
     fn pits(&mut self, bottoms: Vec<u32>) -> BTreeSet<u32> {
         let (mut pits, mut rim) = (BTreeSet::from_iter(bottoms.iter().copied()), bottoms);
         for _ in 0..WIDEST_PIT {
@@ -106,7 +114,7 @@ impl<'a> Around<'a> {
 
     fn fills(mut self, pit: &BTreeSet<u32>, must_all_fill: bool) -> bool {
         let mut now = Self::new(self.view);
-        self.fill(pit, 0).and_then(|()| self.dries(pit)) == Some(false)
+        self.fill(pit, 0).and_then(|()| self.dries(pit, Self::is_dry)) == Some(false)
             && self.points.clone().into_iter().all(|point| !self.is_dry(point) || (!must_all_fill && now.is_dry(point)))
     }
 
@@ -141,11 +149,11 @@ impl<'a> Around<'a> {
     }
 
     /// Whether these rows all dry on the way down. `None` if a step fails, or the work is spent.
-    fn dries(&mut self, pit: &BTreeSet<u32>) -> Option<bool> {
+    fn dries(&mut self, pit: &BTreeSet<u32>, is_dry: fn(&mut Self, u32) -> bool) -> Option<bool> {
         let (mut steps_dry, mut first_move) = (0, None);
         for _ in 0..MOST_STEPS {
             let moved = self.step()?;
-            steps_dry = if pit.iter().all(|&point| self.is_dry(point)) { steps_dry + 1 } else { 0 };
+            steps_dry = if pit.iter().all(|&point| is_dry(self, point)) { steps_dry + 1 } else { 0 };
             if steps_dry == STEPS_DRY || moved <= SETTLED * *first_move.get_or_insert(moved) {
                 return Some(steps_dry > 0);
             }

@@ -202,6 +202,11 @@ pub trait Kind: Sync {
         (self.value(row, x).value() < rhs).then_some(x[row.own])
     }
 
+    /// Whether a row that is low enough for [a trial](Kind::trial_for_higher_root) is yet at a higher root than its own unknown was `before`.
+    fn has_risen(&self, _row: Row, _x: &[f64], _before: f64) -> bool {
+        false
+    }
+
     /// What a row that balances says of other solutions. It may change its own unknown in `x`.
     fn higher_root(&self, row: Row, rhs: f64, x: &mut [f64]) -> HigherRoot {
         match self.trial_for_higher_root(row, x).filter(|&trial| trial > x[row.own]) {

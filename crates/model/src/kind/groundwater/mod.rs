@@ -380,6 +380,10 @@ impl Kind for Groundwater {
         wetting::trial_head(row, x)
     }
 
+    fn has_risen(&self, row: Row, x: &[f64], before: f64) -> bool {
+        wetting::has_gained_water(row, x, before)
+    }
+
     fn higher_root(&self, row: Row, rhs: f64, x: &mut [f64]) -> HigherRoot {
         wetting::higher_root(row, rhs, x)
     }

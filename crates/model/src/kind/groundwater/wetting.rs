@@ -16,6 +16,8 @@ const STEEP_PIT: f64 = 0.15;
 const GENTLE_PIT: f64 = 0.002;
 /// Where a water table runs out on a slope, the water beside a dry cell is shallower than this part of that cell's thickness.
 const SHALLOW: f64 = 0.05;
+/// A pit is looked into for water as thin as this part of a cell's thickness, though a well in the cell would fail in ten times as much.
+const FILM: f64 = 1e-4;
 /// A grid's cell has so many neighbours in its layer, unless it is on the model's outline.
 const SIDES: usize = 4;
 
@@ -74,6 +76,18 @@ fn is_under_its_sides(row: Row, x: &[f64], depth: f64, steepness: f64) -> bool {
     })
 }
 
+/// Whether the cell is at the bottom of a pit with water beside it. In a thick cell that water may be too thin for a
+/// [trial](trial_head), and the pit too gentle for any rule that measures it by the thickness.
+fn is_sunk_beside_water(row: Row, x: &[f64]) -> bool {
+    is_under_its_sides(row, x, 0.0, 0.0)
+        && own_extent(row).is_some_and(|own| heads_beside(row, x).any(|head| head > own.bottom + FILM * own.thickness))
+}
+
+/// Whether the cell holds more water than it did at the head `before`, however thin for its thickness.
+pub(super) fn has_gained_water(row: Row, x: &[f64], before: f64) -> bool {
+    own_extent(row).is_some_and(|own| x[row.own] - before.max(own.bottom) > FILM * own.thickness)
+}
+
 /// Whether a thin water table ends here, with the heads falling away beyond.
 fn is_where_the_water_runs_out(row: Row, x: &[f64]) -> bool {
     own_extent(row).is_some_and(|own| {
@@ -113,7 +127,7 @@ pub(super) fn higher_root(row: Row, rhs: f64, x: &mut [f64]) -> HigherRoot {
     }
     let pit = if is_at_the_bottom_of_a_pit(row, x) { HigherRoot::InAPit } else { HigherRoot::Absent };
     if !(trial > x[row.own]) {
-        return pit;
+        return if is_sunk_beside_water(row, x) { HigherRoot::Possible.join(pit) } else { pit };
     }
     let has_failed_well = Term::all(row).any(|term| matches!(term, Term::Well { rate } if rate > 0.0));
     let (is_surrounded, is_drained) = (is_in_a_pit(row, x), has_an_outlet(row, x));
@@ -137,8 +151,9 @@ pub(super) fn presumption(row: Row, rhs: f64, x: &mut [f64]) -> Option<Presumpti
     (!Term::all(row).any(is_another_case)).then_some(())?;
     let (is_surrounded, is_drained) = (is_in_a_pit(row, x), has_an_outlet(row, x));
     let is_at_an_edge = !is_surrounded && (is_drained || is_where_the_water_runs_out(row, x));
-    let (is_sunk, is_at_a_bottom) = (is_surrounded || is_in_a_steep_pit(row, x), is_at_the_bottom_of_a_pit(row, x));
-    let is_in_a_dip = is_under_its_sides(row, x, 0.0, GENTLE_PIT);
+    let is_sunk = (is_surrounded && has_water_beside) || is_in_a_steep_pit(row, x);
+    let is_at_a_bottom = is_at_the_bottom_of_a_pit(row, x);
+    let is_in_a_dip = is_under_its_sides(row, x, 0.0, GENTLE_PIT) || is_sunk_beside_water(row, x);
     // A dip on the outline that no boundary drains is a pit like any other.
     let is_at_a_coast = heads_beside(row, x).count() < SIDES && (is_drained || !is_in_a_dip);
     // Only the sea is trusted to keep a cell dry beside water, since it does so every night at the foot of a cliff.
