@@ -239,6 +239,13 @@ def test_nor_if_the_water_is_thin_for_its_cells(tmp_path, layer):
     assert distance_from_newtons_heads(thin_water_over_wells(*layer), tmp_path) < 1e-2
 
 
+@pytest.mark.xfail(raises=Breach, strict=False, reason="N36: a wide pit in thin water is too gentle to be looked into")
+def test_nor_if_it_is_and_the_pit_is_wide(tmp_path):
+    distance = distance_from_newtons_heads(thin_water_over_wells(3, 1e-5, 225, 3), tmp_path)
+    with promised():
+        assert distance < 1e-2
+
+
 def with_drains_for_wells(valley, model, depth):
     elevation, conductance = np.full(model["k"].shape, np.nan), np.zeros(model["k"].shape)
     elevation[*valley.wells, 0] = valley.bottom[valley.wells] - depth

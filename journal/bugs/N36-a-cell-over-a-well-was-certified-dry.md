@@ -1,10 +1,10 @@
 # N36 A cell over a well in confined rock was certified dry, with no guess
 
-Status: fixed
+Status: open
 
 Found by: an independent review of the fix of [N3](N3-methods-differ-at-the-foot-of-a-cliff.md).
 
-Tests: `crates/model/tests/wetting.rs::a_dry_cell_with_water_on_every_side_is_likely_to_fill_with_the_rock_beneath_it`, `crates/model/tests/wetting.rs::so_are_several_side_by_side_if_water_stands_at_the_rim_of_their_pit`, `tests/test_several_solutions.py::test_cells_side_by_side_over_a_field_of_wells_are_not_left_dry`, `tests/test_several_solutions.py::test_nor_are_they_if_their_pit_is_gentle_for_cells_so_thick`, `tests/test_several_solutions.py::test_nor_if_drains_make_the_gentle_pit`, `tests/test_several_solutions.py::test_nor_if_it_lies_across_blocks`, `tests/test_several_solutions.py::test_nor_if_it_does_and_is_very_gentle`, `tests/test_several_solutions.py::test_nor_if_the_water_far_around_would_fall_as_a_drained_cell_filled`, `crates/model/tests/wetting.rs::only_the_sea_is_trusted_to_drain_a_cell_dry_beside_water`
+Tests: `crates/model/tests/wetting.rs::a_dry_cell_with_water_on_every_side_is_likely_to_fill_with_the_rock_beneath_it`, `crates/model/tests/wetting.rs::so_are_several_side_by_side_if_water_stands_at_the_rim_of_their_pit`, `tests/test_several_solutions.py::test_cells_side_by_side_over_a_field_of_wells_are_not_left_dry`, `tests/test_several_solutions.py::test_nor_are_they_if_their_pit_is_gentle_for_cells_so_thick`, `tests/test_several_solutions.py::test_nor_if_drains_make_the_gentle_pit`, `tests/test_several_solutions.py::test_nor_if_it_lies_across_blocks`, `tests/test_several_solutions.py::test_nor_if_it_does_and_is_very_gentle`, `tests/test_several_solutions.py::test_nor_if_the_water_far_around_would_fall_as_a_drained_cell_filled`, `crates/model/tests/wetting.rs::only_the_sea_is_trusted_to_drain_a_cell_dry_beside_water`, `crates/model/tests/wetting.rs::water_that_is_too_thin_for_a_trial_still_casts_doubt_on_a_pit`, `tests/test_several_solutions.py::test_nor_if_the_water_is_thin_for_its_cells`, `tests/test_several_solutions.py::test_nor_if_it_is_and_the_pit_is_wide`
 
 **How it showed.** A valley's wells took 0.9 of the most, from thin confined rock under the water table. In 2 of 24 runs with no guess, one cell was certified 143 m under its bottom, where the others had 8 m of water. It did so before [N13](N13-wells-under-a-dry-layer-do-not-settle.md)'s fix too.
 
@@ -56,14 +56,30 @@ But of 300 windows of the province, in four blocks, 45 then started again, for 1
 Doubting only undrained pits that touch another block still started 42 again.
 With the overlap, but asking for 6 links beyond every gentle pit, 1 of 120 windows started again that need not: its pit was 353 cells of a dry coast. Hence the 15 links from the bottom.
 
+**Thin water.** An independent tester found two more holes, which are described at the end. Both came of measuring water by the cell's thickness.
+The bottom of a pit is now tried, however gentle, if water stands beside it by a ten-thousandth of that thickness. And a cell has not dried again in the trial if it has gained as much water.
+The tester's models of both kinds now start again and end at Newton's heads, as do those with four wells side by side. `test_nor_if_the_water_is_thin_for_its_cells` fails in each case at `7f552d17`.
+Of 127 windows of the coasts and wells of fresh provinces, in two large tiles, one started again, as it did before. Of 58 runs on 44 fresh valleys, the 53 that were certified, as before, had no head 5 cm under Newton's, and 17 ended by `grid-tiers`, as before.
+Those samples are small. Nobody else has tried to break this change.
+
+**What is left.** In a pit three cells wide or more, the lowest cell has no water beside it, and the heads may rise from it by less than 0.002 of its thickness. With 2 or 3 m of water in cells 1,500 m thick, over 9 or 16 wells,
+6 of 8 models were certified 2.2 to 5.4 m low, as before. `test_nor_if_it_is_and_the_pit_is_wide` is expected to fail.
+A wider rule was written, which tries every dip as gentle as a ten-thousandth and lets thin water at its rim count. It was never run, so it is not known to fail.
+It was left out because such dips are common at the province's coast, where one doubt starts the whole night again. Any such number would also only move the hole to thinner water.
+
 **Limits.** Nothing proves that the wettest solution is found, and cells that the sea drains, or where the water runs out, belong to N3. The 0.15, the 0.002 and the numbers of links are rules of thumb. The wrong answers had 0.3 to 18. The cells at the foot of a cliff must not start the province again every night ([N3](N3-methods-differ-at-the-foot-of-a-cliff.md)):
 of 92,000 dry cells in 64 windows of its coasts none had over 0.006. With wells of the largest size strewn over 44 of those windows, the most was 0.147. But its own wells do pass that on some nights: see [N60](N60-a-pit-over-a-well-starts-the-night-again.md).
 
 **Cost.** A model in which such a cell must be dry is solved twice, unless its block can show that it must (N60). Seed 577 of `bench/aquifers` took 3 s for 0.1 before blocks could. None of the 720 dry cells of the province's coast is one, and 17 other windows have no dry cell. The whole province was not looked at.
 Closing the five holes starts no more of 325 windows of its coasts and wells again, in one block or in four, and they take no more processor time. `bench/nightly --model province --physics table` kept to `nonlinear-tiers` on both nights.
 With the trial across blocks, 212 of the 249 valleys end by `grid-tiers`, for 172, since their tiles are small or they have deep drains. A small tile of the province is doubted more often too, as in the earlier attempt.
-Its real tiles are not. Windows of 128 by 256 cells were cut in two, from 30 seeds at full size. None of 259 on the coasts started again. Of 160 with a well in poor ground on the border, on its heaviest night of 600, 2 did, as they did before.
+Its real tiles are seldom doubted. Windows of 128 by 256 cells were cut in two, from 30 seeds at full size. None of those 259 on the coasts started again, but other windows do: see below. Of 160 with a well in poor ground on the border, on its heaviest night of 600, 2 did, as they did before.
 Of the 68 likeliest of those, 6 did at `dd2d9d99`. No whole province of that size was solved.
+An independent tester found these, which are right but slow, and whose causes were not traced. Each is given as the arguments of the tests' `coast`, and compared with `dd2d9d99`.
+
+- `515, 232, range(128), range(4515, 4771)` starts again in one block in 16 of 16 runs, for none, and takes about 6 s for 0.7. In two blocks it does in 19 of 19, for 9. That depends on the window's closed sides: six other framings of that well do not, and three narrower or shifted ones did before too.
+- `69, 110, range(128), range(14592, 14848)` does in eight small tiles, in 16 of 16 for none, but not with `--overlap 17` or in two blocks.
+- `177, 101, range(12288, 12544), range(21272, 21400)` and `208, 101, range(128), range(14848, 15104)` do in two large tiles, in about half their runs or more, as they did before, and not in one block.
 
 **Attempt to break it.** An independent review looked for cells of the province that meet the rule, since one would send the main job to `grid-tiers`. It solved every stretch, 48 cells deep, where land whose bottom is near sea level or above it
 meets the edge of the box: at full size on seed 9202 and six others, and at side 2340 on seeds 8101 to 8103 and 8301. It also solved windows round the wells that take most for their ground, eight at full size and two on each small seed.

@@ -24,6 +24,7 @@ The trial now [goes on into the block's overlap](N36-a-cell-over-a-well-was-cert
 
 **What is left.** A smaller tile sees 3 or 7 links into its neighbours. A pit within 6 links of where its block's sight ends still starts the job again, and so do a block's pits if together they need more than about 0.2 s of work.
 The second test is expected to fail. How many of the province's nights that leaves was not measured.
+A few windows of the coast start again in large tiles too, for causes that were not traced: see [N36](N36-a-cell-over-a-well-was-certified-dry.md)'s cost.
 
 **Cost.** In the province a pit took 6 to 57 ms at each snapshot of its block. In deep rock a trial takes up to about 0.2 s, and a block makes one for its steep pits, up to 16 for gentle ones, and up to 16 for other cells. That the heads 16 links away do not depend on the pit is a rule of thumb. Nothing changes on the wire or in a store.
 
