@@ -18,4 +18,8 @@ The second test fails every time without this. The first seldom does: the fault 
 **Cost.** A night of the province that steps down from a stored vector is solved once more, since it has such cells every night. One that keeps to `nonlinear-tiers` is judged as before.
 A new coordinator cannot tell where an inherited run of Newton's steps came from, so it too may start again once. Making the trials at the later tallies would spare both, but those methods keep no overlap to make them in.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester compared the programs from just before the fix with those that have it, on 109 hilly models, 23 slopes, 24 valleys, 47 jobs on the province's coast (nearly all with tolerances that neither could meet) and three on a small province.
+No regression was found. Three jobs ran out of time only with the fix, and when repeated they were certified, or failed with the old code too. Of the hilly models, 27 stepped down and started again from above; all were certified, often in two or three times as long.
+Fifteen jobs lost all their workers up to three times during Newton's steps, and all were certified. A new coordinator started such a job from above again nearly every time, so one that loses coordinators faster than it solves might not end. That was not shown.
+On one slope the old code left a cell dry, 2 to 6 m low, in 9 of 9 runs, and the new code started again from above every time. But Newton's steps from above themselves end up to 2.4 m apart there from run to run (6 of 29 runs, and 7 of 29 before the fix).
+The strategy's test fails without the fix and passes with it. The Python test passed in 6 of 6 runs, but it is weaker than its earlier body, which demanded a certificate, and it passes without the fix too. On crowded cores its job reached the time limit in 6 of 10 runs (5 of 10 before the fix), and then no heads are compared.

@@ -18,4 +18,8 @@ Of 60 random islands beside a dry hill, each with a guess, 12 were certified in 
 
 **Cost.** One more field in a run's order, on wire version 5. A drained island at another level than its `initial_head` may send the job from `grid-tiers` to `tiers` once more.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent tester compared the programs from just before the fix with those that have it, and found two regressions. Both come from a guess that has an island wet, but too low to feed its well.
+A drained island with two balanced wells was certified with the pumped cell dry and the island at its drain, 47 m higher than with no guess, in 8 of 9 such runs. Before the fix none of the 9 was.
+A pinned island was not certified in 6 of 6 runs, with such a guess or one of 1e30, and before the fix all 6 were. Neither needs the dry hill.
+With sound guesses the fix held: 47 jobs whose workers were killed or paused just after the guess was set aside, at times all at once, kept their islands within half a metre of it.
+The changed test is stricter than it was. Its six cases fail without the fix, and passed in 6 of 6 runs, three of them on one crowded core.
