@@ -29,7 +29,7 @@ Tests: `tests/test_islands.py::test_one_that_is_partly_dry_stays_at_another_gues
 
 An island whose guess is its level throughout was already shown at rest.
 
-Of 240 random islands, drained or pinned, with 1 to 3 layers on smooth and rough slopes, under both formulations, in 1 to 6 blocks and by each method, `dd2d9d99` certified 34 over half a metre from their levels. After this fix one was, which is [N92](N92-a-guess-that-is-set-aside-loses-levels.md).
+Of 240 random islands, drained or pinned, with 1 to 3 layers on smooth and rough slopes, under both formulations, in 1 to 6 blocks and by each method, `dd2d9d99` certified 34 over half a metre from their levels. Now one is, which is [N92](N92-a-guess-that-is-set-aside-loses-levels.md).
 With 3 s each, 187 are certified for 156. Most of the rest named a method that does not suit their cut, or that does not settle on a dry slope. `9350df9`, whose dry cells leak, certifies many of those, at times tens of metres out.
 Of 120 more, drawn after the last change, 17 had been so far out, and 3 are: two by N92, and one by 0.52 m, after Newton's steps did not settle and it stepped down. Of seeds 0 to 200 of `bench/aquifers` none is certified falsely, and the three that run out of 6 s did so before.
 
@@ -55,6 +55,6 @@ Of 100 seeds of `bench/aquifers`, 97 were certified, as before. The new tests pa
   Of 88 random models 52 are certified, for 48 with the first fix, and none is over its tolerance in rational arithmetic.
 - One of the two islands had rain on its dry slope, which under the standard formulation can reach its well only if it rises by 11 m. Such an island is no longer pinned, and is certified in about a second again, 7 times of 7. The other was [N73](N73-an-island-drifts-by-centimetres.md)'s.
   Of 110 islands with wells, 90 are now certified for 82 before any fix, and 7 are over half a metre from their levels for 34. Two were lost. One only needs more than its 3 s at times.
-  The other is overdrawn. `tiers` by name had certified it in 4 tries of 5, and since the first fix does not; why was not traced. The default method certifies it at once.
-- The pinned island keeps its guess since N92 was fixed.
+  The other is overdrawn. `tiers` by name had certified it in 4 tries of 5, and since the first fix does not; why was not traced. The default method certifies it at once. That is [N115](N115-tiers-no-longer-certify-an-overdrawn-island.md).
+- The pinned island still loses its guess, since the fix of N92 was undone.
 - Both tests' time limits are now 20 s. On one core beside 12 busy loops, 18 of their solves took 0.4 to 1.4 s. So the old 20 s is safe, but the old 3 s, which only kept an expected failure short, would be chancy.

@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: an independent tester of the core.
 
-Tests: `tests/test_edits.py::test_a_time_step_from_other_fixed_heads_has_those_of_its_own_model`, `tests/test_edits.py::test_a_time_step_of_an_aquifer_from_tables_tells_a_fixed_head_from_a_cell_with_no_free_neighbour`, `tests/test_edits.py::test_a_group_of_its_cells_that_is_at_rest_stays_where_the_step_finds_it`
+Tests: `tests/test_edits.py::test_a_time_step_from_other_fixed_heads_has_those_of_its_own_model`, `tests/test_edits.py::test_a_time_step_of_an_aquifer_from_tables_tells_a_fixed_head_from_a_cell_with_no_free_neighbour`, `tests/test_edits.py::test_a_group_of_its_cells_that_is_at_rest_does_not_jump_to_its_initial_head`, `tests/test_edits.py::test_nor_is_a_free_cell_taken_for_one_at_rest_by_the_last_bit_of_its_entry`
 
 **How it showed.** A model was loaded again with its lake raised from 20 m to 25 m, and stepped from a job on the old one. The lake's cells were certified at 20.2, 20.4 and 20.6 m, while their neighbours saw 25.
 
@@ -23,3 +23,4 @@ It then has its steady head at once, which matters only if the step follows a jo
 So a load now marks a cell that is fixed only for being at rest, by one bit of its entry, and a step leaves it where it was. The last test fails without that. Such an `aquifer.npz` has a new hash, and one that was stored before must be loaded again for this.
 The two tests that load two models now run on one site, where the cut cannot differ. Their assertions are the same.
 Another independent tester found both as strict on one site, where they still fail on the earlier version; they and the new tests passed 13 rounds of 13, nine on a starved core. But a group at rest is right only if it starts level and has storage in every cell: otherwise it was certified up to 4 m out, in 4 runs of 4. And a free cell with no free neighbour whose entry has the mark by chance (conductances of 0.7, 0.2 and 0.1) now never moves: it was certified at 20 m in 4 runs of 4, where the earlier version gave the right 29.9.
+So such a step is now refused, with the cause and the cure, if it finds a marked cell over a centimetre from where it is held: that group's faces are not stored, so no step can be right. A load moves a free cell's entry off the mark. The tests of starts across models run on one site too.
