@@ -23,7 +23,6 @@ mod turns;
 mod unit;
 
 pub use deferred::{Deferred, Lacking};
-pub use islands::wet_levels;
 pub use method::{Method, Role};
 pub use tiers::PART;
 pub use turns::{Claim, next_turn};

@@ -93,8 +93,6 @@ pub struct Start {
     pub rhs: Option<Slab<f64>>,
     /// A value for each own row. Neighbours may have a guess when this block has none, or one of another age.
     pub guess: Option<Slab<f64>>,
-    /// What is [kept](crate::wet_levels) of a guess that has been set aside.
-    pub levels: Option<Slab<f64>>,
     /// The run is under way and this unit succeeds a lost one. So may some of its neighbours, or all of them.
     pub late: bool,
     /// How often the tiers halve their steps from the start, since they ran away in earlier runs.

@@ -36,13 +36,6 @@ impl<V: Copy + PartialEq> Strategy<V> {
         self.findings.guess.filter(|_| is_trusted || self.keeps_to_its_past)
     }
 
-    /// The user's guess, if a new run is to take only the levels of its islands from that. Nothing else says where they stand.
-    pub fn guess_for_levels(&self) -> Option<V> {
-        self.findings
-            .guess
-            .filter(|_| self.guess().is_none() && self.stage.aim.is_solution() && !self.needs_exact_zero())
-    }
-
     /// The method has failed. Begins another run of it, if that may have been for its start.
     pub(crate) fn start_elsewhere(&mut self) -> Option<Next> {
         let has_come_near = self.findings.best.is_some_and(|best| best.relative() < SWITCHES_HAVE_TURNED);

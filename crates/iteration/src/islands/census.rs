@@ -12,8 +12,8 @@ use freewheel_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Pins, drained_level, extent, guessed_level, labels, pinned_rows, supported, terms};
-use crate::{Channel, Payload, Start, Update};
+use super::{Pins, drained_level, extent, labels, pinned_rows, supported, terms};
+use crate::{Channel, Payload, Update};
 
 /// By the island's number, and the block that the part is in.
 type Parts = BTreeMap<u32, BTreeMap<BlockId, Part>>;
@@ -50,8 +50,6 @@ struct Part {
     leads_to: BTreeSet<BlockId>,
     /// Of a drained island as it starts: how firmly the best cell for a pin is tied to the others, and its id.
     firmest: Option<(f64, u64)>,
-    /// The same by a guess that has been set aside, with that cell's head. Then the island starts there.
-    guessed: Option<(f64, u64, f64)>,
     /// An outlet takes water from it there, a well fails, or water is stranded on a dry cell. Then it must be free to fall or to rise.
     must_move: bool,
 }
@@ -71,8 +69,7 @@ pub(super) struct Level {
 
 impl Census {
     /// Of the own rows, which start at `x`. Every block must make the same choice of islands.
-    pub fn count(&mut self, patch: &Patch, start: &Start, x: &[f64], pins: &Pins, counted: Counted) {
-        let Some(b) = &start.rhs else { return };
+    pub fn count(&mut self, patch: &Patch, b: &[f64], x: &[f64], pins: &Pins, counted: Counted) {
         let (labels, mut parts) = (labels(patch), BTreeMap::<u32, Part>::new());
         let neighbours = patch.neighbours.iter().filter(|_| !labels.is_empty());
         let owners = BTreeMap::from_iter(neighbours.flat_map(|it| it.imports[0].iter().map(|&at| (at, it.block))));
@@ -93,12 +90,6 @@ impl Census {
                 }
             }
             if part.is_drained {
-                if let Some(head) = guessed_level(start, point) {
-                    let firmness = firmness(patch, point, head);
-                    if firmness > part.guessed.map_or(0.0, |(firmest, ..)| firmest) {
-                        part.guessed = Some((firmness, patch.ids[point], head));
-                    }
-                }
                 let firmness = firmness(patch, point, x[point]);
                 if firmness > part.firmest.map_or(0.0, |(firmest, _)| firmest) {
                     part.firmest = Some((firmness, patch.ids[point]));
@@ -192,13 +183,10 @@ impl Census {
             // One that must rise to its drains comes down to them from above, as any other aquifer does.
             let has_a_level = if parts.values().any(|part| part.is_drained) { flows.balances() } else { !runs_dry };
             let slack = if thickness > 0.0 { NEARLY_DRY * thickness } else { f64::INFINITY };
-            let guessed = parts.values().filter_map(|part| part.guessed).max_by(|one, other| one.0.total_cmp(&other.0));
-            let head =
-                guessed.map(|(.., head)| head).or(parts.values().find_map(|part| part.level)).filter(|_| has_a_level);
+            let head = parts.values().find_map(|part| part.level).filter(|_| has_a_level);
             let is_firm = parts.values().any(|part| part.is_firm);
             let firmest = parts.values().filter_map(|part| part.firmest).max_by(|one, other| one.0.total_cmp(&other.0));
-            let pin = guessed.map(|(_, id, _)| id).or(firmest.map(|(_, id)| id));
-            let pin = pin.filter(|_| !parts.values().any(|part| part.must_move));
+            let pin = firmest.map(|(_, id)| id).filter(|_| !parts.values().any(|part| part.must_move));
             let may_be_parted = thickness > 0.0 && flows.inflow > 0.0 && !parts.values().any(|part| part.is_drained);
             self.wholes.insert(island, head.map(|head| Level { head, slack, is_firm, pin, may_be_parted }));
         }

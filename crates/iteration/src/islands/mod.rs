@@ -11,15 +11,13 @@ mod supports;
 
 pub(crate) use census::{Census, Counted};
 use freewheel_model::{
-    Patch, Slab,
+    Patch,
     kind::groundwater::{Extent, Term},
 };
 pub(crate) use pins::Pins;
 pub(crate) use resting::Resting;
 use supports::supported;
 pub(crate) use supports::{is_left_at_rest, lift_onto_supports};
-
-use crate::Start;
 
 /// The island of each own row, or 0. Empty if the block has no part of any.
 fn labels(patch: &Patch) -> &[u32] {
@@ -30,29 +28,11 @@ fn drained_level(patch: &Patch, island: u32) -> Option<f64> {
     Some(patch.remedy.as_ref()?.drained.get(&island)?.level)
 }
 
-/// What a block keeps of a guess that has been set aside, if it may have islands: NaN for each dry cell, and the other heads.
-/// A dry cell's head says nothing of where the water stands, and to hold an island there would fail its wells.
-pub fn wet_levels(patch: &Patch, guess: &[f64]) -> Option<Slab<f64>> {
-    patch.remedy.as_ref()?;
-    let mut equations = patch.equations();
-    let level = |(point, &head): (usize, &f64)| {
-        let cell = equations.at(point).nonlinear.and_then(|(_, row)| Extent::of(row));
-        if cell.is_some_and(|cell| head <= cell.bottom) { f64::NAN } else { head }
-    };
-    Some(guess.iter().enumerate().map(level).collect())
-}
-
-/// Of an own row, by a guess that has been set aside.
-pub(crate) fn guessed_level(start: &Start, point: usize) -> Option<f64> {
-    start.levels.as_ref()?.get(point).copied().filter(|level| !level.is_nan())
-}
-
 /// What a block with no guess shows of its own rows until its census is complete. An island at rest solves its equations at
 /// any level, so a snapshot would certify it wherever it was shown.
-pub(crate) fn pending_census(patch: &Patch, start: &Start, mut values: Vec<f64>) -> Vec<f64> {
+pub(crate) fn pending_census(patch: &Patch, mut values: Vec<f64>) -> Vec<f64> {
     for (point, (value, &island)) in values.iter_mut().zip(labels(patch)).enumerate() {
-        let level = drained_level(patch, island).map(|level| guessed_level(start, point).unwrap_or(level));
-        *value = level.map_or(*value, |level| supported(patch, point, level));
+        *value = drained_level(patch, island).map_or(*value, |level| supported(patch, point, level));
     }
     values
 }

@@ -33,8 +33,7 @@ impl Resting {
     }
 
     fn survey(&mut self) {
-        let Some(Start { rhs, guess, levels, .. }) = self.start.take() else { return };
-        let guess = guess.or(levels);
+        let Some(Start { rhs, guess, .. }) = self.start.take() else { return };
         let patch = &self.patch;
         let owners = patch.neighbours.iter().flat_map(|it| it.imports[0].iter().map(|&at| (at, it.block)));
         let (owners, mut rows) = (BTreeMap::from_iter(owners), patch.cursor());
@@ -47,8 +46,7 @@ impl Resting {
             let is_at_rest = || {
                 // A guess need not know of the supports.
                 let heads = [level, supported(patch, point, level)];
-                let guessed = guess.as_ref().map(|it| it[point]).filter(|it| !it.is_nan());
-                guessed.is_none_or(|it| heads.iter().any(|head| (it - head).abs() <= DrainedPart::NEAR))
+                guess.as_ref().is_none_or(|it| heads.iter().any(|head| (it[point] - head).abs() <= DrainedPart::NEAR))
                     && rhs.as_ref().is_some_and(|rhs| rhs[point] == 0.0)
                     && loses_nothing(patch, point, level)
             };

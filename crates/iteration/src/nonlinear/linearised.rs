@@ -49,10 +49,16 @@ impl Linearised {
         let Self { patch, run, .. } = self;
         if !std::mem::replace(&mut run.has_opened, true) {
             run.spread.own = first_values(patch, &run.start);
-            let at_levels =
-                run.start.guess.is_none().then(|| pending_census(patch, &run.start, run.spread.own.clone()));
-            let x = at_levels.as_ref().unwrap_or(&run.spread.own);
-            run.census.count(patch, &run.start, x, &Pins::default(), Counted::All);
+            if let Some(b) = &run.start.rhs {
+                let at_levels = run.start.guess.is_none().then(|| pending_census(patch, run.spread.own.clone()));
+                run.census.count(
+                    patch,
+                    b,
+                    at_levels.as_ref().unwrap_or(&run.spread.own),
+                    &Pins::default(),
+                    Counted::All,
+                );
+            }
         }
         run.census.pass_on(FIRST_BUDGETS, publish);
         // The tiers have run away, as they do where a pond does not balance: its slopes are singular.
@@ -96,7 +102,7 @@ impl Linearised {
         }
         let entries = Entries::sparse(slopes.starts, slopes.columns, slopes.values);
         let mut linear = make_linear(Arc::new(Patch { entries, terms: None, ..Patch::clone(patch) }));
-        linear.begin(Start { rhs: Some(residual.into()), guess: None, levels: None, ..run.start.clone() });
+        linear.begin(Start { rhs: Some(residual.into()), guess: None, ..run.start.clone() });
         run.spread.others().for_each(|update| linear.receive(update));
         (run.linear, run.interim) = (Some(linear), Vec::new());
     }
@@ -150,7 +156,7 @@ impl Unit for Linearised {
                 (true, _) if run.interim.is_empty() => run.spread.own.clone(),
                 (true, _) => run.interim.clone(),
                 (false, Some(guess)) => guess.to_vec(),
-                (false, None) => pending_census(patch, &run.start, first_values(patch, &run.start)),
+                (false, None) => pending_census(patch, first_values(patch, &run.start)),
             };
         };
         let mut values = linear.values();

@@ -15,7 +15,7 @@ pub(crate) use linearised::Linearised;
 
 use crate::{
     Start,
-    islands::{guessed_level, is_left_at_rest, lift_onto_supports},
+    islands::{is_left_at_rest, lift_onto_supports},
     patches::rows_of,
 };
 
@@ -28,7 +28,7 @@ pub(crate) fn first_values(patch: &Patch, start: &Start) -> Vec<f64> {
     }
     let mut equations = patch.equations();
     let unguessed = |point| equations.at(point).nonlinear.map_or(0.0, |(kind, row)| kind.start(row));
-    at_their_levels(patch, start, (0..patch.own_rows()).map(unguessed).collect())
+    at_their_levels(patch, (0..patch.own_rows()).map(unguessed).collect())
 }
 
 /// The same, but such that no row starts under another and drags it down.
@@ -39,14 +39,12 @@ pub(crate) fn flooded_values(patch: &Patch, start: &Start) -> Vec<f64> {
     }
     let level = values.iter().copied().fold(f64::NEG_INFINITY, f64::max);
     let flooded = |point| patch.nonlinear_row(point).map_or(level, |(kind, row)| kind.start_under(row, level));
-    at_their_levels(patch, start, (0..patch.own_rows()).map(flooded).collect())
+    at_their_levels(patch, (0..patch.own_rows()).map(flooded).collect())
 }
 
-fn at_their_levels(patch: &Patch, start: &Start, mut values: Vec<f64>) -> Vec<f64> {
+fn at_their_levels(patch: &Patch, mut values: Vec<f64>) -> Vec<f64> {
     let Some(remedy) = &patch.remedy else { return values };
-    for (pin, level) in remedy.levels().filter(|&(pin, _)| pin < patch.own_rows()) {
-        values[pin] = guessed_level(start, pin).unwrap_or(level);
-    }
+    remedy.levels().filter(|&(pin, _)| pin < patch.own_rows()).for_each(|(pin, level)| values[pin] = level);
     values
 }
 

@@ -116,11 +116,11 @@ impl PlainBlock {
         }
         scale.iter_mut().zip(&run.start.rhs).for_each(|(scale, b)| scale.open(patch, b));
         run.x.resize(if small_world.is_some() { patch.own_rows() } else { patch.ids.len() }, 0.0);
-        if let (Sweep::GaussSeidel | Sweep::Continuation, Some(_)) = (self.sweep, &run.start.rhs) {
+        if let (Sweep::GaussSeidel | Sweep::Continuation, Some(b)) = (self.sweep, &run.start.rhs) {
             run.pins = Pins::new(patch, self.sweep == Sweep::GaussSeidel);
             // Rows with drains are only relaxed as a stopgap, which has no way to hear the other blocks' budgets.
             let counted = if self.sweep == Sweep::Continuation { Counted::All } else { Counted::Undrained };
-            run.census.count(patch, &run.start, &run.x, &run.pins, counted);
+            run.census.count(patch, b, &run.x, &run.pins, counted);
         }
     }
 
@@ -370,7 +370,7 @@ impl Unit for PlainBlock {
         let known = self.run.x.get(..self.patch.own_rows());
         let values = known.map_or_else(|| self.first_values(), <[f64]>::to_vec);
         let is_counting = self.sweep == Sweep::Continuation && self.run.start.guess.is_none() && !self.run.has_started;
-        self.unscaled(if is_counting { pending_census(&self.patch, &self.run.start, values) } else { values })
+        self.unscaled(if is_counting { pending_census(&self.patch, values) } else { values })
     }
 }
 

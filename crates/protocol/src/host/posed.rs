@@ -56,7 +56,7 @@ impl Posed {
         let (Some(remedy), Some(rhs)) = (&self.patch.remedy, &mut self.start.rhs) else { return };
         let mut values = rhs.to_vec();
         for (at, row) in remedy.pins.iter().map(|&row| row as usize).enumerate() {
-            let level = guess.and_then(|guess| guess.get(row)).filter(|it| !it.is_nan()).or(remedy.levels.get(at));
+            let level = guess.map_or(remedy.levels.get(at), |guess| guess.get(row));
             values[row] += level.map_or(0.0, |level| self.patch.diagonal(row) * level);
         }
         *rhs = values.into();

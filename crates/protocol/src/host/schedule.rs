@@ -115,8 +115,7 @@ impl Host {
             let centre = has_centre.then(|| self.shelf.fetch(duty.centre?, out));
             let blobs = || {
                 let (past, guess, centre) = (if_wanted(past)?, if_wanted(guess)?, if_wanted(centre)?);
-                let (began_at_zero, is_guess_for_levels) = (run.guess.is_none(), run.is_guess_for_levels);
-                Some(BlockBlobs { rows: rows?, rhs: rhs?, past, guess, centre, began_at_zero, is_guess_for_levels })
+                Some(BlockBlobs { rows: rows?, rhs: rhs?, past, guess, centre, began_at_zero: run.guess.is_none() })
             };
             ready = ready.or(blobs().map(|blobs| (id, Some(blobs))));
         }

@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use freewheel_certificate::{BadBorder, Equations, Frozen, Tally, Territory};
-use freewheel_iteration::{Deferred, Lacking, Method, Start, Step, Unit, UnitId, Update, wet_levels};
+use freewheel_iteration::{Deferred, Lacking, Method, Start, Step, Unit, UnitId, Update};
 use freewheel_model::{BlockId, Hash, Layout, Patch, Slab, StoredRhs, Trimmer, inspection::Islands};
 
 use super::{held::Held, posed::Posed, prediction::LastStep};
@@ -73,7 +73,6 @@ pub(super) struct BlockBlobs {
     pub centre: Option<Bytes>,
     /// Whether the run had no guess, though a successor may have a checkpoint for one.
     pub began_at_zero: bool,
-    pub is_guess_for_levels: bool,
 }
 
 pub(super) struct Freezing {
@@ -176,15 +175,8 @@ fn generate(&Make { dataset, block, ref recipe, .. }: &Make, layout: &Layout) ->
 impl Beginning {
     fn begin(self) -> Result<Begun, String> {
         let Self { run, id, method, aim, layout, unit, patch, blobs, last_step, late, halvings, lifts } = self;
-        let Some(BlockBlobs {
-            rows: (patch_hash, rows),
-            rhs: (rhs_hash, rhs),
-            past,
-            guess,
-            centre,
-            began_at_zero,
-            is_guess_for_levels,
-        }) = blobs
+        let Some(BlockBlobs { rows: (patch_hash, rows), rhs: (rhs_hash, rhs), past, guess, centre, began_at_zero }) =
+            blobs
         else {
             if !method.roles(&layout).iter().any(|role| role.unit == id) {
                 return Err(format!("the {method} method has no such unit"));
@@ -213,14 +205,8 @@ impl Beginning {
             guess = prediction.map(|(last, heads)| last.predict(heads, &patch)).or(guess);
             equations = equations.after(&rows, heads, hash).ok_or("the heads before this step do not fit its rows")?;
         }
-        let mut levels = centre.clone().or(guess.clone()).filter(|_| !began_at_zero);
-        if is_guess_for_levels {
-            // A successor that starts from a checkpoint has the run's guess in place of a centre.
-            guess = guess.filter(|_| centre.is_some());
-            levels = levels.and_then(|guess| wet_levels(&patch, &guess));
-        }
+        let levels = centre.clone().or(guess.clone()).filter(|_| !began_at_zero);
         let mut posed = Posed::new(aim, &equations, guess, centre, late)?;
-        posed.start.levels = levels.clone().filter(|_| is_guess_for_levels);
         // All blocks have a remedy or none does, so they agree on whether to tell each other of their pins' levels.
         let may_have_pins = aim == Aim::Solution && method.takes_remedy(&layout) && posed.patch.remedy.is_some();
         if may_have_pins {

@@ -104,8 +104,6 @@ pub(crate) struct RunOrder {
     /// In a time step, the heads before it.
     pub past: Option<DatasetId>,
     pub guess: Option<DatasetId>,
-    /// The guess has been set aside, and only says where islands stand.
-    pub is_guess_for_levels: bool,
     pub aim: Aim,
     /// How long the job had been running when this run began.
     pub began_s: f64,
@@ -116,11 +114,6 @@ pub(crate) type Aim = freewheel_strategy::Aim<Dataset>;
 impl RunOrder {
     pub fn centre(&self) -> Option<DatasetId> {
         self.aim.centre().map(|centre| centre.id)
-    }
-
-    /// The vector that it starts from.
-    pub fn origin(&self) -> Option<DatasetId> {
-        self.guess.filter(|_| !self.is_guess_for_levels)
     }
 
     /// What a panic is held against, and what a death is.
@@ -135,17 +128,7 @@ impl RunOrder {
     /// The order for a sequel, if the snapshot passes.
     pub fn followed_by(self, Sequel { job, run, rhs }: Sequel, snapshot: SnapshotNumber) -> Self {
         let heads = Some(snapshot.into());
-        Self {
-            job,
-            submission: None,
-            run,
-            rhs,
-            past: heads,
-            guess: heads,
-            is_guess_for_levels: false,
-            began_s: 0.0,
-            ..self
-        }
+        Self { job, submission: None, run, rhs, past: heads, guess: heads, began_s: 0.0, ..self }
     }
 
     /// On one track a worker never goes back to a lower rank, since it has thrown away that run's letters.

@@ -105,8 +105,7 @@ impl Run {
         let gaps = Some(sites.missing(&self.layout, self.order.guess.as_slice()));
         let have_gaps_moved = std::mem::replace(&mut self.gaps, gaps) != self.gaps;
         // An earlier coordinator may have gone on to a checkpoint that it never recorded, and that is gone.
-        self.is_linearised() && have_gaps_moved
-            || self.order.origin() != self.job.strategy.guess().map(|guess| guess.id)
+        self.is_linearised() && have_gaps_moved || self.order.guess != self.job.strategy.guess().map(|guess| guess.id)
     }
 
     fn live(&self) -> Live {
@@ -118,7 +117,7 @@ impl Run {
             residual: residual_squared.sqrt(),
             rhs: rhs_squared.sqrt(),
             scale: scale_squared.sqrt(),
-            has_guess: self.order.origin().is_some(),
+            has_guess: self.order.guess.is_some(),
             has_missed_often: self.timing.has_missed_often(),
         }
     }
@@ -195,7 +194,7 @@ impl Coordinator {
         missing.extend(sites.blocks_out_of_reach(&run.layout, is_paused));
         missing.sort();
         missing.dedup();
-        if !sites.missing(&run.layout, run.order.origin().as_slice()).is_empty() {
+        if !sites.missing(&run.layout, run.order.guess.as_slice()).is_empty() {
             run.job.strategy.handle_spoilt_guess();
         }
         let is_storing = run.snapshot.as_ref().is_some_and(|snapshot| snapshot.order.keep);

@@ -89,8 +89,7 @@ impl Coordinator {
         let kept = self.tracks.latest(track).filter(|last| fits(last) && !set_up_anew && !strategy.is_linearised());
         let kept = kept.filter(|last| !self.tracks.is_spoilt(last));
         let setup = kept.map_or_else(|| SetupId(self.ledger.take_number()), |last| last.setup);
-        let levels = strategy.guess_for_levels();
-        let (run, guess) = (RunId(self.ledger.take_number()), strategy.guess().or(levels).map(|guess| guess.id));
+        let (run, guess) = (RunId(self.ledger.take_number()), strategy.guess().map(|guess| guess.id));
         let order = RunOrder {
             track,
             is_vacant: false,
@@ -107,7 +106,6 @@ impl Coordinator {
             rhs,
             past,
             guess,
-            is_guess_for_levels: levels.is_some(),
             aim,
             began_s,
         };
