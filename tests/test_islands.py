@@ -392,3 +392,23 @@ def test_so_is_a_larger_one_with_strong_drains_that_is_closely_watched(tmp_path)
     outcome = command("solve", store, "--blocks", 2, "--status-share", 0.5, "--time-limit", 15, "--json")
     with promised():
         outcome.json()
+
+
+@pytest.mark.xfail(raises=Breach, strict=False, reason="N115: `tiers` does not settle on it")
+def test_an_overdrawn_island_on_a_dry_slope_is_certified_by_the_tiers(tmp_path):
+    hills = ndimage.gaussian_filter(np.random.default_rng(1023).normal(size=(24, 24)), 6)
+    hills -= hills[12:, :20].min()
+    bottom, active = np.clip(25 * hills / hills[12:, :20].max(), 0, 130), np.ones((24, 24), bool)
+    bottom[:11], active[11], active[12:, 20:] = 0, False, False
+    model = xr.Dataset({"top": 200.0, "k": 2.0}, {"layer": [1], "y": 80.0 * np.arange(24), "x": 50.0 * np.arange(24)})
+    model = model.assign(bottom=(("layer", "y", "x"), bottom[None]), active=(("y", "x"), active), initial_head=14.0)
+    model = model.assign(convertible=True, upstream_weighting=True, recharge=xr.where(model.y < 800, 1e-4, 0.0))
+    model = model.assign(general_head=xr.where(model.y == 0, 25.0, np.nan), general_head_conductance=40.0)
+    drain = xr.where((model.y == 1200) & (model.x == 0), 150.0, np.nan)
+    model = model.assign(drain_elevation=drain, drain_conductance=40.0, well_layer=1, well_rate=("well", [3.0, -6.0]))
+    model = model.assign(well_x=("well", [250.0, 150.0]), well_y=("well", [1280.0, 1520.0]))
+    model.to_zarr(store := tmp_path / "slope.zarr", consolidated=False)
+    done = command("solve", store, "--blocks", 1, "--method", "tiers", "--time-limit", 5, "--json")
+    assert done.status in (0, 3), done
+    with promised():
+        assert done.status == 0

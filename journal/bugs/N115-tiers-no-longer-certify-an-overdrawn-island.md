@@ -1,0 +1,17 @@
+# N115 `tiers` by name no longer certifies an overdrawn island on a dry slope
+
+Status: open
+
+Found by: the author of the last mends of [N72](N72-a-partly-dry-island-under-a-drain.md), on a tester's random islands.
+
+Tests: `tests/test_islands.py::test_an_overdrawn_island_on_a_dry_slope_is_certified_by_the_tiers`
+
+**How it showed.** One of 110 random islands with wells, which `--method tiers` had certified in 4 tries of 5, is not certified since N72 was fixed. The default method certifies it at once. No answer is wrong.
+
+**Cause.** Not traced.
+
+**Fix.** None was tried. N72's fix stays, since that bug gave wrong levels, and 90 of those islands are now certified for 82.
+
+**Cost.** None.
+
+**Attempt to break it.** There is no fix to break.
