@@ -136,6 +136,16 @@ def test_nor_does_one_beside_a_well_that_must(connected, tmp_path):
     assert connected.fetch(job["id"]).reshape(10, 10)[5, 5] > 10
 
 
+def test_a_lift_that_does_not_settle_does_not_end_the_simulation(connected, tmp_path):
+    model = lakeside([365.0, 730.0, 4380.0]).drop_vars(["bottom", "layer", "well_x", "well_y", "well_rate"])
+    model = model.assign_coords(layer=[1, 2, 3]).assign(bottom=("layer", [12.0, 6.0, 0.0]), k_vertical=0.1)
+    model = model.assign(general_head=xr.where((model.layer == 3) & (model.x == 0), 10.6919266, np.nan))
+    model = model.assign(well_x=("well", [500.0, 900.0, 200.0]), well_y=("well", [800.0, 400.0, 300.0]), well_layer=3)
+    model = model.assign(well_rate=("well", [-1281.528, -735.85, -44.766]), initial_head=10.917372, recharge=1e-3)
+    jobs = simulate(connected, tmp_path, model, method="grid-tiers")
+    assert [job["certified"] for job in jobs] == [True] * 3
+
+
 @pytest.mark.xfail(raises=Breach, strict=True, reason="N114: only rising water gives a failed well another chance")
 def test_a_failed_well_is_wet_again_once_it_takes_less(connected, tmp_path):
     rates = ("time", "well"), [[-1500.0, 0], [-1500.0, 0], [-300.0, 0]]

@@ -30,7 +30,11 @@ pub(crate) enum Descent {
 impl<V: Copy + PartialEq> Strategy<V> {
     /// Whether the vector may be the wrong solution, and so must not be certified whatever its residual.
     pub fn distrusts(&self, sighting: &Sighting) -> bool {
-        self.has_lost_a_level(sighting) || self.is_lifting() || self.must_descend(sighting) || self.must_lift(sighting)
+        self.has_lost_a_level(sighting)
+            || self.is_lifting()
+            || self.must_descend(sighting)
+            || self.must_lift(sighting)
+            || self.has_lost_wells(sighting)
     }
 
     pub(crate) fn must_descend(&self, sighting: &Sighting) -> bool {
@@ -85,6 +89,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         };
         self.news.push(format!("some dry cells could be wet, so the job started again from above, by {method}"));
         (self.findings.best, self.findings.checkpoint, self.findings.enclosing) = (None, None, None);
+        self.findings.settled = None;
         (self.stage.method, self.descent, self.chances) = (method, descent, Chances::default());
         self.turn_to(Aim::Solution)
     }

@@ -46,7 +46,7 @@ mod tailoring;
 mod target;
 mod witness;
 
-pub use findings::{Checkpoint, Enclosing, Findings};
+pub use findings::{Checkpoint, Enclosing, Findings, Settled};
 pub use stage::{Aim, Live, Next, Purpose, Sighting, Stage, Subject, Worth};
 pub use strategy::Strategy;
 pub use target::Target;

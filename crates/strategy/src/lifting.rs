@@ -7,13 +7,14 @@
 //!
 //! A well that has failed for good reason looks the same. It falls again, and may take a sound one with it. So the rows have
 //! grades, and each further lift leaves out the grade that was hardest to keep up. There are eight, which bounds the lifts.
+//! The solution from before a lift is kept. The job goes back to it if the steps do not settle again, or if more wells have failed.
 //!
 //! The tiers' own trial is blind to a well under a dry layer. For such a well alone they hand their vector to Newton's steps.
 
 use freewheel_iteration::Method;
 use freewheel_model::kind::{Claim, HigherRoot};
 
-use crate::{Aim, Next, Sighting, Strategy, descent::Descent};
+use crate::{Aim, Checkpoint, Next, Settled, Sighting, Strategy, descent::Descent};
 
 impl<V: Copy + PartialEq> Strategy<V> {
     pub(crate) fn is_lifting(&self) -> bool {
@@ -29,13 +30,49 @@ impl<V: Copy + PartialEq> Strategy<V> {
     /// Rows that had their chance in an earlier time step get another only along with some that did not.
     fn grades_to_lift(&self, sighting: &Sighting) -> u8 {
         match sighting.higher_root {
-            HigherRoot::Fallen { grades, claim } if claim != Claim::Spent => grades & !self.spent_grades,
+            HigherRoot::Fallen { grades, claim, .. } if claim != Claim::Spent => grades & !self.spent_grades,
             _ => 0,
         }
     }
 
-    /// The vector must have become the checkpoint.
-    pub(crate) fn lift(&mut self, sighting: &Sighting) -> Next {
+    /// Whether more wells have failed than before the last lift.
+    pub(crate) fn has_lost_wells(&self, sighting: &Sighting) -> bool {
+        self.findings.settled.is_some_and(|settled| failed_wells(sighting) > settled.failed_wells)
+    }
+
+    pub(crate) fn lift(&mut self, sighting: &Sighting, checkpoint: Checkpoint<V>) -> Next {
+        let (method, grades) = (self.stage.method, self.grades_to_lift(sighting));
+        match self.findings.settled {
+            Some(settled) if self.has_lost_wells(sighting) => self.go_back_to(settled),
+            _ => self.lift_from(Settled { checkpoint, method, grades, failed_wells: failed_wells(sighting) }),
+        }
+    }
+
+    /// The method has failed. If that was after a lift, the job still has a solution.
+    pub(crate) fn undo_lift(&mut self) -> Option<Next> {
+        let settled = self.findings.settled.filter(|_| self.stage.aim.is_solution())?;
+        Some(self.go_back_to(settled))
+    }
+
+    fn go_back_to(&mut self, settled: Settled<V>) -> Next {
+        self.news.push("trying dry cells wet did no good, so the job went back to the solution that it had".into());
+        self.findings.checkpoint = Some(settled.checkpoint);
+        (self.stage.method, self.stage.polishes) = (settled.method, None);
+        self.chances.renew();
+        if settled.grades & !self.spent_grades != 0 {
+            return self.lift_from(settled);
+        }
+        if self.descent == Descent::InPlaceOfTiers && settled.method == Method::NonlinearTiers {
+            self.descent = Descent::Begun;
+        }
+        // It is let go, so that the job cannot come back here for ever.
+        (self.findings.settled, self.spent_grades, self.stage.lifts) = (None, u8::MAX, 0);
+        (self.findings.best, self.findings.enclosing) = (None, None);
+        self.turn_to(Aim::Solution)
+    }
+
+    /// Its vector must have become the checkpoint.
+    fn lift_from(&mut self, settled: Settled<V>) -> Next {
         if self.stage.method == Method::NonlinearTiers {
             (self.stage.method, self.descent) = (self.accurate_method(), Descent::InPlaceOfTiers);
         }
@@ -45,9 +82,13 @@ impl<V: Copy + PartialEq> Strategy<V> {
                 "some dry cells could be wet in this time step, so they were tried wet again, by {method}"
             ));
         }
-        self.stage.lifts = self.grades_to_lift(sighting);
+        (self.findings.settled, self.stage.lifts) = (Some(settled), settled.grades & !self.spent_grades);
         self.spent_grades |= 1 << self.stage.lifts.trailing_zeros();
         (self.findings.best, self.findings.enclosing) = (None, None);
         self.turn_to(Aim::Solution)
     }
+}
+
+fn failed_wells(sighting: &Sighting) -> u32 {
+    if let HigherRoot::Fallen { wells, .. } = sighting.higher_root { wells } else { 0 }
 }

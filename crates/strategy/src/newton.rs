@@ -86,7 +86,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
     }
 
     fn leave_steps(&mut self) -> Next {
-        if let Some(next) = self.start_elsewhere().or_else(|| self.return_to_tiers()) {
+        if let Some(next) = self.start_elsewhere().or_else(|| self.return_to_tiers()).or_else(|| self.undo_lift()) {
             return next;
         }
         match self.methods_left().last().copied() {

@@ -11,7 +11,7 @@ pub(crate) enum Role {
     Mirage,
     /// It would pass, but may be [the wrong solution](crate::descent).
     LowerRoot,
-    /// It would pass, but has rows to be [lifted](crate::lifting) first.
+    /// It would pass, but has rows to be [lifted](crate::lifting) first, or has lost wells by a lift.
     Fallen,
     /// Its method has let an island [leave its level](crate::levelling).
     Astray,
@@ -82,8 +82,9 @@ impl<V: Copy + PartialEq> Strategy<V> {
             self.findings.checkpoint = Some(Checkpoint { vector: stored(), residual_norm: residual.norm });
         }
         if role == Role::Fallen {
-            self.lift(sighting)
+            self.lift(sighting, Checkpoint { vector: stored(), residual_norm: residual.norm })
         } else if role == Role::Centre {
+            self.findings.settled = None;
             self.begin_enclosing(&residual)
         } else if self.needs_exact_zero() && self.live.has_guess && self.guess().is_none() {
             self.restart(false)

@@ -54,6 +54,8 @@ pub enum HigherRoot {
         /// A bit for each grade of row that has. The higher the bit, the more easily the row would stay up.
         grades: u8,
         claim: Claim,
+        /// How many of the rows have a well, which has therefore failed.
+        wells: u32,
     },
 }
 
@@ -73,8 +75,8 @@ impl HigherRoot {
     pub fn join(self, other: Self) -> Self {
         match (self.min(other), self.max(other)) {
             (Self::InAPit, Self::Possible) => Self::Likely,
-            (Self::Fallen { grades, claim }, Self::Fallen { grades: others, claim: other }) => {
-                Self::Fallen { grades: grades | others, claim: claim.max(other) }
+            (Self::Fallen { grades, claim, wells }, Self::Fallen { grades: others, claim: other, wells: more }) => {
+                Self::Fallen { grades: grades | others, claim: claim.max(other), wells: wells.saturating_add(more) }
             }
             (_, greater) => greater,
         }

@@ -14,7 +14,7 @@ fn fallen() -> Sighting {
         residual: residual(1e-12),
         clearance: None,
         enclosure: None,
-        higher_root: HigherRoot::Fallen { grades: 0b100, claim: Claim::Plain },
+        higher_root: HigherRoot::Fallen { grades: 0b100, claim: Claim::Plain, wells: 1 },
         is_stored_anyway: false,
     }
 }
@@ -41,7 +41,7 @@ fn newtons_steps_lift_them_once_and_go_on_from_there() {
 
 #[test]
 fn each_further_lift_leaves_out_the_hardest_grade_and_old_news_calls_for_none() {
-    let of = |claim| Sighting { higher_root: HigherRoot::Fallen { grades: 0b1000_0101, claim }, ..fallen() };
+    let of = |claim| Sighting { higher_root: HigherRoot::Fallen { grades: 0b1000_0101, claim, wells: 3 }, ..fallen() };
     let mut job = job(Some(Method::GridTiers), Some(77), true);
     assert!(!job.strategy.distrusts(&of(Claim::Spent)));
     for grades in [0b1000_0101, 0b1000_0100, 0b1000_0000] {
@@ -62,10 +62,44 @@ fn the_nonlinear_tiers_have_tried_them_already_and_set_aside_only_a_guess_that_i
 
 #[test]
 fn what_their_trial_cannot_see_they_hand_to_newtons_steps_and_take_back_if_those_do_not_settle() {
-    let hidden = Sighting { higher_root: HigherRoot::Fallen { grades: 0b110, claim: Claim::Hidden }, ..fallen() };
+    let hidden =
+        Sighting { higher_root: HigherRoot::Fallen { grades: 0b110, claim: Claim::Hidden, wells: 2 }, ..fallen() };
     let mut job = job(None, Some(77), true);
     assert_eq!((job.sights(hidden), job.strategy.guess(), job.method()), (AGAIN, Some(1), Method::GridTiers));
     (0..21).for_each(|_| _ = job.steps_to(0.1));
     assert_eq!(job.method(), Method::NonlinearTiers);
     assert!(!job.strategy.distrusts(&hidden));
+}
+
+fn with_failed(wells: u32) -> Sighting {
+    Sighting { higher_root: HigherRoot::Fallen { grades: 0b110, claim: Claim::Plain, wells }, ..fallen() }
+}
+
+#[test]
+fn a_lift_that_does_not_settle_is_undone() {
+    let mut job = job(Some(Method::GridTiers), Some(77), true);
+    assert_eq!(job.sights(with_failed(2)), AGAIN);
+    for lifts in [0b100, 0] {
+        (0..21).for_each(|_| assert!(matches!(job.steps_to(0.1), Next::Begin { .. })));
+        assert_eq!((job.strategy.guess(), job.strategy.stage().lifts), (Some(1), lifts));
+    }
+    assert!(!job.strategy.distrusts(&with_failed(2)));
+}
+
+#[test]
+fn a_lift_that_loses_a_well_is_undone_even_by_a_successor() {
+    let mut first = job(Some(Method::GridTiers), Some(77), true);
+    let _ = (first.sights(with_failed(2)), first.steps_to(0.5));
+    let findings = *first.strategy.findings();
+    let next = Job::resumed("wetland:side=100", Tolerance::relative(1e-10), Some(Method::GridTiers), findings);
+    let next = Job { strategy: next.strategy.of_a_time_step(true), snapshots: 2, ..next };
+    for (mut job, lifts) in [(first, &[0b100, 0][..]), (next, &[0b110, 0b100, 0])] {
+        for &lifts in lifts {
+            assert!(job.strategy.distrusts(&with_failed(3)));
+            assert_eq!(job.sights(with_failed(3)), AGAIN);
+            assert_eq!((job.strategy.guess(), job.strategy.stage().lifts), (Some(1), lifts));
+            let _ = job.steps_to(0.5);
+        }
+        assert!(!job.strategy.distrusts(&with_failed(2)));
+    }
 }

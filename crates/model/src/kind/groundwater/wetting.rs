@@ -108,7 +108,7 @@ fn fallen(row: Row, rhs: f64, x: &mut [f64]) -> HigherRoot {
     let inflow: f64 = faces.map(|term| (-term.flow(row, x).out.value()).max(0.0)).sum();
     let grade = (2.0 * (inflow / rate).log2()).ceil() as u32;
     let claim = if !can_rise_alone && grade > 0 { Claim::Hidden } else { Claim::Plain };
-    HigherRoot::Fallen { grades: 1 << grade.min(u8::BITS - 1), claim }
+    HigherRoot::Fallen { grades: 1 << grade.min(u8::BITS - 1), claim, wells: (rate > 0.0).into() }
 }
 
 /// Whether the cell was dry before the time step, and no water beside it has risen since.
