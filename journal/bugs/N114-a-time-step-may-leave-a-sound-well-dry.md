@@ -13,4 +13,4 @@ Tests: `tests/test_pasts.py::test_a_failed_well_is_wet_again_once_it_takes_less`
 **Cause.** A cell that was dry before the step is lifted only if water beside it has risen, and a block does not know the rates of the step before. And wells of one grade are lifted together, so one that must fail can take the other with it.
 
 **Attempts.** Lifting in every step, whatever the past, leaves no failed well untried. But it made each step by `grid-tiers` take about three times as long for as long as any well had failed, so it was not kept. To lift when a step's wells differ from the last one's is still to be tried.
-N101's grades mended most cases of the second sort. To lift wells one at a time would take a solve for each.
+N101's grades mended most cases of the second sort, and a lift that leaves more wells failed is undone. One that wets as many as it dries is kept. To lift wells one at a time would take a solve for each.
