@@ -38,4 +38,5 @@ In 46 runs, some of them sent, workers were killed or paused after a lift had be
 
 **The two regressions, mended.** A lift threw the settled vector away. Now the job's record keeps it, and a tally counts the failed wells among the fallen rows. If the steps after a lift fail, or settle with more failed wells,
 the job goes back to that vector, and lifts its next grade or finishes from it. The tester's two models that gave up are certified in 10 of 10 runs, and the two that lost a well keep it in 6 of 6. The Python test fails on `66718220`.
+Of 74 random models, each run in two ways, none was drier than before N101's fix or lost its certificate, and 20 runs were wetter.
 The mend does not lower the costs above, and no independent tester has tried it. Wells are only counted, so a lift may still trade one for another, which is N114's second sort.
