@@ -23,3 +23,5 @@ No regression was found. Three jobs ran out of time only with the fix, and when 
 Fifteen jobs lost all their workers up to three times during Newton's steps, and all were certified. A new coordinator started such a job from above again nearly every time, so one that loses coordinators faster than it solves might not end. That was not shown.
 On one slope the old code left a cell dry, 2 to 6 m low, in 9 of 9 runs, and the new code started again from above every time. But Newton's steps from above themselves end up to 2.4 m apart there from run to run (6 of 29 runs, and 7 of 29 before the fix).
 The strategy's test fails without the fix and passes with it. The Python test passed in 6 of 6 runs, but it is weaker than its earlier body, which demanded a certificate, and it passes without the fix too. On crowded cores its job reached the time limit in 6 of 10 runs (5 of 10 before the fix), and then no heads are compared.
+
+With [N101](N101-a-time-step-certified-a-sound-well-as-dry.md)'s fix, this one also sent a simulation's first step back to its past after a step down. The heads were right, but N101's first test failed for the event, in 8 of 32 crowded runs. Fallen rows are now left to be lifted.

@@ -41,7 +41,10 @@ impl<V: Copy + PartialEq> Strategy<V> {
         match self.descent {
             _ if self.keeps_to_its_past => false,
             Descent::NotBegun if self.guess_in_use().is_some() => sighting.higher_root != HigherRoot::Absent,
-            _ if self.has_inherited_rough_steps() => sighting.higher_root != HigherRoot::Absent,
+            // Rows fall only in a time step, here the first, for which there is no "above". They are lifted instead.
+            _ if self.has_inherited_rough_steps() => {
+                !matches!(sighting.higher_root, HigherRoot::Absent | HigherRoot::Fallen { .. })
+            }
             Descent::NotBegun | Descent::WithoutGuess | Descent::AfterAFault => {
                 sighting.higher_root == HigherRoot::Likely && self.ladder[0] == Method::NonlinearTiers
             }
