@@ -232,6 +232,7 @@ def thin_water_over_wells(depth, recharge, rate, width):
     [
         pytest.param((3, 1e-5, 120, 1), id="one cell"),
         pytest.param((2, 4e-6, 78, 2), id="four cells"),
+        pytest.param((3, 1e-5, 225, 3), id="nine, with no water beside the lowest"),
         pytest.param((2, 4e-6, 75, 1), id="that still counts as dry when it has filled"),
     ],
 )
@@ -239,9 +240,11 @@ def test_nor_if_the_water_is_thin_for_its_cells(tmp_path, layer):
     assert distance_from_newtons_heads(thin_water_over_wells(*layer), tmp_path) < 1e-2
 
 
-@pytest.mark.xfail(raises=Breach, strict=False, reason="N36: a wide pit in thin water is too gentle to be looked into")
+@pytest.mark.xfail(
+    raises=Breach, strict=False, reason="N36: a wide pit in yet thinner water is too gentle to be looked into"
+)
 def test_nor_if_it_is_and_the_pit_is_wide(tmp_path):
-    distance = distance_from_newtons_heads(thin_water_over_wells(3, 1e-5, 225, 3), tmp_path)
+    distance = distance_from_newtons_heads(thin_water_over_wells(3, 1e-5, 225, 3).assign(top=15000.0), tmp_path)
     with promised():
         assert distance < 1e-2
 

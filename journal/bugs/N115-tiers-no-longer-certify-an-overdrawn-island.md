@@ -6,7 +6,10 @@ Found by: the author of the last mends of [N72](N72-a-partly-dry-island-under-a-
 
 Tests: `tests/test_islands.py::test_an_overdrawn_island_on_a_dry_slope_is_certified_by_the_tiers`
 
-**How it showed.** One of 110 random islands with wells, which `--method tiers` had certified in 4 tries of 5, is not certified since N72 was fixed. The default method certifies it at once. No answer is wrong.
+**How it showed.** One of 110 random islands with wells, which `--method tiers` had certified in 4 tries of 5, is not certified since N72 was fixed. The default method certifies it at once.
+
+An independent tester then found two more among 114, which were not traced either, and have no test. A drained island with two balanced wells is no longer certified by the default method in 3 blocks, 7 times of 7, though it is in 1 or 2.
+Another is certified at its drain, 150 m, where `dd2d9d99` gave 52 m, and its initial head is 14 m. Both levels solve its equations.
 
 **Cause.** Not traced.
 

@@ -65,15 +65,15 @@ Those samples are small. Nobody else has tried to break this change.
 **What is left.** In a pit three cells wide or more, the lowest cell has no water beside it, and the heads may rise from it by less than 0.002 of its thickness. With 2 or 3 m of water in cells 1,500 m thick, over 9 or 16 wells,
 6 of 8 models were certified 2.2 to 5.4 m low, as before. `test_nor_if_it_is_and_the_pit_is_wide` is expected to fail.
 
-**A wider rule was tried, and not kept.** It looks into every dip as gentle as a ten-thousandth of the cell's thickness, in place of 0.002, and lets thin water count beside any cell whose head is under its bottom, not only beside the lowest.
+**A wider rule was tried, and is kept**, since all that it costs is time. It looks into every dip as gentle as a ten-thousandth of the cell's thickness, in place of 0.002, and lets thin water count beside any cell whose head is under its bottom, not only beside the lowest.
 
-- It mends that test, and the others of its file still pass. Of 61 such layers in one block, with 0.5 to 3 m of water in cells 1,500 or 5,000 m thick, over 9 to 49 wells, 19 are certified 1.1 to 5.6 m low without it, and none with it.
+- It mends that case, which is now one of the passing test's. The expected failure has cells ten times as thick. Of 61 such layers in one block, with 0.5 to 3 m of water in cells 1,500 or 5,000 m thick, over 9 to 49 wells, 19 are certified 1.1 to 5.6 m low without it, and none with it.
 - It only moves the hole to thinner water. With 3 m in cells 15,000 m thick, 5 of 9 were 3 to 5.7 m low, with it or without.
 - It starts the province again more often, and one doubt sends the whole night to Newton's steps. Of 437 windows of 30 fresh provinces, 415 of them coasts, each in two large tiles and with no guess, 2 started again with it. One of those does without it too.
   The other is `coast` with `1, 706, range(128), range(12544, 12800)`. It did in 6 of 6 runs, for none, and took about 6 s for 1.8, to reach the same heads. It did on five of its first six nights, for none, and never in one block. Why was not traced.
 - From the next night's heads as a guess, 102 of 111 of those windows set the guess aside, with the rule or without. The same two ended by `grid-tiers`, for the same one.
 
-No number between the two was tried, nor either half of the rule alone.
+No number between the two was tried, nor either half of the rule alone. Only its author has tried this rule, and the main job was not timed with it.
 
 **Limits.** Nothing proves that the wettest solution is found, and cells that the sea drains, or where the water runs out, belong to N3. The 0.15, the 0.002 and the numbers of links are rules of thumb. The wrong answers had 0.3 to 18. The cells at the foot of a cliff must not start the province again every night ([N3](N3-methods-differ-at-the-foot-of-a-cliff.md)):
 of 92,000 dry cells in 64 windows of its coasts none had over 0.006. With wells of the largest size strewn over 44 of those windows, the most was 0.147. But its own wells do pass that on some nights: see [N60](N60-a-pit-over-a-well-starts-the-night-again.md).

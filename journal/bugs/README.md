@@ -63,6 +63,17 @@ At `e6199b36`, on seed 27010505, in the same way. The medians, each with `9350df
 
 The province's next night was slower in every run, by about a fifth, with 41 to 44 sweeps against 33 to 35. So was its load, by about a tenth.
 
+At `cd028ee2`, on seed 27010506, in the same way:
+
+| | Basin | Province |
+| --- | --- | --- |
+| From submit to a certified, stored result | 2.56 (2.45) | 8.26 (8.06) |
+| The next night | 2.20 (2.05) | 7.39 (9.17) |
+| The load | 2.39 (2.14) | 6.00 (5.42) |
+
+The loads are again about a tenth slower. The province's next night was faster on this seed, which does not show that the cost on the last has gone. The other ranges overlap.
+The last rule of [N36](N36-a-cell-over-a-well-was-certified-dry.md) came after this, and started one province of 30 again at a window of its coast.
+
 ## Tests that failed by chance
 
 The process tests were run over and over on 32 cores under a load of 100 to 200. That found [N73](N73-an-island-drifts-by-centimetres.md) and a hole in [H3](H3-admitted-at-a-tenth.md), and these faults of the tests themselves:

@@ -37,7 +37,7 @@ fn so_are_several_side_by_side_if_water_stands_at_the_rim_of_their_pit() {
 fn water_that_is_too_thin_for_a_trial_still_casts_doubt_on_a_pit() {
     assert!(doubt_between(0.05, 0.05) == HigherRoot::Likely);
     assert!(doubt_between(0.02, -5.0) == HigherRoot::Likely);
-    assert!(doubt_between(0.05, -145.0) == HigherRoot::Absent, "on a slope");
+    assert!(doubt_between(0.05, -145.0) == HigherRoot::Possible, "on its rim");
 }
 
 /// Of a dry cell with water on all its `sides` but one, which a boundary with this `floor` drains to 5 m under its bottom.

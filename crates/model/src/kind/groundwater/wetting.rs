@@ -12,11 +12,10 @@ const GREATEST_INFLOW: f64 = std::f64::consts::SQRT_2 - 1.0;
 /// The head rises by this part of a cell's thickness to some neighbour, at the bottom of a steep pit. Where wells had dried cells that
 /// could be wet, it was 0.3 or more. A large well in poor ground makes as steep a pit of cells that must be dry.
 const STEEP_PIT: f64 = 0.15;
-/// In a thick cell that holds little water, a pit that could be wet may be gentler. Dips as gentle as this are common at a coast.
-const GENTLE_PIT: f64 = 0.002;
 /// Where a water table runs out on a slope, the water beside a dry cell is shallower than this part of that cell's thickness.
 const SHALLOW: f64 = 0.05;
-/// A pit is looked into for water as thin as this part of a cell's thickness, though a well in the cell would fail in ten times as much.
+/// In a thick cell that holds little water, a pit that could be wet may be far gentler. It is looked into for a rise, or for water,
+/// of this part of the thickness, though a well in the cell would fail in ten times as much.
 const FILM: f64 = 1e-4;
 /// A grid's cell has so many neighbours in its layer, unless it is on the model's outline.
 const SIDES: usize = 4;
@@ -76,11 +75,11 @@ fn is_under_its_sides(row: Row, x: &[f64], depth: f64, steepness: f64) -> bool {
     })
 }
 
-/// Whether the cell is at the bottom of a pit with water beside it. In a thick cell that water may be too thin for a
-/// [trial](trial_head), and the pit too gentle for any rule that measures it by the thickness.
+/// Whether the head is under the cell's bottom, and water stands above that beside it, though it may be too thin for a [trial](trial_head).
 fn is_sunk_beside_water(row: Row, x: &[f64]) -> bool {
-    is_under_its_sides(row, x, 0.0, 0.0)
-        && own_extent(row).is_some_and(|own| heads_beside(row, x).any(|head| head > own.bottom + FILM * own.thickness))
+    own_extent(row).is_some_and(|own| {
+        x[row.own] < own.bottom && heads_beside(row, x).any(|head| head > own.bottom + FILM * own.thickness)
+    })
 }
 
 /// Whether the cell holds more water than it did at the head `before`, however thin for its thickness.
@@ -153,7 +152,7 @@ pub(super) fn presumption(row: Row, rhs: f64, x: &mut [f64]) -> Option<Presumpti
     let is_at_an_edge = !is_surrounded && (is_drained || is_where_the_water_runs_out(row, x));
     let is_sunk = (is_surrounded && has_water_beside) || is_in_a_steep_pit(row, x);
     let is_at_a_bottom = is_at_the_bottom_of_a_pit(row, x);
-    let is_in_a_dip = is_under_its_sides(row, x, 0.0, GENTLE_PIT) || is_sunk_beside_water(row, x);
+    let is_in_a_dip = is_under_its_sides(row, x, 0.0, FILM);
     // A dip on the outline that no boundary drains is a pit like any other.
     let is_at_a_coast = heads_beside(row, x).count() < SIDES && (is_drained || !is_in_a_dip);
     // Only the sea is trusted to keep a cell dry beside water, since it does so every night at the foot of a cliff.
