@@ -19,3 +19,6 @@ A first mend only had the job say that it was paused, and a second tester still 
 Now the blocks wait for the past too, and the step does not move to a twin. The tester's step pauses. The second test judges the answer, and fails on the first mend.
 A third tester's step paused without its past, 3 times of 3. But a step that keeps its past and loses both copies of its checkpoint was certified with the island at its head of time 0: 6 times of 6 if it was sent, 3 of 3 as the cluster's own step, and in none of 3 with nothing lost.
 So there is now one rule for every kind of step: a block that has no other guess waits for the past. The last test fails without that. A track's order has a field for it (wire 5).
+
+An independent tester did not break that rule. In 15 simulations with workers killed or paused and 57 that lost a checkpoint, sent or not, on water tables and with `--max-error`, the heads were those of an undisturbed run, where an earlier build was 3.5 m off or more in 3 of 3 such losses.
+Twelve more did not end, in runs that also deleted newer files than the checkpoint: the seven that were looked into had paused, as the earlier build did once on losing only such files. Of 11 that lost only checkpoints none paused, though one was still running at the tester's limit of 25 s.

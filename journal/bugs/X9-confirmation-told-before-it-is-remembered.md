@@ -147,3 +147,6 @@ With a like wait they end the same on `dd2d9d99` (3 of 3). They were not run aga
 **A cluster of two machines still waits for a sick one.** There `submit` is refused with the disk's name, as on `9350df9`, and reads go on. But after the next confirmation, such as a deletion, they wait too.
 To have the sick worker stop by itself would undo the fix. The review stopped it by hand: the deletion was then confirmed, and that worker, started alone on a backup, served the job again.
 Its disk is the same as if nothing had been confirmed and the other machine were lost. So either the answers wait for a sick machine, or every restart waits for both, and the first was kept.
+
+An independent tester attacked the confirmation after a machine's return and the keys `departure` and `site/`, and found nothing in 32 runs on real processes, five of them upgrades with well disks. The four tests of that mend passed in each of 15 runs on starved cores.
+The changed test of the return is as strict as before: it fails on `a0f5a2d9`, and its earlier form, with a job in between, still passes (3 of 3).
