@@ -60,7 +60,7 @@ With the overlap, but asking for 6 links beyond every gentle pit, 1 of 120 windo
 The bottom of a pit is now tried, however gentle, if water stands beside it by a ten-thousandth of that thickness. And a cell has not dried again in the trial if it has gained as much water.
 The tester's models of both kinds now start again and end at Newton's heads, as do those with four wells side by side. `test_nor_if_the_water_is_thin_for_its_cells` fails in each case at `7f552d17`.
 Of 127 windows of the coasts and wells of fresh provinces, in two large tiles, one started again, as it did before. Of 58 runs on 44 fresh valleys, the 53 that were certified, as before, had no head 5 cm under Newton's, and 17 ended by `grid-tiers`, as before.
-Those samples are small. Nobody else has tried to break this change.
+Those samples are small.
 
 **What is left.** In a pit three cells wide or more, the lowest cell has no water beside it, and the heads may rise from it by less than 0.002 of its thickness. With 2 or 3 m of water in cells 1,500 m thick, over 9 or 16 wells,
 6 of 8 models were certified 2.2 to 5.4 m low, as before. `test_nor_if_it_is_and_the_pit_is_wide` is expected to fail.
@@ -97,3 +97,5 @@ Five others were up to 1.8 m lower in one place, but had fewer dry cells and wer
 All of 29 whole provinces of sides 300 to 520 kept to `nonlinear-tiers`, in about as much memory as before. Of 252 windows of its coasts and wells at full size, each in two large tiles, 5 started again, and each of those did in some runs before too.
 But one of them now does so in one block as well, in 16 of 16 runs for none, though not in a larger window. One of 96 in eight small tiles also does in 16 of 16, for none.
 The seventh test keeps its model and its 1e-2, and may no longer fail, so it is stricter. The five cases that were changed or added to pass did so in 65 runs each, 18 of them on one crowded core.
+Another independent tester tried the mend for thin water, and found nothing. Of 202 random layers with 1 to 5 m of water over pits of one to four cells, on flat or rough ground and in 1 to 4 blocks, none was 5 cm under Newton's heads, and seven others that had been certified 1.6 to 10.8 m low now agree with Picard's iteration.
+Of 69 windows of the coasts, each cut in three ways, 4 started again, as they did before. The new test passed 12 rounds of 12, four on a starved core.

@@ -58,3 +58,6 @@ Of 100 seeds of `bench/aquifers`, 97 were certified, as before. The new tests pa
   The other is overdrawn. `tiers` by name had certified it in 4 tries of 5, and since the first fix does not; why was not traced. The default method certifies it at once. That is [N115](N115-tiers-no-longer-certify-an-overdrawn-island.md).
 - The pinned island still loses its guess, since the fix of N92 was undone.
 - Both tests' time limits are now 20 s. On one core beside 12 busy loops, 18 of their solves took 0.4 to 1.4 s. So the old 20 s is safe, but the old 3 s, which only kept an expected failure short, would be chancy.
+
+Another independent tester tried these mends. Of 129 random partly dry models 75 were certified, for 43 before any fix, and none was over its tolerance in rational arithmetic; all 37 results that two earlier versions had stored passed `verify`, and the new tests passed 12 rounds of 12, four on a starved core.
+Of 114 islands with wells 84 were certified, for 74, but two are worse than before any fix, as they were before these mends. One drained island with balanced wells, which the default method had certified in 3 blocks in about a second, was not certified in 7 runs of 7, of 10 to 30 s. Another is certified at its drain, 136 m above its initial head, where it had been 38 m above. Neither was traced.

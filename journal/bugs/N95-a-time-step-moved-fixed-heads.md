@@ -24,3 +24,5 @@ So a load now marks a cell that is fixed only for being at rest, by one bit of i
 The two tests that load two models now run on one site, where the cut cannot differ. Their assertions are the same.
 Another independent tester found both as strict on one site, where they still fail on the earlier version; they and the new tests passed 13 rounds of 13, nine on a starved core. But a group at rest is right only if it starts level and has storage in every cell: otherwise it was certified up to 4 m out, in 4 runs of 4. And a free cell with no free neighbour whose entry has the mark by chance (conductances of 0.7, 0.2 and 0.1) now never moves: it was certified at 20 m in 4 runs of 4, where the earlier version gave the right 29.9.
 So such a step is now refused, with the cause and the cure, if it finds a marked cell over a centimetre from where it is held: that group's faces are not stored, so no step can be right. A load moves a free cell's entry off the mark. The tests of starts across models run on one site too.
+A third independent tester ran 62 random series of three steps, with groups at rest and from a job on the same model, and none was refused or wrong; the new tests passed 12 rounds of 12, four on a starved core.
+Two sound steps are refused, in 2 runs of 2 each: one whose free cell has the mark by chance in an `aquifer.npz` that an earlier version stored, where the message is mistaken and the cure is to load it again; and one with a cell that has no faces, after a load with other initial heads.
