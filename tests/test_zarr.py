@@ -259,3 +259,13 @@ def test_the_rounding_of_a_lake_that_is_held_fast_excuses_no_other_cell(connecte
     night = layered.night(name, write(wetter, tmp_path / "night.zarr"), connected, start=first)
     fixed = wetter.drop_vars(["general_head", "general_head_conductance"]).assign(fixed_head=model.general_head)
     assert np.nanmax(abs(night.window().values - layered.solve(fixed)["head"].values)) < 1e-5
+
+
+def test_a_method_can_be_named_for_a_model_and_for_a_night(connected, tmp_path):
+    model = plain(24)
+    (first,) = layered.simulate(store := write(model, tmp_path / "named.zarr"), connected, method="tiers")
+    night = layered.night("named", store, connected, method="krylov")
+    assert (first.job.method, night.job.method) == ("tiers", "krylov")
+    assert imbalance(model, layered.solve(model, method="tiers")["head"]) <= 1.001e-8
+    with pytest.raises(BadInput, match="guesswork"):
+        layered.solve(model, method="guesswork")

@@ -45,6 +45,7 @@ def solve(
     atol: float = 0.0,
     max_error: float | None = None,
     time_limit_s: float | None = None,
+    method: str | None = None,
     cluster: Cluster | None = None,
     progress: bool | None = None,
 ) -> xr.Dataset:
@@ -52,7 +53,7 @@ def solve(
 
     Args:
         model: A dataset, a Zarr folder or a NetCDF file. It is read on this machine.
-        rtol, atol, max_error, time_limit_s: For each step, as for `freewheel.solve`.
+        rtol, atol, max_error, time_limit_s, method: For each step, as for `freewheel.solve`.
         cluster: Solve there, and leave nothing behind.
 
     Returns:
@@ -74,6 +75,7 @@ def solve(
                 atol=atol,
                 max_error=max_error,
                 time_limit=time_limit_s,
+                method=method,
                 **options,
             )
         finally:
@@ -168,6 +170,7 @@ def simulate(
     atol: float = 0.0,
     max_error: float | None = None,
     time_limit_s: float | None = None,
+    method: str | None = None,
     progress: bool | None = None,
 ) -> list[State]:
     """Has a cluster solve a model in Zarr, and returns its steady state or its state at each time.
@@ -197,6 +200,7 @@ def simulate(
         atol=atol,
         max_error=max_error,
         time_limit=time_limit_s,
+        method=method,
     )
     return [State(it["time"], job.certified(), job, cluster) for it in lines for job in [Job.from_json(it)]]
 
@@ -212,6 +216,7 @@ def night(
     atol: float = 0.0,
     max_error: float | None = None,
     time_limit_s: float | None = None,
+    method: str | None = None,
     progress: bool | None = None,
 ) -> State:
     """Solves a stored steady model under the recharge and the wells of another Zarr store, without loading it again.
@@ -223,7 +228,14 @@ def night(
     """
     x0 = start.job if start else None
     job = cluster.submit(
-        model, stresses=stresses, x0=x0, rtol=rtol, atol=atol, max_error=max_error, time_limit_s=time_limit_s
+        model,
+        stresses=stresses,
+        x0=x0,
+        rtol=rtol,
+        atol=atol,
+        max_error=max_error,
+        time_limit_s=time_limit_s,
+        method=method,
     )
     job = cluster.watch(job, progress=progress)
     return State(None, job.certified(), job, cluster)
