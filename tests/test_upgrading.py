@@ -18,6 +18,8 @@ FORMAT_2 = ROOT / "tests/data/format-2.zip"
 """Written by 9350df9."""
 FORMAT_3 = ROOT / "tests/data/format-3.zip"
 """Written by 6d137ec4."""
+FORMAT_4 = ROOT / "tests/data/format-4.zip"
+"""Written by c3f1440b."""
 WATERED_WELL = ROOT / "tests/data/format-3-watered-well.zip"
 """Written by 6d137ec4, with `fill_with_a_watered_well`."""
 LAYOUT_OF_55860E6 = base64.b64decode("oDiY9AIBAAAAAAABHh4IAAAIAQVzaXRlMAEAoDgAoDgBAB4AHg==")
@@ -45,10 +47,10 @@ def assert_refuses_and_changes_nothing(cluster, complaint):
     assert state() == before
 
 
-@pytest.mark.parametrize("stored", [FORMAT_2, FORMAT_3], ids=["2", "3"])
+@pytest.mark.parametrize("stored", [FORMAT_2, FORMAT_3, FORMAT_4], ids=["2", "3", "4"])
 def test_what_an_earlier_format_stored_is_read_and_then_closed_to_its_build(cluster, tmp_path, stored):
     said = put_back(cluster, stored)
-    identity = cluster.records()["identity"].removesuffix(b" format 3")
+    identity = cluster.records()["identity"].partition(b" format ")[0]
     cluster.up().json()
 
     for command, then in said.items():
@@ -60,9 +62,9 @@ def test_what_an_earlier_format_stored_is_read_and_then_closed_to_its_build(clus
     for model in ("matrix", "basin", "wet", "months"):
         assert cluster.run("submit", model, "--wait").json()["certified"]
 
-    # The first takes nothing but a bare hash for the identity, and neither takes a later number, there or on a label.
+    # The first takes nothing but a bare hash for the identity, and none takes a later number, there or on a label.
     label = json.loads((cluster.data("worker0") / "cluster.json").read_text())
-    assert label["format"] > 3 and cluster.records()["identity"] == identity + b" format %d" % label["format"]
+    assert label["format"] > 4 and cluster.records()["identity"] == identity + b" format %d" % label["format"]
 
 
 @pytest.mark.parametrize("plan", [SCENARIOS, STEPS], ids=["scenarios", "steps"])
