@@ -1,4 +1,4 @@
-"""The plots of docs/scale.md. Of each fleet and size, only the jobs of the last commit in its table are drawn."""
+"""The plots in journal/scale. Of each fleet and size, only the jobs of the last commit in its table are drawn."""
 
 import csv
 import statistics

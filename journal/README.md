@@ -14,6 +14,13 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [province-at-full-size.md](province-at-full-size.md) | The same with a coast and a water table |
 | [a-thousand-processes.md](a-thousand-processes.md) | What stopped a thousand workers on one machine |
 
+| The record | |
+| --- | --- |
+| [earlier-results.md](earlier-results.md), [earlier-runs-at-scale.md](earlier-runs-at-scale.md), [other-systems.md](other-systems.md) | Every timed run of earlier builds: in the lab, at full size, and on other matrices |
+| [missed-marks.md](missed-marks.md) | The marks that were missed, and why |
+| [checks-of-the-promises.md](checks-of-the-promises.md), [list-of-promises.md](list-of-promises.md) | Every long run under faults, and the promises that it was judged by |
+| [earlier-changes.md](earlier-changes.md) | Every fix that a user could notice, up to format 4 |
+
 | The numerics | |
 | --- | --- |
 | [columns.md](columns.md) | Multigrid on a graph of columns, for coasts and islands: the main job's path |

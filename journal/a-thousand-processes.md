@@ -1,7 +1,7 @@
 # A thousand processes on one machine
 
 `bench/nightly --workers 1000 --blocks 8000` puts 37 workers on each core of a quiet 32-core virtual machine.
-[The page on scale](../docs/scale.md#a-thousand-workers-on-one-machine) lists the runs. Rehearsals have 222 workers and 1,776 blocks
+[The page on scale](earlier-runs-at-scale.md#a-thousand-workers-on-one-machine) lists the runs. Rehearsals have 222 workers and 1,776 blocks
 at side 816, on 8 cores of a shared machine, which is as crowded.
 
 ## What stopped it, in the order found

@@ -1,6 +1,6 @@
 # Bugs found by the fault runs
 
-`bench/faults` and its checks are described in [docs/promises.md](../docs/promises.md). The checker was written before
+`bench/faults` and its checks are described in [docs/promises.md](checks-of-the-promises.md). The checker was written before
 its author had read any of the solver. All runs here shared a 32-core machine whose load was between 30 and 170.
 
 ## In the system

@@ -6,7 +6,7 @@ We first switched that refusal off, hoping to find a few slow islands. At side 1
 
 **The outcome.** A level is now a graph whose nodes are whole columns of cells, and any column that cannot be interpolated stays on the coarser
 levels. The province and `ragged` converge as the basin does, with about a tenth more coarse points. Ground that is full of lenses still goes to
-[the algebraic path](networks.md). [The results](../docs/results.md) have the times.
+[the algebraic path](networks.md). [The results](earlier-results.md) have the times.
 
 Unless a line says otherwise, figures are mean sweeps from `rehearse`, one run each: 24 blocks on 6 workers at 3 sites, 40 ms apart, with a step charged 40 ns a row.
 The province is solved to 1e-10 of `b`, which is about 1e-8 of its outer flows, and the others to 1e-8. Counts do not depend on load. The commits from `cb93cb9` to `2e7629c` read their
@@ -78,7 +78,7 @@ So the cycle is linear again, every level is treated alike, and it makes half th
 The compiler turns the arrays into vector instructions, shuffles included. On a quiet machine the first version's finest level took 104 ns a column, which is 4 GB/s a core, so it waited for memory. With it the basin took 2.7 to 2.9 s in turns with
 2.1 to 2.6 for the stencils, and the province 3.6 to 5.0. Every array that a pass reads is now prefetched a fixed 8 kB ahead, which replaced a queue of address ranges.
 
-With that and the W-cycle a sweep of the province takes 10 ms a block, and the basin is [level with the stencils](../docs/results.md#real-aquifers), not ahead of them as we had hoped.
+With that and the W-cycle a sweep of the province takes 10 ms a block, and the basin is [level with the stencils](earlier-results.md#real-aquifers), not ahead of them as we had hoped.
 Set-up is what holds it back: about 75 ms a block on the lab's fleet, so that the first sweep comes at 0.7 s. The two Galerkin products are its largest part, then choosing the weights, then reading the rows.
 
 ## What is left

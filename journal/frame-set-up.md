@@ -2,7 +2,7 @@
 
 **The problem.** A block of the main job took 75 ms to set up, and the first sweep came at 0.7 s of a job of 2.2. We aimed to halve the set-up, and to make the cycle cheaper.
 
-**The outcome.** The set-up's own instructions take 0.6 to 0.8 of what they did, and it waits for one crossing fewer. The cycle is hardly cheaper, and [the job](../docs/results.md#thirty-seeds-the-best-rival-harder-ground-and-faults) is no quicker that we can measure.
+**The outcome.** The set-up's own instructions take 0.6 to 0.8 of what they did, and it waits for one crossing fewer. The cycle is hardly cheaper, and [the job](earlier-results.md#thirty-seeds-the-best-rival-harder-ground-and-faults) is no quicker that we can measure.
 
 Figures are milliseconds of processor time for a block of the basin, from `perf` on a loaded machine, where two runs of one program differ by up to a half. Page faults are not in them, and add 15 to 20 ms.
 

@@ -3,7 +3,7 @@
 All on virtual machines in three sites, with an 80 ms round trip and 200 Mbit/s for each pair of sites, two workers to a core
 and a quarter of them five times slower. The machines' traffic goes through tunnels that use their own cores, their processors
 differ, and their hosts stall them when they touch fresh memory. Every figure is a single run. The final ones are in
-[docs/scale.md](../docs/scale.md).
+[docs/scale.md](earlier-runs-at-scale.md).
 
 ## Rehearsals
 
@@ -73,7 +73,7 @@ We infer this from the placement and the code; joining is not logged.
 **9. Moves between jobs ran on into the next.** The latecomers were rightly given their share after the first job. But the second began two seconds later, and 676 blocks
 moved in 47 batches as their rows arrived: 83 sweeps for 35. A move that a job overtakes is now put off until that job has ended.
 
-With both mended, thirteen jobs on 54 machines took 12.5 to 16.0 s, or 8.9 to 11.6 for a re-solve, and only the one with a destroyed machine had an event: [the final runs](../docs/scale.md).
+With both mended, thirteen jobs on 54 machines took 12.5 to 16.0 s, or 8.9 to 11.6 for a re-solve, and only the one with a destroyed machine had an event: [the final runs](earlier-runs-at-scale.md).
 That is about what 63 machines did before, so the gain is a seventh of the cores and the steadiness. We had hoped for 25 sweeps, and got 34 to 40.
 
 ## What is left

@@ -5,7 +5,7 @@ blamed for twice the sweeps. A rehearsal that counts each tier's time showed som
 made its weights, Galerkin products and summit again at every revision, and meanwhile the blocks swept on stale coarse values.
 
 Rehearsals below are of the province at side 1170, seed 7002, in 24 blocks on 6 workers at three sites 40 ms apart, unless they say otherwise. Steps are timed in processor
-seconds on a machine with a load of 50 to 120, so trust the sweeps, and the seconds only to a third. Each figure is one run. [The results](../docs/results.md#real-aquifers) are from a quiet machine.
+seconds on a machine with a load of 50 to 120, so trust the sweeps, and the seconds only to a third. Each figure is one run. [The results](earlier-results.md#real-aquifers) are from a quiet machine.
 
 ## The ground travels with the share
 

@@ -2,7 +2,7 @@
 
 [The basin](full-size.md) had run on 54 virtual machines, but not since its multigrid was replaced, and the province never had. The fleet is the same: an 80 ms round trip,
 200 Mbit/s for each pair of sites, 2.4 workers to a core and a quarter of them five times slower. *An eighth* means 9 machines of 6 cores with about 250 million cells.
-Two fleets of the same shape differed by up to 1.6 times in speed, so only figures from one fleet are compared. The final ones are in [docs/scale.md](../docs/scale.md).
+Two fleets of the same shape differed by up to 1.6 times in speed, so only figures from one fleet are compared. The final ones are in [docs/scale.md](earlier-runs-at-scale.md).
 
 ## Getting 2 billion cells there
 

@@ -56,7 +56,7 @@ when it reached a limit of 330 s.
 
 ## Where we stand
 
-Medians of three new seeds on a quiet machine, taking turns with the rivals. [The results](../docs/results.md) have every run of the last row.
+Medians of three new seeds on a quiet machine, taking turns with the rivals. [The results](earlier-results.md) have every run of the last row.
 
 | Commit | Seeds | Seconds (worst) | Re-solve | Sweeps | `two-level` | `amg-wan` | `amg-tuned`, ideal fleet |
 | --- | --- | --- | --- | --- | --- | --- | --- |

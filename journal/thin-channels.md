@@ -40,7 +40,7 @@ The slow place of `ragged` was an island of three cells with no coarse column, h
 
 A frame keeps whole columns, so eight layers of lenses leave it one coarse point for every 9 cells, where channels leave one for 40 to 65 and even ground one for 190. A sweep on `contrast` costs about seven times the basin's.
 So the sample now counts the faces between *places* that are sharp in any layer: about a fifth among channels, and a third in `contrast`. The line is at 0.28, and a wrong guess costs only time.
-On the channels province at full size the frames took 7.2 s and the algebraic path 13.7 s, in one run each on a loaded machine. On a quiet one, [the gallery's `channels` takes 2.5 times as long as the basin](../docs/results.md#thirty-seeds-the-best-rival-harder-ground-and-faults).
+On the channels province at full size the frames took 7.2 s and the algebraic path 13.7 s, in one run each on a loaded machine. On a quiet one, [the gallery's `channels` takes 2.5 times as long as the basin](earlier-results.md#thirty-seeds-the-best-rival-harder-ground-and-faults).
 
 A frame with too many coarse points used to turn the whole model down. Now its parent judges the *sum* over its blocks, against eight times that of even ground, so one awkward tile slows only itself.
 

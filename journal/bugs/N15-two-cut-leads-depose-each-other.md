@@ -6,7 +6,7 @@ Found by: the outside check of the promises at `8e4aaeb`.
 
 Tests: `tests/test_detours.py::test_a_job_goes_round_two_leads_that_have_no_way_out`, `crates/simulator/src/story/scenes/sickness.rs::two_leads_with_no_way_out_are_not_waited_for_beside_a_third_site`, `crates/simulator/src/story/scenes/sickness.rs::two_leads_with_no_way_out_are_not_waited_for_though_there_is_no_third_site`, `crates/simulator/src/story/scenes/sickness.rs::a_site_that_is_cut_off_as_a_whole_keeps_its_lead`
 
-**How it showed.** In [the outside check](../../docs/promises.md#the-outside-check) at `8e4aaeb` (`sick`, seed 27011002), one worker of three at each site lost its route to the other sites. Two of them were leads.
+**How it showed.** In [the outside check](../checks-of-the-promises.md#the-outside-check) at `8e4aaeb` (`sick`, seed 27011002), one worker of three at each site lost its route to the other sites. Two of them were leads.
 They took the coordinator's seat from each other 36 times in the 60 s that the cut lasted, and no job, load or export ended. All went on once it was mended, and nothing was lost.
 That breaks promise G34, as the list has it. The guarantee speaks of a way round through one other worker, which these two lack; but each site had two well workers that could have led it.
 

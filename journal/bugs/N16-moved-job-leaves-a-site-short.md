@@ -6,7 +6,7 @@ Found by: the outside check of the promises at `8e4aaeb`.
 
 Tests: `tests/test_reloads.py::test_no_copy_is_short_once_a_moved_job_is_cancelled_and_its_site_is_back`
 
-**How it showed.** In [the outside check](../../docs/promises.md#the-outside-check) at `8e4aaeb` (`relocation`, seed 27011004), a job with edits was moved to a reloaded model, stayed paused ([D13](D13-moved-job-stays-paused.md)), and was cancelled.
+**How it showed.** In [the outside check](../checks-of-the-promises.md#the-outside-check) at `8e4aaeb` (`relocation`, seed 27011004), a job with edits was moved to a reloaded model, stayed paused ([D13](D13-moved-job-stays-paused.md)), and was cancelled.
 With every worker back, another site said for 90 s, until the run went on, that 18 blobs were short of a copy, and `doctor` said that they were being copied. That breaks promise G10. Nothing was called lost.
 The test failed in three runs of three, and **passed on `9350df9`** in three of three: a fix brought this in.
 

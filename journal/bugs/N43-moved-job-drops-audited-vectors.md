@@ -6,7 +6,7 @@ Found by: the outside check of the promises at `bcbbcd86`.
 
 Tests: `tests/test_reloads.py::test_a_job_that_moves_keeps_the_vectors_of_its_audited_reports`
 
-**How it showed.** In [the outside check](../../docs/promises.md#the-outside-check) at `bcbbcd86`, `relocation` 27011304, against promise G22. Job 14235 had `--audit`, and had stored snapshot 14245 when a site went away.
+**How it showed.** In [the outside check](../checks-of-the-promises.md#the-outside-check) at `bcbbcd86`, `relocation` 27011304, against promise G22. Job 14235 had `--audit`, and had stored snapshot 14245 when a site went away.
 The model was loaded again, and a repeat moved the job. Its record still had that report, but `audited` was empty, and nothing said why. No result is lost, only the means to check an earlier report.
 The test failed in four runs of four. On `9350df9` the vector stayed on the list, but was called lost when it was fetched, with every site back.
 

@@ -6,7 +6,7 @@ Found by: an independent review that held the documents to the list of promises.
 
 Tests: `tests/test_several_solutions.py::test_a_job_keeps_to_the_method_that_it_named_when_wells_fail`
 
-**How it showed.** An independent review held the documents to [the list of promises](../../docs/list-of-promises.md). Promise K6 says that `--method NAME` chooses that method and no other, and an exception had been written into it.
+**How it showed.** An independent review held the documents to [the list of promises](../list-of-promises.md). Promise K6 says that `--method NAME` chooses that method and no other, and an exception had been written into it.
 Four valleys with wells that must fail were each solved with `--method nonlinear-tiers`, in one block. All four ended by `grid-tiers`, where `9350df9` kept to the method. A fifth, whose wells can be fed, kept to it.
 The answer is certified, and the job's events and its `method` say what happened. But it is solved twice, and each of Newton's steps waits for every block, which the user may have meant to avoid.
 

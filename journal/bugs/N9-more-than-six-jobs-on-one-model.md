@@ -6,7 +6,7 @@ Found by: the outside check of the promises at `c6999fa`.
 
 Tests: `crates/simulator/src/story/scenes/queue.rs::no_more_than_six_jobs_run_on_one_model_under_a_new_coordinator`, `crates/simulator/src/story/scenes/queue.rs::no_more_than_six_jobs_on_one_model_resume_when_a_site_comes_back`
 
-**How it showed.** In [the outside check](../../docs/promises.md#the-outside-check) at `c6999fa` (`storm`, seed 27010905), one list had eight jobs of one priority running on one model, just after the coordinator had changed.
+**How it showed.** In [the outside check](../checks-of-the-promises.md#the-outside-check) at `c6999fa` (`storm`, seed 27010905), one list had eight jobs of one priority running on one model, just after the coordinator had changed.
 That breaks promise S1. It lasted under a second, and no harm was seen. The test has seven running. It was not tried on `9350df9`.
 
 **Cause.** By reading: a coordinator ends some jobs and starts others, and dies before it has recorded either. The next one takes up every run that the workers have (`coordinator/queue.rs`), with no regard to the limit, and the jobs whose ends were lost are still `running` too.

@@ -15,7 +15,7 @@ The test fails with the lead of `9350df9` put back. The review's reproduction sa
 
 **Cost.** While a block is missing, its site's lead reads the roster every 3 s. A dead worker that a lead has never heard keeps a loss from being called final until it is forgotten.
 
-**A second way.** [The outside check](../../docs/promises.md#the-outside-check) at `c6999fa` (`bounds`, seed 27010911) saw at least four intact results called lost for good, as a former lead took the seat again while two workers of its site were down.
+**A second way.** [The outside check](../checks-of-the-promises.md#the-outside-check) at `c6999fa` (`bounds`, seed 27010911) saw at least four intact results called lost for good, as a former lead took the seat again while two workers of its site were down.
 They were fetched later. The lead took what a worker had told it in an earlier term for its present holdings, and those lack every later result.
 `Lead::is_lost` now believes only what was said in its own term. The second test stages this, and failed before.
 So that this costs no true verdict, a worker that is off the roster and has said nothing in the term is no longer waited for. The third test fails without that. The review's reproduction still says that the bug is gone, in 4 runs of 4. It did not recur in the outside check at `8e4aaeb`.

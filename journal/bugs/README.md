@@ -1,10 +1,10 @@
 # The bugs
 
-Independent reviews of `9350df9` looked for ways to lose data, give a wrong answer, crash, hang, get in, or break [a promise](../../docs/list-of-promises.md).
+Independent reviews of `9350df9` looked for ways to lose data, give a wrong answer, crash, hang, get in, or break [a promise](../list-of-promises.md).
 Each bug that they found has a page [in this folder](.), named `ID-some-words.md`. It says whether the bug is fixed or open, who found it, which tests show it, how it showed,
 its cause, the fix and what that cost, and any attempt that failed.
 
-An open bug has a test that is expected to fail, with its ID in the reason, and a line in [the README's known issues](../../README.md#known-issues).
+An open bug has a test that is expected to fail, with its ID in the reason, and a line in [the README's known issues](../../docs/known-issues.md).
 A bug with any part left is open.
 
 The line `Found by:` names the review, check or test that found the bug, or says that this is not recorded.
@@ -16,7 +16,7 @@ The letter of an ID says which review reported it. The list of promises has IDs 
 | B | Machines of several slots, and races between users | P | The promises, under faults |
 | C | The certificate, and the doors to it | R | What the others had not reached |
 | D | Durability | S | Security |
-| G | Groundwater | W | [Promises that had been weakened](../../docs/list-of-promises.md#weakenings) |
+| G | Groundwater | W | [Promises that had been weakened](../list-of-promises.md#weakenings) |
 | H | Hangs and crashes | X | Object stores, and a restored etcd |
 | K | Failures that were already known | N | Bugs found since |
 | M | MODFLOW | | |

@@ -64,8 +64,7 @@ pub struct Submission {
     // A warm start is off by default because it gained nothing where that was tried: re-solves took 3.86, 3.26 and
     // 3.72 s from last night's heads, and 3.70, 2.74 and 3.20 from zero (journal/storing-less.md). Turn it on for a
     // nonlinear model that has changed little: the province's next night took 4.5 s for 7.4 with drains, and 5.0 for
-    // 8.0 with a water table, in one run each (docs/results.md). Since then a window of its coast has taken 73 sweeps
-    // with it and 45 without (journal/bugs/G9-a-night-kept-yesterdays-dry-wells.md).
+    // 8.0 with a water table, in one run each (journal/earlier-results.md).
     pub from_job: Option<u64>,
     /// Start from a vector that was uploaded under the same key.
     // Off by default: see `from_job` above.

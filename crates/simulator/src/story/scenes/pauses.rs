@@ -100,7 +100,7 @@ fn plain_blocks_gain_while_others_are_paused() {
 }
 
 #[test]
-// W1: a step of the Krylov method needs every block.
+// A stated limit of the method: its inner products need every block.
 #[should_panic(expected = "the residual stood still")]
 fn krylov_blocks_gain_while_others_are_paused() {
     assert_gains_during_a_pause(Method::Krylov);

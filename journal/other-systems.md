@@ -28,7 +28,7 @@ The real systems were timed later, on 12 workers that shared four cores of a bus
 | norne | 44,927 | tiers | 36 | 42 | 0.31 | 0.35 |
 | vilhelmsen_coarse | 26,901 | tiers | 38 | 45 | 0.24 | 0.29 |
 
-`freyberg` and `keating` take more than twice the basin's sweeps, and so does transport, below. A sweep of so small a block is [shorter than a message](../journal/algebraic-cost.md): on four workers they take 109 and 49.
+`freyberg` and `keating` take more than twice the basin's sweeps, and so does transport, below. A sweep of so small a block is [shorter than a message](algebraic-cost.md): on four workers they take 109 and 49.
 
 ## Against lockstep solvers, with no slow link or machine
 
@@ -37,7 +37,7 @@ and it gets the better of two sets of options.
 
 | System | Freewheel | Yardstick | |
 | --- | --- | --- | --- |
-| `transport:side=1120`, on three seeds ([it was 8.3 s](../journal/flows.md)) | **4.7 s** (worst 5.9) | 5.7 s (5.7) | GMRES with BoomerAMG |
+| `transport:side=1120`, on three seeds ([it was 8.3 s](flows.md)) | **4.7 s** (worst 5.9) | 5.7 s (5.7) | GMRES with BoomerAMG |
 | The same with `flow=torrent`: advection rules | **2.4** (2.5) | 4.0 (4.1) | the same |
 | The same with `flow=gyre`: it recirculates | 14.3 (14.3) | **9.1** (9.3) | the same |
 | The same with `flow=seepage`: dispersion rules | 6.0 (6.1) | **3.9** (4.1) | the same |
@@ -67,7 +67,7 @@ each run of `web` had a new seed.
 | `web:pages=10000000,local=0` | 2.39 (2.53) | 21 | **1.07** (1.40) | 20 |
 | R-MAT, 4 million pages and 67 million links | 1.61 (1.72) | 31 | **0.59** (0.66) | 27 |
 
-† 8.6 s of that run went before its job began, [perhaps waiting for huge pages](../journal/pagerank-again.md#on-quiet-cores).
+† 8.6 s of that run went before its job began, [perhaps waiting for huge pages](pagerank-again.md#on-quiet-cores).
 
 **We are the quicker on graphs with communities, and take two to three times as long on those with none.** There the power iteration is over in 20 or 30 steps,
 and we spend about that long on reading, cutting and setting up.

@@ -1,9 +1,9 @@
-# At full size, and sizing a fleet
+# Earlier runs at full size
 
 ## Two billion active cells with a water table
 
 On 1,026 workers on 54 virtual machines of 8 cores, in 8,000 blocks and three sites, as [described below](#two-billion-unknowns-on-earlier-code). The province has side 21,400 and about 2 billion active cells.
-Its arrays were [computed as the workers read them](../journal/province-at-full-size.md#getting-2-billion-cells-there), and then went through the same assembly as any store's.
+Its arrays were [computed as the workers read them](province-at-full-size.md#getting-2-billion-cells-there), and then went through the same assembly as any store's.
 These are all the runs at `20b066b`, one each, with `bench/fleet` on new seeds. Every answer was recomputed square by square within its site, by code that shares nothing with the solver.
 
 | Model and seed | Load | **Submit to certified and stored** | Mark | Sweeps | Certified residual | Recomputed |
@@ -14,9 +14,9 @@ These are all the runs at `20b066b`, one each, with `bench/fleet` on new seeds. 
 | Basin, 9212 | 13 s | **20.9 s** | the same | 56 | 5.319e-9 | 5.319e-9 |
 
 **Both jobs on the province stood still**, near 7e-4, until they were started again from their best vector. That cost each about half of its time, and its sweeps count only the run after it.
-A window of that province stood still in the same way, for [a reason that is now mended](../journal/bugs/H1-the-province-stood-still.md). The whole has not been run since.
+A window of that province stood still in the same way, for [a reason that is now mended](bugs/H1-the-province-stood-still.md). The whole has not been run since.
 **The basin is slower than it was on the earlier code**, where it took 12.5 to 16 s on another fleet of the same shape. Snapshots took 7 to 16% of the compute, against a mark of 3.
-No machine was destroyed in these runs. [The journal](../journal/province-at-full-size.md) has the causes as far as they are known, and the earlier runs, of which two were not certified.
+No machine was destroyed in these runs. [The journal](province-at-full-size.md) has the causes as far as they are known, and the earlier runs, of which two were not certified.
 
 ### From files to files
 
@@ -51,7 +51,7 @@ The three undisturbed seeds were run twice, because one strip's figures from the
 15.7, 12.5 and 15.0 s, and their re-solves 11.2, 10.7 and 8.9. Nothing moved and no lead changed in any of the twelve jobs.
 
 An earlier commit, `2db9c78`, took 12.9 to 14.6 s on 63 such machines, and 23.9 s when one that hosted a site's top was destroyed.
-[The journal](../journal/full-size.md) has those runs and the slower ones before them.
+[The journal](full-size.md) has those runs and the slower ones before them.
 
 ![Residual against time](scale/residuals.png)
 
@@ -69,14 +69,14 @@ An earlier commit, `2db9c78`, took 12.9 to 14.6 s on 63 such machines, and 23.9 
 | Submit to result | 60 s | 16.0 s at worst | met |
 | Re-solve | 30 s | 11.6 s at worst | met, though it is 59 to 86% of our own solve and not half |
 | A machine destroyed halfway | 1.5 times | 1.05 times the quicker undisturbed run of that seed; one run | met |
-| Sweeps at 8,000 blocks | 1.3 times those at 96 | 34 to 40, against about 23 at 96 blocks in [the lab](results.md): 1.5 to 1.8 times | **missed** |
+| Sweeps at 8,000 blocks | 1.3 times those at 96 | 34 to 40, against about 23 at 96 blocks in [the lab](earlier-results.md): 1.5 to 1.8 times | **missed** |
 
-The sweeps grow because a basin 83 times as large always has some [slow places](../journal/slow-places.md), and their neighbours must keep answering them.
+The sweeps grow because a basin 83 times as large always has some [slow places](slow-places.md), and their neighbours must keep answering them.
 
 ## A thousand workers on one machine
 
 `bench/nightly --workers 1000 --blocks 8000` puts 37 workers on each of 32 cores, and all on one disk. That shows the protocol at size, and is no way to use a machine.
-These are all the runs on a quiet machine since it first certified, in order. [The journal](../journal/a-thousand-processes.md) has what held each back.
+These are all the runs on a quiet machine since it first certified, in order. [The journal](a-thousand-processes.md) has what held each back.
 Only where it says so were the answers recomputed.
 
 | What had changed | Load | Job | Re-solve | |
@@ -105,7 +105,7 @@ Only where it says so were the answers recomputed.
 | An idle worker's memory | 20 MB | 3 MB of its own, 21 MB resident | met only by its own |
 | An idle worker's share of a core | 0.2% | 0.02% | met, but not by leads |
 
-[The journal](../journal/detection.md) says how the first two are measured.
+[The journal](detection.md) says how the first two are measured.
 
 ## Three thousand machines, simulated
 
@@ -122,50 +122,11 @@ and 38% too short. Its prices come from an earlier run on that fleet. Scaled by 
 
 The forecast runs the real workers, all 3,000, on a simulated clock. They solve a miniature of the basin, with the same 8,000 tiles at
 16 cells wide for 176. Each step, message and write is charged at its full-size cost, as read from the logs of a real run.
-It has no stalls, no failures and no TCP, and a miniature is an easier problem. [The journal](../journal/forecast.md) says more.
+It has no stalls, no failures and no TCP, and a miniature is an easier problem. [The journal](forecast.md) says more.
 
 ```sh
 bench/scale forecast --workers 3000 --re-solves 1   # 15 GB, and ten minutes of processor time
 bench/scale calibrate LOGS                          # new prices, from your own fleet's logs
 bench/scale record JOB.json --seed 1                # a job that bench/fleet has run
-bench/scale plot                                    # these plots, from the two tables in docs/scale
+bench/scale plot                                    # these plots, from the two tables in journal/scale
 ```
-
-## Sizing a fleet
-
-**Start from memory.** It sets the fewest machines that will do.
-
-| | Allow | Because |
-| --- | --- | --- |
-| Memory | 400 bytes an unknown on a layered grid; 600 to 900 for other matrices | The stored rows stay in memory beside the hierarchy. |
-| Disk | 300 bytes an unknown for each model, and 40 for each job kept | Two copies, with overlap. Blocks that move leave spare ones. |
-| Machines | At least three at each site, and one more than memory needs | Two must be alive for anything to be stored, and a lost machine's blocks need room. |
-| Workers | One for each core | Each computes one thing at a time. |
-| Blocks | 4 to 8 for each worker, of about 250,000 unknowns; at most 12,000 | Smaller blocks are mostly overlap, and fewer cannot be dealt out by speed. |
-
-**Then add cores, up to about one for each 1.3 million unknowns.** Past that, by the forecast, a job's time goes to things that cores do not shorten: the tiers
-above the blocks are set up one after another, news must cross between sites some tens of times, and every snapshot is a few round
-trips. A machine under a third of the usual speed adds next to nothing, and is given no blocks if the others can do without it.
-
-**Between sites, latency matters more than rate.** For a grid, with `c` the cells along a border between two sites (126,000 at Riverbend):
-
-| Crosses the link, each way | Bytes | At Riverbend |
-| --- | --- | --- |
-| Rings, each sweep | 1.6 `c` | 0.2 MB |
-| The top's share, each cycle | about `c` | 0.1 MB |
-| A snapshot | 8 `c` | 1 MB |
-| Set-up, once for a model | 25 `c` | 3 MB |
-
-So 200 Mbit/s is several times what Riverbend needs. A narrower link costs time and nothing else: newer values replace older ones while they
-wait, and [under a flood](../journal/pacing.md) about 80% of the link carries fresh values. A matrix from a random graph or the web has borders as large as its
-blocks, and belongs at one site.
-
-On Linux 6.15 or later a packet that is lost within a site is sent again after 20 ms. Older kernels wait 200, which slows snapshots on a lossy network.
-A long link starts faster with `net.ipv4.tcp_slow_start_after_idle = 0`, and with 8 MB as the middle figure of `net.ipv4.tcp_rmem` and `tcp_wmem`.
-
-**Within a site,** the busiest workers are those that host the tiers above the blocks, which send tens of MB/s each, and the lead. It keeps a
-connection to every worker and relays all that crosses. In a large site it is given no blocks, but it does need a core of its own. The largest site that we have run
-had 342 workers, and the largest simulated 1,000.
-
-For example, 200 million unknowns at two sites need 80 GB. Three machines of 16 GB hold a site's half, and a fourth is to spare. With 16 cores apiece, the eight have 128 workers,
-and 800 blocks give each about six. `freewheel-forecast --help` shows how to try a fleet of three sites before you have it.

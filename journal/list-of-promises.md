@@ -2,7 +2,7 @@
 
 One line a promise, close to its source's words. IDs are stable: add new ones at the end of a section, and never renumber.
 
-**Held by:** `check` is `check.py`, [the outside check](promises.md#the-outside-check), which names the ID in its output. `check:NAME` needs that scenario, and `=G1` is judged under that ID.
+**Held by:** `check` is `check.py`, [the outside check](checks-of-the-promises.md#the-outside-check), which names the ID in its output. `check:NAME` needs that scenario, and `=G1` is judged under that ID.
 `own:` is the project's own check, as docs/promises.md or the name of a test claims (not re-examined here). `none` is nothing that we found.
 
 **Weakened** marks a limit or exception that was written into the documents after a run had failed, or in place of a stronger promise.
@@ -230,6 +230,6 @@ a site needs two live machines; disks honour `fsync`; etcd needs a majority, and
 | W5 | `3ed0b3a` | A worker that was down, or returns after 32 more coordinators, "cannot miss" something in a restored etcd. "A backup that lacks only reports may be accepted, and then their snapshot numbers are given out again." | Written with the first test of a restored etcd. It is an exception to B6. |
 | W6 | `de0bd00` | "One exception is known and not yet explained: ... a disk that hangs just as a job is submitted keeps it from being acknowledged." | `simulate --sick 9160101` failed. docs/promises.md calls it mended in `75de0e6`, but the exception is still in guarantees.md. |
 | W7 | `d846717` | "Jobs run one at a time, in order" became "jobs on one model and of one priority start in order"; "no later job" became "no job that is submitted afterwards". | No failure: jobs now run side by side. The old promise is S9. |
-| W8 | Since this list was made | "A job whose `max_error` that amplification cannot prove, even at float64's floor, tailors a witness to its own answer before it would fail." | The mend of K3. Such a job used to fail, and [its page](../journal/bugs/K3-second-job-cannot-prove.md) says why both cannot be had. |
+| W8 | Since this list was made | "A job whose `max_error` that amplification cannot prove, even at float64's floor, tailors a witness to its own answer before it would fail." | The mend of K3. Such a job used to fail, and [its page](bugs/K3-second-job-cannot-prove.md) says why both cannot be had. |
 
 docs/promises.md also lists four failures as **Open** (G15, G16 twice, O8), and one in which the hand-over from `nonlinear-tiers` to `grid-tiers` for `max_error` is taken for a step down. An open failure is no exception.

@@ -1,0 +1,41 @@
+# The marks that we missed
+
+We set hard marks before building. Those that were met are beside their measurements. These were not, and each page says what was run.
+
+| Mark | Limit | Measured | Why |
+| --- | --- | --- | --- |
+| [The main job](earlier-results.md) when two workers turn slow | 1.4 times | 1.05 to 1.39 times on three seeds, and [1.7 on a fourth](sick-machines.md#on-a-quiet-machine) | There a second move came a second after the first |
+| [The next job](sick-machines.md#on-a-quiet-machine) while two sites are cut apart | 1.3 times | 1.36 and 1.0 times, on two hosts | The detour doubles each crossing between them |
+| [Undisturbed runs](sick-machines.md#busy-is-not-sick) that change a lead | 0 of 20 | 2 of 20, before a mend; not run again | A slow first lead handed over half a minute late |
+| [An outside check](sick-machines.md#the-reviews-own-scenarios) with sick machines | all 15 scenarios | 13, with jobs run strictly in turn | One asks a job to converge in a fifth of its memory; one takes a hand-over between methods for a step down |
+| [A new coordinator](archive.md#with-8000-blocks-a-job), with 10,000 kept jobs of 8,000 blocks | 2 s | 0.65 s with 10,000 jobs of 6 blocks; 1.7 s with 16 of 8,000 | Both at once do not fit on one computer |
+| [Its re-solve](earlier-results.md), on a basin with a slow place between sites | 3.8 s | 3.9 s (one run, on earlier code) | Each step on that place cost a crossing |
+| [The province](earlier-results.md#real-aquifers) with drains, and with a water table | 1/25 of 131 and 179 s | 7.8 and 7.3 s, one run each: 1/17 and 1/25, just short | 33 to 39 sweeps, of which those that turn switches cost about three linear ones. [A coarse start](ground-in-shares.md#the-race-with-nested-newton) is not built |
+| [Its memory](folded-terms.md#memory) with a water table | 450 bytes an active cell | 510 to 520, and 460 to 500 with drains (a quarter of the province, two runs each) | 400 are in use; the rest is transient, or freed by the load and kept by the allocator |
+| Its next night, from the last heads | half of the first | 0.58 times with drains, and 0.69 with a water table | It must still gain eight digits, in 24 sweeps |
+| [Twelve monthly steps](transient-runs.md#measured) | 5 times one steady solve | 6.3 and 7.1 times (49 and 48 s), on two seeds | A step must gain seven digits, which takes half the sweeps of a steady solve |
+| [`layered-wan`'s time over ours](earlier-results.md#thirty-seeds-the-best-rival-harder-ground-and-faults) | 2.5 times | 1.56 times | Our 19 sweeps [wait for memory](frame-set-up.md), and the answer comes 0.5 s after the last snapshot is called |
+| [The basin on the ideal fleet](earlier-results.md#thirty-seeds-the-best-rival-harder-ground-and-faults) | 0.65 of `55860e6` | 1.90 s against 2.61: 0.73, and 1.15 on a seed with no slow place | The same; columns cost more than the stencils that they replaced |
+| [The coordinator killed](earlier-results.md#thirty-seeds-the-best-rival-harder-ground-and-faults) during the basin | 0.7 s more | 0.9 s, at worst 1.2 | Not profiled; such runs make 8 to 14 more sweeps |
+| [The linear province's memory](earlier-results.md#thirty-seeds-the-best-rival-harder-ground-and-faults) | 350 bytes an active cell | 349 to 375 | Not profiled again; [the load's windows](inactive-cells.md#where-it-ends) were the next saving |
+| [`contrast`](earlier-results.md#thirty-seeds-the-best-rival-harder-ground-and-faults), over the basin | 3 times | 3.5 times (one run) | It is [too full of lenses for whole columns](thin-channels.md#who-still-takes-the-algebraic-path). `channels` meets the mark |
+| [`mesh`](earlier-results.md#thirty-seeds-the-best-rival-harder-ground-and-faults) at 10 million unknowns | 0.6 of `55860e6`; 550 bytes | 0.82; 648 bytes (one run) | Its cheaper hierarchy takes 34 sweeps for 22 |
+| [Scenarios an hour](sharing.md#measured), over `55860e6` | 5 times | 1.5 times | Sweeps fill the workers. No pass over the matrix serves several right-hand sides |
+| [100 members with their own conductivities](sharing.md#measured) | 40 solves | about 140, from 8 small members on a loaded machine | Each is assembled, stored, set up and solved in full |
+| [An urgent job beside a batch](sharing.md#measured) | 1.3 times | 1.32 times (two runs each) | Not profiled |
+| [The province at full size](earlier-runs-at-scale.md), and its next night | 45 s; 15 s | 64.5 s; 57.5 s (one run each) | Both stood still until they were started again, most likely by [a bug that is now mended](bugs/H1-the-province-stood-still.md) |
+| [The basin at full size](earlier-runs-at-scale.md), and the compute that its snapshots take | 10 s; 3% | 20.6 and 20.9 s; 8% | Its last digits come slowly with four tiers, and its first snapshot fails |
+| [Sweeps at 8,000 blocks](earlier-runs-at-scale.md), over those at 96 | 1.3 times | 2.9 times | The same |
+| [From when a job could end until it does](earlier-runs-at-scale.md#a-thousand-workers-on-one-machine), with 1,000 workers on one machine | 1.3 to 2.4 s | 3.7 to 4.3 s | Freezing, tallying and storing, at 37 workers to a core |
+| [An idle worker](earlier-runs-at-scale.md#a-thousand-workers-on-one-machine) | 20 MB, 0.2% of a core | 21 MB resident, 3 of them its own; a lead 38 MB and 3.5% | The program's shared code counts; a lead hears from its whole site |
+| [A flooded link](pacing.md#on-new-seeds): fresh values, and their age | 80%; its mark | 78 to 82%; 0.4 to 1.6 times the mark | The link is 92 to 98% busy, and at times overfilled |
+| [Transport](other-systems.md) against PETSc, where it recirculates or dispersion rules | no slower | 1.5 times | Met where it passes through, in two seeds of three |
+| [PageRank](other-systems.md#pagerank) against the power iteration, on graphs with no communities | no slower | 2.2 to 2.7 times | Reading, cutting and set-up take as long as its 20 steps. Met on crawls |
+| [An error bound](../docs/accuracy.md#witnesses) on the basin | one more solve | 1.8 times the sweeps, about twice the time; 4.2 times on one basin of 22 | The witness meets the same slow places |
+| [Sweeps on real systems](other-systems.md) | twice the basin's 34 | `keating` 74, `freyberg` 224 | Their blocks sweep faster than a message travels |
+| [Small random aquifers](hard-aquifers.md) that certify | 99.9% | 99.7% on 2,000 new seeds; all with upstream weighting | The standard formulation can swing for ever on steep ground; perched water is not yet explained |
+| [MODFLOW's examples](under-modflow.md#modflows-examples) whose heads match its own to its closure | 56 of 58 | 40; 17 more are within 2e-5, and one is 0.015 off | Its closure bounds its last step and not its error. In the worst case the error is shown to be MODFLOW's |
+| [100 right-hand sides](library.md#rent-or-buy) against PyAMG | a third | 0.20 to 0.41 on a loaded machine; 0.20 to 0.32 in the last three pairs | Not measured on a quiet one |
+| [`freyberg` against MODFLOW](../docs/python.md#modflow-6) | 1e-8 | 2.2e-8 | MODFLOW's own heads are 5.1e-8 from the exact solution |
+
+[promises.md](checks-of-the-promises.md#the-outside-check) lists the fault runs that were not clean.
