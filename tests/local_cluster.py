@@ -67,6 +67,10 @@ class LocalCluster:
         assert status == 200, answer
         return json.loads(answer)
 
+    def following(self, method, path, body=None, **options):
+        """The same request, saying that it follows all that has happened so far."""
+        return method, f"{path}?follows={self.ask('GET', '/v1/catalog', **options)['version']}", body
+
     def pid(self, name):
         return int((self.folder / name / "pid").read_text())
 

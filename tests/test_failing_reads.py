@@ -200,7 +200,7 @@ def test_no_failure_of_a_request_gives_a_cluster_another_model(served, kind):
     def loaded():
         if (outcome := cluster.run(*load)).status:
             return answer(outcome)
-        cluster.ask("DELETE", f"/v1/models/{name}")
+        cluster.ask("DELETE", f"/v1/models/{outcome.json()['id']}")
         return identity(outcome.json())
 
     def submitted():

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import LocalCluster
+from local_cluster import LocalCluster, wait_until
 from test_containment import days
 from test_zarr import write
 
@@ -65,7 +65,7 @@ def test_a_worker_that_wakes_does_not_delete_the_model_that_has_the_name_now(clu
         new = worker.ask_another(*tonight(2))
     assert [it["id"] for it in cluster.ask("GET", "/v1/models")] == [new["id"]]
     # What is asked of it afterwards is done.
-    cluster.ask("DELETE", "/v1/models/tonight", api=worker.api)
+    cluster.ask("DELETE", f"/v1/models/{new['id']}", api=worker.api)
     assert not cluster.ask("GET", "/v1/models")
 
 
@@ -92,14 +92,79 @@ def test_a_worker_that_wakes_neither_cancels_a_later_attempt_nor_makes_one(clust
     for late, then, state in (cancel, start, "running"), (start, cancel, "cancelled"):
         worker = Bystander(cluster)
         with worker.sleeping_on(*late):
-            worker.ask_another(*then)
+            worker.ask_another(*cluster.following(*then, api=worker.others_api))
         assert cluster.ask("GET", "/v1/simulations/days")["state"] == state
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="N107: it is just like a new request")
 def test_a_deletion_that_the_network_held_up_spares_the_model_that_has_the_name_now(cluster):
     cluster.ask(*tonight(1))
     cluster.ask("DELETE", "/v1/models/tonight")
     cluster.ask(*tonight(2))
     cluster.call("DELETE", "/v1/models/tonight")  # The first try.
     assert cluster.ask("GET", "/v1/models")
+
+
+def assert_stale(cluster, *request):
+    status, answer = cluster.persist(*request)
+    assert status == 428, answer
+
+
+def test_a_late_deletion_spares_a_model_however_its_repeat_was_answered(cluster):
+    deletion = "DELETE", "/v1/models/tonight"
+    assert cluster.persist(*deletion)[0] == 404
+    cluster.ask(*tonight(1))
+    assert_stale(cluster, *deletion)
+    # The repeat went by number.
+    other = "POST", "/v1/models", {"name": "other", "gallery": "basin:side=16"}
+    cluster.ask("DELETE", f"/v1/models/{cluster.ask(*other)['id']}")
+    cluster.ask(*cluster.following(*other))
+    assert_stale(cluster, "DELETE", "/v1/models/other")
+    assert [it["name"] for it in cluster.ask("GET", "/v1/models")] == ["tonight", "other"]
+
+
+def test_a_late_load_does_not_bring_back_a_deleted_model_but_one_that_is_meant_does(cluster):
+    first = cluster.following(*tonight(1))
+    cluster.ask("DELETE", f"/v1/models/{cluster.ask(*first)['id']}")
+    for late in first, tonight(1):
+        assert_stale(cluster, *late)
+    assert cluster.persist("POST", "/v1/models?follows=999999", tonight(1)[2])[0] == 400
+    assert not cluster.ask("GET", "/v1/models")
+    model = cluster.run("load", "basin:side=16,seed=1", "--name", "tonight").json()
+    assert cluster.ask(*first)["id"] == model["id"]
+
+
+def test_a_late_start_does_not_solve_again_what_was_deleted(cluster):
+    cluster.ask(*tonight(1))
+    bare = "POST", "/v1/batches", {"each": {"model": "tonight"}, "members": [{"night": 1}, {"night": 2}]}
+    for is_whole in False, True:
+        first = cluster.following(*bare)
+        path = f"/v1/batches/{cluster.ask(*first)['id']}"
+        wait_until(lambda: cluster.ask("GET", path)["state"] == "finished", "the batch to finish")  # noqa: B023
+        job = cluster.ask("GET", path)["members"][0]["job"]
+        cluster.ask("DELETE", path if is_whole else f"/v1/jobs/{job}")
+        for late in first, bare:
+            assert_stale(cluster, *late)
+    # Nor on the model that has the name now.
+    cluster.ask("DELETE", "/v1/models/tonight")
+    cluster.ask(*tonight(2))
+    assert_stale(cluster, *first)
+    assert not cluster.ask("GET", "/v1/jobs") and not cluster.ask("GET", "/v1/batches")
+
+
+@pytest.mark.parametrize("kind", ["batch", "simulation"])
+def test_a_late_start_or_cancel_does_not_undo_the_other(cluster, tmp_path, kind):
+    if kind == "batch":
+        cluster.ask(*tonight(1))
+        start = "POST", "/v1/batches", {"each": {"model": "tonight"}, "members": [{"night": 1}] * 5000}
+        path = f"/v1/batches/{cluster.ask(*start)['id']}"
+    else:
+        cluster.run("simulate", write(days(20_000), tmp_path / "days.zarr"), "--detach", "--keep-last").json()
+        path = "/v1/simulations/days"
+        start = "POST", "/v1/simulations", cluster.ask("GET", path)["plan"]
+    cancel = "POST", f"{path}/cancel"
+    for late, then, state in (start, cancel, "cancelled"), (cancel, start, "running"):
+        cluster.ask(*(first := cluster.following(*late)))
+        cluster.ask(*cluster.following(*then))
+        assert_stale(cluster, *first)
+        assert_stale(cluster, *late)
+        assert cluster.ask("GET", path)["state"] == state

@@ -105,7 +105,7 @@ def test_a_batch_that_was_cancelled_and_finished_leaves_nothing_once_deleted(clu
 
     wait_until(is_under_way, "a member to be submitted", pause=0.005)
     cluster.ask("POST", f"{path}/cancel")
-    cluster.ask("POST", "/v1/batches", plan)
+    cluster.ask(*cluster.following("POST", "/v1/batches", plan))
     assert ended(cluster, path)["state"] == "finished"
     assert cluster.call("DELETE", path)[0] < 300
     wait_until(lambda: not cluster.ask("GET", "/v1/jobs"), "its jobs to go")

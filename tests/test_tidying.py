@@ -158,7 +158,7 @@ def test_a_note_from_a_cluster_that_has_been_wiped_deletes_no_job_of_the_new_one
 def test_the_sweep_for_a_batchs_earlier_attempts_takes_no_certified_job(cluster, basin):
     plan = {"each": {"model": basin, "method": "gauss-seidel", "rtol": 1e-30}, "members": [{}]}
     for _ in range(2):
-        path = f"/v1/batches/{(batch := cluster.ask('POST', '/v1/batches', plan))['id']}"
+        path = f"/v1/batches/{(batch := cluster.ask(*cluster.following('POST', '/v1/batches', plan)))['id']}"
         wait_until(lambda path=path: cluster.ask("GET", path)["members"][0], "the member to be acknowledged")
         cluster.ask("POST", f"{path}/cancel")
         wait_until(lambda path=path: cluster.ask("GET", path)["members"][0]["outcome"], "the member to end")

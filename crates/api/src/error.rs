@@ -29,6 +29,8 @@ pub enum ErrorKind {
     Unauthorized,
     NotFound,
     Conflict,
+    /// The request may be from before a change that it would undo. The message says how to show that it is not.
+    Stale,
     UploadExpired,
     /// The request may have taken effect, or may yet. It is safe to repeat.
     Unavailable,
@@ -93,6 +95,7 @@ impl From<Refusal> for Error {
             Refusal::Invalid(_) => ErrorKind::Invalid,
             Refusal::NotFound(_) | Refusal::Deleted => ErrorKind::NotFound,
             Refusal::Conflict(_) => ErrorKind::Conflict,
+            Refusal::Stale(_) => ErrorKind::Stale,
             Refusal::Storage(_) => ErrorKind::Storage,
             Refusal::TooLarge(_) => ErrorKind::TooLarge,
             Refusal::Defect(_) => ErrorKind::Defect,
@@ -125,6 +128,7 @@ impl IntoResponse for Error {
             ErrorKind::Unauthorized => StatusCode::UNAUTHORIZED,
             ErrorKind::NotFound => StatusCode::NOT_FOUND,
             ErrorKind::Conflict => StatusCode::CONFLICT,
+            ErrorKind::Stale => StatusCode::PRECONDITION_REQUIRED,
             ErrorKind::UploadExpired => StatusCode::GONE,
             ErrorKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
             ErrorKind::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,

@@ -98,6 +98,7 @@ impl User {
             layout: Arc::new(layout),
             gallery: Some(gallery.clone()),
             derivation: None,
+            follows: None,
         };
         let Reply::Loading { model, .. } = self.call(begin)? else { unreachable!("a load is answered so") };
         self.call(Request::FinishLoad { model, uploaded: None })?;

@@ -10,8 +10,8 @@ use freewheel_model::{BlockId, Forcing, Gallery, Hash, Layout};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Dataset, DatasetId, Derivation, Freshness, JobId, JobRecord, Manifest, Membership, ModelId, ModelRecord, SeriesId,
-    SeriesRecord, SeriesSpec, SeriesState, WorkerId,
+    Dataset, DatasetId, Derivation, Freshness, JobId, JobRecord, KeyDigest, Manifest, Membership, ModelId, ModelRecord,
+    SeriesId, SeriesRecord, SeriesSpec, SeriesState, WorkerId,
 };
 
 /// The most blocks that a model may have, so that its layout and hashes fit in one write to the store.
@@ -28,6 +28,9 @@ pub enum Request {
         layout: Arc<Layout>,
         gallery: Option<Gallery>,
         derivation: Option<Arc<Derivation>>,
+        /// The [version](crate::Catalog::version) that was read before the first try. Only a gallery model needs it,
+        /// since no other is made by this request alone.
+        follows: Option<u64>,
     },
     /// Waits until every block is stored and the model is recorded: [`Reply::Model`]. `uploaded` has the hashes of the
     /// rows and of the right-hand side that the client sent.
@@ -36,6 +39,12 @@ pub enum Request {
         uploaded: Option<(Manifest, Manifest)>,
     },
     DeleteModel(ModelId),
+    /// Records which number a request by name was taken to mean, or 0 for none: [`Reply::Done`]. It is refused if the
+    /// same request has lately meant another.
+    HoldName {
+        request: KeyDigest,
+        number: u64,
+    },
     /// Reserves datasets for the vectors of the job with this key: [`Reply::Uploads`].
     BeginUpload {
         key: String,
@@ -52,7 +61,11 @@ pub enum Request {
     Cancel(JobId),
     DeleteJob(JobId),
     /// Waits until the series is recorded: [`Reply::Series`]. Its members are then to be submitted.
-    BeginSeries(SeriesSpec),
+    BeginSeries {
+        spec: SeriesSpec,
+        /// As for a load.
+        follows: Option<u64>,
+    },
     /// Stores the extract of a member of a batch that has ended, or else says why it has no job: [`Reply::Done`].
     NoteMember {
         member: Membership,
@@ -253,6 +266,19 @@ pub enum Refusal {
          `freewheel forget` only those that are gone for good, and none that refuses this etcd as a backup"
     )]
     Unwitnessed,
+    /// The request may be from before a change that it would undo or repeat.
+    #[error("{0}")]
+    Stale(String),
+}
+
+impl Refusal {
+    pub fn name_has_passed_on() -> Self {
+        Self::Stale(
+            "this name has lately meant something else, and the request may be from that time. If it is meant, give \
+             the model's number in place of its name"
+                .into(),
+        )
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -39,7 +39,7 @@ impl Client {
         // The worker would do it too, but many stores may take longer than one request is given.
         let mut plan = plan.clone();
         self.pin_stores(&plan.each.model, &plan.members, &mut plan.stores).await?;
-        self.ask(Call::post("/v1/batches", &plan)).await
+        self.ask(Call::post("/v1/batches", &plan).query(self.follows().await?)).await
     }
 
     pub async fn batches(&self) -> Result<Vec<Batch>> {
@@ -55,7 +55,7 @@ impl Client {
     }
 
     pub async fn cancel_batch(&self, id: u64) -> Result<Batch> {
-        self.ask(Call::new(Method::POST, format!("/v1/batches/{id}/cancel"))).await
+        self.ask(Call::new(Method::POST, format!("/v1/batches/{id}/cancel")).query(self.follows().await?)).await
     }
 
     pub async fn delete_batch(&self, id: u64) -> Result<Batch> {

@@ -37,7 +37,7 @@ impl Label {
     }
 
     pub fn begin(&self, layout: Layout) -> BeginLoad {
-        BeginLoad { name: self.name.clone(), layout, gallery: None, derivation: self.derivation.clone() }
+        BeginLoad { name: self.name.clone(), layout, gallery: None, follows: None, derivation: self.derivation.clone() }
     }
 }
 

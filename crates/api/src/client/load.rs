@@ -66,10 +66,23 @@ impl Sent {
 impl Client {
     /// Stores a model. Loading it again under the same name cuts it as before, and so restores lost blocks.
     pub async fn load(&self, name: &str, source: Source, cut: Cut, progress: &Progress) -> Result<Model> {
+        let follows = if let Source::Gallery(_) = source { self.follows().await?.follows } else { None };
+        self.load_following(name, source, cut, follows, progress).await
+    }
+
+    /// The same on behalf of somebody who had seen this version of the catalog.
+    pub(crate) async fn load_following(
+        &self,
+        name: &str,
+        source: Source,
+        cut: Cut,
+        follows: Option<u64>,
+        progress: &Progress,
+    ) -> Result<Model> {
         let mut restarts = None;
         loop {
             let (cutting, is_new) = self.cutting(name, source.unknowns(), cut).await?;
-            match self.load_as_cut(name, source.clone(), cutting, is_new, progress).await {
+            match self.load_as_cut(name, source.clone(), cutting, is_new, follows, progress).await {
                 // An earlier try at this very load may have been stored meanwhile, cut to suit other speeds.
                 Err(error) if is_new && error.kind == ErrorKind::Conflict => {
                     self.begin_again(&mut restarts, error).await?
@@ -85,6 +98,7 @@ impl Client {
         source: Source,
         cutting: Cutting,
         is_new: bool,
+        follows: Option<u64>,
         progress: &Progress,
     ) -> Result<Model> {
         let label = Label::given(name);
@@ -92,7 +106,7 @@ impl Client {
             Source::Gallery(gallery) => {
                 let named = Some(gallery.to_string());
                 let layout = blocking(move || Ok(gallery.cut(&cutting)?)).await?;
-                self.store(BeginLoad { gallery: named, ..label.begin(layout) }, None, progress).await
+                self.store(BeginLoad { gallery: named, follows, ..label.begin(layout) }, None, progress).await
             }
             Source::System(system) => {
                 let unmarked = system.unmarked().filter(|_| !is_new);

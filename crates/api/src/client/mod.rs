@@ -66,7 +66,7 @@ use transport::Transport;
 
 use crate::{
     Error, Result,
-    json::{Checkup, Cluster, Examination, Job, JobPage, Loss, Model},
+    json::{CatalogVersion, Checkup, Cluster, Examination, Follows, Job, JobPage, Loss, Model},
     server::{Gateway, router},
 };
 
@@ -160,6 +160,11 @@ impl Client {
     /// Has the worker at this address examine itself, and its paths to the workers with these ids. It is asked only once, and directly.
     pub async fn checkup(&self, api: &str, peers: &[String]) -> Result<Checkup> {
         self.json_from(api, &Call::get("/v1/checkup").query(Examination { peers: peers.join(",") }).direct()).await
+    }
+
+    /// To be read once, before the first try of a change, so that no try can undo what is done after it.
+    async fn follows(&self) -> Result<Follows> {
+        Ok(Follows { follows: Some(self.ask::<CatalogVersion>(Call::get("/v1/catalog")).await?.version) })
     }
 
     pub async fn models(&self) -> Result<Vec<Model>> {

@@ -37,7 +37,8 @@ impl Client {
     }
 
     pub async fn cancel_simulation(&self, model: &str) -> Result<Simulation> {
-        self.ask(Call::new(Method::POST, format!("/v1/simulations/{}/cancel", escaped(model)))).await
+        let cancel = Call::new(Method::POST, format!("/v1/simulations/{}/cancel", escaped(model)));
+        self.ask(cancel.query(self.follows().await?)).await
     }
 
     /// Stores a transient model, and returns once the cluster has undertaken to solve it.
@@ -45,7 +46,8 @@ impl Client {
         let first = self.load_first_step(model, plan).await?;
         first.warning.into_iter().for_each(warn);
         let each = Submission { model: first.id.to_string(), ..plan.each.clone() };
-        self.ask(Call::post("/v1/simulations", &Plan { each, keep: plan.keep.clone() })).await
+        self.ask(Call::post("/v1/simulations", &Plan { each, keep: plan.keep.clone() }).query(self.follows().await?))
+            .await
     }
 
     /// Finds the steady state, or the state at each time. `hear` is told of each step that is kept, with its number, and

@@ -1,6 +1,7 @@
 //! What users send and get back. These shapes are a promise; the protocol's own records are free to change.
 
 mod batch;
+mod catalog;
 mod checkup;
 mod cluster;
 mod export;
@@ -19,6 +20,8 @@ mod transfer;
 
 pub(crate) use batch::MemberKey;
 pub use batch::{Batch, BatchMember, BatchPlan, Extract, Scenario};
+pub use catalog::CatalogVersion;
+pub(crate) use catalog::Follows;
 pub use checkup::{Checkup, Disk, EtcdMember, Examination};
 pub(crate) use cluster::Leaver;
 pub use cluster::{BlockProgress, Cluster, Enrolled, Estimate, Link, Site, Worker};

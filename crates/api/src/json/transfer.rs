@@ -60,6 +60,9 @@ pub struct StoredVector {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct BeginLoad {
+    /// For a gallery model, as in `POST /v1/models`.
+    #[serde(default)]
+    pub follows: Option<u64>,
     pub name: String,
     #[schema(value_type = Object)]
     pub layout: Layout,

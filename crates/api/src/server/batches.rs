@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use axum::{
     Extension, Json,
-    extract::{Path, State},
+    extract::{Path, Query, State},
 };
 use freewheel_model::Hash;
 use freewheel_protocol::{
@@ -19,7 +19,7 @@ use utoipa_axum::routes;
 use super::{Gateway, Routes, Worker, gateway::ask};
 use crate::{
     Client, Error, Result,
-    json::{Batch, BatchPlan, EDITION, Extract, Job, SeriesPlan, Which, owner_named},
+    json::{Batch, BatchPlan, EDITION, Extract, Follows, Job, SeriesPlan, Which, owner_named},
 };
 
 pub(super) fn routes() -> Routes {
@@ -39,13 +39,15 @@ async fn batches(State(gateway): Worker) -> Result<Json<Vec<Batch>>> {
 }
 
 /// Has the cluster solve a batch. The same plan on the same data is the same batch, and solves only the members that have no answer.
-#[utoipa::path(post, path = "/v1/batches", tag = "jobs", responses((status = 200, body = Batch)))]
+#[utoipa::path(post, path = "/v1/batches", tag = "jobs", params(Follows), responses((status = 200, body = Batch)))]
 async fn start_batch(
     State(gateway): Worker,
     Extension(client): Extension<Client>,
+    Query(Follows { follows }): Query<Follows>,
     Json(mut plan): Json<BatchPlan>,
 ) -> Result<Json<Batch>> {
     let model = gateway.model(&plan.each.model).await?;
+    gateway.check_same_model(&plan.each.model, &model, follows).await?;
     plan.each.model = model.id.to_string();
     plan.check(&(&*model).into(), &*gateway.layout(model.id).await?)?;
     client.pin_stores(&plan.each.model, &plan.members, &mut plan.stores).await?;
@@ -70,7 +72,7 @@ async fn start_batch(
     gateway.check_start(&client, start.map(|start| start.job.0), &model).await?;
     let attempt = old.map_or(0, |old| old.spec.attempt + 1);
     let spec = SeriesSpec { name, attempt, model: model.id, plan, length, is_chain: false, start, method, spared };
-    Ok(Json(Batch::from(&*gateway.begin_series(spec).await?)))
+    Ok(Json(Batch::from(&*gateway.begin_series(spec, follows).await?)))
 }
 
 /// How far a batch has come, read linearizably.
@@ -101,10 +103,15 @@ async fn extract(State(gateway): Worker, Path((id, index)): Path<(u64, u32)>) ->
 }
 
 /// Ends a batch, and the jobs of its unfinished members. What has been certified stays.
-#[utoipa::path(post, path = "/v1/batches/{batch}/cancel", tag = "jobs", params(("batch" = u64, Path)),
+#[utoipa::path(post, path = "/v1/batches/{batch}/cancel", tag = "jobs", params(("batch" = u64, Path), Follows),
     responses((status = 200, body = Batch)))]
-async fn cancel_batch(State(gateway): Worker, Path(id): Path<u64>) -> Result<Json<Batch>> {
+async fn cancel_batch(
+    State(gateway): Worker,
+    Path(id): Path<u64>,
+    Query(Follows { follows }): Query<Follows>,
+) -> Result<Json<Batch>> {
     let batch = gateway.batch(id, &[keys::series]).await?;
+    gateway.check_same_attempt(&batch, follows).await?;
     Ok(Json(Batch::from(&*gateway.update_series(&batch, SeriesState::Cancelled, None).await?)))
 }
 

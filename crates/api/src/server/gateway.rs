@@ -35,7 +35,7 @@ macro_rules! ask {
 pub(super) use ask;
 
 /// Digits alone, which no name may be. Rust's parser would take the name `+7` for a number too.
-fn number_in(name: &str) -> Option<ModelId> {
+pub(super) fn number_in(name: &str) -> Option<ModelId> {
     name.parse().ok().filter(|_| name.bytes().all(|digit| digit.is_ascii_digit())).map(ModelId)
 }
 

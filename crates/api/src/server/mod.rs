@@ -5,6 +5,7 @@ mod blocks;
 mod cluster;
 mod exports;
 mod feeder;
+mod follows;
 mod gateway;
 mod guard;
 mod jobs;
@@ -62,6 +63,7 @@ fn routes() -> Routes {
         cluster::routes(),
         metrics::routes(),
         by_name(models::routes()),
+        follows::routes(),
         jobs::routes(),
         by_name(simulations::routes()),
         by_name(batches::routes()),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::{
     Extension, Json,
-    extract::{Path, State},
+    extract::{Path, Query, State},
 };
 use freewheel_model::Layout;
 use freewheel_protocol::{MAX_BLOCKS, ModelId, Reply, Request, keys, name_bytes};
@@ -13,7 +13,7 @@ use utoipa_axum::routes;
 use super::{Routes, Worker, gateway::ask};
 use crate::{
     Client, Cut, Error, ErrorKind, Progress, Result, Source,
-    json::{BeginLoad, FinishLoad, GalleryLoad, Inspection, Loading, Model, Pinned},
+    json::{BeginLoad, FinishLoad, Follows, GalleryLoad, Inspection, Loading, Model, Pinned},
 };
 
 /// No model of the gallery takes less, even with most of its cells inactive.
@@ -38,8 +38,12 @@ async fn models(State(gateway): Worker) -> Result<Json<Vec<Model>>> {
 }
 
 /// Has the workers generate a gallery model, and answers when it is stored.
-#[utoipa::path(post, path = "/v1/models", tag = "models", responses((status = 200, body = Model)))]
-async fn load_gallery(Extension(client): Extension<Client>, Json(load): Json<GalleryLoad>) -> Result<Json<Model>> {
+#[utoipa::path(post, path = "/v1/models", tag = "models", params(Follows), responses((status = 200, body = Model)))]
+async fn load_gallery(
+    Extension(client): Extension<Client>,
+    Query(Follows { follows }): Query<Follows>,
+    Json(load): Json<GalleryLoad>,
+) -> Result<Json<Model>> {
     let (source, cut) = (Source::Gallery(load.gallery.parse()?), Cut { blocks: load.blocks, overlap: load.overlap });
     if cut.blocks.is_some_and(|blocks| blocks as usize > MAX_BLOCKS) {
         return Err(Error::invalid(format!("a model may have at most {MAX_BLOCKS} blocks; ask for fewer")));
@@ -54,7 +58,7 @@ async fn load_gallery(Extension(client): Extension<Client>, Json(load): Json<Gal
         let why = format!("the model does not fit in memory: it needs over {needed}, and the workers have {memory}");
         return Err(Error::new(ErrorKind::TooLarge, why));
     }
-    Ok(Json(client.load(&load.name, source, cut, &Progress::default()).await?))
+    Ok(Json(client.load_following(&load.name, source, cut, follows, &Progress::default()).await?))
 }
 
 /// One model, by name or number.
@@ -64,11 +68,12 @@ async fn model(State(gateway): Worker, Path(name): Path<String>) -> Result<Json<
     Ok(Json(Model::from(&*gateway.model(&name).await?)))
 }
 
-/// Deletes a model that no job refers to.
+/// Deletes a model that no job refers to. Its name will do, unless that has lately meant another model or none.
 #[utoipa::path(delete, path = "/v1/models/{model}", tag = "models", params(("model" = String, Path)),
     responses((status = 200, description = "Deleted")))]
 async fn delete_model(State(gateway): Worker, Path(name): Path<String>) -> Result<Json<()>> {
-    let model = gateway.model(&name).await?;
+    let model = gateway.model(&name).await;
+    let model = gateway.unless_name_has_passed_on("delete", &name, model, |model| model.id.0).await?;
     ask!(gateway, Request::DeleteModel(model.id), Reply::Done => Json(()))
 }
 
@@ -97,7 +102,7 @@ async fn inspect(Extension(client): Extension<Client>, Path(name): Path<String>)
 /// Opens a model for loading. Loading the same data under the same name restores lost blocks.
 #[utoipa::path(post, path = "/v1/loads", tag = "transfer", responses((status = 200, body = Loading)))]
 async fn begin_load(State(gateway): Worker, Json(load): Json<BeginLoad>) -> Result<Json<Loading>> {
-    let BeginLoad { name, layout, gallery, derivation } = load;
+    let BeginLoad { name, layout, gallery, derivation, follows } = load;
     if !(1..=200).contains(&name.len()) || name.chars().all(|c| c.is_ascii_digit()) || name.contains(char::is_control) {
         return Err(Error::invalid("a model's name must be 1 to 200 printable characters, and not a number"));
     }
@@ -107,7 +112,8 @@ async fn begin_load(State(gateway): Worker, Json(load): Json<BeginLoad>) -> Resu
     }
     let gallery = gallery.map(|name| name.parse::<freewheel_model::Gallery>()).transpose()?;
     gallery.as_ref().map_or(Ok(()), |gallery| gallery.fits(&layout))?;
-    ask!(gateway, Request::BeginLoad { name, layout: Arc::new(layout), gallery, derivation: derivation.map(Arc::new) },
+    let (layout, derivation) = (Arc::new(layout), derivation.map(Arc::new));
+    ask!(gateway, Request::BeginLoad { name, layout, gallery, derivation, follows },
         Reply::Loading { model, rows, rhs } => Json(Loading { model: model.0, rows: rows.0, rhs: rhs.0 }))
 }
 

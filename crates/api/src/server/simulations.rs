@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use axum::{
     Json,
-    extract::{Path, State},
+    extract::{Path, Query, State},
 };
 use freewheel_protocol::{Catalog, ModelRecord, Reply, Request, SeriesRecord, SeriesSpec, SeriesState, keys};
 use utoipa_axum::routes;
@@ -15,7 +15,7 @@ use super::{Gateway, Routes, Worker, gateway::ask};
 use crate::{
     Error, ErrorKind, Result,
     client::rows_of_step,
-    json::{Plan, SeriesPlan, Simulation},
+    json::{Follows, Plan, SeriesPlan, Simulation},
 };
 
 pub(super) fn routes() -> Routes {
@@ -31,9 +31,15 @@ async fn simulations(State(gateway): Worker) -> Result<Json<Vec<Simulation>>> {
 }
 
 /// Has the cluster solve a stored transient model through its times. The same plan again goes on where that stopped.
-#[utoipa::path(post, path = "/v1/simulations", tag = "jobs", responses((status = 200, body = Simulation)))]
-async fn start(State(gateway): Worker, Json(mut plan): Json<Plan>) -> Result<Json<Simulation>> {
+#[utoipa::path(post, path = "/v1/simulations", tag = "jobs", params(Follows),
+    responses((status = 200, body = Simulation)))]
+async fn start(
+    State(gateway): Worker,
+    Query(Follows { follows }): Query<Follows>,
+    Json(mut plan): Json<Plan>,
+) -> Result<Json<Simulation>> {
     let (model, old) = gateway.model_and_simulation(&plan.each.model).await?;
+    gateway.check_same_model(&plan.each.model, &model, follows).await?;
     plan.each.model = model.id.to_string();
     let steps = rows_of_step(&*gateway.layout(model.id).await?).await?.len();
     plan.check(steps)?;
@@ -60,7 +66,7 @@ async fn start(State(gateway): Worker, Json(mut plan): Json<Plan>) -> Result<Jso
             _ => {}
         }
     }
-    Simulation::of(&*gateway.begin_series(spec).await?, &model).map(Json)
+    Simulation::of(&*gateway.begin_series(spec, follows).await?, &model).map(Json)
 }
 
 /// The latest simulation of a model, read linearizably.
@@ -72,10 +78,18 @@ async fn simulation(State(gateway): Worker, Path(model): Path<String>) -> Result
 }
 
 /// Ends a simulation, and the jobs of its unfinished steps. The steps that it has kept stay.
-#[utoipa::path(post, path = "/v1/simulations/{model}/cancel", tag = "jobs", params(("model" = String, Path)),
+#[utoipa::path(post, path = "/v1/simulations/{model}/cancel", tag = "jobs", params(("model" = String, Path), Follows),
     responses((status = 200, body = Simulation)))]
-async fn cancel_simulation(State(gateway): Worker, Path(model): Path<String>) -> Result<Json<Simulation>> {
-    let (model, series) = gateway.simulation(&model).await?;
+async fn cancel_simulation(
+    State(gateway): Worker,
+    Path(name): Path<String>,
+    Query(Follows { follows }): Query<Follows>,
+) -> Result<Json<Simulation>> {
+    let (model, series) = match (gateway.simulation(&name).await, follows) {
+        (found, None) => gateway.unless_name_has_passed_on("cancel", &name, found, |(model, _)| model.id.0).await?,
+        (found, Some(_)) => found?,
+    };
+    tokio::try_join!(gateway.check_same_model(&name, &model, follows), gateway.check_same_attempt(&series, follows))?;
     Simulation::of(&*gateway.update_series(&series, SeriesState::Cancelled, None).await?, &model).map(Json)
 }
 
@@ -97,8 +111,8 @@ impl Gateway {
     }
 
     /// If somebody else has begun it first, the error is a passing one: whoever asks again reads it afresh.
-    pub(super) async fn begin_series(&self, spec: SeriesSpec) -> Result<Arc<SeriesRecord>> {
-        let begun = ask!(self, Request::BeginSeries(spec), Reply::Series(series) => series);
+    pub(super) async fn begin_series(&self, spec: SeriesSpec, follows: Option<u64>) -> Result<Arc<SeriesRecord>> {
+        let begun = ask!(self, Request::BeginSeries { spec, follows }, Reply::Series(series) => series);
         begun.map_err(|error| if error.kind == ErrorKind::Conflict { Error::unavailable(error) } else { error })
     }
 

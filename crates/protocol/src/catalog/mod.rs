@@ -34,7 +34,7 @@ pub use records::{
 };
 use serde::Serialize;
 pub use series::{Member, Membership, RunningSeries, SeriesRecord, SeriesSpec, SeriesState, Start};
-pub use tombstones::KeyDigest;
+pub use tombstones::{Change, KeyDigest, Tombstone};
 pub use unsettled::Unsettled;
 
 use crate::{DatasetId, Entry, JobId, ModelId, SeriesId};
@@ -52,8 +52,8 @@ pub struct Catalog {
     pub extracts: BTreeMap<String, Bytes>,
     pub manifests: BTreeMap<DatasetId, Manifest>,
     pub archive: ArchiveIndex,
-    /// The job that each key last had, if that was deleted lately.
-    pub tombstones: BTreeMap<KeyDigest, Arc<JobId>>,
+    /// What has lately become of keys and names.
+    pub tombstones: BTreeMap<KeyDigest, Arc<Tombstone>>,
     pub lineage: Arc<Lineage>,
 }
 

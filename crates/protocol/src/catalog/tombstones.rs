@@ -1,16 +1,68 @@
-//! What is left of a deleted job, so that a late repeat of its submission does not bring it back.
+//! What is left of a deletion or a cancellation, so that a request which comes late does not undo it, or do it again.
 //!
-//! Such a repeat looks just like a submission that means to use the key again. So that one must name the deleted job, which
-//! no request from before the deletion can.
+//! A request that was held up looks just like one that is sent now and meant. So wherever a *tombstone* shows that it
+//! could be either, it must say what it follows, which no request from before can: a submission names the deleted job,
+//! a deletion gives the model's number, and any other change gives the catalog's [version](Catalog::version).
 
-use freewheel_model::Hash;
+use freewheel_model::{Gallery, Hash};
+use serde::{Deserialize, Serialize};
 
 use super::Catalog;
-use crate::{JobId, Refusal};
+use crate::{JobId, Refusal, SeriesSpec};
 
-/// Stands for a job's key. The archive's index has only the key's hash, and this is the start of that.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// Stands for a job's key or a [`Change`]. The archive's index has only a key's hash, and this is the start of that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct KeyDigest(pub(super) u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Tombstone {
+    /// The deleted job that a key had, or what a name [meant](crate::Request::HoldName) to an earlier request.
+    Number(u64),
+    /// The first version of the catalog that has some [`Change`].
+    Change { version: u64 },
+}
+
+/// What a request by name must not have been overtaken by.
+#[derive(Clone, Copy)]
+pub enum Change<'a> {
+    /// Of any model with this name.
+    ModelDeleted(&'a str),
+    GalleryModelDeleted(&'a str, &'a Gallery),
+    /// A series with this very plan was cancelled, deleted or replaced, or lost an answer by a deletion.
+    SeriesUndone(&'a SeriesSpec),
+    /// An attempt at a series with this name.
+    SeriesBegun(&'a SeriesSpec),
+    /// The latest of those whose tombstones have been dropped. Its own stays.
+    Forgotten,
+}
+
+impl Change<'_> {
+    /// No job's key has a line break, so none has the same.
+    pub fn digest(self) -> KeyDigest {
+        KeyDigest::of(&match self {
+            Self::ModelDeleted(name) => format!("deleted\n{name}"),
+            Self::GalleryModelDeleted(name, gallery) => format!("deleted\n{name}\n{gallery}"),
+            Self::SeriesUndone(spec) => format!("undone\n{}\n{}", spec.name, spec.as_recorded().plan),
+            Self::SeriesBegun(spec) => format!("begun\n{}", spec.name),
+            Self::Forgotten => "forgotten\n".into(),
+        })
+    }
+
+    fn describe(self) -> String {
+        let series = |spec: &SeriesSpec| if spec.is_chain { spec.name.clone() } else { "this batch".into() };
+        match self {
+            Self::ModelDeleted(name) | Self::GalleryModelDeleted(name, _) => {
+                format!("a model called {name} has been deleted")
+            }
+            Self::SeriesUndone(spec) => {
+                format!("{} has been cancelled, replaced, or had answers deleted", series(spec))
+            }
+            Self::SeriesBegun(spec) => format!("{} has been begun again", series(spec)),
+            Self::Forgotten => "the changes since the version that it follows have been forgotten".into(),
+        }
+    }
+}
 
 impl KeyDigest {
     pub fn of(key: &str) -> Self {
@@ -26,7 +78,31 @@ impl From<Hash> for KeyDigest {
 
 impl Catalog {
     pub fn deleted_job(&self, key: &str) -> Option<JobId> {
-        self.tombstones.get(&KeyDigest::of(key)).map(|job| **job)
+        let Tombstone::Number(job) = **self.tombstones.get(&KeyDigest::of(key))? else { return None };
+        Some(JobId(job))
+    }
+
+    /// Rises with every change.
+    pub fn version(&self) -> u64 {
+        self.lineage.confirmations()
+    }
+
+    /// Refuses a request that may have been sent before this change. `follows` is the version that its sender had seen.
+    pub fn check_follows(&self, change: Change, follows: Option<u64>) -> Result<(), Refusal> {
+        if let Some(follows) = follows.filter(|&follows| follows > self.version()) {
+            return Err(Refusal::Invalid(format!("there has been no version {follows}; read it from /v1/catalog")));
+        }
+        let is_unseen = |change: &Change| {
+            let tombstone = self.tombstones.get(&change.digest()).map(|it| **it);
+            matches!(tombstone, Some(Tombstone::Change { version }) if Some(version) > follows)
+        };
+        [change].into_iter().chain(follows.map(|_| Change::Forgotten)).find(is_unseen).map_or(Ok(()), |change| {
+            Err(Refusal::Stale(format!(
+                "{}, and this request may be from before that. If it is meant, run the command again, or give the API \
+                 `?follows=` with the `version` from /v1/catalog",
+                change.describe()
+            )))
+        })
     }
 
     /// Refuses a submission that may have been sent before its key's job was deleted.

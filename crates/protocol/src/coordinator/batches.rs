@@ -2,7 +2,9 @@
 //! leave an extract in place of its result.
 
 use super::{Coordinator, requests::Answer};
-use crate::{JobId, Member, Membership, Refusal, Reply, SeriesId, SeriesRecord, SeriesSpec, SeriesState, Start, keys};
+use crate::{
+    Change, JobId, Member, Membership, Refusal, Reply, SeriesId, SeriesRecord, SeriesSpec, SeriesState, Start, keys,
+};
 
 impl Coordinator {
     /// The first extract of a member stands. One that comes for another job than the member's is dropped.
@@ -50,7 +52,9 @@ impl Coordinator {
         if let Ok(batch) = self.series(id) {
             if batch.spec.is_chain || !batch.is_over() {
                 return Err(Refusal::Conflict(format!("{id} is not a batch that has ended; cancel it first")));
-            } else if self.drop_extracts(id, |_| true) {
+            }
+            self.note_change(Change::SeriesUndone(&batch.spec.clone()));
+            if self.drop_extracts(id, |_| true) {
                 self.ledger.delete_series(id);
             }
         }

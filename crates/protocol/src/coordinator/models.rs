@@ -11,7 +11,9 @@ use super::{
     requests::{Answer, check_name, invalid},
     sites::Sites,
 };
-use crate::{DatasetId, Derivation, MAX_BLOCKS, Manifest, ModelId, ModelRecord, Refusal, Reply, SeriesRecord, Time};
+use crate::{
+    Change, DatasetId, Derivation, MAX_BLOCKS, Manifest, ModelId, ModelRecord, Refusal, Reply, SeriesRecord, Time,
+};
 
 impl Coordinator {
     pub(super) fn begin_load(
@@ -72,6 +74,17 @@ impl Coordinator {
         let (derivation, manifests) = (derivation.clone(), Default::default());
         self.drafts.loads.insert(model, Load { name, layout, gallery, derivation, rows, rhs, manifests, wait });
         Ok(Some(Reply::Loading { model, rows, rhs }))
+    }
+
+    /// One that finds its model in place can only restore lost blocks.
+    pub(super) fn check_load_not_late(
+        &self,
+        name: &str,
+        gallery: &Option<Gallery>,
+        follows: Option<u64>,
+    ) -> Result<(), Refusal> {
+        let new = gallery.as_ref().filter(|_| self.newest_model_called(name).is_none());
+        new.map_or(Ok(()), |it| self.ledger.wanted.check_follows(Change::GalleryModelDeleted(name, it), follows))
     }
 
     pub(super) fn finish_load(
@@ -147,7 +160,14 @@ impl Coordinator {
         }
         self.drafts.loads.remove(&id);
         self.drafts.uploads.retain(|_, uploads| uploads.model != id);
-        if self.ledger.wanted.models.contains_key(&id) {
+        if let Ok(model) = self.model(id) {
+            // Users give no derived model its name, and a batch may delete thousands.
+            if model.derivation.is_none() {
+                self.note_change(Change::ModelDeleted(&model.name));
+            }
+            if let Some(gallery) = &model.gallery {
+                self.note_change(Change::GalleryModelDeleted(&model.name, gallery));
+            }
             self.ledger.edit().models.remove(&id);
             self.ledger.edit().layouts.remove(&id);
         }

@@ -41,7 +41,7 @@ impl Coordinator {
             let request = waiting.errand.request.as_ref().expect("only requests wait");
             let is_current = self.ledger.writes_confirmed > waiting.writes_before;
             let is_new_work =
-                matches!(request, Request::BeginLoad { .. } | Request::Submit(_) | Request::BeginSeries(_));
+                matches!(request, Request::BeginLoad { .. } | Request::Submit(_) | Request::BeginSeries { .. });
             if let Some((_, refusal)) = refused.iter().find(|(refused, _)| refused == request) {
                 waiting.reply.get_or_insert(Err(refusal.clone()));
             } else if is_new_work && !is_current && self.ledger.check_room_in_store().is_err() {
@@ -110,11 +110,13 @@ impl Coordinator {
 
     fn evaluate(&mut self, now: Time, request: &Request, sites: &Sites) -> Answer {
         match request {
-            Request::BeginLoad { name, layout, gallery, derivation } => {
+            Request::BeginLoad { name, layout, gallery, derivation, follows } => {
+                self.check_load_not_late(name, gallery, *follows)?;
                 self.begin_load(now, name, layout, gallery, derivation, sites)
             }
             Request::FinishLoad { model, uploaded } => self.finish_load(now, *model, uploaded, sites),
             Request::DeleteModel(model) => self.delete_model(*model),
+            Request::HoldName { request, number } => self.hold_name(*request, *number),
             Request::BeginUpload { key, model } => self.begin_upload(now, key, *model, sites),
             Request::Submit(spec) => self.submit(now, spec, sites),
             Request::Watch { job, after_version } => self.watch(*job, *after_version),
@@ -124,7 +126,7 @@ impl Coordinator {
                 self.note_extract(*member, *attempt, *job, extract)
             }
             Request::DeleteBatch(series) => self.delete_batch(*series),
-            Request::BeginSeries(spec) => self.begin_series(spec),
+            Request::BeginSeries { spec, follows } => self.begin_series(spec, *follows),
             Request::UpdateSeries { series, attempt, state, note } => {
                 self.update_series(*series, *attempt, *state, note)
             }

@@ -13,15 +13,15 @@ use super::{
     sites::Sites,
 };
 use crate::{
-    Catalog, Guess, JobId, JobRecord, JobSpec, JobState, Member, Membership, Priority, Refusal, Reply, RunningSeries,
-    SeriesId, SeriesRecord, SeriesSpec, SeriesState, keys,
+    Catalog, Change, Guess, JobId, JobRecord, JobSpec, JobState, Member, Membership, Priority, Refusal, Reply,
+    RunningSeries, SeriesId, SeriesRecord, SeriesSpec, SeriesState, keys,
 };
 
 const MOST_NOTE_BYTES: usize = 16 << 10;
 
 impl Coordinator {
     /// The same work again goes on from its certified members. Other work takes the place of a series that has ended.
-    pub(super) fn begin_series(&mut self, spec: &SeriesSpec) -> Answer {
+    pub(super) fn begin_series(&mut self, spec: &SeriesSpec, follows: Option<u64>) -> Answer {
         check_spec(spec)?;
         self.model(spec.model)?;
         let (plan, spared, spec) = (&spec.plan, &spec.spared, &spec.as_recorded());
@@ -38,6 +38,9 @@ impl Coordinator {
             Some(former) if former.state == SeriesState::Running || former.spec.attempt + 1 != spec.attempt => {
                 return Err(Refusal::Conflict(format!("{} has just been begun by somebody else", spec.name)));
             }
+            _ if let Err(refusal) = self.ledger.wanted.check_follows(Change::SeriesUndone(spec), follows) => {
+                return Err(refusal);
+            }
             Some(former) if !former.is_over() => return Ok(None),
             _ if let Err(refusal) = self.ledger.check_room_in_store() => return Err(refusal),
             // Only its plan knows its priority.
@@ -52,6 +55,13 @@ impl Coordinator {
             Some(former) if former.spec.is_same_work(spec) => (former.id, self.worth_keeping(former)),
             _ => (SeriesId(self.ledger.take_number()), Vec::new()),
         };
+        if let Some(replaced) = former.filter(|former| former.id != id) {
+            self.note_change(Change::SeriesUndone(&replaced.spec));
+        }
+        // A batch is cancelled by its number, which nobody has before its first attempt.
+        if spec.is_chain || spec.attempt > 0 {
+            self.note_change(Change::SeriesBegun(spec));
+        }
         members.resize(spec.length as usize, None);
         for &index in spared.iter().filter(|&&index| index < spec.length && !spec.is_chain) {
             members[index as usize].get_or_insert(Member::SPARED);
@@ -95,6 +105,10 @@ impl Coordinator {
         } else if is_running(series) && (series.state, &series.note) != (state, note) {
             let series = self.edit_series(id);
             (series.state, series.note) = (state, note.clone());
+            if state == SeriesState::Cancelled {
+                let spec = series.spec.clone();
+                self.note_change(Change::SeriesUndone(&spec));
+            }
         }
         let is_noted = |series: &SeriesRecord| state == SeriesState::Running && series.note == *note;
         Ok(self.agreed_series(id, |series| series.spec.attempt != attempt || series.is_over() || is_noted(series)))
@@ -221,6 +235,12 @@ impl Coordinator {
         };
         let Some((place, member)) = self.ledger.wanted.series.values().find_map(place_in) else { return false };
         let outcome = member.outcome.or(self.job(id).map(|job| job.state));
+        // The same plan would then be solved again. A chain needs only the latest of its steps for that.
+        let series = &self.ledger.wanted.series[&place.series];
+        let is_superseded = series.spec.is_chain && series.member(place.index + 1).is_some_and(|it| it.is_certified());
+        if !member.has_extract && !is_superseded {
+            self.note_change(Change::SeriesUndone(&series.spec.clone()));
+        }
         self.note_member(place, Member { job: id, outcome, is_deleted: true, ..member });
         true
     }

@@ -1,9 +1,9 @@
-//! Making a [tombstone](crate::Catalog::tombstones) for each deleted job, and dropping it once no repeat can be under way.
+//! Making [tombstones](Tombstone), and dropping each once no repeat can be under way.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use super::Coordinator;
-use crate::{JobId, KeyDigest, Time};
+use super::{Coordinator, requests::Answer};
+use crate::{Catalog, Change, JobId, KeyDigest, Refusal, Reply, Time, Tombstone};
 
 /// Far longer than a client goes on repeating, or a network holds a request. A new coordinator counts it afresh.
 const LIFETIME: Duration = Duration::from_secs(6 * 3600);
@@ -12,7 +12,7 @@ const MOST_KEPT: usize = 10_000;
 #[derive(Default)]
 pub(super) struct Burials {
     /// When each was first seen.
-    dates: BTreeMap<JobId, Time>,
+    dates: BTreeMap<(Tombstone, KeyDigest), Time>,
     next_sweep: Time,
 }
 
@@ -22,8 +22,24 @@ impl Coordinator {
         let catalog = &self.ledger.wanted;
         let archived = || catalog.archive.jobs().find(|job| job.id == id).map(|job| job.key.into());
         if let Some(key) = catalog.jobs.get(&id).map(|job| KeyDigest::of(&job.key)).or_else(archived) {
-            self.ledger.edit().tombstones.insert(key, Arc::new(id));
+            self.ledger.edit().tombstones.insert(key, Arc::new(Tombstone::Number(id.0)));
         }
+    }
+
+    /// To be called in the step that makes the change, so that one write has both.
+    pub(super) fn note_change(&mut self, change: Change) {
+        let version = self.ledger.wanted.version() + 1;
+        self.ledger.edit().tombstones.insert(change.digest(), Arc::new(Tombstone::Change { version }));
+    }
+
+    pub(super) fn hold_name(&mut self, request: KeyDigest, number: u64) -> Answer {
+        let held = |catalog: &Catalog| catalog.tombstones.get(&request).map(|it| **it == Tombstone::Number(number));
+        match held(&self.ledger.wanted) {
+            Some(true) => {}
+            Some(false) => return Err(Refusal::name_has_passed_on()),
+            None => drop(self.ledger.edit().tombstones.insert(request, Arc::new(Tombstone::Number(number)))),
+        }
+        Ok((held(&self.ledger.agreed) == Some(true)).then_some(Reply::Done))
     }
 
     pub(super) fn sweep_tombstones(&mut self, now: Time) {
@@ -31,18 +47,26 @@ impl Coordinator {
         if now < *next_sweep && tombstones.len() <= MOST_KEPT {
             return;
         }
-        let dated = tombstones.iter().map(|(&key, job)| (dates.get(job).copied().unwrap_or(now), **job, key));
+        let forgotten = Change::Forgotten.digest();
+        let passing = tombstones.iter().map(|(&key, tombstone)| (**tombstone, key)).filter(|it| it.1 != forgotten);
+        let dated = passing.map(|it| (dates.get(&it).copied().unwrap_or(now), it));
         let mut oldest_first = Vec::from_iter(dated);
         oldest_first.sort();
-        *dates = oldest_first.iter().map(|&(date, job, _)| (job, date)).collect();
-        let surplus = oldest_first.len().saturating_sub(MOST_KEPT);
-        for (at, (date, _, key)) in oldest_first.into_iter().enumerate() {
+        *dates = oldest_first.iter().map(|&(date, it)| (it, date)).collect();
+        let surplus = tombstones.len().saturating_sub(MOST_KEPT);
+        for (at, (date, (tombstone, key))) in oldest_first.into_iter().enumerate() {
             if at >= surplus && now < date + LIFETIME {
                 break;
             } else if !self.ledger.has_room() {
                 return;
             }
-            self.ledger.edit().tombstones.remove(&key);
+            let tombstones = &mut self.ledger.edit().tombstones;
+            tombstones.remove(&key);
+            if matches!(tombstone, Tombstone::Change { .. })
+                && tombstones.get(&forgotten).is_none_or(|it| **it < tombstone)
+            {
+                tombstones.insert(forgotten, Arc::new(tombstone));
+            }
         }
         self.burials.next_sweep = now + Duration::from_secs(10);
     }

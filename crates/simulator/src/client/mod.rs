@@ -79,12 +79,14 @@ impl Client {
     pub async fn load(&self, problem: &Rc<Problem>) -> Result<ModelId, Breach> {
         self.simulation.auditor().expect_model(problem, self.simulation.now());
         let (Problem { name, layout, gallery, .. }, asked_at) = (&**problem, self.simulation.now());
+        let follows = Some(self.simulation.world().store.version());
         loop {
             let begin = Request::BeginLoad {
                 name: name.clone(),
                 layout: layout.clone(),
                 gallery: gallery.clone(),
                 derivation: None,
+                follows,
             };
             let (model, rows, rhs) = match self.ask(begin).await? {
                 Ok(Reply::Loading { model, rows, rhs }) => (model, rows, rhs),
@@ -273,7 +275,8 @@ impl Client {
     }
 
     pub async fn begin_series(&self, spec: &SeriesSpec) -> Result<Arc<SeriesRecord>, Breach> {
-        match self.ask(Request::BeginSeries(spec.clone())).await? {
+        let follows = Some(self.simulation.world().store.version());
+        match self.ask(Request::BeginSeries { spec: spec.clone(), follows }).await? {
             Ok(Reply::Series(series)) if series.spec == *spec => Ok(series),
             other => Err(unexpected("the start of a series", other)),
         }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use freewheel_protocol::{BlobName, Input, MemoryStore, Transaction, TransactionId, keys};
+use freewheel_protocol::{BlobName, Catalog, Input, MemoryStore, Transaction, TransactionId, keys};
 
 use super::{Cue, Event, Happening, Life, Node, Sighting, World};
 
@@ -19,6 +19,12 @@ pub(crate) struct Store {
     pub(super) drained: Vec<Node>,
     /// Who last wrote to the catalog, and when that process was last running.
     reign: (Option<(Node, Life)>, Duration),
+}
+
+impl Store {
+    pub fn version(&self) -> u64 {
+        Catalog::decode(&self.contents.read(keys::LINEAGE)).expect("it can be read").version()
+    }
 }
 
 /// How long a cluster does nothing before its operator looks at the logs.
