@@ -160,7 +160,7 @@ def test_the_sweep_for_a_batchs_earlier_attempts_takes_no_certified_job(cluster,
     for _ in range(2):
         path = f"/v1/batches/{(batch := cluster.ask(*cluster.following('POST', '/v1/batches', plan)))['id']}"
         wait_until(lambda path=path: cluster.ask("GET", path)["members"][0], "the member to be acknowledged")
-        cluster.ask("POST", f"{path}/cancel")
+        cluster.ask(*cluster.following("POST", f"{path}/cancel"))
         wait_until(lambda path=path: cluster.ask("GET", path)["members"][0]["outcome"], "the member to end")
     kept = cluster.run("submit", basin, "--key", f"series-{batch['id']}-0-member-7", "--wait").json()["id"]
     cluster.ask("DELETE", path)
