@@ -66,19 +66,25 @@ fn an_accord_reaches_every_block_and_closes_the_steps_between_them() {
             let ready = |rehearsal: &mut Rehearsal| {
                 rehearsal.members.values_mut().filter_map(|it| it.unit.seek_accord(occasion).then_some(())).count()
             };
+            let at_the_call = rehearsal.residual();
             assert_eq!(ready(&mut rehearsal), 0, "no unit is ready before the tops have swapped offers");
             let has_reached_all = (0..40).any(|_| {
                 rehearsal.run_for(FLEET.delay_s / 10.0);
                 ready(&mut rehearsal) == rehearsal.members.len()
             });
             assert!(has_reached_all, "{method}");
+            // With a step, the few rows between the sites have most of the squared residual.
+            let has_a_step = |it: &mut Rehearsal| it.residual_between_sites().powi(2) > it.residual().powi(2) / 2.0;
             let agreed = rehearsal.residual();
+            assert!(!has_a_step(&mut rehearsal) && 3.0 * agreed < at_the_call, "{method}: {agreed:e} {at_the_call:e}");
             // An occasion that no top has heard of leaves the blocks with their live values again.
             rehearsal.members.values_mut().take(12).for_each(|block| _ = block.unit.seek_accord(0));
+            assert!(has_a_step(&mut rehearsal), "{method}: there was none to close");
             rehearsal.residual() / agreed
         }));
+        // The live values have had a crossing longer to improve, and still lose.
         gains.sort_by(f64::total_cmp);
-        assert!(gains[1] > 3.0, "{method}: {gains:?}");
+        assert!(gains[1] > 1.0, "{method}: {gains:?}");
     }
 }
 

@@ -70,15 +70,28 @@ impl Rehearsal {
 
     /// The norm on each block's own rows, over that of the whole right-hand side.
     pub fn residuals_of_blocks(&mut self) -> Vec<f64> {
+        self.residuals_of_rows(false)
+    }
+
+    /// The same norm on all the rows that touch another site, where any step between two sites' values shows.
+    pub fn residual_between_sites(&mut self) -> f64 {
+        self.residuals_of_rows(true).into_iter().fold(0.0, f64::hypot)
+    }
+
+    fn residuals_of_rows(&mut self, only_between_sites: bool) -> Vec<f64> {
         let (values, patches) = (self.values(), &self.patches);
+        let sites = Vec::from_iter(self.blocks().map(|block| block.role.site));
         let squared = |((patch, own), b): ((&Arc<Patch>, &Slab<f64>), &Slab<f64>)| {
-            let mut x = own.to_vec();
+            let (mut x, mut counts) = (own.to_vec(), vec![!only_between_sites; own.len()]);
             x.resize(patch.within[1] as usize, 0.0);
             for neighbour in &patch.neighbours {
                 let other = neighbour.block.index();
                 let back = patches[other].neighbours.iter().find(|back| back.block == patch.block).unwrap();
                 for (&here, &there) in neighbour.imports[0].iter().zip(back.exports[0].iter()) {
                     x[here as usize] = values[other][there as usize];
+                }
+                if sites[other] != sites[patch.block.index()] {
+                    neighbour.exports[0].iter().for_each(|&row| counts[row as usize] = true);
                 }
             }
             let mut rows = patch.equations();
@@ -90,7 +103,7 @@ impl Rehearsal {
                     None => near.zip(entries).map(|(x, a)| a * x).sum(),
                 }
             };
-            (0..own.len()).map(|i| (b[i] - value(i)).powi(2)).sum()
+            (0..own.len()).filter(|&i| counts[i]).map(|i| (b[i] - value(i)).powi(2)).sum()
         };
         let squares: Vec<f64> = patches.par_iter().zip(&values).zip(&self.rhs).map(squared).collect();
         let load = self.load();
