@@ -86,6 +86,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [simulations.md](simulations.md) | Time steps that outlive their client, and cost a right-hand side each |
 | [transient-runs.md](transient-runs.md) | Time steps as one series, with a predicted start and no pause between them |
 | [sealing.md](sealing.md) | Telling a lost chunk of Zarr from an empty one, and a stale copy from a true one |
+| [missing-values.md](missing-values.md) | One reader decides what is missing, and refuses what tools disagree on |
 | [sharing.md](sharing.md) | Jobs side by side on tracks, batches, and why scenarios are bound by their sweeps |
 | [series.md](series.md), [zarr-windows.md](zarr-windows.md) | Edits, time steps and Zarr, all made where the blocks lie |
 | [files-to-files.md](files-to-files.md) | Budgets that read no model, heads that the workers write, and object stores |

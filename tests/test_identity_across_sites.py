@@ -12,13 +12,12 @@ import pytest
 import xarray as xr
 
 from lab import wait_until
-from open_bugs import Breach, promised
 from operated_cluster import OperatedCluster
 from random_changes import Sequence
 from seeds import seeds
 from support import freewheel
 from test_zarr import plain
-from valley import STRESSES, refusal, through, valley, write
+from valley import STRESSES, head_of, refusal, through, true_head, valley, write
 
 
 class TwoSites(OperatedCluster):
@@ -189,6 +188,14 @@ class Paved:
         for store in (self.store, self.night):
             write(recharge.to_dataset(), store, mode="r+")
 
+    def leave_out(self, chunks):
+        for store in (self.store, self.night):
+            for row, column in chunks:
+                Path(store, f"recharge/c/{column}/{row}").unlink()
+        assert all("run `freewheel seal --partial`" in it for it in self.refusals())
+        for store in (self.store, self.night):
+            assert self.cluster.run("seal", store, "--partial").json() == {"left_out": len(chunks)}
+
     def refusals(self):
         return [refusal(self.cluster.run(*words).lines[-1]) for words in (self.load, self.submit)]
 
@@ -207,33 +214,55 @@ def test_a_copy_may_still_leave_out_all_that_its_site_does_not_read(cluster, mon
     monkeypatch.chdir(cluster.home)
     paved = Paved(cluster, "partial", seal)
     whole = cluster.run(*paved.submit).json()["rhs_hash"]
-    for store in (paved.store, paved.night):
-        for row, column in paved.away:
-            Path(store, f"recharge/c/{column}/{row}").unlink()
+    paved.leave_out(paved.away)
     cluster.run(*paved.load).json()
     assert cluster.run(*paved.submit).json()["rhs_hash"] == whole
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="N24: the copy is byte for byte the partial one of the last test")
 def test_a_change_that_deletes_all_that_the_site_does_not_read_and_nothing_else_is_refused(cluster, monkeypatch):
     monkeypatch.chdir(cluster.home)
     paved = Paved(cluster, "all-paved", seal=True)
     paved.pave(paved.away)
-    refusals = paved.refusals()
-    with promised():
-        assert all("recharge has lost its file" in it for it in refusals)
+    assert all("recharge has lost its file" in it for it in paved.refusals())
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="N24: the copy is byte for byte one that a change has holed")
 def test_a_copy_may_leave_out_a_single_chunk_that_its_site_does_not_read(cluster, monkeypatch):
     monkeypatch.chdir(cluster.home)
     paved = Paved(cluster, "one-short", seal=True)
-    row, column = paved.away[0]
+    paved.leave_out(paved.away[:1])
+    assert paved.refusals() == ["", ""]
+
+
+@pytest.mark.parametrize("seal", [True, False])
+def test_a_declaration_excuses_no_later_change(cluster, monkeypatch, seal):
+    monkeypatch.chdir(cluster.home)
+    paved = Paved(cluster, "declared", seal)
+    paved.leave_out(paved.away[1:])
+    paved.pave(paved.away[:1])
+    assert all("recharge has lost its file" in it for it in paved.refusals())
+    # The copy is made whole again, and a change then deletes a chunk that it once left out.
     for store in (paved.store, paved.night):
-        Path(store, f"recharge/c/{column}/{row}").unlink()
-    refusals = paved.refusals()
-    with promised():
-        assert refusals == ["", ""]
+        shutil.copytree(cluster.copies(1) / os.path.basename(store), store, dirs_exist_ok=True)
+    assert paved.refusals() == ["", ""]
+    paved.pave(paved.away[1:2])
+    assert all("recharge has lost its file" in it for it in paved.refusals())
+
+
+@pytest.mark.parametrize("seal", [True, False])
+def test_a_site_that_gets_no_blocks_may_have_a_partial_copy_if_it_says_so(cluster, monkeypatch, seal):
+    monkeypatch.chdir(cluster.home)
+    cluster.go_to(0)
+    model, night = (f"/proc/self/cwd/aside-{seal}{end}.zarr" for end in ("", "-night"))
+    for data, store in ((valley(), model), (valley(rain=2e-3)[STRESSES], night)):
+        shutil.copytree(write(data, store, seal), cluster.copies(1) / os.path.basename(store))
+    loaded = cluster.run("load", model, "--blocks", 1).json()
+    layout = cluster.ask("GET", f"/v1/models/{loaded['id']}/layout")
+    cluster.go_to(int(layout["sites"][layout["blocks"][0]["site"]] == "site0"))
+    Path(night, "recharge/c/0/0").unlink()
+    submit = ["submit", loaded["name"], "--stresses", night, "--wait"]
+    assert "recharge has lost its file" in refusal(cluster.run(*submit).lines[-1])
+    cluster.run("seal", night, "--partial").json()
+    assert head_of(cluster, cluster.run(*submit).json()) == pytest.approx(true_head(valley(rain=2e-3)))
 
 
 def test_a_copy_may_be_cut_down_in_its_recharge_alone_though_most_of_that_is_empty(cluster, monkeypatch):
@@ -250,6 +279,7 @@ def test_a_copy_may_be_cut_down_in_its_recharge_alone_though_most_of_that_is_emp
     assert 1 < len(unread) < len(away) / 2
     for file in unread:
         file.unlink()
+    cluster.run("seal", store, "--partial").json()
     assert cluster.run(*load).json()["id"] == whole["id"]
 
 
@@ -317,5 +347,6 @@ def test_whether_the_top_layer_seals_does_not_depend_on_whose_partial_copy_is_as
         columns = block["tile"]["columns"]
         for chunk in set(range(12)) - set(range((columns["start"] - 3) // 8, (columns["end"] + 2) // 8 + 1)):
             Path(store, f"k/c/{chunk}/0").unlink()
+        cluster.run("seal", store, "--partial").json()
     for site in (0, 1):
         assert load(site, "whole")["matrix_hash"] == whole["matrix_hash"]

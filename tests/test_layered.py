@@ -224,7 +224,7 @@ def test_a_mask_that_is_a_coordinate_is_obeyed_whatever_its_attributes_and_type(
 
 
 def test_a_mask_that_is_a_coordinate_is_refused_if_it_cannot_be_read_or_has_another_name(masked, tmp_path):
-    packed = {"active": {"filters": [numcodecs.PackBits()]}}
+    packed = {"active": {"filters": [numcodecs.Base64()]}}
     masked.to_zarr(tmp_path / "packed.zarr", zarr_format=2, encoding=packed, consolidated=False)
     with pytest.raises(BadInput, match="as Zarr: active: "):
         layered.solve(tmp_path / "packed.zarr")

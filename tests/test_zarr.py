@@ -85,6 +85,7 @@ def test_each_site_reads_only_its_own_windows_and_the_client_reads_nothing(tmp_p
             assert (~is_needed).sum() >= 30
             for row, column in np.argwhere(~is_needed):
                 (tmp_path / site / f"plain.zarr/k/c/0/{row}/{column}").unlink()
+            layered.seal(tmp_path / site / "plain.zarr", partial=True)
         assert cluster.client("load", store)["matrix_hash"] == loaded["matrix_hash"]
 
         job = cluster.client("submit", "plain", "--wait")["id"]
@@ -240,13 +241,12 @@ def test_a_variable_counts_even_if_it_is_held_as_a_coordinate():
     assert imbalance(model, layered.solve(model.set_coords(["active", "recharge"]))["head"]) <= 1.001e-8
 
 
-def test_attributes_that_xarray_would_decode_are_honoured_or_refused(tmp_path):
+def test_attributes_that_xarray_would_decode_are_honoured(tmp_path):
     model, path = plain(24), tmp_path / "m.zarr"
     lake = (2 * model.general_head).fillna(-9999).assign_attrs(missing_value=[-8888, -9999], scale_factor=[0.5])
     assert imbalance(model, layered.solve(model.assign(general_head=lake))["head"]) <= 1.001e-8
-    write(model.assign(top=xr.DataArray(np.int8(100), attrs={"_Unsigned": "true"})), path)
-    with pytest.raises(BadInput, match="_Unsigned of top"):
-        layered.solve(path)
+    write(model.assign(top=xr.DataArray(np.int8(-96), attrs={"_Unsigned": "true", "scale_factor": 1 / 16})), path)
+    assert imbalance(model, layered.solve(path)["head"]) <= 1.001e-8
 
 
 @pytest.mark.parametrize("conductance", [1e12, 1e15])

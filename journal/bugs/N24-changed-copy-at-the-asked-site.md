@@ -1,10 +1,10 @@
 # N24 A sealed copy that was changed at the site which is asked gives the old answer
 
-Status: open
+Status: fixed
 
 Found by: the test of identity across sites, in its random sequences.
 
-Tests: `tests/test_identity_across_sites.py::test_a_sealed_copy_that_was_changed_at_the_site_which_is_asked_is_not_passed_over`, `tests/test_identity_across_sites.py::test_every_answer_is_of_the_copy_that_was_meant_whatever_the_other_site_has`, `tests/test_identity_across_sites.py::test_nor_is_one_in_which_the_change_has_deleted_a_chunk`, `tests/test_identity_across_sites.py::test_nor_if_the_site_has_blocks_and_the_deleted_chunk_lies_away_from_them`, `tests/test_identity_across_sites.py::test_a_copy_may_still_leave_out_all_that_its_site_does_not_read`, `tests/test_identity_across_sites.py::test_a_stray_file_in_a_sealed_store_stops_no_night_and_no_repeat`, `tests/test_identity_across_sites.py::test_a_copy_may_be_cut_down_in_its_recharge_alone_though_most_of_that_is_empty`, `tests/test_identity_across_sites.py::test_a_copy_may_leave_out_a_single_chunk_that_its_site_does_not_read`, `tests/test_identity_across_sites.py::test_a_change_that_deletes_all_that_the_site_does_not_read_and_nothing_else_is_refused`
+Tests: `tests/test_identity_across_sites.py::test_a_sealed_copy_that_was_changed_at_the_site_which_is_asked_is_not_passed_over`, `tests/test_identity_across_sites.py::test_every_answer_is_of_the_copy_that_was_meant_whatever_the_other_site_has`, `tests/test_identity_across_sites.py::test_nor_is_one_in_which_the_change_has_deleted_a_chunk`, `tests/test_identity_across_sites.py::test_nor_if_the_site_has_blocks_and_the_deleted_chunk_lies_away_from_them`, `tests/test_identity_across_sites.py::test_a_copy_may_still_leave_out_all_that_its_site_does_not_read`, `tests/test_identity_across_sites.py::test_a_stray_file_in_a_sealed_store_stops_no_night_and_no_repeat`, `tests/test_identity_across_sites.py::test_a_copy_may_be_cut_down_in_its_recharge_alone_though_most_of_that_is_empty`, `tests/test_identity_across_sites.py::test_a_copy_may_leave_out_a_single_chunk_that_its_site_does_not_read`, `tests/test_identity_across_sites.py::test_a_change_that_deletes_all_that_the_site_does_not_read_and_nothing_else_is_refused`, `tests/test_identity_across_sites.py::test_a_declaration_excuses_no_later_change`, `tests/test_identity_across_sites.py::test_a_site_that_gets_no_blocks_may_have_a_partial_copy_if_it_says_so`
 
 **How it showed.** In seed 73 of the random sequences at two sites. A sealed store was copied to both. At one its recharge was then doubled, and it was not sealed again. `simulate`, asked at that site, certified
 19.09 m, which is right for the old recharge, where the user's own copy gives 21.49 m. Asked and changed at the other site, it was refused. A transient store is refused only when it is run a second time.
@@ -13,7 +13,15 @@ It is what [G11](G11-a-changed-sealed-store-gave-old-answers.md) left, where sit
 **Cause.** A load compares sealed copies by their seals, and checks only the chunks that it reads (`Seals::Trusted` in `client/load.rs`). A small model is read at one site, so nobody opened the changed chunk.
 By reading, the same holds for a large model, if the change lies in windows that only other sites read.
 
-**Fix.** If any other site may read the store, the site that is asked holds every file that it has against the seal, shared among its workers as for a night. The first test fails without it.
+**Fix.** The site that is asked holds every file against the seal, and **a partial copy declares itself**, by `freewheel seal --partial` (`layered/src/partial.rs`). Any other chunk that the copy lacks, and that its seal or another site has, is refused.
+A list lapses once one of its chunks is back or the seal is another, or else a copy that was made whole again would excuse a later deletion. A list in the seal itself was rejected, since unsealed copies have none,
+and one at the top of the store because zarr-python warns of files there. Emptying a chunk that is declared as left out changes no file, so the manual says to change only whole copies.
+
+## Before partial copies declared themselves
+
+The rest of this page is of the earlier design, which guessed from the pattern of the absent chunks, and of why no guess could do. It was last in `c3f1440b`.
+
+**First fix.** If any other site may read the store, the site that is asked holds every file that it has against the seal, shared among its workers as for a night. The first test fails without it.
 
 That left a chunk which was *deleted* there, away from the site's blocks, as Zarr does to one that is set to the fill value. A site's copy may lack chunks that only other sites read, so the other site's old chunk was used.
 Now the pattern tells (`layered/src/holes.rs`): a [partial copy](../../docs/python.md#partial-copies) is cut down to its site's surroundings, and anything else is a hole, which is refused. That holds for loads, simulations, nights and fields, sealed or not.

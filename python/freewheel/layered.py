@@ -4,22 +4,19 @@ docs/python.md lists the variables. The equations are made by the solver's worke
 head, and `simulate` leaves them on a cluster, for a model that is too large for one machine.
 """
 
-import contextlib
 import functools
 import os
-import re
 import uuid
 import warnings
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
-from numbers import Real
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike
 
-from . import command
+from . import command, datasets
 from .cluster import Cluster
 from .errors import BadInput
 from .extras import needing
@@ -29,7 +26,6 @@ from .records import Certificate, Job, Model
 
 with needing("xarray"):
     import xarray as xr
-    import zarr  # noqa: F401 (xarray would ask for it only later)
 
 AXES = ("y", "x", "layer")
 """In the order in which cells are numbered."""
@@ -52,7 +48,7 @@ def solve(
     """Finds the steady state or, if the model has a `time`, the state at each time. Raises unless each is certified.
 
     Args:
-        model: A dataset, a Zarr folder or a NetCDF file. It is read on this machine.
+        model: A dataset, a Zarr folder or its zip file, or a NetCDF file. It is read on this machine.
         rtol, atol, max_error, time_limit_s, method: For each step, as for `freewheel.solve`.
         cluster: Solve there, and leave nothing behind.
 
@@ -61,7 +57,7 @@ def solve(
         `boundary`; and the certified `residual` and `relative_residual`.
     """
     name = f"layered-{uuid.uuid4().hex[:12]}"
-    with temporary_files() as files, _opened(model, files.folder) as (dataset, store):
+    with temporary_files() as files, datasets.opened(model, files.folder) as (dataset, store):
         options = {"here": not cluster, "send": bool(cluster), "discard": True, "out": files.folder / "heads"}
         try:
             run, steps = cluster._run if cluster else command.run, dataset.sizes.get("time", 1)
@@ -81,20 +77,22 @@ def solve(
         finally:
             if cluster:
                 cluster._discard(lambda stored: stored.name.startswith(name))
-        results = [_result(dataset, line) for line in lines]
+        command.run("floors", store, files.folder / "floors")
+        floors = np.fromfile(files.folder / "floors").reshape([dataset.sizes[axis] for axis in AXES])
+        results = [_result(dataset, floors, line) for line in lines]
         if "time" not in dataset.dims:
             return results[0]
         return xr.concat(results, dataset["time"], join="outer", fill_value={"inflow": 0.0, "outflow": 0.0})
 
 
 # A store has no seal by default: see `Seal` in crates/cli/src/commands/seal.rs.
-def seal(store: str | os.PathLike[str], *, check: bool = False) -> None:
+def seal(store: str | os.PathLike[str], *, check: bool = False, partial: bool = False) -> None:
     """Records the hash of every file of a Zarr store, so that a chunk that is later lost or changed is refused.
 
     Call it as soon as the store is written, and before it is copied. With `check`, raises `BadInput` unless every file
-    is still as it was sealed.
+    is still as it was sealed. With `partial`, only declares that the chunks which this copy lacks are at other sites.
     """
-    command.run("seal", os.fspath(store), check=check)
+    command.run("seal", os.fspath(store), check=check, partial=partial)
 
 
 def at_wells(
@@ -257,45 +255,13 @@ def _simulate(
     return lines
 
 
-@contextlib.contextmanager
-def _opened(model: xr.Dataset | str | os.PathLike[str], scratch: Path) -> Iterator[tuple[xr.Dataset, str]]:
-    """The model, and a Zarr folder that holds it."""
-    is_zarr = not isinstance(model, xr.Dataset) and Path(model).is_dir()
-    with contextlib.ExitStack() as afterwards:
-        if isinstance(model, xr.Dataset):
-            dataset = model
-        else:
-            options: dict[str, Any] = {"engine": "zarr", "consolidated": False} if is_zarr else {}
-            try:
-                dataset = afterwards.enter_context(xr.open_dataset(model, **options))
-            except (OSError, ValueError) as error:
-                raise BadInput(f"cannot read {model} as Zarr or NetCDF: {error}") from error
-        if not is_zarr:
-            _without_labels(dataset).drop_encoding().to_zarr(scratch / "model.zarr", consolidated=False)
-            seal(scratch / "model.zarr")
-        yield dataset, str(model if is_zarr else scratch / "model.zarr")
-
-
-def _without_labels(dataset: xr.Dataset) -> xr.Dataset:
-    """Zarr cannot hold every type of coordinate. But one may be among the model's variables, as a mask often is."""
-    labels = {name for name, it in dataset.coords.items() if it.dtype.kind not in "biuf"} - {*AXES, "time"}
-    kept = {}
-    for name in labels:
-        label = dataset[name].variable
-        if label.dtype == object and all(isinstance(it, Real | np.bool_) for it in label.values.flat):
-            kept[name] = label.astype(float)
-        elif name not in dataset.dims and re.fullmatch(r"[A-Za-z][A-Za-z_]*", str(name)):
-            # The solver knows the model's names, and refuses this word if it stands for one of them.
-            kept[name] = xr.Variable((), np.array("no numbers", dtype=object))
-    return dataset.drop_vars(labels).assign_coords(kept)
-
-
-def _result(dataset: xr.Dataset, line: dict[str, Any]) -> xr.Dataset:
-    dataset = dataset.set_coords({"dy", "dx"} & set(dataset.variables))
+def _result(dataset: xr.Dataset, floors: Any, line: dict[str, Any]) -> xr.Dataset:
+    """`floors` are the heads below which the cells are dry, and NaN where they are inactive."""
+    maps = {name for name, it in dataset.items() if not it.dims and {"crs_wkt", "grid_mapping_name"} & set(it.attrs)}
+    dataset = dataset.set_coords(maps | {"dy", "dx"} & set(dataset.variables))
     coordinates = {name: values.compute() for name, values in dataset.coords.items() if set(values.dims) <= set(AXES)}
-    heads = xr.DataArray(np.load(line["out"]).reshape([dataset.sizes[axis] for axis in AXES]), coordinates, AXES)
-    heads = heads.where(dataset.get("active", 1) > 0)
-    dry = int(((dataset.get("convertible", 0) > 0) & (heads < dataset["bottom"] + 1e-6)).sum())
+    found = np.where(np.isnan(floors), np.nan, np.load(line["out"]).reshape(floors.shape))
+    heads, dry = xr.DataArray(found, coordinates, AXES), int((found < floors + 1e-6).sum())
     if dry and not dataset.get("upstream_weighting", False):
         message = f"{dry} cells have heads below their bottoms; water hardly enters them from the side without upstream_weighting"
         warnings.warn(message, RuntimeWarning, stacklevel=4)
@@ -313,7 +279,9 @@ def _holding(result: xr.Dataset, axis: str, places: Any) -> Any:
     centres = result[axis].values.astype(float)
     widths = abs(result[f"d{axis}"].values if f"d{axis}" in result.variables else np.diff(centres))
     if f"d{axis}" not in result.variables:
-        if not widths.size or not np.allclose(widths, widths.mean(), rtol=1e-6, atol=0):
+        is_single = (centres.astype(np.float32) == centres).all()
+        rounding = 2 * float(np.spacing(np.float32(abs(centres).max()))) if is_single else 0.0
+        if not widths.size or not np.allclose(widths, widths.mean(), rtol=1e-6, atol=rounding):
             raise BadInput(f"{axis} is not evenly spaced, so the result needs its cells' widths, d{axis}")
         widths = widths.mean()
     order = np.argsort(centres)

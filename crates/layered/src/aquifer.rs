@@ -19,6 +19,7 @@ use crate::{
     axis::{between, coordinate},
     invalid, memory,
     store::{Chunk, Field, Store, Variable, wide},
+    units,
     window::Cell,
 };
 
@@ -94,7 +95,9 @@ pub struct Summary {
 
 impl Aquifer {
     pub fn open(path: &str) -> Result<Self> {
-        Self::of(Store::open(path, None)?)
+        let store = Store::open(path, None)?;
+        units::check(&store)?;
+        Self::of(store)
     }
 
     /// The store of the model with this origin. If that was sealed, this must be a true copy of it.
@@ -155,6 +158,7 @@ impl Aquifer {
     pub(crate) fn open_stresses(path: &str, origin: &Origin) -> Result<Self> {
         let store = Store::open(path, None)?;
         check_variables(&store)?;
+        units::check(&store)?;
         if let Some(variable) = store.variables().find(|it| is_stress(&it.name) && it.length("time").is_some()) {
             return Err(invalid!("{} varies along time, but must be that of one night", variable.name));
         }
@@ -343,7 +347,7 @@ impl Aquifer {
     pub(crate) fn refuse(&self, [row, column, layer]: Cell, claim: &str) -> Error {
         let (layer, y, x) =
             (self.layers[layer as usize], self.y.centres[row as usize], self.x.centres[column as usize]);
-        invalid!("the cell at layer {layer}, y {y:?}, x {x:?} {claim}")
+        invalid!("the cell at layer {layer}, y {y:?}, x {x:?} {claim}{}", self.store.note_of_lost_zeros())
     }
 
     /// Each well's cell and rate.
@@ -435,8 +439,7 @@ fn check_variables(store: &Store) -> Result<()> {
 
 fn times(store: &Store) -> Result<Vec<f64>> {
     let (times, time) = (coordinate(store, "time")?, store.require("time")?);
-    let text = |name| time.attribute(name).and_then(|value| value.as_str()).unwrap_or_default();
-    let is_of_a_calendar = text("units").contains("since") || text("dtype").starts_with("timedelta");
+    let is_of_a_calendar = time.text("units").contains("since") || time.text("dtype").starts_with("timedelta");
     if is_of_a_calendar || times[0] <= 0.0 || !times.is_sorted_by(|a, b| a < b) {
         return Err(invalid!("time must be rising numbers above 0: the end of each step, in the unit that k is in"));
     }

@@ -19,9 +19,19 @@ impl Axis {
         }
         let (count, steps) = (centres.len(), centres.windows(2).map(|pair| (pair[1] - pair[0]).abs()));
         let mean = steps.clone().sum::<f64>() / (count - 1) as f64;
+        // Single precision rounds a map's coordinates to as much as a metre. The ends must still give the width to a thousandth.
+        let is_single = centres.iter().all(|&centre| f64::from(centre as f32) == centre);
+        let largest = centres[0].abs().max(centres[count - 1].abs()) as f32;
+        let rounding = f64::from(largest.next_up() - largest);
+        let is_on_line =
+            |(at, centre): (usize, &f64)| ((centre - centres[0]).abs() - at as f64 * mean).abs() <= rounding;
+        let is_even = steps.clone().all(|step| (step - mean).abs() <= 1e-6 * mean)
+            || is_single
+                && rounding <= mean * (1e-3 * (count - 1) as f64).min(0.25)
+                && centres.iter().enumerate().all(is_on_line);
         let widths = match store.get(&format!("d{name}")) {
             Some(widths) => widths.list(name, count as u64)?.iter().map(|width| width.abs()).collect(),
-            None if count > 1 && steps.clone().all(|step| (step - mean).abs() <= 1e-6 * mean) => vec![mean; count],
+            None if count > 1 && is_even => vec![mean; count],
             None => {
                 return Err(invalid!("{name} is not evenly spaced, so give the cells' widths as a coordinate d{name}"));
             }
@@ -75,6 +85,12 @@ pub(crate) fn between(coordinates: &[f64], [one, other]: [f64; 2]) -> Range<u32>
 
 pub(crate) fn coordinate(store: &Store, name: &str) -> Result<Vec<f64>> {
     const LONGEST: u64 = 1 << 24;
+    if store.get(name).is_some_and(|variable| variable.dimensions.is_empty()) {
+        return Err(invalid!(
+            "{name} is a single value and no dimension, as after `.sel({name}=…)`; if the grid is to have only that one, \
+             use `.expand_dims(\"{name}\")`"
+        ));
+    }
     let variable = store.get(name).and_then(|variable| Some((variable, variable.length(name)?)));
     let (variable, length) = variable.ok_or_else(|| invalid!("the model has no coordinate {name}"))?;
     let values = if length <= LONGEST { variable.list(name, length)? } else { Vec::new() };

@@ -1,9 +1,8 @@
 //! The numbers that JSON lacks. Python writes them in a store's descriptions all the same, as in an attribute `nodata`.
 
 use bytes::Bytes;
-use serde_json::Value;
 
-const NUMBERS: [(&str, f64); 3] = [("NaN", f64::NAN), ("Infinity", f64::INFINITY), ("-Infinity", f64::NEG_INFINITY)];
+const NUMBERS: [&str; 3] = ["NaN", "Infinity", "-Infinity"];
 
 /// Whether a file, named by its path or by the end of that, describes an array or a group.
 pub(crate) fn is_description(file: &str) -> bool {
@@ -14,18 +13,14 @@ pub(crate) fn is_description(file: &str) -> bool {
 pub(crate) fn as_json(description: &[u8]) -> Bytes {
     let (mut json, mut rest, mut is_in_string) = (Vec::new(), description, false);
     while let Some(&byte) = rest.first() {
-        let number = NUMBERS.iter().find(|(word, _)| !is_in_string && rest.starts_with(word.as_bytes()));
-        let length = number.map_or(if byte == b'\\' { rest.len().min(2) } else { 1 }, |(word, _)| word.len());
+        let number = NUMBERS.iter().find(|word| !is_in_string && rest.starts_with(word.as_bytes()));
+        let length = number.map_or(if byte == b'\\' { rest.len().min(2) } else { 1 }, |word| word.len());
         let quote = number.map(|_| &b'"');
         json.extend(quote.into_iter().chain(&rest[..length]).chain(quote));
         is_in_string ^= byte == b'"';
         rest = &rest[length..];
     }
     json.into()
-}
-
-pub(crate) fn number(value: &Value) -> Option<f64> {
-    value.as_f64().or_else(|| NUMBERS.iter().find(|(word, _)| value == word).map(|&(_, number)| number))
 }
 
 #[cfg(test)]

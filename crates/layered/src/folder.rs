@@ -11,7 +11,7 @@ use zarrs::storage::{
     byte_range::{ByteRange, ByteRangeIterator, InvalidByteRangeError},
 };
 
-use crate::{description, invalid, location::Location, seal::Seal};
+use crate::{aquifer::is_known, description, invalid, location::Location, seal::Seal};
 
 pub(crate) struct Folder {
     pub location: Location,
@@ -44,7 +44,7 @@ impl Folder {
     pub fn open(name: &str, known: Option<BTreeSet<String>>) -> Result<Self> {
         let location = Location::open(name)?;
         let is_listed = known.is_none();
-        let variables = known.map_or_else(|| location.top().map(|top| top.folders), Ok)?;
+        let variables = known.map_or_else(|| variables_at(&location), Ok)?;
         let seals = Seal::of_all(&location, &variables)?;
         if is_listed {
             Seal::check_variables(&seals, &variables)?;
@@ -77,6 +77,24 @@ impl Folder {
     fn note_part(&self, variable: &str, file: &str, part: Part) {
         self.parts.lock().expect("no holder panics").entry((variable.into(), file.into())).or_default().insert(part);
     }
+}
+
+/// The folders of a store that are arrays. As in xarray, groups and stray folders are no part of it. But one that has a
+/// name of the model's counts whatever it holds, so that a variable which has lost its description is refused.
+pub(crate) fn variables_at(location: &Location) -> Result<BTreeSet<String>> {
+    let is_ours = |name: &String| is_known(name) || ["y", "x", "layer", "time", "multiplier"].contains(&name.as_str());
+    let (mut variables, others): (BTreeSet<_>, _) = location.top()?.folders.into_iter().partition(is_ours);
+    let is_array = |name: &str| -> Result<bool> {
+        let Some(text) = location.read(&format!("{name}/zarr.json"))? else {
+            return Ok(location.size(&format!("{name}/.zarray"))?.is_some());
+        };
+        let description = serde_json::from_slice::<serde_json::Value>(&description::as_json(&text));
+        Ok(!description.is_ok_and(|it| it["node_type"] == "group"))
+    };
+    for (name, is_array) in location.for_each(&others, is_array) {
+        variables.extend(is_array?.then_some(name));
+    }
+    Ok(variables)
 }
 
 fn changed(variable: &str, file: &str) -> Error {

@@ -2,7 +2,7 @@
 //!
 //! Sealed copies are compared by their seals. Others are compared file by file, so each site's workers share the
 //! hashing of its copy. A site need not have the chunks that lie away from its blocks, but for those of `active`,
-//! though the copy that a user means may have no [hole](crate::holes).
+//! though the copy that a user means must [declare](crate::partial) those that it lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,10 +10,9 @@ use freewheel_model::{Error, Hash, Origin, Result, Tile};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    FileList,
-    holes::{Coverage, find_hole},
-    invalid,
+    FileList, invalid,
     location::Location,
+    partial,
     seal::{SEAL_FILE, Seal, files_of, hash_of_listed, hash_of_variable, hash_without_strays, is_stray},
     store::{Store, wide},
 };
@@ -23,9 +22,18 @@ pub struct Inventory {
     /// By variable and by file: the hash of each file that a copy has, and `None` for each that it needs and lacks.
     hashes: BTreeMap<String, BTreeMap<String, Option<Hash>>>,
     /// By variable, in one part of the inventory of the copy that a user means.
-    coverage: BTreeMap<String, Coverage>,
+    absences: BTreeMap<String, Absences>,
     /// Of the sealed variables: see [`Contents`].
     aliases: BTreeMap<String, Hash>,
+}
+
+/// Chunks of one variable that a copy does not have.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Absences {
+    /// Those that it is declared to leave out.
+    left_out: BTreeSet<String>,
+    /// Another, which its seal lists.
+    lost: Option<String>,
 }
 
 /// Whether an inventory takes a seal's word for its variable.
@@ -75,8 +83,8 @@ impl Inventory {
         Location::if_present(path)?.map_or(Ok(true), |location| Ok(location.top()?.folders.is_empty()))
     }
 
-    /// One of some parts of the inventory of a copy, from which these tiles will be read. If it `is_meant`, it can be
-    /// [searched for holes](Self::check_for_holes).
+    /// One of some parts of the inventory of a copy, from which these tiles will be read. If it `is_meant`, it may
+    /// lack only the chunks that it declares.
     pub fn take(path: &str, tiles: &[Tile], [part, parts]: [u32; 2], seals: Seals, is_meant: bool) -> Result<Self> {
         let (store, mut inventory) = (Store::open(path, None)?, Self::default());
         for variable in store.variables() {
@@ -95,10 +103,11 @@ impl Inventory {
                 if files.len() < listed.len() {
                     files.extend(variable.chunks(&[])?.map(|it| it.file).filter(|file| listed.contains(file)));
                 }
-                // Every copy has all of the mask.
-                if is_meant && part == 0 && name != "active" {
-                    let lost = &sealed.unwrap_or_default() - &listed;
-                    inventory.coverage.insert(name.clone(), variable.coverage(listed.clone(), lost));
+                if is_meant && part == 0 {
+                    let left_out = partial::left_out(&store.folder, name, &listed)?;
+                    let is_lost = |file: &String| !listed.contains(file) && !left_out.contains(file) && !is_stray(file);
+                    let lost = sealed.into_iter().flatten().find(is_lost);
+                    inventory.absences.insert(name.clone(), Absences { left_out, lost });
                 }
                 // The census reads all of the mask, and a chunk that one site lacks would read there as inactive.
                 if name == "active" {
@@ -139,31 +148,8 @@ impl Inventory {
             .flat_map(|(_, part)| &part.hashes)
             .flat_map(|(name, files)| files.keys().map(move |file| (name, file)));
         let all = BTreeSet::from_iter(files.filter(|(_, file)| *file != SEAL_FILE)).len();
-        let mut coverage = parts.iter().flat_map(|(_, part)| part.coverage.values());
-        counts.values().all(|&count| count == all) && coverage.all(|it| it.lacking.is_empty())
-    }
-
-    /// The site whose copy is meant, if other sites read theirs in its place.
-    pub fn meant_site(parts: &[(String, Self)]) -> Option<&str> {
-        parts.iter().find(|(_, part)| !part.coverage.is_empty()).map(|(site, _)| site.as_str())
-    }
-
-    /// Refuses if the copy that is meant, whose site reads these windows, lacks chunks otherwise than a partial copy would.
-    pub fn check_for_holes(parts: &[(String, Self)], windows: &[Tile]) -> Result<()> {
-        let Some((site, meant)) = parts.iter().find(|(_, part)| !part.coverage.is_empty()) else { return Ok(()) };
-        let mut copy = meant.coverage.clone();
-        for (name, Coverage { held, lacking, .. }) in &mut copy {
-            let files = parts.iter().filter_map(|(_, part)| part.hashes.get(name)).flatten();
-            let elsewhere = files.filter(|(file, hash)| hash.is_some() && !held.contains(*file));
-            lacking.extend(elsewhere.map(|(file, _)| file.clone()));
-        }
-        find_hole(&copy, windows).map_or(Ok(()), |(variable, file)| {
-            Err(invalid!(
-                "in the store's copy at {site}, {variable} has lost its file {file}, as happens to a chunk that is set to \
-                 the fill value. If that change is meant, run `freewheel seal` on this copy, and send it to every site. If \
-                 not, give this copy all of {variable}. At the site which is asked, a partial copy must not look like a changed one"
-            ))
-        })
+        let mut absences = parts.iter().flat_map(|(_, part)| part.absences.values());
+        counts.values().all(|&count| count == all) && absences.all(|it| it.left_out.is_empty())
     }
 
     /// What the store holds, unless the copies differ. Each part of an inventory comes with the name of its site.
@@ -201,7 +187,25 @@ impl Inventory {
             contents.aliases.insert(variable.clone(), alias);
             contents.variables.insert(variable.clone(), hash);
         }
-        Ok(contents)
+        Self::check_absences(parts).map(|()| contents)
+    }
+
+    /// Refuses if the copy that is meant lacks a chunk which its seal or another copy has, and does not declare that.
+    fn check_absences(parts: &[(String, Self)]) -> Result<()> {
+        let Some((meant, part)) = parts.iter().find(|(_, part)| !part.absences.is_empty()) else { return Ok(()) };
+        for (variable, Absences { left_out, lost }) in &part.absences {
+            let held = |is_meant: bool| {
+                let parts = parts.iter().filter(move |(site, _)| (site == meant) == is_meant);
+                parts.flat_map(|(_, part)| &part.hashes[variable]).filter_map(|(file, hash)| hash.and(Some(file)))
+            };
+            let here = BTreeSet::from_iter(held(true).chain(left_out));
+            if let Some(file) =
+                lost.as_ref().or_else(|| held(false).find(|file| !here.contains(file) && !is_stray(file)))
+            {
+                return Err(partial::undeclared(meant, variable, file));
+            }
+        }
+        Ok(())
     }
 }
 

@@ -3,7 +3,9 @@
 use freewheel_model::{Layout, Multiplier, Result, Tile};
 
 use crate::{
-    Aquifer, Reading, invalid,
+    Aquifer, Reading,
+    axis::coordinate,
+    invalid,
     store::{Field, Store, wide},
     window::Cell,
 };
@@ -18,7 +20,7 @@ impl<'a> Scaling<'a> {
     pub fn read(aquifer: &Aquifer, layout: &'a Layout, window: &Tile) -> Result<Self> {
         let all = layout.origin.iter().flat_map(|origin| &origin.multipliers);
         let with_field = |multiplier: &'a Multiplier| {
-            let field = multiplier.field.as_ref().map(|(path, _)| read_field(aquifer, path, window));
+            let field = multiplier.field.as_ref().map(|(path, _)| read_field(aquifer, multiplier, path, window));
             Ok((multiplier, field.transpose()?))
         };
         let near = all.filter(|multiplier| multiplier.tile.intersection(window).area() > 0);
@@ -35,13 +37,33 @@ impl<'a> Scaling<'a> {
 }
 
 /// A chunk that is lost reads as NaN, and the conductivity that it would give is refused.
-fn read_field(aquifer: &Aquifer, path: &str, window: &Tile) -> Result<Field<3>> {
+fn read_field(aquifer: &Aquifer, multiplier: &Multiplier, path: &str, window: &Tile) -> Result<Field<3>> {
     let (store, grid) = (Store::open(path, None)?, aquifer.grid());
     let variable = store.require("multiplier")?;
     variable.check_axes(&["y", "x", "layer"])?;
-    for (axis, centres) in [("y", &aquifer.y.centres), ("x", &aquifer.x.centres), ("layer", &aquifer.layers)] {
-        if variable.length(axis).is_some() && crate::axis::coordinate(&store, axis)? != *centres {
-            return Err(invalid!("{path} has another coordinate {axis} than the model"));
+    let Multiplier { tile, layers, .. } = multiplier;
+    let axes = [
+        ("y", &aquifer.y.centres, &tile.rows),
+        ("x", &aquifer.x.centres, &tile.columns),
+        ("layer", &aquifer.layers, layers),
+    ];
+    for (axis, centres, zone) in axes {
+        if variable.length(axis).is_some() {
+            if !are_same(&coordinate(&store, axis)?, centres) {
+                return Err(invalid!("{path} has another coordinate {axis} than the model"));
+            }
+        } else if store.folder.variables.contains(axis) {
+            // `.sel(layer=2)` leaves such a coordinate, whether the field is of that layer or only took its shape from it.
+            let own = store.require(axis)?;
+            let own = if own.dimensions.is_empty() { own.list(axis, 1)? } else { coordinate(&store, axis)? };
+            let covered = centres.iter().take(zone.end as usize).skip(zone.start as usize);
+            if !are_same(&own, centres) && !are_same(&own, &Vec::from_iter(covered.copied())) {
+                return Err(invalid!(
+                    "{path} says that it is of {axis} {}, but would multiply others too; give it every {axis} of the model, \
+                     with 1 where nothing changes, or drop its coordinate {axis} if it is meant for all",
+                    own[0]
+                ));
+            }
         }
     }
     let field =
@@ -49,4 +71,10 @@ fn read_field(aquifer: &Aquifer, path: &str, window: &Tile) -> Result<Field<3>> 
     let reading = Reading::of(&store, |name| name == "multiplier")?;
     aquifer.fields_read.lock().expect("no holder panics").push(reading);
     Ok(field)
+}
+
+/// Either may have been saved in single precision.
+fn are_same(one: &[f64], other: &[f64]) -> bool {
+    let rounds_to = |fine: &[f64], rough: &[f64]| fine.iter().map(|&it| f64::from(it as f32)).eq(rough.iter().copied());
+    one == other || rounds_to(one, other) || rounds_to(other, one)
 }

@@ -13,7 +13,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use freewheel_model::{Hash, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::{description::is_description, folder::Folder, invalid, location::Location};
+use crate::{
+    description::is_description,
+    folder::{Folder, variables_at},
+    invalid,
+    location::Location,
+    partial::LEFT_OUT_FILE,
+};
 
 pub(crate) const SEAL_FILE: &str = "freewheel-seal.json";
 
@@ -41,7 +47,7 @@ pub struct Sealed {
 /// Seals a store as it now is, in place of any earlier seals.
 pub fn seal(store: &str) -> Result<Sealed> {
     let location = Location::open(store)?;
-    let variables = location.top()?.folders;
+    let variables = variables_at(&location)?;
     let mut seals = Vec::new();
     for variable in &variables {
         let (mut files, listed) = (BTreeMap::new(), files_of(&location, variable)?);
@@ -151,7 +157,7 @@ const ADVICE: &str = "copy the store again or, if the change is meant, run `free
 
 /// The paths of a variable's chunks and descriptions, within its folder.
 pub(crate) fn files_of(location: &Location, variable: &str) -> Result<BTreeSet<String>> {
-    Ok(location.files_under(variable)?.into_iter().filter(|file| file != SEAL_FILE).collect())
+    Ok(location.files_under(variable)?.into_iter().filter(|file| file != SEAL_FILE && file != LEFT_OUT_FILE).collect())
 }
 
 /// A chunk that is listed, but not found, is an error. An object store also lists the marks of folders, which are `None`.

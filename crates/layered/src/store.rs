@@ -1,23 +1,31 @@
-//! A Zarr store, of version 2 or 3, under xarray's conventions for dimensions, missing values and packing.
+//! A Zarr store, of version 2 or 3, under xarray's conventions for dimensions and coordinates.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
     path::Path,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
-use base64::{Engine, prelude::BASE64_STANDARD};
 use freewheel_model::Result;
 use serde_json::{Map, Value};
 use zarrs::{
-    array::{Array, ArrayMetadata, ArraySubset, data_type},
+    array::{Array, ArrayMetadata, ArraySubset, FillValueMetadata},
     group::Group,
 };
 
 use crate::{
-    aquifer::is_known, chunks::RecentChunks, description, folder::Folder, formula, holes::Coverage, invalid, memory,
-    unpacking::bound_compressors,
+    aquifer::is_known,
+    chunks::RecentChunks,
+    decoding::{Decoding, Fill},
+    element::Element,
+    filters,
+    folder::Folder,
+    formula, invalid, memory,
+    unpacking::register_codecs,
 };
 
 /// The limit for one chunk, even if it is a shard of which only a part is read.
@@ -26,11 +34,14 @@ const MOST_VALUES: usize = 1 << 30;
 /// The limit for the chunks of one variable that are listed at once.
 const MOST_CHUNKS: u64 = 1 << 26;
 
+const PROJECTIONS: [&str; 3] = ["grid_mapping_name", "crs_wkt", "spatial_ref"];
+
 pub(crate) struct Store {
     pub folder: Arc<Folder>,
     variables: BTreeMap<String, Variable>,
     /// Variables that only label the others, such as a map's projection.
     labels: BTreeSet<String>,
+    attributes: Map<String, Value>,
 }
 
 pub(crate) struct Variable {
@@ -38,6 +49,8 @@ pub(crate) struct Variable {
     pub dimensions: Vec<String>,
     array: Array<Folder>,
     recent: RecentChunks,
+    /// Whether a zero has been read that [may not be missing](Decoding::loses_zeros).
+    has_lost_zeros: AtomicBool,
 }
 
 pub(crate) struct Chunk {
@@ -57,7 +70,7 @@ impl Store {
     /// `known` are its variables, if it was opened before.
     pub fn open(path: &str, known: Option<BTreeSet<String>>) -> Result<Self> {
         let unreadable = |why: &dyn std::fmt::Display| invalid!("cannot read {path} as Zarr: {why}");
-        if Path::new(path).is_file() {
+        if Path::new(path).is_file() && !path.ends_with(".zip") {
             return Err(unreadable(
                 &"it is a file; give NetCDF to `freewheel.layered.solve`, or save it with `to_zarr`",
             ));
@@ -66,11 +79,14 @@ impl Store {
         if folder.variables.is_empty() {
             return Err(unreadable(&"it has no variables"));
         }
-        bound_compressors();
+        register_codecs();
         let group = Group::open(folder.clone(), "/").map_err(|why| unreadable(&why))?;
         let (mut variables, mut labels) = (BTreeMap::new(), BTreeSet::from_iter(listed_labels(group.attributes())));
         let mut unopened = Vec::new();
-        let open = |name: &str| Array::open(folder.clone(), &format!("/{name}")).map_err(|why| why.to_string());
+        let open = |name: &str| {
+            let array = Array::open(folder.clone(), &format!("/{name}")).map_err(|why| why.to_string())?;
+            filters::check_order(&serde_json::to_value(array.metadata()).unwrap_or_default()).map(|()| array)
+        };
         for (name, opened) in folder.location.for_each(&folder.variables, open) {
             let array = match opened {
                 Ok(array) => array,
@@ -82,11 +98,18 @@ impl Store {
             let of_version_2 = || serde_json::from_value(array.attributes().get("_ARRAY_DIMENSIONS")?.clone()).ok();
             let named = array.dimension_names().clone().and_then(|names| names.into_iter().collect());
             let dimensions: Vec<String> = named.or_else(of_version_2).unwrap_or_default();
+            // A map's projection is known by its own attributes, since arithmetic loses those that point to it.
+            if PROJECTIONS.iter().any(|&key| array.attributes().contains_key(key))
+                && array.shape().iter().all(|&it| it <= 1)
+            {
+                labels.insert(name.clone());
+            }
             if dimensions.len() != array.shape().len() {
                 return Err(unreadable(&format!("{name} does not name its dimensions; write it with xarray")));
             }
             labels.extend(listed_labels(array.attributes()).chain(dimensions.iter().cloned()));
-            let variable = Variable { name: name.clone(), dimensions, array, recent: RecentChunks::default() };
+            let (recent, has_lost_zeros) = Default::default();
+            let variable = Variable { name: name.clone(), dimensions, array, recent, has_lost_zeros };
             formula::check_has_no_chunks(&variable, &folder)?;
             variables.insert(name, variable);
         }
@@ -95,7 +118,7 @@ impl Store {
         // Wells' names, say, may be of a type that only Python reads.
         match unopened.iter().find(|(name, _)| !labels.contains(name) || name == "time") {
             Some((name, why)) => Err(unreadable(&format!("{name}: {why}"))),
-            None => Ok(Self { folder, variables, labels }),
+            None => Ok(Self { folder, variables, labels, attributes: group.attributes().clone() }),
         }
     }
 
@@ -111,6 +134,25 @@ impl Store {
         self.variables.values()
     }
 
+    /// Its own, and those of each variable.
+    pub fn all_attributes(&self) -> impl Iterator<Item = &Map<String, Value>> {
+        self.variables().map(|variable| variable.array.attributes()).chain([&self.attributes])
+    }
+
+    /// To be added to the refusal of a cell, which may lack a value only for this reason.
+    pub fn note_of_lost_zeros(&self) -> String {
+        let names =
+            Vec::from_iter(self.variables().filter(|it| it.has_lost_zeros.load(Relaxed)).map(|it| it.name.as_str()));
+        if names.is_empty() {
+            return String::new();
+        }
+        format!(
+            ". Zeros in {} were read as missing, since 0 is the fill value in this Zarr store of version 2; if they are \
+             numbers, write it with the fill value NaN or None",
+            names.join(", ")
+        )
+    }
+
     /// The names of the variables that are not coordinates.
     pub fn data(&self) -> impl Iterator<Item = &str> {
         self.variables.keys().filter(|name| !self.labels.contains(*name)).map(String::as_str)
@@ -121,8 +163,11 @@ pub(crate) fn wide(range: &Range<u32>) -> Range<u64> {
     range.start.into()..range.end.into()
 }
 
+/// The variables that CF's attributes point to. Some put a word before each, as in `area: cell_area` or `crs: x y`.
 fn listed_labels(attributes: &Map<String, Value>) -> impl Iterator<Item = String> {
-    attributes.get("coordinates").and_then(Value::as_str).unwrap_or_default().split_whitespace().map(Into::into)
+    let keys = ["coordinates", "grid_mapping", "bounds", "climatology", "cell_measures", "formula_terms"];
+    let lists = keys.into_iter().filter_map(|key| attributes.get(key)?.as_str());
+    lists.flat_map(str::split_whitespace).map(|name| name.trim_end_matches(':').into())
 }
 
 impl Variable {
@@ -132,6 +177,11 @@ impl Variable {
 
     pub fn attribute(&self, name: &str) -> Option<&Value> {
         self.array.attributes().get(name)
+    }
+
+    /// Empty if it has no such attribute.
+    pub fn text(&self, attribute: &str) -> &str {
+        self.attribute(attribute).and_then(Value::as_str).unwrap_or_default()
     }
 
     pub fn check_axes(&self, axes: &[&str]) -> Result<()> {
@@ -207,85 +257,34 @@ impl Variable {
             .map_or(0..u64::MAX, |(axis, all)| all.to_ranges()[axis].clone())
     }
 
-    /// Which of its chunks a copy has, given its files and those that it is known to lack.
-    pub fn coverage(&self, held: BTreeSet<String>, lacking: BTreeSet<String>) -> Coverage {
-        let sides = self.array.chunk_shape(&vec![0; self.dimensions.len()]).unwrap_or_default();
-        let axes = ["y", "x"].map(|axis| {
-            let at = self.dimensions.iter().position(|name| name == axis)?;
-            Some((at, sides.get(at)?.get()))
-        });
-        let (kind, fill) = (self.array.data_type(), self.array.fill_value().as_ne_bytes());
-        let is_filled_with_nan = *kind == data_type::float64()
-            && fill.try_into().map(f64::from_ne_bytes).is_ok_and(f64::is_nan)
-            || *kind == data_type::float32() && fill.try_into().map(f32::from_ne_bytes).is_ok_and(f32::is_nan);
-        // An active cell is refused if one of these is NaN.
-        let is_never_empty = is_filled_with_nan && ["top", "bottom", "k", "k_vertical"].contains(&self.name.as_str());
-        Coverage { counts: self.array.chunk_grid_shape().to_vec(), axes, is_never_empty, held, lacking }
-    }
-
     fn chunk_values(&self) -> usize {
         let shape = self.array.chunk_shape(&vec![0; self.dimensions.len()]).unwrap_or_default();
         shape.iter().fold(1, |values, side| values.saturating_mul(side.get() as usize))
     }
 
     fn numbers(&self, window: &ArraySubset) -> Result<Vec<f64>> {
-        macro_rules! read_as {
-            ($($kind:ident: $number:ty),+) => {$(
-                if *self.array.data_type() == data_type::$kind() {
-                    return self.unpacked(window, |bytes| <$number>::from_ne_bytes(bytes) as f64);
-                }
-            )+};
-        }
         if let Some(formula) = self.attribute(formula::ATTRIBUTE).and_then(Value::as_str) {
             return formula::values(self, formula, window);
         }
-        if self.attribute("_Unsigned").is_some() {
-            return Err(invalid!("not supported: the attribute _Unsigned of {}; store it in its own type", self.name));
-        }
-        read_as!(float64: f64, float32: f32, int8: i8, int16: i16, int32: i32, int64: i64);
-        read_as!(bool: u8, uint8: u8, uint16: u16, uint32: u32, uint64: u64);
-        Err(invalid!("{} must hold plain numbers", self.name))
-    }
-
-    /// With xarray's packing undone, and its markers for missing values made NaN.
-    fn unpacked<const SIZE: usize>(
-        &self,
-        window: &ArraySubset,
-        number: impl Fn([u8; SIZE]) -> f64,
-    ) -> Result<Vec<f64>> {
-        let mut values = vec![0.0; window.num_elements_usize()];
-        let take = &mut |at: usize, run: &[u8]| {
-            values[at..].iter_mut().zip(run.as_chunks().0).for_each(|(value, &bytes)| *value = number(bytes));
-        };
+        let (decoding, mut values) = (self.decoding()?, vec![0.0; window.num_elements_usize()]);
+        let take = &mut |at: usize, run: &[u8]| decoding.element.read(run, &mut values[at..]);
         self.recent.read(&self.array, window, take).map_err(|why| invalid!("cannot read {}: {why}", self.name))?;
-        // A marker for single precision may have been written in double.
-        for marker in self.missing().into_iter().filter(|marker| !marker.is_nan()) {
-            let markers = [marker, f64::from(marker as f32)];
-            values.iter_mut().filter(|value| markers.contains(value)).for_each(|value| *value = f64::NAN);
-        }
-        let [scale, offset] =
-            ["scale_factor", "add_offset"].map(|name| self.listed(name).find_map(description::number));
-        if scale.or(offset).is_some() {
-            values.iter_mut().for_each(|value| *value = *value * scale.unwrap_or(1.0) + offset.unwrap_or(0.0));
-        }
-        Ok(values)
+        self.has_lost_zeros.fetch_or(decoding.loses_zeros && values.contains(&0.0), Relaxed);
+        decoding.apply(&mut values).map(|()| values)
     }
 
-    /// The values that stand for NaN.
-    fn missing(&self) -> Vec<f64> {
+    fn decoding(&self) -> Result<Decoding> {
+        let element = Element::of_zarr(self.array.data_type());
+        let element = element.ok_or_else(|| invalid!("{} must hold plain numbers", self.name))?;
+        let fill = element.number(self.array.fill_value().as_ne_bytes());
         let fill = match self.array.metadata() {
-            ArrayMetadata::V2(metadata) => serde_json::to_value(&metadata.fill_value).ok(),
-            ArrayMetadata::V3(_) => None,
+            ArrayMetadata::V2(it) => {
+                let is_number = !matches!(it.fill_value, FillValueMetadata::Null | FillValueMetadata::Bool(_));
+                Fill::OfVersion2(is_number.then_some(fill))
+            }
+            ArrayMetadata::V3(_) => Fill::OfVersion3(fill),
         };
-        let encoded = |text: &str| Some(f64::from_le_bytes(BASE64_STANDARD.decode(text).ok()?.try_into().ok()?));
-        let number = |marker: &Value| description::number(marker).or_else(|| encoded(marker.as_str()?));
-        fill.iter().chain(self.listed("_FillValue")).chain(self.listed("missing_value")).filter_map(number).collect()
-    }
-
-    /// The values of an attribute, which may be a list of them or a single one.
-    fn listed(&self, name: &str) -> impl Iterator<Item = &Value> + use<'_> {
-        let values = self.attribute(name).map(|it| it.as_array().map_or(std::slice::from_ref(it), Vec::as_slice));
-        values.into_iter().flatten()
+        Decoding::of(&self.name, element, fill, self.array.attributes())
     }
 }
 

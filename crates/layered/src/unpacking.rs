@@ -1,7 +1,8 @@
 //! Unpacking a chunk no further than its description says.
 //!
 //! `zarrs` believes the sizes within a compressed chunk, and compares them with its shape only afterwards. So a few
-//! kilobytes, or one damaged byte, could ask for gigabytes. Each of its compressors is therefore wrapped in one that stops.
+//! kilobytes, or one damaged byte, could ask for gigabytes. So each compressor is replaced by one that stops. Those
+//! of `numcodecs` that `zarrs` lacks are added in the same way, and so are its [filters](crate::filters).
 
 use std::{
     any::Any,
@@ -10,62 +11,82 @@ use std::{
     sync::{Arc, Once},
 };
 
+use bzip2::bufread::BzDecoder;
 use flate2::bufread::{GzDecoder, ZlibDecoder};
+use liblzma::{bufread::XzDecoder, stream::Stream};
+use serde_json::{Map, Value};
 use zarrs::{
     array::{
         ArrayBytesRaw, BytesPartialDecoderTraits, BytesRepresentation, BytesToBytesCodecTraits, Codec, CodecError,
-        CodecMetadataOptions, CodecOptions, CodecTraits, CodecTraitsV2, CodecTraitsV3, RecommendedConcurrency,
+        CodecMetadataOptions, CodecOptions, CodecTraits, CodecTraitsV3, RecommendedConcurrency,
         codec::{
-            BloscCodec, GzipCodec, ZlibCodec, ZstdCodec,
+            BloscCodec, ZstdCodec,
             api::{self, PartialDecoderCapability, PartialEncoderCapability},
         },
     },
-    metadata::Configuration,
-    plugin::{ExtensionAliasesV2, ExtensionAliasesV3, ExtensionName, RuntimePlugin, ZarrVersion},
+    metadata::{Configuration, v2::MetadataV2, v3::MetadataV3},
+    plugin::{ExtensionName, PluginCreateError, RuntimePlugin, ZarrVersion},
     storage::{
         StorageError,
         byte_range::{ByteRange, ByteRangeIterator, extract_byte_ranges},
     },
 };
 
-use crate::memory;
+use crate::{
+    filters::{self, Filter},
+    memory,
+};
 
-#[derive(Clone, Copy, Debug)]
-enum Format {
-    Blosc,
-    Gzip,
-    Zlib,
-    Zstd,
-}
+const COMPRESSORS: [&str; 7] = ["blosc", "bz2", "gzip", "lz4", "lzma", "zlib", "zstd"];
 
+/// Blosc and Zstandard come with the codec of `zarrs`, since we write them too.
 #[derive(Debug)]
-struct Bounded {
-    format: Format,
-    plain: Arc<dyn BytesToBytesCodecTraits>,
+enum Bounded {
+    Blosc(Arc<dyn BytesToBytesCodecTraits>),
+    Zstd(Arc<dyn BytesToBytesCodecTraits>),
+    Bz2,
+    Gzip,
+    Lz4,
+    Lzma,
+    Zlib,
+    Filter(Filter),
 }
 
-/// To be called before an array is opened. These are all the compressors that `zarrs` is built with.
-pub(crate) fn bound_compressors() {
+/// To be called before an array is opened. These cover all the compressors that `zarrs` is built with.
+pub(crate) fn register_codecs() {
     static ONCE: Once = Once::new();
+    let is_ours =
+        |name: &str| COMPRESSORS.iter().chain(&filters::NAMES).any(|it| *it == name.trim_start_matches("numcodecs."));
     ONCE.call_once(|| {
-        bound::<BloscCodec>(Format::Blosc);
-        bound::<GzipCodec>(Format::Gzip);
-        bound::<ZlibCodec>(Format::Zlib);
-        bound::<ZstdCodec>(Format::Zstd);
+        api::register_codec_v2(RuntimePlugin::new(is_ours, |it: &MetadataV2| codec(it.id(), it.configuration())));
+        api::register_codec_v3(RuntimePlugin::new(is_ours, |it: &MetadataV3| {
+            codec(it.name(), &it.configuration().cloned().unwrap_or_default())
+        }));
     });
 }
 
-fn bound<C: CodecTraitsV2 + CodecTraitsV3 + ExtensionAliasesV2 + ExtensionAliasesV3 + 'static>(format: Format) {
-    let wrap = move |codec| match codec {
-        Codec::BytesToBytes(plain) => Codec::BytesToBytes(Arc::new(Bounded { format, plain })),
-        other => other,
+fn codec(name: &str, settings: &Map<String, Value>) -> Result<Codec, PluginCreateError> {
+    // `numcodecs` words its settings otherwise, or leaves them out. Unpacking needs none.
+    let plain = |create: fn(&MetadataV3) -> Result<Codec, PluginCreateError>, usual: Value| {
+        let with = |settings: &Map<_, _>| create(&MetadataV3::new_with_configuration(name, settings.clone()));
+        match with(settings).or_else(|_| with(usual.as_object().expect("settings are an object")))? {
+            Codec::BytesToBytes(plain) => Ok::<_, PluginCreateError>(plain),
+            _ => unreachable!("a compressor works on bytes"),
+        }
     };
-    api::register_codec_v2(RuntimePlugin::new(C::matches_name_v2, move |it| {
-        <C as CodecTraitsV2>::create(it).map(wrap)
-    }));
-    api::register_codec_v3(RuntimePlugin::new(C::matches_name_v3, move |it| {
-        <C as CodecTraitsV3>::create(it).map(wrap)
-    }));
+    Ok(Codec::BytesToBytes(Arc::new(match name.trim_start_matches("numcodecs.") {
+        "blosc" => {
+            let usual = serde_json::json!({ "cname": "lz4", "clevel": 5, "shuffle": "noshuffle", "blocksize": 0 });
+            Bounded::Blosc(plain(BloscCodec::create, usual)?)
+        }
+        "zstd" => Bounded::Zstd(plain(ZstdCodec::create, serde_json::json!({ "level": 0, "checksum": false }))?),
+        "bz2" => Bounded::Bz2,
+        "gzip" => Bounded::Gzip,
+        "lz4" => Bounded::Lz4,
+        "lzma" => Bounded::Lzma,
+        "zlib" => Bounded::Zlib,
+        filter => Bounded::Filter(Filter::new(filter, settings)?),
+    })))
 }
 
 fn too_long(most: u64) -> CodecError {
@@ -87,16 +108,25 @@ impl BytesToBytesCodecTraits for Bounded {
     ) -> Result<ArrayBytesRaw<'a>, CodecError> {
         let most = unpacked.size().unwrap_or_else(memory::most_for_one);
         memory::check_one("one chunk", most).map_err(|error| error.to_string())?;
-        let bytes = match self.format {
-            Format::Gzip => read_at_most(most, GzDecoder::new(&*packed))?,
-            Format::Zlib => read_at_most(most, ZlibDecoder::new(&*packed))?,
-            Format::Zstd => zstd::bulk::decompress(&packed, most as usize)
+        // One word of the header says how much will be allocated.
+        let claims_more =
+            |word: usize| packed.as_chunks().0.get(word).is_some_and(|&it| u64::from(u32::from_le_bytes(it)) > most);
+        let bytes = match self {
+            Self::Blosc(_) if claims_more(1) => return Err(too_long(most)),
+            Self::Blosc(plain) => return plain.decode(packed, unpacked, options),
+            Self::Zstd(_) => zstd::bulk::decompress(&packed, most as usize)
                 .map_err(|why| format!("a chunk does not unpack to the {most} bytes that it should have: {why}"))?,
-            // The second word of its header is what will be allocated.
-            Format::Blosc => match packed.as_chunks().0.get(1).map(|&word| u32::from_le_bytes(word)) {
-                Some(length) if u64::from(length) > most => return Err(too_long(most)),
-                _ => return self.plain.decode(packed, unpacked, options),
-            },
+            Self::Bz2 => read_at_most(most, BzDecoder::new(&*packed))?,
+            Self::Gzip => read_at_most(most, GzDecoder::new(&*packed))?,
+            Self::Lz4 if claims_more(0) => return Err(too_long(most)),
+            Self::Lz4 => lz4_flex::block::decompress_size_prepended(&packed).map_err(|why| why.to_string())?,
+            Self::Lzma => {
+                let stream = Stream::new_auto_decoder(memory::most_for_one(), 0).map_err(|why| why.to_string())?;
+                read_at_most(most, XzDecoder::new_stream(&*packed, stream))?
+            }
+            Self::Zlib => read_at_most(most, ZlibDecoder::new(&*packed))?,
+            Self::Filter(filter) if packed.len() as u64 > filter.stored_length(most) => return Err(too_long(most)),
+            Self::Filter(filter) => filter.undo(&packed)?,
         };
         Ok(Cow::Owned(bytes))
     }
@@ -114,16 +144,25 @@ impl BytesToBytesCodecTraits for Bounded {
         self
     }
 
-    fn recommended_concurrency(&self, unpacked: &BytesRepresentation) -> Result<RecommendedConcurrency, CodecError> {
-        self.plain.recommended_concurrency(unpacked)
+    fn recommended_concurrency(&self, _: &BytesRepresentation) -> Result<RecommendedConcurrency, CodecError> {
+        Ok(RecommendedConcurrency::new_maximum(1))
     }
 
     fn encoded_representation(&self, unpacked: &BytesRepresentation) -> BytesRepresentation {
-        self.plain.encoded_representation(unpacked)
+        unpacked.size().map_or(BytesRepresentation::UnboundedSize, |length| {
+            BytesRepresentation::BoundedSize(match self {
+                Self::Filter(filter) => filter.stored_length(length),
+                // None of them adds as much to what it cannot shrink.
+                _ => length.saturating_add(length / 8 + 1024),
+            })
+        })
     }
 
     fn encode<'a>(&self, bytes: ArrayBytesRaw<'a>, options: &CodecOptions) -> Result<ArrayBytesRaw<'a>, CodecError> {
-        self.plain.encode(bytes, options)
+        match self {
+            Self::Blosc(plain) | Self::Zstd(plain) => plain.encode(bytes, options),
+            _ => Err("this codec is only read".into()),
+        }
     }
 }
 
@@ -167,21 +206,22 @@ impl CodecTraits for Bounded {
         self
     }
 
-    fn configuration(&self, version: ZarrVersion, options: &CodecMetadataOptions) -> Option<Configuration> {
-        self.plain.configuration(version, options)
+    fn configuration(&self, _: ZarrVersion, _: &CodecMetadataOptions) -> Option<Configuration> {
+        None
     }
 
     fn partial_decoder_capability(&self) -> PartialDecoderCapability {
-        self.plain.partial_decoder_capability()
+        PartialDecoderCapability { partial_read: false, partial_decode: false }
     }
 
     fn partial_encoder_capability(&self) -> PartialEncoderCapability {
-        self.plain.partial_encoder_capability()
+        PartialEncoderCapability { partial_encode: false }
     }
 }
 
+/// We write our descriptions ourselves, so `zarrs` needs neither its name nor its settings.
 impl ExtensionName for Bounded {
-    fn name(&self, version: ZarrVersion) -> Option<Cow<'static, str>> {
-        self.plain.name(version)
+    fn name(&self, _: ZarrVersion) -> Option<Cow<'static, str>> {
+        None
     }
 }

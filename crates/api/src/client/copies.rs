@@ -80,10 +80,7 @@ impl Client {
         let early = async { if survey.seals == Seals::Trusted { early.await } else { None } };
         let (layout, early) = tokio::join!(self.cut_layered(model, cutting), early);
         let layout = layout?;
-        // Zarr deletes a chunk that is set to the fill value. A site with no blocks has no share of the chunks to keep to,
-        // so what the user's copy lacks there is a change.
-        let has_blocks_here = layout.distinct_sites().contains(self.cluster().await?.asked_site.as_str());
-        let contents = match early.filter(|_| has_blocks_here) {
+        let contents = match early {
             Some(contents) => contents,
             None => match self.compare_copies(&layout, &store, survey).await {
                 // If the copies agree, whoever reads the bad file will meet it, and a simulation is to stop at that step.
@@ -103,19 +100,12 @@ impl Client {
     /// What a store that fits this layout holds, unless its copies differ.
     pub(super) async fn compare_copies(&self, layout: &Layout, store: &str, survey: Survey) -> Result<Contents> {
         let sites = layout.distinct_sites();
-        let needs = |site: &str| windows(layout, Some(site).filter(|site| sites.contains(site)));
+        let needs = |site: &str| windows(layout, Some(site));
         let mut patience = self.patience();
         loop {
             match self.inventories(store, &sites, needs, survey).await {
                 Err(error) => patience.endure(error).await?,
-                Ok(parts) => {
-                    let windows = Inventory::meant_site(&parts).map(needs).unwrap_or_default();
-                    let checked = blocking(move || Ok((Inventory::check_for_holes(&parts, &windows), parts)));
-                    // A chunk that the site needs and lacks says more than one that it may have left out.
-                    let (verdict, parts) = checked.await?;
-                    let contents = self.agree(parts, &sites).await?;
-                    return Ok(verdict.map(|()| contents)?);
-                }
+                Ok(parts) => return self.agree(parts, &sites).await,
             }
         }
     }

@@ -5,6 +5,7 @@ mod cluster;
 mod columns;
 mod doctor;
 mod etcd;
+mod floors;
 mod following;
 mod hearer;
 mod inspect;
@@ -70,6 +71,8 @@ pub enum Command {
     /// Print the workers and the credentials that a command would use. The Python package asks that once, and keeps it
     #[command(hide = true)]
     Address(Connection),
+    #[command(hide = true)]
+    Floors(floors::Floors),
     /// Print a script that completes these commands in a shell
     #[command(after_help = "Examples:\n  source <(freewheel completions bash)")]
     Completions {
@@ -116,6 +119,7 @@ impl Command {
             Self::Forget(command) => command.run(output).await,
             Self::Doctor(command) => command.run(output).await,
             Self::Page(command) => command.run(output).await,
+            Self::Floors(command) => command.run().await,
             Self::Address(connection) => {
                 output.line_of_json(&connection.address()?);
                 Ok(Exit::Done)

@@ -20,6 +20,19 @@ const SLOWEST_BYTES_PER_SECOND: usize = 10_000;
 
 const NOT_IMPLEMENTED: u16 = 501;
 
+/// The refusals that Amazon's own clients repeat whatever their status. `object_store` goes by the status alone.
+const PASSING: [&str; 9] = [
+    "BandwidthLimitExceeded",
+    "PriorRequestNotComplete",
+    "RequestLimitExceeded",
+    "RequestThrottled",
+    "RequestTimeout",
+    "RequestTimeoutException",
+    "SlowDown",
+    "Throttling",
+    "ThrottlingException",
+];
+
 #[derive(Debug)]
 pub(super) struct Vetting;
 
@@ -67,12 +80,15 @@ async fn vet(answer: HttpResponse, is_listing: bool) -> Result<HttpResponse, Htt
     if answer.status().is_success() && !is_listing {
         return Ok(answer);
     }
-    let (head, body) = answer.into_parts();
+    let (mut head, body) = answer.into_parts();
     let body = body.bytes().await?;
     let text = String::from_utf8_lossy(&body);
     if !head.status.is_success() {
         // Errors reach clients, logs and the catalog, and a refusal may quote the key and the token that it was sent.
         let kept = code_in(&text).map(|code| format!("<Code>{code}</Code>")).unwrap_or_default();
+        if code_in(&text).is_some_and(|code| PASSING.contains(&code)) {
+            head.status = reqwest::StatusCode::SERVICE_UNAVAILABLE;
+        }
         Ok(HttpResponse::from_parts(head, kept.into()))
     } else if text.contains("<ListBucketResult") {
         Ok(HttpResponse::from_parts(head, body.into()))

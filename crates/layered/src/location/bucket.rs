@@ -53,7 +53,8 @@ impl Bucket {
         // The name goes into a URL as it is, where it could name another host, to which the credentials would be sent.
         let is_a_name = bucket.contains(char::is_alphanumeric)
             && bucket.chars().all(|it| it.is_ascii_alphanumeric() || ".-_:".contains(it));
-        if !is_a_name || place.contains(['@', '?']) {
+        // A prefix may have an `@`. But in `KEY:SECRET@BUCKET` the secret may have a `/`.
+        if !is_a_name || prefix.contains('?') || bucket.contains(':') && prefix.contains('@') {
             return Err(invalid!("write a store as s3://BUCKET/PREFIX; credentials go in each worker's environment"));
         }
         let prefix = Path::parse(prefix).map_err(|why| invalid!("{why}"))?;

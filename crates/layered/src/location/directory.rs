@@ -146,16 +146,9 @@ impl Directory {
 impl Files for Directory {
     fn read(&self, file: &str, part: Option<Range<u64>>) -> io::Result<Option<Bytes>> {
         let Some((mut file, length)) = self.file(file)? else { return Ok(None) };
-        let (Range { start, end }, mut bytes) = (part.unwrap_or(0..length), Vec::new());
-        let wanted = end.min(length).saturating_sub(start);
-        crate::memory::check_one("it", wanted).map_err(io::Error::other)?;
-        bytes.try_reserve_exact(wanted as usize)?;
+        let Range { start, end } = part.unwrap_or(0..length);
         file.seek(io::SeekFrom::Start(start))?;
-        let mut rest = file.take(wanted);
-        while rest.by_ref().take(PART_BYTES as u64).read_to_end(&mut bytes)? > 0 {
-            Pulse::beat();
-        }
-        Ok(Some(bytes.into()))
+        read_up_to(file, end.min(length).saturating_sub(start)).map(Some)
     }
 
     fn size(&self, file: &str) -> io::Result<Option<u64>> {
@@ -214,6 +207,25 @@ impl Files for Directory {
         }
         Ok(found)
     }
+}
+
+/// A file that is a whole store. It too may be reached through links, and may not lie within a private folder.
+pub(super) fn lone_file(path: &Path) -> io::Result<File> {
+    let path = path.canonicalize()?;
+    let (folder, name) = path.parent().zip(path.file_name()).ok_or(ErrorKind::NotFound)?;
+    let folder = Dir::open_ambient_dir(folder, ambient_authority())?;
+    private::check_outside(&folder)?;
+    Ok(Directory(folder).file(&name.to_string_lossy())?.ok_or(ErrorKind::NotFound)?.0)
+}
+
+pub(super) fn read_up_to(source: impl Read, wanted: u64) -> io::Result<Bytes> {
+    crate::memory::check_one("it", wanted).map_err(io::Error::other)?;
+    let (mut bytes, mut rest) = (Vec::new(), source.take(wanted));
+    bytes.try_reserve_exact(wanted as usize)?;
+    while rest.by_ref().take(PART_BYTES as u64).read_to_end(&mut bytes)? > 0 {
+        Pulse::beat();
+    }
+    Ok(bytes.into())
 }
 
 /// Creates a folder and any above it, so that they too outlast a loss of power.

@@ -1,9 +1,10 @@
-//! Where a store's files are: in a folder, or under a prefix at an object store, written `s3://BUCKET/PREFIX`.
+//! Where a store's files are: in a folder or a zip file, or under a prefix at an object store, written `s3://BUCKET/PREFIX`.
 //!
 //! Only a location's name ever leaves a process. Which machine or server that name leads to is each process's own affair,
 //! so every site may have its own copy under one name.
 
 mod answers;
+mod archive;
 mod bucket;
 mod directory;
 mod private;
@@ -17,6 +18,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use archive::Archive;
 use bucket::Bucket;
 pub use bucket::use_s3_endpoint;
 use bytes::Bytes;
@@ -97,6 +99,9 @@ impl Location {
                 return Err(invalid!(
                     "{name:?} is a relative path, which a worker cannot follow; give an absolute one"
                 ));
+            }
+            None if Archive::is_at(name.as_ref()) => {
+                Box::new(Archive::open(name.as_ref()).map_err(|cause| failed(name.into(), cause))?)
             }
             None => Box::new(open(name.as_ref()).map_err(|cause| failed(name.into(), cause))?),
         };

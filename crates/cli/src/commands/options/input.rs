@@ -141,7 +141,7 @@ impl InputOptions {
 
 /// Opens a model of any kind. With no `cluster`, its workers are taken to be on this machine.
 pub async fn open_source(input: &Path, rhs: Option<PathBuf>, cluster: Option<&Client>) -> Result<Source> {
-    if input.extension().is_some_and(|extension| extension == "zarr" || extension == "nc") {
+    if input.extension().is_some_and(|extension| extension == "zarr" || extension == "zip" || extension == "nc") {
         let has_its_own = Failure::bad_input("a layered model has its own right-hand side");
         return if rhs.is_some() { Err(has_its_own) } else { open_layered(input, cluster).await.map(Source::Layered) };
     }

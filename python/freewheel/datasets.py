@@ -1,0 +1,157 @@
+"""Hands a dataset or a NetCDF file to the solver as a Zarr store.
+
+Nothing here decides what is missing. The solver does, in crates/layered/src/decoding.rs, so each variable takes along
+its attributes, and what xarray remembers of how it was stored.
+"""
+
+import contextlib
+import os
+import re
+import warnings
+import zipfile
+from collections.abc import Hashable, Iterator, Mapping
+from numbers import Real
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from . import command
+from .errors import BadInput
+from .extras import needing
+
+with needing("xarray"):
+    import pandas as pd
+    import xarray as xr
+    import zarr
+
+GRID = ("y", "x", "layer", "time")
+PACKING = {"scale_factor": 1.0, "add_offset": 0.0}
+
+
+@contextlib.contextmanager
+def opened(model: xr.Dataset | str | os.PathLike[str], scratch: Path) -> Iterator[tuple[xr.Dataset, str]]:
+    """The model, for the sake of its coordinates, and a Zarr store that holds it."""
+    if isinstance(model, xr.Dataset):
+        yield model, _saved(model, scratch)
+        return
+    with contextlib.ExitStack() as afterwards:
+        is_zarr = Path(model).is_dir() or Path(model).suffix == ".zip"
+        try:
+            raw = afterwards.enter_context(_zarr(Path(model)) if is_zarr else xr.open_dataset(model, decode_cf=False))
+            labelled = raw.copy()
+            for axis in set(GRID) & set(raw.variables):
+                # Zarr's version 2 has 0 here by default, and no axis can have a missing value.
+                labelled.variables[axis].attrs.pop("_FillValue", None)
+            labelled = xr.decode_cf(labelled, decode_coords="all", decode_timedelta=False)
+        except (OSError, ValueError, zipfile.BadZipFile) as error:
+            raise BadInput(f"cannot read {model} as Zarr or NetCDF: {error}") from error
+        yield labelled, os.fspath(model) if is_zarr else _saved(raw.set_coords(list(labelled.coords)), scratch)
+
+
+@contextlib.contextmanager
+def _zarr(path: Path) -> Iterator[xr.Dataset]:
+    with contextlib.ExitStack() as afterwards:
+        store: Any = path
+        group = None
+        if not path.is_dir():
+            # The archive may hold the store's folder, and not only what is in that.
+            files = map(Path, afterwards.enter_context(zipfile.ZipFile(path)).namelist())
+            groups = [file.parent.parts for file in files if file.name in ("zarr.json", ".zgroup")]
+            outermost = min(groups, key=len, default=())
+            group = "/".join(outermost) or None
+            store = zarr.storage.ZipStore(path, mode="r")
+        with warnings.catch_warnings():
+            warnings.filterwarnings("ignore", "Object at .* is not recognized")
+            dataset = xr.open_dataset(store, engine="zarr", group=group, consolidated=False, decode_cf=False)
+        if store is not path:
+            afterwards.callback(store.close)
+        yield dataset
+
+
+def _saved(dataset: xr.Dataset, scratch: Path) -> str:
+    variables = {}
+    for name, variable in dataset.variables.items():
+        if re.fullmatch(r"[A-Za-z]\w*", str(name), re.ASCII):
+            variables[name] = _plain(name, variable, is_netcdf=_is_netcdf(variable, dataset))
+        elif name not in dataset.coords:
+            raise BadInput(f"not supported: the variables {name}; drop them, or see docs/python.md for names")
+    plain = xr.Dataset(
+        {name: it for name, it in variables.items() if it.dims or name not in dataset.dims},
+        attrs=_plain_attributes(dataset.attrs),
+    )
+    # Said here, since xarray would leave out any coordinate that an outdated attribute does not list.
+    plain.attrs["coordinates"] = " ".join(str(name) for name in dataset.coords if name in variables)
+    plain.to_zarr(store := scratch / "model.zarr", consolidated=False)
+    command.run("seal", store)
+    return str(store)
+
+
+def _is_netcdf(variable: xr.Variable, dataset: xr.Dataset) -> bool:
+    """xarray notes HDF5's filters for each variable of a NetCDF 4 file. Of a classic one it notes only the path."""
+    if "fletcher32" in variable.encoding:
+        return True
+    with contextlib.suppress(OSError), open(str(dataset.encoding.get("source", "")), "rb") as file:
+        return "dtype" in variable.encoding and file.read(3) == b"CDF"
+    return False
+
+
+def _plain(name: Hashable, variable: xr.Variable, *, is_netcdf: bool) -> xr.Variable:
+    """The same in NumPy's own numbers, with no chunks and no encoding."""
+    values, stored = np.asarray(variable.values), variable.encoding
+    if name == "time" and variable.dims and values.dtype.kind == "m":
+        return _numbered_times(variable)
+    if values.dtype == object:
+        # Such as pandas' columns that may have gaps.
+        values = np.where(pd.isna(values), np.nan, values)
+        values = values.astype(float) if all(isinstance(it, Real | np.bool_) for it in values.flat) else values
+    if values.dtype.kind not in "biuf":
+        if name in GRID and variable.dims:
+            end = " above 0: the end of each step, in the unit that k is in"
+            raise BadInput(f"time must be rising numbers{end}" if name == "time" else f"{name} must hold plain numbers")
+        # The solver knows the model's names, and refuses this if it stands for one of them.
+        kept = {key: it for key, it in _plain_attributes(variable.attrs).items() if key not in (*PACKING, "units")}
+        return xr.Variable((), np.array("no numbers", dtype=object), kept)
+
+    source: dict[str, Any] = {"has_default_fill": is_netcdf and stored.get("_FillValue") is None}
+    attributes = dict(variable.attrs)
+    kind = np.dtype(stored.get("rasterio_dtype", stored.get("dtype", values.dtype)))
+    packing = [np.asarray(stored.get(key, usual), float).item() for key, usual in PACKING.items()]
+    if packing != list(PACKING.values()):
+        source["unpacked_by"] = packing
+    if "_Unsigned" in stored:
+        attributes["_Unsigned"] = stored["_Unsigned"]
+    if np.any(stored.get("missing_value")):
+        # xarray takes this attribute away even where it matches nothing for being text, or of another precision.
+        attributes.setdefault("missing_value", stored["missing_value"])
+    if "_FillValue" in attributes:
+        # By another name, which the solver knows too, xarray does not make it the array's fill value.
+        attributes["FillValue"], source["has_default_fill"] = attributes.pop("_FillValue"), False
+    attributes = {**_plain_attributes(attributes), "freewheel_source": source | {"dtype": kind.newbyteorder("<").str}}
+    is_odd = values.dtype.kind == "f" and values.dtype.itemsize > 8
+    return xr.Variable(
+        variable.dims, values.astype(float if is_odd else values.dtype.newbyteorder("="), copy=False), attributes
+    )
+
+
+def _numbered_times(time: xr.Variable) -> xr.Variable:
+    """Older versions of xarray make durations of any numbers with a unit of time. It saves true durations as int64."""
+    unit = time.encoding.get("units")
+    if not unit or time.encoding.get("dtype", "int64") == "int64":
+        raise BadInput(
+            "time must be rising numbers above 0, in the unit that k is in, and durations do not say which that is; "
+            'divide them by it, as by `np.timedelta64(1, "D")`, or open the file with `decode_timedelta=False`'
+        )
+    return xr.Variable(time.dims, time.values / pd.Timedelta(1, unit).to_timedelta64(), {"units": unit})
+
+
+def _plain_attributes(attributes: Mapping[Any, Any]) -> dict[Any, Any]:
+    """Numbers and lists of them stay so, and all else becomes text, which JSON can hold."""
+
+    def plain(value: Any) -> Any:
+        value = value.tolist() if isinstance(value, np.ndarray | np.generic) else value
+        if isinstance(value, list | tuple):
+            return list(map(plain, value))
+        return value if isinstance(value, int | float | None) else str(value)
+
+    return {str(key): plain(value) for key, value in attributes.items() if key != "coordinates"}
