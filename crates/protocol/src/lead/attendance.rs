@@ -1,6 +1,6 @@
 //! Whether the whole site is at work, so that what it lacks now it will go on lacking.
 //!
-//! Only the roster can tell. A lead's own list lacks the workers that have yet to start, and keeps those that have retired.
+//! Only the roster can tell. A lead's own list lacks the workers that have yet to start.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -54,7 +54,10 @@ impl Attendance {
     /// At once in a new term, and then whenever the store `is_read` anyway, until it lists just those who are alive.
     /// A lone machine must also know what becomes of the other sites.
     pub fn wants_the_roster(&mut self, is_read: bool, members: &Members) -> bool {
-        let agrees = self.roster.as_ref().is_some_and(|roster| roster.keys().eq(members.alive.keys()));
+        let agrees = self
+            .roster
+            .as_ref()
+            .is_some_and(|roster| roster.keys().eq(members.alive.keys()) && roster.keys().eq(&members.known));
         !std::mem::replace(&mut self.has_asked, true) || (is_read && (!agrees || self.has_one_machine()))
     }
 

@@ -38,7 +38,7 @@ impl Lead {
     pub(super) fn is_lost(&self, (dataset, block, hash): Sought, post: &Post) -> bool {
         let told = |id| post.holdings_of(id).filter(|holdings| holdings.term == self.term);
         let lacks = |&id| told(id).is_some_and(|holdings| holdings.lacks(dataset, block, hash));
-        // One that is off the roster, and has said nothing in this term, has retired or been written off.
+        // A follower may have joined since the roster was read.
         let followers = self.members.known.iter().filter(|&&id| told(id).is_some());
         self.losses.roster.as_ref().is_some_and(|roster| roster.iter().chain(followers).all(lacks))
     }
@@ -48,15 +48,21 @@ impl Lead {
         let is_for_others = self.attendance.wants_the_roster(is_read, &self.members)
             | self.way_out.wants_the_roster()
             | (is_read && self.growth.wants_the_roster(&self.members));
-        if self.storage.missing.is_empty() {
+        let is_wanted = if self.storage.missing.is_empty() {
             self.losses = Losses::default();
-            return is_for_others;
+            is_for_others
+        } else {
+            !std::mem::replace(&mut self.losses.has_asked, true) || is_read || is_for_others
+        };
+        // Those that have yet to answer the muster are not absent.
+        if is_wanted && self.mustering.is_empty() {
+            self.members.note_absentees();
         }
-        !std::mem::replace(&mut self.losses.has_asked, true) || is_read || is_for_others
+        is_wanted
     }
 
     /// Takes the roster from what was read of the store, if it is among that.
-    pub fn learn_from_store(&mut self, read: &Outcome) {
+    pub fn learn_from_store(&mut self, read: &Outcome, post: &mut Post) {
         // That worker may be back already, so that nothing else would show that the roster has been shorter.
         if read.entries.iter().any(|entry| entry.key == keys::DEPARTURE && self.growth.is_older_than(entry.revision)) {
             self.attendance.ask_again();
@@ -76,7 +82,8 @@ impl Lead {
             workers.iter().filter(|worker| worker.site == self.site).map(|it| (it.id, it.machine.clone())).collect();
         self.plan_is_stale |= self.attendance.handle_roster(&roster);
         let roster = roster.into_keys().collect();
-        if self.losses.has_asked && self.losses.roster.replace(roster) != self.losses.roster {
+        let has_shrunk = self.members.forget_departed(&roster, post);
+        if self.losses.has_asked && (self.losses.roster.replace(roster) != self.losses.roster || has_shrunk) {
             self.curator.look_again_at_gaps();
             self.plan_is_stale = true;
         }

@@ -20,8 +20,10 @@ const CRAWL: f64 = 0.28;
 
 #[derive(Default)]
 pub(super) struct Members {
-    /// Every worker that has followed this lead, and those that followed the last.
+    /// Every worker that has followed this lead, and those that followed the last, until it leaves the roster.
     pub known: BTreeSet<WorkerId>,
+    /// Those that were not alive when the roster was last asked for. Any other may have joined after it was read.
+    pub absent: BTreeSet<WorkerId>,
     pub alive: BTreeMap<WorkerId, Member>,
     /// Those of them that are in [quarantine](super::quarantine).
     pub aside: BTreeMap<WorkerId, Ailment>,
@@ -44,7 +46,7 @@ pub(super) struct Turnover {
 impl Members {
     pub fn update(&mut self, now: Time, term: Term, post: &Post) -> Turnover {
         let sane = |profile: &Arc<Profile>| profile.term == term && profile.speed.is_normal() && profile.speed > 0.0;
-        let followers = post.all_heard().filter_map(|(id, heard)| {
+        let followers = post.all_heard().filter(|&(id, _)| !post.has_left(id)).filter_map(|(id, heard)| {
             let profile = heard.profile.clone().filter(sane)?;
             heard.holdings.as_ref().filter(|holdings| holdings.term == term)?;
             Some((id, Member { incarnation: post.incarnation_of(id)?, profile }))
@@ -65,6 +67,20 @@ impl Members {
         let arrived = alive.keys().filter(|id| !self.alive.contains_key(id)).copied().collect();
         self.alive = alive;
         Turnover { changed, lost, arrived }
+    }
+
+    pub fn note_absentees(&mut self) {
+        self.absent = self.known.iter().copied().filter(|id| !self.alive.contains_key(id)).collect();
+    }
+
+    /// Forgets the absentees that have retired or been written off. Returns whether there were any.
+    pub fn forget_departed(&mut self, roster: &BTreeSet<WorkerId>, post: &mut Post) -> bool {
+        let before = self.known.len();
+        for id in std::mem::take(&mut self.absent).difference(roster).filter(|id| !self.alive.contains_key(id)) {
+            self.known.remove(id);
+            post.note_departure(*id);
+        }
+        self.known.len() < before
     }
 
     /// Forgets the addresses that have passed to workers of other sites.

@@ -62,6 +62,8 @@ struct Peer {
     heard: Heard,
     /// How often it has been seen to restart.
     restarts: u32,
+    /// It has left the cluster, and is not called until it calls.
+    has_left: bool,
 }
 
 /// What has changed since the roles last looked.
@@ -173,6 +175,9 @@ impl Post {
             }
             _ => {}
         }
+        if std::mem::take(&mut peer.has_left) {
+            self.news.notices = true;
+        }
         let arrival = peer.link.handle_frame(now, self.incarnation, frame);
         if let Some(wait) = arrival.answered_after {
             self.suspicion.note_answer(now, peer.link.far, wait);
@@ -210,11 +215,21 @@ impl Post {
     /// Asks a peer for a sign of life, unless it has been asked within `interval`.
     pub fn watch(&mut self, now: Time, id: WorkerId, far: bool, interval: Time) {
         if id != self.me {
-            let link = &mut self.peers.entry(id).or_default().link;
-            link.far = far;
-            link.ping_if_quiet(now, interval);
+            let peer = self.peers.entry(id).or_default();
+            (peer.link.far, peer.has_left) = (far, false);
+            peer.link.ping_if_quiet(now, interval);
             self.stirred.insert(id);
         }
+    }
+
+    /// Stops probing a peer that has left the cluster. Its link is kept, since it may only have been paused.
+    pub fn note_departure(&mut self, id: WorkerId) {
+        self.peers.entry(id).and_modify(|peer| peer.has_left = true);
+    }
+
+    /// Whether nothing has been heard from a peer since its departure.
+    pub fn has_left(&self, id: WorkerId) -> bool {
+        self.peers.get(&id).is_some_and(|peer| peer.has_left)
     }
 
     /// Sends what the links have room for. On a beat, also probes those that are owed an answer.
@@ -222,8 +237,8 @@ impl Post {
     /// While beats are `brisk`, acknowledgements within the site wait for the next, or for a frame that is going anyway.
     pub fn flush(&mut self, now: Time, beat: bool, brisk: bool, out: &mut Vec<Output>) {
         if beat {
-            let owing = |link: &mut Link| link.probe_if_owed(now) || link.owes_acks();
-            self.stirred.extend(self.peers.iter_mut().filter_map(|(&id, peer)| owing(&mut peer.link).then_some(id)));
+            let owing = |peer: &mut Peer| !peer.has_left && (peer.link.probe_if_owed(now) || peer.link.owes_acks());
+            self.stirred.extend(self.peers.iter_mut().filter_map(|(&id, peer)| owing(peer).then_some(id)));
             self.knock(now, out);
         }
         out.extend(self.bundles.iter_mut().flat_map(std::mem::take).map(|(to, bundle)| Output::Hand { to, bundle }));

@@ -46,7 +46,7 @@ impl Post {
 
     /// Knocks at the peers that are late, and now and then at those that are reached by a detour.
     pub(super) fn knock(&mut self, now: Time, out: &mut Vec<Output>) {
-        for (&id, peer) in &mut self.peers {
+        for (&id, peer) in self.peers.iter_mut().filter(|(_, peer)| !peer.has_left) {
             let relays = match peer.search.poll(now, is_late(now, &peer.link, &self.suspicion), peer.link.route()) {
                 Some(Knock::EveryWay(turn)) => self.relays.choose(self.me, id, peer.link.far, turn),
                 Some(Knock::Directly) => Vec::new(),

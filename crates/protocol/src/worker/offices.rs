@@ -107,7 +107,15 @@ impl Running {
         let turns = rank.map_or(2.0 + (self.incarnation.0 % 64) as f64 / 16.0, |rank| rank as f64);
         let delay =
             (TURN * self.patience()).mul_f64(turns) + if defers { DEFERENCE * self.patience() } else { Duration::ZERO };
-        if self.lead_seat.is_due(now, me, holder, standing, delay) {
+        if !self.lead_seat.is_due(now, me, holder, standing, delay) {
+            return;
+        }
+        if self.lead_seat.doubts_the_store() {
+            // The site waits for its heirs. All the others together ask about once a turn.
+            let askers = if rank.is_some() { 1 } else { self.site_size().max(1) };
+            let jitter = 0.5 + (self.incarnation.0 % 64) as f64 / 128.0;
+            self.out.transact(|id| self.lead_seat.probe(id, TURN * askers, jitter));
+        } else {
             holder.inspect(|it| tracing::info!(?standing, "claiming the lead's seat from {}", it.worker));
             self.out.transact(|id| self.lead_seat.claim(id, me));
         }
@@ -175,10 +183,10 @@ impl Running {
             self.note_new_directory();
         }
         if let Some((lead, outcome)) = self.lead.as_mut().zip(outcome.as_ref()) {
-            lead.learn_from_store(outcome);
+            lead.learn_from_store(outcome, &mut self.post);
         }
         let held = outcome.as_ref().filter(|outcome| outcome.held);
-        if self.lead_seat.settle(now, id) {
+        if self.lead_seat.settle(now, id, outcome.is_some()) {
             if let Some(outcome) = held {
                 tracing::info!(term = outcome.revision, "leading site {}", self.config.site);
                 let former = before.lead(&self.config.site).map(|lead| lead.worker);
@@ -189,7 +197,7 @@ impl Running {
                 }
                 self.next_seat_check = now + SEAT_CHECK;
             }
-        } else if self.coordinator_seat.settle(now, id) {
+        } else if self.coordinator_seat.settle(now, id, outcome.is_some()) {
             match held.map(|outcome| (Term(outcome.revision), Catalog::decode(&outcome.entries))) {
                 Some((_, Ok(catalog))) if !catalog.lineage.includes(&self.lineage_at_claim) => {
                     self.out.push(Output::StoreRolledBack);

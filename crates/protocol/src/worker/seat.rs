@@ -3,6 +3,9 @@
 //! A claim is a compare-and-swap on the term of the holder that the claimant knows of. A rash one is therefore harmless:
 //! it either deposes that holder, or fails and brings back the name of the real one. There is no lease, since nothing
 //! that must be right depends on a holder being the only one.
+//!
+//! Claims that the store does not answer would pile up in it, and keep it from recovering. So a
+//! candidate for a site's lead then only *probes* it with reads, backing off, until it answers again.
 
 use std::time::Duration;
 
@@ -12,6 +15,7 @@ use crate::{Time, Transaction, TransactionId, WorkerId, keys};
 /// Time for a holder that we have just heard of to learn that it has won, and to say so.
 const GRACE: Duration = Duration::from_millis(1200);
 const RETRY: Duration = Duration::from_millis(200);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
 pub(super) struct Seat {
@@ -21,6 +25,10 @@ pub(super) struct Seat {
     grace_ends: Time,
     vacant_since: Option<Time>,
     claim: Option<TransactionId>,
+    /// The probe that is under way, and the pause that follows if it gets no answer.
+    probe: Option<(TransactionId, Duration)>,
+    /// How many claims and probes in a row have had no answer.
+    unanswered: u32,
     next_claim: Time,
 }
 
@@ -36,7 +44,16 @@ pub(super) enum Standing {
 
 impl Seat {
     pub fn new(key: String) -> Self {
-        Self { key, holder: None, grace_ends: Time::ZERO, vacant_since: None, claim: None, next_claim: Time::ZERO }
+        Self {
+            key,
+            holder: None,
+            grace_ends: Time::ZERO,
+            vacant_since: None,
+            claim: None,
+            probe: None,
+            unanswered: 0,
+            next_claim: Time::ZERO,
+        }
     }
 
     /// Whether it is this worker's turn to claim. `delay` gives the better candidates their chance first.
@@ -55,14 +72,15 @@ impl Seat {
             self.grace_ends = now;
         }
         if standing == Standing::InOffice {
-            self.vacant_since = None;
+            (self.vacant_since, self.unanswered) = (None, 0);
+            self.next_claim = self.next_claim.min(now + RETRY);
             return false;
         }
         let vacant_since = *self.vacant_since.get_or_insert(now);
         // Nobody else is waiting for an empty seat, or for one that this worker has lost track of.
         let uncontested = holder.is_none_or(|holder| holder.worker == me);
         let due = uncontested || now >= vacant_since.max(self.grace_ends) + delay;
-        due && self.claim.is_none() && now >= self.next_claim
+        due && self.claim.is_none() && self.probe.is_none() && now >= self.next_claim
     }
 
     pub fn is_vacant(&self) -> bool {
@@ -81,13 +99,28 @@ impl Seat {
         }
     }
 
+    pub fn doubts_the_store(&self) -> bool {
+        self.unanswered > 0
+    }
+
+    /// The pause after each that fails doubles, up to `longest`, and is scaled by this worker's `jitter`.
+    pub fn probe(&mut self, id: TransactionId, longest: Duration, jitter: f64) -> Transaction {
+        let pause = RETRY * 2_u32.pow(self.unanswered.min(16));
+        self.probe = Some((id, pause.min(longest).min(LONGEST_BACKOFF).mul_f64(jitter)));
+        Transaction { reads: vec![keys::SEATS.into()], ..Transaction::default() }
+    }
+
     /// Whether this transaction was the claim.
-    pub fn settle(&mut self, now: Time, id: TransactionId) -> bool {
-        let settled = self.claim.take_if(|claim| *claim == id).is_some();
-        if settled {
-            self.next_claim = now + RETRY;
-        }
-        settled
+    pub fn settle(&mut self, now: Time, id: TransactionId, was_answered: bool) -> bool {
+        let was_the_claim = self.claim.take_if(|claim| *claim == id).is_some();
+        let pause = match self.probe.take_if(|(probe, _)| *probe == id) {
+            Some((_, pause)) => pause * u32::from(!was_answered),
+            None if was_the_claim => RETRY,
+            None => return false,
+        };
+        self.unanswered = if was_answered { 0 } else { self.unanswered + 1 };
+        self.next_claim = now + pause;
+        was_the_claim
     }
 }
 

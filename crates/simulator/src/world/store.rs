@@ -1,6 +1,9 @@
 //! The store as a worker meets it: always right, often slow, and at times leaving it in doubt.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use freewheel_protocol::{BlobName, Catalog, Input, MemoryStore, Transaction, TransactionId, keys};
 
@@ -15,6 +18,8 @@ pub(crate) struct Store {
     pub out_of_reach: Vec<Node>,
     /// The chance that a transaction's outcome is unknown.
     pub doubt: f64,
+    /// How often each has tried to take a seat.
+    pub claims: BTreeMap<Node, u32>,
     /// A real worker takes itself off the roster once it has drained. Here that is put off for as long as it can be.
     pub(super) drained: Vec<Node>,
     /// Who last wrote to the catalog, and when that process was last running.
@@ -34,6 +39,9 @@ impl World {
     pub(super) fn transact(&mut self, node: Node, life: Life, id: TransactionId, transaction: Transaction) {
         if writes_under(&transaction, keys::CATALOG) {
             self.give(Cue::Proposed);
+        }
+        if writes_under(&transaction, "seat/") {
+            *self.store.claims.entry(node).or_default() += 1;
         }
         let is_cut_off = self.store.out_of_reach.contains(&node);
         if !is_cut_off && !self.dice.chance(self.store.doubt) {
@@ -109,7 +117,7 @@ impl World {
         self.forget(drained);
     }
 
-    fn forget(&mut self, nodes: Vec<Node>) {
+    pub(crate) fn forget(&mut self, nodes: Vec<Node>) {
         if !nodes.is_empty() {
             self.store.contents.transact(Transaction::forgetting(nodes.into_iter().map(Node::id)));
         }

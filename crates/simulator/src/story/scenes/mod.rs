@@ -14,6 +14,7 @@ mod sickness;
 mod slowness;
 mod storage;
 mod store;
+mod succession;
 mod uploads;
 
 use std::{ops::Range, rc::Rc, time::Duration};
