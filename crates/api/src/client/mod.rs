@@ -84,6 +84,8 @@ struct Shared {
     endpoints: Vec<String>,
     /// Counts the endpoints given up on, and so picks the one in use.
     failovers: AtomicUsize,
+    /// Held by the one request that searches for an endpoint on behalf of all.
+    endpoint_search: tokio::sync::Mutex<()>,
     detours: detours::Detours,
     file_lists: pinning::RecentLists,
 }
@@ -125,6 +127,7 @@ impl Client {
             transport,
             endpoints,
             failovers: 0.into(),
+            endpoint_search: Default::default(),
             detours: Default::default(),
             file_lists: Default::default(),
         };

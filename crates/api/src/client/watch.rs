@@ -56,6 +56,7 @@ impl Client {
                 Ok(Some((endpoint, Err(error)))) => {
                     patience.endure(error).await?;
                     endpoint.give_up();
+                    self.pass_over_absent_endpoints().await;
                 }
                 Err(_) if streams.len() >= MOST_ASKED.min(self.endpoints().len()) => {}
                 Ok(None) | Err(_) => {
