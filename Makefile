@@ -4,7 +4,7 @@ PYTHON := .venv/bin/python
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 export PATH := $(PATH):/usr/sbin:$(CURDIR)/.tools/usr/bin
 
-.PHONY: build wheel demo test lint compile test-rust test-processes simulate cc python tools clean
+.PHONY: build wheel demo test lint compile test-rust test-processes test-tools simulate cc python tools clean
 
 build: cc
 	cargo build --release --quiet
@@ -18,14 +18,17 @@ demo: build tools python
 	$(PYTHON) bench/demo
 
 # All that CI runs.
-test: lint test-rust test-processes
+test:
+	@.ci/stages
 
+# Cargo lets one build at a time use a folder, and this runs beside `compile`.
+lint: export CARGO_TARGET_DIR := $(TARGET)/lint
 lint: cc python fuzz/Cargo.lock
 	.ci/install linters
 	cargo fmt --all --check
 	cargo clippy --release --workspace --all-targets -- -D warnings
 	RUSTDOCFLAGS="-D warnings" cargo doc --release --quiet --workspace --lib --no-deps --document-private-items
-	cargo check --release --manifest-path fuzz/Cargo.toml --no-default-features --target-dir $(TARGET)
+	cargo check --release --manifest-path fuzz/Cargo.toml --no-default-features
 	$(PYTHON) -m ruff check --quiet
 	$(PYTHON) -m ruff format --quiet --check
 	$(PYTHON) -m mypy --no-error-summary
@@ -35,14 +38,14 @@ compile: cc
 	cargo build --release --workspace --all-targets
 
 test-rust: compile tools
-	cargo test --release --workspace
+	cargo test --release --workspace --no-fail-fast
 
-# They mostly wait for timeouts, so one runs on every five cores. They use copies of the programs, which one rebuilds.
+# They mostly wait for timeouts, so two run on every five cores. They use copies of the programs, which one rebuilds.
 # NumPy would start a thread for every core in each, and those spin while they wait for one another.
 test-processes: export OPENBLAS_NUM_THREADS := 1
 test-processes: compile tools python
 	install -D -t $(TARGET)/tested $(addprefix $(TARGET)/release/,freewheel freewheel-links libfreewheel.so)
-	FREEWHEEL_PROGRAMS=$(TARGET)/tested $(PYTHON) -m pytest --numprocesses $$(($$(nproc) / 5)) --dist loadfile
+	FREEWHEEL_PROGRAMS=$(TARGET)/tested $(PYTHON) -m pytest --numprocesses $$((2 * $$(nproc) / 5)) --dist loadfile --no-loadscope-reorder
 
 # The long forms of what `test` runs a slice of: about two hours of one core.
 simulate: cc
@@ -77,6 +80,10 @@ python: .venv/installed
 tools:
 	.ci/install etcd
 	.ci/install ip || echo "without iproute2 the lab uses plain loopback"
+
+# A test installs what it needs, or says that it cannot. This only gets that done while the programs are compiled.
+test-tools: tools python
+	-for tool in mf6 petsc gfortran jq prometheus chromium slurm s3s-fs; do .ci/install $$tool >/dev/null; done
 
 clean:
 	rm -rf target .venv .tools

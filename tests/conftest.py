@@ -1,3 +1,5 @@
+import collections
+import json
 import os
 import signal
 from pathlib import Path
@@ -7,6 +9,28 @@ import pytest
 import freewheel
 from lab.build import ROOT, program, tool
 from local_cluster import LocalCluster
+
+DURATIONS = ROOT / "tests/durations.json"
+"""Roughly how many seconds each file takes. It decides only their order."""
+
+
+def pytest_addoption(parser):
+    parser.addoption("--store-durations", action="store_true", help=f"write {DURATIONS.name} after a full run")
+
+
+def pytest_collection_modifyitems(items):
+    """Long files go first, so that none is left running alone at the end. A new one is taken to be fairly long."""
+    seconds = json.loads(DURATIONS.read_text())
+    items.sort(key=lambda item: -seconds.get(item.path.name, 100))
+
+
+def pytest_terminal_summary(terminalreporter, config):
+    if config.getoption("--store-durations"):
+        seconds = collections.Counter()
+        for report in (it for reports in terminalreporter.stats.values() for it in reports):
+            if isinstance(report, pytest.TestReport):
+                seconds[Path(report.fspath).name] += report.duration
+        DURATIONS.write_text(json.dumps({name: round(it) for name, it in seconds.most_common()}, indent=2) + "\n")
 
 
 @pytest.fixture(scope="session", autouse=True)
