@@ -38,4 +38,4 @@ def test_a_result_is_lost_for_good_once_both_of_its_holders_are_forgotten(tmp_pa
         for worker in pair:
             wait_until(lambda: site.run("forget", worker.id).status == 0, "it to be forgotten")
         wait_until(lambda: loss()["for_good"], "the loss to be final", 30)
-        assert site.run("fetch", job["id"], "--out", tmp_path / "x.npy").lines[-1]["error"]["kind"] == "lost"
+        assert "is lost" in site.run("fetch", job["id"], "--out", tmp_path / "x.npy").json(1)["error"]["message"]
