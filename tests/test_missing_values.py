@@ -92,6 +92,17 @@ def test_255_is_doubtful_in_netcdf_but_is_a_number_in_a_mask_from_gdal(tmp_path)
         layered.solve(by_netcdf4(model, tmp_path / "m.nc", active="u1"))
 
 
+def test_a_tiny_marker_is_not_taken_for_0():
+    sea = valley().assign(fixed_head=marked(valley().fixed_head, "f8", 0, 1e-300, missing_value=1e-300))
+    assert head(sea) == pytest.approx(true_head(valley()) - 20)
+
+
+def test_a_marker_is_obeyed_though_an_encoding_would_pack_the_values():
+    model = valley().assign(fixed_head=marked(valley().fixed_head, "f8", 20, -9999, nodata=-9999))
+    model.fixed_head.encoding |= {"dtype": "int16", "scale_factor": 0.01}
+    assert head(model) == pytest.approx(true_head(valley()))
+
+
 def test_a_value_at_the_end_of_its_valid_range_is_kept_in_single_precision():
     model = valley()
     model["recharge"] = model.recharge.astype("f4").assign_attrs(valid_range=[1e-3, 1e-3])

@@ -138,7 +138,11 @@ def test_a_projection_and_bounds_are_labels_in_a_model_and_in_a_night(connected,
         assert layered.solve(given).spatial_ref.crs_wkt == 'PROJCS["RD New"]'
     layered.simulate(store, connected)
     night = layered.night("projected", write(projected()[STRESSES], tmp_path / "night.zarr"), connected)
-    assert night.window()[0, 6, 8] == pytest.approx(true_head(rainy()))
+    night.to_zarr(out := tmp_path / "heads.zarr")
+    layered.seal(out, check=True)
+    heads = xr.open_zarr(out, chunks=None)["head"]
+    assert heads[0, 6, 8] == pytest.approx(true_head(rainy()))
+    assert heads[heads.grid_mapping].crs_wkt == 'PROJCS["RD New"]'
 
 
 def with_wells_from_pandas(model):

@@ -11,3 +11,4 @@ Tests: `tests/test_saved_stores.py::test_a_projection_and_bounds_are_labels_in_a
 **Cause.** Only `coordinates` was searched for labels. xarray leaves out of that whatever `grid_mapping` or `bounds` names.
 
 **Fix.** Those attributes count too. A projection is also known by its own attributes, since arithmetic loses the `grid_mapping` that points to it.
+The heads that the workers write keep it, as `spatial_ref`.

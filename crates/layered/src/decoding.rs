@@ -132,19 +132,27 @@ impl Decoding {
         }
 
         // A marker for single precision may have been written in double, or the values widened since.
-        let forms = markers
-            .iter()
-            .flat_map(|&it| [it, f64::from(it as f32), if stored.is_float() { stored.nearest(it) } else { it }]);
-        let mut missing = Vec::from_iter(forms.filter(|marker| !marker.is_nan()).map(around));
+        let forms = |marker: f64| {
+            let forms =
+                [marker, f64::from(marker as f32), if stored.is_float() { stored.nearest(marker) } else { marker }];
+            // One that is out of a type's range must not come to mean 0 or infinity.
+            forms.into_iter().filter(move |&form| form == marker || form.is_normal())
+        };
+        let mut missing = Vec::from_iter(markers.into_iter().flat_map(forms).map(around));
         missing.dedup();
-        Ok(Self { element, loses_zeros, missing, valid, doubtful, original, unpacked_by, packing })
+        Ok(Self { element, loses_zeros, missing, valid, doubtful, original: meant, unpacked_by, packing })
     }
 
     /// Turns stored numbers into what they stand for, with NaN for those that are missing.
     pub fn apply(&self, values: &mut [f64]) -> Result<()> {
         if let Some([scale, offset]) = self.unpacked_by {
-            let rounded = |it: f64| if self.original.is_float() { self.original.nearest(it) } else { it.round() };
-            let mut packed = Vec::from_iter(values.iter().map(|value| rounded((value - offset) / scale)));
+            let repacked = |&value: &f64| {
+                let exact = (value - offset) / scale;
+                let packed = if self.original.is_float() { self.original.nearest(exact) } else { exact.round() };
+                // One that its old type cannot hold was put there later, and is judged as it is.
+                if self.original.nearest(packed) == packed { packed } else { value }
+            };
+            let mut packed = Vec::from_iter(values.iter().map(repacked));
             self.mask(&mut packed)?;
             values
                 .iter_mut()

@@ -34,8 +34,6 @@ const MOST_VALUES: usize = 1 << 30;
 /// The limit for the chunks of one variable that are listed at once.
 const MOST_CHUNKS: u64 = 1 << 26;
 
-const PROJECTIONS: [&str; 3] = ["grid_mapping_name", "crs_wkt", "spatial_ref"];
-
 pub(crate) struct Store {
     pub folder: Arc<Folder>,
     variables: BTreeMap<String, Variable>,
@@ -99,9 +97,7 @@ impl Store {
             let named = array.dimension_names().clone().and_then(|names| names.into_iter().collect());
             let dimensions: Vec<String> = named.or_else(of_version_2).unwrap_or_default();
             // A map's projection is known by its own attributes, since arithmetic loses those that point to it.
-            if PROJECTIONS.iter().any(|&key| array.attributes().contains_key(key))
-                && array.shape().iter().all(|&it| it <= 1)
-            {
+            if is_projection(&array) {
                 labels.insert(name.clone());
             }
             if dimensions.len() != array.shape().len() {
@@ -139,6 +135,16 @@ impl Store {
         self.variables().map(|variable| variable.array.attributes()).chain([&self.attributes])
     }
 
+    /// The attributes of its map projection. Of several, only one that a variable points to counts.
+    pub fn projection(&self) -> Option<&Map<String, Value>> {
+        let mut all =
+            Vec::from_iter(self.variables().filter(|it| self.labels.contains(&it.name) && is_projection(&it.array)));
+        if all.len() > 1 {
+            all.retain(|map| self.variables().any(|it| it.text("grid_mapping") == map.name));
+        }
+        all.first().filter(|_| all.len() == 1).map(|map| map.array.attributes())
+    }
+
     /// To be added to the refusal of a cell, which may lack a value only for this reason.
     pub fn note_of_lost_zeros(&self) -> String {
         let names =
@@ -161,6 +167,11 @@ impl Store {
 
 pub(crate) fn wide(range: &Range<u32>) -> Range<u64> {
     range.start.into()..range.end.into()
+}
+
+fn is_projection(array: &Array<Folder>) -> bool {
+    let has = |key| array.attributes().contains_key(key);
+    ["grid_mapping_name", "crs_wkt", "spatial_ref"].into_iter().any(has) && array.shape().iter().all(|&it| it <= 1)
 }
 
 /// The variables that CF's attributes point to. Some put a word before each, as in `area: cell_area` or `crs: x y`.

@@ -16,6 +16,22 @@ pub(super) fn coordinates(layout: &Layout, grid: Grid) -> Result<Vec<(&'static s
     Ok([("layer", "layer", layers)].into_iter().chain(y).chain(x).collect())
 }
 
+/// By rioxarray's name.
+pub(super) const PROJECTION: &str = "spatial_ref";
+
+/// The description of the model's map projection, if it has one. It is all attributes, and has no chunk.
+pub(super) fn projection(layout: &Layout) -> Result<Option<Value>> {
+    let aquifer = layout.origin.as_ref().map(Aquifer::reopen_grid).transpose()?;
+    Ok(aquifer.and_then(|aquifer| {
+        let (mut description, mut attributes) = (array(&[], &[], &[]), aquifer.store.projection()?.clone());
+        attributes.retain(|key, _| !key.starts_with('_'));
+        attributes.insert("coordinates".into(), PROJECTION.into());
+        (description["data_type"], description["fill_value"]) = ("int64".into(), 0.into());
+        description["attributes"] = attributes.into();
+        Some(description)
+    }))
+}
+
 /// The description of a coordinate, and its one chunk.
 pub(super) fn list(name: &str, dimension: &str, values: Vec<f64>) -> (Value, Vec<u8>) {
     let mut description = array(&[dimension], &[values.len() as u32], &[values.len() as u32]);

@@ -22,7 +22,7 @@ use std::{
     sync::Arc,
 };
 
-use arrays::{array, coordinates, list};
+use arrays::{PROJECTION, array, coordinates, list, projection};
 use claim::Claim;
 use freewheel_model::{Grid, Hash, Layout, Result, Slab, Tile};
 pub use model::ModelWriter;
@@ -139,6 +139,11 @@ impl Export {
             let (description, bytes) = list(name, dimension, values);
             descriptions.insert(name.into(), description);
             files.insert(name, [("c/0".into(), claim.write(name, "c/0", bytes)?)].into());
+        }
+        if let Some(description) = projection(layout)? {
+            descriptions[HEAD]["attributes"]["grid_mapping"] = PROJECTION.into();
+            descriptions.insert(PROJECTION.into(), description);
+            files.insert(PROJECTION, BTreeMap::new());
         }
         let variables = BTreeSet::from_iter(descriptions.keys().cloned());
         let mut seals = BTreeMap::new();
