@@ -24,6 +24,7 @@ import numpy as np
 
 from basin import CELL_AREA, LAYERS, RIVER_BED_CONDUCTANCE, THICKNESS, Basin, Window
 from cores import on_all_cores
+from faces import capped_flow
 
 PHYSICS = ("linear", "drains", "table")
 OUTLINES = ("coast", "sparse", "box")
@@ -38,7 +39,6 @@ CLAYS = (2, 4, 6)
 PUMPED_LAYER = 1
 ANISOTROPY = 0.1
 DRAIN_CONDUCTANCE = CELL_AREA / 10
-LEAST_SATURATION = 1e-6
 MONTH, SPECIFIC_STORAGE, SPECIFIC_YIELD, INITIAL_DEPTH = 30.0, 1e-5, 0.15, 3.0
 GRAVEL, CLAY, FAULT = 1e3, 1e-3, 1e-5
 CLAY_FORCING = 1e-2
@@ -178,18 +178,17 @@ class Province:
             outer[..., 0] += np.where(np.isnan(level), 0, conductance * (level - np.maximum(surface, floor)))
 
         thickness = -np.diff(bottom, prepend=aquifer["top"][..., None])
-        saturated = thickness.astype(np.longdouble)
-        if self.physics == "table":
-            saturated[..., 0] = np.clip(
-                surface - bottom[..., 0], LEAST_SATURATION * thickness[..., 0], thickness[..., 0]
-            )
-        sideways, upwards = 1 / (k * saturated), thickness / (ANISOTROPY * k * CELL_AREA)
+        sideways, upwards = 1 / (k * thickness.astype(np.longdouble)), thickness / (ANISOTROPY * k * CELL_AREA)
         total = outer.copy()
         for axis, resistance in enumerate((sideways, sideways, upwards)):
             near, far = ((slice(None),) * axis + (part,) for part in (slice(None, -1), slice(1, None)))
             flow = (heads[far] - heads[near]) * (
                 2 * (active[near] & active[far]) / (resistance[near] + resistance[far])
             )
+            if self.physics == "table" and axis < 2:
+                cells = heads, bottom, thickness, 0.5 / k.astype(np.longdouble)
+                one, other = (tuple(it[side][..., 0] for it in cells) for side in (far, near))
+                flow[..., 0] = (active[near] & active[far])[..., 0] * capped_flow(one, other)
             total[near] += flow
             total[far] -= flow
         return outer[window.within(around)], total[window.within(around)]

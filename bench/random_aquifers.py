@@ -10,12 +10,13 @@ import numpy as np
 from scipy import sparse
 from scipy.sparse.csgraph import connected_components
 
+from faces import SEALED, capped_flow
 from freewheel import groundwater
 from freewheel.groundwater import Aquifer, Barriers, Plan, Storage, Stresses
 
 WIDE = np.longdouble
 assert np.finfo(WIDE).eps < 1e-18, "these checks need a long double that is longer than a double"
-LEAST_WET, NEARLY_DRY, DOWN = 1e-14, 1e-3, 2
+NEARLY_DRY, DOWN = 1e-3, 2
 
 
 @dataclass
@@ -64,29 +65,23 @@ class Problem:
         ground, faces, wall = self.aquifer, self.aquifer.faces, self.stresses.walls(self.aquifer)[0]
         one, other, is_vertical, k = faces.first, faces.second, faces.axis == DOWN, np.array(ground.k, WIDE)
         thickness = WIDE(ground.top - ground.bottom)
-        wet = np.where(ground.convertible, self._wet(heads, LEAST_WET), thickness)
-
-        def conductance(here, there):
-            here, there = np.where(is_vertical, 1, here), np.where(is_vertical, 1, there)
-            near, far = faces.first_distance / k[faces.axis, one], faces.second_distance / k[faces.axis, other]
-            return (
-                ground.active[one]
-                * ground.active[other]
-                * faces.size
-                / (near / here + far / there + 2 * wall / (here + there))
-            )
-
-        drop = heads[one] - heads[other]
+        wet = np.where(ground.convertible, self._wet(heads, SEALED), thickness)
+        near, far = faces.first_distance / k[faces.axis, one], faces.second_distance / k[faces.axis, other]
+        here, there = np.where(is_vertical, 1, thickness[one]), np.where(is_vertical, 1, thickness[other])
+        size, drop = ground.active[one] * ground.active[other] * faces.size, heads[one] - heads[other]
+        conductance = size / (near / here + far / there + 2 * wall / (here + there))
         if ground.formulation == "newton":
-            wet_part = np.where(is_vertical, 1, (wet / thickness)[np.where(drop > 0, one, other)])
-            return conductance(thickness[one], thickness[other]) * wet_part * drop
-        falls = is_vertical & (ground.formulation == "perched") & ground.convertible[other]
-        fall, dries = heads[one] - ground.bottom[one], ground.convertible[one]
+            return conductance * np.where(is_vertical, 1, (wet / thickness)[np.where(drop > 0, one, other)]) * drop
+
+        floor = np.where(ground.convertible, ground.bottom, -np.inf)
+        sideways = capped_flow((heads[one], floor[one], here, near), (heads[other], floor[other], there, far), wall)
+        falls = (ground.formulation == "perched") & ground.convertible[other]
+        lip, dries = ground.bottom[one], ground.convertible[one]
+        fall = heads[one] - lip
         free = fall * np.where(fall >= 0, 1, np.where(dries, 0, self._given_part(heads)[other]))
-        full = np.where(dries, np.maximum(heads[one], ground.top[other]) - heads[other], drop)
-        return conductance(wet[one], wet[other]) * np.where(
-            falls, np.where((heads < ground.top)[other], free, full), drop
-        )
+        full = np.where(dries, np.maximum(heads[one], lip) - heads[other], drop)
+        down = np.where(falls, np.where(heads[other] < lip, free, full), drop)
+        return np.where(is_vertical, conductance * down, size * sideways)
 
     def _support(self, heads):
         """What holds up a dry cell that no other cell and no general head does."""

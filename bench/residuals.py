@@ -5,6 +5,8 @@ Written from docs/nonlinear.md, and sharing nothing with the solver.
 
 import numpy as np
 
+from faces import SEALED, capped_flow
+
 
 class Saved:
     """A folder with A.npz, b.npy and perhaps terms.npz."""
@@ -72,26 +74,22 @@ def groundwater(system, h, only_outer=False):
     def wet(head, bottom, thickness, least):
         return np.clip(head - bottom, least * thickness, thickness)
 
-    def conducting(head, bottom, thickness, seals):
-        return wet(head, bottom, thickness, np.where(seals, 1e-14, 1e-6))
-
     def given_part(head, bottom, thickness):
         return np.minimum(wet(head, bottom, thickness, 0) / (1e-3 * thickness), 1)
 
-    cell, bottom, thickness, seals, *_ = tagged(0)
+    cell, bottom, thickness, *_ = tagged(0)
     own_bottom, own_thickness, own_part, pumped_part = np.zeros((4, h.size), h.dtype)
     own_bottom[cell], own_thickness[cell] = bottom, thickness
     pumped_part[cell] = given_part(h[cell], bottom, thickness)
-    own_part[cell] = conducting(h[cell], bottom, thickness, seals == 1) / thickness
+    own_part[cell] = wet(h[cell], bottom, thickness, SEALED) / thickness
 
     cell, conductance, stage, floor, *_ = tagged(1)
     np.add.at(out, cell, conductance * (np.maximum(h[cell], floor) - stage))
 
     cell, entry, fixed_head, bottom, thickness, near, far, wall = tagged(2)
     other = beyond(cell, entry, fixed_head)
-    t = own_part[cell] * own_thickness[cell]
-    u = conducting(other, bottom, thickness, (entry >= 0) & (fixed_head == 1))
-    cross(cell, entry, (h[cell] - other) / (near / t + far / u + 2 * wall / (t + u)))
+    own = h[cell], own_bottom[cell], own_thickness[cell], near
+    cross(cell, entry, capped_flow(own, (other, bottom, thickness, far), wall))
 
     cell, entry, fixed_head, conductance, is_upper, top, lip, sort = tagged(3)
     other = beyond(cell, entry, fixed_head)
@@ -100,9 +98,9 @@ def groundwater(system, h, only_outer=False):
     lifted_part = np.where(dries, 0, np.where(sort < 0, given_part(lower, top - below, below), 1))
     free, full = (
         (upper - lip) * np.where(upper < lip, lifted_part, 1),
-        np.where(dries, np.maximum(upper, top), upper) - lower,
+        np.where(dries, np.maximum(upper, lip), upper) - lower,
     )
-    cross(cell, entry, np.where(is_upper, 1, -1) * conductance * np.where(lower < top, free, full))
+    cross(cell, entry, np.where(is_upper, 1, -1) * conductance * np.where(lower < lip, free, full))
 
     cell, bottom, thickness, elastic, pores, past, *_ = tagged(4)
     t = wet(h[cell], bottom, thickness, 0)
@@ -113,7 +111,7 @@ def groundwater(system, h, only_outer=False):
 
     cell, entry, fixed_head, bottom, thickness, conductance, *_ = tagged(6)
     other = beyond(cell, entry, fixed_head)
-    other_part = conducting(other, bottom, thickness, (entry >= 0) & (fixed_head == 1)) / thickness
+    other_part = wet(other, bottom, thickness, SEALED) / thickness
     wet_part = np.where(h[cell] > other, own_part[cell], other_part)
     cross(cell, entry, conductance * wet_part * (h[cell] - other))
 

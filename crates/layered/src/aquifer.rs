@@ -15,8 +15,7 @@ use freewheel_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Axis, Reading, TopLayerSample,
-    axis::{between, coordinate},
+    Axis, Reading, axis::{between, coordinate},
     invalid, memory,
     store::{Chunk, Field, Store, Variable, wide},
     units,
@@ -40,6 +39,7 @@ const VARIABLES: [(&[&str], &[&str]); 19] = [
     (&["active"], OF_CELLS),
     (&["convertible"], OF_CELLS),
     (&["upstream_weighting"], &[]),
+    // It is accepted, but every dry cell seals whatever it says.
     (&["dry_cells_seal"], &[]),
     (&["initial_head"], OF_CELLS),
     (&["specific_storage"], OF_CELLS),
@@ -64,9 +64,6 @@ pub struct Aquifer {
     /// The end of each step. A steady model has none.
     times: Vec<f64>,
     pub(crate) formulation: Formulation,
-    /// Whether a dry cell of the top layer that lies on a confined one keeps a millionth of its thickness, as in the province,
-    /// unless the layout [says otherwise](Layout::top_layer_seals).
-    pub(crate) top_layer_leaks: bool,
     /// Of the other stores that have been read for its sake: the fields that multiply its conductivities.
     pub(crate) fields_read: Mutex<Vec<Reading>>,
 }
@@ -84,9 +81,6 @@ pub struct Summary {
     pub has_mask: bool,
     /// Whether a sample of its conductivities is full of lenses.
     pub has_lenses: bool,
-    /// What decides [`Layout::top_layer_seals`].
-    #[serde(default)]
-    pub top_layer: Box<TopLayerSample>,
     /// What a model that is made from the store remembers of it.
     pub origin: Origin,
     /// If the store is not sealed: the variables that lack some chunks, which are taken to hold only the fill value.
@@ -144,14 +138,8 @@ impl Aquifer {
         let is_set = |name| store.get(name).map_or(Ok(false), |flag| flag.list("layer", 1).map(|flag| flag[0] > 0.0));
         // Off by default: see `Formulation::Newton` in crates/model/src/groundwater/ground.rs.
         let is_newton = is_set("upstream_weighting")?;
-        // `dry_cells_seal` gains the right heads where dry gravel in the top layer lies on tight, confined rock: a
-        // sheet of it was certified at 48 m for 65. It is off by default because the province's stated equations leak,
-        // and a sealed solution misses their check of 1e-8 at 1.5e-4. A load seals by itself only where most columns
-        // have such a contrast. Set it unless you need those equations
-        // (journal/bugs/M3-dry-cells-carried-the-water.md).
-        let top_layer_leaks = !is_newton && !is_set("dry_cells_seal")?;
         let formulation = if is_newton { Formulation::Newton } else { Formulation::Standard };
-        Ok(Self { store, y, x, layers, times, formulation, top_layer_leaks, fields_read: Mutex::default() })
+        Ok(Self { store, y, x, layers, times, formulation, fields_read: Mutex::default() })
     }
 
     /// A store of which only the recharge and the wells will be read, for the model with this origin.
@@ -165,8 +153,8 @@ impl Aquifer {
         let numbers_its_layers = store.get("layer").is_some_and(|layer| layer.length("layer").is_some());
         let layers = if numbers_its_layers { coordinate(&store, "layer")? } else { origin.layers.clone() };
         let (y, x) = (Axis::read(&store, "y")?, Axis::read(&store, "x")?);
-        let (times, formulation, top_layer_leaks, fields_read) = Default::default();
-        let stresses = Self { store, y, x, layers, times, formulation, top_layer_leaks, fields_read };
+        let (times, formulation, fields_read) = Default::default();
+        let stresses = Self { store, y, x, layers, times, formulation, fields_read };
         if !stresses.has_grid_of(origin) {
             return Err(invalid!(
                 "{path} has other coordinates y, x or layer than the model, or other widths dy or dx"
@@ -207,8 +195,7 @@ impl Aquifer {
         // A flaw in the conductivities is left for the load to find, and to report with its place.
         let has_lenses = has_lenses(grid, |window| self.conductivities(window)).unwrap_or(false);
         let (rows_of_step, nonlinear) = (self.rows_of_step(), has_water_table || switches);
-        let top_layer = self.sample_top_layer().into();
-        Ok(Summary { grid, times, rows_of_step, nonlinear, has_mask, has_lenses, top_layer, origin, gaps })
+        Ok(Summary { grid, times, rows_of_step, nonlinear, has_mask, has_lenses, origin, gaps })
     }
 
     /// Those of a window's cells, in order of row number.
@@ -388,8 +375,7 @@ impl Summary {
         };
         let nonlinear = self.nonlinear.then(|| Nonlinear { kind: Groundwater.name().into(), margin: 0.0 });
         let overlap = cutting.overlap.unwrap_or(tiled.overlap);
-        let (has_lenses, top_layer_seals) = (self.has_lenses, self.top_layer.calls_for_sealing());
-        Ok(Layout { nonlinear, origin: Some(origin), overlap, has_lenses, top_layer_seals, ..tiled })
+        Ok(Layout { nonlinear, origin: Some(origin), overlap, has_lenses: self.has_lenses, ..tiled })
     }
 }
 

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use freewheel_model::{
     Result, Slab, StoredRhs,
     groundwater::{Budget, Exchange},
+    kind::groundwater::FaceRule,
 };
 use serde::{Deserialize, Serialize};
 
@@ -44,19 +45,19 @@ impl Intake {
         StoredRhs::decode(rhs.clone(), self.stored_rows).is_some_and(|rhs| rhs.annex.is_some())
     }
 
-    /// Of the block's own cells.
-    pub fn budget(&self, vectors: Vectors) -> Result<Budget> {
-        self.account(vectors).ok_or_else(|| invalid!("the job's vectors do not fit its model; load the model again"))
+    /// Of the block's own cells, by the rule under which the heads were found.
+    pub fn budget(&self, vectors: Vectors, rule: FaceRule) -> Result<Budget> {
+        self.account(vectors, rule).ok_or_else(|| invalid!("the job's vectors do not fit its model; load the model again"))
     }
 
-    fn account(&self, Vectors { heads, rhs, past, loaded_rhs }: Vectors) -> Option<Budget> {
+    fn account(&self, Vectors { heads, rhs, past, loaded_rhs }: Vectors, rule: FaceRule) -> Option<Budget> {
         let own = |bytes| Slab::<f64>::from_bytes(bytes).filter(|heads| heads.len() == self.own_rows);
         let (heads, rhs) = (own(heads)?, StoredRhs::decode(rhs, self.stored_rows)?);
         let known = loaded_rhs.map_or(Some(rhs.clone()), |loaded| StoredRhs::decode(loaded, self.stored_rows))?;
         let Sources { given: mut budget, held } = postcard::from_bytes(&known.annex?).ok()?;
         self.account_for_edits(&known.values, &rhs.values, &mut budget);
-        self.outlets.account(&heads, &mut budget)?;
-        self.pump_outlets.account(&heads, &mut budget)?;
+        self.outlets.account(&heads, rule, &mut budget)?;
+        self.pump_outlets.account(&heads, rule, &mut budget)?;
 
         let held = if let Some(past) = past { self.holds(&own(past)?)? } else { held.into() };
         if !held.is_empty() {

@@ -23,7 +23,6 @@ struct Packed {
     is_active: bool,
     is_passed_through: bool,
     is_convertible: bool,
-    leaks_when_dry: bool,
     is_tied_to_confined: bool,
 }
 
@@ -70,7 +69,7 @@ impl<'a> Ground<'a> {
                 ground.cells.push(packed);
             }
             let first = ground.cells.len() - layers;
-            mark_column(&mut ground.cells[first..], aquifer.top_layer_leaks && !layout.top_layer_seals);
+            mark_column(&mut ground.cells[first..]);
         }
         Ok(ground)
     }
@@ -96,9 +95,8 @@ impl<'a> Ground<'a> {
 }
 
 /// Notes what each cell of a column needs to know of the others.
-fn mark_column(column: &mut [Packed], top_layer_leaks: bool) {
+fn mark_column(column: &mut [Packed]) {
     let is_confined = |cell: &Packed| cell.is_active && !cell.is_convertible;
-    column[0].leaks_when_dry = top_layer_leaks && column.get(1).is_some_and(is_confined);
     let mut is_tied_to_confined = false;
     for cell in column.iter_mut().filter(|cell| !cell.is_passed_through) {
         cell.is_tied_to_confined = is_tied_to_confined;
@@ -110,7 +108,7 @@ impl Packed {
     #[inline(always)]
     fn unpack(&self, [height, width]: [f64; 2]) -> groundwater::Cell {
         let Self {
-            top, bottom, k, k_vertical, fixed_head, is_convertible, leaks_when_dry, is_tied_to_confined, ..
+            top, bottom, k, k_vertical, fixed_head, is_convertible, is_tied_to_confined, ..
         } = *self;
         let fixed_head = Some(fixed_head).filter(|head| !head.is_nan());
         groundwater::Cell {
@@ -119,7 +117,6 @@ impl Packed {
             area: height * width,
             k: [k, k, k_vertical],
             is_convertible,
-            leaks_when_dry,
             is_tied_to_confined,
             fixed_head,
         }

@@ -68,11 +68,9 @@ pub struct Layout {
     /// The site that holds each share of the blocks. A site is named twice if it has taken over the share of a lost one.
     pub sites: Vec<String>,
     /// A site's blocks are consecutive, and blocks with close ids tend to be close in the system.
+    ///
+    /// In format 4 one more byte follows this, which is not read.
     pub blocks: Vec<BlockInfo>,
-    /// Whether dry cells of a store's top layer seal though the store does not ask for it, since they would carry its water.
-    /// It comes last, since earlier builds stored their layouts without it.
-    #[serde(default)]
-    pub top_layer_seals: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

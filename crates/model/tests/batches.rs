@@ -14,7 +14,7 @@ use freewheel_model::{
 fn terms(mut draw: impl FnMut(f64, f64) -> f64, is_confined: bool, wall: f64) -> Vec<Term> {
     let mut extent = |is_confined| {
         let bottom = if is_confined { f64::NEG_INFINITY } else { draw(-3.0, 1.0) };
-        Extent { bottom, thickness: draw(0.5, 5.0), seals: wall > 0.0 }
+        Extent { bottom, thickness: draw(0.5, 5.0) }
     };
     let [own, first, second, third] = [false, is_confined, false, is_confined].map(&mut extent);
     let (stage, wall) = (draw(-1.0, 1.0), wall * draw(0.1, 1.0));

@@ -1,4 +1,4 @@
-//! Within its reach, a cell's outflow never rises with its neighbour's head, and never jumps.
+//! A cell's outflow never rises with its neighbour's head, never falls with its own, and never jumps. So its reach has no end.
 
 use freewheel_model::kind::{
     Kind, Row,
@@ -7,13 +7,13 @@ use freewheel_model::kind::{
 use proptest::prelude::*;
 
 fn extents() -> impl Strategy<Value = Extent> {
-    (-3.0..1.0, 0.5..5.0, any::<bool>()).prop_map(|(bottom, thickness, seals)| Extent { bottom, thickness, seals })
+    (-3.0..1.0, 0.5..5.0).prop_map(|(bottom, thickness)| Extent { bottom, thickness })
 }
 
 fn terms() -> impl Strategy<Value = Term> {
     let beyond = Beyond::Entry(1);
     prop_oneof![
-        (extents(), 0.01..1.0, 0.01..9.0, 0.0..1.0).prop_map(move |(extent, near, far, wall)| Term::Face {
+        (extents(), 0.01..1.0, 0.01..9.0, prop_oneof![Just(0.0), 0.0..1.0, 1.0..1e4]).prop_map(move |(extent, near, far, wall)| Term::Face {
             beyond,
             extent,
             near,
@@ -49,7 +49,7 @@ proptest! {
         }
         let [own, other] = if is_upper { [heads[0], 0.0] } else { [0.0, heads[1]] };
         let across_top = if is_upper { outflow([own, other - 1e-9]) } else { outflow([own - 1e-9, other]) };
-        prop_assert!(gap > 0.0 || (outflow([own, other]) - across_top).abs() < 1e-8);
+        prop_assert!((outflow([own, other]) - across_top).abs() < 1e-8);
         let is_dry = if is_upper { dries && heads[0] < 0.0 } else { heads[0] < -2.0 };
         prop_assert!(!is_dry || outflow(heads) <= 0.0);
     }
@@ -58,23 +58,27 @@ proptest! {
     fn outflow_falls_smoothly_as_the_neighbour_rises(
         (own, term) in (extents(), terms()),
         heads in [-4.0..4.0, -4.0..4.0],
-        moves in [-1.0..1.0, -1.0..1.0],
     ) {
         let mut numbers = Vec::new();
         [Term::Cell(own), term].into_iter().for_each(|term| term.write(&mut numbers));
         let row = Row { entries: &[1.0, -1.0], own: 0, terms: &numbers };
-        let (reach, outflow) = (Groundwater.reach(row, &heads).min(9.0), |x: [f64; 2]| Groundwater.value(row, &x));
-        let [here, there]: [f64; 2] = std::array::from_fn(|at| heads[at] + moves[at] * reach);
+        prop_assert_eq!(Groundwater.reach(row, &heads), f64::INFINITY);
 
-        let levels = Vec::from_iter((-50..=50).map(|step| heads[1] + f64::from(step) / 50.1 * reach));
-        for pair in levels.windows(2) {
-            prop_assert!((outflow([here, pair[1]]) - outflow([here, pair[0]])).least() <= 0.0);
+        let (outflow, [here, there]) = (|x: [f64; 2]| Groundwater.value(row, &x), heads);
+        for step in -200..200 {
+            let [low, high] = [step, step + 1].map(|step| f64::from(step) / 30.0);
+            let changes = [outflow([here, low]) - outflow([here, high]), outflow([high, there]) - outflow([low, there])];
+            for change in changes {
+                prop_assert!((-change).least() <= 0.0);
+                prop_assert!(change.least() <= high - low + 1e-12 || !matches!(term, Term::Fall { .. }), "a fall jumps");
+            }
         }
-        if let Term::Fall { .. } = term {
-            let change = (outflow([here, there]) - outflow(heads)).least_size();
-            let [by_own, by_other] = [here - heads[0], there - heads[1]];
-            // It is linear throughout, in both heads or in one.
-            prop_assert!([by_own, by_other, by_own - by_other].iter().any(|linear| (change - linear.abs()).abs() < 1e-9));
+
+        let mut derivatives = [0.0; 2];
+        Groundwater.derivatives(row, &heads, &mut derivatives);
+        for (derivative, [by_own, by_other]) in derivatives.into_iter().zip([[1.0, 0.0], [0.0, 1.0]]) {
+            let slope = |by: f64| (outflow([here + by * by_own, there + by * by_other]) - outflow(heads)).value() / by;
+            prop_assert!([1e-9, -1e-9].iter().any(|&by| (slope(by) - derivative).abs() < 1e-2 * (0.1 + derivative.abs())));
         }
     }
 }

@@ -11,7 +11,7 @@ const MOST_WINDOWS_AT_ONCE: usize = 128;
 
 impl Client {
     pub(super) async fn cut_layered(&self, model: Layered, cutting: Cutting) -> Result<Layout> {
-        let Layered { origin, summary, read_by } = self.with_whole_sample(model, &cutting).await?;
+        let Layered { origin, summary, read_by } = model;
         let census = match read_by {
             _ if !summary.has_mask => None,
             ReadBy::Client => {

@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use freewheel_model::{BlockId, Hash, Layout, Slab, VectorWriter};
+use freewheel_model::{BlockId, Hash, Layout, Slab, VectorWriter, kind::groundwater::FaceRule};
 use futures::{StreamExt, stream};
 
 use super::{Call, Client, Progress, blocks_at_once, holders::Holders};
@@ -20,6 +20,7 @@ pub struct Reader {
     /// The one whose layout this is.
     pub(super) model: u64,
     pub(super) certified: bool,
+    pub(super) face_rule: FaceRule,
     pub(super) layout: Arc<Layout>,
     pub(super) values: Holders,
     pub(super) rows: Holders,
@@ -33,7 +34,7 @@ type Sink = Arc<dyn Fn(&[u64], &[f64]) -> Result<()> + Send + Sync>;
 
 impl Client {
     pub async fn reader(&self, job: u64, which: Which) -> Result<Reader> {
-        let StoredVector { job, model, certified, hash, values, rows, rhs, past } =
+        let StoredVector { job, model, certified, face_rule, hash, values, rows, rhs, past } =
             self.ask(Call::get(format!("/v1/jobs/{job}/vector")).query(which)).await?;
         let certificate = job.report.filter(|_| job.certified).map(|report| report.residual.vector_hash);
         if Hash::of_list(&values.blocks) != hash || (certified && certificate != Some(hash)) {
@@ -45,7 +46,7 @@ impl Client {
         let layout = self.layout(model).await?;
         let (values, rows) = (Holders::new(self, &layout, values)?, Holders::new(self, &layout, rows)?);
         let past = past.map(|past| Holders::new(self, &layout, past)).transpose()?;
-        Ok(Reader { job, model, certified, values, rows, rhs: Holders::new(self, &layout, rhs)?, past, layout })
+        Ok(Reader { job, model, certified, face_rule, values, rows, rhs: Holders::new(self, &layout, rhs)?, past, layout })
     }
 }
 

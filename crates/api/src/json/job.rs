@@ -2,7 +2,7 @@
 
 use freewheel_certificate::{Criterion, Norm, Tolerance};
 use freewheel_iteration::Method;
-use freewheel_model::{Forcing, Hash};
+use freewheel_model::{Forcing, Hash, kind::groundwater::FaceRule};
 use freewheel_protocol::{self as protocol, JobRecord};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -29,6 +29,9 @@ pub struct Job {
     /// In such a step: the `vector_hash` of the certified heads that it goes on from, once there are any.
     #[schema(value_type = Option<String>)]
     pub past_hash: Option<Hash>,
+    /// Which equations a water table in it obeys: `capped`, or `uncapped` if it was solved under format 4 or earlier.
+    #[schema(value_type = String, example = "capped")]
+    pub face_rule: FaceRule,
     pub state: JobState,
     #[schema(value_type = String, example = "normal")]
     pub priority: protocol::Priority,
@@ -196,6 +199,10 @@ impl From<&JobRecord> for Job {
             },
             time_step: if let Some(Forcing::TimeStep(step)) = record.forcing { Some(step) } else { None },
             past_hash: record.past().map(|past| past.hash),
+            face_rule: match record.report {
+                Some(report) => record.face_rule(report.snapshot),
+                None => FaceRule::Capped,
+            },
             state: record.state.into(),
             priority: record.options.priority,
             certified: record.certificate.is_some(),

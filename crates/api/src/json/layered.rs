@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use freewheel_layered::{Aquifer, Seals};
-use freewheel_model::{Origin, Tile};
+use freewheel_model::{Origin, Tile, kind::groundwater::FaceRule};
 use freewheel_protocol::BlobName;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -77,6 +77,7 @@ pub struct BlockBudget {
     pub rhs: BlobName,
     pub heads: BlobName,
     pub past: Option<BlobName>,
+    pub face_rule: FaceRule,
 }
 
 impl Selection {

@@ -1,7 +1,7 @@
 //! Stored models.
 
 use freewheel_certificate::{self as certificate, Proof};
-use freewheel_model::{Hash, Layout, Zone};
+use freewheel_model::{Hash, Layout, Zone, kind::groundwater::FaceRule};
 use freewheel_protocol::{Derivation, ModelRecord};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -29,6 +29,9 @@ pub struct Model {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub derivation: Option<Derivation>,
+    /// `capped`, or `uncapped` if it was stored under format 4 or earlier. New jobs on either have capped faces.
+    #[schema(value_type = String, example = "capped")]
+    pub face_rule: FaceRule,
     /// Only in the answer to a load: what the user should know before trusting a result.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub warning: Option<String>,
@@ -128,6 +131,7 @@ impl From<&ModelRecord> for Model {
             rhs_hash: record.rhs.hash,
             amplification: record.amplification.map(Into::into),
             derivation: record.derivation.as_deref().cloned(),
+            face_rule: record.face_rule,
             warning: None,
         }
     }

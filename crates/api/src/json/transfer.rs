@@ -8,7 +8,7 @@ use freewheel_layered::Reading;
 use freewheel_model::{
     BlockId, Edit, Forcing, Hash, Layout, Reach, TimeStep,
     groundwater::{IslandMark, LoosePiece},
-};
+, kind::groundwater::FaceRule};
 use freewheel_protocol::{BlobName, DatasetId, Derivation, Location, Upload, WorkerId};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -46,6 +46,9 @@ pub struct StoredVector {
     /// Whose layout says where its blocks lie: the job's, unless that has moved since it stored this snapshot.
     pub model: u64,
     pub certified: bool,
+    /// The rule under which it was tallied.
+    #[schema(value_type = String)]
+    pub face_rule: FaceRule,
     /// The hash of its blocks' hashes. For a result, this is the certificate's `vector_hash`.
     #[schema(value_type = String)]
     pub hash: Hash,
@@ -253,6 +256,7 @@ pub struct GetIds {
 pub struct Check {
     pub territory: Territory,
     pub is_water_balance: bool,
+    pub face_rule: FaceRule,
     pub rows: BlobName,
     pub rhs: BlobName,
     pub past: Option<BlobName>,

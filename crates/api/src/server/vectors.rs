@@ -6,7 +6,7 @@ use axum::{
 };
 use bytes::Bytes;
 use freewheel_model::{Slab, Zone};
-use freewheel_protocol::{Dataset, JobRecord};
+use freewheel_protocol::{Dataset, JobRecord, SnapshotNumber};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
@@ -49,8 +49,9 @@ async fn vector(State(gateway): Worker, Path(id): Path<u64>, Query(which): Query
     // The layout is what a client asks for next.
     let (values, rows, rhs, past, _) =
         tokio::try_join!(gateway.pinned(chosen, model), rows, gateway.pinned(rhs, model), past, gateway.layout(model))?;
+    let face_rule = job.face_rule(SnapshotNumber(chosen.id.0));
     let (job, certified) = (Job::from(&*job), certificate.is_some());
-    Ok(Json(StoredVector { job, model: model.0, certified, hash, values, rows, rhs, past }))
+    Ok(Json(StoredVector { job, model: model.0, certified, face_rule, hash, values, rows, rhs, past }))
 }
 
 fn choose(job: &JobRecord, which: Which) -> Result<Dataset> {

@@ -204,7 +204,6 @@ impl Source for Mesh {
             advective: false,
             non_diffusive: false,
             has_lenses: false,
-            top_layer_seals: false,
             has_dense_rows: false,
             damping: None,
             is_aquifer: false,

@@ -56,7 +56,7 @@ impl Source for Wetland {
             // However thick the top layer is here, it resists water on its way down as much as the basin's does.
             let (top, bottom) = (land[place], stages[place] - BASE_DEPTH);
             let confined = cell.ground(CELL_AREA, ANISOTROPY * (top - bottom) / cell.thickness);
-            Some(Cell { top, bottom, is_convertible: true, leaks_when_dry: true, ..confined })
+            Some(Cell { top, bottom, is_convertible: true, ..confined })
         };
         let outlet = |place: usize| match (cells[place * DEPTH].bed, stages[place]) {
             (0.0, _) => Stress::Drain { elevation: land[place] - DITCH_DEPTH, conductance: DITCH },

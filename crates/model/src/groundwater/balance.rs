@@ -187,7 +187,7 @@ impl Balance {
     #[inline]
     pub fn may_need_support(&self) -> bool {
         let is_tied = self.cell.is_tied_to_confined && self.formulation != Formulation::Perched;
-        self.cell.extent().seals && !self.is_tied_beneath && !is_tied
+        self.cell.is_convertible && !self.is_tied_beneath && !is_tied
     }
 
     /// Tells it of a level down to which a cell that is tied to it through tops and bottoms can lose water. A support that

@@ -11,8 +11,6 @@ pub struct Cell {
     pub k: [f64; 3],
     /// Whether it may hold a water table, and then passes water sideways only through its wet part.
     pub is_convertible: bool,
-    /// Whether it keeps a millionth of its thickness when dry, as the province's stated equations have it. Otherwise it seals.
-    pub leaks_when_dry: bool,
     /// Whether a chain of tops and bottoms leads from it to a confined cell. It matters only in a cell with none beneath it.
     pub is_tied_to_confined: bool,
     pub fixed_head: Option<f64>,
@@ -42,7 +40,7 @@ pub struct Face {
 /// How the conductance of a face follows the water table. The names are MODFLOW's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Formulation {
-    /// The wet parts of the two cells conduct in series. Water can hardly enter a dry cell from the side.
+    /// The wet parts of the two cells conduct in series, and the flow is capped at its peak.
     #[default]
     Standard,
     /// The same, and water falls freely into a cell whose head is below its top.
@@ -50,10 +48,10 @@ pub enum Formulation {
     // as it is there. No other gain was measured, and it settles least often: 9 of 393 random aquifers were missed
     // (journal/hard-aquifers.md).
     Perched,
-    /// Upstream weighting: the face is as wet as the cell with the higher head, so a dry cell fills from the side too.
-    // It gains one solution where the standard formulation can have several (journal/several-solutions.md), and settles
-    // more often: of 799 random aquifers none was missed, against 3 of 808 (journal/hard-aquifers.md). It is off by
-    // default because it changes the equations, and in MODFLOW too it must be asked for. Turn it on where cells dry.
+    /// Upstream weighting: the face is as wet as the cell with the higher head.
+    // It gains agreement with a MODFLOW model that has `NEWTON`, and round failing wells it is nearer to a finer grid: 0.36 m
+    // off, against 1.1. It is off by default since on thick, even ground it is 25 times further off, and in MODFLOW too it must
+    // be asked for. Turn it on in those two cases (journal/capped-faces.md).
     Newton,
 }
 
@@ -82,7 +80,7 @@ impl Cell {
         }
     }
 
-    /// A cell that seals comes to rest at its bottom, give or take what the tolerance allows.
+    /// A dry cell comes to rest at its bottom, give or take what the tolerance allows.
     pub fn is_dry_at(&self, head: f64) -> bool {
         self.is_convertible && head <= self.bottom + LEAST_WET * self.thickness()
     }
@@ -91,7 +89,6 @@ impl Cell {
         Extent {
             bottom: if self.is_convertible { self.bottom } else { f64::NEG_INFINITY },
             thickness: self.thickness(),
-            seals: self.is_convertible && !self.leaks_when_dry,
         }
     }
 }

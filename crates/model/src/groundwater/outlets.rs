@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{Budget, Exchange};
 use crate::kind::{
     Kind, Row,
-    groundwater::{Extent, Groundwater, Term},
+    groundwater::{Extent, FaceRule, Groundwater, Term},
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -33,7 +33,7 @@ impl Outlets {
     }
 
     /// Adds their flows at these heads to a budget. Returns `None` if they are damaged, or the heads are too few.
-    pub fn account(&self, heads: &[f64], budget: &mut Budget) -> Option<()> {
+    pub fn account(&self, heads: &[f64], rule: FaceRule, budget: &mut Budget) -> Option<()> {
         let (mut numbers, mut terms) = (&self.numbers[..], Vec::new());
         for &(point, exchange, length) in &self.outlets {
             terms.clear();
@@ -41,7 +41,7 @@ impl Outlets {
             terms.resize(terms.len().next_multiple_of(Term::WIDTH), 0.0);
             let row = Row { entries: &[1.0], own: 0, terms: &terms };
             Groundwater.check(row).ok()?;
-            budget.include(exchange, -Groundwater.outer_loss(row, &[*heads.get(point as usize)?]).value());
+            budget.include(exchange, -rule.kind().outer_loss(row, &[*heads.get(point as usize)?]).value());
         }
         Some(())
     }

@@ -51,7 +51,6 @@ fn write_variables(
     store.write("top", OF_COLUMNS, &ground.top)?;
     store.write("bottom", OF_CELLS, &ground.bottom)?;
     store.write("upstream_weighting", &[], &[ground.is_newton.into()])?;
-    store.write("dry_cells_seal", &[], &[1.0])?;
     if ground.cells.len() < ground.active.len() {
         store.write("active", OF_CELLS, &ground.active)?;
     }

@@ -94,11 +94,7 @@ impl Catalog {
             }
             keys::TOMBSTONES => drop(self.tombstones.insert(KeyDigest(number), serde_json::from_slice(value).ok()?)),
             keys::EXTRACTS => drop(self.extracts.insert(key.clone(), value.clone())),
-            keys::LAYOUTS => {
-                // One from an earlier build ends before its last flag, which this byte clears. Otherwise the byte is not read.
-                let value = [&value[..], &[0]].concat();
-                drop(self.layouts.insert(ModelId(number), postcard::from_bytes(&value).ok()?))
-            }
+            keys::LAYOUTS => drop(self.layouts.insert(ModelId(number), postcard::from_bytes(value).ok()?)),
             keys::MANIFESTS => drop(self.manifests.insert(DatasetId(number), postcard::from_bytes(value).ok()?)),
             _ => return None,
         }

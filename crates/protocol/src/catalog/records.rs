@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freewheel_certificate::{Amplification, Certificate, Residual};
 use freewheel_iteration::Method;
-use freewheel_model::{BlockId, Forcing, Gallery, Hash, Layout};
+use freewheel_model::{BlockId, Forcing, Gallery, Hash, Layout, kind::groundwater::FaceRule};
 use freewheel_strategy::{Findings, Settled};
 use serde::{Deserialize, Serialize};
 
@@ -99,6 +99,9 @@ pub struct ModelRecord {
     /// Absent if a user loaded it.
     #[serde(default)]
     pub derivation: Option<Arc<Derivation>>,
+    /// That of the build which assembled it. Each job has [its own](JobRecord::face_rule).
+    #[serde(default)]
+    pub face_rule: FaceRule,
 }
 
 impl ModelRecord {
@@ -142,6 +145,9 @@ pub struct JobRecord {
     pub submission: Option<Culprit>,
     /// If the tolerance is relative to it: the least that the starting residual can be, once that has been measured.
     pub start: Option<f64>,
+    /// Its reports are of [capped faces](FaceRule) from this one on. A job that an earlier build began has others before it.
+    #[serde(default)]
+    pub capped_from: Option<SnapshotNumber>,
 
     pub state: JobState,
     /// Whom the job is waiting for, why it is paused and what to do, or why it was not certified.
@@ -257,6 +263,7 @@ impl JobRecord {
             options: spec.options,
             submission: Culprit::of_submission(spec, rhs.hash),
             start: None,
+            capped_from: Some(SnapshotNumber(0)),
             state: JobState::Queued,
             message: None,
             missing_blocks: Vec::new(),
@@ -274,6 +281,20 @@ impl JobRecord {
             certificate: None,
             result: None,
             witness: None,
+        }
+    }
+
+    /// The rule under which a snapshot of it was tallied.
+    pub fn face_rule(&self, snapshot: SnapshotNumber) -> FaceRule {
+        if self.capped_from.is_some_and(|first| first <= snapshot) { FaceRule::Capped } else { FaceRule::Uncapped }
+    }
+
+    /// Takes up a job that an earlier build began. In groundwater, what that measured was of other equations.
+    pub(crate) fn cap_faces(&mut self, layout: &Layout) {
+        self.capped_from = Some(SnapshotNumber(self.report.map_or(0, |last| last.snapshot.0 + 1)));
+        if layout.is_water_balance() && layout.nonlinear.is_some() {
+            (self.best, self.enclosing, self.witness) = (None, None, None);
+            self.checkpoint.iter_mut().for_each(|checkpoint| checkpoint.residual_norm = f64::MAX);
         }
     }
 

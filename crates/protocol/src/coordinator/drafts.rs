@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use freewheel_model::{Gallery, Layout};
+use freewheel_model::{Gallery, Layout, kind::groundwater::FaceRule};
 
 use super::{Coordinator, sites::Sites};
 use crate::{
@@ -162,6 +162,7 @@ impl Coordinator {
                 amplification: None,
                 witness: None,
                 derivation,
+                face_rule: FaceRule::Capped,
             };
             self.ledger.edit().models.insert(id, Arc::new(record));
             self.ledger.edit().layouts.insert(id, layout);

@@ -55,8 +55,7 @@ impl Coordinator {
         let (model, rows, rhs) = match stored {
             Some((model, stored)) if is_same(stored, &model.gallery) => (model.id, model.rows.id, model.rhs.id),
             Some((model, stored)) if model.gallery != *gallery || !relocation::is_called_for(layout, stored, sites) => {
-                let may_be_earlier = layout.top_layer_seals && !stored.top_layer_seals;
-                return Err(if may_be_earlier { has_other_bytes(name) } else { name_is_taken(name) });
+                return Err(name_is_taken(name));
             }
             _ => {
                 self.ledger.check_room_in_store()?;

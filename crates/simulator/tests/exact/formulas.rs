@@ -4,6 +4,8 @@ use dashu_ratio::RBig;
 
 use crate::rational::exactly;
 
+const SEALED: f64 = 1e-14;
+
 /// One equation, with the unknown of each of its entries.
 pub struct Equation<'a> {
     pub terms: &'a [f64],
@@ -52,21 +54,18 @@ impl Equation<'_> {
     fn loss(&self, &[tag, a, b, c, d, e, f, g]: &[f64; 8]) -> RBig {
         let (head, bottom, thickness) = (self.x[self.own], self.terms[1], self.terms[2]);
         let beyond = || if a < 0.0 { exactly(b) } else { self.x[a as usize].clone() };
-        let [own_least, least] = [self.terms[3] == 1.0, a >= 0.0 && b == 1.0].map(|it| if it { 1e-14 } else { 1e-6 });
         match tag {
             0.0 => RBig::ZERO,
             1.0 if c.is_infinite() => exactly(a) * (head - exactly(b)),
             1.0 => exactly(a) * (exactly(c).max(head.clone()) - exactly(b)),
-            2.0 => {
-                let (here, there) = (wet(head, bottom, thickness, own_least), wet(&beyond(), c, d, least));
-                (head - beyond()) / (exactly(e) / &here + exactly(f) / &there + exactly(2.0 * g) / (here + there))
-            }
+            2.0 if *head > beyond() => downhill((head, bottom, thickness), (&beyond(), c, d), [e, f, g]),
+            2.0 => -downhill((&beyond(), c, d), (head, bottom, thickness), [f, e, g]),
             3.0 => {
                 let (upper, lower) = if d == 0.0 { (beyond(), head.clone()) } else { (head.clone(), beyond()) };
                 let fall = &upper - exactly(f);
                 let drop = match g {
-                    1.0 if lower >= exactly(e) => upper.max(exactly(e)) - lower,
-                    _ if lower >= exactly(e) => upper - lower,
+                    1.0 if lower >= exactly(f) => upper.max(exactly(f)) - lower,
+                    _ if lower >= exactly(f) => upper - lower,
                     1.0 => fall.max(RBig::ZERO),
                     _ if g == 0.0 || fall >= RBig::ZERO => fall,
                     _ => {
@@ -85,13 +84,46 @@ impl Equation<'_> {
                 exactly(a) * (wet(head, bottom, thickness, 0.0) / (exactly(thickness) * exactly(1e-3))).min(RBig::ONE)
             }
             6.0 if *head > beyond() => {
-                exactly(e) * wet(head, bottom, thickness, own_least) / exactly(thickness) * (head - beyond())
+                exactly(e) * wet(head, bottom, thickness, SEALED) / exactly(thickness) * (head - beyond())
             }
-            6.0 => exactly(e) * wet(&beyond(), c, d, least) / exactly(d) * (head - beyond()),
+            6.0 => exactly(e) * wet(&beyond(), c, d, SEALED) / exactly(d) * (head - beyond()),
             8.0 => exactly(a) * (head - exactly(b)).min(RBig::ZERO),
             _ => exactly(a) * (RBig::ONE - (exactly(b) - head) / exactly(c)).clamp(RBig::ZERO, RBig::ONE),
         }
     }
+}
+
+/// A cell's head, bottom and thickness.
+type Cell<'a> = (&'a RBig, f64, f64);
+
+/// The capped flow. Its peak is irrational, but is flat: with its place good to 100 bits, its height is good to 200.
+fn downhill((high, floor, full): Cell, (low, bottom, thickness): Cell, resistances: [f64; 3]) -> RBig {
+    let (above, depth) = (wet(high, floor, full, SEALED), wet(low, bottom, thickness, SEALED));
+    let [near, far, wall] = [resistances[0], resistances[1], 2.0 * resistances[2]].map(exactly);
+    let resistance = |t: &RBig| &near / &above + &far / t + &wall / (&above + t);
+    let standard = (high - low) / resistance(&depth);
+    if depth == exactly(thickness) {
+        return standard;
+    }
+    let height = high - exactly(bottom);
+    // It has the sign of the flow's derivative.
+    let rise = |t: &RBig| (&height - t) * (&far / t.sqr() + &wall / (&above + t).sqr()) - resistance(t);
+    if rise(&depth) <= RBig::ZERO {
+        return standard;
+    }
+    let (mut least, mut most) = (depth.to_f64().value().next_down(), thickness);
+    let peak = if rise(&exactly(most)) >= RBig::ZERO {
+        exactly(most)
+    } else {
+        while least.next_up() < most {
+            let middle = f64::from_bits(least.to_bits().midpoint(most.to_bits()));
+            *if rise(&exactly(middle)) > RBig::ZERO { &mut least } else { &mut most } = middle;
+        }
+        let (least, most) = (exactly(least), exactly(most));
+        let part = rise(&least) / (rise(&least) - rise(&most));
+        ((most - &least) * exactly(part.to_f64().value()) + least).max(depth)
+    };
+    standard.max((&height - &peak) / resistance(&peak))
 }
 
 fn wet(head: &RBig, bottom: f64, thickness: f64, least_part: f64) -> RBig {

@@ -3,6 +3,7 @@
 //! A seed is one system on one fleet, and four jobs. A tame job must be certified; a wild one may well not be.
 //! Under audit, the bound of every report on the way is judged too.
 
+mod faces;
 mod formulas;
 mod nonlinear;
 mod rational;

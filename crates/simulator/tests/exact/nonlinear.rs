@@ -73,7 +73,7 @@ impl Aquifer {
             } else {
                 level - depth * dice.scale(0.5, 2.0)
             };
-            Extent { bottom, thickness: depth * dice.scale(0.7, 3.0), seals: !is_tame && rows.is_multiple_of(2) }
+            Extent { bottom, thickness: depth * dice.scale(0.7, 3.0) }
         };
         let extents = Vec::from_iter((0..rows).map(extent));
         let spread = if is_tame { 3.0 } else { dice.pick(&[3.0, 3.0, 1e2, 1e5]) };
@@ -153,7 +153,7 @@ impl Aquifer {
             self.terms[cell].push(Term::Evapotranspiration { rate, surface, depth: dice.scale(0.3, 3.0) });
         }
         let extent = self.extents[cell];
-        if extent.seals && extent.bottom.is_finite() && !has_head {
+        if !self.is_tame && self.extents.len().is_multiple_of(2) && extent.bottom.is_finite() && !has_head {
             self.terms[cell].push(Term::Support { conductance: 1e-6 * self.units, level: extent.bottom });
         }
         if extent.bottom.is_finite() && dice.chance(stored) {

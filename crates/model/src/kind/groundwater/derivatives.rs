@@ -15,12 +15,17 @@ impl Term {
         };
         Some(match self {
             Self::Face { extent, near, far, wall, .. } => {
-                let [(own, own_rise), (beyond, rise_beyond)] = [wet(own_extent(row)?, head), wet(extent, other)];
+                let felt = self.felt_heads(own_extent(row)?, head, other);
+                let [(own, own_rise), (beyond, rise_beyond)] = [wet(own_extent(row)?, felt[0]), wet(extent, felt[1])];
                 let conductance = 1.0 / (near / own + far / beyond + 2.0 * wall / (own + beyond));
                 let by_thickness = |half: f64, wet: f64| {
                     conductance * (conductance * (half / wet.powi(2) + 2.0 * wall / (own + beyond).powi(2)))
                 };
-                of_face(conductance, [own_rise * by_thickness(near, own), rise_beyond * by_thickness(far, beyond)])
+                let drop = felt[0] - felt[1];
+                [
+                    (conductance + drop * own_rise * by_thickness(near, own)) * f64::from(felt[0] == head),
+                    (drop * rise_beyond * by_thickness(far, beyond) - conductance) * f64::from(felt[1] == other),
+                ]
             }
             Self::Upstream { extent, conductance, .. } => {
                 let (upstream, level) = if head > other { (own_extent(row)?, head) } else { (extent, other) };

@@ -1,7 +1,9 @@
 //! The flow between cells above each other, where water may be perched.
 //!
-//! While the lower cell is full, the flow follows the two heads. Once its head is below its top, water falls freely from the
-//! upper cell's bottom, as under MODFLOW's `PERCHED`. MODFLOW takes a dry cell out, and we do not. So here the flow itself must
+//! The flow follows the two heads until the lower is below the upper cell's bottom. From there water falls freely, as under
+//! MODFLOW's `PERCHED`. MODFLOW switches at the lower cell's top instead, so across a gap its flow jumps, and may balance twice.
+//!
+//! MODFLOW takes a dry cell out, and we do not. So here the flow itself must
 //! see to it that **a dry cell gives no water**, or it would draw that from its neighbours at any head, however low.
 
 use super::{Extent, NEARLY_DRY, Rounded};
@@ -28,10 +30,16 @@ impl Fall {
     /// What flows down, and its derivatives by the upper and the lower head.
     #[inline(always)]
     pub(super) fn flow(self, upper: f64, lower: f64) -> (Rounded, [f64; 2]) {
+        self.free_under(self.lip, upper, lower)
+    }
+
+    /// The same, if water falls freely once the lower head is under this level.
+    #[inline(always)]
+    pub(super) fn free_under(self, level: f64, upper: f64, lower: f64) -> (Rounded, [f64; 2]) {
         let (Self { conductance, top, lip, .. }, exact) = (self, Rounded::exact);
         let between = |from: f64, to: f64| (exact(from) - to) * conductance;
-        match (self.upper, lower < top) {
-            (Upper::Convertible, false) if upper < top => (between(top, lower), [0.0, -conductance]),
+        match (self.upper, lower < level) {
+            (Upper::Convertible, false) if upper < level => (between(level, lower), [0.0, -conductance]),
             (_, false) => (between(upper, lower), [conductance, -conductance]),
             (Upper::Convertible, true) if upper < lip => (exact(0.0), [0.0; 2]),
             (Upper::Confined { thickness_below }, true) if upper < lip && thickness_below > 0.0 => {
@@ -50,9 +58,9 @@ impl Fall {
     #[inline(always)]
     pub(super) fn switches(self, is_upper: bool) -> [f64; 3] {
         match self.lower_cell() {
-            _ if is_upper => [self.lip, self.top, self.top],
-            Some(Extent { bottom, thickness, .. }) => [self.top, bottom + NEARLY_DRY * thickness, bottom],
-            None => [self.top; 3],
+            _ if is_upper => [self.lip; 3],
+            Some(Extent { bottom, thickness, .. }) => [self.lip, bottom + NEARLY_DRY * thickness, bottom],
+            None => [self.lip; 3],
         }
     }
 

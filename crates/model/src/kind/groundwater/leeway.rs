@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{Extent, NEARLY_DRY, Term};
+use super::{Extent, NEARLY_DRY, SEALED, Term};
 
 /// Conductances are in proportion to a wet thickness, which may change by this part of itself.
 const DRIFT: f64 = 0.1;
@@ -16,7 +16,7 @@ impl Term {
         };
         match (self, own) {
             (Self::Cell(extent), _) => {
-                let ([dry, full], height) = (levels(extent, [extent.least_wet(), 1.0]), head - extent.bottom);
+                let ([dry, full], height) = (levels(extent, [SEALED, 1.0]), head - extent.bottom);
                 let lowest = extent.bottom + (1.0 - DRIFT) * height.min(extent.thickness);
                 let highest = if head < full { extent.bottom + (1.0 + DRIFT) * height } else { f64::INFINITY };
                 if head < dry { f64::NEG_INFINITY..dry } else { lowest..highest }

@@ -8,15 +8,12 @@ use crate::kind::{Row, index_below};
 pub struct Extent {
     pub bottom: f64,
     pub thickness: f64,
-    /// When dry it passes nothing sideways. Another cell, a boundary or a [`Term::Support`] must then define its head.
-    pub seals: bool,
 }
 
 impl Extent {
-    /// Of a cell that does not seal.
     #[inline(always)]
     pub fn new(bottom: f64, thickness: f64) -> Self {
-        Self { bottom, thickness, seals: false }
+        Self { bottom, thickness }
     }
 }
 
@@ -47,7 +44,7 @@ pub enum Term {
     /// head if the floor is −∞. The label is the author's own, to tell them apart.
     Boundary { conductance: f64, stage: f64, floor: f64, label: f64 },
     /// A face between cells side by side, with wet thicknesses `t` and `t'`. Its resistance is
-    /// `near / t + far / t' + 2 wall / (t + t')`.
+    /// `near / t + far / t' + 2 wall / (t + t')`, and its flow is capped at its peak.
     Face { beyond: Beyond, extent: Extent, near: f64, far: f64, wall: f64 },
     /// A face between cells above each other, through which water may fall freely.
     Fall { beyond: Beyond, is_upper: bool, fall: Fall },
@@ -67,22 +64,23 @@ pub enum Term {
 
 impl Term {
     /// How many numbers a term takes: a tag, its fields in order, and zeros. [`Beyond`] is −1 and a head, or an
-    /// entry and whether its cell seals.
+    /// entry and a flag. That flag, like the one after an [`Extent`], tells [the older rule](super::FaceRule) that the cell seals.
     pub const WIDTH: usize = 8;
 
     pub fn write(self, terms: &mut Vec<f64>) {
+        let seals = f64::is_finite;
         let pair = |beyond, seals: bool| match beyond {
             Beyond::Entry(entry) => (entry as f64, f64::from(seals)),
             Beyond::Fixed(head) => (-1.0, head),
         };
         let end = terms.len() + Self::WIDTH;
         match self {
-            Self::Cell(Extent { bottom, thickness, seals }) => terms.extend([0.0, bottom, thickness, f64::from(seals)]),
+            Self::Cell(Extent { bottom, thickness }) => terms.extend([0.0, bottom, thickness, f64::from(seals(bottom))]),
             Self::Boundary { conductance, stage, floor, label } => {
                 terms.extend([1.0, conductance, stage, floor, label]);
             }
-            Self::Face { beyond, extent: Extent { bottom, thickness, seals }, near, far, wall } => {
-                let (entry, head) = pair(beyond, seals);
+            Self::Face { beyond, extent: Extent { bottom, thickness }, near, far, wall } => {
+                let (entry, head) = pair(beyond, seals(bottom));
                 terms.extend([2.0, entry, head, bottom, thickness, near, far, wall]);
             }
             Self::Fall { beyond, is_upper, fall: Fall { conductance, top, lip, upper } } => {
@@ -93,8 +91,8 @@ impl Term {
                 terms.extend([4.0, bottom, thickness, elastic, pores, past]);
             }
             Self::Well { rate } => terms.extend([5.0, rate]),
-            Self::Upstream { beyond, extent: Extent { bottom, thickness, seals }, conductance } => {
-                let (entry, head) = pair(beyond, seals);
+            Self::Upstream { beyond, extent: Extent { bottom, thickness }, conductance } => {
+                let (entry, head) = pair(beyond, seals(bottom));
                 terms.extend([6.0, entry, head, bottom, thickness, conductance]);
             }
             Self::Evapotranspiration { rate, surface, depth } => terms.extend([7.0, rate, surface, depth]),
@@ -127,9 +125,9 @@ impl Term {
     /// From the numbers that follow a known tag.
     #[inline(always)]
     pub(super) fn of(tag: u8, beyond: Beyond, [a, b, c, d, e, f, g]: [f64; Self::WIDTH - 1]) -> Self {
-        let extent = Extent { bottom: c, thickness: d, seals: (a >= 0.0) & (b == 1.0) };
+        let extent = Extent::new(c, d);
         match tag {
-            0 => Self::Cell(Extent { bottom: a, thickness: b, seals: c == 1.0 }),
+            0 => Self::Cell(Extent::new(a, b)),
             1 => Self::Boundary { conductance: a, stage: b, floor: c, label: d },
             2 => Self::Face { beyond, extent, near: e, far: f, wall: g },
             3 => Self::Fall {

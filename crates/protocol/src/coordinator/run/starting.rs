@@ -20,6 +20,10 @@ use crate::{
 impl Coordinator {
     /// It takes over the track's latest run, if that is its own.
     pub(in crate::coordinator) fn start(&mut self, now: Time, id: JobId, track: TrackId, sites: &Sites) {
+        if let Some(earlier) = self.job(id).filter(|job| job.capped_from.is_none()) {
+            let layout = self.ledger.wanted.layouts[&earlier.model].clone();
+            self.ledger.edit_job(id).expect("it was just there").cap_faces(&layout);
+        }
         let job = self.job(id).expect("it was just chosen");
         let (layout, is_old) = (self.ledger.wanted.layouts[&job.model].clone(), id.0 < self.first_number);
         let inherited = self.tracks.latest_run_of(job).filter(|run| run.track == track);
