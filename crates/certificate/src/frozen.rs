@@ -23,9 +23,6 @@ pub struct Equations {
     pub rhs_hash: Hash,
     pub(crate) ownership: Ownership,
     pub(crate) is_water_balance: bool,
-    pub(crate) is_from_rough_steps: bool,
-    /// The own rows' heads before a time step, if they were given [apart](Self::after).
-    pub(crate) past: Option<Slab<f64>>,
     /// Present if they are [shifted](Self::shifted).
     pub(crate) fencing: Option<Fencing>,
     /// Present if they are [tailored](Self::tailored).
@@ -38,7 +35,6 @@ pub struct Frozen {
     equations: Equations,
     values: Slab<f64>,
     hash: Hash,
-    overlap: Slab<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -55,17 +51,9 @@ impl Equations {
             rhs_hash,
             ownership,
             is_water_balance: false,
-            is_from_rough_steps: false,
-            past: None,
             fencing: None,
             tailoring: None,
         }
-    }
-
-    /// Says whether the values come from steps that may dry a row by mistake. Only then does a tally solve the rows around
-    /// doubtful ones, which takes time, and tells nothing new of accurate steps.
-    pub fn after_rough_steps(self, is_from_rough_steps: bool) -> Self {
-        Self { is_from_rough_steps, ..self }
     }
 
     /// The vector that they were shifted around, or tailored to.
@@ -92,13 +80,7 @@ impl Frozen {
     pub fn new(equations: Equations, values: Slab<f64>) -> Self {
         assert_eq!(values.len(), equations.patch.own_rows());
         assert_eq!(equations.rhs.len(), equations.patch.stored_rows());
-        Self { hash: Hash::of(values.bytes()), equations, values, overlap: Vec::new().into() }
-    }
-
-    /// Adds the block's own copy of the points that follow its own rows, with NaN where it has none. That lets it follow a
-    /// dry pit into other blocks. No residual reads it.
-    pub fn with_overlap(self, overlap: Slab<f64>) -> Self {
-        Self { overlap, ..self }
+        Self { hash: Hash::of(values.bytes()), equations, values }
     }
 
     pub fn values(&self) -> &Slab<f64> {
@@ -147,9 +129,7 @@ impl Frozen {
         }
 
         let (outside, tailored) = (&outsides[0], tailoring.as_ref().map(|tailoring| tailoring.rhs(rhs, &outsides[1])));
-        tally.sums = Rows::new(patch, tailored.as_deref().unwrap_or(rhs), &self.values, outside)
-            .after(self.equations.past.as_deref())
-            .sums(self.equations.is_from_rough_steps, &self.overlap);
+        tally.sums = Rows::new(patch, tailored.as_deref().unwrap_or(rhs), &self.values, outside).sums();
         if *is_water_balance {
             let (flows, islands) = FlowSums::of(patch, rhs, &self.values);
             (tally.flows, tally.islands) = (Some(flows), islands);

@@ -29,7 +29,6 @@
 mod amplification;
 mod checksum;
 mod dominance;
-mod dry_rows;
 mod enclosure;
 mod flows;
 mod frozen;

@@ -2,11 +2,10 @@
 
 use freewheel_model::{
     Equation, Patch,
-    kind::{self, Claim, HigherRoot, Kind, Rounded},
+    kind::{self, Kind, Rounded},
 };
 
 use crate::{
-    dry_rows::{Presumed, View},
     sums::{Row, Sums},
 };
 
@@ -17,19 +16,16 @@ pub(crate) struct Rows<'a> {
     /// `x` at the block's own points, and at those next to them.
     own: &'a [f64],
     outside: &'a [f64],
-    /// The own rows' values before a time step.
-    past: Option<&'a [f64]>,
     /// What a product may lose by underflow.
     underflow: f64,
 }
 
 impl<'a> Rows<'a> {
     pub fn new(patch: &'a Patch, rhs: &'a [f64], own: &'a [f64], outside: &'a [f64]) -> Self {
-        Self { patch, ids: &patch.ids, rhs, own, outside, past: None, underflow: underflow(own.iter().chain(outside)) }
+        Self { patch, ids: &patch.ids, rhs, own, outside, underflow: underflow(own.iter().chain(outside)) }
     }
 
-    /// See [`Equations::after_rough_steps`](crate::Equations::after_rough_steps) and [`Frozen::with_overlap`](crate::Frozen::with_overlap).
-    pub fn sums(&self, is_from_rough_steps: bool, overlap: &[f64]) -> Sums {
+    pub fn sums(&self) -> Sums {
         let (mut sums, mut near, rows) = (Sums::default(), Vec::new(), 0..self.own.len());
         // Apart, so that the loop which a linear job's end waits for calls nothing.
         if self.patch.terms.is_none() {
@@ -38,7 +34,7 @@ impl<'a> Rows<'a> {
                 sums.include(self.linear(row, cursor.row(row)));
             }
         } else {
-            let (mut equations, mut presumed) = (self.patch.equations(), Presumed::default());
+            let mut equations = self.patch.equations();
             for row in rows {
                 let equation @ Equation { nonlinear, .. } = equations.at(row);
                 let found = self.any(row, equation, &mut near);
@@ -47,29 +43,9 @@ impl<'a> Rows<'a> {
                 if self.rhs[row] == 0.0 && kind.is_at_rest(it, &near) {
                     sums.trickle.include(found.residual);
                 }
-                // A cell under them would seem able to be wet, and to start again from above would lose the island's guess.
-                self.patch.hide_dry_columns(row, equation.columns, it, &mut near);
-                let mut higher = kind.higher_root(it, self.rhs[row], &mut near);
-                near[it.own] = self.own[row];
-                if let (HigherRoot::Fallen { claim, .. }, Some(past)) = (&mut higher, self.past) {
-                    // Other blocks' pasts are not at hand, so their values are taken to have stood still.
-                    let before = |(&column, now): (&u32, &f64)| *past.get(column as usize).unwrap_or(now);
-                    let before = Vec::from_iter(equation.columns.iter().zip(&near).map(before));
-                    if kind.had_its_chance(it, &near, &before) {
-                        *claim = Claim::Spent;
-                    }
-                }
-                let presumption = is_from_rough_steps.then(|| kind.presumption(it, self.rhs[row], &mut near)).flatten();
-                let higher = presumed.note(row as u32, higher, presumption);
-                sums.higher_root = sums.higher_root.join(higher);
             }
-            sums.higher_root = presumed.judge(View { rows: self, overlap }, sums.higher_root);
         }
         sums
-    }
-
-    pub fn after(self, past: Option<&'a [f64]>) -> Self {
-        Self { past, ..self }
     }
 
     /// `near` is room to work in. A nonlinear row leaves its unknowns there.

@@ -1,6 +1,5 @@
 //! What is summed over the rows of a residual. Every sum can be formed in parts, and the parts merged in any order.
 
-use freewheel_model::kind::HigherRoot;
 use serde::{Deserialize, Serialize};
 
 use crate::norm::SumOfSquares;
@@ -43,7 +42,6 @@ pub(crate) struct Sums {
     pub total: Size,
     pub least_value: f64,
     pub greatest_value: f64,
-    pub higher_root: HigherRoot,
 }
 
 impl Default for Sums {
@@ -63,7 +61,6 @@ impl Default for Sums {
             total: Size::default(),
             least_value: f64::INFINITY,
             greatest_value: f64::NEG_INFINITY,
-            higher_root: HigherRoot::Absent,
         }
     }
 }
@@ -103,7 +100,6 @@ impl Sums {
         self.total.rounding += other.total.rounding;
         lower(&mut self.least_value, other.least_value);
         raise(&mut self.greatest_value, other.greatest_value);
-        self.higher_root = self.higher_root.join(other.higher_root);
     }
 
     #[inline]

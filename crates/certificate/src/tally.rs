@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use freewheel_model::{BlockId, Hash, Layout, kind::HigherRoot};
+use freewheel_model::{BlockId, Hash, Layout};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -89,12 +89,6 @@ impl Tally {
                 (self.islands.unmet_demand(), self.islands.is_any_astray());
         }
         Ok(Residual::of(self.sums, flows, hashes))
-    }
-
-    /// Whether some row might also balance higher up, as a dry cell may.
-    pub fn higher_root(&self) -> HigherRoot {
-        // A pit with no water near any rim is only a well under a dry layer.
-        if self.sums.higher_root == HigherRoot::InAPit { HigherRoot::Absent } else { self.sums.higher_root }
     }
 
     /// How dominant the whole matrix is, if every block was [`Weighed`].

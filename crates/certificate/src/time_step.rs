@@ -17,7 +17,7 @@ impl Equations {
     pub fn after(self, rows: &Bytes, past: Bytes, past_hash: Hash) -> Option<Self> {
         let past = Slab::<f64>::from_bytes(past).filter(|past| past.len() == self.patch.own_rows())?;
         let rhs = Reservoirs::of(rows)?.rhs_after(&self.rhs, &past)?;
-        Some(Self { rhs, rhs_hash: Self::step_hash(self.rhs_hash, past_hash), past: Some(past), ..self })
+        Some(Self { rhs, rhs_hash: Self::step_hash(self.rhs_hash, past_hash), ..self })
     }
 
     /// What stands for the hash of one block's right-hand side in a time step.

@@ -16,10 +16,6 @@ pub(crate) const LAST_CHANGE: Channel = Channel::Start(4);
 pub(crate) const ACCORD: Channel = Channel::Start(5);
 /// A unit's part of the coarser matrix, for the present slopes of a nonlinear system.
 pub(crate) const REVISION: Channel = Channel::Start(6);
-/// Which of a block's rows on a neighbour's overlap are in doubt; a request for its values there; and those values.
-pub(crate) const DOUBTS: Channel = Channel::Start(7);
-pub(crate) const OVERLAP_WANTED: Channel = Channel::Start(8);
-pub(crate) const OVERLAP: Channel = Channel::Start(9);
 /// All that a block knows of the budgets of the islands that it shares with a neighbour.
 pub(crate) const BUDGETS: Channel = Channel::Start(10);
 /// The same before the first of Newton's steps.

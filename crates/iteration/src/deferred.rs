@@ -133,8 +133,4 @@ impl Unit for Deferred {
             None => self.unit.values(),
         }
     }
-
-    fn overlap(&self) -> Vec<f64> {
-        if self.waiting.is_some() { Vec::new() } else { self.unit.overlap() }
-    }
 }

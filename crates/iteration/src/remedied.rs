@@ -76,8 +76,4 @@ impl Unit for Remedied {
     fn values(&mut self) -> Vec<f64> {
         self.block.values().into_iter().enumerate().map(|(i, y)| y * self.remedy.column_scale(i)).collect()
     }
-
-    fn overlap(&self) -> Vec<f64> {
-        (self.own_rows..).zip(self.block.overlap()).map(|(i, y)| y * self.remedy.column_scale(i)).collect()
-    }
 }

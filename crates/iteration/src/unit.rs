@@ -97,8 +97,6 @@ pub struct Start {
     pub late: bool,
     /// How often the tiers halve their steps from the start, since they ran away in earlier runs.
     pub halvings: u8,
-    /// This step of Newton's is to end by lifting the [fallen](freewheel_model::kind::HigherRoot::Fallen) rows of these grades.
-    pub lifts: u8,
 }
 
 /// How much good a step would do now.
@@ -163,10 +161,4 @@ pub trait Unit: Send {
 
     /// A block's best values for its own rows, at any time after `begin`. Empty for other units.
     fn values(&mut self) -> Vec<f64>;
-
-    /// A block's own copy of the points that follow its own rows, with NaN where it has none. At rest that is what their
-    /// owners have. Only a method that may leave a row at the lower of several roots need give it.
-    fn overlap(&self) -> Vec<f64> {
-        Vec::new()
-    }
 }

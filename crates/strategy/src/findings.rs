@@ -1,7 +1,6 @@
 //! What a job has found so far, and must not lose when its driver is replaced.
 
 use freewheel_certificate::{Amplification, Clearance, Criterion, Enclosure, Residual, Tolerance};
-use freewheel_iteration::Method;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -16,8 +15,6 @@ pub struct Findings<V> {
     pub checkpoint: Option<Checkpoint<V>>,
     /// Present while the checkpoint's error is being bounded, by fences or by a tailored witness.
     pub enclosing: Option<Enclosing<V>>,
-    /// Present while a lift is on trial.
-    pub settled: Option<Settled<V>>,
     /// These two belong to the model, and serve every later job on it. Not every amplification needs a witness.
     pub amplification: Option<Amplification>,
     pub witness: Option<V>,
@@ -39,21 +36,10 @@ pub struct Enclosing<V> {
     pub enclosure: Option<Enclosure>,
 }
 
-/// The solution from before a lift, to which the job goes back if the lift does harm.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Settled<V> {
-    pub checkpoint: Checkpoint<V>,
-    /// The method that found it.
-    pub method: Method,
-    /// The grades of its rows that were to be lifted, and how many of its wells had failed.
-    pub grades: u8,
-    pub failed_wells: u32,
-}
-
 impl<V> Default for Findings<V> {
     fn default() -> Self {
-        let (guess, start, best, checkpoint, enclosing, settled, amplification, witness) = Default::default();
-        Self { guess, start, best, checkpoint, enclosing, settled, amplification, witness }
+        let (guess, start, best, checkpoint, enclosing, amplification, witness) = Default::default();
+        Self { guess, start, best, checkpoint, enclosing, amplification, witness }
     }
 }
 

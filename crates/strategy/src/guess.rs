@@ -8,7 +8,7 @@ use freewheel_certificate::Residual;
 use freewheel_iteration::Method;
 
 use crate::{
-    Next, Strategy, descent::Descent, newton::Newton, strategy::SWITCHES_HAVE_TURNED, supervisor::RUINOUS_GROWTH,
+    Next, Strategy, newton::Newton, strategy::SWITCHES_HAVE_TURNED, supervisor::RUINOUS_GROWTH,
 };
 
 /// In rounds, as long as a method may stall if another is left to try.
@@ -24,22 +24,21 @@ pub(crate) enum Suspicion {
 }
 
 impl<V: Copy + PartialEq> Strategy<V> {
-    /// A time step keeps to its past, which decides between its solutions if it has several.
+    /// A time step has no other start than its past.
     pub fn of_a_time_step(self, is_time_step: bool) -> Self {
         let suspicion = if is_time_step { Suspicion::Cleared } else { self.suspicion };
-        Self { suspicion, keeps_to_its_past: is_time_step, ..self }
+        Self { suspicion, ..self }
     }
 
     /// The user's guess, unless the job is doing without it.
     pub(crate) fn guess_in_use(&self) -> Option<V> {
-        let is_trusted = self.descent == Descent::NotBegun && self.suspicion != Suspicion::SetAside;
-        self.findings.guess.filter(|_| is_trusted || self.keeps_to_its_past)
+        self.findings.guess.filter(|_| self.suspicion != Suspicion::SetAside)
     }
 
     /// The method has failed. Begins another run of it, if that may have been for its start.
     pub(crate) fn start_elsewhere(&mut self) -> Option<Next> {
         let has_come_near = self.findings.best.is_some_and(|best| best.relative() < SWITCHES_HAVE_TURNED);
-        let has_a_choice = self.findings.guess.is_some() && self.descent == Descent::NotBegun;
+        let has_a_choice = self.findings.guess.is_some();
         if has_come_near || !has_a_choice || self.layout.nonlinear.is_none() || !self.stage.aim.is_solution() {
             return None;
         }

@@ -107,7 +107,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
             Verdict::Rough => self.refine().unwrap_or_else(|| self.polish()),
             Verdict::Scratched(norm) => self.leave_polishing(norm),
             Verdict::Hopeless(why) => {
-                self.condemn(|it| it.undo_lift().or_else(|| it.disinherit()).unwrap_or_else(|| it.give_up(why)))
+                self.condemn(|it| it.disinherit().unwrap_or_else(|| it.give_up(why)))
             }
         }
     }
@@ -153,7 +153,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
     }
 
     fn step_down(&mut self, how: &str) -> Next {
-        if let Some(next) = self.return_to_tiers().or_else(|| self.undo_lift()).or_else(|| self.disinherit()) {
+        if let Some(next) = self.disinherit() {
             return next;
         }
         let method = self.stage.method;

@@ -19,7 +19,8 @@ pub(crate) fn levellers(layout: &Layout) -> Vec<Method> {
 }
 
 impl<V: Copy + PartialEq> Strategy<V> {
-    pub(crate) fn has_lost_a_level(&self, sighting: &Sighting) -> bool {
+    /// If so, the vector must not be certified whatever its residual.
+    pub fn has_lost_a_level(&self, sighting: &Sighting) -> bool {
         may_lose_levels(self.stage.method) && self.stage.aim.is_solution() && sighting.residual.has_an_island_astray()
     }
 

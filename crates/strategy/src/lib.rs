@@ -10,8 +10,6 @@
 //! | Refinement and polishing | a method has reached the floor that rounding sets for it | `ladder` |
 //! | Newton's method | a linearised run has gained enough | `newton` |
 //! | Doing without the guess | a nonlinear method has gone astray before it came near a solution | `guess` |
-//! | Coming down from above | a run has ended at what may be the lower of several solutions | `descent` |
-//! | Lifting what has fallen | Newton's steps have dried a cell in a time step, and it might be wet | `lifting` |
 //! | Starting the last resort afresh | the steps that failed before it may have spoilt an aquifer's vector | `inheritance` |
 //! | Bounds on the error | a witness or a fence is needed, or has been found | `witness`, `enclosing`, `tailoring` |
 //!
@@ -26,7 +24,6 @@
 
 mod calm;
 mod cycle;
-mod descent;
 mod diagnosis;
 mod enclosing;
 mod findings;
@@ -35,7 +32,6 @@ mod hopeless;
 mod inheritance;
 mod ladder;
 mod levelling;
-mod lifting;
 mod newton;
 mod pace;
 mod solving;
@@ -46,7 +42,7 @@ mod tailoring;
 mod target;
 mod witness;
 
-pub use findings::{Checkpoint, Enclosing, Findings, Settled};
+pub use findings::{Checkpoint, Enclosing, Findings};
 pub use stage::{Aim, Live, Next, Purpose, Sighting, Stage, Subject, Worth};
 pub use strategy::Strategy;
 pub use target::Target;

@@ -81,12 +81,12 @@ impl<V: Copy + PartialEq> Strategy<V> {
 
     /// Starts the next step from its origin.
     fn step_on(&mut self) -> Next {
-        (self.earlier_sweeps, self.stage.lifts) = (self.sweeps(), 0);
+        self.earlier_sweeps = self.sweeps();
         if self.newton.goes_on() { self.restart(true) } else { self.condemn(Self::leave_steps) }
     }
 
     fn leave_steps(&mut self) -> Next {
-        if let Some(next) = self.start_elsewhere().or_else(|| self.return_to_tiers()).or_else(|| self.undo_lift()) {
+        if let Some(next) = self.start_elsewhere() {
             return next;
         }
         match self.methods_left().last().copied() {

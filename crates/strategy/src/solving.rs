@@ -9,10 +9,6 @@ use crate::{Checkpoint, Next, Purpose, Sighting, Strategy, Worth, hopeless, supe
 pub(crate) enum Role {
     /// It has overflowed, or has run so far away that it rounds to a small residual. That would pass for the best.
     Mirage,
-    /// It would pass, but may be [the wrong solution](crate::descent).
-    LowerRoot,
-    /// It would pass, but has rows to be [lifted](crate::lifting) first, or has lost wells by a lift.
-    Fallen,
     /// Its method has let an island [leave its level](crate::levelling).
     Astray,
     Status,
@@ -25,9 +21,9 @@ pub(crate) enum Role {
 impl Role {
     pub fn worth(self) -> Worth {
         match self {
-            Self::Mirage | Self::LowerRoot | Self::Astray => Worth::Nothing,
+            Self::Mirage | Self::Astray => Worth::Nothing,
             Self::Status => Worth::Telling,
-            Self::Fallen | Self::Checkpoint | Self::Centre => Worth::Keeping,
+            Self::Checkpoint | Self::Centre => Worth::Keeping,
         }
     }
 }
@@ -40,11 +36,6 @@ impl<V: Copy + PartialEq> Strategy<V> {
             Role::Astray
         } else if !residual.is_finite() || has_run_away {
             Role::Mirage
-        } else if self.is_lifting() {
-            // Until the step's end some blocks may not have lifted their rows.
-            if self.ends_step(sighting) { Role::Checkpoint } else { Role::Mirage }
-        } else if self.distrusts(sighting) && meets_all(self.demands(residual)) {
-            if self.must_descend(sighting) { Role::LowerRoot } else { Role::Fallen }
         } else if self.demands_on_centre(residual).is_some_and(meets_all) {
             Role::Centre
         } else if self.is_checkpoint(sighting) {
@@ -70,9 +61,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         let demands = self.demands(&residual);
         let verdict = self.supervise(&residual, &demands, self.fallback_norm(&residual));
         self.chances.inheritance.may_have_drifted |= residual.has_an_open_island();
-        if role == Role::LowerRoot {
-            return self.descend(sighting.higher_root);
-        } else if role == Role::Astray {
+        if role == Role::Astray {
             return self.level();
         }
         if role != Role::Mirage && self.findings.best.is_none_or(|best| residual.norm < best.norm) {
@@ -81,10 +70,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         if role.worth() == Worth::Keeping {
             self.findings.checkpoint = Some(Checkpoint { vector: stored(), residual_norm: residual.norm });
         }
-        if role == Role::Fallen {
-            self.lift(sighting, Checkpoint { vector: stored(), residual_norm: residual.norm })
-        } else if role == Role::Centre {
-            self.findings.settled = None;
+        if role == Role::Centre {
             self.begin_enclosing(&residual)
         } else if self.needs_exact_zero() && self.live.has_guess && self.guess().is_none() {
             self.restart(false)

@@ -2,7 +2,6 @@
 
 use freewheel_certificate::{Clearance, Enclosure, Fence, Residual};
 use freewheel_iteration::Method;
-use freewheel_model::kind::HigherRoot;
 use serde::{Deserialize, Serialize};
 
 /// What a run solves for, and how.
@@ -14,8 +13,6 @@ pub struct Stage<V> {
     pub polishes: Option<Method>,
     /// How often the tiers have run away in this job. Each time halves their steps from then on.
     pub halvings: u8,
-    /// If not 0, the run is a step of Newton's that ends by lifting the [fallen](HigherRoot::Fallen) rows of these grades.
-    pub lifts: u8,
 }
 
 /// What a run solves for.
@@ -92,7 +89,6 @@ pub struct Sighting {
     pub clearance: Option<Clearance>,
     /// Present if it has proved to be a tailored witness.
     pub enclosure: Option<Enclosure>,
-    pub higher_root: HigherRoot,
     /// It will be stored in any case, so keeping it costs nothing.
     pub is_stored_anyway: bool,
 }
@@ -122,7 +118,7 @@ pub enum Next {
 
 impl<V> Stage<V> {
     pub fn solving_by(method: Method) -> Self {
-        Self { aim: Aim::Solution, method, polishes: None, halvings: 0, lifts: 0 }
+        Self { aim: Aim::Solution, method, polishes: None, halvings: 0 }
     }
 }
 

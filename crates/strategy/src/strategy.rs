@@ -9,7 +9,6 @@ use freewheel_model::{Hash, Layout};
 use crate::{
     Aim, Checkpoint, Findings, Live, Next, Purpose, Sighting, Stage, Subject, Target, Worth,
     cycle::Cycle,
-    descent::Descent,
     diagnosis::Diagnosis,
     guess::Suspicion,
     hopeless,
@@ -38,14 +37,7 @@ pub struct Strategy<V> {
     pub(crate) cycle: Cycle,
 
     pub(crate) chances: Chances,
-    /// The nonlinear tiers have had a hand in the run's vector. A successor assumes so, and at worst starts again once more.
-    pub(crate) is_from_rough_steps: bool,
-    pub(crate) descent: Descent,
     pub(crate) suspicion: Suspicion,
-    /// The guess is the heads before a time step.
-    pub(crate) keeps_to_its_past: bool,
-    /// The grades of fallen rows that are lifted no more. A successor does not know, and at worst tries them again.
-    pub(crate) spent_grades: u8,
     pub(crate) levellers: Vec<Method>,
     pub(crate) newton: Newton,
     pub(crate) diagnosis: Diagnosis,
@@ -69,7 +61,6 @@ impl<V: Copy + PartialEq> Strategy<V> {
         Self {
             supervisor: supervisor_of(stage, &ladder, &layout),
             levellers: levellers(&layout),
-            is_from_rough_steps: stage.aim.is_solution() && ladder[0] == Method::NonlinearTiers,
             layout,
             matrix_hash,
             tolerance,
@@ -80,10 +71,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
             pace: Pace::default(),
             cycle: Cycle::default(),
             chances: Chances::default(),
-            descent: Descent::default(),
             suspicion: Suspicion::default(),
-            keeps_to_its_past: false,
-            spent_grades: 0,
             newton: Newton::default(),
             diagnosis: Diagnosis::default(),
             shown_target: None,
@@ -95,7 +83,6 @@ impl<V: Copy + PartialEq> Strategy<V> {
     /// Leaves off the ladder the methods that cannot be run here, other than the one in use.
     pub fn without(mut self, is_ruled_out: impl Fn(Method) -> bool) -> Self {
         self.ladder.retain(|&method| method == self.stage.method || !is_ruled_out(method));
-        self.is_from_rough_steps &= self.ladder.contains(&Method::NonlinearTiers);
         self.levellers.retain(|&method| !is_ruled_out(method));
         Self { supervisor: supervisor_of(self.stage, &self.ladder, &self.layout), ..self }
     }
@@ -229,13 +216,9 @@ impl<V: Copy + PartialEq> Strategy<V> {
 
     pub(crate) fn begin(&mut self, stage: Stage<V>, set_up_anew: bool) -> Next {
         (self.stage, self.live, self.pace, self.cycle) = (stage, Live::default(), Pace::default(), Cycle::default());
-        if !(self.is_linearised() && stage.aim.is_solution()) {
-            self.stage.lifts = 0;
-        }
         self.supervisor = supervisor_of(stage, &self.ladder, &self.layout);
         self.newton.handle_run();
         self.chances.handle_run();
-        self.trace_rough_steps();
         Next::Begin { set_up_anew }
     }
 
@@ -320,6 +303,5 @@ fn supervisor_of<V: Copy>(stage: Stage<V>, ladder: &[Method], layout: &Layout) -
     // A flow that goes round in circles needs a coarse level, so nothing slow is put up with while one is left to try.
     let is_impatient = is_linear && layout.advective && later.contains(&Method::Tiers);
     let patience = if is_impatient { Patience::SHORTEST } else { Patience::with_methods_left(later.len()) };
-    let lifts = !is_linear && layout.is_water_balance() && stage.method == Method::GaussSeidel;
-    Supervisor::new(patience, layout.closed, can_be_polished, lifts)
+    Supervisor::new(patience, layout.closed, can_be_polished)
 }

@@ -9,7 +9,7 @@
 use freewheel_certificate::{Demand, Norm, Quantity, Residual};
 use freewheel_iteration::Method;
 
-use crate::{hopeless, solving::from_scratch};
+use crate::hopeless;
 
 /// Growth by this factor is divergence.
 pub(crate) const RUINOUS_GROWTH: f64 = 1e4;
@@ -104,8 +104,6 @@ pub(crate) struct Supervisor {
     is_closed: bool,
     /// Gauss-Seidel sweeps may follow this method.
     can_be_polished: bool,
-    /// The method lifts dry cells, however near it is to a solution. So it may undo all its gains, and not be diverging.
-    lifts: bool,
     /// Where the stretch being judged began.
     anchor: Option<Anchor>,
     /// The size of the residuals' sum when the stretch began.
@@ -140,13 +138,12 @@ struct Standstill {
 }
 
 impl Supervisor {
-    pub fn new(patience: Patience, is_closed: bool, can_be_polished: bool, lifts: bool) -> Self {
+    pub fn new(patience: Patience, is_closed: bool, can_be_polished: bool) -> Self {
         Self {
             patience,
             is_a_long_shot: false,
             is_closed,
             can_be_polished,
-            lifts,
             anchor: None,
             imbalance: 0.0,
             standstill: None,
@@ -195,8 +192,7 @@ impl Supervisor {
         radius: Option<f64>,
     ) -> Verdict {
         let (norm, imbalance) = (residual.norm, residual.imbalance.abs());
-        let harmless = if self.lifts { from_scratch(residual) } else { 0.0 };
-        let has_grown_from = |former: f64| !residual.is_finite() || norm > (RUINOUS_GROWTH * former).max(harmless);
+        let has_grown_from = |former: f64| !residual.is_finite() || norm > RUINOUS_GROWTH * former;
         let Call { rounds, upset_since } = self.call;
         let here = Anchor { norm, rounds };
         if std::mem::replace(&mut self.upset, upset_since) {

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use freewheel_model::{Layout, Patch, Slab};
 use freewheel_numerics::{Csr, CsrView, aggregation::Aggregation};
 
-use super::{CoarsePart, CoarsePoint, Hierarchy, Progress, Roots, SetUp, Staged, rows::Rows};
+use super::{CoarsePart, CoarsePoint, Hierarchy, Progress, SetUp, Staged, rows::Rows};
 
 /// The tier above gets the points three levels down the patch's cycle, about one for 64 rows. Over more than this many
 /// blocks it would fall behind them, and gets those of the fourth.
@@ -141,8 +141,6 @@ impl Sweeper {
         stored.iter_mut().zip(&self.aggregates).for_each(|(d, &aggregate)| *d -= u[aggregate as usize]);
     }
 }
-
-impl Roots for Sweeper {}
 
 impl Hierarchy for Sweeper {
     fn begin(&mut self, rhs: Slab<f64>) {

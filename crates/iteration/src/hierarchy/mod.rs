@@ -22,8 +22,6 @@ use freewheel_model::{BlockId, Slab};
 use serde::{Deserialize, Serialize};
 pub(crate) use thirds::Thirds;
 
-pub use crate::nonlinear::disputes::Roots;
-
 /// A block's set-up: a function of its patch and of what its neighbours say, bit for bit, so that a successor rebuilds
 /// the very same `P` from messages that the neighbours have kept.
 pub trait SetUp: Send {
@@ -92,7 +90,7 @@ pub enum Revised {
 }
 
 /// A block's detail on its patch, and the multigrid cycle that improves it.
-pub trait Hierarchy: Roots + Send {
+pub trait Hierarchy: Send {
     /// Starts a run with `d = 0`. `rhs` has a value for each stored row.
     fn begin(&mut self, rhs: Slab<f64>);
 

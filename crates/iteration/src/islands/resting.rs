@@ -121,8 +121,4 @@ impl Unit for Resting {
         }
         values
     }
-
-    fn overlap(&self) -> Vec<f64> {
-        self.inner.overlap()
-    }
 }

@@ -9,7 +9,7 @@
 
 use std::sync::Arc;
 
-use freewheel_model::{Entries, Patch, kind::HigherRoot};
+use freewheel_model::{Entries, Patch};
 
 use super::{first_values, linearise, relax};
 use crate::{
@@ -164,27 +164,6 @@ impl Unit for Linearised {
             let to = from + *value;
             *value = patch.nonlinear_row(point).map_or(to, |(kind, row)| kind.restrain(row, from, to));
         }
-        if let Some(b) = run.start.rhs.as_ref().filter(|_| run.start.lifts != 0) {
-            lift_fallen_rows(patch, b, &run.origin, run.start.lifts, &mut values);
-        }
         values
-    }
-}
-
-/// Puts each own row that has fallen at the origin, and is of a `wanted` grade, level with its highest neighbour. That is done at
-/// the step's end, since at its start the blocks would disagree about each other's rows.
-fn lift_fallen_rows(patch: &Patch, b: &[f64], origin: &[f64], wanted: u8, values: &mut [f64]) {
-    let mut near = Vec::new();
-    for (point, value) in values.iter_mut().enumerate() {
-        let Some((kind, row)) = patch.nonlinear_row(point) else { continue };
-        near.clear();
-        near.extend(patch.row(point).0.iter().map(|&column| origin[column as usize]));
-        patch.hide_dry_columns(point, patch.row(point).0, row, &mut near);
-        let Some(trial) = kind.trial_for_higher_root(row, &near) else { continue };
-        let highest = near.iter().copied().fold(trial, f64::max);
-        if matches!(kind.higher_root(row, b[point], &mut near), HigherRoot::Fallen { grades, .. } if grades & wanted != 0)
-        {
-            *value = highest;
-        }
     }
 }

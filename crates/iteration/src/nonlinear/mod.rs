@@ -4,11 +4,10 @@
 //! On a grid the tiers need none of these: see the layered hierarchy.
 
 mod continuation;
-pub(crate) mod disputes;
 pub(crate) mod frozen_slopes;
 mod linearised;
 
-pub(crate) use continuation::{Continuation, Settling};
+pub(crate) use continuation::Continuation;
 use freewheel_model::Patch;
 use freewheel_numerics::Csr;
 pub(crate) use linearised::Linearised;

@@ -23,10 +23,10 @@ use small_world::SmallWorld;
 
 use crate::{
     Channel, Payload, Readiness, Start, Step, Unit, Update,
-    channels::{ANSWER, BUDGETS, DOUBTS, GUESS, OVERLAP, OVERLAP_WANTED, QUESTION},
+    channels::{ANSWER, BUDGETS, GUESS, QUESTION},
     guess::{guess_for, is_guess, take_guess},
     islands::{Census, Counted, Pins, pending_census},
-    nonlinear::{self, Continuation, Settling, disputes::Disputes, frozen_slopes},
+    nonlinear::{self, Continuation, frozen_slopes},
     patches::{neighbour_index, rows_of},
 };
 
@@ -76,7 +76,6 @@ struct Run {
     /// The squared residual that the last of those met.
     last_squared: f64,
     continuation: Continuation,
-    disputes: Disputes,
     census: Census,
     pins: Pins,
 }
@@ -224,15 +223,6 @@ impl PlainBlock {
         }
     }
 
-    fn settle_disputes(&mut self, publish: &mut Vec<Update>) {
-        let Run { x, continuation, disputes, sweeps_on_this_ring, .. } = &mut self.run;
-        let mut settling = Settling { patch: &self.patch, x, continuation };
-        if disputes.is_pressing() && disputes.attend(&self.patch, &mut settling, publish) {
-            *sweeps_on_this_ring = 0;
-        }
-        disputes.compare(&self.patch, &settling, publish);
-    }
-
     fn relax_small_world(&mut self, b: &[f64]) -> f64 {
         self.scale.iter_mut().for_each(Scale::update);
         let (scale, run) = (self.scale.as_ref().map_or(1.0, Scale::value), &mut self.run);
@@ -274,16 +264,12 @@ impl Unit for PlainBlock {
         self.small_world.iter_mut().for_each(SmallWorld::begin);
         self.scale.iter_mut().for_each(Scale::begin);
         let peers = vec![Peer::default(); self.patch.neighbours.len()];
-        let disputes = (self.sweep == Sweep::Continuation).then(|| Disputes::new(&self.patch, start.late));
-        self.run = Run { start, peers, sweeps_to_settle, disputes: disputes.unwrap_or_default(), ..Run::default() };
+        self.run = Run { start, peers, sweeps_to_settle, ..Run::default() };
     }
 
     fn receive(&mut self, update: Update) {
         let Self { patch, run, .. } = self;
-        if matches!(update.channel, DOUBTS | OVERLAP_WANTED | OVERLAP) {
-            run.sweeps_on_this_ring = 0;
-            return run.disputes.receive(patch, update);
-        } else if update.channel == BUDGETS {
+        if update.channel == BUDGETS {
             run.sweeps_on_this_ring = 0;
             return run.census.receive(update);
         }
@@ -352,9 +338,6 @@ impl Unit for PlainBlock {
                 self.run.sweeps_to_settle = 0;
             }
             return Step::Preparing;
-        }
-        if !self.lacks_a_guess() {
-            self.settle_disputes(publish);
         }
         self.publish(publish);
         self.run.has_published = true;

@@ -38,72 +38,11 @@ pub struct Row<'a> {
     pub terms: &'a [f64],
 }
 
-/// Whether the equations may have another solution, in which a row's own unknown is higher.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum HigherRoot {
-    #[default]
-    Absent,
-    /// The row is at the bottom of a pit. That is likely to fill, if any row is `Possible`: it may be on the rim.
-    InAPit,
-    /// The row is where a lower root would be. It cannot rise alone, but might together with its neighbours.
-    Possible,
-    Likely,
-    /// The row is at a lower root in a time step, and might be lifted. To start again would be no cure,
-    /// since it starts at its past, which may be under the higher root too.
-    Fallen {
-        /// A bit for each grade of row that has. The higher the bit, the more easily the row would stay up.
-        grades: u8,
-        claim: Claim,
-        /// How many of the rows have a well, which has therefore failed.
-        wells: u32,
-    },
-}
-
-/// The claim of a [fallen](HigherRoot::Fallen) row to be lifted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Claim {
-    /// It [had its chance](Kind::had_its_chance) in an earlier time step.
-    Spent,
-    /// A method that makes [the trial](Kind::under_higher_root) as it goes has done what can be done.
-    Plain,
-    /// That trial fails, but only for holding still some rows that would rise too.
-    Hidden,
-}
-
-impl HigherRoot {
-    /// What two sets of rows say together.
-    pub fn join(self, other: Self) -> Self {
-        match (self.min(other), self.max(other)) {
-            (Self::InAPit, Self::Possible) => Self::Likely,
-            (Self::Fallen { grades, claim, wells }, Self::Fallen { grades: others, claim: other, wells: more }) => {
-                Self::Fallen { grades: grades | others, claim: claim.max(other), wells: wells.saturating_add(more) }
-            }
-            (_, greater) => greater,
-        }
-    }
-}
-
-/// Where one row does not show whether it has a higher root.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Presumption {
-    /// It is in a pit, which is taken to fill. If that is seen to dry again, the row says only this.
-    Fills { or_else: HigherRoot },
-    /// It is at the bottom of a gentle pit. Unless that is seen to dry again, it counts as a steep one does.
-    FillsGently,
-    /// It is at the edge of the water, and is taken to stay dry, unless it or the dry ground above it is seen to fill at no other row's expense.
-    /// At a coast a few dry rows among many always can, and accurate steps would dry others instead. So there, all must fill.
-    StaysDry { is_at_a_coast: bool },
-    /// Its sink would take more if it were wet, so the values farther off depend on it, and no trial that holds them can clear it.
-    /// A higher root is likely.
-    BeyondTrial,
-}
-
 /// A kind of nonlinear equation `fᵢ(x) = bᵢ`.
 ///
 /// A certificate relies on [`value`](Kind::value), and an error bound on [`margin`](Kind::margin) or
-/// [`reach`](Kind::reach) too. Which of several solutions is returned rests on [`start`](Kind::start) and
-/// [`higher_root`](Kind::higher_root). The rest is advice to the methods: a mistake there may cost time, but
-/// never gives a wrong answer.
+/// [`reach`](Kind::reach) too. The rest is advice to the methods: a mistake there may cost time, but never gives a wrong
+/// answer. Where the equations have several solutions, any of them may be returned.
 pub trait Kind: Sync {
     /// What stored models call it.
     fn name(&self) -> &'static str;
@@ -191,41 +130,10 @@ pub trait Kind: Sync {
         to
     }
 
-    /// For a row that may have several roots in its own unknown, of which the highest is wanted. If that unknown is where a
-    /// lower one would be, returns a value to try: if `fᵢ` falls short of `bᵢ` there, a higher root lies above it.
-    fn trial_for_higher_root(&self, _row: Row, _x: &[f64]) -> Option<f64> {
-        None
-    }
-
-    /// A value from which relaxing would take the row to a higher root, if [the trial](Kind::trial_for_higher_root) shows one.
-    /// It is left in `x` if it was tried.
-    fn under_higher_root(&self, row: Row, rhs: f64, x: &mut [f64]) -> Option<f64> {
-        x[row.own] = self.trial_for_higher_root(row, x).filter(|&trial| trial > x[row.own])?;
-        (self.value(row, x).value() < rhs).then_some(x[row.own])
-    }
-
-    /// Whether a row that is low enough for [a trial](Kind::trial_for_higher_root) is yet at a higher root than its own unknown was `before`.
-    fn has_risen(&self, _row: Row, _x: &[f64], _before: f64) -> bool {
+    /// Whether the row has nearly let go of its own unknown, as a cell has that is dry. Rows like that which lie upon each other
+    /// are solved together.
+    fn is_loose(&self, _row: Row, _own: f64) -> bool {
         false
-    }
-
-    /// What a row that balances says of other solutions. It may change its own unknown in `x`.
-    fn higher_root(&self, row: Row, rhs: f64, x: &mut [f64]) -> HigherRoot {
-        match self.trial_for_higher_root(row, x).filter(|&trial| trial > x[row.own]) {
-            None => HigherRoot::Absent,
-            Some(_) if self.under_higher_root(row, rhs, x).is_some() => HigherRoot::Likely,
-            Some(_) => HigherRoot::Possible,
-        }
-    }
-
-    /// Whether a row that has [fallen](HigherRoot::Fallen) had done so in the `past` too, when it was no worse placed to rise.
-    fn had_its_chance(&self, _row: Row, _x: &[f64], _past: &[f64]) -> bool {
-        false
-    }
-
-    /// Whether [what the row says](Kind::higher_root) is only a presumption, which solving the rows around it may overturn.
-    fn presumption(&self, _row: Row, _rhs: f64, _x: &mut [f64]) -> Option<Presumption> {
-        None
     }
 
     /// A value of the own unknown that suits the others better, and the residual that it met. `room` is as long as `x`.

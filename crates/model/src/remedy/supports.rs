@@ -6,7 +6,7 @@ use crate::{
     Equation, Patch,
     kind::{
         Row,
-        groundwater::{Beyond, Extent, NEARLY_DRY, Term},
+        groundwater::{Beyond, Extent, Term},
     },
 };
 
@@ -25,22 +25,6 @@ impl Patch {
                 |&other: &usize| other < self.stored_rows() && extent(other).is_some_and(|it| it.bottom < own.bottom);
             self.support_under(stacked.map(|entry| columns[entry] as usize).find(is_beneath)?, head)
         })
-    }
-
-    /// `x` has the head of each of an own row's entries. If that is a dry cell of an island, this lowers the heads of such columns
-    /// beside it to its own, so that only water stands above it. A cell whose well has failed is left in doubt.
-    pub fn hide_dry_columns(&self, point: usize, columns: &[u32], row: Row, x: &mut [f64]) {
-        if self.islands().get(point).is_some_and(|&island| island > 0)
-            && Extent::of(row).is_some_and(|own| x[row.own] < own.bottom + NEARLY_DRY * own.thickness)
-            && !Term::all(row).any(|term| matches!(term, Term::Well { .. }))
-        {
-            for side in sides(row) {
-                let other = columns[side] as usize;
-                if x[side] > x[row.own] && other < self.stored_rows() && self.support_under(other, x[side]).is_some() {
-                    x[side] = x[row.own];
-                }
-            }
-        }
     }
 
     /// The island of each own row, or nothing if no island has a support here.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use freewheel_certificate::{Amplification, Certificate, Residual};
 use freewheel_iteration::Method;
 use freewheel_model::{BlockId, Forcing, Gallery, Hash, Layout, kind::groundwater::FaceRule};
-use freewheel_strategy::{Findings, Settled};
+use freewheel_strategy::Findings;
 use serde::{Deserialize, Serialize};
 
 use super::Joining;
@@ -169,9 +169,6 @@ pub struct JobRecord {
     pub checkpoint: Option<Checkpoint>,
     /// While the checkpoint's error is being bounded, by fences or by a tailored witness.
     pub enclosing: Option<Enclosing>,
-    /// The solution from before a lift, until the job has one that is no worse.
-    #[serde(default)]
-    pub settled: Option<Settled<Dataset>>,
     /// Under audit, the frozen vector of every report.
     pub audited: Vec<Dataset>,
     /// Where those lie that were stored before it moved, oldest first.
@@ -275,7 +272,6 @@ impl JobRecord {
             events: Vec::new(),
             checkpoint: None,
             enclosing: None,
-            settled: None,
             audited: Vec::new(),
             former_models: Vec::new(),
             certificate: None,
@@ -331,8 +327,7 @@ impl JobRecord {
             self.best = Some(report);
         }
         // A vector that is stored can be checked against its report, so that is never thinned away.
-        let checkpoints = self.checkpoint.into_iter().chain(self.settled.map(|settled| settled.checkpoint));
-        let stored = self.audited.iter().copied().chain(checkpoints.map(|checkpoint| checkpoint.vector));
+        let stored = self.audited.iter().copied().chain(self.checkpoint.map(|checkpoint| checkpoint.vector));
         let stored = Vec::from_iter(stored.map(|dataset| dataset.id.0));
         let is_stored = |milestone: &Milestone| stored.contains(&milestone.snapshot.0);
         if self.history.iter().filter(|milestone| !is_stored(milestone)).count() >= MOST_MILESTONES {
@@ -360,13 +355,12 @@ impl JobRecord {
 
     pub(crate) fn end(&mut self, state: JobState, message: Option<String>) {
         (self.state, self.message, self.missing_blocks, self.enclosing) = (state, message, Vec::new(), None);
-        self.settled = None;
         self.witness = self.witness.filter(|_| state == JobState::Converged);
     }
 
     /// What its strategy has found, as far as that is recorded here and with its model.
     pub(crate) fn findings(&self, model: &ModelRecord) -> Findings<Dataset> {
-        let Self { guess, start, checkpoint, enclosing, settled, .. } = *self;
+        let Self { guess, start, checkpoint, enclosing, .. } = *self;
         let best = self.best.map(|best| best.residual);
         Findings {
             guess,
@@ -374,7 +368,6 @@ impl JobRecord {
             best,
             checkpoint,
             enclosing,
-            settled,
             amplification: model.amplification,
             witness: model.witness,
         }
@@ -386,10 +379,9 @@ impl JobRecord {
         let stored = [
             self.checkpoint,
             self.enclosing.and_then(|enclosing| enclosing.origin),
-            self.settled.map(|settled| settled.checkpoint),
         ];
-        let [checkpoint, origin, settled] = stored.map(|stored| Some(stored?.vector));
-        [Some(self.rhs), guess, checkpoint, origin, settled, self.result, self.witness]
+        let [checkpoint, origin] = stored.map(|stored| Some(stored?.vector));
+        [Some(self.rhs), guess, checkpoint, origin, self.result, self.witness]
             .into_iter()
             .flatten()
             .chain(self.audited.iter().copied())

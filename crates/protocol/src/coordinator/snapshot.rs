@@ -103,14 +103,11 @@ impl Coordinator {
         let (is_of_solution, purpose) = (aim == Aim::Solution, snapshot.purpose);
         // If a snapshot with a sequel fails, its vector is all that is left of the run.
         let is_stored_anyway = is_of_solution && (catalog.jobs[&id].options.audit || snapshot.order.sequel.is_some());
-        // A centre was judged before it became one, when its blocks had their overlap too.
-        let is_centre = snapshot.order.subject == Subject::Centre;
-        let higher_root = if is_centre { Default::default() } else { tally.higher_root() };
         if run.order.method == Method::NonlinearTiers {
             run.vigil.note_tally(now - snapshot.called_at, run.progress.sweep_s);
         }
         let sighting =
-            Sighting { is_of_solution, purpose, residual, clearance, enclosure, higher_root, is_stored_anyway };
+            Sighting { is_of_solution, purpose, residual, clearance, enclosure, is_stored_anyway };
         snapshot.tallied = Some(Tallied { at: now, sighting, frozen: tally.frozen().values().copied().collect() });
         Ok(())
     }

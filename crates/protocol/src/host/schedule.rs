@@ -133,7 +133,7 @@ impl Host {
             self.shelf.patches.get(&BlobName { dataset: run.rows, block, hash: blobs.rows.0 })?.clone()
         };
         let patch = patch.or(shared).or_else(|| checked(id.block().zip(blobs.as_ref())?));
-        let (RunOrder { run, method, aim, halvings, lifts, .. }, layout, late) =
+        let (RunOrder { run, method, aim, halvings, .. }, layout, late) =
             (run, layout.clone(), resident.duty.late);
         Some((
             id,
@@ -149,7 +149,6 @@ impl Host {
                 last_step,
                 late,
                 halvings,
-                lifts,
             })),
         ))
     }

@@ -62,7 +62,6 @@ pub(super) struct Beginning {
     pub last_step: Option<LastStep>,
     pub late: bool,
     pub halvings: u8,
-    pub lifts: u8,
 }
 
 pub(super) struct BlockBlobs {
@@ -174,7 +173,7 @@ fn generate(&Make { dataset, block, ref recipe, .. }: &Make, layout: &Layout) ->
 
 impl Beginning {
     fn begin(self) -> Result<Begun, String> {
-        let Self { run, id, method, aim, layout, unit, patch, blobs, last_step, late, halvings, lifts } = self;
+        let Self { run, id, method, aim, layout, unit, patch, blobs, last_step, late, halvings } = self;
         let Some(BlockBlobs { rows: (patch_hash, rows), rhs: (rhs_hash, rhs), past, guess, centre, began_at_zero }) =
             blobs
         else {
@@ -195,8 +194,7 @@ impl Beginning {
         let [mut guess, centre] = [guess, centre].map(|bytes| vector(bytes?, patch.own_rows()));
         let mut equations =
             Equations::new(&Territory::of(&layout, patch.block), patch.clone(), patch_hash, rhs, rhs_hash)
-                .balancing_water(layout.is_water_balance())
-                .after_rough_steps(method == Method::NonlinearTiers);
+                .balancing_water(layout.is_water_balance());
         let inputs = Inputs { rhs: rhs_hash, past: past.as_ref().map(|(hash, _)| *hash) };
         let mut step = None;
         if let Some((hash, heads)) = past {
@@ -212,7 +210,7 @@ impl Beginning {
         if may_have_pins {
             posed.pin_at(levels.as_deref());
         }
-        (posed.start.halvings, posed.start.lifts) = (halvings, lifts);
+        posed.start.halvings = halvings;
         let Posed { patch, start, aside } = posed;
 
         let tailoring = match (aim, aside.as_ref().and_then(Equations::centre)) {
@@ -233,7 +231,7 @@ impl Freezing {
         if order.noise > 0.0 {
             trimmer.get_or_init(|| Trimmer::new(&equations.patch)).trim(&mut values, order.noise);
         }
-        let frozen = Frozen::new(equations, values.into()).with_overlap(unit.overlap().into());
+        let frozen = Frozen::new(equations, values.into());
         Done::Froze(unit, frozen, order.number)
     }
 }

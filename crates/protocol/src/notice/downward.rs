@@ -95,8 +95,6 @@ pub(crate) struct RunOrder {
     pub polishes: Option<Method>,
     /// See [`Stage::halvings`](freewheel_strategy::Stage::halvings).
     pub halvings: u8,
-    /// See [`Stage::lifts`](freewheel_strategy::Stage::lifts).
-    pub lifts: u8,
     pub setup: SetupId,
     pub run: RunId,
     pub rows: DatasetId,

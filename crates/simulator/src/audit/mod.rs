@@ -254,7 +254,6 @@ impl Auditor {
         for job in self.catalog.jobs.values() {
             needed.extend([job.rhs].iter().chain(&job.result).chain(&job.witness).chain(&job.audited));
             needed.extend(job.checkpoint.map(|checkpoint| checkpoint.vector));
-            needed.extend(job.settled.map(|settled| settled.checkpoint.vector));
             needed.extend(job.enclosing.and_then(|enclosing| enclosing.origin).map(|origin| origin.vector));
             needed.extend(job.guess.filter(|_| !job.state.has_ended() || job.forcing.is_some()));
         }

@@ -64,7 +64,6 @@ fn witness_of_radius(radius: f64) -> Sighting {
         residual: residual(0.01),
         clearance: None,
         enclosure,
-        higher_root: Default::default(),
         is_stored_anyway,
     }
 }

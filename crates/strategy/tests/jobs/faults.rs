@@ -34,7 +34,6 @@ fn find_the_fence(job: &mut Job) -> Next {
         residual: residual(ROUNDING),
         clearance: serde_json::from_value(fields).unwrap(),
         enclosure: None,
-        higher_root: Default::default(),
         is_stored_anyway: false,
     })
 }

@@ -65,8 +65,8 @@ impl Job {
     /// Ten rounds later, a snapshot shows this residual.
     pub fn shows(&mut self, residual: Residual, purpose: Purpose) -> Next {
         let is_of_solution = self.strategy.stage().aim.is_solution();
-        let (clearance, enclosure, higher_root, is_stored_anyway) = (None, None, Default::default(), false);
-        self.sights(Sighting { is_of_solution, purpose, residual, clearance, enclosure, higher_root, is_stored_anyway })
+        let (clearance, enclosure, is_stored_anyway) = (None, None, false);
+        self.sights(Sighting { is_of_solution, purpose, residual, clearance, enclosure, is_stored_anyway })
     }
 
     pub fn sights(&mut self, sighting: Sighting) -> Next {

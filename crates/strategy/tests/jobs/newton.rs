@@ -92,11 +92,11 @@ fn the_last_method_is_soon_given_up_if_only_luck_could_meet_the_tolerance() {
 }
 
 #[test]
-fn the_last_method_is_not_diverging_while_it_gives_a_dry_cell_another_chance() {
+fn the_last_method_is_diverging_if_it_undoes_its_gains() {
     let (tolerance, chosen) = (Tolerance::relative(1e-10), Some(Method::GaussSeidel));
     let mut job = Job::resumed("wetland:side=100", tolerance, chosen, Findings::default());
-    assert_eq!(job.runs([1e-2, 1e-5, 1e-8, 3.0, 1.0, 0.2, 1.0, 0.1, 1e-6, 1e-9]), Next::CarryOn);
-    assert_eq!(job.runs([1e2, 1e3, 1e4]), AGAIN);
+    assert_eq!(job.runs([1e-2, 1e-5, 1e-8]), Next::CarryOn);
+    assert_eq!(job.runs([3.0, 30.0, 300.0]), AGAIN);
 }
 
 #[test]

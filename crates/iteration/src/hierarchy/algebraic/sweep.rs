@@ -13,7 +13,7 @@ use freewheel_numerics::{
 };
 
 use super::{border::Border, finest::Finest};
-use crate::hierarchy::{Hierarchy, Roots, descent::Descent, rows::Rows};
+use crate::hierarchy::{Hierarchy, descent::Descent, rows::Rows};
 
 const SWEEPS: u32 = 1;
 
@@ -114,8 +114,6 @@ impl Sweeper {
         self.has_ring = true;
     }
 }
-
-impl Roots for Sweeper {}
 
 impl Hierarchy for Sweeper {
     fn begin(&mut self, rhs: Slab<f64>) {

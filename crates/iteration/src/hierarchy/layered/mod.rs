@@ -17,7 +17,7 @@ pub(crate) use geometry::suits;
 use nonlinear::{Nonlinear, Sites};
 pub(crate) use territory::Territory;
 
-use super::{CoarsePart, CoarsePoint, Hierarchy, Progress, Roots, SetUp};
+use super::{CoarsePart, CoarsePoint, Hierarchy, Progress, SetUp};
 
 pub(crate) fn set_up(layout: Arc<Layout>, patch: Arc<Patch>) -> Box<dyn SetUp> {
     Box::new(LayeredSetUp { layout, patch, built: None })
@@ -72,8 +72,6 @@ impl Layered {
         Some((if let Some(sites) = sites { Box::new(Nonlinear::new(linear, sites)) } else { Box::new(linear) }, part))
     }
 }
-
-impl Roots for Layered {}
 
 impl Hierarchy for Layered {
     fn begin(&mut self, rhs: Slab<f64>) {

@@ -11,7 +11,7 @@ use freewheel_numerics::{
 };
 
 use super::{border::Border, used_overlap, used_rows};
-use crate::hierarchy::{Hierarchy, Roots, descent::Descent, rows::Rows};
+use crate::hierarchy::{Hierarchy, descent::Descent, rows::Rows};
 
 pub(super) struct Sweeper {
     rows: Rows,
@@ -93,8 +93,6 @@ impl Sweeper {
         self.x[first..].copy_from_slice(&ring);
     }
 }
-
-impl Roots for Sweeper {}
 
 impl Hierarchy for Sweeper {
     fn begin(&mut self, rhs: Slab<f64>) {

@@ -6,19 +6,12 @@
 //! which makes it shorter, but only in the rows that were to blame. Each step that is solved lowers the inertia, until
 //! the steps are Newton's own.
 //!
-//! Where a row has several roots the highest is wanted. So it comes down from above, no row falls further at once than its kind
-//! allows, and one that has fallen too far all the same is [lifted](lifting).
-//!
 //! A steady state that is unstable is never reached that way. So a block that has not settled now and then tries a
 //! *leap*: Newton's method with no inertia, under a line search. `journal/hard-aquifers.md` has what else was tried.
 
-mod lifting;
-mod settling;
 mod step;
 
 use freewheel_model::Patch;
-use lifting::Lifting;
-pub(crate) use settling::Settling;
 use step::{Size, Step};
 
 use crate::islands::Pins;
@@ -32,8 +25,6 @@ const WHEN_ADRIFT: f64 = 1e-6;
 /// The inertia of a row that was to blame rises by this factor, and into this range.
 const SETBACK: f64 = 5.0;
 const AFTER_A_SETBACK: [f64; 2] = [1e-4, 1e3];
-/// A lifted row stays up for some steps, while the rows that it had dragged down recover.
-const WHEN_LIFTED: f64 = 1e2;
 /// A row is to blame if its residual stayed at this part of the worst.
 const BLAME: f64 = 0.1;
 /// A step is solved when this part of its residual is left, and a leap when this part is.
@@ -54,7 +45,6 @@ pub(crate) struct Continuation {
     pub adrift: Option<Vec<usize>>,
     attempt: Option<Attempt>,
     since_leap: u32,
-    lifting: Lifting,
 }
 
 /// A step or a leap that is under way. The block's own values change only once it has succeeded.
@@ -81,10 +71,6 @@ impl Continuation {
             if attempt.iterate(patch, b, &inertia, pins) {
                 x[..patch.stored_rows()].copy_from_slice(&attempt.trial[..patch.stored_rows()]);
                 self.handle_success(&attempt);
-                let free = pins.free(0..patch.stored_rows());
-                for (row, value) in self.lifting.choose(patch, b, x, free, attempt.first_residual) {
-                    (x[row], self.inertia[row]) = (value, WHEN_LIFTED);
-                }
             } else if attempt.iterations < attempt.most_iterations() {
                 self.attempt = Some(attempt);
             } else {

@@ -19,10 +19,9 @@ use super::{
 };
 use crate::{
     Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update,
-    channels::{DOUBTS, GUESS, OVERLAP, OVERLAP_WANTED},
+    channels::GUESS,
     guess::{guess_for, is_guess, take_guess},
     hierarchy::{CoarsePart, Hierarchy, Progress, Revised, SetUp},
-    nonlinear::disputes::Disputes,
     patches::neighbour_index,
 };
 
@@ -58,9 +57,6 @@ struct Run {
     sweeps_on_this_u: u32,
     /// The latest on which an accord was sought.
     occasion: Option<u64>,
-    disputes: Disputes,
-    /// It has taken the owners' values on its overlap since its last sweep, and is no longer at rest.
-    has_moved: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,7 +66,6 @@ enum Task {
     SetUp,
     Start,
     Flush,
-    Dispute,
     Sweep,
     Wait,
 }
@@ -117,7 +112,6 @@ impl TieredBlock {
             Stage::SettingUp(exchanges) if exchanges.can_advance() => Task::SetUp,
             Stage::Ready(_) if !run.has_started && may_start() => Task::Start,
             _ if self.circle.has_news() => Task::Flush,
-            Stage::Ready(_) if self.circle.is_under_way() && run.disputes.is_pressing() => Task::Dispute,
             Stage::Ready(_) if run.has_started && may_sweep() => Task::Sweep,
             _ => Task::Wait,
         }
@@ -187,11 +181,6 @@ impl TieredBlock {
         run.has_started = true;
     }
 
-    fn dispute(&mut self, publish: &mut Vec<Update>) {
-        let Stage::Ready(hierarchy) = &mut self.stage else { unreachable!("it has started") };
-        self.run.has_moved |= self.run.disputes.attend(&self.patch, hierarchy.as_mut(), publish);
-    }
-
     fn sweep(&mut self, publish: &mut Vec<Update>) -> Step {
         let Self { patch, stage: Stage::Ready(hierarchy), circle, run, .. } = self else {
             unreachable!("it has started")
@@ -204,13 +193,12 @@ impl TieredBlock {
         let residual_squared = hierarchy.relax(run.swept_on.insert(parent.take().expect("the parent has spoken")));
         neighbours.iter_mut().enumerate().for_each(|(i, neighbour)| neighbour.say(hierarchy.export(i)));
         report(hierarchy.as_mut(), circle);
-        (run.interim, run.has_moved) = (None, false);
+        run.interim = None;
         run.sweeps_on_this_u = if is_news { 1 } else { run.sweeps_on_this_u.saturating_add(1) };
         circle.note_sweep(residual_squared, true);
         if !circle.is_under_way() {
             return Step::Preparing;
         }
-        run.disputes.compare(patch, hierarchy.as_ref(), publish);
         Step::Swept { residual_squared }
     }
 
@@ -240,9 +228,8 @@ fn report(hierarchy: &mut dyn Hierarchy, circle: &mut Circle) {
 impl Unit for TieredBlock {
     fn begin(&mut self, start: Start) {
         self.circle.begin(&start, !start.late && start.guess.is_none());
-        let (interim, disputes) =
-            (Interim::new(Arc::clone(&self.patch), &start), Disputes::new(&self.patch, start.late));
-        self.run = Run { interim: Some(interim), disputes, start, ..Run::default() };
+        let interim = Interim::new(Arc::clone(&self.patch), &start);
+        self.run = Run { interim: Some(interim), start, ..Run::default() };
     }
 
     fn announce(&self, guess: Option<&[f64]>, publish: &mut Vec<Update>) {
@@ -264,9 +251,6 @@ impl Unit for TieredBlock {
                     exchanges.receive(k, neighbour, message);
                 }
             }
-            (_, update @ Update { channel: DOUBTS | OVERLAP_WANTED | OVERLAP, .. }) => {
-                self.run.disputes.receive(&self.patch, update);
-            }
             (_, update) => self.circle.receive(update),
         }
     }
@@ -276,10 +260,9 @@ impl Unit for TieredBlock {
             _ if self.run.start.rhs.is_none() => Readiness::Blocked,
             // The tier above can set itself up once it has every block's part, so what follows that part comes second.
             Task::SetUp if self.coarse_rows.is_some() && !self.run.start.late => Readiness::Fresh,
-            Task::Open | Task::TellParent | Task::SetUp | Task::Start | Task::Flush | Task::Dispute => {
+            Task::Open | Task::TellParent | Task::SetUp | Task::Start | Task::Flush => {
                 Readiness::Urgent
             }
-            Task::Sweep if self.run.has_moved => Readiness::Urgent,
             Task::Sweep => self.sweep_readiness(),
             Task::Wait => Readiness::Stale,
         }
@@ -304,7 +287,6 @@ impl Unit for TieredBlock {
             Task::SetUp => self.set_up(publish),
             Task::Start => self.start(),
             Task::Flush => {}
-            Task::Dispute => self.dispute(publish),
             Task::Sweep => step = self.sweep(publish),
             Task::Wait => self.run.interim.iter_mut().for_each(|interim| interim.step(publish)),
         }
@@ -324,13 +306,6 @@ impl Unit for TieredBlock {
             (Some(interim), ..) => interim.values(),
             (None, Stage::Ready(hierarchy), Some(u)) => hierarchy.values(&u),
             _ => vec![0.0; self.patch.own_rows()],
-        }
-    }
-
-    fn overlap(&self) -> Vec<f64> {
-        match &self.stage {
-            Stage::Ready(hierarchy) if self.run.interim.is_none() => hierarchy.overlap(),
-            _ => Vec::new(),
         }
     }
 }

@@ -30,7 +30,7 @@ impl Coordinator {
         let (model, was_running) = (&self.ledger.wanted.models[&job.model], is_old && job.state != JobState::Queued);
         let stage = inherited.map_or(
             Stage::solving_by(job.method),
-            |RunOrder { aim, method, polishes, halvings, lifts, .. }| Stage { lifts, halvings, aim, method, polishes },
+            |RunOrder { aim, method, polishes, halvings, .. }| Stage { halvings, aim, method, polishes },
         );
         let (tolerance, chosen) = (job.options.tolerance, job.options.method);
         let strategy = Strategy::new(layout.clone(), model.rows.hash, tolerance, chosen, job.findings(model), stage);
@@ -85,7 +85,7 @@ impl Coordinator {
         let job = self.job(id).expect("only a known job runs");
         let (model, rows, rhs) = (job.model, self.ledger.wanted.models[&job.model].rows.id, job.rhs.id);
         let (past, submission) = (job.past().map(|past| past.id), job.submission);
-        let Stage { aim, method, polishes, halvings, lifts } = strategy.stage();
+        let Stage { aim, method, polishes, halvings } = strategy.stage();
         let matrix = |model, aim| (model, aim == Aim::WitnessByComparison);
         let fits = |last: &RunOrder| {
             !last.is_vacant && (matrix(last.model, last.aim), last.method) == (matrix(model, aim), method)
@@ -103,7 +103,6 @@ impl Coordinator {
             method,
             polishes,
             halvings,
-            lifts,
             setup,
             run,
             rows,

@@ -153,13 +153,8 @@ impl Single<'_> {
         self.sign * (self.b - self.kind.value(self.row(), &near[..self.length]).value())
     }
 
-    pub fn is_in_doubt(&self, x: &[f64]) -> bool {
-        self.kind.trial_for_higher_root(self.row(), &self.unknowns(x)[..self.length]).is_some()
-    }
-
-    /// A value from which relaxing would take the row to a higher root, if it has one.
-    pub fn under_higher_root(&self, x: &[f64]) -> Option<f64> {
-        self.kind.under_higher_root(self.row(), self.b, &mut self.unknowns(x)[..self.length])
+    pub fn is_loose(&self, x: &[f64]) -> bool {
+        self.kind.is_loose(self.row(), x[self.slot()])
     }
 
     pub fn restrain(&self, from: f64, to: f64) -> f64 {

@@ -6,7 +6,6 @@ use freewheel_numerics::grid::Amendment;
 use super::{
     anchor::{Anchor, Standing},
     equations::Single,
-    roots::Doubts,
     sites::Sites,
 };
 
@@ -27,8 +26,8 @@ pub(super) struct Shifting<'a, 'b> {
 }
 
 impl Shifting<'_, '_> {
-    /// Restrains each stray and then solves it, and gives the rows that are in doubt their chances.
-    pub fn settle(&mut self, strays: &[usize], anchors: &[Anchor], doubts: &mut Doubts) {
+    /// Restrains each stray and then solves it.
+    pub fn settle(&mut self, strays: &[usize], anchors: &[Anchor]) {
         let mut equations = self.sites.equations();
         for at in 0..strays.len() + RESTRAINED_AHEAD {
             if let Some(&site) = strays.get(at) {
@@ -38,13 +37,11 @@ impl Shifting<'_, '_> {
             if let Some(&site) = strays.get(at.wrapping_sub(RESTRAINED_AHEAD)) {
                 let row = equations.single(site);
                 self.solve(&row);
-                if row.is_in_doubt(self.frame.x) {
-                    doubts.note(site);
+                if row.is_loose(self.frame.x) {
                     self.balance_stack(&row);
                 }
             }
         }
-        doubts.retry(|site| self.rise_to_higher_root(&equations.single(site)));
     }
 
     fn restrain(&mut self, row: &Single, from: f64) {
@@ -68,7 +65,7 @@ impl Shifting<'_, '_> {
     fn balance_stack(&mut self, lowest: &Single) {
         let (sites, slot, x) = (self.sites, lowest.slot(), &*self.frame.x);
         let mut equations = sites.equations();
-        let is_dry = |&above: &usize| sites.at(above).is_some_and(|site| equations.single(site).is_in_doubt(x));
+        let is_dry = |&above: &usize| sites.at(above).is_some_and(|site| equations.single(site).is_loose(x));
         let Some(top) = (slot - slot % sites.width..slot).rev().take_while(is_dry).last() else { return };
         let stack = top..slot + 1;
         let members = || stack.clone().filter_map(|slot| sites.at(slot));
@@ -87,13 +84,6 @@ impl Shifting<'_, '_> {
             let row = equations.single(site);
             self.shift(&row, self.frame.x[row.slot()] + high);
         }
-    }
-
-    fn rise_to_higher_root(&mut self, row: &Single) -> bool {
-        let Some(to) = row.under_higher_root(self.frame.x) else { return false };
-        self.shift(row, to);
-        self.solve(row);
-        true
     }
 
     /// Moves one unknown. The linear rows beside it follow at once, and those with terms are then due.
