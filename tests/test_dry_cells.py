@@ -11,7 +11,6 @@ import freewheel
 from aquifer_trials import Ending, trial
 from freewheel import layered, modflow
 from lab.build import ROOT
-from open_bugs import Breach, promised
 
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
 
@@ -70,22 +69,9 @@ def test_nor_does_a_top_layer_that_lies_on_confined_rock(flags):
     assert float(gravel_on_confined_rock(1000, **flags).max()) == PARABOLA
 
 
-OPEN = pytest.mark.xfail(
-    raises=Breach,
-    strict=True,
-    reason="M3: a patch of gravel on confined rock keeps the province's millionth by default",
-)
-
-
-@pytest.mark.parametrize("flags", [{"dry_cells_seal": True}, pytest.param({}, marks=OPEN)])
+@pytest.mark.parametrize("flags", [{"dry_cells_seal": True}, {"dry_cells_seal": False}, {}], ids=str)
 def test_nor_does_a_patch_of_it(flags):
-    highest = float(gravel_on_confined_rock(400, **flags).max())
-    with promised():
-        assert highest == PARABOLA
-
-
-def test_a_store_that_asks_for_the_provinces_millionth_has_it():
-    assert float(gravel_on_confined_rock(1000, dry_cells_seal=False).max()) < 50
+    assert float(gravel_on_confined_rock(400, **flags).max()) == PARABOLA
 
 
 def ridge(folder, gravel, layers, **options):
@@ -162,11 +148,9 @@ def test_a_step_that_blows_up_beside_sealed_cells_is_given_up():
     assert trial(264).ending == Ending.CERTIFIED
 
 
-@pytest.mark.xfail(raises=Breach, reason="N34: ponds that dry cells dam do not settle")
 def test_perched_ponds_of_gravel_on_tight_rock_are_certified(tmp_path):
     shutil.copy(ROOT / "tests/data/perched-ponds.npz", tmp_path / "aquifer.npz")
-    with promised(freewheel.NotCertified):
-        freewheel.solve(tmp_path, time_limit_s=10, progress=False)
+    assert freewheel.solve(tmp_path, time_limit_s=60, progress=False).certificate.relative_residual <= 1e-8
 
 
 def perched(folder, is_perched, ground, icelltype, heads):

@@ -341,7 +341,6 @@ def test_whether_the_top_layer_seals_does_not_depend_on_whose_partial_copy_is_as
 
     whole = load(0, "whole")
     layout = cluster.ask("GET", f"/v1/models/{whole['id']}/layout")
-    assert layout["top_layer_seals"]
     for block in layout["blocks"]:
         cluster.go_to(int(layout["sites"][block["site"]].removeprefix("site")))
         columns = block["tile"]["columns"]

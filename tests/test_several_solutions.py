@@ -1,6 +1,6 @@
-"""Under the standard formulation a pumped cell can be wet, or dry with its well failed, and both balance.
+"""Without a cap on its faces, a pumped cell could balance both wet and dry. With it, every method, guess and cut finds the same heads.
 
-MODFLOW's Picard iteration comes down from above, and so finds the wet solution. Every method must find that one too.
+Where no face is capped those are the heads of MODFLOW's Picard iteration.
 """
 
 import numpy as np
@@ -10,12 +10,10 @@ from scipy import ndimage, sparse
 from scipy.sparse.linalg import spsolve
 
 from basin import LAYERS, RIVER_BED_CONDUCTANCE, Window
-from open_bugs import Breach, promised
 from province import ANISOTROPY, DRAIN_CONDUCTANCE, PUMPED_LAYER, Province
 from support import freewheel
 
 SIDE, CELL, TOP, RECHARGE, RIVER_BED = 48, 250.0, 35.0, 1e-4, 2000.0
-FROM_ABOVE = "some dry cells could be wet, so the job started again from above, by grid-tiers"
 OVERLAP_OF_LARGE_TILES = ("--overlap", 17)
 
 
@@ -94,11 +92,7 @@ def test_wells_that_can_just_be_fed_do_not_fail(tmp_path, seed):
     for blocks in (1, 4, 9):
         job, heads = solve(store, "--blocks", blocks)
         assert abs(heads - valley.picard(valley.rates)).max() < 1e-2
-        events = [event["text"] for event in job["events"]]
-        assert not any("stepped down" in it or "went back to nonlinear-tiers" in it for it in events), events
-        # A block that lags may spend a cell's chances to be wet again, and the job must then start again. One block cannot lag.
-        has_started_again = blocks > 1 and FROM_ABOVE in events
-        assert job["method"] == ("grid-tiers" if has_started_again else "nonlinear-tiers"), (blocks, events)
+        assert (job["method"], job["events"]) == ("nonlinear-tiers", [])
 
 
 @pytest.mark.parametrize(
@@ -143,8 +137,7 @@ def test_a_guess_that_leads_to_the_wet_solution_is_not_set_aside(tmp_path):
 def test_the_last_resort_solves_a_valley_in_several_blocks(tmp_path, demand):
     Valley(21, demand).dataset().to_zarr(tmp_path / "valley.zarr", consolidated=False)
     one, several = (solve(tmp_path / "valley.zarr", "--method", "gauss-seidel", "--blocks", it)[1] for it in (1, 4))
-    # Where wells must fail, which do is a matter of chance.
-    assert demand > 1 or abs(one - several).max() < 1e-3
+    assert abs(one - several).max() < 1e-3
 
 
 def test_the_last_resort_dries_no_cell_on_its_way_down(tmp_path):
@@ -240,13 +233,9 @@ def test_nor_if_the_water_is_thin_for_its_cells(tmp_path, layer):
     assert distance_from_newtons_heads(thin_water_over_wells(*layer), tmp_path) < 1e-2
 
 
-@pytest.mark.xfail(
-    raises=Breach, strict=False, reason="N36: a wide pit in yet thinner water is too gentle to be looked into"
-)
 def test_nor_if_it_is_and_the_pit_is_wide(tmp_path):
     distance = distance_from_newtons_heads(thin_water_over_wells(3, 1e-5, 225, 3).assign(top=15000.0), tmp_path)
-    with promised():
-        assert distance < 1e-2
+    assert distance < 1e-2
 
 
 def with_drains_for_wells(valley, model, depth):
@@ -275,12 +264,7 @@ def test_nor_if_the_job_steps_down_from_the_tiers(tmp_path):
     with_drains_for_wells(valley, model, depth=5).to_zarr(store := tmp_path / "valley.zarr", consolidated=False)
     _, wet = solve(store, "--method", "grid-tiers", "--blocks", 1)
     options = "--blocks", 9, *OVERLAP_OF_LARGE_TILES, "--workers", 1, "--time-limit", 20
-    done = freewheel("solve", store, "--out", out := tmp_path / "found.npy", "--json", *options)
-    if done.status == 0:
-        assert abs(np.load(out).ravel() - wet).max() < 1e-2
-    else:
-        # The tiers may stand still here for a long time before they step down. That is no wrong answer.
-        assert "time limit" in done.lines[-1]["message"]
+    assert abs(solve(store, *options)[1] - wet).max() < 1e-3
 
 
 @pytest.mark.parametrize(("layers", "depth", "strength"), [(1, 5, 1.15), (2, 40, 1.045)])
@@ -390,23 +374,18 @@ def test_nor_does_one_on_the_border_of_a_large_tile(tmp_path, place, cut):
     assert job["method"] == "nonlinear-tiers", job["events"]
 
 
-@pytest.mark.xfail(raises=Breach, reason="N60: a small tile sees too little of a pit that lies across its border")
 def test_nor_does_one_that_is_near_another_block(tmp_path):
     job, _ = solve(coast(tmp_path / "coast.zarr", 1248, 17, range(48), range(8435, 8483)), "--blocks", 9)
-    with promised():
-        assert job["method"] == "nonlinear-tiers", job["events"]
+    assert job["method"] == "nonlinear-tiers", job["events"]
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="N69: only Newton's steps are trusted to tell which wells fail")
 def test_a_job_keeps_to_the_method_that_it_named_when_wells_fail(tmp_path):
     Valley(21, demand=2).dataset().to_zarr(store := tmp_path / "valley.zarr", consolidated=False)
     job, _ = solve(store, "--method", "nonlinear-tiers", "--blocks", 1)
-    with promised():
-        assert job["method"] == "nonlinear-tiers", job["events"]
+    assert job["method"] == "nonlinear-tiers", job["events"]
 
 
-@pytest.mark.xfail(reason="N3: several cells change together from one solution to the next", strict=False)
 def test_two_methods_find_the_same_cells_dry_at_the_foot_of_the_provinces_cliffs(tmp_path):
     store = coast(tmp_path / "coast.zarr", 1)
     (_, one), (_, other) = (solve(store, "--blocks", 8, "--method", it) for it in ("nonlinear-tiers", "grid-tiers"))
-    assert abs(one - other).max() < 0.05
+    assert abs(one - other).max() < 1e-3
