@@ -131,7 +131,6 @@ impl Equations {
             is_water_balance: false,
             fencing: None,
             tailoring: None,
-            past: None,
             ..*self
         }
     }

@@ -44,16 +44,7 @@ pub struct BadBorder(pub BlockId);
 impl Equations {
     pub fn new(territory: &Territory, patch: Arc<Patch>, patch_hash: Hash, rhs: Slab<f64>, rhs_hash: Hash) -> Self {
         let ownership = Ownership::of(&patch, territory);
-        Self {
-            patch,
-            patch_hash,
-            rhs,
-            rhs_hash,
-            ownership,
-            is_water_balance: false,
-            fencing: None,
-            tailoring: None,
-        }
+        Self { patch, patch_hash, rhs, rhs_hash, ownership, is_water_balance: false, fencing: None, tailoring: None }
     }
 
     /// The vector that they were shifted around, or tailored to.

@@ -5,9 +5,7 @@ use freewheel_model::{
     kind::{self, Kind, Rounded},
 };
 
-use crate::{
-    sums::{Row, Sums},
-};
+use crate::sums::{Row, Sums};
 
 pub(crate) struct Rows<'a> {
     pub patch: &'a Patch,

@@ -12,7 +12,6 @@ use crate::{Readiness, Start, Step, Unit, Update};
 pub(crate) struct Remedied {
     block: Box<dyn Unit>,
     remedy: Remedy,
-    own_rows: usize,
     /// About how much larger the squared residual is in the given units.
     residual_factor: f64,
 }
@@ -36,7 +35,7 @@ impl Remedied {
         }
         let block =
             make(Arc::new(Patch { remedy: None, terms: remedy.pinned_terms(&patch), ..patch.with_values(values) }));
-        Box::new(Self { block, remedy, own_rows: patch.own_rows(), residual_factor: given_size / scaled_size })
+        Box::new(Self { block, remedy, residual_factor: given_size / scaled_size })
     }
 }
 

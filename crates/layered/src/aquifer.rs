@@ -15,7 +15,8 @@ use freewheel_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Axis, Reading, axis::{between, coordinate},
+    Axis, Reading,
+    axis::{between, coordinate},
     invalid, memory,
     store::{Chunk, Field, Store, Variable, wide},
     units,

@@ -47,7 +47,8 @@ impl Intake {
 
     /// Of the block's own cells, by the rule under which the heads were found.
     pub fn budget(&self, vectors: Vectors, rule: FaceRule) -> Result<Budget> {
-        self.account(vectors, rule).ok_or_else(|| invalid!("the job's vectors do not fit its model; load the model again"))
+        self.account(vectors, rule)
+            .ok_or_else(|| invalid!("the job's vectors do not fit its model; load the model again"))
     }
 
     fn account(&self, Vectors { heads, rhs, past, loaded_rhs }: Vectors, rule: FaceRule) -> Option<Budget> {

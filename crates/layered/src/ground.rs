@@ -107,9 +107,7 @@ fn mark_column(column: &mut [Packed]) {
 impl Packed {
     #[inline(always)]
     fn unpack(&self, [height, width]: [f64; 2]) -> groundwater::Cell {
-        let Self {
-            top, bottom, k, k_vertical, fixed_head, is_convertible, is_tied_to_confined, ..
-        } = *self;
+        let Self { top, bottom, k, k_vertical, fixed_head, is_convertible, is_tied_to_confined, .. } = *self;
         let fixed_head = Some(fixed_head).filter(|head| !head.is_nan());
         groundwater::Cell {
             top,

@@ -13,13 +13,8 @@ fn extents() -> impl Strategy<Value = Extent> {
 fn terms() -> impl Strategy<Value = Term> {
     let beyond = Beyond::Entry(1);
     prop_oneof![
-        (extents(), 0.01..1.0, 0.01..9.0, prop_oneof![Just(0.0), 0.0..1.0, 1.0..1e4]).prop_map(move |(extent, near, far, wall)| Term::Face {
-            beyond,
-            extent,
-            near,
-            far,
-            wall
-        }),
+        (extents(), 0.01..1.0, 0.01..9.0, prop_oneof![Just(0.0), 0.0..1.0, 1.0..1e4])
+            .prop_map(move |(extent, near, far, wall)| Term::Face { beyond, extent, near, far, wall }),
         extents().prop_map(move |extent| Term::Upstream { beyond, extent, conductance: 1.0 }),
         (any::<bool>(), -1.0..1.0, -1.0..1.0).prop_map(move |(is_upper, top, lip)| {
             let upper = Upper::Confined { thickness_below: 0.0 };

@@ -7,9 +7,7 @@
 use freewheel_certificate::Residual;
 use freewheel_iteration::Method;
 
-use crate::{
-    Next, Strategy, newton::Newton, strategy::SWITCHES_HAVE_TURNED, supervisor::RUINOUS_GROWTH,
-};
+use crate::{Next, Strategy, newton::Newton, strategy::SWITCHES_HAVE_TURNED, supervisor::RUINOUS_GROWTH};
 
 /// In rounds, as long as a method may stall if another is left to try.
 const LONGEST_WANDERING: u64 = 200;

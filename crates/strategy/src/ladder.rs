@@ -106,9 +106,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
             Verdict::Circling => self.condemn(|it| it.fail("went round a cycle")),
             Verdict::Rough => self.refine().unwrap_or_else(|| self.polish()),
             Verdict::Scratched(norm) => self.leave_polishing(norm),
-            Verdict::Hopeless(why) => {
-                self.condemn(|it| it.disinherit().unwrap_or_else(|| it.give_up(why)))
-            }
+            Verdict::Hopeless(why) => self.condemn(|it| it.disinherit().unwrap_or_else(|| it.give_up(why))),
         }
     }
 

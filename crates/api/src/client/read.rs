@@ -46,7 +46,17 @@ impl Client {
         let layout = self.layout(model).await?;
         let (values, rows) = (Holders::new(self, &layout, values)?, Holders::new(self, &layout, rows)?);
         let past = past.map(|past| Holders::new(self, &layout, past)).transpose()?;
-        Ok(Reader { job, model, certified, face_rule, values, rows, rhs: Holders::new(self, &layout, rhs)?, past, layout })
+        Ok(Reader {
+            job,
+            model,
+            certified,
+            face_rule,
+            values,
+            rows,
+            rhs: Holders::new(self, &layout, rhs)?,
+            past,
+            layout,
+        })
     }
 }
 

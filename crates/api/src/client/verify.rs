@@ -78,8 +78,9 @@ impl Reader {
             (self.rows.pinned().blob(block), self.rhs.pinned().blob(block), self.values.pinned().blob(block));
         let (territory, is_water_balance) = (Territory::of(&self.layout, block), self.layout.is_water_balance());
         let (past, face_rule) = (self.past.as_ref().map(|past| past.pinned().blob(block)), self.face_rule);
-        let check = postcard::to_stdvec(&Check { territory, is_water_balance, face_rule, rows, rhs, past, values, borders })
-            .expect("a check has a binary form");
+        let check =
+            postcard::to_stdvec(&Check { territory, is_water_balance, face_rule, rows, rhs, past, values, borders })
+                .expect("a check has a binary form");
         let call = Call::new(Method::POST, "/v1/checks").bulk(check.into());
         Ok((block, self.rows.ask(block, &call, |bytes| postcard::from_bytes(&bytes).ok()).await?))
     }

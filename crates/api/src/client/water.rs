@@ -29,7 +29,11 @@ impl Reader {
         let part = async |block| -> Result<Budget> {
             let [rows, rhs, heads] = [&self.rows, &self.rhs, &self.values].map(|it| it.pinned().blob(block));
             let past = self.past.as_ref().map(|past| past.pinned().blob(block));
-            let call = Call::post("/v1/budgets", &BlockBudget { model: self.model, rows, rhs, heads, past, face_rule: self.face_rule }).slow();
+            let call = Call::post(
+                "/v1/budgets",
+                &BlockBudget { model: self.model, rows, rhs, heads, past, face_rule: self.face_rule },
+            )
+            .slow();
             self.rows.ask_home_first(block, &call, |bytes| parse(&bytes).ok()).await
         };
         let parts: Vec<_> = self.layout.block_ids().map(part).collect();

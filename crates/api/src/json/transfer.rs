@@ -8,7 +8,8 @@ use freewheel_layered::Reading;
 use freewheel_model::{
     BlockId, Edit, Forcing, Hash, Layout, Reach, TimeStep,
     groundwater::{IslandMark, LoosePiece},
-, kind::groundwater::FaceRule};
+    kind::groundwater::FaceRule,
+};
 use freewheel_protocol::{BlobName, DatasetId, Derivation, Location, Upload, WorkerId};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};

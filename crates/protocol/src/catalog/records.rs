@@ -376,10 +376,7 @@ impl JobRecord {
     /// The datasets that must be kept for this job's sake, each with the model by whose layout it is stored.
     pub fn datasets(&self) -> impl Iterator<Item = (Dataset, ModelId)> {
         let guess = self.guess.filter(|_| !self.state.has_ended()).or(self.past());
-        let stored = [
-            self.checkpoint,
-            self.enclosing.and_then(|enclosing| enclosing.origin),
-        ];
+        let stored = [self.checkpoint, self.enclosing.and_then(|enclosing| enclosing.origin)];
         let [checkpoint, origin] = stored.map(|stored| Some(stored?.vector));
         [Some(self.rhs), guess, checkpoint, origin, self.result, self.witness]
             .into_iter()

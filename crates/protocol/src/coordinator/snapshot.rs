@@ -106,8 +106,7 @@ impl Coordinator {
         if run.order.method == Method::NonlinearTiers {
             run.vigil.note_tally(now - snapshot.called_at, run.progress.sweep_s);
         }
-        let sighting =
-            Sighting { is_of_solution, purpose, residual, clearance, enclosure, is_stored_anyway };
+        let sighting = Sighting { is_of_solution, purpose, residual, clearance, enclosure, is_stored_anyway };
         snapshot.tallied = Some(Tallied { at: now, sighting, frozen: tally.frozen().values().copied().collect() });
         Ok(())
     }

@@ -133,8 +133,7 @@ impl Host {
             self.shelf.patches.get(&BlobName { dataset: run.rows, block, hash: blobs.rows.0 })?.clone()
         };
         let patch = patch.or(shared).or_else(|| checked(id.block().zip(blobs.as_ref())?));
-        let (RunOrder { run, method, aim, halvings, .. }, layout, late) =
-            (run, layout.clone(), resident.duty.late);
+        let (RunOrder { run, method, aim, halvings, .. }, layout, late) = (run, layout.clone(), resident.duty.late);
         Some((
             id,
             Work::Begin(Box::new(Beginning {

@@ -30,8 +30,9 @@ fn a_faces_flow_is_within_its_bound_of_the_exact_peak_and_that_bound_is_close() 
         let ((terms, mut heads), mut numbers) = (draw(&mut dice), Vec::new());
         terms.iter().for_each(|term| term.write(&mut numbers));
         let row = Row { entries: &[1.0, -1.0], own: 0, terms: &numbers };
-        let is_capped = |x: [f64; 2]| terms[1].flow(row, &x).out.value() != FaceRule::Uncapped.kind().value(row, &x).value();
-        // A third of the capped faces are moved to the very float at which the cap sets in.
+        let is_capped =
+            |x: [f64; 2]| terms[1].flow(row, &x).out.value() != FaceRule::Uncapped.kind().value(row, &x).value();
+        // Some capped faces are moved to the very float at which the cap sets in.
         if is_capped(heads) && heads[0] > heads[1] && dice.chance(0.6) {
             let mut free = heads[0];
             for _ in 0..120 {
@@ -40,16 +41,20 @@ fn a_faces_flow_is_within_its_bound_of_the_exact_peak_and_that_bound_is_close() 
             }
             heads[1] = dice.pick(&[heads[1], free]);
         }
-        let (found, x) = (terms[1].flow(row, &heads).out, heads.map(exactly));
-        let exact = Equation { terms: &numbers, entries: vec![&RBig::ZERO; 2], x: x.iter().collect(), own: 0 };
+        let (found, x, zero) = (terms[1].flow(row, &heads).out, heads.map(exactly), RBig::ZERO);
+        let exact = Equation { terms: &numbers, entries: vec![&zero; 2], x: x.iter().collect(), own: 0 };
         let error = exact.value("groundwater") - exactly(found.value());
         assert!(error.sqr() <= exactly(found.error()).sqr(), "{terms:?} at {heads:?}: {found:?}");
 
         // Where the water is deep enough for its own rounding not to count, the peak costs a few more roundings.
-        let (high, size) = (heads[0].max(heads[1]), heads[0].abs() + heads[1].abs() + numbers[1].abs() + numbers[11].abs());
+        let (high, size) =
+            (heads[0].max(heads[1]), heads[0].abs() + heads[1].abs() + numbers[1].abs() + numbers[11].abs());
         let depth = high - numbers[1].max(numbers[11]);
         if is_capped(heads) && depth > 1e-6 {
-            assert!(found.error() <= 200.0 * f64::EPSILON * (1.0 + size / depth) * found.value().abs(), "{terms:?} at {heads:?}: {found:?}");
+            assert!(
+                found.error() <= 200.0 * f64::EPSILON * (1.0 + size / depth) * found.value().abs(),
+                "{terms:?} at {heads:?}: {found:?}"
+            );
             capped[usize::from(numbers[15] > 0.0)] += 1;
         }
     }

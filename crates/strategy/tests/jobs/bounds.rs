@@ -58,14 +58,7 @@ fn fence(side: Side, gap: f64) -> Sighting {
 fn witness_of_radius(radius: f64) -> Sighting {
     let (purpose, enclosure) = (Purpose::Finish, Some(Enclosure { radius, subject_hash: Hash::default() }));
     let (is_of_solution, is_stored_anyway) = (false, false);
-    Sighting {
-        is_of_solution,
-        purpose,
-        residual: residual(0.01),
-        clearance: None,
-        enclosure,
-        is_stored_anyway,
-    }
+    Sighting { is_of_solution, purpose, residual: residual(0.01), clearance: None, enclosure, is_stored_anyway }
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! What a strategy decides, given lists of residuals.
 
 mod bounds;
-mod guess;
 mod faults;
+mod guess;
 mod job;
 mod ladder;
 mod newton;

@@ -181,10 +181,8 @@ impl TieredBlock {
         run.has_started = true;
     }
 
-    fn sweep(&mut self, publish: &mut Vec<Update>) -> Step {
-        let Self { patch, stage: Stage::Ready(hierarchy), circle, run, .. } = self else {
-            unreachable!("it has started")
-        };
+    fn sweep(&mut self) -> Step {
+        let Self { stage: Stage::Ready(hierarchy), circle, run, .. } = self else { unreachable!("it has started") };
         let is_news = circle.contacts.last().is_some_and(|parent| parent.run.is_fresh);
         let (parent, neighbours) = circle.contacts.split_last_mut().expect("a block has a parent");
         for (i, neighbour) in neighbours.iter_mut().enumerate().filter(|(_, neighbour)| neighbour.run.is_fresh) {
@@ -260,9 +258,7 @@ impl Unit for TieredBlock {
             _ if self.run.start.rhs.is_none() => Readiness::Blocked,
             // The tier above can set itself up once it has every block's part, so what follows that part comes second.
             Task::SetUp if self.coarse_rows.is_some() && !self.run.start.late => Readiness::Fresh,
-            Task::Open | Task::TellParent | Task::SetUp | Task::Start | Task::Flush => {
-                Readiness::Urgent
-            }
+            Task::Open | Task::TellParent | Task::SetUp | Task::Start | Task::Flush => Readiness::Urgent,
             Task::Sweep => self.sweep_readiness(),
             Task::Wait => Readiness::Stale,
         }
@@ -287,7 +283,7 @@ impl Unit for TieredBlock {
             Task::SetUp => self.set_up(publish),
             Task::Start => self.start(),
             Task::Flush => {}
-            Task::Sweep => step = self.sweep(publish),
+            Task::Sweep => step = self.sweep(),
             Task::Wait => self.run.interim.iter_mut().for_each(|interim| interim.step(publish)),
         }
         self.circle.flush(publish);

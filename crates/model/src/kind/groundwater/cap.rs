@@ -27,7 +27,8 @@ impl Term {
         let Some(face) = Spill::of(self, own, head, other) else { return standard };
         let face = Spill { wall: if may_have_barrier { face.wall } else { 0.0 }, ..face };
         let (depth, is_higher) = (face.depth_at_peak(), head > other);
-        let (drop, resistance) = (Rounded::exact(face.high) - face.lower.bottom - depth, face.resistance(face.wet, depth));
+        let (drop, resistance) =
+            (Rounded::exact(face.high) - face.lower.bottom - depth, face.resistance(face.wet, depth));
         let (peak, downhill) = (drop / resistance, if is_higher { standard.out } else { -standard.out });
         let is_past_peak = depth > face.depth;
         let flow = if is_past_peak { downhill.max(peak) } else { downhill };

@@ -75,7 +75,9 @@ impl Term {
         };
         let end = terms.len() + Self::WIDTH;
         match self {
-            Self::Cell(Extent { bottom, thickness }) => terms.extend([0.0, bottom, thickness, f64::from(seals(bottom))]),
+            Self::Cell(Extent { bottom, thickness }) => {
+                terms.extend([0.0, bottom, thickness, f64::from(seals(bottom))])
+            }
             Self::Boundary { conductance, stage, floor, label } => {
                 terms.extend([1.0, conductance, stage, floor, label]);
             }

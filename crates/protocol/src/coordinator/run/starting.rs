@@ -28,10 +28,13 @@ impl Coordinator {
         let (layout, is_old) = (self.ledger.wanted.layouts[&job.model].clone(), id.0 < self.first_number);
         let inherited = self.tracks.latest_run_of(job).filter(|run| run.track == track);
         let (model, was_running) = (&self.ledger.wanted.models[&job.model], is_old && job.state != JobState::Queued);
-        let stage = inherited.map_or(
-            Stage::solving_by(job.method),
-            |RunOrder { aim, method, polishes, halvings, .. }| Stage { halvings, aim, method, polishes },
-        );
+        let stage =
+            inherited.map_or(Stage::solving_by(job.method), |RunOrder { aim, method, polishes, halvings, .. }| Stage {
+                halvings,
+                aim,
+                method,
+                polishes,
+            });
         let (tolerance, chosen) = (job.options.tolerance, job.options.method);
         let strategy = Strategy::new(layout.clone(), model.rows.hash, tolerance, chosen, job.findings(model), stage);
         let strategy = strategy.without(|method| sites.can_never_hold(&layout, method));

@@ -32,9 +32,7 @@ impl Coordinator {
             let model = Arc::make_mut(self.ledger.edit().models.get_mut(&model).expect("a job keeps its model"));
             (model.amplification, model.witness) = (amplification, witness);
         }
-        if (start, checkpoint, enclosing)
-            != (before.start, before.checkpoint, before.enclosing)
-        {
+        if (start, checkpoint, enclosing) != (before.start, before.checkpoint, before.enclosing) {
             let job = self.edit_running_job(now, id);
             (job.start, job.checkpoint, job.enclosing) = (start, checkpoint, enclosing);
         }

@@ -148,10 +148,6 @@ impl Sites {
         (&self.groups[site / LANES], site % LANES)
     }
 
-    pub(super) fn all(&self) -> impl Iterator<Item = usize> {
-        self.groups.iter().enumerate().flat_map(|(number, group)| group.lanes().map(move |lane| number * LANES + lane))
-    }
-
     /// Adds the sites that lie above these, and puts each column's together, from the top down.
     ///
     /// A column's cells are tied far more to each other than to those beside them. One that is solved against another which a
@@ -166,15 +162,6 @@ impl Sites {
         slots.sort_unstable();
         slots.dedup();
         slots.into_iter().filter_map(|slot| self.at(slot)).collect()
-    }
-
-    pub(super) fn is_on_ring(&self, site: usize) -> bool {
-        self.get(site).0.likeness.zone == Zone::Ring
-    }
-
-    /// A site's row in the patch.
-    pub(super) fn point(&self, site: usize) -> u32 {
-        self.points[site / LANES][site % LANES]
     }
 
     /// Sets `x` to where the kind would have it start. A linear row starts where the last row with terms before it does.

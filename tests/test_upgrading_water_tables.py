@@ -1,0 +1,89 @@
+"""Water tables that were stored before faces were capped. Their results keep their own rule, and new jobs have today's."""
+
+import json
+import zipfile
+
+import numpy as np
+import pytest
+
+from freewheel import layered
+from lab.build import ROOT
+from operated_cluster import OperatedCluster
+from stored_cluster import SIZE, put_back
+from stored_water_tables import MORE_PUMPING, STEADY, STORES, months
+
+STORED = ROOT / "tests/data/format-4-water-tables.zip"
+"""Written by c3f1440b."""
+
+pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch):
+    """It is stopped, and has `said` and `keys` of what it stores."""
+    with zipfile.ZipFile(STORED) as archive:
+        archive.extractall(tmp_path, [name for name in archive.namelist() if name.startswith("stores/")])
+    monkeypatch.chdir(tmp_path / "stores")
+    with OperatedCluster(tmp_path, *SIZE) as cluster:
+        cluster.said = put_back(cluster, STORED)
+        cluster.keys = {job["key"]: job for job in cluster.said["jobs"]}
+        yield cluster
+
+
+def heads(cluster, job):
+    cluster.run("fetch", job, "--out", out := cluster.home / "x.npy").json()
+    return np.load(out).ravel()
+
+
+def afresh(model):
+    return np.nan_to_num(layered.solve(model, progress=False)["head"].transpose(..., "y", "x", "layer").values).ravel()
+
+
+def assert_is_sound(cluster, job, rule):
+    assert cluster.run("status", job).json()["face_rule"] == rule
+    assert cluster.run("verify", job).json()["verified"]
+    budget = cluster.run("budget", job).json().values()
+    assert sum(it["inflow"] for it in budget) == pytest.approx(sum(it["outflow"] for it in budget), rel=1e-6)
+
+
+def test_results_are_judged_by_their_own_rule_and_new_jobs_on_their_models_are_capped_and_sealed(cluster):
+    cluster.up().json()
+    assert {model["face_rule"] for model in cluster.run("models").json()} == {"uncapped"}
+    for job in cluster.said["jobs"]:
+        if job["certified"]:
+            assert_is_sound(cluster, job["id"], "uncapped")
+    for name, model in STEADY.items():
+        earlier = cluster.keys[name]["id"]
+        job = cluster.run("submit", name, "--from-job", earlier, "--wait").json()["id"]
+        assert_is_sound(cluster, job, "capped")
+        assert heads(cluster, job) == pytest.approx(afresh(model()), abs=1e-3), name
+        assert abs(heads(cluster, job) - heads(cluster, earlier)).max() > 1, name
+
+
+def test_a_job_that_was_under_way_ends_capped(cluster):
+    """A result stands for its checkpoint. That is far better than any that it can have for a while."""
+    earlier = cluster.keys["island"]
+    record = json.loads(cluster.records()[key := f"catalog/job/{earlier['id']:020}"])
+    checkpoint = {"vector": record["result"], "residual_norm": earlier["absolute_residual"]}
+    record |= {"state": "running", "checkpoint": checkpoint, "audited": [record["result"]]}
+    cluster.put(key, json.dumps(record | {"result": None, "certificate": None}))
+    cluster.up().json()
+    job = cluster.run("watch", earlier["id"]).json()
+    assert_is_sound(cluster, job["id"], "capped")
+    assert job["method"] == earlier["method"]
+    assert heads(cluster, job["id"]) == pytest.approx(afresh(STEADY["island"]()), abs=1e-3)
+    assert cluster.run("verify", job["id"], "--snapshot", earlier["snapshot"]).json()["verified"]
+
+
+def test_the_remaining_steps_of_a_simulation_are_capped(cluster):
+    cluster.up().json()
+    assert cluster.run("simulate", STORES / "months.zarr").status == 0
+    [before], [now] = cluster.said["simulations"], cluster.run("simulations").json()
+    assert now["certified"][:2] == before["certified"]
+    for job, rule in zip(now["certified"], ["uncapped"] * 2 + ["capped"] * 3, strict=True):
+        assert_is_sound(cluster, job, rule)
+    rest = months().isel(time=slice(2, None))
+    past = heads(cluster, before["certified"][-1]).reshape(2, 10)
+    rest = rest.assign_coords(time=rest.time - 600).assign(initial_head=(("y", "x"), past))
+    found = np.concatenate([heads(cluster, job) for job in now["certified"][2:]])
+    assert found == pytest.approx(afresh(rest), abs=1e-3)
