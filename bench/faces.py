@@ -28,4 +28,4 @@ def capped_flow(one: Side, other: Side, wall: ArrayLike = 0.0) -> NDArray[np.flo
         rises = (height - depth) * (far / depth**2 + 2 * walls / (wet + depth) ** 2) > resistance
         least, most = np.where(rises, depth, least), np.where(rises, most, depth)
     flow[steep] = np.maximum(flow[steep], (height - depth) / resistance)
-    return np.where(is_downhill, flow, -flow)
+    return np.asarray(np.where(is_downhill, flow, -flow))

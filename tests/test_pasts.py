@@ -1,14 +1,15 @@
-"""Where a time step has several solutions, the heads before it decide between them, and nothing older does."""
+"""A time step follows from the heads before it, and from nothing older. A well fails in it only if it cannot be fed."""
 
 import numpy as np
 import pytest
 import xarray as xr
 
+from faces import capped_flow
 from freewheel import layered
 from lab import wait_until
 from local_cluster import LocalCluster
-from open_bugs import Breach, promised
 from operated_cluster import OperatedCluster
+from test_several_solutions import second_tries
 from valley import write
 
 CELLS = "layer", "y", "x"
@@ -82,7 +83,7 @@ def test_a_step_that_is_sent_pauses_if_its_past_is_lost_and_goes_on_when_that_re
 
 
 def lakeside(times):
-    """Flat, with 6 m of water beside a lake at 16 m. The well in the middle can be fed at 13.71 m, and the other cannot."""
+    """Flat, with 6 m of water beside a lake at 16 m. The well in the middle can be fed at 10.88 m, and the other cannot."""
     model = grid(1, 10, times).assign(top=30.0, bottom=("layer", [0.0]), k=10.0, convertible=True, initial_head=6.0)
     model = model.assign(general_head=xr.where(model.x == 0, 16.0, np.nan), general_head_conductance=1000.0)
     model = model.assign(specific_storage=1e-5, specific_yield=0.1, well_layer=1, well_rate=("well", [-300.0, -1500.0]))
@@ -98,8 +99,22 @@ def simulate(cluster, folder, model, **options):
     return jobs
 
 
-def has_said(job, words):
-    return any(words in event["text"] for event in job["events"])
+def imbalance(model, heads):
+    """The most by which a cell of a lakeside is out of balance, after one step to its last time."""
+
+    def held(heads):
+        return 1e4 * (0.1 * heads + 1e-5 * heads**2 / 2)
+
+    gains = (held(6.0) - held(heads)) / model.time.values[-1]
+    gains[:, 0] += 1000 * (16 - heads[:, 0])
+    for y, x, rate in np.broadcast(model.well_y, model.well_x, model.well_rate):
+        cell = int(y / 100), int(x / 100)
+        gains[cell] += rate * min(heads[cell] / 0.03, 1)
+    for across, gained in (heads, gains), (heads.T, gains.T):
+        flow = capped_flow((across[:-1], 0, 30, 0.05), (across[1:], 0, 30, 0.05))
+        gained[:-1] -= flow
+        gained[1:] += flow
+    return abs(gains).max()
 
 
 @pytest.mark.parametrize(
@@ -114,13 +129,13 @@ def has_said(job, words):
 def test_a_well_that_rising_water_can_feed_does_not_fail(connected, tmp_path, times, options):
     job = simulate(connected, tmp_path, lakeside(times), **options)[-1]
     heads = connected.fetch(job["id"]).reshape(10, 10)
-    assert (heads[5, 5], heads[2, 8]) == pytest.approx((13.71, 0), abs=0.05)
-    assert not has_said(job, "from above")
+    assert (heads[5, 5], heads[2, 8]) == pytest.approx((10.88, 0), abs=0.05)
+    assert imbalance(lakeside(times), heads) < 1e-3 and not second_tries(job)
 
 
-def test_a_well_that_must_fail_is_tried_again_only_in_the_step_that_dries_it(connected, tmp_path):
+def test_a_well_that_must_fail_costs_no_step_a_second_try(connected, tmp_path):
     jobs = simulate(connected, tmp_path, lakeside(1e6 * np.arange(1, 4)), method="grid-tiers")
-    assert [has_said(job, "tried wet again") for job in jobs] == [True, False, False]
+    assert [second_tries(job) for job in jobs] == [[]] * 3
 
 
 def test_nor_does_a_well_under_a_dry_layer_fail_if_rising_water_can_feed_it(connected, tmp_path):
@@ -132,11 +147,13 @@ def test_nor_does_a_well_under_a_dry_layer_fail_if_rising_water_can_feed_it(conn
 
 def test_nor_does_one_beside_a_well_that_must(connected, tmp_path):
     model = lakeside([3650.0]).assign(well_x=("well", [500.0, 600.0]), well_y=500.0)
-    [job] = simulate(connected, tmp_path, model.assign(well_rate=("well", [-300.0, -5000.0])), method="grid-tiers")
-    assert connected.fetch(job["id"]).reshape(10, 10)[5, 5] > 10
+    model = model.assign(well_rate=("well", [-300.0, -5000.0]))
+    [job] = simulate(connected, tmp_path, model, method="grid-tiers")
+    heads = connected.fetch(job["id"]).reshape(10, 10)
+    assert heads[5, 5] == pytest.approx(8.33, abs=0.01) and imbalance(model, heads) < 1e-3
 
 
-def test_a_lift_that_does_not_settle_does_not_end_the_simulation(connected, tmp_path):
+def test_wells_that_fail_under_dry_layers_do_not_end_the_simulation(connected, tmp_path):
     model = lakeside([365.0, 730.0, 4380.0]).drop_vars(["bottom", "layer", "well_x", "well_y", "well_rate"])
     model = model.assign_coords(layer=[1, 2, 3]).assign(bottom=("layer", [12.0, 6.0, 0.0]), k_vertical=0.1)
     model = model.assign(general_head=xr.where((model.layer == 3) & (model.x == 0), 10.6919266, np.nan))
@@ -146,13 +163,11 @@ def test_a_lift_that_does_not_settle_does_not_end_the_simulation(connected, tmp_
     assert [job["certified"] for job in jobs] == [True] * 3
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="N114: only rising water gives a failed well another chance")
 def test_a_failed_well_is_wet_again_once_it_takes_less(connected, tmp_path):
     rates = ("time", "well"), [[-1500.0, 0], [-1500.0, 0], [-300.0, 0]]
     jobs = simulate(connected, tmp_path, lakeside([1e6, 2e6, 3e6]).assign(well_rate=rates), method="grid-tiers")
     head = connected.fetch(jobs[-1]["id"]).reshape(10, 10)[5, 5]
-    with promised():
-        assert head == pytest.approx(14.32, abs=0.05)
+    assert head == pytest.approx(14.32, abs=0.05)
 
 
 def test_a_step_that_loses_its_checkpoint_goes_back_to_its_past(tmp_path):

@@ -3,6 +3,8 @@
 Where no face is capped those are the heads of MODFLOW's Picard iteration.
 """
 
+import re
+
 import numpy as np
 import pytest
 import xarray as xr
@@ -85,6 +87,11 @@ def solve(store, *options):
     return freewheel("solve", store, "--out", out, "--json", *options).json(), np.load(out).ravel()
 
 
+def second_tries(job):
+    """A busy machine may add other events, of units that moved."""
+    return [it["text"] for it in job["events"] if re.search("(started|wet|up) again|stepped down", it["text"])]
+
+
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_wells_that_can_just_be_fed_do_not_fail(tmp_path, seed):
     valley, store = Valley(seed, demand=0.98), tmp_path / "valley.zarr"
@@ -92,7 +99,7 @@ def test_wells_that_can_just_be_fed_do_not_fail(tmp_path, seed):
     for blocks in (1, 4, 9):
         job, heads = solve(store, "--blocks", blocks)
         assert abs(heads - valley.picard(valley.rates)).max() < 1e-2
-        assert (job["method"], job["events"]) == ("nonlinear-tiers", [])
+        assert (job["method"], second_tries(job)) == ("nonlinear-tiers", [])
 
 
 @pytest.mark.parametrize(

@@ -10,7 +10,7 @@ from freewheel import layered
 from lab.build import ROOT
 from operated_cluster import OperatedCluster
 from stored_cluster import SIZE, put_back
-from stored_water_tables import MORE_PUMPING, STEADY, STORES, months
+from stored_water_tables import STEADY, STORES, months
 
 STORED = ROOT / "tests/data/format-4-water-tables.zip"
 """Written by c3f1440b."""

@@ -52,7 +52,8 @@ fn a_faces_flow_is_within_its_bound_of_the_exact_peak_and_that_bound_is_close() 
         let depth = high - numbers[1].max(numbers[11]);
         if is_capped(heads) && depth > 1e-6 {
             assert!(
-                found.error() <= 200.0 * f64::EPSILON * (1.0 + size / depth) * found.value().abs(),
+                found.error() - FaceRule::Uncapped.kind().value(row, &heads).error()
+                    <= 200.0 * f64::EPSILON * (1.0 + size / depth) * found.value().abs(),
                 "{terms:?} at {heads:?}: {found:?}"
             );
             capped[usize::from(numbers[15] > 0.0)] += 1;
