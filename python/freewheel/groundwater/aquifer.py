@@ -58,6 +58,10 @@ class Aquifer:
     # The others are off by default: see `Formulation` in crates/model/src/groundwater/ground.rs.
     formulation: Formulation = "standard"
 
+    def count(self, cells: Mask) -> str:
+        """How many they are and where, for a message."""
+        return f"{cells.sum()}, the first at {self.name(int(cells.argmax()))}"
+
     def require(self, holds: Mask, claim: str, cells: Cells | None = None) -> None:
         """Refuses the model, naming an active cell of which the claim is false."""
         failing = np.flatnonzero(~holds) if cells is None else cells[~holds]

@@ -55,12 +55,19 @@ class Solver:
     cluster: Cluster | None = None
     progress: bool | None = None
 
-    def settle(self, aquifer: Aquifer, stresses: Stresses, start: Vector, duration: float | None = None) -> State:
-        """The steady state, or with a `duration` one implicit time step."""
+    def settle(
+        self,
+        aquifer: Aquifer,
+        stresses: Stresses,
+        start: Vector,
+        duration: float | None = None,
+        past: Vector | None = None,
+    ) -> State:
+        """The steady state, or with a `duration` one implicit time step, from the `past` heads or else from `start`."""
         with temporary_files() as files, _naming_cells(aquifer):
 
             def solved(stresses: Stresses, guess: Vector, max_error: float | None = None) -> Result:
-                save(files.folder, aquifer, stresses, start, duration)
+                save(files.folder, aquifer, stresses, start, duration, past)
                 return (self.cluster.solve if self.cluster else solve)(
                     files.folder,
                     rtol=self.rtol,
@@ -89,6 +96,13 @@ class Solver:
             relative_residual=residual / (certificate.outer_flows or 1.0),
             certificate=certificate,
         )
+
+
+def check(aquifer: Aquifer, stresses: Stresses, start: Vector, duration: float | None) -> None:
+    """Raises what the assembler has against a model, and solves nothing."""
+    with temporary_files() as files, _naming_cells(aquifer):
+        save(files.folder, aquifer, stresses, start, duration)
+        command.run("budget", aquifer=files.folder, heads=files.vector("heads", first_guess(aquifer, stresses, start)))
 
 
 @contextlib.contextmanager

@@ -8,7 +8,7 @@ from numpy.typing import ArrayLike
 
 from ..errors import BadInput
 from ..records import Vector
-from .aquifer import DOWN, Aquifer, Cells
+from .aquifer import DOWN, Aquifer, Cells, Mask
 
 Kind = Literal["recharge", "wells", "rivers", "drains", "general_heads", "evapotranspiration"]
 
@@ -30,11 +30,15 @@ class Stresses:
     tables: dict[Kind, Vector] = field(default_factory=dict)
     """A row for each stress: its cell, and then its values."""
     barriers: list[Barriers] = field(default_factory=list)
+    passes_down: dict[Kind, Mask] = field(default_factory=dict)
+    """For each row, whether MODFLOW moves it to the first wet cell beneath when it takes the row's cell out."""
 
-    def add(self, kind: Kind, cells: Cells, *values: ArrayLike) -> None:
+    def add(self, kind: Kind, cells: Cells, *values: ArrayLike, passes_down: bool = False) -> None:
         """The values are the columns that docs/groundwater.md lists, which are in the order of MODFLOW's."""
         rows = np.column_stack(np.broadcast_arrays(cells, *values)).astype(np.float64)
         self.tables[kind] = np.concatenate([self.tables.get(kind, rows[:0]), rows])
+        marks = np.full(len(rows), passes_down)
+        self.passes_down = self.passes_down | {kind: np.concatenate([self.passes_down.get(kind, marks[:0]), marks])}
 
     def walls(self, aquifer: Aquifer) -> tuple[Vector, Vector]:
         """For each face, the resistance of its barriers and the factor on its conductance."""

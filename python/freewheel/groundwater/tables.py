@@ -19,10 +19,12 @@ def save(
     stresses: Stresses,
     heads: Vector,
     duration: float | None = None,
+    past: Vector | None = None,
 ) -> None:
     """Writes `aquifer.npz`, after which the folder goes wherever a matrix does.
 
-    It is of the steady state or, with a `duration`, of one implicit time step that begins at `heads`.
+    It is of the steady state or, with a `duration`, of one implicit time step that begins at the `past` heads.
+    Those are by default the initial `heads`.
     """
     faces, (wall, factor) = aquifer.faces, stresses.walls(aquifer)
     ground = aquifer.active, aquifer.top, aquifer.bottom, aquifer.area, *aquifer.k, aquifer.convertible
@@ -42,7 +44,7 @@ def save(
         if (storage := aquifer.storage) is None:
             raise BadInput("a time step needs an aquifer with storage")
         cells = np.flatnonzero(aquifer.active)
-        columns = storage.coefficient, storage.convertible, storage.specific_yield, heads
+        columns = storage.coefficient, storage.convertible, storage.specific_yield, heads if past is None else past
         tables["storage"] = cells, *(column[cells] for column in columns), np.full(cells.size, duration)
     tables = {name: np.ascontiguousarray(np.column_stack(columns), np.float64) for name, columns in tables.items()}
     tables |= {kind: np.ascontiguousarray(rows) for kind, rows in stresses.tables.items()}

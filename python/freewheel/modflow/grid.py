@@ -13,6 +13,7 @@ from ..groundwater.plan import layer_first, layer_last
 from ..records import Vector
 from . import lists, support
 from .arrays import Layout
+from .drying import Rewetting
 from .simulation import Package, Simulation
 
 AXES = {"dis": ("layer", "row", "column"), "disv": ("layer", "cell"), "disu": ("node",)}
@@ -50,6 +51,15 @@ class Grid:
 
     def shaped(self, values: Vector) -> Vector:
         return layer_first(values, self.shape)
+
+    def rewetting(self) -> Rewetting | None:
+        if not (line := self._simulation.need("npf").only("options", "rewet")):
+            return None
+        if [word.lower() for word in line.words[1:6:2]] != ["wetfct", "iwetit", "ihdwet"]:
+            raise line.refusal("REWET needs WETFCT, IWETIT and IHDWET, in that order, each with its value")
+        iwetit, ihdwet = (line.integer(line.word(at, "its value")) for at in (4, 6))
+        numbers = layer_last(np.arange(self.start.size).reshape(self.shape))
+        return Rewetting(line.real(line.words[2]), max(iwetit, 1), ihdwet, self._read("wetdry"), numbers)
 
     def _read_arrays(self) -> dict[str, NDArray[Any]]:
         dis, simulation = self._dis, self._simulation

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import os
 import struct
+import warnings
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, BinaryIO
@@ -14,16 +15,18 @@ from .. import drafts
 from ..cluster import Cluster
 from ..errors import BadInput
 from ..extras import needing
-from ..groundwater import Flow, Solver, State
+from ..groundwater import Aquifer, Flow, Solver, State
 from ..records import Vector
-from . import drying, objects, versions
+from . import objects, versions
+from .drying import DRY_HEAD
 from .grid import Grid
 from .periods import Periods
 from .simulation import read
+from .standard import Follower
 from .text import Folder
 
-INACTIVE_HEAD, DRY_HEAD = 1e30, -1e30
-"""How a head file marks such cells. Under the Newton formulation a dry cell keeps its head."""
+INACTIVE_HEAD = 1e30
+"""How a head file marks such a cell."""
 BY_CELL = ("heads", "dry", "failing")
 
 
@@ -99,7 +102,9 @@ def solve(
     with contextlib.nullcontext(Folder(given)) if isinstance(given, Path) else objects.written(given) as folder:
         grid = Grid(files := read(folder))
         periods = Periods(files, grid)
-    heads, time = grid.start, 0.0
+    aquifer, heads, time = grid.aquifer, grid.start, 0.0
+    may_lose_cells = aquifer.formulation != "newton" and (aquifer.active & aquifer.convertible).any()
+    follower = Follower(files, grid, solver) if may_lose_cells else None
     steps: list[Step] = []
     for period, durations in enumerate(periods.durations):
         stresses, is_transient = periods.stresses(period), periods.is_transient(period)
@@ -107,15 +112,22 @@ def solve(
             raise BadInput(f"period {period + 1} is transient, so its length must be positive")
         period_time = 0.0
         for step, duration in enumerate(durations):
-            state = solver.settle(grid.aquifer, stresses, heads, duration if is_transient else None)
-            drying.warn_of_differences(grid.aquifer, heads, state)
-            versions.warn_of_confined_cells(grid.aquifer, state)
+            problem = stresses, heads, duration if is_transient else None
+            state = follower.settle(*problem) if follower else solver.settle(aquifer, *problem)
+            _warn_of_failing_wells(aquifer, state)
+            versions.warn_of_confined_cells(aquifer, state)
             heads, period_time, time = state.heads, period_time + duration, time + duration
             shaped: dict[str, Any] = vars(state) | {name: grid.shaped(getattr(state, name)) for name in BY_CELL}
             steps.append(Step(**shaped, period=period, step=step, period_time=period_time, time=time))
     if hds is not None:
         drafts.write(hds, lambda file: _write_heads(file, steps, grid))
     return Solution(steps, files.set_aside, given)
+
+
+def _warn_of_failing_wells(aquifer: Aquifer, state: State) -> None:
+    if state.failing.any():
+        what = f"cells are too dry to give all that is pumped ({aquifer.count(state.failing)})"
+        warnings.warn(f"{what}; MODFLOW's wells take all or nothing", RuntimeWarning, stacklevel=3)
 
 
 def _folder(path: Path) -> Path:

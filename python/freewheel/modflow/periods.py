@@ -123,13 +123,18 @@ def _add_list(found: Stresses, package: Package, rows: lists.Rows, grid: Grid) -
         found.fixed_heads[cells] = columns[0]
         return
     if (kind := COLUMNS[package.kind][0]) != "evapotranspiration":
-        return found.add(kind, cells, *columns)
+        return found.add(kind, cells, *columns, passes_down=_passes_down(package))
     # Its curve bends at each PXDP, a part of the extinction depth, where the rate is the part PETM of the whole. That is
     # the sum of one straight ramp for each segment.
     surface, rate, depth, *bends = columns
     pxdp, petm = bends[: len(bends) // 2], bends[len(bends) // 2 :]
     for (upper, lower), (more, less) in zip(pairwise([0.0, *pxdp, 1.0]), pairwise([1.0, *petm, 0.0]), strict=True):
-        found.add(kind, cells, surface - upper * depth, (more - less) * rate, (lower - upper) * depth)
+        ramp = surface - upper * depth, (more - less) * rate, (lower - upper) * depth
+        found.add(kind, cells, *ramp, passes_down=_passes_down(package))
+
+
+def _passes_down(package: Package) -> bool:
+    return package.kind.startswith(("rch", "evt")) and "fixed_cell" not in package.options
 
 
 def _add_arrays(found: Stresses, package: Package, values: dict[str, Any], grid: Grid, period: int) -> None:
@@ -144,4 +149,5 @@ def _add_arrays(found: Stresses, package: Package, values: dict[str, Any], grid:
     cells = np.arange(0, grid.start.size, layers) + (0 if layer is None else layer - 1)
     # As in MODFLOW, what falls on a cell that IDOMAIN removes is lost.
     is_active = grid.aquifer.active[cells]
-    found.add(COLUMNS[package.kind][0], cells[is_active], *(array[is_active] for array in values.values()))
+    columns = (array[is_active] for array in values.values())
+    found.add(COLUMNS[package.kind][0], cells[is_active], *columns, passes_down=_passes_down(package))

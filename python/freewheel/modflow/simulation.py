@@ -8,7 +8,7 @@ from typing import Any
 from numpy.typing import NDArray
 
 from ..errors import BadInput
-from . import arrays, support
+from . import arrays, ims, support
 from .text import Block, Folder, Line
 
 MOST_VALUES = 2**31 - 1
@@ -80,6 +80,9 @@ class Simulation:
     packages: list[Package]
     set_aside: list[str]
     """What concerns only MODFLOW's own solver and output. The arguments of `solve` take its place."""
+    ims: ims.Settings
+    continues: bool
+    """Whether MODFLOW goes on from a time step that has not converged."""
 
     def find(self, *kinds: str) -> Package | None:
         return next((package for package in self.packages if package.kind in kinds), None)
@@ -101,13 +104,14 @@ def read(folder: Folder) -> Simulation:
     name_file = Package("nam", main.lines("models")[0].word(1, "its file"), folder)
 
     packages: list[Package] = []
-    refused, set_aside = [], set()
+    refused, set_aside, settings = [], set(), ims.Settings()
     for line in name_file.block("packages").lines + [it for it in main.lines("solutiongroup") if it.keyword == "ims6"]:
         kind, filename = line.keyword.removesuffix("6"), line.word(1, "its file")
         if kind == line.keyword or kind not in (*support.PACKAGES, *support.SET_ASIDE):
             refused.append(f"the package {kind.upper()}")
         elif kind in support.SET_ASIDE:
-            support.read_blocks(kind, filename, folder)
+            blocks = support.read_blocks(kind, filename, folder)
+            settings = ims.read(blocks, folder) if kind == "ims" else settings
             set_aside.add(kind)
         else:
             rivals = () if kind in support.BOUNDARIES else support.GRIDS if kind in support.GRIDS else (kind,)
@@ -119,4 +123,5 @@ def read(folder: Folder) -> Simulation:
         set_aside |= support.LISTING_ONLY & package.options.keys()
     if refused:
         raise BadInput(f"not supported: {'; '.join(dict.fromkeys(refused))}")
-    return Simulation(tdis, name_file, packages, sorted(word.upper() for word in set_aside))
+    names = sorted(word.upper() for word in set_aside)
+    return Simulation(tdis, name_file, packages, names, settings, "continue" in main.options)

@@ -22,7 +22,7 @@ GRAMMAR: dict[str, dict[str, str | None]] = {
         **_POLYGONS,
     },
     "ic": {"options": "", "griddata": "strt"},
-    "npf": {"options": "k22overk k33overk perched", "griddata": "icelltype k k22 k33"},
+    "npf": {"options": "k22overk k33overk perched rewet", "griddata": "icelltype k k22 k33 wetdry"},
     "sto": {"options": "storagecoefficient", "griddata": "iconvert ss sy", "period": "steady-state transient"},
     "hfb": {"options": "", "dimensions": "maxhfb", "period": None},
     "rch": {"options": f"{_LIST} fixed_cell", "dimensions": "maxbound", "period": None},

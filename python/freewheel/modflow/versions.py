@@ -30,6 +30,5 @@ def warn_of_confined_cells(aquifer: Aquifer, state: State) -> None:
         feeds = (faces.axis != DOWN) & aquifer.active[other] & aquifer.convertible[other] & (heads[one] > heads[other])
         differs[one[feeds & is_low[one]]] = True
     if differs.any():
-        where = f"{differs.sum()}, the first at {aquifer.name(int(differs.argmax()))}"
-        what = f"confined cells with heads below their tops feed convertible ones ({where})"
+        what = f"confined cells with heads below their tops feed convertible ones ({aquifer.count(differs)})"
         warnings.warn(f"{what}; older versions of MODFLOW give other heads", RuntimeWarning, stacklevel=3)
