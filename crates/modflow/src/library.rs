@@ -167,15 +167,26 @@ impl Variables<'_> {
 
     /// A copy of an array, in the order of its memory.
     pub fn array<T: Number>(&self, name: &str) -> Result<Vec<T>> {
+        // SAFETY: MODFLOW has just given the pointer.
+        self.place(name).map(|array| unsafe { array.as_ref() }.to_vec())
+    }
+
+    /// Overwrites the whole of an array or a scalar.
+    pub fn set<T: Number>(&self, name: &str, values: &[T]) -> Result<()> {
+        // SAFETY: MODFLOW has just given the pointer, and is not running.
+        self.place(name).map(|mut array| unsafe { array.as_mut() }.copy_from_slice(values))
+    }
+
+    fn place<T: Number>(&self, name: &str) -> Result<NonNull<[T]>> {
         let (first, mut bytes) = (self.pointer::<T>(name)?, 0);
-        // SAFETY: this is the function's type, and MODFLOW has just given the pointer.
+        // SAFETY: this is the function's type.
         unsafe {
             let size =
                 self.library.function::<unsafe extern "C" fn(*const c_char, *mut c_int) -> c_int>("get_var_nbytes")?;
             size(self.spellings[name].as_ptr(), &mut bytes);
             let bytes = usize::try_from(bytes)
                 .map_err(|_| Error::BadInput(format!("{name} is too large for MODFLOW's interface")))?;
-            Ok(std::slice::from_raw_parts(first.as_ptr(), bytes / size_of::<T>()).to_vec())
+            Ok(NonNull::slice_from_raw_parts(first, bytes / size_of::<T>()))
         }
     }
 

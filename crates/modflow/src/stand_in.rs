@@ -70,6 +70,11 @@ pub(crate) fn has_certified_all() -> bool {
     with_stand_in(|it| it.solutions.iter().all(|(_, it)| it.solves.solves > 0 && it.solves.uncertified_steps == 0))
 }
 
+/// Whether no solve has been left to MODFLOW.
+pub(crate) fn has_solved_all() -> bool {
+    with_stand_in(|it| it.solutions.iter().all(|(_, it)| it.solves.by_modflow == 0))
+}
+
 pub(crate) fn end() -> Vec<Solves> {
     STAND_IN.take().into_iter().flat_map(|it| it.solutions).map(|(_, solution)| solution.solves).collect()
 }

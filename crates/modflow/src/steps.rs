@@ -60,11 +60,12 @@ impl Library {
         if status == 0 { Ok(()) } else { Err(Error::BadInput("not supported: several groups of solutions".into())) }
     }
 
-    /// One outer iteration of the first solution.
-    pub(crate) fn iterate(&self) -> Result<()> {
+    /// One outer iteration of the first solution. Returns whether that has converged.
+    pub(crate) fn iterate(&self) -> Result<bool> {
+        let mut flag = 0;
         // SAFETY: this is the function's type.
-        unsafe { self.function::<unsafe extern "C" fn(*const c_int, *mut c_int) -> c_int>("solve")?(&1, &mut 0) };
-        Ok(())
+        unsafe { self.function::<unsafe extern "C" fn(*const c_int, *mut c_int) -> c_int>("solve")?(&1, &mut flag) };
+        Ok(flag != 0)
     }
 
     fn counter(&self, name: &str) -> Result<i32> {

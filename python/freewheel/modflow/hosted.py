@@ -97,17 +97,19 @@ def run(simulation: Any, *, library: str | os.PathLike[str] | None = None, clust
     return Run(folder, report["time_steps"], solutions, Path(report["library"]))
 
 
-def to_zarr(simulation: Any, store: str | os.PathLike[str], *, library: str | os.PathLike[str] | None = None) -> None:
+# `own_equations` is off by default: see `Import::own_equations` in crates/cli/src/commands/modflow/import.rs.
+def to_zarr(simulation: Any, store: str | os.PathLike[str], *, library: str | os.PathLike[str] | None = None, own_equations: bool = False) -> None:
     """Has MODFLOW read a model, and writes it as a new store for `freewheel.layered` to solve, here or on a cluster.
 
-    That certifies the nonlinear equations, which are then Freewheel's own. It warns where those may part from MODFLOW's.
+    That certifies the nonlinear equations. Under the standard formulation MODFLOW first solves a model that has a water table,
+    and the store is made to give its heads. With `own_equations` it does not, and cells that dry stay in the model.
     `simulation` and `library` are as for `run`.
 
     Raises:
         BadInput: The model is wrong, or has something that a layered model cannot say. The message names it.
     """
     with _in_modflows_words():
-        command.run("import", _folder(simulation), os.fspath(store), library=library)
+        command.run("import", _folder(simulation), os.fspath(store), library=library, own_equations=own_equations)
 
 
 @contextlib.contextmanager

@@ -2,6 +2,8 @@
 //!
 //! MODFLOW numbers its *cells* over the whole box, layer by layer, and its *nodes* over the active cells alone.
 
+use freewheel_model::kind::groundwater::Extent;
+
 use super::{Model, Refusals};
 use crate::Result;
 
@@ -110,14 +112,48 @@ impl Ground {
 
     /// Whether a confined cell lies beside a convertible one.
     pub fn mixes_types_in_a_layer(&self) -> bool {
-        let [_, rows, columns] = self.shape;
         (0..self.cells.len()).any(|node| {
-            let [_, row, column] = self.place(node);
-            let steps =
-                [(column + 1 < columns).then_some(1), (row + 1 < rows).then_some(columns)].into_iter().flatten();
-            let mut neighbours = steps.filter_map(|step| self.cells.binary_search(&(self.cells[node] + step)).ok());
-            neighbours.any(|neighbour| self.convertible[neighbour] != self.convertible[node])
+            (0..2).filter_map(|axis| self.next(node, axis)).any(|next| self.convertible[next] != self.convertible[node])
         })
+    }
+
+    /// The node in the next row if `axis` is 0, or in the next column if it is 1.
+    pub fn next(&self, node: usize, axis: usize) -> Option<usize> {
+        let step = (self.place(node)[1 + axis] + 1 < self.shape[1 + axis]).then_some([self.shape[2], 1][axis])?;
+        self.cells.binary_search(&(self.cells[node] + step)).ok()
+    }
+
+    /// Along those two axes.
+    pub fn widths(&self, node: usize) -> [f64; 2] {
+        let [_, row, column] = self.place(node);
+        [self.y[1][row], self.x[1][column]]
+    }
+
+    pub fn extent(&self, node: usize) -> Extent {
+        let bottom = if self.convertible[node] > 0.0 { self.bottom[self.cells[node]] } else { f64::NEG_INFINITY };
+        Extent::new(bottom, self.thickness[node])
+    }
+
+    pub fn is_dry_at(&self, node: usize, head: f64) -> bool {
+        head <= self.extent(node).bottom
+    }
+
+    pub fn may_lose_cells(&self) -> bool {
+        !self.is_newton && self.convertible.contains(&1.0)
+    }
+
+    /// Makes the other nodes inactive.
+    pub fn keep(&mut self, is_wet: impl Fn(usize) -> bool) {
+        self.cells.iter().enumerate().for_each(|(node, &cell)| self.active[cell] = is_wet(node).into());
+    }
+
+    pub fn is_wet(&self, node: usize) -> bool {
+        self.active[self.cells[node]] > 0.0
+    }
+
+    /// A dry cell begins at its bottom, and not at the -1e30 that MODFLOW leaves in it.
+    pub fn begin_at(&mut self, heads: &[f64]) {
+        self.initial_head = heads.iter().enumerate().map(|(node, head)| head.max(self.extent(node).bottom)).collect();
     }
 
     pub fn is_highest_in_its_column(&self, node: usize) -> bool {

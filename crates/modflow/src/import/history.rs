@@ -3,7 +3,9 @@
 //! A layered model is either one steady state or all transient. But most transient models begin with a steady period, to
 //! find their initial heads. So MODFLOW solves such a *spin-up* for us, with certified linear solves.
 
-use super::{Ground, Model, Refusals, Stresses, stresses::Package};
+use super::{
+    Follower, Ground, Model, Refusals, Stresses, following, islands, matching::match_flows, stresses::Package,
+};
 use crate::{Error, Library, Result, stand_in};
 
 #[derive(Default)]
@@ -13,15 +15,20 @@ pub(super) struct History {
     /// The stresses, from each step at which they change.
     pub changes: Vec<(usize, Stresses)>,
     pub spin_up_until: Option<f64>,
+    /// Whether some face or well was changed so as to have MODFLOW's flow.
+    pub is_matched: bool,
+    /// Whether MODFLOW was to be followed, and found no heads for some step.
+    pub has_unsolved_step: bool,
 }
 
 impl History {
-    /// A spin-up replaces the ground's initial heads.
+    /// A spin-up replaces the ground's initial heads. With a `follower`, the cells that MODFLOW dries become inactive.
     pub fn read(
         library: &Library,
         model: Model,
         ground: &mut Ground,
         packages: &[Package],
+        mut follower: Option<Follower>,
         refusals: &mut Refusals,
     ) -> Result<Self> {
         let (mut history, mut steady_until) = (Self::default(), None);
@@ -39,13 +46,34 @@ impl History {
             }
 
             let is_spin_up = is_steady && may_turn_transient;
-            if is_spin_up {
-                solve_steady_step(library)?;
-                ground.initial_head = model.array("X")?;
-            } else {
-                library.prepare_solve()?;
+            let is_solved = match &mut follower {
+                Some(follower) => follower.solve_step(ground)?,
+                None if is_spin_up => solve_steady_step(library)?,
+                None => library.prepare_solve().map(|()| true)?,
+            };
+            if is_spin_up && !is_solved {
+                return Err(failed_spin_up());
             }
-            let stresses = Stresses::read(model, ground, packages, refusals)?;
+            history.has_unsolved_step |= !is_solved;
+            let status = model.array::<i32>("IBOUND")?;
+            if follower.is_some() && !history.times.is_empty() {
+                let what = "cells dry or wet again after the first time step, which a store cannot say";
+                following::refuse(ground, |node| ground.is_wet(node) != (status[node] != 0), what, "")?;
+            }
+            ground.keep(|node| status[node] != 0);
+            if is_spin_up || is_steady && is_solved && follower.is_some() {
+                ground.begin_at(&model.array("X")?);
+            }
+
+            let mut stresses = Stresses::read(model, ground, packages, follower.is_none(), refusals)?;
+            if let Some(Follower { solved, .. }) = follower.as_ref().filter(|_| is_solved) {
+                // The remaining steps may take long to solve.
+                refusals.check()?;
+                match is_steady {
+                    true => islands::refuse_if_cut_off(model, ground, &stresses, solved)?,
+                    false => history.is_matched |= match_flows(ground, solved, &mut stresses),
+                }
+            }
             if history.changes.last().is_none_or(|(_, last)| *last != stresses) {
                 if !is_spin_up {
                     stand_in::idly(|| library.iterate())?;
@@ -58,20 +86,28 @@ impl History {
         if history.times.is_empty() && history.changes.len() > 1 {
             refusals.add("several steady states");
         }
+        match (follower, &mut history.changes[..]) {
+            (None, _) => ground.keep(|_| true),
+            (Some(follower), [(_, stresses)]) if history.times.is_empty() && !history.has_unsolved_step => {
+                history.is_matched = match_flows(ground, &follower.solved, stresses);
+            }
+            _ => {}
+        }
         Ok(history)
     }
 }
 
-/// Holds the step to what `freewheel modflow` asks of one.
-fn solve_steady_step(library: &Library) -> Result<()> {
+/// Returns whether the step meets what `freewheel modflow` asks of one.
+fn solve_steady_step(library: &Library) -> Result<bool> {
     library.call("do_time_step")?;
     stand_in::end_time_step()?;
-    let failure = if !library.has_converged()? {
-        "MODFLOW did not converge in a steady period"
-    } else if !stand_in::has_certified_all() {
-        "the last linear solve is not certified in a steady period"
-    } else {
-        return Ok(());
+    Ok(library.has_converged()? && stand_in::has_certified_all())
+}
+
+fn failed_spin_up() -> Error {
+    let failure = match stand_in::has_certified_all() {
+        true => "MODFLOW did not converge in a steady period",
+        false => "the last linear solve is not certified in a steady period",
     };
-    Err(Error::Failed(format!("{failure}, which gives the initial heads; `freewheel modflow` shows more")))
+    Error::Failed(format!("{failure}, which gives the initial heads; `freewheel modflow` shows more"))
 }

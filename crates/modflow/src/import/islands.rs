@@ -3,7 +3,7 @@
 //! If their flows balance, any level solves their equations. MODFLOW leaves them near their initial heads, but a steady
 //! store has no way to ask for that, so one cell of each such island gets a fixed head. No water passes through it.
 
-use super::{Ground, Model, Stresses, stresses::Kind};
+use super::{Ground, Model, Stresses, following, stresses::Kind};
 use crate::Result;
 
 /// Gains and losses balance if they differ by no more than this part of them, which is under the usual tolerance.
@@ -13,7 +13,7 @@ const BALANCE: f64 = 1e-9;
 pub(super) fn anchor(model: Model, ground: &Ground, stresses: &mut Stresses) -> Result<bool> {
     let mut anchors = Vec::new();
     for part in parts(model, ground, stresses)? {
-        let at = |kind, node| stresses.0.get(&kind).and_then(|nodes| nodes.get(&node)).map(|values| values[0]);
+        let at = |kind, node| stresses.at(kind, node).map(|values| values[0]);
         let holders = [Kind::FixedHead, Kind::GeneralHead, Kind::Drain, Kind::River, Kind::Evapotranspiration];
         let is_held = part.iter().any(|&node| holders.iter().any(|&kind| at(kind, node).is_some()));
         let gains = |node| [at(Kind::Well, node), at(Kind::Recharge, node).map(|rate| rate * ground.area[node])];
@@ -34,7 +34,23 @@ pub(super) fn anchor(model: Model, ground: &Ground, stresses: &mut Stresses) -> 
     Ok(!anchors.is_empty())
 }
 
-/// The sets of nodes that are joined to each other, by MODFLOW's own connections.
+/// Refuses a steady state in which dry cells have cut off an island. MODFLOW leaves that wherever its solver happens to.
+pub(super) fn refuse_if_cut_off(model: Model, ground: &Ground, stresses: &Stresses, heads: &[f64]) -> Result<()> {
+    let (starts, neighbours) = (model.array::<i32>("CON/IA")?, model.array::<i32>("CON/JA")?);
+    let mut is_adrift = vec![false; heads.len()];
+    for part in parts(model, ground, stresses)? {
+        if part.len() > 1 && !part.iter().any(|&node| stresses.hold(node, heads[node])) {
+            part.into_iter().for_each(|node| is_adrift[node] = true);
+        }
+    }
+    let is_cut_off = |node: usize| {
+        let row = &neighbours[starts[node] as usize - 1..starts[node + 1] as usize - 1];
+        is_adrift[node] && row.iter().any(|&other| !ground.is_wet(other as usize - 1))
+    };
+    following::refuse(ground, is_cut_off, following::NO_ONE_OUTCOME, "")
+}
+
+/// The sets of wet nodes that are joined to each other, by MODFLOW's own connections.
 fn parts(model: Model, ground: &Ground, stresses: &Stresses) -> Result<Vec<Vec<usize>>> {
     let (starts, neighbours) = (model.array::<i32>("CON/IA")?, model.array::<i32>("CON/JA")?);
     let is_sealed = |first: usize, second: usize| {
@@ -42,7 +58,8 @@ fn parts(model: Model, ground: &Ground, stresses: &Stresses) -> Result<Vec<Vec<u
         let barriers = stresses.0.get(if row == other_row { &Kind::BarrierX } else { &Kind::BarrierY });
         layer == other_layer && barriers.and_then(|it| it.get(&first)).is_some_and(|values| values[0] == 0.0)
     };
-    let (mut is_seen, mut parts) = (vec![false; ground.cells.len()], Vec::new());
+    let (mut is_seen, mut parts) =
+        (Vec::from_iter((0..ground.cells.len()).map(|node| !ground.is_wet(node))), Vec::new());
     for first in 0..is_seen.len() {
         if std::mem::replace(&mut is_seen[first], true) {
             continue;

@@ -1,13 +1,15 @@
 //! Turns a MODFLOW model into a layered model in Zarr, which a whole cluster can solve with a certificate of its nonlinear
 //! equations.
 //!
-//! Nothing here parses MODFLOW's input. MODFLOW reads it, in a copy of the folder, and is led through its time steps without
-//! solving them. We take the arrays that it then holds, and refuse by name whatever a layered model cannot say.
+//! Nothing here parses MODFLOW's input. MODFLOW reads it, in a copy of the folder, and is led through its time steps.
+//! We take the arrays that it then holds, and refuse by name whatever a layered model cannot say.
 
 mod confinement;
+mod following;
 mod ground;
 mod history;
 mod islands;
+mod matching;
 mod scope;
 mod scratch;
 mod store;
@@ -18,7 +20,7 @@ use std::{collections::BTreeSet, path::Path};
 use serde::Serialize;
 
 pub(crate) use self::scratch::remove as remove_scratch;
-use self::{ground::Ground, history::History, scratch::Scratch, stresses::Stresses};
+use self::{following::Follower, ground::Ground, history::History, scratch::Scratch, stresses::Stresses};
 use crate::{Error, Library, Result, library::Variables, stand_in};
 
 #[derive(Clone, Debug, Serialize)]
@@ -67,6 +69,10 @@ impl<'a> Model<'a> {
         self.variables.array(&format!("{}/{variable}", self.name))
     }
 
+    fn set<T: crate::library::Number>(self, variable: &str, values: &[T]) -> Result<()> {
+        self.variables.set(&format!("{}/{variable}", self.name), values)
+    }
+
     /// 0 if this version of MODFLOW has no such variable, and so no such option.
     fn integer(self, variable: &str) -> i32 {
         self.variables.value(&format!("{}/{variable}", self.name)).unwrap_or(0)
@@ -74,7 +80,9 @@ impl<'a> Model<'a> {
 }
 
 /// Writes a new, sealed store. As with [`run`](crate::run), bad input may end the process, and the current folder changes.
-pub fn import(library: &Library, folder: &Path, store: &Path) -> Result<Imported> {
+///
+/// A water table under the standard formulation gets MODFLOW's heads or is refused, unless it is to have our `own_equations`.
+pub fn import(library: &Library, folder: &Path, store: &Path, own_equations: bool) -> Result<Imported> {
     if store.to_str().is_some_and(freewheel_layered::is_at_object_store) {
         return Err(Error::BadInput("the store must be a folder; copy it to the object store afterwards".into()));
     }
@@ -93,8 +101,10 @@ pub fn import(library: &Library, folder: &Path, store: &Path) -> Result<Imported
     scope::check_options(model, &mut refusals);
     refusals.check()?;
     let mut ground = Ground::read(model, &mut refusals)?;
+    let follows = ground.may_lose_cells() && !own_equations;
+    let follower = follows.then(|| Follower::new(library, model)).transpose()?;
     stand_in::begin(library, None)?;
-    let mut history = History::read(library, model, &mut ground, &packages, &mut refusals)?;
+    let mut history = History::read(library, model, &mut ground, &packages, follower, &mut refusals)?;
     let storage = (!history.times.is_empty()).then(|| ground.storage(model, &mut refusals)).transpose()?;
     refusals.check()?;
     confinement::check()?;
@@ -104,23 +114,34 @@ pub fn import(library: &Library, folder: &Path, store: &Path) -> Result<Imported
     };
 
     store::write(&store, &ground, storage, &history)?;
-    let (shape, active, mut cautions) = (ground.shape, ground.cells.len(), cautions(model, &ground, &history));
+    let (shape, active, mut cautions) = (ground.shape, ground.cells.len(), cautions(model, &ground, &history, follows));
     cautions.extend(is_anchored.then_some(
         "nothing holds the level of some cells, so one of each group has been fixed at their initial heads",
     ));
     Ok(Imported { shape, active, time_steps: history.times.len(), spin_up_until: history.spin_up_until, cautions })
 }
 
-fn cautions(model: Model, ground: &Ground, History { changes, times, .. }: &History) -> Vec<&'static str> {
+fn cautions(model: Model, ground: &Ground, history: &History, follows: bool) -> Vec<&'static str> {
+    let History { changes, times, .. } = history;
     let has_water_table = ground.convertible.contains(&1.0);
     let pumps_it =
         changes.iter().any(|(_, stresses)| stresses.withdrawals().any(|node| ground.convertible[node] > 0.0));
     let cautions = [
         (
-            has_water_table && !ground.is_newton,
+            ground.may_lose_cells() && !follows,
             "a cell that dries stays in the model and can wet again, unlike in MODFLOW",
         ),
-        (pumps_it, "a well takes less as its cell dries, where MODFLOW's takes all or nothing"),
+        (
+            !(0..ground.cells.len()).all(|node| ground.is_wet(node)),
+            "the cells that MODFLOW dries are inactive in the store, with their wells, and stay so whatever is edited",
+        ),
+        (
+            history.is_matched,
+            "where the water is thin, the store's barriers and wells are set so as to give MODFLOW's flows; they suit \
+             only these stresses, so import with `--own-equations` if you mean to edit those",
+        ),
+        (history.has_unsolved_step, "MODFLOW does not converge on this model, so it has no heads to follow"),
+        (pumps_it && !follows, "a well takes less as its cell dries, where MODFLOW's takes all or nothing"),
         (
             has_water_table && !times.is_empty() && model.has("STO/SC1"),
             "specific storage under a water table is that of later versions of MODFLOW than this one",

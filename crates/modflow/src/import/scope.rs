@@ -4,7 +4,7 @@ use super::{Model, Refusals};
 use crate::{Result, library::Variables};
 
 /// Integers that MODFLOW leaves at 0 unless the model has the thing named.
-const BEYOND_US: [(&str, &str); 18] = [
+const BEYOND_US: [(&str, &str); 17] = [
     ("INBUY", "the package BUY"),
     ("INCSUB", "the package CSUB"),
     ("INGNC", "the package GNC"),
@@ -15,7 +15,6 @@ const BEYOND_US: [(&str, &str); 18] = [
     ("NPF/IPERCHED", "PERCHED in NPF"),
     ("NPF/IVARCV", "VARIABLECV in NPF"),
     ("NPF/ITHICKSTRT", "THICKSTRT in NPF"),
-    ("NPF/IREWET", "REWET in NPF"),
     ("NPF/IANGLE2", "ANGLE2 in NPF"),
     ("NPF/IANGLE3", "ANGLE3 in NPF"),
     ("NPF/IHIGHCELLSAT", "HIGHEST_CELL_SATURATION in NPF"),

@@ -51,7 +51,7 @@ fn write_variables(
     store.write("top", OF_COLUMNS, &ground.top)?;
     store.write("bottom", OF_CELLS, &ground.bottom)?;
     store.write("upstream_weighting", &[], &[ground.is_newton.into()])?;
-    if ground.cells.len() < ground.active.len() {
+    if ground.active.iter().any(|&active| active != 1.0) {
         store.write("active", OF_CELLS, &ground.active)?;
     }
     let mut by_node =

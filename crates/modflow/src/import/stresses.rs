@@ -109,18 +109,23 @@ pub(super) fn packages(model: Model, refusals: &mut Refusals) -> Vec<Package> {
 pub(super) struct Stresses(pub BTreeMap<Kind, BTreeMap<usize, [f64; 3]>>);
 
 impl Stresses {
-    pub fn read(model: Model, ground: &Ground, packages: &[Package], refusals: &mut Refusals) -> Result<Self> {
+    /// Those of dry cells are lost, unless it `keeps_dry_cells`.
+    pub fn read(
+        model: Model,
+        ground: &Ground,
+        packages: &[Package],
+        keeps_dry_cells: bool,
+        refusals: &mut Refusals,
+    ) -> Result<Self> {
         let mut stresses = Self::default();
         let (status, heads) = (model.array::<i32>("IBOUND")?, model.array::<f64>("X")?);
-        if status.contains(&0) {
-            refusals.add("cells that are dry at the start, which MODFLOW takes out for good unless it has NEWTON");
-        }
         for node in (0..status.len()).filter(|&node| status[node] < 0) {
             stresses.add(Kind::FixedHead, node, [heads[node], 0.0, 0.0]);
         }
         for package @ Package { name, kind } in packages {
             // A cell with a fixed head takes no notice of any other stress.
-            for (node, values) in package.entries(model, ground)?.into_iter().flatten().filter(|it| status[it.0] > 0) {
+            let acts = |&(node, _): &Stress| status[node] > 0 || status[node] == 0 && keeps_dry_cells;
+            for (node, values) in package.entries(model, ground)?.into_iter().flatten().filter(acts) {
                 if values[kind.amount()] == 0.0 {
                     continue;
                 } else if kind.is_areal() && !ground.is_highest_in_its_column(node) {
@@ -132,6 +137,22 @@ impl Stresses {
         }
         stresses.add_barriers(model, ground, refusals)?;
         Ok(stresses)
+    }
+
+    pub fn at(&self, kind: Kind, node: usize) -> Option<[f64; 3]> {
+        self.0.get(&kind)?.get(&node).copied()
+    }
+
+    /// Whether a node's head is fixed, or what it gains would change if it rose from this head.
+    pub fn hold(&self, node: usize, head: f64) -> bool {
+        let holds = |kind, [level, _, third]: [f64; 3]| match kind {
+            Kind::FixedHead | Kind::GeneralHead => true,
+            Kind::Drain => head > level,
+            Kind::River => head > third,
+            Kind::Evapotranspiration => (level - third..level).contains(&head),
+            Kind::Well | Kind::Recharge | Kind::BarrierX | Kind::BarrierY => false,
+        };
+        self.0.iter().any(|(&kind, nodes)| nodes.get(&node).is_some_and(|&values| holds(kind, values)))
     }
 
     /// The nodes from which a well or a negative recharge takes water.

@@ -21,6 +21,11 @@ pub struct Import {
     simulation: Simulation,
     /// The Zarr folder to make
     store: PathBuf,
+    /// Keep cells that dry in the model, although MODFLOW takes them out unless it has NEWTON
+    // It spares MODFLOW's solves, refuses no model for drying, and gives a store that suits any stresses. It is off because the
+    // heads may then differ from MODFLOW's by metres. Turn it on to edit the store (journal/following-modflow.md).
+    #[arg(long)]
+    own_equations: bool,
 }
 
 impl Import {
@@ -28,7 +33,7 @@ impl Import {
         let store = self.store.clone();
         let imported = self
             .simulation
-            .host(true, move |library, folder| freewheel_modflow::import(library, folder, &store))
+            .host(true, move |library, folder| freewheel_modflow::import(library, folder, &store, self.own_equations))
             .await?;
         imported.cautions.iter().for_each(display::warn);
         output.result(&imported, || {
