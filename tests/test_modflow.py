@@ -357,14 +357,10 @@ def test_under_upstream_weighting_a_well_that_runs_dry_takes_what_its_neighbour_
     [
         ({"buy": {}}, "package BUY"),
         ({"model": {"newtonoptions": "NEWTON"}, "npf": {"perched": True}}, "PERCHED in NPF cannot be used with NEWTON"),
-        ({"evt": {"nseg": 1, "stress_period_data": [at(1, 9.0, 0.1, 0.0)]}}, "column 2 has wrong values for its evapo"),
+        ({"evt": {"nseg": 1, "stress_period_data": [at(1, 9.0, 0.1, -1)]}}, "column 2 has wrong values for its evapo"),
         ({"npf": {"xt3doptions": True}}, "XT3D in NPF"),
         ({"npf": {"angle1": 30.0, "thickstrt": True}}, "THICKSTRT in NPF.*ANGLE1 in NPF"),
         ({"wel": {"stress_period_data": [at(1, -1.0)], "auto_flow_reduce": 0.1}}, "AUTO_FLOW_REDUCE in WEL"),
-        (
-            {"ghb": {"stress_period_data": [at(1, 1.0, 1.0)], "observations": {"o.csv": [("o", "ghb", (0, 0, 1))]}}},
-            "OBS",
-        ),
         ({"npf": {"k": [[[1.0, 0.0, 1.0]]]}}, "column 2 must have a positive conductivity"),
         ({"chd": [at(3, 1.0)]}, r"flow.chd names the cell \[1, 1, 4\]"),
         ({"hfb": [((0, 0, 0), (0, 0, 2), 1.0)]}, "do not lie side by side"),

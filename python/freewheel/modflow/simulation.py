@@ -120,7 +120,7 @@ def read(folder: Folder) -> Simulation:
             packages.append(Package(kind, filename, folder))
     for package in main, tdis, name_file, *packages:
         refused.extend(support.refusals(package.kind, package.filename, package.blocks))
-        set_aside |= support.LISTING_ONLY & package.options.keys()
+        set_aside |= support.CHANGE_NO_HEAD & package.options.keys()
     if refused:
         raise BadInput(f"not supported: {'; '.join(dict.fromkeys(refused))}")
     names = sorted(word.upper() for word in set_aside)

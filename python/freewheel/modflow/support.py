@@ -35,14 +35,17 @@ GRIDS = ("dis", "disv", "disu")
 BOUNDARIES = ("chd", "wel", "riv", "drn", "ghb", "rch", "evt")
 """A model may have several of each of these, and only one of any other."""
 PACKAGES = (*GRIDS, "ic", "npf", "sto", "hfb", *BOUNDARIES)
-LISTING_ONLY = set(
-    "list print_input print_flows save_flows save_specific_discharge save_saturation nogrb "
-    "nocheck memory_print_option maxerrors".split()
+CHANGE_NO_HEAD = set(
+    "list print_input print_flows save_flows save_specific_discharge save_saturation nogrb grb6 obs6 "
+    "export_array_ascii export_array_netcdf ncf6 netcdf_mesh2d netcdf_structured "
+    "nocheck continue memory_print_option profile_option maxerrors hpc6 "
+    "mover auto_flow_reduce_csv flow_reduction_length".split()
 )
-"""These change only MODFLOW's listing, budget and grid files, of which we write none."""
+"""Options for MODFLOW's own files, of which we write none, and for how it runs. Those of the last line act only with
+the package MVR or with AUTO_FLOW_REDUCE, which are refused."""
 ARRAY_BLOCKS = ("griddata", "connectiondata")
-REPEATED_BLOCKS = ("period", "solutiongroup")
-SET_ASIDE = {"oc": ("options", "period"), "ims": ("options", "nonlinear", "linear")}
+REPEATED_BLOCKS = ("period", "solutiongroup", "continuous")
+SET_ASIDE = {"oc": ("options", "period"), "obs": ("options", "continuous"), "ims": ("options", "nonlinear", "linear")}
 """The blocks of the files that concern only MODFLOW's own output and solver."""
 
 
@@ -68,7 +71,7 @@ def refusals(kind: str, filename: str, blocks: list[Block]) -> Iterator[str]:
         if is_elsewhere(kind, block):
             yield f"OPEN/CLOSE for the {block.name.upper()} block {place}"
         elif (known := GRAMMAR[kind][block.name]) is not None:
-            allowed = {*known.split(), *(LISTING_ONLY if block.name == "options" else ())}
+            allowed = {*known.split(), *(CHANGE_NO_HEAD if block.name == "options" else ())}
             yield from (f"{word.upper()} {place}" for word in keywords(block) if word not in allowed)
 
 

@@ -1,5 +1,6 @@
 """MODFLOW's files as blocks of lines, and lines as words, by the rules of its own `urword` and `uget_block`."""
 
+import codecs
 import os
 import re
 from collections.abc import Collection, Iterator, Mapping
@@ -87,8 +88,10 @@ class Folder:
 
     def lines(self, name: str) -> Iterator[Line]:
         """All but the blank ones."""
-        file = str(self.path / name)
-        for number, text in enumerate(self.read_bytes(name).splitlines(), 1):
+        file, content = str(self.path / name), self.read_bytes(name).removeprefix(codecs.BOM_UTF8)
+        if content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
+            raise BadInput(f"cannot read {file}: it is in UTF-16, which MODFLOW cannot read either; save it as UTF-8")
+        for number, text in enumerate(content.splitlines(), 1):
             if text.strip(b" \t"):
                 yield Line(file, number, os.fsdecode(text))
 

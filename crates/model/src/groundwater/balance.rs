@@ -132,7 +132,7 @@ impl Balance {
             return Ok(());
         }
         stress.check().map_err(|advice| format!("has wrong values for its {exchange}: {advice}"))?;
-        match stress {
+        match stress.continuous(self.cell.thickness()) {
             Stress::Recharge { rate } | Stress::Evapotranspiration { rate, .. } if !(rate * area).is_finite() => {
                 return Err(format!("has a rate of {exchange} that overflows; write NaN where there are no data"));
             }

@@ -6,6 +6,9 @@ use crate::kind::{
     groundwater::{Extent, Term},
 };
 
+/// The part of a cell's thickness over which evapotranspiration with no extinction depth sets in.
+const SUDDEN: f64 = 1e-5;
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Stress {
     /// A depth of water for each unit of time.
@@ -99,9 +102,18 @@ impl Stress {
         }
     }
 
+    /// With an extinction depth of 0 the whole rate would switch on at once, and a cell that gets less than that would have no head.
+    /// So it rises from nothing at the surface over a sliver of the cell's `thickness`.
+    #[inline]
+    pub(super) fn continuous(self, thickness: f64) -> Self {
+        let Self::Evapotranspiration { rate, surface, depth: 0.0 } = self else { return self };
+        let depth = SUDDEN * thickness;
+        Self::Evapotranspiration { rate, surface: surface + depth, depth }
+    }
+
     /// The error says what its values must be.
     #[inline]
-    pub(super) fn check(&self) -> Result<(), &'static str> {
+    pub fn check(&self) -> Result<(), &'static str> {
         let is_amount = |number: f64| (0.0..f64::INFINITY).contains(&number);
         let (is_valid, advice) = match *self {
             Self::Recharge { rate } | Self::Well { rate } => (rate.is_finite(), "the rate must be finite"),
@@ -114,8 +126,8 @@ impl Stress {
                 "each value must be finite, and the conductance not negative",
             ),
             Self::Evapotranspiration { rate, surface, depth } => (
-                rate == 0.0 || is_amount(rate) && surface.is_finite() && is_amount(depth) && depth > 0.0,
-                "each value must be finite, the rate not negative, and the extinction depth more than 0",
+                rate == 0.0 || is_amount(rate) && surface.is_finite() && is_amount(depth),
+                "each value must be finite, and neither the rate nor the extinction depth negative",
             ),
             Self::Storage(Storage { coefficient, specific_yield, past_head, duration }) => (
                 [coefficient, specific_yield.unwrap_or(0.0), 1.0 / duration].into_iter().all(is_amount)

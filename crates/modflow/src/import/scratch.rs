@@ -2,7 +2,8 @@
 
 use std::{
     collections::BTreeMap,
-    fs, io,
+    fs,
+    io::{self, BufRead},
     os::unix::fs::symlink,
     path::{Path, PathBuf},
     sync::Mutex,
@@ -71,9 +72,18 @@ fn copy_folder(from: &Path, to: &Path, places: &mut BTreeMap<PathBuf, PathBuf>) 
         if path.is_dir() {
             copy_folder(&path, &copy, places)?;
         } else if path.is_file() {
-            // Not `fs::copy`, which would keep an old file of output read-only.
-            io::copy(&mut fs::File::open(&path)?, &mut fs::File::create(copy)?)?;
+            copy_file(&path, &copy)?;
         }
     }
     Ok(())
+}
+
+/// Leaves out a byte-order mark, which MODFLOW would take for a part of the first word. The copy is never read-only.
+fn copy_file(from: &Path, to: &Path) -> io::Result<()> {
+    let mut source = io::BufReader::new(fs::File::open(from)?);
+    // With a 0 after them, these bytes are the number of a node in a binary list.
+    if let [0xEF, 0xBB, 0xBF, 1..=u8::MAX, ..] = source.fill_buf()? {
+        source.consume(3);
+    }
+    io::copy(&mut source, &mut fs::File::create(to)?).map(drop)
 }

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, btree_map::Entry};
 
+use freewheel_model::groundwater;
+
 use super::{Ground, Model, Refusals};
 use crate::{Error, Result};
 
@@ -55,6 +57,18 @@ impl Kind {
             Self::Evapotranspiration if head >= first => -second * area,
             Self::Evapotranspiration => -second * area * (1.0 - (first - head) / third).max(0.0),
             Self::FixedHead | Self::BarrierX | Self::BarrierY => 0.0,
+        }
+    }
+
+    /// Whether the store could be solved with these values. The error says what they must be.
+    fn check(self, [first, second, third]: [f64; 3]) -> std::result::Result<(), &'static str> {
+        use groundwater::Stress::*;
+        match self {
+            Self::Well | Self::Recharge => Well { rate: first }.check(),
+            Self::GeneralHead | Self::Drain => GeneralHead { head: first, conductance: second }.check(),
+            Self::River => River { stage: first, conductance: second, bottom: third }.check(),
+            Self::Evapotranspiration => Evapotranspiration { surface: first, rate: second, depth: third }.check(),
+            Self::FixedHead | Self::BarrierX | Self::BarrierY => Ok(()),
         }
     }
 
@@ -128,6 +142,8 @@ impl Stresses {
             for (node, values) in package.entries(model, ground)?.into_iter().flatten().filter(acts) {
                 if values[kind.amount()] == 0.0 {
                     continue;
+                } else if let Err(advice) = kind.check(values) {
+                    refusals.add(format!("some values of {name} ({advice})"));
                 } else if kind.is_areal() && !ground.is_highest_in_its_column(node) {
                     refusals.add(format!("{name} beneath the highest active cell of a column"));
                 } else if !stresses.add(*kind, node, values) {
