@@ -74,7 +74,6 @@ SEASONS = dict(
 SPUN_UP = SEASONS | dict(sto=dict(ss=1e-3, steady_state={0: True}, transient={1: True}))
 
 
-@pytest.mark.filterwarnings("ignore:a cell that dries")
 @pytest.mark.parametrize("changes", [{}, SEASONS, SPUN_UP], ids=["steady", "transient", "spun up"])
 def test_the_store_has_modflows_heads_and_the_folder_is_left_as_it_was(libmf6, tmp_path, changes):
     subprocess.run(["mf6"], cwd=valley(tmp_path, **changes), check=True, stdout=subprocess.DEVNULL)
@@ -89,6 +88,14 @@ def test_the_store_has_modflows_heads_and_the_folder_is_left_as_it_was(libmf6, t
         assert "time" not in store.river_stage.dims
 
 
+def test_cells_that_are_dry_at_the_start_are_left_out_as_in_modflow(libmf6, tmp_path):
+    subprocess.run(["mf6"], cwd=valley(tmp_path, ic=dict(strt=1.0)), check=True, stdout=subprocess.DEVNULL)
+    with pytest.warns(RuntimeWarning, match="inactive in the store"):
+        assert imported_heads(tmp_path) == pytest.approx(
+            abs(utils.HeadFile(tmp_path / "valley.hds").get_alldata()), abs=1e-5
+        )
+
+
 @pytest.mark.filterwarnings("ignore:a well takes less")
 def test_newtons_formulation_is_carried_over(libmf6, tmp_path):
     modflow_cases.hillside(tmp_path, **modflow_cases.CASES["dry upland"])
@@ -97,7 +104,7 @@ def test_newtons_formulation_is_carried_over(libmf6, tmp_path):
 
 def test_it_warns_where_our_equations_may_part_from_modflows(libmf6, tmp_path):
     with pytest.warns(RuntimeWarning) as heard:
-        modflow.to_zarr(valley(tmp_path, wel=[((0, 1, 5), -3.0)]), tmp_path / "store.zarr")
+        modflow.to_zarr(valley(tmp_path, wel=[((0, 1, 5), -3.0)]), tmp_path / "store.zarr", own_equations=True)
     assert ["dries stays" in str(it.message) for it in heard] == [True, False]
     with pytest.raises(BadInput, match="exists already"):
         modflow.to_zarr(tmp_path, tmp_path / "store.zarr")
@@ -132,7 +139,6 @@ REFUSED = {
     "RCH_\\d beneath the highest": dict(rch=[((1, 2, 2), 1e-3)]),
     "negative HYDCHR": dict(hfb=[((2, 1, 4), (2, 1, 3), -0.5)]),
     "beside an ICELLTYPE other than 0 or 1": dict(npf=dict(k=1.0, icelltype=[2, 0, 0])),
-    "dry at the start": dict(ic=dict(strt=1.0)),
     "ICONVERT": dict(sto=dict(transient={0: True})),
     "steady period after": dict(periods=TWO_PERIODS, sto=STORAGE | dict(steady_state={1: True}, transient={0: True})),
     "several steady states": dict(periods=TWO_PERIODS, rcha=dict(recharge={0: 1e-3, 1: 2e-3})),
@@ -204,7 +210,6 @@ def test_no_file_outside_the_copy_is_changed_however_the_input_names_it(libmf6, 
     assert files() == before
 
 
-@pytest.mark.filterwarnings("ignore:a cell that dries")
 def test_links_to_folders_are_followed_once(libmf6, tmp_path):
     folder = valley(tmp_path / "project/wet")
     (tmp_path / "results").mkdir()
@@ -269,6 +274,7 @@ def test_awkward_input_is_never_misread(libmf6, shared, tmp_path):
     for recorded in (file for file in tmp_path.glob("*/*/mf6ref/*.hds") if file.stat().st_size):
         with contextlib.suppress(BadInput), warnings.catch_warnings(action="ignore"):
             ours, theirs = imported_heads(recorded.parents[1]), utils.HeadFile(recorded).get_alldata()
+            theirs[theirs == -1e30] = 1e30
             assert ours == pytest.approx(theirs[-len(ours) :], abs=1e-7), recorded
             matched.append(recorded)
     assert len(matched) >= 43

@@ -96,23 +96,15 @@ AWKWARD_REFUSALS = {
     "well_in_inactive_cell": "which is inactive",
     "zero_k33": "positive conductivity",
 }
-AWKWARD_WARNINGS = {"initially_dry": "dry", "perched_ss_dis_81": "water is perched"}
-# Rain falls on two cells that have nothing beneath them and only dry cells beside them. MODFLOW takes them out, rain and all.
-AWKWARD_FAILURES = {"drying_ss_dis_150": "heads have run away"}
 
 
-def test_awkward_input_matches_modflow_or_warns_or_is_refused_by_name(shared, tmp_path):
+def test_awkward_input_matches_modflow_or_is_refused_by_name(shared, tmp_path):
     with tarfile.open(shared / "real/modflow6-suite/awkward.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
-    folders, refused, differing = sorted((tmp_path / "awkward").iterdir()), {}, {}
+    folders, refused, differing = sorted((tmp_path / "awkward").iterdir()), {}, []
     for folder in folders:
-        if folder.name in AWKWARD_FAILURES:
-            with pytest.raises(NotCertified, match=AWKWARD_FAILURES[folder.name]):
-                modflow.solve(folder)
-            continue
         try:
-            with warnings.catch_warnings(record=True) as heard:
-                warnings.simplefilter("always", RuntimeWarning)
+            with warnings.catch_warnings(action="ignore"):
                 modflow.solve(folder, hds=folder / "ours.hds")
         except BadInput as refusal:
             refused[folder.name] = str(refusal)
@@ -120,11 +112,10 @@ def test_awkward_input_matches_modflow_or_warns_or_is_refused_by_name(shared, tm
         (reference,) = (folder / "mf6ref").glob("*.hds")
         with flopy.utils.HeadFile(folder / "ours.hds") as ours, flopy.utils.HeadFile(reference) as theirs:
             if not abs(ours.get_alldata() - theirs.get_alldata()).max() <= 1e-6:
-                differing[folder.name] = " ".join(str(warning.message) for warning in heard)
+                differing.append(folder.name)
     assert len(folders) == 64 and refused.keys() == AWKWARD_REFUSALS.keys()
     assert [name for name, words in AWKWARD_REFUSALS.items() if not re.search(words, refused[name])] == []
-    assert differing.keys() == AWKWARD_WARNINGS.keys()
-    assert [name for name, words in AWKWARD_WARNINGS.items() if words not in differing[name]] == []
+    assert differing == []
 
 
 def test_a_period_with_no_blank_line_before_it_is_read_or_else_refused(build, tmp_path):
@@ -208,7 +199,7 @@ def test_a_dry_cell_is_marked_and_passes_its_recharge_down(build, tmp_path):
     dis, npf = strip(1, nlay=2, botm=[8.0, 0.0]), {"k": 1.0, "icelltype": [1, 0]}
     with pytest.warns(RuntimeWarning, match="dry.*layer 1, row 1, column 1"):
         found = heads(build(dis=dis, npf=npf, rcha={"recharge": 0.1}, ghb=[((1, 0, 0), 2, 1)]), hds=tmp_path / "h")
-    assert found == pytest.approx([6, 5])
+    assert found == pytest.approx([8, 5])
     with flopy.utils.HeadFile(tmp_path / "h") as file:
         assert file.get_data()[0, 0, 0] == -1e30
 
@@ -339,10 +330,10 @@ def test_a_drain_alone_holds_the_heads_even_if_they_start_below_it(build):
     assert found == pytest.approx([17, 18, 19])
 
 
-def test_a_well_that_runs_dry_all_but_stops_and_its_neighbours_recover(build):
+def test_a_well_that_runs_dry_is_taken_out_with_the_cells_that_it_dries(build):
     simulation = build(dis=strip(9), npf={"k": 2.0, "icelltype": 1}, chd=[at(0, 10.0)], wel=[at(8, -50.0)])
-    with pytest.warns(RuntimeWarning, match=r"too dry.*\(1, .*column 9"):
-        assert heads(simulation) == pytest.approx([10] * 8 + [0], abs=1e-3)
+    with pytest.warns(RuntimeWarning, match=r"gone dry \(7, .*column 3"):
+        assert heads(simulation) == pytest.approx([10] * 2 + [0] * 7, abs=1e-6)
 
 
 def test_under_upstream_weighting_a_well_that_runs_dry_takes_what_its_neighbour_passes(build):

@@ -98,7 +98,13 @@ def run(simulation: Any, *, library: str | os.PathLike[str] | None = None, clust
 
 
 # `own_equations` is off by default: see `Import::own_equations` in crates/cli/src/commands/modflow/import.rs.
-def to_zarr(simulation: Any, store: str | os.PathLike[str], *, library: str | os.PathLike[str] | None = None, own_equations: bool = False) -> None:
+def to_zarr(
+    simulation: Any,
+    store: str | os.PathLike[str],
+    *,
+    library: str | os.PathLike[str] | None = None,
+    own_equations: bool = False,
+) -> None:
     """Has MODFLOW read a model, and writes it as a new store for `freewheel.layered` to solve, here or on a cluster.
 
     That certifies the nonlinear equations. Under the standard formulation MODFLOW first solves a model that has a water table,

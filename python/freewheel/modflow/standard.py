@@ -136,8 +136,9 @@ def _matched(equations: Equations, heads: Vector) -> tuple[Aquifer, Stresses] | 
     face is narrowed, and such a well asks for more.
     """
     aquifer, tables, size = equations.aquifer, dict(equations.stresses.tables), equations.aquifer.faces.size.copy()
-    size[equations.faces.numbers] *= (of_peak := _part_of_peak_flow(equations, heads))
-    differs = (of_peak < 1).any()
+    factors = _part_of_peak_flow(equations, heads) * _gain_across_gaps(equations, heads)
+    size[equations.faces.numbers] *= factors
+    differs = (abs(factors - 1) > 1e-9).any()
     for kind in (kind for kind in tables if kind in ("wells", "recharge")):
         cells, rates = tables[kind][:, 0].astype(np.int64), tables[kind][:, 1]
         part = wet_thickness(aquifer, cells, heads[cells]) / (NEARLY_DRY * (aquifer.top - aquifer.bottom)[cells])
@@ -146,6 +147,17 @@ def _matched(equations: Equations, heads: Vector) -> tuple[Aquifer, Stresses] | 
     if not differs:
         return None
     return replace(aquifer, faces=replace(aquifer.faces, size=size)), replace(equations.stresses, tables=tables)
+
+
+def _gain_across_gaps(equations: Equations, heads: Vector) -> Vector:
+    """Under PERCHED the solver lets water fall freely to any head under the upper cell. MODFLOW waits for the lower cell's top."""
+    aquifer, faces = equations.aquifer, equations.faces
+    upper, lower, lip = heads[faces.first], heads[faces.second], aquifer.bottom[faces.first]
+    is_in_gap = (
+        faces.is_vertical & aquifer.convertible[faces.second] & (aquifer.top[faces.second] <= lower) & (lower < lip)
+    )
+    can_match = is_in_gap & ((upper - lower) * (upper - lip) > 0) & (aquifer.formulation == "perched")
+    return np.asarray(np.divide(upper - lower, upper - lip, out=np.ones(lip.size), where=can_match))
 
 
 def _part_of_peak_flow(equations: Equations, heads: Vector) -> Vector:
@@ -164,9 +176,9 @@ def _part_of_peak_flow(equations: Equations, heads: Vector) -> Vector:
 
     low, high = np.minimum(first, second), np.maximum(first, second)
     present, parts = flow(low), np.ones(lower.size)
-    for _ in range(60 if at.size else 0):
+    for _ in range(80 if at.size else 0):
         third = (high - low) / 3
         rises = flow(low + third) < flow(high - third)
         low, high = low + third * rises, high - third * ~rises
-    parts[at] = 1 - 1e-15 * (present < flow(low))  # TEMP
+    parts[at] = present / flow(low)
     return parts

@@ -62,7 +62,7 @@ impl<'a> Follower<'a> {
         // This starts the count of iterations again, which has to leave room for the one that checks our reading.
         self.library.prepare_solve()?;
 
-        let is_in_doubt = !stand_in::has_solved_all();
+        let is_in_doubt = !(stand_in::has_solved_all() && stand_in::has_certified_all());
         refuse(ground, |node| is_in_doubt && ground.is_dry_at(node, self.solved[node]), NO_ONE_OUTCOME, "")?;
         let tighten = "lower OUTER_DVCLOSE and raise OUTER_MAXIMUM, ";
         let dries_later = |node| !is_dry(node) && ground.is_dry_at(node, self.solved[node]);
