@@ -25,7 +25,7 @@ OUTER_LOOPS: list[dict[str, Any]] = [
 
 
 def write(folder: Path, seed: int, closure: float | None = 1e-7) -> None:
-    """Half have time steps. None has specific storage under a water table, on which MODFLOW's versions differ."""
+    """Half have time steps. None has what versions differ on: specific storage under a water table, or rain with no IRCH."""
     random = np.random.default_rng(seed)
 
     def field() -> Any:
@@ -69,7 +69,7 @@ def write(folder: Path, seed: int, closure: float | None = 1e-7) -> None:
     else:
         mf6.ModflowGwfghb(flow, stress_period_data=[(*it, 1e3) for it in shore])
     rain = {period: random.choice([1e-5, 1e-4, 5e-4]) for period in range(len(periods))}
-    mf6.ModflowGwfrcha(flow, recharge=rain, fixed_cell=sometimes(0.2) or None)
+    mf6.ModflowGwfrcha(flow, recharge=rain, irch=dict.fromkeys(rain, 0), fixed_cell=sometimes(0.2) or None)
     layer, wells = int(random.integers(layers)), columns(4)
     demands = -random.lognormal(-2, 1, len(periods)) * depth**2
     pumping = [[((layer, *at), demand * k[0][at]) for at in wells] for demand in demands]
@@ -113,5 +113,5 @@ def outcome(route: Any, folder: Path, theirs: Any, tolerance: float = TOLERANCE)
     except Error as error:
         is_refusal = isinstance(error, BadInput) and "`freewheel modflow`" in str(error)
         return "refused" if is_refusal else "FAILS", str(error)
-    gap = abs(np.nan_to_num(ours, nan=-1e30) - theirs[-len(ours) :]).max()
+    gap = abs(np.nan_to_num(ours, nan=1e30) - np.where(theirs == -1e30, 1e30, theirs)[-len(ours) :]).max()
     return "same" if gap <= tolerance else "DIFFERS", f"{gap:.1e}"

@@ -118,3 +118,18 @@ def test_a_cell_that_dries_in_a_later_step_is_followed_but_not_imported(tmp_path
     with pytest.raises(BadInput, match="after the first time step.*column 3" + ADVICE):
         by_import(tmp_path)
     assert not (tmp_path / "store.zarr").exists()
+
+
+@pytest.mark.parametrize(("irch", "upper_head"), [(None, 40.5), ({1: 0}, 40.525)])
+def test_rain_returns_to_a_rewetted_cell_only_if_the_period_names_its_layer(tmp_path, irch, upper_head):
+    """These are the heads of MODFLOW 6.7. In 6.2.1 it always returns."""
+    section(
+        tmp_path, [[20], [0]], 30.0, npf=dict(rewet_record=[("wetfct", 1.0, "iwetit", 1, "ihdwet", 0)], wetdry=-1.0)
+    )
+    simulation = mf6.MFSimulation.load(sim_ws=tmp_path, verbosity_level=0)
+    simulation.tdis.nper, simulation.tdis.perioddata = 2, [(1.0, 1, 1.0)] * 2
+    (flow := simulation.get_model()).remove_package("chd")
+    mf6.ModflowGwfghb(flow, stress_period_data={0: [((1, 0, 0), 10.0, 20.0)], 1: [((1, 0, 0), 40.0, 20.0)]})
+    mf6.ModflowGwfrcha(flow, recharge={0: 1e-3, 1: 1e-3}, irch=irch)
+    simulation.write_simulation(silent=True)
+    assert modflow.solve(tmp_path).heads.ravel() == pytest.approx([upper_head, 40.5])

@@ -86,18 +86,18 @@ def wet_part(aquifer: Aquifer, stresses: Stresses, wet: Mask) -> tuple[Aquifer, 
     """The model without its dry cells. Their stresses are lost, but for those that pass down to a wet cell."""
     if np.array_equal(wet, aquifer.active):
         return aquifer, stresses
-    kept, highest_wet = Stresses(stresses.fixed_heads, barriers=stresses.barriers), _highest_wet(aquifer, wet)
+    kept, beneath = Stresses(stresses.fixed_heads, barriers=stresses.barriers), highest_wet(aquifer, wet)
     for kind, rows in stresses.tables.items():
         cells = rows[:, 0].astype(np.int64)
-        cells = np.where(stresses.passes_down[kind], highest_wet[cells], cells)
+        cells = np.where(stresses.passes_down[kind], beneath[cells], cells)
         kept.add(kind, cells[wet[cells]], *rows[wet[cells], 1:].T)
     return replace(aquifer, active=wet.copy()), kept
 
 
-def _highest_wet(aquifer: Aquifer, wet: Mask) -> Cells:
+def highest_wet(aquifer: Aquifer, wet: Mask) -> Cells:
     """For each cell, itself if it is wet, or else the first wet one beneath it, or else a dry one."""
     faces, found = aquifer.faces, np.arange(wet.size)
-    leads_down = (faces.axis == DOWN) & ~wet[faces.first] & aquifer.active[faces.second]
+    leads_down = (faces.axis == DOWN) & (aquifer.active & ~wet)[faces.first] & aquifer.active[faces.second]
     upper, first_face = np.unique(faces.first[leads_down], return_index=True)
     found[upper] = faces.second[leads_down][first_face]
     while not np.array_equal(further := found[found], found):

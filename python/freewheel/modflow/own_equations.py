@@ -107,7 +107,8 @@ def solve(
     follower = Follower(files, grid, solver) if may_lose_cells else None
     steps: list[Step] = []
     for period, durations in enumerate(periods.durations):
-        stresses, is_transient = periods.stresses(period), periods.is_transient(period)
+        wet = aquifer.active & ~follower.dry if follower else aquifer.active
+        stresses, is_transient = periods.stresses(period, wet), periods.is_transient(period)
         if is_transient and not all(duration > 0 for duration in durations):
             raise BadInput(f"period {period + 1} is transient, so its length must be positive")
         period_time = 0.0

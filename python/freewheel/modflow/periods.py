@@ -8,8 +8,10 @@ import numpy as np
 
 from ..errors import BadInput
 from ..groundwater import Barriers, Stresses
+from ..groundwater.aquifer import Cells, Mask
 from ..groundwater.stresses import Kind
 from . import lists, support, versions
+from .drying import highest_wet
 from .grid import Grid
 from .simulation import Package, Simulation
 
@@ -38,6 +40,7 @@ class Periods:
         self.durations = list(_time_steps(simulation.tdis))
         """Those of each period's steps."""
         self._arrays = {it: _read_arrays(it, grid) for it in simulation.packages if it.kind in LAYER_ARRAYS}
+        self._array_cells = dict.fromkeys(self._arrays, np.arange(0, grid.start.size, grid.shape[0]))
         self._lists = {
             it: _read_lists(it, grid) for it in simulation.packages if it.kind in (*support.BOUNDARIES, "hfb")
         }
@@ -45,14 +48,28 @@ class Periods:
     def is_transient(self, period: int) -> bool:
         return bool(_latest(self._storage, period))
 
-    def stresses(self, period: int) -> Stresses:
+    def stresses(self, period: int, wet: Mask) -> Stresses:
+        """Periods are asked for in order, each with the cells that MODFLOW has in its equations as the period begins."""
         found = Stresses(np.full(self._grid.start.size, np.nan))
         for package, given in self._lists.items():
             if (rows := _latest(given, period)) is not None and len(rows.ids):
                 _add_list(found, package, rows, self._grid)
         for package, arrays in self._arrays.items():
-            _add_arrays(found, package, {name: _latest(it, period) for name, it in arrays.items()}, self._grid, period)
+            values = {name: _latest(arrays[name], period) for name in COLUMNS[package.kind][1].split()}
+            _add_arrays(found, package, self._place_arrays(package, period, wet), values, self._grid, period)
         return found
+
+    def _place_arrays(self, package: Package, period: int, wet: Mask) -> Cells:
+        """In later versions, a block that names no layers leaves each value where it has passed down to, even after rewetting."""
+        cells, layers, name = self._array_cells[package], self._grid.shape[0], LAYER_ARRAYS[package.kind]
+        if (layer := self._arrays[package][name].get(period)) is not None:
+            if not ((layer >= 1) & (layer <= layers)).all():
+                raise BadInput(f"{name.upper()} in {package.filename} names a layer that the grid does not have")
+            cells = cells - cells % layers + layer - 1
+        elif _passes_down(package) and period in package.periods():
+            cells = highest_wet(self._grid.aquifer, wet)[cells]
+        self._array_cells[package] = cells
+        return cells
 
 
 def _latest(given: Mapping[int, T], period: int) -> T | None:
@@ -137,16 +154,13 @@ def _passes_down(package: Package) -> bool:
     return package.kind.startswith(("rch", "evt")) and "fixed_cell" not in package.options
 
 
-def _add_arrays(found: Stresses, package: Package, values: dict[str, Any], grid: Grid, period: int) -> None:
-    layers, layer_array = grid.shape[0], LAYER_ARRAYS[package.kind]
-    layer = values.pop(layer_array)
+def _add_arrays(
+    found: Stresses, package: Package, cells: Cells, values: dict[str, Any], grid: Grid, period: int
+) -> None:
     if missing := [name.upper() for name, array in values.items() if array is None]:
         if len(missing) == len(values):
             return
         raise BadInput(f"{package.filename} has no {missing[0]} for period {period + 1}")
-    if layer is not None and not ((layer >= 1) & (layer <= layers)).all():
-        raise BadInput(f"{layer_array.upper()} in {package.filename} names a layer that the grid does not have")
-    cells = np.arange(0, grid.start.size, layers) + (0 if layer is None else layer - 1)
     # As in MODFLOW, what falls on a cell that IDOMAIN removes is lost.
     is_active = grid.aquifer.active[cells]
     columns = (array[is_active] for array in values.values())

@@ -40,7 +40,7 @@ class Follower:
         self._picard = Picard(grid, simulation.ims, simulation.continues, self._solve_linear)
         self._largest_gap = max(CLOSURES * simulation.ims.outer_dvclose, LEAST_GAP)
         self._checked: Stresses | None = None
-        self._dry = np.zeros_like(grid.aquifer.active)
+        self.dry = np.zeros_like(grid.aquifer.active)
 
     def settle(self, stresses: Stresses, past: Vector, duration: float | None) -> State:
         """A dry cell's head is given as its bottom."""
@@ -59,10 +59,10 @@ class Follower:
         is_far = ending.wet & ~is_ours & (abs(state.heads - ending.heads) > self._largest_gap)
         self._refuse(is_far, "MODFLOW stops far from a solution", _TIGHTEN)
         self._picard.heads[is_ours] = state.heads[is_ours]
-        if (dried := dry & ~self._dry).any():
+        if (dried := dry & ~self.dry).any():
             what = f"cells have gone dry ({aquifer.count(dried)}), and are taken out with their wells, as in MODFLOW"
             warnings.warn(f"{what}; which cells do depends on STRT and IMS, unless NEWTON is on", RuntimeWarning, 3)
-        self._dry = dry
+        self.dry = dry
         return replace(state, heads=np.where(dry, aquifer.bottom, state.heads), dry=dry, failing=np.zeros_like(dry))
 
     def _require_one_outcome(self, ending: Ending, dry: Mask) -> None:

@@ -63,9 +63,9 @@ impl<'a> Follower<'a> {
         self.library.prepare_solve()?;
 
         let is_in_doubt = !(stand_in::has_solved_all() && stand_in::has_certified_all());
-        refuse(ground, |node| is_in_doubt && ground.is_dry_at(node, self.solved[node]), NO_ONE_OUTCOME, "")?;
-        let tighten = "lower OUTER_DVCLOSE and raise OUTER_MAXIMUM, ";
         let dries_later = |node| !is_dry(node) && ground.is_dry_at(node, self.solved[node]);
+        refuse(ground, |node| is_in_doubt && (is_dry(node) || dries_later(node)), NO_ONE_OUTCOME, "")?;
+        let tighten = "lower OUTER_DVCLOSE and raise OUTER_MAXIMUM, ";
         refuse(ground, dries_later, "MODFLOW stops while cells are still drying", tighten)?;
         let largest_gap = (CLOSURES * self.closure).max(LEAST_GAP);
         let is_far = |node: usize| has_stopped && (self.solved[node] - self.stopped[node]).abs() > largest_gap;
