@@ -71,7 +71,11 @@ def test_so_it_is_when_a_cluster_does_every_solve(tmp_path, connected, monkeypat
 def test_our_own_equations_keep_that_cell(tmp_path):
     with pytest.warns(RuntimeWarning, match="a cell that dries stays"):
         modflow.to_zarr(overshoot(tmp_path), tmp_path / "store.zarr", own_equations=True)
-    assert layered.solve(tmp_path / "store.zarr")["head"].values.ravel() == pytest.approx([10, 8.71, 7.19], abs=0.01)
+    for heads in (
+        layered.solve(tmp_path / "store.zarr")["head"].values,
+        modflow.solve(tmp_path, own_equations=True).heads,
+    ):
+        assert heads.ravel() == pytest.approx([10, 8.71, 7.19], abs=0.01)
 
 
 @BOTH_ROUTES

@@ -69,6 +69,7 @@ class Solution:
 
 
 # For the job's options that are off by default, see `Submission` in crates/api/src/json/submission.rs.
+# `own_equations` is off by default: see `Import::own_equations` in crates/cli/src/commands/modflow/import.rs.
 def solve(
     simulation: str | os.PathLike[str] | Any,
     *,
@@ -78,6 +79,7 @@ def solve(
     time_limit_s: float | None = None,
     cluster: Cluster | None = None,
     progress: bool | None = None,
+    own_equations: bool = False,
 ) -> Solution:
     """Finds the heads and the water budget of every time step.
 
@@ -90,9 +92,12 @@ def solve(
         time_limit_s: Give up if one solve takes this long.
         cluster: Where to solve. The default is this machine.
         progress: Whether to show a bar. The default is to do so in a terminal or a notebook.
+        own_equations: Keep the cells that MODFLOW's standard formulation would take out as they dry. The heads may then
+            differ from its heads by metres.
 
     Raises:
         BadInput: The model is wrong, or has packages or options that are not supported. The message names them.
+            Or cells dry in such a way that MODFLOW has no heads that could be certified.
         NotCertified: Some step's heads were not certified.
     """
     solver = Solver(rtol, max_error, time_limit_s, cluster, progress)
@@ -104,7 +109,7 @@ def solve(
         periods = Periods(files, grid)
     aquifer, heads, time = grid.aquifer, grid.start, 0.0
     may_lose_cells = aquifer.formulation != "newton" and (aquifer.active & aquifer.convertible).any()
-    follower = Follower(files, grid, solver) if may_lose_cells else None
+    follower = Follower(files, grid, solver) if may_lose_cells and not own_equations else None
     steps: list[Step] = []
     for period, durations in enumerate(periods.durations):
         wet = aquifer.active & ~follower.dry if follower else aquifer.active
