@@ -20,6 +20,11 @@ The attribute `freewheel_source` carries the old type and packing, and the solve
 - **A valid range in floats on packed integers.** A value is taken or blanked if both readings agree, and is otherwise refused.
 - **A valid range that arithmetic has outdated** looks like a true one, and is obeyed.
 
+## Cost
+
+Every float that is read from a chunk is compared with NetCDF's default. By `perf`, that is 1.0% of the processor time of `freewheel inspect` on the province at side 800, or about 5 ns a cell.
+No sweep pays it, and nor does a store of formulas. Comparing each run of values while it is in the cache gave 0.6% and 1.0% in two runs on a busy machine, which is no clear gain, so it was not kept.
+
 ## Wrong guesses
 
 - The first version applied NetCDF's default only to an array with no `_FillValue`, as the format says. But xarray adds a `_FillValue` of NaN to every float that it writes,

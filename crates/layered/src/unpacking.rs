@@ -2,7 +2,7 @@
 //!
 //! `zarrs` believes the sizes within a compressed chunk, and compares them with its shape only afterwards. So a few
 //! kilobytes, or one damaged byte, could ask for gigabytes. So each compressor is replaced by one that stops. Those
-//! of `numcodecs` that `zarrs` lacks are added in the same way, and so are its [filters](crate::filters).
+//! of `numcodecs` that `zarrs` lacks are added in the same way, and so are its [filters].
 
 use std::{
     any::Any,
