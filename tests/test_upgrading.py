@@ -91,7 +91,7 @@ def test_the_key_of_a_job_on_a_model_that_an_earlier_build_derived_can_be_repeat
     assert cluster.call("POST", "/v1/jobs", repeat(31))[0] == 409
 
 
-def test_an_edit_whose_budget_an_earlier_build_stored_otherwise_can_be_repeated_and_solved_anew(cluster, tmp_path):
+def test_an_edit_whose_budget_an_earlier_build_stored_otherwise_is_solved_anew_under_a_new_key(cluster, tmp_path):
     earlier = {job["key"]: job["id"] for job in put_back(cluster, WATERED_WELL)["jobs"]}
     cluster.up().json()
     (edits := tmp_path / "edits.json").write_text(json.dumps(OVER_THE_WELL))
@@ -101,7 +101,7 @@ def test_an_edit_whose_budget_an_earlier_build_stored_otherwise_can_be_repeated_
         budget = cluster.run("budget", anew).json()
         assert (budget["wells"]["outflow"], budget["edits"]["inflow"]) == pytest.approx((200, 45))
         assert cluster.run(*submit, f"{key} anew").json()["id"] == anew
-        assert cluster.run(*submit, key).json()["id"] == earlier[key]
+        assert f"job {earlier[key]}" in cluster.run(*submit, key).json(2)["error"]["message"]
         assert cluster.run(*submit, key, "--rtol", 1e-3).json(2)["error"]["kind"] == "conflict"
 
 

@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: the outside check of the promises at `6d137ec4`.
 
-Tests: `tests/test_edits.py::test_water_that_is_added_over_a_well_is_in_the_budget_as_an_edit`, `tests/test_upgrading.py::test_an_edit_whose_budget_an_earlier_build_stored_otherwise_can_be_repeated_and_solved_anew`
+Tests: `tests/test_edits.py::test_water_that_is_added_over_a_well_is_in_the_budget_as_an_edit`, `tests/test_upgrading.py::test_an_edit_whose_budget_an_earlier_build_stored_otherwise_is_solved_anew_under_a_new_key`
 
 **How it showed.** In [the outside check](../checks-of-the-promises.md#the-outside-check) at `6d137ec4` (`coordinators`, seed 27011610), an edit added 0.39 to each of 144 cells of a water table, and one had a well.
 The budget showed that well pumping 0.39 less, and `edits` short by as much. That breaks promise Y4. The heads were right, and the budget closed.

@@ -108,15 +108,6 @@ impl Client {
         }
     }
 
-    /// The model of this key's job, if it has this label.
-    pub(super) async fn model_of_key(&self, key: &str, label: &Label) -> Result<Option<u64>> {
-        let Some(job) = self.job_with_key(key).await? else { return Ok(None) };
-        match self.model(&job.model.to_string()).await {
-            Err(Error { kind: ErrorKind::NotFound, .. }) => Ok(None),
-            model => Ok((model?.name == label.name).then_some(job.model)),
-        }
-    }
-
     /// Whether this key's job is on a model that edits made. A repeat must be compared with it there.
     pub(super) async fn has_edited_model(&self, key: &str, is_alike: impl Fn(&Job, &Model) -> bool) -> Result<bool> {
         let Some(job) = self.job_with_key(key).await? else { return Ok(false) };

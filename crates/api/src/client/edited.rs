@@ -58,9 +58,8 @@ impl Client {
         let rhs = has_own_rhs.then_some(Recipe::Rhs { model, gallery, edits: of_rhs, step: after });
         let on = |model: String| self.submit_with(Submission { model, ..submission.clone() }, &layout, rhs.as_ref());
         if of_matrix.is_empty() && step.is_none() {
-            // Format 3 stored other budgets with the same equations, so its names are left to the repeats of its jobs.
-            let [former, label] = [json!(repumped), json!([repumped, "with what was added over wells"])]
-                .map(|inputs| Label::derived(original, &submission, Difference::Wells, &inputs));
+            let inputs = json!([repumped, "with what was added over wells"]);
+            let label = Label::derived(original, &submission, Difference::Wells, &inputs);
             let key = submission.key.as_deref().unwrap_or_default();
             let may_be_twin =
                 |_: &Job, model: &Model| layout.nonlinear.is_some() && is_of_another_load(model, original);
@@ -68,36 +67,20 @@ impl Client {
                 Err(error) if error == Recipe::needs_repumping() => {}
                 // The key's job may be on the model that was made for it, so that is where a repeat is compared with it.
                 Err(Error { kind: ErrorKind::Conflict, .. })
-                    if self.has_model(&label.name).await?
-                        || self.has_model(&former.name).await?
-                        || self.has_edited_model(key, may_be_twin).await? => {}
+                    if self.has_model(&label.name).await? || self.has_edited_model(key, may_be_twin).await? => {}
                 outcome => return outcome,
             }
-            let earlier = self.model_of_key(key, &former).await?;
-            let label = if earlier.is_some() { former } else { label };
             let made = self
                 .store_made(&label, edited_layout, &repumped, &Sources::default(), Marking::All, &Progress::default())
                 .await;
-            let model = match (made, earlier) {
-                (Err(Error { kind: ErrorKind::Conflict, .. }), Some(model)) => model,
-                (made, _) => made?.id,
-            };
-            return self.submit_stored(&Submission { model: model.to_string(), ..submission }).await;
+            return self.submit_stored(&Submission { model: made?.id.to_string(), ..submission }).await;
         }
         let difference = if step.is_some() { Difference::Stepped } else { Difference::Edited };
         let recipe = Recipe::Model { model, edits: of_matrix, step, spared_pins: Vec::new() };
-        // Format 3 dropped pins that were needed and passed over the faces of fixed heads, so its models are left to the repeats of its jobs.
-        let former = Label::derived(original, &submission, Difference::Edited, &json!(recipe));
-        let mut label =
+        let label =
             Label::derived(original, &submission, difference, &json!([recipe, "between free cells, and with pins"]));
         // Most time steps find their model stored, and asking first would cost each a trip between sites.
-        let mut outcome = on(label.name.clone()).await;
-        if matches!(outcome, Err(Error { kind: ErrorKind::NotFound | ErrorKind::Conflict, .. }))
-            && self.model_of_key(submission.key.as_deref().unwrap_or_default(), &former).await?.is_some()
-        {
-            label = former;
-            outcome = on(label.name.clone()).await;
-        }
+        let outcome = on(label.name.clone()).await;
         let name = label.name.clone();
         let must_be_made = match outcome {
             Err(Error { kind: ErrorKind::NotFound, .. }) => self.model(&name).await.is_err(),

@@ -90,15 +90,6 @@ impl Client {
         let recipe = Recipe::Repumped(forced(model.id), edits.clone());
         let made =
             self.store_made(&label, (*layout).clone(), &recipe, &sources, Marking::All, &Progress::default()).await;
-        // Format 3 stored another budget with the same equations. The model's name vouches for the stresses and the edits.
-        if made.as_ref().is_err_and(|error| error.kind == ErrorKind::Conflict)
-            && !edits.is_empty()
-            && let Some(model) = self.model_of_key(key, &label).await?
-        {
-            let repeat =
-                Submission { model: model.to_string(), stresses: None, stresses_hash: None, ..submission.clone() };
-            return self.submit_stored(&repeat).await;
-        }
         on(made?.id).await
     }
 

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use freewheel_layered::Seals;
-use freewheel_model::{BlockId, Cutting, Gallery, Input, Layout, Origin, System};
+use freewheel_model::{BlockId, Cutting, Gallery, Input, Layout, Origin, System, kind::groundwater::FaceRule};
 use serde_json::json;
 
 use super::{
@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     Error, ErrorKind, Result, blocking,
-    json::{BeginLoad, Extent, FinishLoad, Loading, Model, Recipe},
+    json::{BeginLoad, Extent, FinishLoad, Loading, Model, Recipe, Simulation, SimulationState},
 };
 
 #[derive(Clone)]
@@ -126,15 +126,27 @@ impl Client {
                 // A load reads only the first step. The others may have been solved before, and never be read again.
                 let seals = if is_stored && model.origin.step.is_some() { Seals::Checked } else { Seals::Trusted };
                 let stored = if is_stored { self.stored_origin(name).await? } else { None };
-                let (as_opened, mut layout) =
-                    (model.origin.clone(), self.cut_and_compare(model, cutting, seals, stored.as_ref()).await?);
-                // An earlier version did not hash what a client sent, and loading that again must still restore its blocks.
-                if read_by == ReadBy::Client && stored.as_ref() == Some(&as_opened) && !as_opened.is_sealed {
-                    layout.origin = Some(as_opened);
+                let layout = self.cut_and_compare(model, cutting, seals, stored.as_ref()).await?;
+                if seals == Seals::Checked
+                    && let Some(model) = self.outdated_but_in_use(name, &layout).await?
+                {
+                    return Ok(model);
                 }
                 self.store_layered(&label, layout, read_by, progress).await
             }
         }
+    }
+
+    /// The model with this name and layout, if an earlier build stored it and has left its simulation unfinished.
+    /// Loading it would make a twin, on which that would begin anew.
+    async fn outdated_but_in_use(&self, name: &str, layout: &Layout) -> Result<Option<Model>> {
+        let model = match self.model(name).await {
+            Ok(model) if model.face_rule == FaceRule::Uncapped && *self.layout(model.id).await? == *layout => model,
+            Ok(_) | Err(Error { kind: ErrorKind::NotFound, .. }) => return Ok(None),
+            Err(error) => return Err(error),
+        };
+        let is_unfinished = |it: &Simulation| it.model == model.id && it.state != SimulationState::Finished;
+        Ok(self.simulations().await?.iter().any(is_unfinished).then_some(model))
     }
 
     async fn stored_origin(&self, name: &str) -> Result<Option<Origin>> {

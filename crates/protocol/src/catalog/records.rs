@@ -113,6 +113,15 @@ impl ModelRecord {
         }
     }
 
+    /// Whether an earlier build assembled it, perhaps into other rows than this one would, from an aquifer that can be
+    /// recognised without those: by a store's hashes, by its place in the gallery, or by the name of a derived model.
+    pub(crate) fn is_outdated(&self, layout: &Layout) -> bool {
+        let is_hashed = layout.origin.as_ref().is_some_and(|origin| origin.variables.values().all(Option::is_some));
+        self.face_rule == FaceRule::Uncapped
+            && layout.is_water_balance()
+            && (is_hashed || self.gallery.is_some() || self.derivation.is_some())
+    }
+
     pub fn datasets(&self) -> impl Iterator<Item = Dataset> + use<> {
         [self.rows, self.rhs].into_iter().chain(self.witness)
     }

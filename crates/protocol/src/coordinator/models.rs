@@ -53,7 +53,9 @@ impl Coordinator {
         }
         let stored = self.newest_model_called(name).map(|model| (model, &*self.ledger.wanted.layouts[&model.id]));
         let (model, rows, rhs) = match stored {
-            Some((model, stored)) if is_same(stored, &model.gallery) => (model.id, model.rows.id, model.rhs.id),
+            Some((model, stored)) if is_same(stored, &model.gallery) && !model.is_outdated(stored) => {
+                (model.id, model.rows.id, model.rhs.id)
+            }
             Some((model, stored)) if model.gallery != *gallery || !relocation::is_called_for(layout, stored, sites) => {
                 return Err(name_is_taken(name));
             }
@@ -104,8 +106,10 @@ impl Coordinator {
             (None, None) => return Err(Refusal::UploadExpired),
         };
         let sent = uploaded.iter().flat_map(|(rows, rhs)| datasets.into_iter().zip([rows.clone(), rhs.clone()]));
-        // A twin must have the very bytes of the model whose name it shares.
-        let namesakes = self.newest_model_called(&name).map_or(datasets, |model| [model.rows.id, model.rhs.id]);
+        // A twin must have the very bytes of the model whose name it shares, if this build can make those.
+        let namesake =
+            self.newest_model_called(&name).filter(|it| !it.is_outdated(&self.ledger.wanted.layouts[&it.id]));
+        let namesakes = namesake.map_or(datasets, |model| [model.rows.id, model.rhs.id]);
         for ((_, manifest), dataset) in sent.clone().zip(namesakes) {
             if manifest.len() != blocks {
                 return Err(Refusal::Invalid(format!("{} hashes were given for {blocks} blocks", manifest.len())));
@@ -191,7 +195,7 @@ fn name_is_taken(name: &str) -> Refusal {
 /// Only hashes are known here, and they do not tell other data from the same data that another version has assembled.
 fn has_other_bytes(name: &str) -> Refusal {
     Refusal::Conflict(format!(
-        "the model called {name} has other data, or else an earlier version stored it, and made other rows of its dry cells, \
+        "the model called {name} has other data, or else an earlier version stored it, and made other rows of its \
          islands or closed parts. Load this under another name, and submit unfinished jobs there: the old model keeps its results"
     ))
 }

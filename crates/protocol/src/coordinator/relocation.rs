@@ -4,6 +4,9 @@
 //! The outcome is a *twin*: a new model, with the same name and the same bytes. Jobs that have not ended move to it.
 //! The old model stays, with the results of its jobs, because the site may only be cut off and may bring them back.
 //!
+//! An [outdated](crate::ModelRecord::is_outdated) model gets a twin whenever it is loaded again, since its bytes cannot be made
+//! again. Its jobs move only if they lack blocks.
+//!
 //! A dataset is sought where its job's model has its blocks, and copies never cross sites. So a job takes along only what
 //! is whole at the twin's sites. One that cannot do without the rest stays, and resumes if its site returns. It moves when
 //! its submission is repeated on the twin, in the write that pins the vectors which came with that.
@@ -22,12 +25,11 @@ use crate::{Catalog, DatasetId, Event, FormerModel, Guess, JobId, JobRecord, Job
 
 impl Coordinator {
     pub(super) fn relocate_jobs(&mut self, sites: &Sites) {
-        if !sites.0.values().any(|site| site.is_absent) {
-            return;
-        }
-        let free = self.ledger.wanted.jobs.values().filter(|job| self.may_move(job) && !self.has_own_vectors(job));
+        let lacks_a_site = sites.0.values().any(|site| site.is_absent);
+        let in_need = self.ledger.wanted.jobs.values().filter(|job| lacks_a_site || !job.missing_blocks.is_empty());
+        let free = in_need.filter(|job| self.may_move(job) && !self.has_own_vectors(job));
         let moves = free.filter_map(|job| {
-            let twin = self.refuge(job.model, sites)?;
+            let twin = self.refuge(job.model, sites).or_else(|| self.renewal(job, sites))?;
             self.check_room_on(twin, job.options.method, sites).ok().map(|()| (job.id, twin))
         });
         for (job, twin) in Vec::from_iter(moves) {
@@ -114,13 +116,19 @@ impl Coordinator {
         Some(())
     }
 
-    /// Whether two models differ only in where their blocks are. The same data under another name is somebody else's.
+    /// Whether two models differ only in where their blocks are, or in which build assembled them.
+    /// The same data under another name is somebody else's.
     pub(super) fn are_twins(&self, one: ModelId, other: ModelId) -> bool {
         let Catalog { models, layouts, .. } = &self.ledger.wanted;
         let (Some(one), Some(other)) = (models.get(&one), models.get(&other)) else { return false };
-        one.is_akin_to(other)
-            && (one.rows.hash, one.rhs.hash) == (other.rows.hash, other.rhs.hash)
-            && layouts[&one.id].is_relocation_of(&layouts[&other.id])
+        let (older, newer) = if one.id < other.id { (one, other) } else { (other, one) };
+        let (was, is) = (&layouts[&older.id], &layouts[&newer.id]);
+        let has_same_bytes = (older.rows.hash, older.rhs.hash) == (newer.rows.hash, newer.rhs.hash);
+        let is_renewed = older.is_outdated(was)
+            && !newer.is_outdated(is)
+            && (&older.name, &older.gallery) == (&newer.name, &newer.gallery);
+        (is_renewed && is == was)
+            || is.is_relocation_of(was) && (is_renewed || has_same_bytes && older.is_akin_to(newer))
     }
 
     /// Whether a job on the `former` model may be repeated on this one: its twin, or the same equations under the name that
@@ -144,13 +152,22 @@ impl Coordinator {
         catalog.models.keys().rev().copied().find(suits)
     }
 
+    /// The twin that has the rows which a job's outdated model has lost.
+    fn renewal(&self, job: &JobRecord, sites: &Sites) -> Option<ModelId> {
+        let Catalog { models, layouts, .. } = &self.ledger.wanted;
+        let (model, layout) = (&models[&job.model], &layouts[&job.model]);
+        (model.is_outdated(layout) && !job.missing_blocks.is_empty()).then_some(())?;
+        let suits = |&twin: &ModelId| self.are_twins(twin, model.id) && layouts[&twin] == *layout;
+        models.keys().rev().copied().find(suits).filter(|_| !sites.missing(layout, &[model.rows.id]).is_empty())
+    }
+
     fn relocate(&mut self, id: JobId, twin: ModelId) -> &mut JobRecord {
         self.runs.remove(&id);
         let (job, twins_rhs) = (self.ledger.wanted.jobs[&id].clone(), self.ledger.wanted.models[&twin].rhs);
         let last_audited = job.audited.last().filter(|&&vector| job.former_model_of(vector).is_none());
         let former = last_audited.map(|last| FormerModel { model: job.model, rhs: job.rhs, last_audited: last.id });
         let rhs = match job.rhs_gallery {
-            None if job.rhs.hash == twins_rhs.hash => twins_rhs,
+            None if job.rhs.hash == self.ledger.wanted.models[&job.model].rhs.hash => twins_rhs,
             // A dataset has one model, so what is generated again for the twin needs a number of its own. The old blobs
             // would otherwise live on at the site that returns, where no model has blocks for them.
             Some(_) => {
@@ -173,6 +190,6 @@ impl Coordinator {
 
 /// Whether a load may give a stored model a twin with this layout: only shares that are at absent sites may move.
 pub(super) fn is_called_for(layout: &Layout, stored: &Layout, sites: &Sites) -> bool {
-    layout.is_relocation_of(stored)
+    (layout == stored || layout.is_relocation_of(stored))
         && layout.sites.iter().zip(&stored.sites).all(|(to, from)| to == from || sites.is_absent(from))
 }
