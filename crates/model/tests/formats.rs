@@ -80,6 +80,19 @@ fn matrix_market_may_be_untidy() {
 }
 
 #[test]
+fn a_symmetric_file_may_list_each_coupling_on_either_side_but_not_on_both() {
+    let with = |last| {
+        read(format!(
+            "%%MatrixMarket matrix coordinate real symmetric\n4 4 6\n1 1 5\n2 2 5\n3 3 5\n4 4 5\n2 1 -1\n{last}\n"
+        ))
+    };
+    assert_eq!(dense(&with("1 4 -2").unwrap())[0], [5., -1., 0., -2.]);
+    assert_eq!(dense(&with("1 2 0").unwrap())[0], [5., -1., 0., 0.]);
+    assert_refused(with("1 2 -1"), "both (2, 1) and (1, 2)");
+    assert_refused(with("1 2 -3"), "change `symmetric` to `general`");
+}
+
+#[test]
 fn a_large_file_in_any_order_is_read_whole_by_many_threads() {
     let system = Gallery::basin(100, 3).system(2).unwrap();
     let rows = system.unknowns();

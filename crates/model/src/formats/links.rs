@@ -7,7 +7,7 @@ use bytes::Bytes;
 use super::{
     npy::{self, Npy},
     numbers::Numbers,
-    text::{data_lines, integer, line_number, pieces},
+    text::{data_lines, integer, located, pieces},
 };
 use crate::{
     Result,
@@ -15,6 +15,10 @@ use crate::{
     parallel,
     storage::Scratch,
 };
+
+/// The names of columns that leave no doubt which way a link points.
+const HEADINGS: [[&str; 2]; 5] =
+    [["from", "to"], ["source", "target"], ["source", "destination"], ["src", "dst"], ["FromNodeId", "ToNodeId"]];
 
 /// The links' ends, and whether all the sources come before all the targets.
 pub(crate) fn read(bytes: Bytes, threads: usize) -> Result<(Numbers, bool)> {
@@ -42,18 +46,21 @@ pub(crate) fn write(links: impl ExactSizeIterator<Item = (u32, u32)>, file: impl
 
 fn parse(text: &[u8], threads: usize) -> Result<Numbers> {
     ensure!(
-        !text.starts_with(super::market::MAGIC) && !text.starts_with(super::npz::MAGIC),
+        !super::market::has_banner(text) && !text.starts_with(super::npz::MAGIC),
         "this is a matrix and not a list of links; for weighted links, give the damped matrix M with --fixed-point"
     );
-    let pieces = pieces(text, 0);
-    let counts = parallel::map(threads, pieces.clone(), |piece| data_lines(&text[piece]).count());
+    let heading = filled_lines(text).next().filter(|(_, line)| is_heading(line));
+    let pieces = pieces(text, heading.map_or(0, |(start, line)| start + line.len()));
+    let counts = parallel::map(threads, pieces.clone(), |piece| filled_lines(&text[piece]).count());
     let mut ends = Scratch::<u32>::new(2 * counts.iter().sum::<usize>())?;
     let outputs = parallel::split(ends.as_chunks_mut().0, counts);
     parallel::try_map(threads, pieces.into_iter().zip(outputs), |(piece, links)| {
-        for ((start, line), link) in data_lines(&text[piece.clone()]).zip(links) {
+        for ((start, line), link) in filled_lines(&text[piece.clone()]).zip(links) {
             *link = pair(line).ok_or_else(|| {
-                let line = line_number(text, piece.start + start);
-                invalid!("line {line}: expected two page numbers under 2³², from and to, and nothing else")
+                let error = invalid!(
+                    "expected two page numbers under 2³², from and to, with all their digits and nothing else"
+                );
+                located(error, text, piece.start + start)
             })?;
         }
         Ok(())
@@ -61,9 +68,31 @@ fn parse(text: &[u8], threads: usize) -> Result<Numbers> {
     Ok(ends.freeze().into())
 }
 
+/// A spreadsheet leaves its separators on an empty row.
+fn filled_lines(text: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
+    data_lines(text).filter(|(_, line)| !line.iter().all(is_separator))
+}
+
+fn is_separator(byte: &u8) -> bool {
+    matches!(byte, b',' | b';') || byte.is_ascii_whitespace()
+}
+
+fn two_words(line: &[u8]) -> Option<[&[u8]; 2]> {
+    let mut words = line.split(is_separator).filter(|word| !word.is_empty()).map(|word| match word {
+        [b'"', quoted @ .., b'"'] if !quoted.is_empty() => quoted,
+        _ => word,
+    });
+    Some([words.next()?, words.next()?]).filter(|_| words.next().is_none())
+}
+
+fn is_heading(line: &[u8]) -> bool {
+    let names = two_words(line).unwrap_or_default();
+    HEADINGS
+        .iter()
+        .any(|known| known.iter().zip(names).all(|(known, name)| name.eq_ignore_ascii_case(known.as_bytes())))
+}
+
 fn pair(line: &[u8]) -> Option<[u32; 2]> {
-    let mut words = line.split(|&byte| byte == b',' || byte.is_ascii_whitespace()).filter(|word| !word.is_empty());
-    let mut page = || u32::try_from(integer(words.next()?)?).ok();
-    let link = [page()?, page()?];
-    words.next().is_none().then_some(link)
+    let [from, to] = two_words(line)?.map(|word| u32::try_from(integer(word)?).ok());
+    Some([from?, to?])
 }

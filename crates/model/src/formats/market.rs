@@ -2,7 +2,7 @@
 
 use super::{
     numbers::Numbers,
-    text::{data_lines, integer, line_number, lines, pieces},
+    text::{data_lines, integer, lines, located, pieces, real},
 };
 use crate::{
     Result,
@@ -12,11 +12,26 @@ use crate::{
     storage::Scratch,
 };
 
-pub(super) const MAGIC: &[u8] = b"%%MatrixMarket";
+/// Fortran puts a space before the banner, and `printf` makes one `%` of its two.
+pub(super) fn has_banner(text: &[u8]) -> bool {
+    let first = words(&text[..text.len().min(200)]).next().unwrap_or_default();
+    first.eq_ignore_ascii_case(b"%%MatrixMarket") || first.eq_ignore_ascii_case(b"%MatrixMarket")
+}
+
+/// Whether it begins as a dense vector does after its header, which is how `numpy.savetxt` writes one.
+pub(super) fn is_bare_column(text: &[u8]) -> bool {
+    data_lines(text).next().is_some_and(|(_, line)| real(line.trim_ascii()).is_some())
+}
 
 pub(super) fn read_matrix(text: &[u8], threads: usize) -> Result<Matrix> {
     let table = Table::parse(text, threads)?;
     let rows = Matrix::check_shape(table.header.rows, table.header.columns, table.values.len())?;
+    if let Some([row, column]) = table.listed_with_its_mirror()?.map(|place| place.map(|index| index + 1)) {
+        return Err(invalid!(
+            "line 1 says symmetric, so one entry stands for both ({row}, {column}) and ({column}, {row}), but the file \
+             lists both; if it holds the whole matrix, change `symmetric` to `general`"
+        ));
+    }
     Matrix::from_entries(rows, table.entries(), threads)
 }
 
@@ -57,7 +72,12 @@ struct Table {
 impl Header {
     /// The header, and how many bytes it takes.
     fn parse(text: &[u8]) -> Result<(Self, usize)> {
-        let (_, banner) = lines(text).next().unwrap_or_default();
+        if !has_banner(text) {
+            let rows = data_lines(text).count() as u64;
+            ensure!(rows <= Matrix::MAX_ROWS, "{rows} rows are too many for one file");
+            return Ok((Self { rows, columns: 1, entries: rows, dense: true, pattern: false, symmetric: false }, 0));
+        }
+        let (_, banner) = lines(text.trim_ascii_start()).next().unwrap_or_default();
         let banner = String::from_utf8_lossy(&banner[..banner.len().min(200)]).to_lowercase();
         let [_, "matrix", format, field, symmetry] = banner.split_whitespace().collect::<Vec<_>>()[..] else {
             return Err(invalid!("line 1 should read like `%%MatrixMarket matrix coordinate real general`"));
@@ -83,12 +103,7 @@ impl Header {
             (Some(&[rows, columns, entries]), false) => (rows, columns, entries),
             (Some(&[rows, columns]), true) if symmetric => (rows, columns, rows.saturating_mul(rows + 1) / 2),
             (Some(&[rows, columns]), true) => (rows, columns, rows.saturating_mul(columns)),
-            _ => {
-                return Err(invalid!(
-                    "line {}: expected the numbers of rows, columns and entries",
-                    line_number(text, start)
-                ));
-            }
+            _ => return Err(located(invalid!("expected the numbers of rows, columns and entries"), text, start)),
         };
         ensure!(rows.max(columns) <= Matrix::MAX_ROWS, "{rows} rows by {columns} columns are too many for one file");
         ensure!(!symmetric || rows == columns, "a symmetric matrix cannot have {rows} rows and {columns} columns");
@@ -121,7 +136,7 @@ impl Table {
             "the file is cut short: it has {found} of {declared} entries; write or copy it again"
         );
         ensure!(found as u64 == declared, "the file has {found} entries, but its header says {declared}");
-        let last_line = text.rsplit(|&byte| byte == b'\n').next().unwrap_or_default();
+        let last_line = text.rsplit(|&byte| byte == b'\n' || byte == b'\r').next().unwrap_or_default();
         ensure!(
             found == 0 || data_lines(last_line).count() == 0 || last_line.last().is_some_and(u8::is_ascii_whitespace),
             "the file may be cut short within its last number; write or copy it again, or end it with a newline if it is whole"
@@ -132,9 +147,8 @@ impl Table {
             parallel::split(&mut places, counts.clone()).into_iter().zip(parallel::split(&mut values, counts));
         parallel::try_map(threads, pieces.into_iter().zip(outputs), |(piece, (places, values))| {
             for (at, (start, line)) in data_lines(&text[piece.clone()]).enumerate() {
-                let located =
-                    |error: crate::Error| error.within(format_args!("line {}", line_number(text, piece.start + start)));
-                (places[at], values[at]) = header.parse_entry(line).map_err(located)?;
+                (places[at], values[at]) =
+                    header.parse_entry(line).map_err(|error| located(error, text, piece.start + start))?;
             }
             Ok(())
         })?;
@@ -147,6 +161,20 @@ impl Table {
         Ok(Self { header, places, values })
     }
 
+    /// A coupling that mirroring would double.
+    fn listed_with_its_mirror(&self) -> Result<Option<[u32; 2]>> {
+        let listed = self.places.iter().zip(self.values.iter()).filter(|it| *it.1 != 0.0).map(|it| *it.0);
+        let upper = listed.clone().filter(|[row, column]| row < column);
+        let mut lower = listed.filter(|[row, column]| row > column).peekable();
+        if !self.header.symmetric || lower.peek().is_none() {
+            return Ok(None);
+        }
+        let mut mirrors = Scratch::<[u32; 2]>::new(upper.clone().count())?;
+        mirrors.iter_mut().zip(upper).for_each(|(mirror, [row, column])| *mirror = [column, row]);
+        mirrors.sort_unstable();
+        Ok(lower.find(|place| mirrors.binary_search(place).is_ok()))
+    }
+
     fn entries(&self) -> impl Iterator<Item = Entry> + Clone {
         let stored = self.places.iter().zip(self.values.iter()).map(|(&[row, column], &value)| (row, column, value));
         let mirrored = stored.clone().take(if self.header.symmetric { usize::MAX } else { 0 });
@@ -156,11 +184,4 @@ impl Table {
 
 fn words(line: &[u8]) -> impl Iterator<Item = &[u8]> {
     line.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty())
-}
-
-fn real(word: &[u8]) -> Option<f64> {
-    // Fortran writes 1.5D+03.
-    let with_e =
-        || word.iter().map(|&byte| if byte.eq_ignore_ascii_case(&b'd') { b'e' } else { byte }).collect::<Vec<_>>();
-    fast_float2::parse(word).or_else(|_| fast_float2::parse(with_e())).ok()
 }

@@ -36,7 +36,7 @@ pub(crate) fn read_matrix(bytes: Bytes, threads: usize) -> Result<(Matrix, Optio
     let bytes = unpacked(bytes)?;
     if bytes.starts_with(npz::MAGIC) {
         Ok((npz::read(bytes, threads)?, None))
-    } else if bytes.starts_with(market::MAGIC) {
+    } else if market::has_banner(&bytes) {
         Ok((market::read_matrix(&bytes, threads)?, None))
     } else if let Some(mut objects) = petsc::Objects::recognise(&bytes) {
         Ok((objects.matrix(threads)?, objects.vector()?.map(|numbers| Vector::new(numbers, threads)).transpose()?))
@@ -61,25 +61,36 @@ fn read_vector(bytes: Bytes, longest: usize, threads: usize) -> Result<numbers::
     let bytes = unpacked(bytes)?;
     if bytes.starts_with(npy::MAGIC) {
         npy::Npy::parse(bytes)?.flattened()
-    } else if bytes.starts_with(market::MAGIC) {
+    } else if market::has_banner(&bytes) || market::is_bare_column(&bytes) {
         market::read_vector(&bytes, longest, threads)
     } else if let Some(mut objects) = petsc::Objects::recognise(&bytes) {
         objects.vector()?.ok_or_else(|| invalid!("the file begins with a matrix, where a vector was expected"))
     } else {
-        Err(invalid!("this is not a vector from numpy.save, a Matrix Market file or a PETSc binary file"))
+        Err(invalid!(
+            "this is not a vector from numpy.save, a Matrix Market file, a PETSc binary file or text with one number a line"
+        ))
     }
 }
 
-/// Inflates a gzip file into a temporary one, and passes any other through.
-fn unpacked(bytes: Bytes) -> Result<Bytes> {
+/// Inflates a gzip file, and turns text with a byte-order mark into UTF-8 without one. Any other passes through.
+fn unpacked(mut bytes: Bytes) -> Result<Bytes> {
     ensure!(!bytes.is_empty(), "the file is empty; write or copy it again");
-    if !bytes.starts_with(b"\x1f\x8b") {
-        return Ok(bytes);
+    if bytes.starts_with(b"\x1f\x8b") {
+        bytes = spooled("gzip", flate2::bufread::MultiGzDecoder::new(&bytes[..]))?;
     }
+    match bytes[..] {
+        [0xef, 0xbb, 0xbf, ..] | [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => {
+            spooled("text", encoding_rs_io::DecodeReaderBytes::new(&bytes[..]))
+        }
+        _ => Ok(bytes),
+    }
+}
+
+/// All that a decoder gives, in a temporary file.
+fn spooled(format: &str, mut decoder: impl Read) -> Result<Bytes> {
     let damaged =
-        |cause: io::Error| invalid!("the gzip file is cut short or damaged ({cause}); write or copy it again");
-    let mut spool = tempfile::tempfile().map_err(Error::no_scratch_space)?;
-    let (mut decoder, mut buffer) = (flate2::bufread::MultiGzDecoder::new(&bytes[..]), vec![0; 1 << 16]);
+        |cause: io::Error| invalid!("the {format} file is cut short or damaged ({cause}); write or copy it again");
+    let (mut spool, mut buffer) = (tempfile::tempfile().map_err(Error::no_scratch_space)?, vec![0; 1 << 16]);
     while let length @ 1.. = decoder.read(&mut buffer).map_err(damaged)? {
         spool.write_all(&buffer[..length]).map_err(Error::no_scratch_space)?;
     }
