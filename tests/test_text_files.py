@@ -69,6 +69,13 @@ def test_a_link_in_doubt_is_quoted(tmp_path, line):
         freewheel.solve(freewheel.PageRank(links))
 
 
+@pytest.mark.parametrize("cell", ["#N/A", "#REF!", "#DIV/0!", "#NAME?"])
+def test_a_formula_that_failed_is_no_comment(tmp_path, cell):
+    links = saved(tmp_path / "links.csv", f"#Nodes: 3\n0,1\n{cell},2\n2,0\n")
+    with pytest.raises(freewheel.BadInput, match=f"line 3: .*{re.escape(cell)}"):
+        freewheel.solve(freewheel.PageRank(links))
+
+
 def test_a_decimal_comma_is_quoted(tmp_path):
     with pytest.raises(freewheel.BadInput, match="line 2: .*0,5"):
         freewheel.solve(saved(tmp_path / "A.mtx", MATRIX), saved(tmp_path / "b.txt", "1\n0,5\n3\n"))

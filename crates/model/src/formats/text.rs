@@ -24,7 +24,21 @@ pub(super) fn lines(text: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
 }
 
 pub(super) fn data_lines(text: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
-    lines(text).filter(|(_, line)| line.trim_ascii_start().first().is_some_and(|&first| first != b'%' && first != b'#'))
+    lines(text).filter(|(_, line)| match line.trim_ascii_start() {
+        [] | [b'%', ..] => false,
+        [b'#', remark @ ..] => is_failed_formula(remark),
+        _ => true,
+    })
+}
+
+/// What a spreadsheet leaves in place of a number, such as `#N/A` or `#REF!`, is no comment.
+fn is_failed_formula(after_hash: &[u8]) -> bool {
+    let cell = after_hash.split(|byte| matches!(byte, b',' | b';' | b'\t' | b' ')).next().unwrap_or_default();
+    match cell {
+        b"N/A" | b"N/B" | b"N/D" | b"NV" => true,
+        [b'A'..=b'Z', name @ .., b'!' | b'?'] => !name.iter().any(u8::is_ascii_lowercase),
+        _ => false,
+    }
 }
 
 pub(super) fn line_number(text: &[u8], position: usize) -> usize {
