@@ -60,6 +60,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [the-end-of-a-job.md](the-end-of-a-job.md) | From "good enough" to the answer: an earlier call, and a faster tally that was not kept |
 | [a-method-that-crawls.md](a-method-that-crawls.md) | Stepping down after a dozen laps, from the live residual |
 | [error-bounds.md](error-bounds.md) | From a residual to metres, and the test in exact arithmetic |
+| [row-scales.md](row-scales.md) | One meaning of `rtol`, however the rows are scaled |
 | [outer-flows.md](outer-flows.md) | One meaning of `rtol` for groundwater, whatever the datum |
 | [fences.md](fences.md) | Bounding the error of drains, rivers and a water table |
 | [the-numbers-returned.md](the-numbers-returned.md) | A certificate of the very heads returned, and MODFLOW input that was misread |

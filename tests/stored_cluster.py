@@ -51,6 +51,13 @@ def fill_with_a_watered_well(cluster, scratch):
     cluster.run("submit", "valley", "--edits", edits, "--stresses", store, "--key", "night", "--wait").json()
 
 
+def fill_with_a_swamped_result(cluster, scratch):
+    """Its last two rows have no solution, which format 4 overlooked beside the first."""
+    system = save_system(scratch / "penalty", [[1e20, 0, 0], [0, 1, -1], [0, -1, 1]], [1e20, 1, 1])
+    cluster.run("load", system, "--name", "penalty").json()
+    cluster.run("submit", "penalty", "--wait").json()
+
+
 def record(path, fill=fill):
     with tempfile.TemporaryDirectory() as scratch, OperatedCluster(Path(scratch), *SIZE) as cluster:
         fill(cluster, Path(scratch))

@@ -148,3 +148,10 @@ def test_a_model_that_cannot_be_restored_is_left_as_it_is_and_the_cure_is_named(
     assert "an earlier version" in message and "another name" in message and "delete" not in message
     cluster.run("load", other, "--name", "anew").json()
     assert cluster.run("verify", said["jobs"][0]["id"]).json()["verified"]
+
+
+def test_a_result_that_was_never_held_to_its_equilibrated_residual_verifies_and_shows_it(cluster):
+    [job] = put_back(cluster, FORMAT_4.with_name("format-4-swamped.zip"))["jobs"]
+    cluster.up().json()
+    found = cluster.run("verify", job["id"]).json()
+    assert found["verified"] and found["residual"]["equilibrated_residual"] > 0.8

@@ -48,7 +48,8 @@ typedef enum freewheel_status {
 typedef struct freewheel_solver freewheel_solver;
 
 // Asks for `|b - A x| <= max(rtol |b|, atol, reduction |b - A x0|)`. A field that is 0 asks for nothing, and if all four
-// tolerances are 0 then `rtol` is 1e-8. So start from `freewheel_options options = {0}`.
+// tolerances are 0 then `rtol` is 1e-8. So start from `freewheel_options options = {0}`. What is relative must also hold
+// with each row divided by its largest entry.
 typedef struct freewheel_options {
   double rtol;
   double atol;

@@ -20,7 +20,8 @@ pub const FREEWHEEL_ROUTE_DIRECT: c_int = 1;
 pub const FREEWHEEL_ROUTE_MULTIGRID: c_int = 2;
 
 /// Asks for `|b - A x| <= max(rtol |b|, atol, reduction |b - A x0|)`. A field that is 0 asks for nothing, and if all four
-/// tolerances are 0 then `rtol` is 1e-8. So start from `freewheel_options options = {0}`.
+/// tolerances are 0 then `rtol` is 1e-8. So start from `freewheel_options options = {0}`. What is relative must also hold
+/// with each row divided by its largest entry.
 #[repr(C)]
 #[derive(Clone, Copy, Default)]
 pub struct freewheel_options {

@@ -3,7 +3,7 @@
 use freewheel_model::Hash;
 use serde::{Deserialize, Serialize};
 
-use crate::{Norm, OuterFlows, Size, sums::Sums};
+use crate::{Equilibrated, Norm, OuterFlows, Size, sums::Sums};
 
 /// The residual `r = b − A x` of one consistent vector.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,6 +24,8 @@ pub struct Residual {
     pub largest_rounding: f64,
     /// `maxᵢ |rᵢ / aᵢᵢ|`.
     pub scaled: Size,
+    /// Absent from a record of format 4 or earlier, whose verdict did not rest on it.
+    pub equilibrated: Option<Equilibrated>,
     /// `‖r‖₁`.
     pub total: Size,
     /// The sum of the rows' residuals: in a groundwater model, the error of the water budget.
@@ -51,6 +53,7 @@ impl Residual {
             largest_rhs: sums.largest_rhs,
             largest_rounding: sums.largest_rounding,
             scaled: sums.scaled,
+            equilibrated: Some(sums.equilibrated.norms(sums.rows)),
             total: sums.total,
             imbalance: sums.imbalance,
             least_value: sums.least_value,
@@ -79,6 +82,7 @@ impl Residual {
             .iter()
             .chain(&sizes)
             .all(|x| x.is_finite())
+            && self.equilibrated.is_none_or(|it| it.is_finite())
     }
 
     pub fn size(&self, norm: Norm) -> Size {
@@ -86,6 +90,13 @@ impl Residual {
             Norm::Two => Size { computed: self.norm, rounding: self.rounding_bound },
             Norm::Max => Size { computed: self.worst_residual.abs(), rounding: self.largest_rounding },
         }
+    }
+
+    /// The larger of the 2-norm and the equilibrated 2-norm, which has this [weight](crate::Criterion::weight_of_equilibrated).
+    /// It goes on falling when a few huge rows have met their rounding.
+    pub fn weighted(&self, weight: f64) -> Size {
+        let Size { computed, rounding } = self.equilibrated.unwrap_or_default().two.residual;
+        Size { computed: self.norm.max(weight * computed), rounding: self.rounding_bound.max(weight * rounding) }
     }
 
     /// What a relative tolerance is relative to: the outer flows of a groundwater model, and otherwise `b`.

@@ -5,7 +5,10 @@ use freewheel_model::{
     kind::{self, Kind, Rounded},
 };
 
-use crate::sums::{Row, Sums};
+use crate::{
+    equilibrated::largest_entry,
+    sums::{Row, Sums},
+};
 
 pub(crate) struct Rows<'a> {
     pub patch: &'a Patch,
@@ -75,7 +78,8 @@ impl<'a> Rows<'a> {
     pub fn linear(&self, row: usize, (columns, entries): (&[u32], &[f64])) -> Row {
         let (id, rhs) = (self.ids[row], self.rhs[row]);
         let (residual, rounding, diagonal_at) = linear(row, (columns, entries), rhs, |j| self.x(j), self.underflow);
-        Row { id, rhs, value: self.own[row], diagonal: entries[diagonal_at], residual, rounding }
+        let (diagonal, largest_entry) = (entries[diagonal_at], largest_entry(entries));
+        Row { id, rhs, value: self.own[row], diagonal, largest_entry, residual, rounding }
     }
 
     /// It has `b − f(x)`, and the residual of zero in the place of `b`.
@@ -99,6 +103,7 @@ impl<'a> Rows<'a> {
             rhs: of_zero.least_size(),
             value: self.own[row],
             diagonal: equation.entries[equation.own],
+            largest_entry: largest_entry(equation.entries),
             residual: residual.value(),
             rounding: residual.error(),
         }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::norm::SumOfSquares;
+use crate::{equilibrated::EquilibratedSums, norm::SumOfSquares};
 
 /// One row of `b − A x`.
 #[derive(Clone, Copy, Debug)]
@@ -12,6 +12,7 @@ pub(crate) struct Row {
     /// The row's own unknown, and its coefficient.
     pub value: f64,
     pub diagonal: f64,
+    pub largest_entry: f64,
     pub residual: f64,
     /// How far the exact residual, or one computed in float64 with its terms in any order, can be from ours.
     pub rounding: f64,
@@ -39,6 +40,7 @@ pub(crate) struct Sums {
     pub largest_rhs: f64,
     pub largest_rounding: f64,
     pub scaled: Size,
+    pub equilibrated: EquilibratedSums,
     pub total: Size,
     pub least_value: f64,
     pub greatest_value: f64,
@@ -58,6 +60,7 @@ impl Default for Sums {
             largest_rhs: 0.0,
             largest_rounding: 0.0,
             scaled: Size::default(),
+            equilibrated: EquilibratedSums::default(),
             total: Size::default(),
             least_value: f64::INFINITY,
             greatest_value: f64::NEG_INFINITY,
@@ -67,7 +70,7 @@ impl Default for Sums {
 
 impl Sums {
     #[inline(always)]
-    pub fn include(&mut self, Row { id, rhs, value, diagonal, residual, rounding }: Row) {
+    pub fn include(&mut self, row @ Row { id, rhs, value, diagonal, residual, rounding, .. }: Row) {
         self.rows += 1;
         self.rhs.include(rhs);
         self.residual.include(residual);
@@ -78,6 +81,7 @@ impl Sums {
         raise(&mut self.largest_rounding, rounding);
         raise(&mut self.scaled.computed, (residual / diagonal).abs());
         raise(&mut self.scaled.rounding, (rounding / diagonal).abs());
+        self.equilibrated.include(row);
         self.total.computed += residual.abs();
         self.total.rounding += rounding;
         lower(&mut self.least_value, value);
@@ -96,6 +100,7 @@ impl Sums {
         raise(&mut self.largest_rounding, other.largest_rounding);
         raise(&mut self.scaled.computed, other.scaled.computed);
         raise(&mut self.scaled.rounding, other.scaled.rounding);
+        self.equilibrated.merge(other.equilibrated);
         self.total.computed += other.total.computed;
         self.total.rounding += other.total.rounding;
         lower(&mut self.least_value, other.least_value);

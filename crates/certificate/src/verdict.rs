@@ -36,6 +36,8 @@ pub struct Demand {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Quantity {
     Residual(Norm),
+    /// The same norm of the [equilibrated](crate::Equilibrated) residual.
+    Equilibrated,
     /// Each row's residual over its diagonal, where the tolerance has given way to rounding.
     Scaled,
     /// The sum of the residuals of a water balance, likewise.
@@ -71,10 +73,29 @@ impl Criterion {
             .limits_residual()
             .then_some(on_residual)
             .into_iter()
+            .chain(self.on_equilibrated(residual))
             .chain(on_each_row)
             .chain(on_budget)
             .chain(on_islands)
             .chain(on_error)
+    }
+
+    /// What is relative is asked of the equilibrated system too. An absolute tolerance is in the rows' own units, and is enough.
+    fn on_equilibrated(&self, residual: &Residual) -> Option<Demand> {
+        let Tolerance { relative, absolute, reduction, norm, .. } = self.tolerance.settled_by(residual);
+        // A reduction leaves no more than it would from a guess of zero, unless the guess was worse than that.
+        let start = (self.start.unwrap_or(0.0) / residual.scale(norm)).max(1.0);
+        let relative = relative.max(reduction * start);
+        let is_absolute = residual.at_most(residual.size(norm)).min(relative * residual.scale(norm)) <= absolute;
+        residual.when_equilibrated(relative, norm).filter(|_| relative < 1.0 && !is_absolute)
+    }
+
+    /// How many times more the residual as given may be than the equilibrated one, or 0 if nothing is asked of that.
+    /// A method is steered by it, and no verdict rests on it.
+    pub fn weight_of_equilibrated(&self, residual: &Residual) -> f64 {
+        let reach = |demand: Demand| demand.limit.max(demand.size.rounding);
+        let both = self.demands(residual).next().zip(self.on_equilibrated(residual));
+        both.map(|(given, equilibrated)| reach(given) / reach(equilibrated)).filter(|it| it.is_finite()).unwrap_or(0.0)
     }
 
     /// No unknown is further than this from the exact solution.

@@ -9,6 +9,7 @@ use freewheel_numerics::{Csr, CsrView};
 
 use crate::{
     Amplification, Residual,
+    equilibrated::largest_entry,
     rows::{linear, underflow},
     sums::{Row, Sums},
 };
@@ -32,6 +33,11 @@ impl WholeMatrix {
         self.rows.view()
     }
 
+    /// What each row is divided by in the [equilibrated](crate::Equilibrated) system.
+    pub fn largest_entries(&self) -> impl Iterator<Item = f64> {
+        (0..self.rows.width).map(|row| largest_entry(self.rows.row(row).1))
+    }
+
     pub fn set_values(&mut self, values: &[f64]) {
         self.rows.values.copy_from_slice(values);
         self.hash = Hash::of_list(&[self.pattern_hash, Hash::of(cast_slice(values))]);
@@ -47,9 +53,9 @@ impl WholeMatrix {
             // A row with no diagonal is scaled by its largest entry. No bound on the error rests on that, since such a
             // matrix has no witness.
             let has_diagonal = columns[at] as usize == row && entries[at] != 0.0;
-            let largest = || entries.iter().fold(0.0, |largest, entry| entry.abs().max(largest));
-            let diagonal = if has_diagonal { entries[at] } else { largest() };
-            sums.include(Row { id: row as u64, rhs, value, diagonal, residual, rounding });
+            let largest_entry = largest_entry(entries);
+            let diagonal = if has_diagonal { entries[at] } else { largest_entry };
+            sums.include(Row { id: row as u64, rhs, value, diagonal, largest_entry, residual, rounding });
             each(row, residual);
         }
         // An unknown that no row uses would otherwise go unseen.

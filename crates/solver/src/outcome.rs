@@ -48,7 +48,7 @@ pub enum Reason {
 impl fmt::Display for Shortfall {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { reason, residual, steps, .. } = self;
-        let reached = residual.relative();
+        let reached = residual.relative().max(residual.equilibrated.unwrap_or_default().relative().computed);
         match reason {
             Reason::Rounding => write!(
                 f,

@@ -4,7 +4,7 @@
 //! up once the steps that it has wasted, by converging more slowly than when it was fresh, would have paid for a new one.
 
 use freewheel_direct::Factors;
-use freewheel_numerics::algebraic::Multigrid;
+use freewheel_numerics::{CsrView, algebraic::Multigrid};
 
 use crate::{Route, prices::Price, search::Guide};
 
@@ -18,10 +18,11 @@ pub(crate) struct Preconditioner {
     price: Price,
     /// The diagonal that it was made from.
     diagonal: Vec<f64>,
-    /// If it is stale, that diagonal over the present one. Rows are scaled back by this, so that one which has shrunk a
+    /// That diagonal over the present one, if they differ. Rows are scaled back by this, so that one which has shrunk a
     /// millionfold, as a cell's does when it dries, is still corrected.
     row_scales: Option<Vec<f64>>,
     scaled: Vec<f64>,
+    is_stale: bool,
     /// The steps that it took while fresh, and the digits that those gained.
     fresh_steps: f64,
     fresh_digits: f64,
@@ -37,10 +38,20 @@ impl Preconditioner {
             diagonal,
             row_scales: None,
             scaled,
+            is_stale: false,
             fresh_steps: 0.0,
             fresh_digits: 0.0,
             wasted_steps: 0.0,
         }
+    }
+
+    /// Coarse levels add rows together, so rows in different units are first divided by their diagonals.
+    pub fn by_equilibrated_multigrid(a: CsrView, diagonal: &[f64]) -> Self {
+        let values = Vec::from_iter((0..a.width).flat_map(|i| a.row(i).1.iter().map(move |value| value / diagonal[i])));
+        let multigrid = Multigrid::new(CsrView { values: &values, ..a });
+        let mut fresh = Self::new(Inverse::Multigrid(multigrid), Price::of_multigrid(a), &vec![1.0; a.width]);
+        fresh.scale_rows_from(diagonal);
+        fresh
     }
 
     pub fn route(&self) -> Route {
@@ -51,7 +62,7 @@ impl Preconditioner {
     }
 
     pub fn is_stale(&self) -> bool {
-        self.row_scales.is_some()
+        self.is_stale
     }
 
     /// Such factors magnify by 1e10 whatever their own matrix could not have produced, so they serve no other.
@@ -61,6 +72,11 @@ impl Preconditioner {
 
     /// The matrix has new values, and this diagonal.
     pub fn grow_stale(&mut self, diagonal: &[f64]) {
+        self.is_stale = true;
+        self.scale_rows_from(diagonal);
+    }
+
+    fn scale_rows_from(&mut self, diagonal: &[f64]) {
         let scales = self.row_scales.get_or_insert_default();
         scales.clear();
         let ratios = self.diagonal.iter().zip(diagonal).map(|(old, new)| old / new);

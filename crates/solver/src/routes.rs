@@ -17,6 +17,8 @@ use crate::{
 const SMALL: usize = 1000;
 /// Rows that differ from their columns by less than this part of their size count as symmetric.
 const SKEW: f64 = 1e-12;
+/// An entry that is this many times its column's diagonal shows that two rows are in different units.
+const OTHER_UNITS: f64 = 10.0;
 
 pub(crate) struct Routes {
     /// The route that last succeeded, or that has become the cheaper.
@@ -104,6 +106,9 @@ impl Routes {
         self.is_symmetric = is_symmetric(a);
         let (inverse, price) = match route {
             Route::Multigrid if self.diagonal.contains(&0.0) => return None,
+            Route::Multigrid if !self.is_symmetric && self.has_rows_in_mixed_units(a) => {
+                return Some(Preconditioner::by_equilibrated_multigrid(a, &self.diagonal));
+            }
             Route::Multigrid => (Inverse::Multigrid(Multigrid::new(a)), Price::of_multigrid(a)),
             Route::Direct => {
                 let analysis = self.analysis.get_or_insert_with(|| Analysis::of(plain(a))).as_mut()?;
@@ -117,6 +122,16 @@ impl Routes {
             }
         };
         Some(Preconditioner::new(inverse, price, &self.diagonal))
+    }
+
+    /// A row that only fixes a value has no part in the coarse levels, whatever its size.
+    fn has_rows_in_mixed_units(&self, a: CsrView) -> bool {
+        let outweighs = |i: usize, (j, value): (usize, f64)| {
+            value.abs() > OTHER_UNITS * self.diagonal[j].abs()
+                && value.abs() <= self.diagonal[i].abs()
+                && entry(a, j, i) != 0.0
+        };
+        (0..a.width).any(|i| a.entries(i).any(|it| outweighs(i, it)))
     }
 
     fn factors_would_pay(&mut self, a: CsrView) -> bool {

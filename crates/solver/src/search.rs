@@ -6,7 +6,7 @@
 
 use std::ops::ControlFlow;
 
-use freewheel_certificate::{Certificate, Criterion, Residual, WholeMatrix};
+use freewheel_certificate::{Certificate, Criterion, Residual, Size, WholeMatrix};
 use freewheel_numerics::{ConjugateResiduals, dot};
 
 use crate::{Aim, Progress, Reason, closed::ClosedParts};
@@ -21,6 +21,8 @@ const MOST_DIRECTIONS: usize = 30;
 const PROGRESS: f64 = 0.6;
 /// The bound on rounding is for the worst case. The nearest vector in float64 has a residual well under this part of it.
 const FLOOR: f64 = 0.25;
+/// Rows whose weights differ by less than this factor converge together, and are not weighted.
+const UNEVEN: f64 = 100.0;
 
 /// Where a search gets its directions.
 pub(crate) trait Guide {
@@ -45,6 +47,9 @@ pub(crate) struct Workspace {
     krylov: ConjugateResiduals,
     r: Vec<f64>,
     trial: Vec<f64>,
+    /// What a pass multiplies each row by, so that it minimises both residuals that are certified. Empty if all are 1.
+    weights: Vec<f64>,
+    unweighted: Vec<f64>,
 }
 
 pub(crate) struct Search<'a, 'm> {
@@ -122,25 +127,44 @@ impl<'a, 'm> Search<'a, 'm> {
     }
 
     /// The ways in which a pass may have gained.
-    fn measures(&self) -> [f64; 3] {
-        [self.residual.norm, self.residual.scaled.computed, self.change]
+    fn measures(&self) -> [f64; 4] {
+        let equilibrated = self.residual.equilibrated.unwrap_or_default().two.residual.computed;
+        [self.residual.norm, equilibrated, self.residual.scaled.computed, self.change]
+    }
+
+    /// Weights the rows of the workspace's residual, and returns about the size that it then has.
+    fn weigh_rows(&mut self) -> Size {
+        let (weight, Workspace { r, weights, .. }) =
+            (self.criterion.weight_of_equilibrated(&self.residual), &mut *self.workspace);
+        weights.clear();
+        if weight == 0.0 || self.matrix.largest_entries().all(|largest| weight < UNEVEN * largest) {
+            return self.residual.weighted(0.0);
+        }
+        weights.extend(self.matrix.largest_entries().map(|largest| (weight / largest).clamp(1.0, f64::MAX)));
+        r.iter_mut().zip(weights).for_each(|(r, weight)| *r *= *weight);
+        self.residual.weighted(weight)
     }
 
     /// Leaves a correction in the workspace's `trial`.
     fn pass(&mut self, guide: &mut impl Guide, is_first: bool) -> Result<(), Reason> {
+        let weighted = self.weigh_rows();
         // The first pass looks up as soon as it may be at the floor, which spares exact factors a second step.
-        let floor = FLOOR * self.residual.rounding_bound / self.residual.norm;
+        let floor = FLOOR * weighted.rounding / weighted.computed;
         let (enough, first_look) =
             (self.needed_reduction().max(0.1 * floor.min(1.0)), if is_first { floor } else { 0.0 });
         // The pass works on a residual of size 1, so that no square overflows or underflows.
-        let unit = self.residual.norm.max(f64::MIN_POSITIVE);
+        let unit = weighted.computed.max(f64::MIN_POSITIVE);
         self.workspace.r.iter_mut().for_each(|r| *r /= unit);
         self.workspace.trial.fill(0.0);
         let (mut size, mut size_at_restart, mut directions) = (1.0, 1.0, 0);
         let ended = loop {
-            let Workspace { krylov, r, trial } = &mut *self.workspace;
-            let correct = |r: &[f64], z: &mut [f64]| self.closed.correct(r, z, |r, z| guide.correct(r, z));
-            let step = krylov.step(self.matrix.rows(), (trial, r), directions, correct);
+            let Workspace { krylov, r, trial, weights, unweighted } = &mut *self.workspace;
+            let correct = |r: &[f64], z: &mut [f64]| {
+                unweighted.clear();
+                unweighted.extend(r.iter().zip(&*weights).map(|(r, weight)| r / weight));
+                self.closed.correct(if weights.is_empty() { r } else { unweighted }, z, |r, z| guide.correct(r, z))
+            };
+            let step = krylov.step(self.matrix.rows(), weights, (trial, r), directions, correct);
             let Some((length, direction)) = step else { break Err(Reason::Stalled) };
             let shrinkage = dot(r, r).sqrt() / size;
             (size, directions) = (size * shrinkage, directions + 1);
@@ -150,7 +174,7 @@ impl<'a, 'm> Search<'a, 'm> {
                 self.change = unit * length.abs() * largest / (1.0 - shrinkage).max(0.0);
             }
             let is_guide_of_use = guide.is_worth_keeping_after(-shrinkage.max(f64::EPSILON).log10());
-            if self.count_step(unit * size).is_break() {
+            if self.count_step(self.residual.norm * size).is_break() {
                 break Err(Reason::Stopped);
             }
             if size <= enough && self.is_small(self.change) || size <= first_look.max(f64::EPSILON) {
@@ -174,7 +198,8 @@ impl<'a, 'm> Search<'a, 'm> {
         self.closed.keep_levels(trial);
         trial.iter_mut().zip(&*self.x).for_each(|(trial, x)| *trial += x);
         let residual = judge(self.matrix, self.b, trial, r);
-        let at_worst = |residual: &Residual| residual.norm + residual.rounding_bound;
+        let weight = self.criterion.weight_of_equilibrated(&self.residual);
+        let at_worst = |residual: &Residual| residual.weighted(weight).computed + residual.weighted(weight).rounding;
         if residual.is_finite() && at_worst(&residual) <= 2.0 * at_worst(&self.residual) {
             self.x.copy_from_slice(trial);
             self.residual = residual;

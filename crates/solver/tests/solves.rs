@@ -1,6 +1,6 @@
 //! What the solver object promises beyond what Python can ask of it. `tests/test_solver_object.py` has the rest.
 
-use freewheel_solver::{Aim, Csr, Error, Reason, Route, Solver, Tolerance};
+use freewheel_solver::{Aim, Criterion, Csr, Error, Reason, Route, Solver, Tolerance};
 
 const SIDE: usize = 40;
 const CELLS: usize = SIDE * SIDE;
@@ -37,6 +37,28 @@ fn rows_need_not_be_sorted_on_any_route() {
         let solved = Solver::new(plume(drift)).unwrap().solve(&b, &mut x, aim).unwrap();
         assert!(distance(&x, &exact) < 1e-7 && (route == Route::Multigrid || solved.steps == 1), "{solved:?}");
     }
+}
+
+#[test]
+fn a_penalty_excuses_neither_another_row_nor_a_part_that_has_run_away() {
+    // The last two rows only pass water between them.
+    let a = Csr::from_triplets(3, 3, [(0, 0, 1e20), (1, 1, 1.0), (1, 2, -1.0), (2, 1, -1.0), (2, 2, 1.0)]);
+    let solver = Solver::new(a).unwrap();
+    let passes = |last: f64, x: [f64; 3]| {
+        Criterion::from(Tolerance::relative(1e-8)).certify(solver.residual(&[1e20, 1.0, last], &x).unwrap()).is_some()
+    };
+    assert!(passes(-1.0, [1.0, 1.0, 0.0]));
+    assert!(!passes(-1.0, [1.0, 1.0 + 1e-7, 0.0]));
+    assert!(!passes(1.0, [1.0, 1e16, 1e16]));
+}
+
+#[test]
+fn the_equilibrated_residual_gives_way_to_the_rounding_of_unknowns_in_small_units() {
+    let a = Csr::from_triplets(3, 3, [(0, 0, 1.0), (1, 0, -1.0), (1, 1, 3e-12), (2, 1, -1e-12), (2, 2, 7e-12)]);
+    let mut x = [0.0; 3];
+    let solved = Solver::new(a).unwrap().solve(&[1.0, 0.0, 0.0], &mut x, Tolerance::relative(1e-8)).unwrap();
+    assert!(solved.certificate.residual.equilibrated.unwrap().relative().rounding > 1e-8);
+    assert!((x[2] * 21e-12 - 1.0).abs() < 1e-12);
 }
 
 #[test]

@@ -58,7 +58,7 @@ impl Diagnosis {
                 Quantity::Residual(Norm::Two) => surplus / rows.sqrt(),
                 Quantity::Residual(Norm::Max) => surplus / rows,
                 Quantity::Imbalance => surplus,
-                Quantity::Scaled | Quantity::Error | Quantity::Witness => return None,
+                Quantity::Equilibrated | Quantity::Scaled | Quantity::Error | Quantity::Witness => return None,
             };
             (least > demand.limit).then(|| {
                 format!(

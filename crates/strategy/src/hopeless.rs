@@ -18,7 +18,7 @@ pub(crate) fn inconsistency(residual: &Residual, demands: &[Demand]) -> Option<S
         let least = match demand.on {
             Quantity::Residual(Norm::Two) => imbalance.abs() / rows.sqrt() - 2.0 * demand.size.rounding,
             Quantity::Residual(Norm::Max) => imbalance.abs() / rows - 2.0 * demand.size.rounding,
-            Quantity::Scaled | Quantity::Imbalance => return None,
+            Quantity::Equilibrated | Quantity::Scaled | Quantity::Imbalance => return None,
             Quantity::Error | Quantity::Witness => {
                 return Some("the system is singular, since every row sums to 0; fix a value somewhere".into());
             }
@@ -56,7 +56,7 @@ pub(crate) fn below_rounding(residual: &Residual, demands: &[Demand], radius: Op
         Quantity::Error => {
             advice_on_error((demand.size.computed + demand.size.rounding).min(radius.unwrap_or(f64::MAX)))
         }
-        Quantity::Scaled | Quantity::Imbalance | Quantity::Witness => {
+        Quantity::Equilibrated | Quantity::Scaled | Quantity::Imbalance | Quantity::Witness => {
             return Some("the matrix is too near to singular for float64".into());
         }
     };

@@ -80,6 +80,12 @@ impl<V: Copy + PartialEq> Strategy<V> {
         if let Some(best) = self.findings.best {
             why +=
                 &format!(". The best relative residual was {:.1e}, largest in row {}", best.relative(), best.worst_row);
+            if let Some(equilibrated) = best.equilibrated.filter(|_| self.awaits_small_rows()) {
+                why += &format!(
+                    ", but {:.1e} with each row divided by its largest entry",
+                    equilibrated.relative().computed
+                );
+            }
         }
         Next::GiveUp(why)
     }

@@ -53,22 +53,22 @@ impl<V: Copy + PartialEq> Strategy<V> {
         let may_be_last =
             self.is_troubled() || hopeless::below_rounding(residual, &self.demands(residual), None).is_some();
         let is_wanted = may_be_last || sighting.is_stored_anyway || sighting.purpose == Purpose::Checkpoint;
-        is_wanted && residual.norm < self.fallback_norm(residual)
+        is_wanted && self.gauged(residual).norm < self.fallback_norm(residual)
     }
 
     pub(crate) fn judge_solution(&mut self, sighting: &Sighting, stored: impl Fn() -> V) -> Next {
         let (residual, role) = (sighting.residual, self.role_of(sighting));
-        let demands = self.demands(&residual);
+        let (demands, norm) = (self.demands(&residual), self.gauged(&residual).norm);
         let verdict = self.supervise(&residual, &demands, self.fallback_norm(&residual));
         self.chances.inheritance.may_have_drifted |= residual.has_an_open_island();
         if role == Role::Astray {
             return self.level();
         }
-        if role != Role::Mirage && self.findings.best.is_none_or(|best| residual.norm < best.norm) {
+        if role != Role::Mirage && self.findings.best.is_none_or(|best| norm < self.gauged(&best).norm) {
             self.findings.best = Some(residual);
         }
         if role.worth() == Worth::Keeping {
-            self.findings.checkpoint = Some(Checkpoint { vector: stored(), residual_norm: residual.norm });
+            self.findings.checkpoint = Some(Checkpoint { vector: stored(), residual_norm: norm });
         }
         if role == Role::Centre {
             self.begin_enclosing(&residual)

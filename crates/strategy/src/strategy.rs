@@ -261,6 +261,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
     /// The verdict on the run's method. `fallback_norm` is about the residual of the vector that it would go back to.
     pub(crate) fn supervise(&mut self, residual: &Residual, demands: &[Demand], fallback_norm: f64) -> Verdict {
         self.shown_target = Target::shown_by(residual, demands).or(self.shown_target);
+        let residual = &if self.stage.aim.is_solution() { self.gauged(residual) } else { *residual };
         if self.diagnosis.is_unpromising(self.methods_left().is_empty()) {
             self.supervisor.hurry(Patience::if_unpromising(self.stage.method));
         }

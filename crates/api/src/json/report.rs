@@ -42,6 +42,11 @@ pub struct Residual {
     pub largest_outer_flow: Option<f64>,
     /// How far the exact absolute residual, or one computed in float64 in any order, can be from ours.
     pub rounding_bound: f64,
+    /// `‖D⁻¹ (b − A x)‖₂` over `‖D⁻¹ b‖₂`, where `D` has the size of each row's largest entry. A job that ended in
+    /// format 4 or earlier has none, and was not held to it.
+    pub equilibrated_residual: Option<f64>,
+    /// How far the exact value of that can be from ours.
+    pub equilibrated_rounding_bound: Option<f64>,
     pub worst_row: u64,
     /// That row's residual. Its size is `‖b − A x‖∞`.
     pub worst_residual: f64,
@@ -118,6 +123,8 @@ impl From<certificate::Residual> for Residual {
             outer_flows: residual.outer_flows.map(|flows| flows.norm),
             largest_outer_flow: residual.outer_flows.map(|flows| flows.largest),
             rounding_bound: residual.rounding_bound,
+            equilibrated_residual: residual.equilibrated.map(|it| it.relative().computed),
+            equilibrated_rounding_bound: residual.equilibrated.map(|it| it.relative().rounding),
             worst_row: residual.worst_row,
             worst_residual: residual.worst_residual,
             largest_rhs: residual.largest_rhs,

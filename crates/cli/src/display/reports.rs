@@ -85,6 +85,9 @@ fn residual(job: &Job, residual: &Residual) -> [(&'static str, String); 4] {
         (Some(limit), Norm::Max) => place += &format!(", tolerance {limit:.1e}"),
         (None, _) => {}
     }
+    if let Some(equilibrated) = residual.equilibrated_residual.filter(|&it| it > 10.0 * residual.relative_residual) {
+        relative += &format!("  {}", aside(format!("equilibrated {equilibrated:.1e}")));
+    }
     [
         ("relative residual", relative),
         (

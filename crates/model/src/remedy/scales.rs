@@ -5,7 +5,7 @@
 
 use freewheel_numerics::{Csr, algebraic::dominating_scales};
 
-use super::sample::Sample;
+use super::sample::{Sample, has_zones_of_units};
 use crate::matrix::{Matrix, Survey};
 
 /// Rows that are outweighed by this part of their diagonal spoil interpolation...
@@ -28,7 +28,9 @@ pub(crate) struct Scales {
 impl Scales {
     pub(super) fn of(matrix: &Matrix, survey: &Survey) -> Option<Self> {
         let sample = Sample::of(matrix);
-        let fits = sample.fits(SLIGHT);
+        let mut fits = sample.fits(SLIGHT);
+        let has_zones = fits[0] && !survey.symmetric && has_zones_of_units(matrix);
+        fits[1] &= !has_zones;
         if fits == [true; 2] || sample.is_dominant(DOMINANT) {
             return None;
         }
@@ -48,7 +50,7 @@ impl Scales {
             };
             Self { rows: product(&mirror, &columns), columns, symmetric: true }
         } else {
-            (can_search && (fits == [false; 2] || sample.fits(GROSS) != [true; 2])).then_some(())?;
+            (can_search && (has_zones || fits == [false; 2] || sample.fits(GROSS) != [true; 2])).then_some(())?;
             let by_diagonal = |other: &[f64]| product(other, &diagonal).iter().map(|d| d.abs().recip()).collect();
             let columns = match fits {
                 [true, _] => ones(),

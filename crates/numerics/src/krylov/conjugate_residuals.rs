@@ -24,7 +24,7 @@ impl ConjugateResiduals {
     ) {
         let enough = reduction * reduction * dot(r, r);
         for earlier in 0..most_steps {
-            if self.step(a, (x, r), earlier, &mut correct).is_none() || dot(r, r) <= enough {
+            if self.step(a, &[], (x, r), earlier, &mut correct).is_none() || dot(r, r) <= enough {
                 return;
             }
         }
@@ -32,9 +32,11 @@ impl ConjugateResiduals {
 
     /// One step of [`Self::improve`], which follows so many `earlier` ones on this residual: 0 restarts the method.
     /// Returns the length and the direction of the step, or `None` if `correct` gave no new direction.
+    /// If there are `weights`, the rows of `A` are multiplied by them, as those of `r` have been.
     pub fn step(
         &mut self,
         a: CsrView,
+        weights: &[f64],
         (x, r): (&mut [f64], &mut [f64]),
         earlier: usize,
         correct: impl FnOnce(&[f64], &mut [f64]),
@@ -46,6 +48,7 @@ impl ConjugateResiduals {
         z.fill(0.0);
         correct(r, z);
         a.multiply(z, image);
+        image.iter_mut().zip(weights).for_each(|(value, weight)| *value *= weight);
         for (earlier_z, earlier_image) in earlier {
             let overlap = dot(image, earlier_image);
             add(z, -overlap, earlier_z);

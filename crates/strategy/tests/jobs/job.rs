@@ -31,6 +31,7 @@ pub fn residual(norm: f64) -> Residual {
         largest_rhs: 1.0,
         largest_rounding: ROUNDING,
         scaled: size,
+        equilibrated: None,
         total: size,
         imbalance: 0.0,
         least_value: 1.0,
