@@ -73,7 +73,9 @@ def test_fortran_hears_why_its_matrix_was_refused(tmp_path):
 
 @pytest.fixture(scope="module")
 def plume(tmp_path_factory):
-    """Runs a PETSc program that was built with no knowledge of us, and returns each solve's reason and true residual."""
+    """Runs a PETSc program that was built with no knowledge of us, and returns each solve's reason and true residual.
+
+    For another PETSc than Debian's, put its `mpicc` on `PATH` and its `petsc.pc` on `PKG_CONFIG_PATH`."""
     if subprocess.run([ROOT / ".ci/install", "petsc"], capture_output=True).returncode:
         pytest.skip("PETSc is missing, and could not be installed")
     folder, petsc = tmp_path_factory.mktemp("petsc"), output("pkg-config", "--cflags", "--libs", "petsc").split()
@@ -101,6 +103,24 @@ def test_a_petsc_program_uses_us_by_options_alone(plume, ranks):
     assert all(residual <= 1e-10 for _, residual in solves)
 
 
+@pytest.mark.parametrize("norm", ["unpreconditioned", "preconditioned", "none"])
+def test_petscs_default_tolerance_keeps_a_mound_between_rows_of_the_identity(plume, norm):
+    top = pytest.approx(120 + 99 * 100 / 2, abs=0.01)
+    assert plume(1, "-kind", "mound", "-ksp_norm_type", norm, name="operators") == [("CONVERGED_RTOL", top)] * 2
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_a_petsc_program_may_go_on_to_tune_its_blocks(plume, ranks):
+    solves = plume(ranks, "-kind", "tuned", "-pc_type", "bjacobi", name="operators")
+    assert [(reason, residual <= 1e-5) for reason, residual in solves] == [("CONVERGED_RTOL", True)] * 2
+
+
+def test_petscs_multigrid_may_use_us_on_its_coarsest_level(plume):
+    outer = "-ksp_type", "fgmres", "-pc_type", "gamg", "-ksp_rtol", "1e-9"
+    solves = plume(1, *outer, "-mg_coarse_ksp_type", "freewheel", name="operators")
+    assert [(reason, residual <= 1e-9) for reason, residual in solves] == [("CONVERGED_RTOL", True)] * 2
+
+
 def test_petsc_hears_of_a_solve_that_was_not_certified(plume):
     assert {reason for reason, _ in plume(2, "-ksp_rtol", "1e-18")} == {"DIVERGED_BREAKDOWN"}
     assert {reason for reason, _ in plume(1, "-ksp_rtol", "1e-10", "-ksp_max_it", "2")} == {"DIVERGED_ITS"}
@@ -121,7 +141,8 @@ def test_petsc_does_not_converge_on_entries_that_the_operators_product_denies(pl
 
 def test_petscs_scaling_does_not_change_what_is_certified(plume):
     scaled = "-ksp_diagonal_scale", "-ksp_diagonal_scale_fix", "-ksp_rtol", "1e-12", "-ksp_atol", "1e-3"
-    solves = plume(1, "-kind", "stiff", *scaled, name="operators")
+    # PETSc 3.26 has no such scaling, and would list the options as unused.
+    solves = plume(1, "-kind", "stiff", *scaled, "-options_left", "0", name="operators")
     assert [(reason, residual <= 1e-4) for reason, residual in solves] == [("CONVERGED_ATOL", True)] * 2
 
 

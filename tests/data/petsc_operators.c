@@ -1,5 +1,5 @@
 // Solves twice with an operator of some -kind, whose coefficients change in between. Prints each solve's reason, and its
-// relative residual by the operator's own product.
+// relative residual by the operator's own product, or for a mound its top.
 
 #include <petscksp.h>
 
@@ -17,6 +17,8 @@ static PetscErrorCode fill(PetscReal diagonal) {
         PetscScalar s = is("stiff") ? 1e10 : is("empty") && i == 7 && diagonal < 3 ? 0 : 1;
         PetscInt columns[] = {i - 1, i, i + 1 < N ? i + 1 : -1};
         PetscScalar values[] = {-s, diagonal * s, -0.9 * s};
+        // Silt, in metres and seconds, between two rows of the identity.
+        for (int k = 0; is("mound") && k < 3; k++) values[k] = i % (N - 1) == 0 ? k == 1 : k == 1 ? 2e-9 : -1e-9;
         PetscCall(MatSetValues(inner, 1, &i, 3, columns, values, INSERT_VALUES));
     }
     PetscCall(MatAssemblyBegin(inner, MAT_FINAL_ASSEMBLY));
@@ -62,21 +64,36 @@ int main(int argc, char **argv) {
     PetscCall(KSPCreate(all, &ksp));
     PetscCall(KSPSetFromOptions(ksp));
     for (int step = 0; step < 2; step++) {
-        PetscReal residual, size;
+        PetscReal residual, size, top;
         KSPConvergedReason reason;
         PetscCall(VecSet(b, 1));
+        if (is("mound")) {
+            PetscCall(VecSet(b, 1e-9));
+            PetscCall(VecSetValues(b, 2, (PetscInt[]){0, N - 1}, (PetscScalar[]){120, 120}, INSERT_VALUES));
+            PetscCall(VecSet(x, 120));
+            PetscCall(KSPSetInitialGuessNonzero(ksp, PETSC_TRUE));
+        }
         if (is("nan") && step == 0) PetscCall(VecSetValue(b, 0, NAN, INSERT_VALUES));
         PetscCall(VecAssemblyBegin(b));
         PetscCall(VecAssemblyEnd(b));
         PetscCall(KSPSetOperators(ksp, A, A));
         if (is("reconfigured")) PetscCall(KSPSetFromOptions(ksp));
+        if (is("tuned")) {
+            PC pc;
+            KSP *blocks;
+            PetscCall(KSPSetUp(ksp));
+            PetscCall(KSPGetPC(ksp, &pc));
+            PetscCall(PCBJacobiGetSubKSP(pc, NULL, NULL, &blocks));
+            PetscCall(KSPSetType(blocks[0], KSPPREONLY));
+        }
         PetscCall(KSPSolve(ksp, b, x));
         PetscCall(MatMult(A, x, r));
         PetscCall(VecAXPY(r, -1, b));
         PetscCall(VecNorm(r, NORM_2, &residual));
         PetscCall(VecNorm(b, NORM_2, &size));
         PetscCall(KSPGetConvergedReason(ksp, &reason));
-        PetscCall(PetscPrintf(all, "%s %e\n", KSPConvergedReasons[reason], residual / size));
+        PetscCall(VecMax(x, NULL, &top));
+        PetscCall(PetscPrintf(all, "%s %e\n", KSPConvergedReasons[reason], is("mound") ? top : residual / size));
         PetscCall(fill(3));
         for (int i = 0; i < N; i++) values[i] = 3;
     }

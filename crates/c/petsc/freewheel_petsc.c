@@ -5,7 +5,7 @@
 //     ./program -dll_append ./libfreewheel_petsc.so -ksp_type freewheel
 //
 // The system is gathered on the first rank and solved there. A solve has converged only if it is certified to -ksp_rtol or
-// -ksp_atol, in the 2-norm of the true residual.
+// -ksp_atol, in the 2-norm of the true residual. -ksp_rtol must hold of the equilibrated residual too.
 
 #include <float.h>
 #include <petsc/private/kspimpl.h>
@@ -16,6 +16,13 @@
 #if defined(PETSC_USE_COMPLEX) || !defined(PETSC_USE_REAL_DOUBLE)
 #error "Freewheel needs a PETSc of real numbers in double precision"
 #endif
+
+#if PETSC_VERSION_GE(3, 23, 0)
+typedef PetscOptionItems OptionItems;
+#else
+typedef PetscOptionItems *OptionItems;
+#endif
+#define HAS_DIAGONAL_SCALE PETSC_VERSION_LT(3, 26, 0)
 
 // What the first rank tells the others of a call.
 typedef struct {
@@ -177,11 +184,15 @@ static PetscErrorCode solve(KSP ksp) {
     MatNullSpace null_space;
 
     PetscFunctionBegin;
+#if HAS_DIAGONAL_SCALE
     PetscCheck(!ksp->dscale, PetscObjectComm((PetscObject)ksp), PETSC_ERR_SUP,
                "Freewheel certifies the system as it is given, and needs no scaling; leave out KSPSetDiagonalScale");
+#endif
     // One that was chosen after the set-up is still in place. Eisenstat's has changed the operator and both vectors by now.
     PetscCheck(!ksp->pc->ops->presolve, PetscObjectComm((PetscObject)ksp), PETSC_ERR_SUP,
                "Freewheel certifies the system as it is given, and this preconditioner changes it; use -pc_type none");
+    // PETSc fills the guess with infinities if its preconditioner has failed, though we do not use that.
+    if (ksp->reason == KSP_DIVERGED_PC_FAILED) PetscCall(VecSet(ksp->vec_sol, 0));
     self->outcome = (Outcome){0};
     ksp->its = 0;
     PetscCall(gather_matrix(ksp));
@@ -229,7 +240,7 @@ static PetscErrorCode view(KSP ksp, PetscViewer viewer) {
     PetscFunctionReturn(0);
 }
 
-static PetscErrorCode set_from_options(KSP ksp, PetscOptionItems *PetscOptionsObject) {
+static PetscErrorCode set_from_options(KSP ksp, OptionItems PetscOptionsObject) {
     Freewheel *self = ksp->data;
 
     PetscFunctionBegin;
@@ -241,11 +252,27 @@ static PetscErrorCode set_from_options(KSP ksp, PetscOptionItems *PetscOptionsOb
     PetscFunctionReturn(0);
 }
 
-// Freewheel brings its own preconditioners, so PETSc need not set one up. Nor may it scale: we would certify another system.
+// Freewheel brings its own preconditioners, so PETSc need not set one up. But one that is made of inner solvers stays,
+// since a program may go on to fetch and tune those. Its blocks are then set up only if somebody applies it.
 static PetscErrorCode set_up(KSP ksp) {
+    PetscBool has_inner_solvers, is_by_blocks, has_blocks;
+    PetscMPIInt ranks;
+    Mat matrix;
+
     PetscFunctionBegin;
-    PetscCall(PCSetType(ksp->pc, PCNONE));
+    PetscCall(PetscObjectTypeCompareAny((PetscObject)ksp->pc, &has_inner_solvers, PCBJACOBI, PCASM, PCGASM, PCFIELDSPLIT, PCMG,
+                                        PCGAMG, PCCOMPOSITE, PCKSP, PCREDUNDANT, PCTELESCOPE, ""));
+    // On several ranks block Jacobi may be the default even for a matrix that it cannot split.
+    PetscCall(KSPGetOperators(ksp, NULL, &matrix));
+    PetscCall(MatHasOperation(matrix, MATOP_GET_DIAGONAL_BLOCK, &has_blocks));
+    PetscCall(PetscObjectTypeCompare((PetscObject)ksp->pc, PCBJACOBI, &is_by_blocks));
+    PetscCallMPI(MPI_Comm_size(PetscObjectComm((PetscObject)ksp), &ranks));
+    if (has_inner_solvers && (!is_by_blocks || has_blocks || ranks == 1)) ksp->pc->ops->setuponblocks = NULL;
+    else PetscCall(PCSetType(ksp->pc, PCNONE));
+#if HAS_DIAGONAL_SCALE
+    // We would certify another system.
     PetscCall(KSPSetDiagonalScale(ksp, PETSC_FALSE));
+#endif
     PetscFunctionReturn(0);
 }
 
@@ -283,8 +310,12 @@ static PetscErrorCode create(KSP ksp) {
     ksp->ops->destroy = destroy;
     ksp->ops->buildsolution = KSPBuildSolutionDefault;
     ksp->ops->buildresidual = KSPBuildResidualDefault;
-    PetscCall(KSPSetSupportedNorm(ksp, KSP_NORM_UNPRECONDITIONED, PC_LEFT, 2));
-    PetscCall(KSPSetSupportedNorm(ksp, KSP_NORM_UNPRECONDITIONED, PC_RIGHT, 1));
+    // Whichever norm and side a program asks for, the certificate is the same.
+    for (int norm = KSP_NORM_NONE; norm < KSP_NORM_MAX; norm++) {
+        for (int side = PC_LEFT; side < PC_SIDE_MAX; side++) {
+            PetscCall(KSPSetSupportedNorm(ksp, (KSPNormType)norm, (PCSide)side, 1 + (norm == KSP_NORM_UNPRECONDITIONED)));
+        }
+    }
     PetscFunctionReturn(0);
 }
 
