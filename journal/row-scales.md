@@ -22,8 +22,8 @@ The last two were measured in one build, each on the forms that it is meant for.
 by the second alone, and stopped two steps sooner. With zones in different units, the coarse levels added up rows of unlike size, and left a smooth error behind a small residual.
 The cut's sample of 1,024 rows allowed 15% to be odd, and so missed the zones' borders.
 
-**On 200 new seeds** (1000 to 1199) none fails at either door. A `Solver`'s worst ratio is 6.7, with no floor under the twin's error. The command's worst error is 4e-10, where its twins' worst is 3e-9.
-Without the floor 20 of its 200 are over ten times their twins: small jobs overshoot to 1e-13 by the timing of their snapshots.
+**On 200 new seeds** (1000 to 1199) none fails at either door. A `Solver`'s worst ratio is 6.7, with no floor under the twin's error. The command's worst error is 4e-10, where its twins' worst is 3e-9 to 4e-8, in two runs.
+Without the floor 20 to 32 of its 200 are over ten times their twins: small jobs overshoot to 1e-13 by the timing of their snapshots.
 
 ## What it costs the main job
 
@@ -37,11 +37,14 @@ Snapshots are timed with a margin of 2.5, so the same one passes. The province h
 An aquifer cannot be swamped by a boundary: with general heads of conductance 1e8 to 1e20, and `rtol` left out or 1e-4, every job was right or refused, before and after.
 So there the second demand has a slack of 100, and only guards tight ground beside gravel.
 
+In turns with `c3f1440b` on a busy machine, ten basins of side 500 took 15 to 18 sweeps against 15 to 20, and six provinces 20 to 39 against 20 to 50. Each took one snapshot.
+The new sums at first raised the tally's part of a basin's processor time from 2.5% to 4.3% (`perf`, side 800). Summed 128 rows at a time, in vector lanes, it is 2.5 to 3.5%, against 2.7 to 3.4% in turns.
+
 ## Timing snapshots
 
 The blocks estimate only the residual as given. A second estimate would put a weight into every sweep's inner loop, and a figure for each block cannot stand in for it, since the
 penalty rows' rounding is soon all that the first one shows. Neither was built. The first snapshot shows whether the small rows lag, and the target follows from that.
-If that target is under the rounding, snapshots are simply repeated with backoff. Waiting for the estimate there took up to 587 sweeps.
+If that target is under the rounding, snapshots are simply repeated with backoff. Waiting for the estimate there took up to 587 sweeps, and this up to 156.
 The supervisor then judges a method by the equilibrated norm too, or it would see a run at its floor from the first sweep.
 
 ## Rounding

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Demand, Norm, Quantity, Residual, Size,
     norm::SumOfSquares,
-    sums::{Row, raise},
+    sums::{BATCH, lower, raise, reduce},
 };
 
 /// No method is sure to bring the residual nearer than this factor to its bound on rounding.
@@ -87,16 +87,25 @@ pub(crate) struct EquilibratedSums {
 }
 
 impl EquilibratedSums {
+    /// Takes a batch's residuals, their rounding and `b`.
     #[inline(always)]
-    pub fn include(&mut self, Row { rhs, largest_entry, residual, rounding, .. }: Row) {
-        let weight = largest_entry.max(f64::MIN_POSITIVE).recip();
-        let parts @ [residual, rounding, rhs] = [residual.abs() * weight, rounding * weight, rhs.abs() * weight];
-        for (at, part) in parts.into_iter().enumerate() {
-            self.squares[at].include(part);
-            raise(&mut self.largest[at], part);
+    pub fn include(&mut self, columns: [&[f64]; 3], largest_entries: &[f64]) {
+        let (mut weights, mut parts) = ([0.0; BATCH], [[0.0; BATCH]; 3]);
+        for (weight, entry) in weights.iter_mut().zip(largest_entries) {
+            *weight = entry.max(f64::MIN_POSITIVE).recip();
+            self.exponents += entry.to_bits() >> 52;
         }
-        raise(&mut self.unmet, if rhs < residual + rounding { rhs } else { residual + rounding });
-        self.exponents += largest_entry.to_bits() >> 52;
+        for (at, parts) in parts.iter_mut().enumerate() {
+            parts
+                .iter_mut()
+                .zip(columns[at])
+                .zip(&weights)
+                .for_each(|((part, given), weight)| *part = given.abs() * weight);
+            raise(&mut self.largest[at], self.squares[at].include_all(parts));
+        }
+        let [residuals, roundings, unmet] = &mut parts;
+        (0..BATCH).for_each(|row| lower(&mut unmet[row], residuals[row] + roundings[row]));
+        self.unmet = reduce(unmet, self.unmet, std::convert::identity, raise);
     }
 
     pub fn merge(&mut self, other: Self) {

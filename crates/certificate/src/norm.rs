@@ -2,7 +2,11 @@
 //!
 //! The square of a residual of 1e-170 is 0 in float64, and would pass any tolerance.
 
+use std::ops::AddAssign;
+
 use serde::{Deserialize, Serialize};
+
+use crate::sums::{raise, reduce};
 
 const fn power_of_two(exponent: i64) -> f64 {
     f64::from_bits(((1023 + exponent) as u64) << 52)
@@ -32,6 +36,19 @@ impl SumOfSquares {
         }
     }
 
+    /// Returns the largest of their sizes.
+    #[inline(always)]
+    pub fn include_all(&mut self, values: &[f64]) -> f64 {
+        let largest = reduce(values, 0.0, f64::abs, raise);
+        // Beside a middling square, what another loses by underflow is far less than one rounding.
+        if largest == 0.0 || (SMALL..=LARGE).contains(&largest) {
+            self.middling += reduce(values, 0.0, |value| value * value, f64::add_assign);
+        } else {
+            values.iter().for_each(|&value| self.include(value));
+        }
+        largest
+    }
+
     pub fn merge(&mut self, other: Self) {
         self.small += other.small;
         self.middling += other.middling;
@@ -54,6 +71,8 @@ mod tests {
             sum.include(3.0 * scale);
             sum.include(-4.0 * scale);
             assert!((sum.root() / scale - 5.0).abs() < 1e-14, "at {scale:e}");
+            assert_eq!(sum.include_all(&[-4.0 * scale; 9]), 4.0 * scale);
+            assert!((sum.root() / scale - 13.0).abs() < 1e-14, "at {scale:e}");
         }
     }
 }

@@ -7,7 +7,7 @@ use freewheel_model::{
 
 use crate::{
     equilibrated::largest_entry,
-    sums::{Row, Sums},
+    sums::{Batch, Row, Sums, raise},
 };
 
 pub(crate) struct Rows<'a> {
@@ -28,24 +28,26 @@ impl<'a> Rows<'a> {
 
     pub fn sums(&self) -> Sums {
         let (mut sums, mut near, rows) = (Sums::default(), Vec::new(), 0..self.own.len());
-        // Apart, so that the loop which a linear job's end waits for calls nothing.
+        let mut batch = Batch::EMPTY;
+        // Apart, so that the loop which a linear job's end waits for calls nothing for each row.
         if self.patch.terms.is_none() {
             let mut cursor = self.patch.cursor();
             for row in rows {
-                sums.include(self.linear(row, cursor.row(row)));
+                batch.push(self.linear(row, cursor.row(row)), &mut sums);
             }
         } else {
             let mut equations = self.patch.equations();
             for row in rows {
                 let equation @ Equation { nonlinear, .. } = equations.at(row);
                 let found = self.any(row, equation, &mut near);
-                sums.include(found);
+                batch.push(found, &mut sums);
                 let Some((kind, it)) = nonlinear else { continue };
                 if self.rhs[row] == 0.0 && kind.is_at_rest(it, &near) {
                     sums.trickle.include(found.residual);
                 }
             }
         }
+        batch.empty_into(&mut sums);
         sums
     }
 
@@ -77,9 +79,9 @@ impl<'a> Rows<'a> {
     #[inline(always)]
     pub fn linear(&self, row: usize, (columns, entries): (&[u32], &[f64])) -> Row {
         let (id, rhs) = (self.ids[row], self.rhs[row]);
-        let (residual, rounding, diagonal_at) = linear(row, (columns, entries), rhs, |j| self.x(j), self.underflow);
-        let (diagonal, largest_entry) = (entries[diagonal_at], largest_entry(entries));
-        Row { id, rhs, value: self.own[row], diagonal, largest_entry, residual, rounding }
+        let (residual, rounding, largest_entry, diagonal_at) =
+            linear(row, (columns, entries), rhs, |j| self.x(j), self.underflow);
+        Row { id, rhs, value: self.own[row], diagonal: entries[diagonal_at], largest_entry, residual, rounding }
     }
 
     /// It has `b − f(x)`, and the residual of zero in the place of `b`.
@@ -116,7 +118,7 @@ pub(crate) fn underflow<'a>(mut x: impl Iterator<Item = &'a f64>) -> f64 {
     if x.all(|&value| value == 0.0) { 0.0 } else { f64::MIN_POSITIVE }
 }
 
-/// One linear row's residual, the bound on its rounding, and the place of its diagonal entry (or 0 if it has none).
+/// One linear row's residual, the bound on its rounding, its largest entry's size, and the place of its diagonal entry (or 0 if it has none).
 #[inline(always)]
 pub(crate) fn linear(
     row: usize,
@@ -124,12 +126,13 @@ pub(crate) fn linear(
     rhs: f64,
     x: impl Fn(u32) -> f64,
     underflow: f64,
-) -> (f64, f64, usize) {
-    let (mut residual, mut magnitude, mut diagonal_at) = (rhs, rhs.abs(), 0);
+) -> (f64, f64, f64, usize) {
+    let (mut residual, mut magnitude, mut largest, mut diagonal_at) = (rhs, rhs.abs(), 0.0, 0);
     for (at, (&column, &entry)) in columns.iter().zip(entries).enumerate() {
         let term = entry * x(column);
         residual -= term;
         magnitude += term.abs();
+        raise(&mut largest, entry.abs());
         diagonal_at = std::hint::select_unpredictable(column as usize == row, at, diagonal_at);
     }
     // Each operation loses at most u = ε/2 of its result (Higham 2002, §4.2). The k products come to at most the
@@ -137,5 +140,5 @@ pub(crate) fn linear(
     // and the last is |r|. So the loss is at most (k + 1) u (m + |r|)/2, once for us and once for whoever checks.
     // The part above a half covers the higher orders.
     let rounding = (columns.len() + 1) as f64 * (0.501 * f64::EPSILON * (magnitude + residual.abs()) + underflow);
-    (residual, rounding, diagonal_at)
+    (residual, rounding, largest, diagonal_at)
 }

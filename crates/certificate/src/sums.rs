@@ -1,8 +1,13 @@
 //! What is summed over the rows of a residual. Every sum can be formed in parts, and the parts merged in any order.
 
+use std::{convert::identity, ops::AddAssign};
+
+use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 
 use crate::{equilibrated::EquilibratedSums, norm::SumOfSquares};
+
+pub(crate) const BATCH: usize = 128;
 
 /// One row of `b − A x`.
 #[derive(Clone, Copy, Debug)]
@@ -68,26 +73,58 @@ impl Default for Sums {
     }
 }
 
-impl Sums {
+/// Rows that wait to be summed together, which the processor does several at a time.
+pub(crate) struct Batch {
+    ids: [u64; BATCH],
+    /// The other fields of each [`Row`], in their order.
+    columns: [[f64; BATCH]; 6],
+    rows: usize,
+}
+
+impl Batch {
+    pub const EMPTY: Self = Self { ids: [0; BATCH], columns: [[0.0; BATCH]; 6], rows: 0 };
+
     #[inline(always)]
-    pub fn include(&mut self, row @ Row { id, rhs, value, diagonal, residual, rounding, .. }: Row) {
+    pub fn push(&mut self, Row { id, rhs, value, diagonal, largest_entry, residual, rounding }: Row, sums: &mut Sums) {
+        self.ids[self.rows] = id;
+        for (column, field) in self.columns.iter_mut().zip([rhs, value, diagonal, largest_entry, residual, rounding]) {
+            column[self.rows] = field;
+        }
         self.rows += 1;
-        self.rhs.include(rhs);
-        self.residual.include(residual);
-        self.rounding.include(rounding);
-        self.imbalance += residual;
-        self.consider_worst(id, residual);
-        raise(&mut self.largest_rhs, rhs.abs());
-        raise(&mut self.largest_rounding, rounding);
-        raise(&mut self.scaled.computed, (residual / diagonal).abs());
-        raise(&mut self.scaled.rounding, (rounding / diagonal).abs());
-        self.equilibrated.include(row);
-        self.total.computed += residual.abs();
-        self.total.rounding += rounding;
-        lower(&mut self.least_value, value);
-        raise(&mut self.greatest_value, value);
+        if self.rows == BATCH {
+            self.empty_into(sums);
+        }
     }
 
+    pub fn empty_into(&mut self, sums: &mut Sums) {
+        let rows = std::mem::take(&mut self.rows);
+        include(sums, &self.ids[..rows], self.columns.each_ref().map(|it| &it[..rows]));
+    }
+}
+
+#[multiversion(targets("x86_64+avx2"))]
+fn include(sums: &mut Sums, ids: &[u64], columns: [&[f64]; 6]) {
+    let [rhs, values, diagonals, largest_entries, residuals, roundings] = columns;
+    sums.rows += ids.len() as u64;
+    raise(&mut sums.largest_rhs, sums.rhs.include_all(rhs));
+    raise(&mut sums.largest_rounding, sums.rounding.include_all(roundings));
+    if sums.residual.include_all(residuals) > sums.worst_residual.abs() {
+        ids.iter().zip(residuals).for_each(|(&id, &residual)| sums.consider_worst(id, residual));
+    }
+    let mut quotients = [0.0; BATCH];
+    for (most, sizes) in [(&mut sums.scaled.computed, residuals), (&mut sums.scaled.rounding, roundings)] {
+        quotients.iter_mut().zip(sizes).zip(diagonals).for_each(|((it, size), diagonal)| *it = size / diagonal);
+        *most = reduce(&quotients, *most, f64::abs, raise);
+    }
+    sums.equilibrated.include([residuals, roundings, rhs], largest_entries);
+    sums.imbalance += reduce(residuals, 0.0, identity, f64::add_assign);
+    sums.total.computed += reduce(residuals, 0.0, f64::abs, f64::add_assign);
+    sums.total.rounding += reduce(roundings, 0.0, identity, f64::add_assign);
+    sums.least_value = reduce(values, sums.least_value, identity, lower);
+    sums.greatest_value = reduce(values, sums.greatest_value, identity, raise);
+}
+
+impl Sums {
     pub fn merge(&mut self, other: Self) {
         self.rows += other.rows;
         self.rhs.merge(other.rhs);
@@ -113,6 +150,17 @@ impl Sums {
             (self.worst_row, self.worst_residual) = (row, residual);
         }
     }
+}
+
+/// Joins a term for each value, in lanes that do not wait for each other. Each lane begins at `start`.
+#[inline(always)]
+pub(crate) fn reduce(values: &[f64], start: f64, term: impl Fn(f64) -> f64, join: impl Fn(&mut f64, f64)) -> f64 {
+    let (mut lanes, mut all, (whole, rest)) = ([start; 8], start, values.as_chunks::<8>());
+    for values in whole {
+        (0..8).for_each(|lane| join(&mut lanes[lane], term(values[lane])));
+    }
+    lanes.into_iter().chain(rest.iter().copied().map(term)).for_each(|part| join(&mut all, part));
+    all
 }
 
 /// One instruction, where `f64::max` takes several to treat NaN alike on both sides.

@@ -11,7 +11,7 @@ use crate::{
     Amplification, Residual,
     equilibrated::largest_entry,
     rows::{linear, underflow},
-    sums::{Row, Sums},
+    sums::{Batch, Row, Sums},
 };
 
 /// A square matrix with an entry in every row, and its hash.
@@ -46,18 +46,19 @@ impl WholeMatrix {
     /// `b − A x`. `each` is also given every row's number and residual.
     pub fn residual(&self, b: &[f64], x: &[f64], mut each: impl FnMut(usize, f64)) -> Residual {
         assert!(b.len() == self.rows.width && x.len() == self.rows.width);
-        let (mut sums, underflow) = (Sums::default(), underflow(x.iter()));
+        let (mut sums, mut batch, underflow) = (Sums::default(), Batch::EMPTY, underflow(x.iter()));
         for (row, (&rhs, &value)) in b.iter().zip(x).enumerate() {
             let (columns, entries) = self.rows.row(row);
-            let (residual, rounding, at) = linear(row, (columns, entries), rhs, |j| x[j as usize], underflow);
+            let (residual, rounding, largest_entry, at) =
+                linear(row, (columns, entries), rhs, |j| x[j as usize], underflow);
             // A row with no diagonal is scaled by its largest entry. No bound on the error rests on that, since such a
             // matrix has no witness.
             let has_diagonal = columns[at] as usize == row && entries[at] != 0.0;
-            let largest_entry = largest_entry(entries);
             let diagonal = if has_diagonal { entries[at] } else { largest_entry };
-            sums.include(Row { id: row as u64, rhs, value, diagonal, largest_entry, residual, rounding });
+            batch.push(Row { id: row as u64, rhs, value, diagonal, largest_entry, residual, rounding }, &mut sums);
             each(row, residual);
         }
+        batch.empty_into(&mut sums);
         // An unknown that no row uses would otherwise go unseen.
         if x.iter().any(|value| !value.is_finite()) {
             sums.imbalance = f64::NAN;
