@@ -25,6 +25,10 @@ The cut's sample of 1,024 rows allowed 15% to be odd, and so missed the zones' b
 **On 200 new seeds** (1000 to 1199) none fails at either door. A `Solver`'s worst ratio is 6.7, with no floor under the twin's error. The command's worst error is 4e-10, where its twins' worst is 3e-9 to 4e-8, in two runs.
 Without the floor 20 to 32 of its 200 are over ten times their twins: small jobs overshoot to 1e-13 by the timing of their snapshots.
 
+**Unknowns in other units** were tried afterwards, on nine systems with half the unknowns scaled by 1e-9 or 1e5. The cut missed those zones too. At `c3f1440b` the command was 100% out on two that were scaled
+symmetrically, and ran out of its 5 s on two more. Once the cut looked for outweighed rows as well as columns, 53 of 54 were within 4e-7. The last has its equations scaled inversely, which no scaling of rows
+can reveal. Its small unknowns were 2% out, which is 2e-11 of the large ones. Only `max_error` sees that.
+
 ## What it costs the main job
 
 The equilibrated relative residual over the usual one, at the snapshot that certified by the first demand alone:

@@ -47,6 +47,16 @@ def test_a_penalty_does_not_hide_a_part_that_has_no_solution(door):
         DOORS[door](a, np.r_[1e20, np.ones(1600)])
 
 
+@pytest.mark.parametrize("door", DOORS)
+@pytest.mark.parametrize(("seed", "is_symmetric"), [(21, True), (27, True), (27, False)])
+def test_a_zone_may_have_its_unknowns_in_other_units(door, seed, is_symmetric):
+    pair = draw(seed, 200)
+    units = sparse.diags(np.where(np.arange(pair.b.size) < pair.b.size // 2, 1, 1e-9))
+    a, b = (units @ pair.a, units @ pair.b) if is_symmetric else (pair.a, pair.b)
+    right = pair.solution()
+    assert abs(units @ DOORS[door](a @ units, b).x - right).max() <= 1e-5 * abs(right).max()
+
+
 def test_a_cluster_reports_the_equilibrated_residual_that_it_certified(connected):
     a, b = draw(2).badly_scaled()
     result = connected.solve(a, b, blocks=6)

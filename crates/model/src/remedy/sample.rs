@@ -50,15 +50,19 @@ pub(crate) fn is_diffusive(matrix: &Matrix) -> bool {
     sample.is_diffusive && sample.fits(ROUNDING)[0]
 }
 
-/// Whether whole zones have their equations in different units. That shows only along their borders, so it takes many rows.
-pub(super) fn has_zones_of_units(matrix: &Matrix) -> bool {
+/// Whether whole zones have their unknowns in different units, and whether they have their equations so. That shows only
+/// along their borders, as rows or columns that far outweigh their diagonals, so it takes a large sample.
+pub(super) fn zones_of_units(matrix: &Matrix) -> [bool; 2] {
     const STEP: f64 = 10.0;
-    let is_outweighed = |row: u32| {
+    let (rows, mut found) = (matrix.rows() as u64, [false; 2]);
+    for row in (0..rows.min(32 * ROWS)).map(|k| (mix(k + 1) % rows) as u32) {
         let most = STEP * matrix.get(row, row).abs();
-        matrix.row(row).take(32).any(|(column, _)| matrix.get(column, row).abs() > most)
-    };
-    let rows = matrix.rows() as u64;
-    (0..rows.min(32 * ROWS)).map(|k| (mix(k + 1) % rows) as u32).any(is_outweighed)
+        for (column, value) in matrix.row(row).take(32) {
+            found[0] |= value.abs() > most;
+            found[1] |= matrix.get(column, row).abs() > most;
+        }
+    }
+    found
 }
 
 /// Whether, in most rows, the couplings differ from their mirror images as upwind ones do at a Péclet number over 1.

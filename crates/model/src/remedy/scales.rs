@@ -5,7 +5,7 @@
 
 use freewheel_numerics::{Csr, algebraic::dominating_scales};
 
-use super::sample::{Sample, has_zones_of_units};
+use super::sample::{Sample, zones_of_units};
 use crate::matrix::{Matrix, Survey};
 
 /// Rows that are outweighed by this part of their diagonal spoil interpolation...
@@ -28,9 +28,8 @@ pub(crate) struct Scales {
 impl Scales {
     pub(super) fn of(matrix: &Matrix, survey: &Survey) -> Option<Self> {
         let sample = Sample::of(matrix);
-        let mut fits = sample.fits(SLIGHT);
-        let has_zones = fits[0] && !survey.symmetric && has_zones_of_units(matrix);
-        fits[1] &= !has_zones;
+        let zones = zones_of_units(matrix);
+        let fits = [0, 1].map(|side| sample.fits(SLIGHT)[side] && !zones[side]);
         if fits == [true; 2] || sample.is_dominant(DOMINANT) {
             return None;
         }
@@ -50,7 +49,8 @@ impl Scales {
             };
             Self { rows: product(&mirror, &columns), columns, symmetric: true }
         } else {
-            (can_search && (has_zones || fits == [false; 2] || sample.fits(GROSS) != [true; 2])).then_some(())?;
+            (can_search && (zones != [false; 2] || fits == [false; 2] || sample.fits(GROSS) != [true; 2]))
+                .then_some(())?;
             let by_diagonal = |other: &[f64]| product(other, &diagonal).iter().map(|d| d.abs().recip()).collect();
             let columns = match fits {
                 [true, _] => ones(),
