@@ -2,9 +2,10 @@
 
 import contextlib
 import json
+import math
 import os
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any, TypeAlias
 
@@ -68,10 +69,23 @@ class Files:
         return str(self.folder / f"{name}.npy")
 
     def json(self, name: str, value: object) -> str:
-        """NumPy's numbers are taken too, but no masked one, which would become a null: in a zone, no limit."""
-        text = json.dumps(value, default=lambda number: arrays.plain(name, number).tolist())
-        (self.folder / f"{name}.json").write_text(text)
+        (self.folder / f"{name}.json").write_text(json.dumps(_plain(name, value)))
         return str(self.folder / f"{name}.json")
+
+
+def _plain(where: str, value: object) -> object:
+    """In Python's own types. NumPy's are taken too, but no blank from a table: NaN, `pandas.NA` or a masked value."""
+    if isinstance(value, Mapping):
+        return {name: _plain(f"{where}.{name}", it) for name, it in value.items()}
+    if isinstance(value, list | tuple):
+        return [_plain(f"{where}[{at}]", it) for at, it in enumerate(value)]
+    if isinstance(value, os.PathLike):
+        return os.fspath(value)
+    if isinstance(value, str | int | None) or (isinstance(value, float) and math.isfinite(value)):
+        return value
+    if isinstance(value, float) or type(plain := arrays.plain(where, value).tolist()) is type(value):
+        raise BadInput(f"{where} is {value}; give a number, or leave it out")
+    return _plain(where, plain)
 
 
 @contextlib.contextmanager

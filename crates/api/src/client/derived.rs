@@ -30,7 +30,7 @@ impl Label {
     pub fn derived(parent: &Model, submission: &Submission, difference: Difference, inputs: &Value) -> Self {
         let (source, owner, is_of_gallery) = (source_of(parent).into(), submission.owner(), parent.is_of_gallery());
         let derivation = Derivation { parent: ModelId(parent.id), source, owner, difference, is_of_gallery };
-        let hash = Hash::of(json!([derivation, inputs]).to_string().as_bytes());
+        let hash = Hash::of(json!([derivation, with_every_limit(inputs)]).to_string().as_bytes());
         let step = if let Difference::Step(step) = difference { format!("@{step}") } else { String::new() };
         let name = format!("{}{step}+{hash:.16}", &parent.name[..parent.name.floor_char_boundary(150)]);
         Self { name, derivation: Some(derivation) }
@@ -38,6 +38,20 @@ impl Label {
 
     pub fn begin(&self, layout: Layout) -> BeginLoad {
         BeginLoad { name: self.name.clone(), layout, gallery: None, follows: None, derivation: self.derivation.clone() }
+    }
+}
+
+/// The names of stored models are hashes of edits and capacities in this form, with null for each limit that is left out.
+fn with_every_limit(inputs: &Value) -> Value {
+    const IN_A_ZONE: [&str; 6] = ["add", "scale", "set", "add_diagonal", "scale_couplings", "capacity"];
+    match inputs {
+        Value::Array(items) => items.iter().map(with_every_limit).collect(),
+        Value::Object(fields) if IN_A_ZONE.iter().any(|&name| fields.contains_key(name)) => {
+            let limits = ["row", "column", "layer", "unknown"].map(|name| (name.to_owned(), Value::Null));
+            limits.into_iter().chain(fields.clone()).collect()
+        }
+        Value::Object(fields) => fields.iter().map(|(name, it)| (name, with_every_limit(it))).collect(),
+        value => value.clone(),
     }
 }
 

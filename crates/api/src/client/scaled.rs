@@ -58,6 +58,9 @@ pub(crate) fn multipliers(layout: &Layout, conductivity: &[Conductivity]) -> Res
                 "only a steady model from Zarr has a `conductivity`; for others, use `scale_couplings`",
             ));
         }
+        if factor.is_none() && field.is_none() {
+            return Err(Error::invalid("a conductivity needs a `factor`, a `field` or both"));
+        }
         let factor = factor.unwrap_or(1.0);
         if !(factor > 0.0 && factor.is_finite()) {
             return Err(Error::invalid(format!("a conductivity's factor must be a positive number, not {factor}")));

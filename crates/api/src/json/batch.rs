@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freewheel_model::{Edit, Editor, Hash, Layout, Zone};
+use freewheel_model::{Edit, Editor, Hash, Layout, Zone, whole_number};
 use freewheel_protocol::{self as protocol, Difference, SeriesRecord, SeriesSpec};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -44,8 +44,11 @@ pub struct BatchPlan {
 pub struct Scenario {
     /// The default is its position, from 0.
     pub name: Option<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub edits: Vec<Edit>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub conductivity: Vec<Conductivity>,
+    #[serde(deserialize_with = "whole_number")]
     pub night: Option<u32>,
     pub stresses: Option<String>,
     /// The length of a time step. A member of a batch has none.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use freewheel_layered::{Aquifer, Seals};
-use freewheel_model::{Origin, Tile, kind::groundwater::FaceRule};
+use freewheel_model::{Origin, Tile, kind::groundwater::FaceRule, limit};
 use freewheel_protocol::BlobName;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -45,8 +45,14 @@ pub struct CountCells {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields, default)]
 pub struct Selection {
+    #[serde(deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     pub y: Option<[f64; 2]>,
+    #[serde(deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     pub x: Option<[f64; 2]>,
+    #[serde(deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     pub layer: Option<[f64; 2]>,
     pub wells: Vec<Well>,
 }

@@ -1,14 +1,17 @@
 //! What the members of a series are to be. This is the plan that its record keeps, and that the feeder follows.
 
+use std::io;
+
 use freewheel_protocol::{Member, SeriesRecord};
 use serde::{Deserialize, Serialize};
+use serde_json::{Serializer, Value, json, ser::Formatter};
 
 use super::{BatchPlan, Plan, Submission};
 use crate::{Error, Result};
 
 /// Is in the name of every batch and the key of every step that is given as edits. It must rise whenever the same members
 /// come to mean other equations, or whoever runs a series again to have that correction is given the old answers.
-pub(crate) const EDITION: u32 = 3;
+pub(crate) const EDITION: u32 = 4;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -20,11 +23,15 @@ pub(crate) enum SeriesPlan {
 impl SeriesPlan {
     pub fn of(series: &SeriesRecord) -> Result<Self> {
         let unreadable = |why| Error::conflict(format!("the plan of {} cannot be read: {why}", series.spec.name));
-        serde_json::from_str(&series.spec.plan).map_err(unreadable)
+        // Up to format 4, a limit that a zone left out was stored as null.
+        serde_json::from_str(&series.spec.plan).map(without_blanks).and_then(serde_json::from_value).map_err(unreadable)
     }
 
+    /// As short as a user could have written it, since the limit on a plan's size is held against this.
     pub fn text(&self) -> String {
-        serde_json::to_string(self).expect("it has a JSON form")
+        let mut text = Serializer::with_formatter(Vec::new(), ShortNumbers);
+        without_blanks(json!(self)).serialize(&mut text).expect("it has a JSON form");
+        String::from_utf8(text.into_inner()).expect("JSON is UTF-8")
     }
 
     /// How many members may be unfinished at once.
@@ -63,5 +70,23 @@ impl SeriesPlan {
         };
         members.retain(|(_, member)| !member.is_deleted);
         members
+    }
+}
+
+fn without_blanks(value: Value) -> Value {
+    match value {
+        Value::Array(items) => items.into_iter().map(without_blanks).collect(),
+        Value::Object(fields) => {
+            fields.into_iter().filter(|(_, it)| !it.is_null()).map(|(name, it)| (name, without_blanks(it))).collect()
+        }
+        value => value,
+    }
+}
+
+struct ShortNumbers;
+
+impl Formatter for ShortNumbers {
+    fn write_f64<W: io::Write + ?Sized>(&mut self, writer: &mut W, number: f64) -> io::Result<()> {
+        writer.write_all(std::cmp::min_by_key(format!("{number}"), format!("{number:e}"), String::len).as_bytes())
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use freewheel_certificate::{Norm, Tolerance};
 use freewheel_iteration::Method;
-use freewheel_model::{Edit, Forcing, Gallery, Hash, Span, TimeStep};
+use freewheel_model::{Edit, Forcing, Gallery, Hash, Span, TimeStep, limit, whole_number};
 use freewheel_protocol::{Membership, Priority, SeriesId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -27,6 +27,7 @@ pub struct Submission {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaces: Option<u64>,
     /// For a gallery model: take this night's right-hand side.
+    #[serde(default, deserialize_with = "whole_number")]
     pub night: Option<u32>,
     /// Take the right-hand side of this gallery model, which must have the same matrix.
     pub gallery: Option<String>,
@@ -36,6 +37,7 @@ pub struct Submission {
     #[schema(value_type = Option<String>)]
     pub stresses_hash: Option<Hash>,
     /// For a transient model from Zarr: take this time step, counted from 0, from the result of `from_job`.
+    #[serde(default, deserialize_with = "whole_number")]
     pub time_step: Option<u32>,
     /// The job's place in a simulation. The cluster fills it in.
     #[schema(value_type = Option<Object>)]
@@ -133,11 +135,11 @@ pub struct Tombstone {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Conductivity {
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
     pub row: Option<Span>,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
     pub column: Option<Span>,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
     pub layer: Option<Span>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub factor: Option<f64>,

@@ -38,7 +38,8 @@ pub(super) async fn contain_failures(request: Request, next: Next) -> Result<Res
     if is_json && head.method == "POST" && length.is_some_and(|length| length <= MAX_JSON_BYTES as u64) {
         let broken = |why| Error::unavailable(format!("the request broke off: {why}"));
         text = axum::body::to_bytes(body, MAX_JSON_BYTES).await.map_err(broken)?;
-        body = Body::from(text.clone());
+        // A file that Windows saved may be posted as it is.
+        body = Body::from(text.slice_ref(text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text)));
     }
     let line = format!("{} {} {length:?}", head.method, head.uri);
     let suspect = Suspect::request(&[line.as_bytes(), &text]);

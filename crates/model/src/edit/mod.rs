@@ -6,6 +6,7 @@ mod faces;
 mod reach;
 mod step;
 mod supply;
+mod written;
 mod zone;
 
 use std::collections::BTreeSet;
@@ -14,6 +15,7 @@ pub use reach::Reach;
 use serde::{Deserialize, Serialize};
 pub use step::{Capacity, TimeStep};
 pub use supply::Supply;
+pub use written::{limit, whole_number};
 pub use zone::{Bounds, Span, Zone};
 
 use crate::{
@@ -50,9 +52,13 @@ pub enum Change {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Written {
+    #[serde(default, deserialize_with = "limit")]
     row: Option<Span>,
+    #[serde(default, deserialize_with = "limit")]
     column: Option<Span>,
+    #[serde(default, deserialize_with = "limit")]
     layer: Option<Span>,
+    #[serde(default, deserialize_with = "limit")]
     unknown: Option<Span>,
     add: Option<f64>,
     scale: Option<f64>,

@@ -4,14 +4,15 @@ use std::{ops::Range, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
+use super::written::limit;
 use crate::{
     Error, Grid, Layout, Result, Tile,
     error::{ensure, invalid},
 };
 
 /// One index, or all from the first up to but not including the second. They count from 0.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(untagged, expecting = "give an index from 0, or [start, end]")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(untagged)]
 pub enum Span {
     One(u64),
     Between(u64, u64),
@@ -19,11 +20,15 @@ pub enum Span {
 
 /// The unknowns that meet every limit that is given. Only a grid has rows, columns and layers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(deny_unknown_fields, default)]
 pub struct Zone {
+    #[serde(deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
     pub row: Option<Span>,
+    #[serde(deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
     pub column: Option<Span>,
+    #[serde(deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
     pub layer: Option<Span>,
+    #[serde(deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
     pub unknown: Option<Span>,
 }
 
@@ -105,13 +110,15 @@ impl FromStr for Zone {
         let (mut zone, index) = (Self::default(), |text: &str| text.trim().parse().map_err(|_| advice()));
         for limit in text.split(',') {
             let (name, span) = limit.split_once('=').ok_or_else(advice)?;
-            *match name.trim() {
+            let given = match name.trim() {
                 "row" => &mut zone.row,
                 "column" => &mut zone.column,
                 "layer" => &mut zone.layer,
                 "unknown" => &mut zone.unknown,
                 _ => return Err(advice()),
-            } = Some(match span.split_once(':') {
+            };
+            ensure!(given.is_none(), "a zone has one {}; give a range, or several zones", name.trim());
+            *given = Some(match span.split_once(':') {
                 Some((start, end)) => Span::Between(index(start)?, index(end)?),
                 None => Span::One(index(span)?),
             });

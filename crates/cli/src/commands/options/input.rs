@@ -198,5 +198,9 @@ pub async fn open_vector(path: Option<PathBuf>, unknowns: u64) -> Result<Option<
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let flaw = |flaw: &dyn std::fmt::Display| Failure::bad_input(format!("{}: {flaw}", path.display()));
-    serde_json::from_slice(&fs::read(path).map_err(|error| flaw(&error))?).map_err(|error| flaw(&error))
+    let bytes = fs::read(path).map_err(|error| flaw(&error))?;
+    let (text, _, false) = encoding_rs::UTF_8.decode(&bytes) else { return Err(flaw(&"save this file as UTF-8")) };
+    let mut json = serde_json::Deserializer::from_str(&text);
+    let value = serde_path_to_error::deserialize(&mut json).map_err(|error| flaw(&error))?;
+    json.end().map(|()| value).map_err(|error| flaw(&error))
 }
