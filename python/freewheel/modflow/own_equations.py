@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import os
+import re
 import struct
 import warnings
 from dataclasses import dataclass, field
@@ -27,6 +28,8 @@ from .text import Folder
 
 INACTIVE_HEAD = 1e30
 """How a head file marks such a cell."""
+HEAD_FILE = re.compile(r"|\.(hds?|hed|heads?|bhd|bin|out|[\d_-]+)")
+"""The extensions that head files go by. A number or a date names no format."""
 BY_CELL = ("heads", "dry", "failing")
 
 
@@ -103,6 +106,8 @@ def solve(
     solver = Solver(rtol, max_error, time_limit_s, cluster, progress)
     if hds is not None and not Path(hds).parent.is_dir():
         raise BadInput(f"cannot write {hds}: there is no such folder")
+    if hds is not None and not HEAD_FILE.fullmatch(Path(hds).suffix.lower()):
+        raise BadInput(f"cannot write {hds} as {Path(hds).suffix}: this writes MODFLOW's head file, such as heads.hds")
     given = _folder(Path(simulation)) if isinstance(simulation, str | os.PathLike) else simulation
     with contextlib.nullcontext(Folder(given)) if isinstance(given, Path) else objects.written(given) as folder:
         grid = Grid(files := read(folder))

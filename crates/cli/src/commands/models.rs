@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use super::{
     blocking, cores,
-    options::{InputOptions, usual_name, web_named},
+    options::{check_folder_name, InputOptions, usual_name, web_named},
 };
 use crate::{
     connection::Connection,
@@ -109,6 +109,7 @@ impl Export {
     const MAX_UNKNOWNS: u64 = 100_000_000;
 
     pub async fn run(self, output: Output) -> Result {
+        check_folder_name(&self.out)?;
         let folder = self.out.clone();
         let (name, unknowns) = match web_named(self.name.as_ref())? {
             Some(web) => (web.to_string(), blocking(move || Self::write_links(web, &folder)).await?),

@@ -6,7 +6,7 @@ use freewheel_api::{ErrorKind, Reader, json::Which};
 use freewheel_model::{VectorWriter, Zone};
 use serde_json::json;
 
-use super::options::ZarrOutput;
+use super::options::{ZarrOutput, check_extension};
 use crate::{
     connection::Connection,
     display::{self, Output, Steps, count},
@@ -59,7 +59,7 @@ pub struct Fetch {
     /// Only the cells in this window, or this one cell, such as row=0:100,column=7,layer=3. May be repeated
     #[arg(long, conflicts_with = "range")]
     zone: Vec<Zone>,
-    /// Where to write the values: a file, or a store NAME.zarr that the workers write [default: print them]
+    /// Where to write the values: NAME.npy, or a store NAME.zarr that the workers write [default: print them]
     #[arg(long, value_name = "X.NPY")]
     out: Option<PathBuf>,
     #[command(flatten)]
@@ -83,6 +83,7 @@ impl Fetch {
         if destination.is_some() && (self.witness || self.range.is_some() || !self.zone.is_empty()) {
             return Err(Failure::bad_input("a Zarr store gets all of a job's heads: no --range, --zone or --witness"));
         }
+        self.out.iter().filter(|_| destination.is_none()).try_for_each(|out| check_extension(out, "npy"))?;
         let reader = self.choice.reader(self.witness, &self.connection).await?;
         let (start, end) = self.range.unwrap_or_default();
         let range = start..end.unwrap_or(reader.layout().unknowns);

@@ -9,7 +9,7 @@ use super::{
     columns::ColumnJobs,
     cores,
     following::{Follower, TimedJob},
-    options::{InputOptions, JobOptions, open_vector},
+    options::{InputOptions, JobOptions, check_extension, open_vector},
 };
 use crate::{
     display::{self, Output, Steps},
@@ -53,6 +53,7 @@ impl Solve {
     pub async fn run(self, output: Output) -> Result {
         const MODEL: &str = "system";
         let (started, submission) = (Instant::now(), self.job.submission(MODEL)?);
+        self.out.iter().try_for_each(|out| check_extension(out, "npy"))?;
         freewheel_node::try_huge_pages();
         let steps = Steps::new("reading");
         if let Some((source, columns)) = self.input.open_with_columns().await? {

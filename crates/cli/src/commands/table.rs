@@ -4,6 +4,7 @@ use std::{fs::File, path::Path};
 
 use freewheel_model::Draft;
 
+use super::options::check_extension;
 use crate::exit::{Context, Result};
 
 pub struct Table {
@@ -19,6 +20,7 @@ enum Place {
 
 impl Table {
     pub fn begin(path: &Path) -> Result<Self> {
+        check_extension(path, "csv")?;
         Draft::check_unprotected(path).trying_to("begin the table")?;
         let creating = format!("create {}", path.display());
         let place = match Draft::is_stream(path) {

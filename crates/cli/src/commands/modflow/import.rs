@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use super::Simulation;
 use crate::{
+    commands::options::check_extension,
     display::{self, Output, many},
     exit::{Exit, Result},
 };
@@ -30,6 +31,7 @@ pub struct Import {
 
 impl Import {
     pub async fn run(self, output: Output) -> Result {
+        check_extension(&self.store, "zarr")?;
         let store = self.store.clone();
         let imported = self
             .simulation

@@ -3,12 +3,14 @@
 use std::{fs::File, path::PathBuf};
 
 use freewheel_api::{Afterwards, JobName, Progress, Reader, json::Job};
+use freewheel_layered::is_at_object_store;
 use freewheel_model::{Hash, VectorWriter, create_folder};
 use serde::{Deserialize, Serialize};
 
+use super::check_folder_name;
 use crate::{
     commands::notes::Notes,
-    exit::{Context, Result},
+    exit::{Context, Failure, Result},
 };
 
 #[derive(clap::Args)]
@@ -39,6 +41,10 @@ impl Keeping {
     /// Before any job runs, so that a wrong path costs no work.
     pub fn create_folder(&self) -> Result<()> {
         let Some(folder) = &self.out else { return Ok(()) };
+        if folder.to_str().is_some_and(is_at_object_store) {
+            return Err(Failure::bad_input("this writes a folder on this machine, and nothing to an object store"));
+        }
+        check_folder_name(folder)?;
         create_folder(folder, 0o777).trying_to(format_args!("create {}", folder.display()))
     }
 

@@ -3,11 +3,13 @@
 mod input;
 mod job;
 mod keeping;
+mod names;
 mod origin;
 mod zarr_output;
 
 pub use input::*;
 pub use job::JobOptions;
 pub use keeping::Keeping;
+pub use names::{check_extension, check_folder_name};
 pub use origin::FromJob;
 pub use zarr_output::ZarrOutput;
