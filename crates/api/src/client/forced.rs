@@ -40,10 +40,6 @@ impl Client {
         let model = match forcing {
             Forcing::Stresses(..) => original.clone(),
             _ if !edits.is_empty() => return Err(Error::invalid("a time step from Zarr takes no edits")),
-            Forcing::TimeStep(0) => {
-                let model = self.model_of_step(original, 0, &submission).await?.id.to_string();
-                return self.submit_stored(&Submission { model, time_step: None, ..submission }).await;
-            }
             _ if submission.from_job.is_none() && submission.member.is_none() => {
                 return Err(Error::invalid("a time step needs `from_job`, whose result is the state before it"));
             }

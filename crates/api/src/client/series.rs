@@ -72,6 +72,9 @@ impl Series {
         if self.scenarios.is_empty() == self.steps.is_empty() {
             return Err(Error::invalid("a series must have either `scenarios` or `steps`"));
         }
+        if self.steps.is_empty() && !self.storage.is_empty() {
+            return Err(Error::invalid("`storage` is for `steps`; `scenarios` are steady states, and would ignore it"));
+        }
         model.check_axes(layout, self.observe.iter().copied().chain(self.storage.iter().map(|it| it.zone)))?;
         self.observe.iter().try_for_each(|zone| zone.within(layout).map(drop))?;
         if self.keep_only_observed && (self.observe.is_empty() || self.scenarios.is_empty()) {

@@ -175,16 +175,13 @@ impl Client {
                 Some(job) => job,
                 None if !left.is_empty() => continue,
                 None => {
-                    let mut submission = Submission { from_job: before.map(|(_, job)| job), ..usual.clone() };
+                    let (from_job, time_step) = (before.map(|(_, job)| job), Some(step as u32));
+                    let mut submission = Submission { from_job, time_step, ..usual.clone() };
                     if let Some(trail) = &trail {
                         submission = trail.claim(step, submission);
                     }
-                    match model.read_by {
-                        _ if step == 0 => {}
-                        ReadBy::Workers => submission.time_step = Some(step as u32),
-                        ReadBy::Client => {
-                            submission.model = self.send_step(&first, step as u32, &submission).await?.id.to_string()
-                        }
+                    if step > 0 && model.read_by == ReadBy::Client {
+                        submission.model = self.send_step(&first, step as u32, &submission).await?.id.to_string();
                     }
                     self.run_once("", submission).await?
                 }

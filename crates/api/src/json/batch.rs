@@ -142,6 +142,7 @@ impl Scenario {
 
     /// A slip in the last member must not show only after hours of work.
     pub(crate) fn check_all(members: &[Self], model: &Model, layout: &Layout) -> Result<()> {
+        model.check_time(layout, None)?;
         let mut names = BTreeSet::new();
         for (name, member) in members.iter().enumerate().map(|(index, member)| (member.name(index), member)) {
             let flaw = |flaw: &dyn std::fmt::Display| Error::invalid(format!("member {name:?}: {flaw}"));

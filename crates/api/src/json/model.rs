@@ -110,6 +110,19 @@ impl Model {
         Ok(())
     }
 
+    /// A transient model is stored as the equations of one step. Their answer must not pass for that of the whole model.
+    pub(crate) fn check_time(&self, layout: &Layout, time_step: Option<u32>) -> crate::Result<()> {
+        let flaw = match (layout.origin.as_ref().and_then(|origin| origin.step), time_step) {
+            (Some(_), None) => {
+                "has times, and this would solve only one of its steps; put any change in a copy of its store, and give \
+                 that to `freewheel simulate`"
+            }
+            (None, Some(_)) => "has no time steps",
+            _ => return Ok(()),
+        };
+        Err(crate::Error::invalid(format!("the model {} {flaw}", self.name)))
+    }
+
     pub(crate) fn lacks_axes(cure: &str) -> crate::Error {
         crate::Error::invalid(format!(
             "this model is a matrix, which does not say what its rows, columns and layers are; {cure}"

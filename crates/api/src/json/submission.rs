@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use freewheel_certificate::{Norm, Tolerance};
 use freewheel_iteration::Method;
-use freewheel_model::{Edit, Forcing, Gallery, Hash, Span, TimeStep, limit, whole_number};
+use freewheel_model::{Edit, Forcing, Gallery, Hash, Layout, Span, TimeStep, limit, whole_number};
 use freewheel_protocol::{Membership, Priority, SeriesId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -36,7 +36,8 @@ pub struct Submission {
     /// The hash of that recharge and those wells. The cluster fills it in.
     #[schema(value_type = Option<String>)]
     pub stresses_hash: Option<Hash>,
-    /// For a transient model from Zarr: take this time step, counted from 0, from the result of `from_job`.
+    /// For a transient model from Zarr: take this time step, counted from 0, from the result of `from_job`. Such a model
+    /// takes no job without it.
     #[serde(default, deserialize_with = "whole_number")]
     pub time_step: Option<u32>,
     /// The job's place in a simulation. The cluster fills it in.
@@ -172,6 +173,13 @@ impl Submission {
             (Some(store), None) => Ok(Some(Forcing::Stresses(store.clone(), self.stresses_hash.map(Box::new)))),
             (None, step) => Ok(step.map(Forcing::TimeStep)),
         }
+    }
+
+    /// Whether it asks for the very time step whose equations the model was stored with.
+    pub(crate) fn is_stored_step_of(&self, layout: &Layout) -> bool {
+        let Some((origin, step)) = layout.origin.as_ref().zip(self.time_step) else { return false };
+        let has_its_past = step == 0 || origin.after.is_some() && origin.after == self.from_job;
+        origin.step == Some(step) && has_its_past && self.rhs.is_none()
     }
 
     /// Its model, its tolerances and its options, with nothing that says what is to be solved or from where.

@@ -127,14 +127,20 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
         return client.submit_scaled(&Model::from(&*model), submission).await;
     }
     let awaits_forcing = submission.forcing()?.is_some() && submission.rhs.is_none();
-    if !submission.edits.is_empty() || submission.step.is_some() || awaits_forcing {
+    let has_edits = !submission.edits.is_empty() || submission.step.is_some();
+    if has_edits || awaits_forcing {
         let (model, ()) = tokio::try_join!(gateway.model_to_submit_on(&submission.model), is_not_late)?;
-        return client.submit_edited(&Model::from(&*model), submission).await;
+        let (model, layout) = (Model::from(&*model), gateway.layout(model.id).await?);
+        model.check_time(&layout, submission.time_step)?;
+        if has_edits || !submission.is_stored_step_of(&layout) {
+            return client.submit_edited(&model, submission).await;
+        }
+        submission.model = model.id.to_string();
     }
     let has_uploads = submission.rhs.is_some() || submission.x0.is_some();
     // Usually the name still means what it did, and the only trips between sites are the commit's own.
     if let Some(model) = gateway.models.get(&submission.model)
-        && let Ok(spec) = spec(submission.clone(), &model)
+        && let Ok(spec) = spec(&gateway, submission.clone(), &model).await
         && gateway.check_start(&client, submission.from_job, &model).await.is_ok()
     {
         match gateway.handle.request(Request::Submit(spec), PATIENCE).await {
@@ -152,7 +158,7 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
     }
     let model = gateway.model(&submission.model).await?;
     gateway.check_start(&client, submission.from_job, &model).await?;
-    let mut spec = spec(submission, &model)?;
+    let mut spec = spec(&gateway, submission, &model).await?;
     match (gateway.handle.request(Request::Submit(spec.clone()), PATIENCE).await, &mut spec.guess) {
         (Ok(Reply::Job(job)), _) => return Ok(Job::from(&*job)),
         (Err(Refusal::ManifestWanted(result)), Guess::Result { manifest, .. }) => {
@@ -163,7 +169,12 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
     ask!(gateway, Request::Submit(spec), Reply::Job(job) => Job::from(&*job))
 }
 
-fn spec(mut submission: Submission, model: &ModelRecord) -> Result<JobSpec> {
+async fn spec(gateway: &Gateway, mut submission: Submission, model: &ModelRecord) -> Result<JobSpec> {
+    let layout = gateway.layout(model.id).await?;
+    Model::from(model).check_time(&layout, submission.time_step)?;
+    if submission.is_stored_step_of(&layout) {
+        submission.time_step = None;
+    }
     let tolerance = submission.tolerance().map_err(Error::invalid)?;
     let gallery = submission.take_gallery(&model.into())?;
     let forcing = submission.forcing()?;
