@@ -10,7 +10,7 @@ from typing import Any, Literal
 
 import numpy as np
 
-from . import arrays, command
+from . import command
 from .errors import BadInput, Error
 from .files import Matrix, Values, temporary_files
 from .inspection import Inspection
@@ -158,17 +158,15 @@ class Cluster:
         return x
 
     def fetch_zones(self, job: Job | int, zones: Sequence[Zone]) -> Vector:
-        """The values in each zone in turn, such as a window or some wells. Only they leave the workers."""
+        """The values in each zone in turn, such as a window or some wells. Only they leave the workers.
 
-        def text(zone: Zone) -> str:
-            spans = {name: ":".join(map(str, np.atleast_1d(arrays.plain(name, span)))) for name, span in zone.items()}
-            return ",".join(f"{name}={span}" for name, span in spans.items())
-
+        An inactive cell is NaN.
+        """
         if not zones:
             return np.empty(0)
         with temporary_files() as files:
             out = files.folder / "x.npy"
-            self._run("fetch", self._number(job), zone=list(map(text, zones)), out=out)
+            self._run("fetch", self._number(job), zones=files.json("zones", list(zones)), out=out)
             x: Vector = np.load(out)
         return x
 

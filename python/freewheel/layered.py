@@ -11,12 +11,13 @@ import warnings
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
+from types import EllipsisType
 from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike
 
-from . import command, datasets
+from . import arrays, command, datasets
 from .cluster import Cluster
 from .errors import BadInput
 from .extras import needing
@@ -29,7 +30,7 @@ with needing("xarray"):
 
 AXES = ("y", "x", "layer")
 """In the order in which cells are numbered."""
-Ends = float | tuple[float, float] | None
+Ends = float | tuple[float, float] | EllipsisType
 
 
 # For the job's options that are off by default, see `Submission` in crates/api/src/json/submission.rs.
@@ -132,9 +133,9 @@ class State:
         """
         self.cluster._run("fetch", self.cluster._number(self.job), out=_zarr_name(store), chunk=chunk, by_site=by_site)
 
-    def window(self, *, x: Ends = None, y: Ends = None, layer: Ends = None) -> xr.DataArray:
+    def window(self, *, x: Ends = ..., y: Ends = ..., layer: Ends = ...) -> xr.DataArray:
         """The heads of the cells whose centres lie between these ends, which are included. NaN where inactive."""
-        spans = {axis: _joined(":", ends) for axis, ends in zip(AXES, (y, x, layer), strict=True) if ends is not None}
+        spans = {axis: _span(axis, ends) for axis, ends in zip(AXES, (y, x, layer), strict=True) if ends is not ...}
         found = self.cluster._run("heads", self.cluster._number(self.job), **spans)
         heads = np.array(found["head"], dtype=float).reshape([len(found[axis]) for axis in AXES])
         return xr.DataArray(heads, {axis: found[axis] for axis in AXES}, name="head").transpose("layer", "y", "x")
@@ -143,10 +144,13 @@ class State:
         self, *, x: ArrayLike, y: ArrayLike, layer: ArrayLike, names: Sequence[str] | None = None
     ) -> xr.DataArray:
         """The head in the cell that holds each well, along a dimension `well`."""
-        wells = np.column_stack(np.broadcast_arrays(*map(np.atleast_1d, (x, y, layer))))
+        places = map(arrays.plain, ("x", "y", "layer"), (x, y, layer))
+        wells = np.column_stack(np.broadcast_arrays(*map(np.atleast_1d, places)))
         if not wells.size:
             raise BadInput("no wells were given")
-        found = self.cluster._run("heads", self.cluster._number(self.job), well=[_joined(",", well) for well in wells])
+        with temporary_files() as files:
+            listed = files.json("wells", [dict(zip(("x", "y", "layer"), it, strict=True)) for it in wells.tolist()])
+            found = self.cluster._run("heads", self.cluster._number(self.job), wells=listed)
         coordinates = {axis: ("well", found[axis]) for axis in AXES}
         heads = xr.DataArray(np.array(found["head"], dtype=float), coordinates, "well", "head")
         return heads if names is None else heads.assign_coords(well=list(names))
@@ -290,5 +294,8 @@ def _holding(result: xr.Dataset, axis: str, places: Any) -> Any:
     return np.where((places >= begins[0]) & (places <= (centres + widths / 2).max()), index, -1)
 
 
-def _joined(separator: str, numbers: Any) -> str:
-    return separator.join(repr(float(number)) for number in np.atleast_1d(numbers))
+def _span(axis: str, ends: Any) -> str:
+    try:
+        return ":".join(repr(float(end)) for end in np.atleast_1d(arrays.plain(axis, ends)))
+    except TypeError:
+        raise BadInput(f"{axis} is {ends}; give a number or two, or leave it out to take all") from None

@@ -30,7 +30,7 @@ class Outcome:
     certificate: Certificate
     job: Job
     observed: Vector
-    """The values in each zone of `observe`, one after another."""
+    """The values in each zone of `observe`, one after another. An inactive cell is NaN."""
     x: Vector | None
     """The whole result, if it was fetched."""
 
@@ -163,4 +163,4 @@ def _outcome(line: dict[str, Any]) -> Outcome:
     if "refusal" in line:
         raise BadInput(f"member {line['name']!r}: {line['refusal']['message']}")
     job = Job.from_json(line)
-    return Outcome(job.certified(), job, np.array(line["observed"]), line["x"])
+    return Outcome(job.certified(), job, np.array(line["observed"], float), line["x"])

@@ -43,7 +43,9 @@ mod stored_rhs;
 mod system;
 
 pub use draft::{Draft, FileSet, create_folder, sync_name};
-pub use edit::{Bounds, Capacity, Change, Changes, Edit, Editor, Reach, Span, Supply, TimeStep, Zone, limit, whole_number};
+pub use edit::{
+    Bounds, Capacity, Change, Changes, Edit, Editor, Reach, Span, Supply, TimeStep, Zone, limit, whole_number,
+};
 pub use error::{Error, Result};
 pub use fixed_point::Links;
 pub use formats::{Columns, Vector, VectorWriter};

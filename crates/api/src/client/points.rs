@@ -1,12 +1,14 @@
 //! Reading chosen values of a vector. Each is picked out where its block lies, so only those values travel.
 
+use std::sync::Arc;
+
 use freewheel_model::{BlockId, Layout, Outline, Slab, Zone};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 
-use super::{Client, Reader, blocks_at_once};
+use super::{Client, Reader, blocks_at_once, holders::Holders};
 use crate::{
     Error, Result,
-    json::{Extent, Model, Which},
+    json::{Extent, Model, Pinned, Which},
 };
 
 /// The most values that are read in one go.
@@ -21,6 +23,13 @@ impl Client {
         let reader = self.reader(job, Which::default()).await?;
         if reader.layout.is_cut_like(layout) { Ok(Some(reader)) } else { Err(foreign(job)) }
     }
+
+    /// For each value that these zones give, whether the model with these `rows` has its cell.
+    pub(crate) async fn are_active(&self, layout: &Arc<Layout>, rows: Pinned, zones: &[Zone]) -> Result<Vec<bool>> {
+        let rows = &Holders::new(self, layout, rows)?;
+        let find = |block, unknowns: Vec<_>| async move { locate(layout, rows, block, &unknowns).await };
+        Ok(gather(layout, zones, find).await?.iter().map(Option::is_some).collect())
+    }
 }
 
 fn foreign(job: u64) -> Error {
@@ -28,12 +37,6 @@ fn foreign(job: u64) -> Error {
 }
 
 impl Reader {
-    /// The values in each zone in turn, in order of unknown: on a grid by row, then column, then layer.
-    /// An inactive cell is 0.
-    pub async fn zones(&self, zones: &[Zone]) -> Result<Vec<f64>> {
-        Ok(self.zones_where_active(zones).await?.into_iter().map(|value| value.unwrap_or(0.0)).collect())
-    }
-
     /// Refuses a grid whose axes were guessed, and names this cure.
     pub(super) async fn check_axes(&self, cure: &str) -> Result<()> {
         // A layered model says what its axes are, and of any other only its record tells.
@@ -45,37 +48,18 @@ impl Reader {
         if model.has_guessed_axes(&self.layout) { Err(Model::lacks_axes(cure)) } else { Ok(()) }
     }
 
-    pub(super) async fn zones_where_active(&self, zones: &[Zone]) -> Result<Vec<Option<f64>>> {
+    /// The values in each zone in turn, in order of unknown: on a grid by row, then column, then layer.
+    /// An inactive cell has none.
+    pub async fn zones(&self, zones: &[Zone]) -> Result<Vec<Option<f64>>> {
         if zones.iter().any(Zone::names_cells) {
             self.check_axes("give an `unknown`").await?;
         }
-        let mut unknowns = Vec::new();
-        for zone in zones {
-            unknowns.extend(zone.within(&self.layout)?.unknowns().take(MOST_VALUES + 1 - unknowns.len()));
-            if unknowns.len() > MOST_VALUES {
-                return Err(Error::invalid(format!("ask for at most {MOST_VALUES} values at a time")));
-            }
-        }
-        let mut order: Vec<_> = (0..unknowns.len()).collect();
-        order.sort_unstable_by_key(|&at| unknowns[at]);
-        unknowns.sort_unstable();
+        gather(&self.layout, zones, |block, unknowns| async move { self.owned(block, &unknowns).await }).await
+    }
 
-        let search = |block| {
-            let span = &self.layout.block(block).span;
-            let [first, end] = [span.start, span.end].map(|end| unknowns.partition_point(|&unknown| unknown < end));
-            let candidates = &unknowns[first..end];
-            async move { Ok::<_, Error>((first, self.owned(block, candidates).await?)) }
-        };
-        let searches: Vec<_> = self.layout.block_ids().map(search).collect();
-        let mut searches = stream::iter(searches).buffer_unordered(blocks_at_once());
-        let mut values = vec![None; order.len()];
-        while let Some((first, found)) = searches.try_next().await? {
-            found.into_iter().for_each(|(at, value)| values[order[first + at]] = Some(value));
-        }
-        if values.contains(&None) && !self.layout.has_holes() {
-            return Err(Error::conflict("the model's blocks do not have all of those rows"));
-        }
-        Ok(values)
+    /// The same for a binary answer, in which an inactive cell is NaN.
+    pub async fn zones_with_nan(&self, zones: &[Zone]) -> Result<Vec<f64>> {
+        Ok(self.zones(zones).await?.into_iter().map(|value| value.unwrap_or(f64::NAN)).collect())
     }
 
     /// A value for each row that a block stores: its own, and the overlap from its neighbours.
@@ -100,21 +84,64 @@ impl Reader {
 
     /// Those of these unknowns that the block owns: where each is in the list, and its value.
     pub(super) async fn owned(&self, block: BlockId, unknowns: &[u64]) -> Result<Vec<(usize, f64)>> {
-        let is_in_tile = |&at: &usize| {
-            self.layout.tile(block).is_none_or(|(grid, tile)| {
-                let (row, column, _) = grid.cell(unknowns[at]);
-                tile.contains(row, column)
-            })
-        };
         let mut found = Vec::new();
-        for places in Vec::from_iter((0..unknowns.len()).filter(is_in_tile)).chunks(MOST_PICKS) {
-            let asked = Vec::from_iter(places.iter().map(|&at| unknowns[at]));
-            let positions = places.iter().copied().zip(self.rows.positions(block, &asked).await?);
-            let (places, positions): (Vec<_>, Vec<_>) = positions.filter_map(|(at, it)| Some((at, it?))).unzip();
-            if !places.is_empty() {
-                found.extend(places.into_iter().zip(self.values.pick(block, positions.into()).await?.to_vec()));
-            }
+        for located in locate(&self.layout, &self.rows, block, unknowns).await?.chunks(MOST_PICKS) {
+            let (places, positions): (Vec<_>, Vec<_>) = located.iter().copied().unzip();
+            found.extend(places.into_iter().zip(self.values.pick(block, positions.into()).await?.to_vec()));
         }
         Ok(found)
     }
+}
+
+/// Those of these unknowns that the block owns: where each is in the list, and where among the block's rows.
+async fn locate(layout: &Layout, rows: &Holders, block: BlockId, unknowns: &[u64]) -> Result<Vec<(usize, u32)>> {
+    let is_in_tile = |&at: &usize| {
+        layout.tile(block).is_none_or(|(grid, tile)| {
+            let (row, column, _) = grid.cell(unknowns[at]);
+            tile.contains(row, column)
+        })
+    };
+    let mut found = Vec::new();
+    for places in Vec::from_iter((0..unknowns.len()).filter(is_in_tile)).chunks(MOST_PICKS) {
+        let asked = Vec::from_iter(places.iter().map(|&at| unknowns[at]));
+        let positions = places.iter().copied().zip(rows.positions(block, &asked).await?);
+        found.extend(positions.filter_map(|(at, position)| Some((at, position?))));
+    }
+    Ok(found)
+}
+
+/// Something for each unknown of these zones that a block has. `find` is given the unknowns that may be a block's, and
+/// answers with places in that list.
+async fn gather<T: Clone, F: Future<Output = Result<Vec<(usize, T)>>>>(
+    layout: &Layout,
+    zones: &[Zone],
+    find: impl Fn(BlockId, Vec<u64>) -> F,
+) -> Result<Vec<Option<T>>> {
+    let mut unknowns = Vec::new();
+    for zone in zones {
+        unknowns.extend(zone.within(layout)?.unknowns().take(MOST_VALUES + 1 - unknowns.len()));
+        if unknowns.len() > MOST_VALUES {
+            return Err(Error::invalid(format!("ask for at most {MOST_VALUES} values at a time")));
+        }
+    }
+    let mut order: Vec<_> = (0..unknowns.len()).collect();
+    order.sort_unstable_by_key(|&at| unknowns[at]);
+    unknowns.sort_unstable();
+
+    let search = |block| {
+        let span = &layout.block(block).span;
+        let [first, end] = [span.start, span.end].map(|end| unknowns.partition_point(|&unknown| unknown < end));
+        let (candidates, find) = (&unknowns[first..end], &find);
+        async move { Ok::<_, Error>((first, find(block, candidates.to_vec()).await?)) }
+    };
+    let searches: Vec<_> = layout.block_ids().map(search).collect();
+    let mut searches = stream::iter(searches).buffer_unordered(blocks_at_once());
+    let mut all = vec![None; order.len()];
+    while let Some((first, found)) = searches.try_next().await? {
+        found.into_iter().for_each(|(at, it)| all[order[first + at]] = Some(it));
+    }
+    if all.iter().any(Option::is_none) && !layout.has_holes() {
+        return Err(Error::conflict("the model's blocks do not have all of those rows"));
+    }
+    Ok(all)
 }

@@ -15,10 +15,24 @@ use crate::{
 
 /// Each takes a round trip and a few milliseconds, so only the client's sockets limit this.
 const PARTS_AT_ONCE: usize = 256;
+/// Keeps a request well within what a worker accepts.
+const WELLS_AT_ONCE: usize = 50_000;
 
 impl Client {
     pub async fn heads(&self, job: u64, selection: &Selection) -> Result<Heads> {
-        self.ask(Call::post(format!("/v1/jobs/{job}/heads"), selection).slow()).await
+        let ask = |selection: &Selection| self.ask(Call::post(format!("/v1/jobs/{job}/heads"), selection).slow());
+        if selection.wells.is_empty() {
+            return ask(selection).await;
+        }
+        let mut all = Heads::default();
+        for wells in selection.wells.chunks(WELLS_AT_ONCE) {
+            let Heads { y, x, layer, head } = ask(&Selection { wells: wells.into(), ..*selection }).await?;
+            all.y.extend(y);
+            all.x.extend(x);
+            all.layer.extend(layer);
+            all.head.extend(head);
+        }
+        Ok(all)
     }
 }
 
@@ -58,7 +72,7 @@ impl Reader {
             layer: span(layers),
             unknown: None,
         };
-        let head = self.zones_where_active(&Vec::from_iter(windows.iter().map(zone))).await?;
+        let head = self.zones(&Vec::from_iter(windows.iter().map(zone))).await?;
         let mut heads = Heads { head, ..Heads::default() };
         for window in windows {
             let coordinates = [&aquifer.y.centres, &aquifer.x.centres, &aquifer.layers];

@@ -87,7 +87,8 @@ pub struct Extract {
     /// Its job's last record, with the certificate of the whole vector.
     pub job: Option<Job>,
     /// The values in each zone of `keep_only` in turn. Present if the job was certified, and is not kept.
-    pub values: Option<Vec<f64>>,
+    /// An inactive cell is `null`.
+    pub values: Option<Vec<Option<f64>>>,
     /// Why it has no job, or no values.
     pub refusal: Option<Error>,
 }

@@ -13,6 +13,7 @@ use freewheel_model::Hash;
 use freewheel_protocol::{
     JobId, Member, Membership, ModelId, Reply, Request, SeriesId, SeriesRecord, SeriesSpec, SeriesState, Start, keys,
 };
+use futures::TryFutureExt;
 use serde_json::json;
 use utoipa_axum::routes;
 
@@ -95,11 +96,21 @@ async fn batch_plan(State(gateway): Worker, Path(id): Path<u64>) -> Result<Json<
 /// What is kept of a member in place of its job.
 #[utoipa::path(get, path = "/v1/batches/{batch}/extracts/{member}", tag = "jobs",
     params(("batch" = u64, Path), ("member" = u32, Path)), responses((status = 200, body = Extract)))]
-async fn extract(State(gateway): Worker, Path((id, index)): Path<(u64, u32)>) -> Result<Json<Extract>> {
+async fn extract(
+    State(gateway): Worker,
+    Extension(client): Extension<Client>,
+    Path((id, index)): Path<(u64, u32)>,
+) -> Result<Json<Extract>> {
     let key = keys::extract(Membership { series: SeriesId(id), index });
     let text = gateway.read(key.clone()).await?.extracts.remove(&key);
     let text = text.ok_or_else(|| Error::not_found(format!("member {index} of batch {id} has no extract")))?;
-    serde_json::from_slice(&text).map(Json).map_err(|why| Error::conflict(format!("{key} cannot be read: {why}")))
+    let mut extract: Extract =
+        serde_json::from_slice(&text).map_err(|why| Error::conflict(format!("{key} cannot be read: {why}")))?;
+    // Up to format 4, an inactive cell was stored as 0.
+    if let Some(values) = extract.values.as_mut().filter(|values| values.contains(&Some(0.0))) {
+        gateway.blank_inactive_cells(&client, id, values).await?;
+    }
+    Ok(Json(extract))
 }
 
 /// Ends a batch, and the jobs of its unfinished members. What has been certified stays.
@@ -151,6 +162,18 @@ impl Gateway {
             true => SeriesPlan::of(series),
             false => SeriesPlan::of(&*self.batch(series.id.0, &[keys::series, keys::plan]).await?),
         }
+    }
+
+    /// The batch's model tells which they are. It cannot be deleted while there are extracts.
+    async fn blank_inactive_cells(&self, client: &Client, batch: u64, values: &mut [Option<f64>]) -> Result<()> {
+        let batch = self.batch(batch, &[keys::series, keys::plan]).await?;
+        let model = self.numbered_model(batch.model()).or_else(|_| self.numbered_model(batch.spec.model)).await?;
+        let layout = self.layout(model.id).await?;
+        if let (SeriesPlan::Batch(plan), true) = (SeriesPlan::of(&batch)?, layout.has_holes()) {
+            let active = client.are_active(&layout, self.pinned(model.rows, model.id).await?, &plan.keep_only).await?;
+            values.iter_mut().zip(active).for_each(|(value, is_active)| *value = value.filter(|_| is_active));
+        }
+        Ok(())
     }
 
     pub(super) async fn note_refusal(

@@ -99,6 +99,8 @@ async fn values(
 }
 
 /// The same for a list of zones, such as a window or some wells: each zone's values in turn, in order of unknown.
+///
+/// An inactive cell is NaN.
 #[utoipa::path(post, path = "/v1/jobs/{job}/values", tag = "results", params(("job" = u64, Path), Which),
     request_body(content = Vec<Object>, example = json!([{"row": [0, 100], "column": 7, "layer": 3}])),
     responses((status = 200, content_type = "application/octet-stream", body = String)))]
@@ -111,7 +113,7 @@ async fn zones(
 ) -> Result<Bytes> {
     let reader = client.reader(id, which).await?;
     let _turn = gateway.windows.acquire().await;
-    Ok(Slab::from(reader.zones(&zones).await?).bytes().clone())
+    Ok(Slab::from(reader.zones_with_nan(&zones).await?).bytes().clone())
 }
 
 #[derive(Deserialize, IntoParams)]

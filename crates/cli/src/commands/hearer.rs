@@ -39,7 +39,7 @@ struct Outcome<'a> {
     /// Why it has no job.
     #[serde(skip_serializing_if = "Option::is_none")]
     refusal: Option<&'a Error>,
-    observed: Vec<f64>,
+    observed: Vec<Option<f64>>,
     out: Option<PathBuf>,
     /// Seconds since the command started.
     wall_s: f64,
@@ -76,7 +76,7 @@ impl<'a> Hearer<'a> {
             .collect()
     }
 
-    fn note(&mut self, name: &str, job: &Job, observed: &[f64]) -> Result<()> {
+    fn note(&mut self, name: &str, job: &Job, observed: &[Option<f64>]) -> Result<()> {
         let Some(notes) = &self.notes else { return Ok(()) };
         self.keeping.zip(vector_hash(job)).map_or(Ok(()), |(keeping, heads)| keeping.sign(name, job, heads))?;
         let note = Extract { job: Some(job.clone()), values: Some(observed.into()), refusal: None };
@@ -137,6 +137,7 @@ impl Outcome<'_> {
             report.map(|report| format!("{:e}", report.residual.relative_residual)),
             self.refusal.map(Error::to_string).or(self.job.and_then(|job| job.message.clone())),
         ];
-        facts.map(Option::unwrap_or_default).into_iter().chain(self.observed.iter().map(f64::to_string)).collect()
+        let values = self.observed.iter().map(|value| value.unwrap_or(f64::NAN).to_string());
+        facts.map(Option::unwrap_or_default).into_iter().chain(values).collect()
     }
 }

@@ -9,10 +9,10 @@ use freewheel_model::{
 };
 
 use crate::{
-    commands::blocking,
+    commands::{blocking, options::read_json},
     connection::Connection,
     display::{self, Output, Steps},
-    exit::{Exit, Result},
+    exit::{Exit, Failure, Result},
 };
 
 /// Read a layered model's heads with their coordinates, in a window or at some wells
@@ -38,6 +38,9 @@ pub struct Heads {
     /// The cell that holds this place. May be repeated
     #[arg(long, value_name = "X,Y,LAYER", value_parser = well, allow_hyphen_values = true, conflicts_with_all = ["x", "y", "layer"])]
     well: Vec<Well>,
+    /// The same for any number of them, in a JSON list such as [{"x": 2000, "y": 500, "layer": 2}]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["x", "y", "layer", "well"])]
+    wells: Option<PathBuf>,
     #[command(flatten)]
     connection: Connection,
 }
@@ -63,7 +66,11 @@ fn well(text: &str) -> std::result::Result<Well, &'static str> {
 
 impl Heads {
     pub async fn run(self, output: Output) -> Result {
-        let selection = Selection { x: self.x, y: self.y, layer: self.layer, wells: self.well };
+        let wells = self.wells.as_deref().map_or(Ok(self.well), read_json)?;
+        if let Some(file) = self.wells.filter(|_| wells.is_empty()) {
+            return Err(Failure::bad_input(format!("{} lists no wells", file.display())));
+        }
+        let selection = Selection { x: self.x, y: self.y, layer: self.layer, wells };
         let heads = self.connection.client()?.heads(self.job, &selection).await?;
         output.result(&heads, || display::heads(&heads, selection.wells.is_empty()));
         Ok(Exit::Done)

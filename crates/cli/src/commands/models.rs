@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use super::{
     blocking, cores,
-    options::{check_folder_name, InputOptions, usual_name, web_named},
+    options::{InputOptions, check_folder_name, usual_name, web_named},
 };
 use crate::{
     connection::Connection,

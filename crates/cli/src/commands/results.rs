@@ -6,7 +6,7 @@ use freewheel_api::{ErrorKind, Reader, json::Which};
 use freewheel_model::{VectorWriter, Zone};
 use serde_json::json;
 
-use super::options::{ZarrOutput, check_extension};
+use super::options::{ZarrOutput, check_extension, read_json};
 use crate::{
     connection::Connection,
     display::{self, Output, Steps, count},
@@ -56,9 +56,12 @@ pub struct Fetch {
     /// Only these rows, counting from 0 and without END. Either may be left out
     #[arg(long, value_name = "START:END", value_parser = rows)]
     range: Option<(u64, Option<u64>)>,
-    /// Only the cells in this window, or this one cell, such as row=0:100,column=7,layer=3. May be repeated
+    /// Only the cells in this window, or this one cell, such as row=0:100,column=7,layer=3. May be repeated. An inactive cell is NaN
     #[arg(long, conflicts_with = "range")]
     zone: Vec<Zone>,
+    /// The same for any number of them, in a JSON list such as [{"row": [0, 100], "column": 7}]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["range", "zone"])]
+    zones: Option<PathBuf>,
     /// Where to write the values: NAME.npy, or a store NAME.zarr that the workers write [default: print them]
     #[arg(long, value_name = "X.NPY")]
     out: Option<PathBuf>,
@@ -80,7 +83,8 @@ impl Fetch {
 
     pub async fn run(self, output: Output) -> Result {
         let destination = self.zarr.destination(self.out.as_deref())?;
-        if destination.is_some() && (self.witness || self.range.is_some() || !self.zone.is_empty()) {
+        let zones = self.zones.as_deref().map(read_json).transpose()?.or(Some(self.zone).filter(|it| !it.is_empty()));
+        if destination.is_some() && (self.witness || self.range.is_some() || zones.is_some()) {
             return Err(Failure::bad_input("a Zarr store gets all of a job's heads: no --range, --zone or --witness"));
         }
         self.out.iter().filter(|_| destination.is_none()).try_for_each(|out| check_extension(out, "npy"))?;
@@ -88,7 +92,7 @@ impl Fetch {
         let (start, end) = self.range.unwrap_or_default();
         let range = start..end.unwrap_or(reader.layout().unknowns);
         reader.check_range(&range)?;
-        let chosen = if self.zone.is_empty() { None } else { Some(reader.zones(&self.zone).await?) };
+        let chosen = if let Some(zones) = zones { Some(reader.zones_with_nan(&zones).await?) } else { None };
         let length = chosen.as_ref().map_or(range.end - start, |values| values.len() as u64);
         let (certified, snapshot) = (reader.is_certified(), reader.snapshot());
         let mut fetched = json!({ "job": self.choice.job, "snapshot": snapshot, "certified": certified, "vector_hash": reader.hash() });

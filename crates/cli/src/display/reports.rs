@@ -142,14 +142,15 @@ pub fn verification(of: &Job, verification: &Verification, is_result: bool) -> S
 }
 
 /// One line for a member of a series, and one for what was observed.
-pub fn member(name: &str, job: &Job, observed: &[f64]) -> String {
+pub fn member(name: &str, job: &Job, observed: &[Option<f64>]) -> String {
     let Some(report) = job.report.filter(|_| job.certified) else {
         let why = job.message.as_ref().map(|why| format!(": {why}")).unwrap_or_default();
         return format!("{} {name}: job {} is {}{why}\n", style("✗").red().bold(), job.id, job.state.name());
     };
     let (id, residual, took) = (job.id, report.residual.relative_residual, seconds(job.elapsed_s));
     let line = super::done(format!("{name}: job {id} is certified at {residual:.1e}, in {took}"));
-    let values: Vec<_> = observed.iter().map(|value| format!("{value:.6}")).collect();
+    let values: Vec<_> =
+        observed.iter().map(|value| value.map_or("inactive".into(), |it| format!("{it:.6}"))).collect();
     if values.is_empty() { line } else { format!("{line}  {}\n", values.join("  ")) }
 }
 
