@@ -5,7 +5,6 @@ use std::{collections::BTreeMap, time::Duration};
 use axum::http::Method;
 use freewheel_protocol::SeriesId;
 use futures::future::try_join_all;
-use serde_json::json;
 use tokio::time::sleep;
 
 use super::{Afterwards, Call, Client};
@@ -101,7 +100,7 @@ impl Client {
     async fn batch_with_plan(&self, plan: &BatchPlan) -> Result<Option<Batch>> {
         for batch in self.batches().await?.into_iter().rev().filter(|batch| batch.members.len() == plan.members.len()) {
             match self.batch_plan(batch.id).await {
-                Ok(its) if json!(its) == json!(plan) => return Ok(Some(batch)),
+                Ok(its) if its.series_name() == plan.series_name() => return Ok(Some(batch)),
                 Ok(_) | Err(Error { kind: ErrorKind::NotFound, .. }) => {}
                 Err(error) => return Err(error),
             }

@@ -18,6 +18,7 @@ mod forced;
 mod holders;
 mod homes;
 mod inspect;
+mod last;
 mod layered;
 mod load;
 mod map;
@@ -42,7 +43,6 @@ use std::{
     time::Duration,
 };
 
-use crate::json::{MemberKey, SimulationState};
 pub use access::Access;
 pub(crate) use assembly::Assembly;
 use axum::http::Method;
@@ -52,6 +52,7 @@ pub use export::{Destination, KnownAs, TimeSlot};
 pub(crate) use forced::rows_of_step;
 use freewheel_model::Layout;
 use freewheel_node::Handle;
+pub use last::Among;
 pub use layered::{Layered, ReadBy};
 pub use load::Source;
 use patience::Patience;
@@ -208,31 +209,6 @@ impl Client {
 
     pub async fn job_with_key(&self, key: &str) -> Result<Option<Job>> {
         Ok(self.ask::<Vec<Job>>(Call::get("/v1/jobs").query([("key", key)])).await?.pop())
-    }
-
-    /// The number of the newest certified job on a model, or on one that stands in for it.
-    /// One that `must_last` is no member of a batch or a simulation that is running, which may delete it at any moment.
-    pub async fn last_certified(&self, model: &str, must_last: bool) -> Result<Option<u64>> {
-        let ((model, all), mut before) = (tokio::try_join!(self.model(model), self.models())?, None);
-        let running = if must_last { self.running_series().await? } else { Vec::new() };
-        let parent_of = |other: &Model| Some(other.derivation.as_ref()?.stands_in_for()?.0);
-        let stand_ins = all.iter().filter(|other| parent_of(other) == Some(model.id));
-        let models = Vec::from_iter(stand_ins.chain([&model]).map(|model| model.id));
-        loop {
-            let page = self.jobs(JobPage { before, ..JobPage::default() }).await?;
-            let lasting = page.iter().filter(|job| MemberKey::of(job).is_none_or(|key| !running.contains(&key.series)));
-            let last = lasting.rev().find(|job| job.certified && models.contains(&job.model)).map(|job| job.id);
-            before = page.first().map(|job| job.id);
-            if last.is_some() || before.is_none() {
-                return Ok(last);
-            }
-        }
-    }
-
-    async fn running_series(&self) -> Result<Vec<u64>> {
-        let (batches, simulations) = tokio::try_join!(self.batches(), self.simulations())?;
-        let all = batches.iter().map(|it| (it.id, it.state)).chain(simulations.iter().map(|it| (it.id, it.state)));
-        Ok(all.filter(|&(_, state)| state == SimulationState::Running).map(|(id, _)| id).collect())
     }
 
     pub async fn status(&self, job: u64) -> Result<Job> {

@@ -11,7 +11,10 @@ use freewheel_model::{Capacity, Editor, Hash, TimeStep, Zone};
 use serde::Deserialize;
 use serde_json::json;
 
-use super::{Client, Transport, trail::Trail};
+use super::{
+    Among, Client, Transport,
+    trail::{EarlierRun, Trail},
+};
 use crate::{
     Error, ErrorKind, Result,
     json::{Batch, BatchPlan, EDITION, Extract, Job, Model, Scenario, Submission},
@@ -42,11 +45,15 @@ pub enum Afterwards {
 pub struct SeriesRun<'a> {
     usual: Submission,
     series: &'a Series,
+    from_last: bool,
     afterwards: Afterwards,
     stores: BTreeMap<String, Hash>,
-    /// Present if the client submits its jobs, and deletes them.
+    /// Present if the client submits its jobs, and they are its own.
     trail: Option<Trail>,
     name_for_notes: Option<String>,
+    /// The job that it starts from, which may have failed. A series that is run again may have outlived it.
+    pub origin: Option<Job>,
+    pub warning: Option<String>,
 }
 
 impl SeriesRun<'_> {
@@ -54,6 +61,22 @@ impl SeriesRun<'_> {
     /// It is the same for every run of the same series on the same data, and could be a file's name.
     pub fn name_for_notes(&self) -> Option<&str> {
         self.name_for_notes.as_deref()
+    }
+
+    /// The number of its [origin](Self::origin).
+    pub fn starts_from(&self) -> Option<u64> {
+        self.usual.from_job
+    }
+
+    fn into_batch(self) -> BatchPlan {
+        let Self {
+            usual: each, series: Series { scenarios, observe, keep_only_observed, .. }, from_last, stores, ..
+        } = self;
+        let keep_only = if *keep_only_observed { observe.clone() } else { Vec::new() };
+        // A file that observes something else is another series, whose `--discard` must leave these results alone.
+        let label = (*observe != keep_only)
+            .then(|| format!("observing {:.32}", Hash::of(json!(observe).to_string().as_bytes())));
+        BatchPlan { each, members: scenarios.clone(), keep_only, from_last, label, stores, spared: Vec::new() }
     }
 }
 
@@ -92,57 +115,91 @@ impl Series {
         }
         Ok(())
     }
-
-    fn as_batch(&self, each: Submission) -> BatchPlan {
-        let keep_only = if self.keep_only_observed { self.observe.clone() } else { Vec::new() };
-        BatchPlan { each, members: self.scenarios.clone(), keep_only, stores: BTreeMap::new(), spared: Vec::new() }
-    }
 }
 
 impl Client {
-    /// The job to start from, for a series that is to start from the newest certified job, `last`. If that is a member of
-    /// this very batch, then the batch is being run again, and starts where it did.
-    pub async fn origin_at_last(&self, last: u64, usual: &Submission, series: &Series) -> Result<u64> {
-        let has_it = |batch: &Batch| batch.members.iter().flatten().any(|member| member.job == Some(last));
-        let Some(batch) = self.batches().await?.into_iter().find(has_it) else { return Ok(last) };
-        let (earlier, model) = tokio::try_join!(self.batch_plan(batch.id), self.model(&usual.model))?;
-        let Some(origin) = earlier.each.from_job else { return Ok(last) };
-        let mut plan =
-            series.as_batch(Submission { model: model.id.to_string(), from_job: Some(origin), ..usual.clone() });
-        self.pin_stores(&plan.each.model, &plan.members, &mut plan.stores).await?;
-        Ok(if json!(plan) == json!(earlier) { origin } else { last })
-    }
-
-    /// For a series that has been [prepared](Self::prepare_series), and starts from the job `origin`.
+    /// Checks a series, and finds the job that it starts from: `usual.from_job`, or the model's newest certified job if it is
+    /// `from_last`, or else one that solves the model as it is.
     pub async fn open_series<'a>(
         &self,
-        origin: Option<&Job>,
         usual: Submission,
+        from_last: bool,
         series: &'a Series,
         afterwards: Afterwards,
     ) -> Result<SeriesRun<'a>> {
-        let mut run =
-            SeriesRun { usual, series, afterwards, stores: BTreeMap::new(), trail: None, name_for_notes: None };
+        let model = self.model(&usual.model).await?;
+        series.check(&model, &*self.layout(model.id).await?)?;
+        let (usual, mut stores) = (Submission { model: model.id.to_string(), ..usual }, BTreeMap::new());
         let Series { scenarios, steps, storage, observe, .. } = series;
         for members in [scenarios, steps] {
-            self.pin_stores(&run.usual.model, members, &mut run.stores).await?;
+            self.pin_stores(&usual.model, members, &mut stores).await?;
         }
-        if afterwards == Afterwards::Discard {
-            // Numbers mean nothing outside their cluster, and notes are kept outside it.
-            let model = self.model(&run.usual.model).await?;
-            let start = origin.and_then(|job| job.report).map(|it| it.residual.vector_hash);
-            let data = json!([model.matrix_hash, model.rhs_hash, start]);
-            let identity = json!([EDITION, run.usual, data, scenarios, steps, storage, observe, run.stores]);
-            let mut trail = Trail::new(&identity);
-            if let Some(origin) = origin.filter(|_| !self.is_batch(series)) {
-                self.take_up(&mut trail, origin.id).await?;
-                run.name_for_notes = (!steps.is_empty()).then(|| trail.owner.clone());
-                run.trail = Some(trail);
-            } else {
-                run.name_for_notes = Some(format!("{}-batch", trail.owner));
+        // Numbers mean nothing outside their cluster, and notes are kept outside it.
+        let (data, discards) = (json!([model.matrix_hash, model.rhs_hash, stores]), afterwards == Afterwards::Discard);
+        let asked = Trail::new(&json!([EDITION, usual, from_last, discards, data, scenarios, steps, storage, observe]));
+        let (trail, name_for_notes, origin, warning) = (None, None, None, None);
+        let mut run =
+            SeriesRun { usual, series, from_last, afterwards, stores, trail, name_for_notes, origin, warning };
+
+        let has_own_jobs = !self.is_batch(series) && (discards || from_last);
+        if has_own_jobs && (from_last || run.usual.from_job.is_some()) {
+            self.go_on_from_earlier(&mut run, &asked, &model).await?;
+        }
+        self.find_origin(&mut run, &model).await?;
+        let fresh = run.origin.as_ref().map(|origin| asked.starting_at(origin));
+        if has_own_jobs {
+            run.trail = run.trail.or(fresh);
+            if let Some((trail, origin)) = run.trail.as_mut().zip(run.usual.from_job) {
+                self.take_up(trail, origin).await?;
             }
+            run.name_for_notes =
+                run.trail.as_ref().filter(|_| discards && !steps.is_empty()).map(|it| it.owner.clone());
+        } else if discards {
+            run.name_for_notes = Some(format!("{}-batch", fresh.filter(|_| !from_last).unwrap_or(asked).owner));
         }
         Ok(run)
+    }
+
+    /// Has time steps start where their latest run did. Only a run that has ended gives way to a newer job, and only to one that
+    /// was submitted by itself, as a night is. So a forecast follows the nights, and never a what-if that came between.
+    async fn go_on_from_earlier(&self, run: &mut SeriesRun<'_>, asked: &Trail, model: &Model) -> Result<()> {
+        let (steps, after) = (run.series.members().count(), run.usual.from_job.unwrap_or(model.id));
+        let Some(EarlierRun { trail, origin, has_ended }) = self.earlier_run(asked, steps, after).await? else {
+            return Ok(());
+        };
+        let newer =
+            async |among| Ok::<_, Error>(self.last_certified(&run.usual.model, among).await?.filter(|&it| it > origin));
+        if run.from_last
+            && let Some(last) = newer(Among::Lasting).await?
+        {
+            if has_ended && newer(Among::Single).await?.is_some() {
+                return Ok(());
+            }
+            run.warning = Some(format!(
+                "these steps were begun from job {origin}, and go on from there. To begin them anew from the newest job, \
+                 give --from-job {last}"
+            ));
+        }
+        (run.trail, run.usual.from_job) = (Some(trail), Some(origin));
+        Ok(())
+    }
+
+    async fn find_origin(&self, run: &mut SeriesRun<'_>, model: &Model) -> Result<()> {
+        if run.from_last && run.usual.from_job.is_none() {
+            run.usual.from_job = self.last_certified(&run.usual.model, Among::Lasting).await?;
+            if run.usual.from_job.is_none() {
+                run.warning = Some(format!("{} has no certified job yet, so there is none to start from", model.name));
+            }
+        }
+        run.origin = match run.usual.from_job {
+            None => Some(self.run_once("", run.usual.clone()).await?),
+            Some(job) => match self.watch(job, false, |_| {}).await {
+                Err(Error { kind: ErrorKind::NotFound, .. }) => None,
+                job => Some(job?),
+            },
+        };
+        run.usual.from_job = run.usual.from_job.or(run.origin.as_ref().map(|job| job.id));
+        Ok(())
     }
 
     /// Tells `hear` of each member's end, in order. Steps stop at one that is not certified.
@@ -151,19 +208,23 @@ impl Client {
     /// one, the series begins anew.
     pub async fn series<E: From<Error>>(
         &self,
-        SeriesRun { usual, series, afterwards, stores, mut trail, .. }: SeriesRun<'_>,
+        run: SeriesRun<'_>,
         notes: Vec<Extract>,
         mut hear: impl AsyncFnMut(&str, &Extract) -> Result<(), E>,
     ) -> Result<(), E> {
-        if self.is_batch(series) {
-            return self.run_batch(&BatchPlan { stores, ..series.as_batch(usual) }, afterwards, notes, hear).await;
+        let afterwards = run.afterwards;
+        if self.is_batch(run.series) {
+            return self.run_batch(&run.into_batch(), afterwards, notes, hear).await;
         }
+        let SeriesRun { usual, series, stores, mut trail, origin, .. } = run;
+        let owner = trail.as_ref().filter(|_| afterwards == Afterwards::Discard).map(|trail| trail.owner.clone());
         let (members, mut before) = (Vec::from_iter(series.members()), None::<Job>);
         let mut deleted = Vec::new();
-        if let Some(trail) = &mut trail {
-            match recall(trail, notes) {
-                Some(notes) => deleted = notes,
-                None => self.begin_anew(trail, |index| index + 1 == members.len()).await?,
+        if let Some(trail) = trail.as_mut().filter(|_| owner.is_some()) {
+            match (recall(trail, notes), trail.left.values().last()) {
+                (Some(notes), _) => deleted = notes,
+                (None, Some(latest)) if origin.is_none() => return Err(cannot_begin_anew(&usual, latest).into()),
+                (None, _) => self.begin_anew(trail, |index| index + 1 == members.len()).await?,
             }
         }
         for ((name, _), note) in members.iter().zip(&deleted) {
@@ -172,13 +233,20 @@ impl Client {
         for (at, (name, member)) in members.iter().enumerate().skip(deleted.len()) {
             let from_job = before.as_ref().map(|job| job.id).or(usual.from_job);
             let submission = Submission { step: series.step(member), from_job, ..member.submission(&usual, &stores) };
-            let job = match &mut trail {
-                Some(trail) => match trail.left.remove(&at) {
-                    Some(job) => job,
-                    None => self.run_once(name, trail.claim(at, submission)).await?,
-                },
-                None => self.run_once(name, submission).await?,
+            let submission =
+                Submission { key: trail.as_ref().map(|it| it.key(at)), owner: owner.clone(), ..submission };
+            let job = match trail.as_mut().and_then(|trail| trail.left.remove(&at)) {
+                Some(job) => Ok(job),
+                None if before.is_none() && origin.is_none() => self.await_earlier(name, submission).await,
+                None => self.run_once(name, submission).await,
             };
+            // With no job, no later run would find the model that was made for it.
+            if let (Err(Error { kind: ErrorKind::NotFound | ErrorKind::Invalid, .. }), Some(owner), 0) =
+                (&job, &owner, at)
+            {
+                self.discard_models_of(owner).await?;
+            }
+            let job = job?;
             hear(name, &Extract { job: Some(job.clone()), ..Extract::default() }).await?;
             let (done, later) = match member.duration {
                 None => (Some(job), &members[at + 1..]),
@@ -186,14 +254,14 @@ impl Client {
                 Some(_) if job.certified => (before.replace(job), &[][..]),
                 Some(_) => break,
             };
-            if let Some((job, trail)) = done.zip(trail.as_ref()) {
+            if let Some((job, owner)) = done.zip(owner.as_ref()) {
                 let is_needed = |difference| later.iter().any(|(_, other)| member.shares_model_with(other, difference));
-                self.discard(&job, &trail.owner, is_needed).await?;
+                self.discard(&job, owner, is_needed).await?;
             }
         }
         // An earlier run may have been interrupted between a job and its model.
-        if let Some(trail) = trail {
-            self.discard_models_of(&trail.owner).await?;
+        if let Some(owner) = owner {
+            self.discard_models_of(&owner).await?;
         }
         Ok(())
     }
@@ -202,38 +270,22 @@ impl Client {
         series.steps.is_empty() && matches!(self.shared.transport, Transport::Tls { .. })
     }
 
-    /// Leaves a prepared series of scenarios to the cluster.
-    pub async fn start_series(&self, usual: Submission, series: &Series) -> Result<Batch> {
-        if series.scenarios.is_empty() {
+    /// Leaves a series of scenarios to the cluster.
+    pub async fn start_series(&self, run: SeriesRun<'_>) -> Result<Batch> {
+        if run.series.scenarios.is_empty() {
             return Err(Error::invalid("only scenarios can be left to the cluster; for time steps, see `simulate`"));
         }
-        self.start_batch(&series.as_batch(usual)).await
+        self.start_batch(&run.into_batch()).await
     }
+}
 
-    /// Checks a series, and finds the job that it starts from: `usual.from_job`, or else one that solves the model as it is.
-    /// Returns that job, which may have failed, and what all members share. A batch that is run again may have outlived it.
-    pub async fn prepare_series(&self, usual: Submission, series: &Series) -> Result<(Option<Job>, Submission)> {
-        let checked = async {
-            let model = self.model(&usual.model).await?;
-            series.check(&model, &*self.layout(model.id).await?).map(|()| model.id)
-        };
-        let given = async {
-            let Some(job) = usual.from_job else { return Ok(None) };
-            match self.watch(job, false, |_| {}).await {
-                // The cluster refuses the batch if it is a new one.
-                Err(Error { kind: ErrorKind::NotFound, .. }) if self.is_batch(series) => Ok(None),
-                job => job.map(Some),
-            }
-        };
-        let (model, given) = tokio::try_join!(checked, given)?;
-        let usual = Submission { model: model.to_string(), ..usual };
-        if usual.from_job.is_some() {
-            return Ok((given, usual));
-        }
-        let origin = self.run_once("", usual.clone()).await?;
-        let from_job = Some(origin.id);
-        Ok((Some(origin), Submission { from_job, ..usual }))
-    }
+fn cannot_begin_anew(usual: &Submission, latest: &Job) -> Error {
+    Error::conflict(format!(
+        "the notes or the files of the earlier steps are missing, and job {}, from which they began, has been deleted; \
+         job {} has the latest step, and once you delete that they can begin from another",
+        usual.from_job.unwrap_or_default(),
+        latest.id
+    ))
 }
 
 /// The notes of the very steps that led to the first job that is left, unless one is missing.

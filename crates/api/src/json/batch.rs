@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use utoipa::ToSchema;
 
-use super::{Conductivity, Job, JobState, Model, SimulationState, Submission};
+use super::{Conductivity, EDITION, Job, JobState, Model, SeriesPlan, SimulationState, Submission};
 use crate::{Error, Result, client::multipliers};
 
 /// What is asked for.
@@ -27,6 +27,14 @@ pub struct BatchPlan {
     #[serde(default)]
     #[schema(value_type = Vec<Object>)]
     pub keep_only: Vec<Zone>,
+    /// Start from the model's newest certified job. The cluster fills in `each.from_job` when the batch is first begun, and
+    /// the same plan is the same batch whatever has been certified since.
+    // Off by default: see `Submission::from_job` in crates/api/src/json/submission.rs.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub from_last: bool,
+    /// Any text. Plans that differ in it are different batches, which share no job, so deleting one leaves the other whole.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub label: Option<String>,
     /// By path, the hash of each store that a member names. It is filled in when the batch is begun, so that other contents
     /// at the same paths are another batch.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -163,6 +171,13 @@ impl BatchPlan {
     const MOST_VALUES_KEPT: usize = SeriesSpec::MOST_EXTRACT_BYTES / 32;
     /// So that the extracts of any one batch leave most of the store free.
     const MOST_VALUES_KEPT_IN_ALL: usize = 10_000_000;
+
+    /// The same for every plan that asks for the same batch.
+    pub(crate) fn series_name(&self) -> String {
+        let each = Submission { from_job: self.each.from_job.filter(|_| !self.from_last), ..self.each.clone() };
+        let asked = SeriesPlan::Batch(Self { each, spared: Vec::new(), ..self.clone() });
+        format!("batch {EDITION}-{:.32}", Hash::of(asked.text().as_bytes()))
+    }
 
     pub(crate) fn check(&self, model: &Model, layout: &Layout) -> Result<()> {
         model.check_axes(layout, self.keep_only.iter().copied())?;

@@ -9,7 +9,6 @@ use axum::{
     Extension, Json,
     extract::{Path, Query, State},
 };
-use freewheel_model::Hash;
 use freewheel_protocol::{
     JobId, Member, Membership, ModelId, Reply, Request, SeriesId, SeriesRecord, SeriesSpec, SeriesState, Start, keys,
 };
@@ -19,8 +18,8 @@ use utoipa_axum::routes;
 
 use super::{Gateway, Routes, Worker, gateway::ask};
 use crate::{
-    Client, Error, Result,
-    json::{Batch, BatchPlan, EDITION, Extract, Follows, Job, SeriesPlan, Which, owner_named},
+    Among, Client, Error, Result,
+    json::{Batch, BatchPlan, Extract, Follows, Job, SeriesPlan, Which, owner_named},
 };
 
 pub(super) fn routes() -> Routes {
@@ -53,11 +52,7 @@ async fn start_batch(
     plan.check(&(&*model).into(), &*gateway.layout(model.id).await?)?;
     client.pin_stores(&plan.each.model, &plan.members, &mut plan.stores).await?;
     let catalog = gateway.read(keys::SERIES).await?;
-    let is_needed = plan.each.reduction.is_some_and(|reduction| reduction > 0.0);
-    let start = plan.each.from_job.map(|job| Start { job: JobId(job), is_needed });
-    let (method, spared) = (plan.each.method, std::mem::take(&mut plan.spared));
-    let (length, plan) = (plan.members.len() as u32, SeriesPlan::Batch(plan).text());
-    let name = format!("batch {EDITION}-{:.32}", Hash::of(plan.as_bytes()));
+    let name = plan.series_name();
     let old = catalog.series.values().find(|series| series.spec.name == name);
     let has_all = |old: &SeriesRecord| old.members.iter().all(|member| member.is_some_and(|it| it.has_answer()));
     // One that was cancelled may have every answer, and yet have extracts to make.
@@ -70,10 +65,29 @@ async fn start_batch(
             false => Ok(Json(Batch::from(&**old))),
         };
     }
+    let from_last = plan.from_last;
+    if from_last {
+        plan.each.from_job = match old.map(|old| old.spec.start) {
+            // Members can do without a start that has been deleted, unless their `reduction` is measured from it.
+            Some(Some(start)) if !start.is_needed || client.has_job(start.job.0).await? => Some(start.job.0),
+            Some(None) => None,
+            _ => client.last_certified(&plan.each.model, Among::Lasting).await?,
+        };
+    }
+    let is_needed = plan.each.reduction.is_some_and(|reduction| reduction > 0.0);
+    let start = plan.each.from_job.map(|job| Start { job: JobId(job), is_needed });
+    let (method, spared) = (plan.each.method, std::mem::take(&mut plan.spared));
+    let (length, plan) = (plan.members.len() as u32, SeriesPlan::Batch(plan).text());
     gateway.check_start(&client, start.map(|start| start.job.0), &model).await?;
     let attempt = old.map_or(0, |old| old.spec.attempt + 1);
     let spec = SeriesSpec { name, attempt, model: model.id, plan, length, is_chain: false, start, method, spared };
-    Ok(Json(Batch::from(&*gateway.begin_series(spec, follows).await?)))
+    let begun = gateway.begin_series(spec, follows).await;
+    match start.filter(|_| from_last && begun.is_err()) {
+        Some(Start { job, .. }) if !client.has_job(job.0).await? => {
+            Err(Error::unavailable(format!("job {job} was the last, but has just been deleted; ask again")))
+        }
+        _ => Ok(Json(Batch::from(&*begun?))),
+    }
 }
 
 /// How far a batch has come, read linearizably.

@@ -89,34 +89,38 @@ impl Series {
         };
         let mut hearer =
             Hearer::new(&client, &series.observe, Some(&self.keeping), self.table.as_deref(), started, output)?;
-        let from_job = match (self.from_job, FromJob::find(self.from_job, &client, &usual.model, None).await?) {
-            (Some(FromJob::Last), Some(last)) => match client.origin_at_last(last, &usual, &series).await? {
-                origin if origin != last => Some(origin),
-                _ => match FromJob::find(Some(FromJob::Lasting), &client, &usual.model, None).await? {
-                    Some(other) if other != last => Some(client.origin_at_last(other, &usual, &series).await?),
-                    lasting => lasting,
-                },
-            },
-            (_, job) => job,
-        };
-        let (origin, usual) = client.prepare_series(Submission { from_job, ..usual }, &series).await?;
-        if let Some(origin) = origin.as_ref().filter(|origin| !origin.certified) {
-            let why = origin.message.as_ref().map(|why| format!(": {why}")).unwrap_or_default();
-            let failure =
-                Failure::failed(format!("job {}, from which the series starts, is not certified{why}", origin.id));
-            return Err(Failure { exit: Exit::NotCertified, ..failure });
-        } else if self.detach {
-            let batch = client.start_series(usual, &series).await?;
-            let id = batch.id;
-            output.result(&batch, || {
-                display::done(format!("Batch {id} is under way. Follow it with `freewheel batches {id}`."))
-            });
-            return Ok(Exit::Done);
+        let from_job = if let Some(FromJob::Number(job)) = self.from_job { Some(job) } else { None };
+        let (usual, from_last) = (Submission { from_job, ..usual }, matches!(self.from_job, Some(FromJob::Last)));
+        let mut lost = None;
+        loop {
+            let run = client.open_series(usual.clone(), from_last, &series, self.keeping.afterwards(self.here)).await?;
+            run.warning.iter().for_each(display::warn);
+            if let Some(origin) = run.origin.as_ref().filter(|origin| !origin.certified) {
+                let why = origin.message.as_ref().map(|why| format!(": {why}")).unwrap_or_default();
+                let failure =
+                    Failure::failed(format!("job {}, from which the series starts, is not certified{why}", origin.id));
+                return Err(Failure { exit: Exit::NotCertified, ..failure });
+            } else if self.detach {
+                let batch = client.start_series(run).await?;
+                let id = batch.id;
+                output.result(&batch, || {
+                    display::done(format!("Batch {id} is under way. Follow it with `freewheel batches {id}`."))
+                });
+                return Ok(Exit::Done);
+            }
+            let notes = run.name_for_notes().filter(|_| !self.here).map(|name| hearer.take_up_notes(name));
+            // The last job may be deleted before the first step holds on to it, and another is then sought.
+            let mut unheld = run.starts_from().filter(|&job| from_last && lost != Some(job));
+            let hear = async |name: &str, member: &_| {
+                unheld = None;
+                hearer.hear(name, member).await
+            };
+            match (client.series(run, notes.unwrap_or_default(), hear).await, unheld) {
+                (Ok(()), _) => return hearer.finish(),
+                (Err(Failure { exit: Exit::BadInput, .. }), Some(job)) if !client.has_job(job).await? => lost = unheld,
+                (Err(failure), _) => return Err(failure),
+            }
         }
-        let run = client.open_series(origin.as_ref(), usual, &series, self.keeping.afterwards(self.here)).await?;
-        let notes = run.name_for_notes().filter(|_| !self.here).map(|name| hearer.take_up_notes(name));
-        client.series(run, notes.unwrap_or_default(), async |name, member| hearer.hear(name, member).await).await?;
-        hearer.finish()
     }
 
     /// Its stores are named as the workers must be told them.

@@ -2,7 +2,7 @@
 
 use std::str::FromStr;
 
-use freewheel_api::{Client, ErrorKind, json::Submission};
+use freewheel_api::{Among, Client, ErrorKind, json::Submission};
 
 use crate::{display, exit::Result};
 
@@ -45,7 +45,8 @@ impl FromJob {
                 if let Self::Found(job) = last {
                     return Ok(Some(job));
                 }
-                let last = client.last_certified(model, matches!(last, Self::Lasting)).await?;
+                let among = if matches!(last, Self::Lasting) { Among::Lasting } else { Among::All };
+                let last = client.last_certified(model, among).await?;
                 if last.is_none() {
                     display::warn(format!("{model} has no certified job yet, so there is none to start from"));
                 }

@@ -1,0 +1,52 @@
+//! Finding the job that `--from-job last` means.
+
+use super::Client;
+use crate::{
+    Error, ErrorKind, Result,
+    json::{Job, JobPage, MemberKey, SimulationState},
+};
+
+/// The jobs among which the last is sought.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Among {
+    All,
+    /// Not the members of a running batch or simulation, which may delete them at any moment.
+    Lasting,
+    /// Not the members of any.
+    Single,
+}
+
+impl Client {
+    /// The number of the newest certified job on a model, or on one that stands in for it.
+    pub async fn last_certified(&self, model: &str, among: Among) -> Result<Option<u64>> {
+        let ((model, all), mut before) = (tokio::try_join!(self.model(model), self.models())?, None);
+        let running = if among == Among::Lasting { self.running_series().await? } else { Vec::new() };
+        let stand_ins = all
+            .iter()
+            .filter_map(|other| (other.derivation.as_ref()?.stands_in_for()?.0 == model.id).then_some(other.id));
+        let models = Vec::from_iter(stand_ins.chain([model.id]));
+        let counts =
+            |job: &Job| MemberKey::of(job).is_none_or(|it| among != Among::Single && !running.contains(&it.series));
+        loop {
+            let page = self.jobs(JobPage { before, after: Some(model.id), ..JobPage::default() }).await?;
+            let last = page.iter().rfind(|job| job.certified && models.contains(&job.model) && counts(job));
+            before = page.first().map(|job| job.id);
+            if last.is_some() || before.is_none() {
+                return Ok(last.map(|job| job.id));
+            }
+        }
+    }
+
+    pub async fn has_job(&self, job: u64) -> Result<bool> {
+        match self.status(job).await {
+            Err(Error { kind: ErrorKind::NotFound, .. }) => Ok(false),
+            found => found.map(|_| true),
+        }
+    }
+
+    async fn running_series(&self) -> Result<Vec<u64>> {
+        let (batches, simulations) = tokio::try_join!(self.batches(), self.simulations())?;
+        let all = batches.iter().map(|it| (it.id, it.state)).chain(simulations.iter().map(|it| (it.id, it.state)));
+        Ok(all.filter(|&(_, state)| state == SimulationState::Running).map(|(id, _)| id).collect())
+    }
+}
