@@ -34,7 +34,9 @@ def test_discard_leaves_the_results_of_a_file_that_observes_something_else(clust
 
 
 @pytest.mark.parametrize("options", [[], ["--discard"]], ids=["kept", "discarded"])
-def test_steps_from_the_last_job_go_on_from_it_until_they_have_ended_and_a_night_has_come(cluster, basin, tmp_path, options):
+def test_steps_from_the_last_job_go_on_from_it_until_they_have_ended_and_a_night_has_come(
+    cluster, basin, tmp_path, options
+):
     first_night, file = night(cluster, basin), steps_file(tmp_path / "steps.json", [MONTH] * STEPS)
     command = "series", basin, file, *LAST, "--out", tmp_path / "heads", *options
     begun, heads = killed_after(3, cluster, *command), np.load(tmp_path / "heads/0.npy")

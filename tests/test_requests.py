@@ -29,7 +29,9 @@ def cluster(tmp_path_factory):
 @pytest.fixture
 def saved(tmp_path):
     def save(content, encoding="utf-8", **options):
-        (file := tmp_path / f"{len(list(tmp_path.iterdir()))}.json").write_text(json.dumps(content, **options), encoding)
+        (file := tmp_path / f"{len(list(tmp_path.iterdir()))}.json").write_text(
+            json.dumps(content, **options), encoding
+        )
         return file
 
     return save
@@ -159,15 +161,21 @@ def test_json_is_read_as_windows_and_tables_write_it(cluster, saved, encoding):
     head = pytest.approx(true_head(valley(), added=-100))
     line = cluster.run("series", "valley", saved(plan, encoding, ensure_ascii=False)).json()
     assert (line["name"], line["observed"]) == ("Étang", [head])
-    assert head_of(cluster, cluster.run("submit", "valley", "--wait", "--edits", saved([pump], encoding)).json()) == head
+    assert (
+        head_of(cluster, cluster.run("submit", "valley", "--wait", "--edits", saved([pump], encoding)).json()) == head
+    )
     assert cluster.python.fetch_zones(line["id"], [WELL | {"row": np.float64(6)}]).item() == head
     body = json.dumps(plan["observe"]).encode("utf-8-sig")
     assert np.frombuffer(cluster.persist("POST", f"/v1/jobs/{line['id']}/values", body)[1]).item() == head
-    assert "UTF-8" in refusal(cluster.run("series", "valley", saved(plan, "cp1252", ensure_ascii=False)).json(BAD_INPUT))
+    assert "UTF-8" in refusal(
+        cluster.run("series", "valley", saved(plan, "cp1252", ensure_ascii=False)).json(BAD_INPUT)
+    )
 
 
 @pytest.mark.parametrize("extension", ["nc", "TIF", "npy.gz"])
-def test_a_name_that_promises_another_format_is_refused_and_nothing_is_written(cluster, state, saved, tmp_path, extension):
+def test_a_name_that_promises_another_format_is_refused_and_nothing_is_written(
+    cluster, state, saved, tmp_path, extension
+):
     plan, out = saved({"scenarios": [{}]}), tmp_path / f"heads.{extension}"
     for words in [
         ["fetch", state.job.id, "--out"],
@@ -206,7 +214,7 @@ def test_a_national_network_of_wells_is_observed(cluster, state):
 
 
 def test_a_batch_whose_file_is_just_within_the_limit_is_taken(cluster, saved):
-    members = [{"edits": [{"row": at % 10, "column": 5, "add": -1 - at}]} for at in range(17_000)]
+    members = [{"edits": [{"row": at % 10, "column": 5, "add": -1 - at}]} for at in range(16_900)]
     file = saved({"scenarios": members}, separators=",:")
     assert 750_000 < file.stat().st_size < 768_000
     batch = cluster.run("series", "valley", file, "--detach").json()["id"]

@@ -175,7 +175,8 @@ impl Client {
                 Some(job) => job,
                 None if !left.is_empty() => continue,
                 None => {
-                    let (from_job, time_step) = (before.map(|(_, job)| job), Some(step as u32));
+                    let from_job = before.map(|(_, job)| job);
+                    let time_step = model.summary.times.get(step).map(|_| step as u32);
                     let mut submission = Submission { from_job, time_step, ..usual.clone() };
                     if let Some(trail) = &trail {
                         submission = trail.claim(step, submission);
