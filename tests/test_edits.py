@@ -83,10 +83,10 @@ def test_water_that_is_added_over_a_well_is_in_the_budget_as_an_edit(connected, 
 
 
 def test_the_water_that_a_time_step_has_in_store_is_not_scaled(connected, tmp_path):
-    model = valley(convertible=False).assign(initial_head=25.0, specific_storage=1e-4).assign_coords(time=[1.0])
-    layered.simulate(write(model, tmp_path / "days.zarr"), connected)
+    model = valley(convertible=False).assign(initial_head=25.0, specific_storage=1e-4).assign_coords(time=[1.0, 2.0])
+    second = connected._run("simulate", write(model, tmp_path / "days.zarr"), send=True)
     with pytest.raises(BadInput, match="stored water cannot be told from its recharge"):
-        connected.submit("days", edits=[WELL | {"scale": 0.5}])
+        connected.submit(str(second["model"]), edits=[WELL | {"scale": 0.5}])
 
 
 @pytest.mark.parametrize(

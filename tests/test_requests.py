@@ -9,7 +9,7 @@ import pytest
 import xarray as xr
 
 import freewheel as package
-from freewheel import BadInput, layered, series
+from freewheel import BadInput, layered, modflow, series
 from local_cluster import LocalCluster
 from support import BAD_INPUT, freewheel
 from valley import SIDE, STRESSES, WELL, head_of, refusal, through, true_head, true_heads, valley, write
@@ -189,7 +189,7 @@ def test_a_name_that_promises_another_format_is_refused_and_nothing_is_written(
     ]:
         assert f"cannot write {out} as" in refusal(cluster.run(*words, out).json(BAD_INPUT)), words
     with pytest.raises(BadInput, match=f"cannot write {out} as"):
-        package.modflow.solve(tmp_path, hds=out)
+        modflow.solve(tmp_path, hds=out)
     for words in (["solve", "basin:side=8"], ["series", "valley", plan]):
         assert "as .zarr" in refusal(cluster.run(*words, "--out", f"{tmp_path}/heads.zarr/").json(BAD_INPUT))
     assert list(tmp_path.iterdir()) == [plan]

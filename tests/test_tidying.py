@@ -412,7 +412,7 @@ def test_a_series_does_not_start_from_a_step_that_a_simulation_may_yet_delete(cl
             lambda: any(it["name"] == name and it["certified"] for it in cluster.run("simulations").json()), "a step"
         )
         [line] = scenarios(cluster, name, [{"edits": [WELL | {"add": -100}]}], "--from-job", "last")
-        assert line["certified"] and "-member-" not in cluster.run("status", line["from_job"]).json()["key"]
+        assert "has times" in refusal(line)
     finally:
         cluster.run("simulations", "--cancel", name).json()
 

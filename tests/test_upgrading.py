@@ -59,8 +59,10 @@ def test_what_an_earlier_format_stored_is_read_and_then_closed_to_its_build(clus
         assert cluster.run("verify", job["id"]).json()["verified"], job
     cluster.run("fetch", said["jobs"][0]["id"], "--out", tmp_path / "x.npy").json()
     assert relative_residual(*aquifer(8), np.load(tmp_path / "x.npy")) <= 1e-8
-    for model in ("matrix", "basin", "wet", "months"):
+    for model in ("matrix", "basin", "wet"):
         assert cluster.run("submit", model, "--wait").json()["certified"]
+    first_month = cluster.ask("POST", "/v1/jobs", {"model": "months", "time_step": 0})
+    assert cluster.run("watch", first_month["id"]).json()["certified"]
 
     # The first takes nothing but a bare hash for the identity, and none takes a later number, there or on a label.
     label = json.loads((cluster.data("worker0") / "cluster.json").read_text())

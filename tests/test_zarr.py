@@ -131,7 +131,7 @@ def test_inactive_cells_are_not_stored_and_whole_vectors_still_have_a_place_for_
     connected._run("fetch", job.id, range="20000:26000", out=tmp_path / "part.npy")
     assert (np.load(tmp_path / "part.npy") == x.ravel()[20000:26000]).all()
     window = connected.fetch_zones(job, [{"row": [40, 90], "column": [30, 70], "layer": 0}])
-    assert (window == x[40:90, 30:70, 0].ravel()).all()
+    np.testing.assert_array_equal(window, np.where(active, x, np.nan)[40:90, 30:70, 0].ravel())
 
     # What is given for an inactive cell is ignored.
     guessed = connected.watch(connected.submit("isles", x0=np.where(active, x, 1e30).ravel()))

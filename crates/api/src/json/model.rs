@@ -112,8 +112,10 @@ impl Model {
 
     /// A transient model is stored as the equations of one step. Their answer must not pass for that of the whole model.
     pub(crate) fn check_time(&self, layout: &Layout, time_step: Option<u32>) -> crate::Result<()> {
-        let flaw = match (layout.origin.as_ref().and_then(|origin| origin.step), time_step) {
-            (Some(_), None) => {
+        let (step, after) = layout.origin.as_ref().map_or((None, None), |origin| (origin.step, origin.after));
+        let flaw = match (step, time_step) {
+            // A later step that a client has sent is a whole model, whose name says which step it is.
+            (Some(_), None) if after.is_none() => {
                 "has times, and this would solve only one of its steps; put any change in a copy of its store, and give \
                  that to `freewheel simulate`"
             }

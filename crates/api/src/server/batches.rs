@@ -52,8 +52,14 @@ async fn start_batch(
     plan.check(&(&*model).into(), &*gateway.layout(model.id).await?)?;
     client.pin_stores(&plan.each.model, &plan.members, &mut plan.stores).await?;
     let catalog = gateway.read(keys::SERIES).await?;
-    let name = plan.series_name();
-    let old = catalog.series.values().find(|series| series.spec.name == name);
+    let named = |name: String| catalog.series.values().find(move |series| series.spec.name == name);
+    let mut old = named(plan.series_name());
+    // A batch that was begun from the last job is also found by that job's number.
+    if let (None, false, Some(job)) = (old, plan.from_last, plan.each.from_job) {
+        old = named(BatchPlan { from_last: true, ..plan.clone() }.series_name())
+            .filter(|old| old.spec.start.is_some_and(|start| start.job.0 == job));
+        plan.from_last = old.is_some();
+    }
     let has_all = |old: &SeriesRecord| old.members.iter().all(|member| member.is_some_and(|it| it.has_answer()));
     // One that was cancelled may have every answer, and yet have extracts to make.
     let is_done = |old: &SeriesRecord| old.state == SeriesState::Finished && has_all(old);
@@ -65,7 +71,7 @@ async fn start_batch(
             false => Ok(Json(Batch::from(&**old))),
         };
     }
-    let from_last = plan.from_last;
+    let (name, from_last) = (plan.series_name(), plan.from_last);
     if from_last {
         plan.each.from_job = match old.map(|old| old.spec.start) {
             // Members can do without a start that has been deleted, unless their `reduction` is measured from it.
@@ -82,7 +88,7 @@ async fn start_batch(
     let attempt = old.map_or(0, |old| old.spec.attempt + 1);
     let spec = SeriesSpec { name, attempt, model: model.id, plan, length, is_chain: false, start, method, spared };
     let begun = gateway.begin_series(spec, follows).await;
-    match start.filter(|_| from_last && begun.is_err()) {
+    match start.filter(|_| from_last && old.is_none() && begun.is_err()) {
         Some(Start { job, .. }) if !client.has_job(job.0).await? => {
             Err(Error::unavailable(format!("job {job} was the last, but has just been deleted; ask again")))
         }
