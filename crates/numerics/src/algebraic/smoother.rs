@@ -147,8 +147,10 @@ impl Smoother {
         });
         let mut parts = Vec::with_capacity(inverses.len());
         for ((inverse, &built), &ground) in inverse_diagonal.iter_mut().zip(&*inverses).zip(ground) {
-            let part = 1.0 / (1.0 + (ground * built).max(0.0));
-            *inverse = part * built;
+            // The one point that is left of an island was built with no diagonal, or with rounding of either sign.
+            let has_only_ground = built <= 0.0 && ground > f64::MIN_POSITIVE;
+            let part = if has_only_ground { 0.0 } else { 1.0 / (1.0 + (ground * built).max(0.0)) };
+            *inverse = if has_only_ground { 1.0 / ground } else { part * built };
             parts.push(part as f32);
         }
         for (slice, built) in passes.iter_mut().flat_map(|pass| &mut pass.slices).zip(&*scales) {
