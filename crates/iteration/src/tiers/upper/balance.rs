@@ -17,6 +17,11 @@ impl Balance {
         Self { leaks: row_sums.clone(), row_sums, a }
     }
 
+    /// Without any added ground.
+    pub fn matrix(&self) -> &Csr {
+        &self.a
+    }
+
     /// Adds `ground` to the diagonal that it was made with.
     pub fn set_ground(&mut self, ground: &[f64]) {
         self.leaks = self.row_sums.iter().zip(ground).map(|(sum, ground)| sum + ground).collect();

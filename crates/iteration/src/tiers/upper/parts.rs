@@ -20,6 +20,8 @@ pub(super) struct Parts {
 struct Part {
     /// As last revised, in this run or an earlier one.
     entries: Entries,
+    /// Whether they are no longer those of set-up.
+    is_revised: bool,
     /// The sum of each row of those.
     leaks: Vec<f64>,
     /// The latest share, in [`Thirds`], and what it comes to. Few units have news for any one cycle.
@@ -49,9 +51,15 @@ impl Parts {
         let is_sound = |&(i, j, value): &(u32, u32, f64)| (i.max(j) as usize) < points && value.is_finite();
         let Some(part) = self.nonlinear.get_mut(k).filter(|_| entries.iter().all(is_sound)) else { return false };
         if entries != part.entries {
-            (*part, self.has_new_links) = (Part::new(entries, points), true);
+            (*part, self.has_new_links) = (Part { is_revised: true, ..Part::new(entries, points) }, true);
         }
         true
+    }
+
+    /// Whether each point is used by a unit that has revised its part since set-up.
+    pub fn revised_points(&self) -> Vec<bool> {
+        let marks = self.nonlinear.iter().map(|part| vec![f64::from(part.is_revised); part.leaks.len()]);
+        self.union.sum(marks).into_iter().map(|sum| sum > 0.0).collect()
     }
 
     /// The sum of the revisions, if it has changed. Levels that are built from it will lack the ground, so that is new too.
@@ -88,7 +96,7 @@ impl Part {
     fn new(entries: Entries, points: usize) -> Self {
         let mut leaks = vec![0.0; points];
         entries.iter().for_each(|&(i, _, value)| leaks[i as usize] += value);
-        Self { entries, leaks, share: Vec::new(), joined: Vec::new(), ground: vec![0.0; points] }
+        Self { entries, is_revised: false, leaks, share: Vec::new(), joined: Vec::new(), ground: vec![0.0; points] }
     }
 
     /// Forms `ρ + C û`, and returns whether the ground has changed. Like a [`Balance`](super::balance::Balance), this rounds

@@ -25,6 +25,11 @@ pub(super) struct Solver {
     sketch: Balance,
     /// A middle block's. A top has its [`Summit`](super::summit::Summit).
     interior: Option<Interior>,
+    /// On the points of the children that have revised their links. The condensation must keep the coarse points that it chose with
+    /// every cell wet. Where those have dried, its cycle hardly moves the water beside them.
+    second_cycle: Option<Interior>,
+    /// The sum of the children's shares, for that cycle.
+    b: Slab<f64>,
     /// What a nonlinear system's switches add to the sketch, and whether that has changed since this was last cleared.
     ground: Vec<f64>,
     pub has_switched: bool,
@@ -58,6 +63,8 @@ impl Solver {
             condensation,
             sketch,
             interior,
+            second_cycle: None,
+            b: Vec::new().into(),
             ground,
             has_switched: false,
         }
@@ -66,6 +73,8 @@ impl Solver {
     /// Makes the levels again if the children have revised their links, and then returns the new sketch.
     pub fn follow_links(&mut self) -> Option<SketchedMatrix> {
         let coarse = self.condensation.revise(self.children.take_matrix()?);
+        let revised = self.children.revised_points();
+        self.second_cycle = Some(self.condensation.interior(|point| revised[point]));
         let sketch = SketchedMatrix::new(&thinned(coarse.view()), true);
         (self.sketch, self.interior) =
             sketch_and_interior(&sketch.entries(), &self.condensation, self.interior.is_none());
@@ -76,6 +85,7 @@ impl Solver {
     fn sum(&mut self, shares: impl IntoIterator<Item = Slab<f64>>) -> Vec<f64> {
         let b = self.children.sum(shares);
         if let Some(ground) = self.children.take_ground() {
+            self.second_cycle.iter_mut().for_each(|cycle| cycle.set_ground(&ground));
             (self.ground, self.has_switched) = (self.condensation.set_ground(ground), true);
             self.sketch.set_ground(&self.ground);
             self.interior.iter_mut().for_each(|interior| interior.set_ground(&self.ground));
@@ -95,6 +105,7 @@ impl Solver {
             b = band.pass(b, &self.u);
         }
         let (residual, residual_squared) = self.condensation.descend(&b, &self.u);
+        self.b = b;
         let kept = self.condensation.at_kept(&self.u);
         let share = match &mut self.dead_band {
             _ if self.children.is_nonlinear() => Thirds::write(&residual, &kept, &self.ground).into(),
@@ -115,6 +126,9 @@ impl Solver {
 
     pub fn ascend(&mut self, solution: &[f64]) {
         self.condensation.ascend(solution, &mut self.u);
+        if let Some(cycle) = &mut self.second_cycle {
+            self.u = cycle.improve(&self.condensation.a, &self.b, &self.u);
+        }
     }
 
     /// What `u` would be after a whole cycle on this answer from above. Any cycle that was half done must begin again.
@@ -124,7 +138,7 @@ impl Solver {
         let share = join(&self.sketch, &residual, &self.condensation.at_kept(&u));
         let improved = self.interior.as_mut().map(|interior| interior.improve(&self.sketch, &share, solution));
         self.condensation.ascend(improved.as_deref().unwrap_or(solution), &mut u);
-        u
+        self.second_cycle.as_mut().map(|cycle| cycle.improve(&self.condensation.a, &b, &u)).unwrap_or(u)
     }
 }
 
