@@ -55,6 +55,8 @@ impl Layered {
         let (cells, plan, layers) = Cells::new(Arc::clone(patch), geometry.grid, &shape);
         let mut reader = cells.reader(&plan, layers);
         let (columns, tile) = (plan.places.len(), shape.clone());
+        let free = |&place| (!shape.is_on_ring(place)).then_some(place);
+        let places = Vec::from_iter(patch.terms.iter().flat_map(|_| plan.places.iter().map(free)));
         let frame = Frame::new(shape, plan, layers, &neighbours, &mut |column, cells| reader.read(column, cells))?;
         let sites = Sites::new(&cells, &tile, columns, Frame::width(layers));
 
@@ -69,7 +71,10 @@ impl Layered {
         // Single precision has not the range for every choice of units, and the tier above would wait for ever for a sound revision.
         (sites.is_none() || part.entries.iter().all(|entry| entry.2.is_finite())).then_some(())?;
         let linear = Self { frame, cells, rhs: Vec::new().into() };
-        Some((if let Some(sites) = sites { Box::new(Nonlinear::new(linear, sites)) } else { Box::new(linear) }, part))
+        Some((
+            if let Some(sites) = sites { Box::new(Nonlinear::new(linear, sites, places)) } else { Box::new(linear) },
+            part,
+        ))
     }
 }
 

@@ -43,8 +43,7 @@ pub(super) struct Single<'a> {
 
 impl Sites {
     pub(super) fn equations(&self) -> Equations<'_> {
-        let terms = self.terms.folded_rows().expect("sites have folded terms");
-        Equations { sites: self, terms, lanes: Vec::new(), numbers: Vec::new() }
+        Equations { sites: self, terms: self.folded_rows(), lanes: Vec::new(), numbers: Vec::new() }
     }
 
     /// The slopes that a frame is set up with: the rows' stored entries, less their ground.
@@ -155,6 +154,20 @@ impl Single<'_> {
 
     pub fn is_loose(&self, x: &[f64]) -> bool {
         self.kind.is_loose(self.row(), x[self.slot()])
+    }
+
+    /// Whether its derivative by some other unknown differs from its slope by more than this part.
+    pub fn is_skewed(&self, x: &[f64], part: f64) -> bool {
+        let (near, [mut slopes, mut derivatives]) = (&self.unknowns(x)[..self.length], [[0.0; MOST_ENTRIES]; 2]);
+        self.kind.slopes(self.row(), near, &mut slopes[..self.length]);
+        self.kind.derivatives(self.row(), near, &mut derivatives[..self.length]);
+        (0..self.length).any(|k| k != self.own && (derivatives[k] - slopes[k]).abs() > part * slopes[k].abs())
+    }
+
+    /// About what one rounding of its unknown makes of the flows to its neighbours.
+    pub fn rounding(&self, x: &[f64]) -> f64 {
+        let links = self.row().entries.iter().sum::<f64>() - self.entries[self.own];
+        f64::EPSILON * (links * x[self.slot()]).abs()
     }
 
     pub fn restrain(&self, from: f64, to: f64) -> f64 {

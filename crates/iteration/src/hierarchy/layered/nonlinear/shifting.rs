@@ -86,14 +86,20 @@ impl Shifting<'_, '_> {
         }
     }
 
-    /// Moves one unknown. The linear rows beside it follow at once, and those with terms are then due.
     fn shift(&mut self, row: &Single, to: f64) {
-        let rise = to - self.frame.x[row.slot()];
+        self.shift_slot(row.slot(), to, row.couplings());
+    }
+
+    /// Moves one unknown, whose row has these [couplings](Single::couplings). The linear rows beside it follow at once, and those
+    /// with terms are then due.
+    #[inline]
+    pub fn shift_slot(&mut self, slot: usize, to: f64, couplings: impl Iterator<Item = (usize, f64)>) {
+        let rise = to - self.frame.x[slot];
         if rise == 0.0 || !rise.is_finite() {
             return;
         }
-        self.frame.x[row.slot()] = to;
-        for (slot, coupling) in row.couplings() {
+        self.frame.x[slot] = to;
+        for (slot, coupling) in couplings {
             match self.sites.at(slot) {
                 Some(neighbour) => self.standings[neighbour / LANES].is_due = true,
                 None => self.frame.set_residual(slot, self.frame.residuals()[slot] - (coupling * rise) as f32),

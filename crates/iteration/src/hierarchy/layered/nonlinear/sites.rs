@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use freewheel_model::{
     Patch,
-    kind::{Batch, FoldedRow, LANES, Lanes, Terms},
+    kind::{Batch, FoldedRow, FoldedRows, LANES, Lanes, Terms},
 };
 use freewheel_numerics::grid::Shape;
 
@@ -134,6 +134,14 @@ impl Sites {
     /// Those of all the sites. Some come more than once.
     pub(super) fn slots(&self) -> impl Iterator<Item = usize> {
         self.groups.iter().flat_map(Group::own_slots).map(|&slot| slot as usize)
+    }
+
+    pub(super) fn folded_rows(&self) -> FoldedRows<'_> {
+        self.terms.folded_rows().expect("sites have folded terms")
+    }
+
+    pub(super) fn slots_of(&self, column: usize) -> std::ops::Range<usize> {
+        column * self.width..(column + 1) * self.width
     }
 
     /// The number of the site in a slot.
