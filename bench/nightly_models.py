@@ -121,4 +121,32 @@ class ProvinceJob:
         return store
 
 
+class RegionJob:
+    """One of the random regional models. Like the province, it is written to Zarr off the clock."""
+
+    def __init__(self, options, folder):
+        from regions import FAMILIES
+        from regions.store import write
+
+        family, self.name = FAMILIES[options.model], options.model
+        self._region = family(options.side, options.seed) if options.side else family.of_size(24e6, options.seed)
+        self.source, self._later = folder / "region.zarr", folder / "stresses.zarr"
+        self.cells, self.active_cells = self._region.side**2 * self._region.layers, write(self._region, self.source)
+        if not options.no_resolve:
+            write(replace(self._region, night=1), self._later, only_stresses=True)
+        self.settings = {"model": self.name, "side": self._region.side, "active_cells": self.active_cells}
+
+    def night(self, number, _load):
+        """The arguments of `submit`."""
+        return [self.name, "--rtol", RTOL, *(["--stresses", self._later] if number else [])]
+
+    def check(self, night, heads, _job):
+        """The relative residual, and the most that it may be."""
+        from regions.balance import relative_residual
+
+        return relative_residual(replace(self._region, night=night), heads), RTOL
+
+
+REGIONS = ("hills", "globe", "coast", "delta", "deep", "mountains", "valleys")
 MODELS = {"basin": BasinJob, "province": ProvinceJob} | dict.fromkeys(["contrast", "channels", "mesh"], GalleryJob)
+MODELS |= dict.fromkeys(REGIONS, RegionJob)
