@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: an independent review of other people's files and programs at `c3f1440b`.
 
-Tests: `tests/test_text_files.py::test_a_system_is_the_same_however_it_was_saved`, `tests/test_text_files.py::test_links_are_the_same_however_they_were_saved`, `tests/test_text_files.py::test_a_link_in_doubt_is_quoted`
+Tests: `tests/test_text_files.py::test_a_system_is_the_same_however_it_was_saved`, `tests/test_text_files.py::test_links_are_the_same_however_they_were_saved`, `tests/test_text_files.py::test_a_link_in_doubt_is_quoted`, `tests/test_requests.py::test_json_is_read_as_windows_and_tables_write_it`
 
 **How it showed.** JSON, Matrix Market and links with a byte-order mark were refused, by a message that did not name it. So were `"row": 4.0`, and links from `numpy.savetxt`.
 
