@@ -109,6 +109,12 @@ def test_water_that_dry_cells_cut_off_is_refused(tmp_path, route):
         route(section(tmp_path, [[0, 30, 0, 0]], 10.0, wel=[((0, 0, 2), 5.0), ((0, 0, 3), -5.0)]))
 
 
+def test_so_is_a_lone_cell_that_one_version_fills_to_its_drain_and_another_dries(tmp_path):
+    section(tmp_path, [[0, 30, 0]], 10.0, wel=[((0, 0, 2), 1.0)], drn=[((0, 0, 2), 20.0, 5.0)])
+    with pytest.raises(BadInput, match="nothing holds the water's level.*column 3"):
+        modflow.solve(tmp_path)
+
+
 @BOTH_ROUTES
 def test_so_is_a_model_that_modflow_leaves_while_its_well_is_still_drying(tmp_path, route):
     section(tmp_path, [[0] * 3], 10.0, wel=[((0, 0, 2), -22.0)], ims=dict(outer_dvclose=1.0))

@@ -79,7 +79,8 @@ class Linearised:
         change = np.where(self.free, solve(matrix, gains), 0.0) if gains.any() else gains
         change = change - np.where(is_adrift, total(change) / np.bincount(groups)[groups], 0.0)
         change[runs_away] = np.where(net > 0, self.headroom, -np.inf)[runs_away]
-        return change, is_adrift & (total(abs(self.gains)) > 0)
+        # Older versions give that diagonal the other sign, and so dry a lone cell that gains water.
+        return change, is_adrift & (total(abs(self.gains)) > 0) | is_alone & (self.gains > 0)
 
 
 class Equations:

@@ -68,7 +68,7 @@ class Follower:
     def _require_one_outcome(self, ending: Ending, dry: Mask) -> None:
         faces, near_dry = self._aquifer.faces, dry.copy()
         near_dry[faces.first[dry[faces.second]]] = near_dry[faces.second[dry[faces.first]]] = True
-        what = "cells dry where nothing holds the water's level, so MODFLOW's heads depend on its solver's rounding"
+        what = "cells dry where nothing holds the water's level, so MODFLOW's heads depend on its version and rounding"
         self._refuse(ending.adrift & near_dry, what)
         self._refuse(
             (dry | is_dry(self._aquifer, ending.heads)) & ending.gives_up, "cells dry, and MODFLOW does not converge"

@@ -58,6 +58,9 @@ impl<'a> Follower<'a> {
         self.set_rules(self.closure.min(FINE_CLOSURE), 0)?;
         let has_settled = has_stopped && self.closure <= FINE_CLOSURE || self.refine()?;
         self.solved = model.array("X")?;
+        if !has_stopped {
+            self.stopped.clone_from(&self.solved);
+        }
         stand_in::end_time_step()?;
         // This starts the count of iterations again, which has to leave room for the one that checks our reading.
         self.library.prepare_solve()?;
@@ -68,7 +71,7 @@ impl<'a> Follower<'a> {
         let tighten = "lower OUTER_DVCLOSE and raise OUTER_MAXIMUM, ";
         refuse(ground, dries_later, "MODFLOW stops while cells are still drying", tighten)?;
         let largest_gap = (CLOSURES * self.closure).max(LEAST_GAP);
-        let is_far = |node: usize| has_stopped && (self.solved[node] - self.stopped[node]).abs() > largest_gap;
+        let is_far = |node: usize| (self.solved[node] - self.stopped[node]).abs() > largest_gap;
         refuse(ground, is_far, "MODFLOW stops far from a solution", tighten)?;
         Ok((has_stopped || has_settled) && stand_in::has_certified_all())
     }
@@ -104,7 +107,7 @@ impl<'a> Follower<'a> {
 }
 
 pub(super) const NO_ONE_OUTCOME: &str =
-    "cells dry where nothing holds the water's level, so MODFLOW's heads depend on its solver's rounding";
+    "cells dry where nothing holds the water's level, so MODFLOW's heads depend on its version and rounding";
 
 /// Fails if any node `is_so`. A `cure` ends with a comma and a space.
 pub(super) fn refuse(ground: &Ground, is_so: impl Fn(usize) -> bool, what: &str, cure: &str) -> Result<()> {
