@@ -90,7 +90,7 @@ def write(folder: Path, seed: int, closure: float | None = 1e-7) -> None:
 def by_modflow(folder: Path, program: str = "mf6") -> Any:
     """Every step's heads, or None if MODFLOW fails."""
     if subprocess.run([program], cwd=folder, capture_output=True).returncode == 0:
-        with utils.HeadFile(folder / "m.hds") as file:
+        with utils.HeadFile(folder / "m.hds", precision="double") as file:
             return file.get_alldata()
 
 

@@ -83,6 +83,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [api-and-client.md](api-and-client.md), [python-package.md](python-package.md) | What people touch |
 | [library.md](library.md) | The solver object: when to factorise, when to set up again, and one library for every language |
 | [under-modflow.md](under-modflow.md) | Taking the place of MODFLOW's linear solver |
+| [following-modflow.md](following-modflow.md) | Giving MODFLOW's heads where its iterations dry cells |
 | [nights.md](nights.md) | Another night's recharge and wells, without the aquifer |
 | [simulations.md](simulations.md) | Time steps that outlive their client, and cost a right-hand side each |
 | [transient-runs.md](transient-runs.md) | Time steps as one series, with a predicted start and no pause between them |

@@ -121,7 +121,7 @@ Those do not count: the promise stands as it is given here. They are gathered [a
 | Y9 | A night's store whose other variables differ from those loaded is refused. | own: test_nights |
 | Y10 | A load finds groups of cells whose level nothing holds, and warns. | own: test_islands |
 | Y11 | In a sealed store a lost or changed chunk is refused; unsealed, an absent chunk of recharge or wells is; copies that differ between sites are refused. | own: test_sealing |
-| Y12 | `modflow.solve` refuses by name any package, option or form of input that it does not support or would misread, and warns where dry cells can matter. | own: test_modflow |
+| Y12 | `modflow.solve` refuses by name any package, option or form of input that it does not support or would misread, and under the standard formulation gives MODFLOW's heads or a refusal. | own: test_modflow, test_modflow_drying, bench/against-modflow |
 | Y13 | `heads`, windows and wells give the certified heads with their coordinates; inactive cells are null there, NaN in zones, and 0 in a vector. | check |
 
 ## Z. docs/stores.md
