@@ -46,7 +46,7 @@ Drains and wells hold the water thin in many of these models, so refusing such a
 - We took it that rain returns to a rewetted cell. One of 188 runs was out by 6 cm. In 6.7, a period's block with no `IRCH` starts from wherever the rain had
   passed down to. In 6.2.1 it does not. `solve` follows the later version.
 - We copied 6.7's rule for a cell with no neighbours and an idle drain, and 6 of 387 runs differed from 6.2.1, which dries such a cell where 6.7 fills it.
-  `solve` refuses those. That doubled its refusals against 6.7, from 7 to 14.
+  `solve` refuses those. That doubled its refusals against 6.7, from 7 to 14. Refusing only those that end wet spared none of them.
 
 ## Cost
 

@@ -90,6 +90,7 @@ AWKWARD_REFUSALS = {
     "options_file_averaging": "OPEN/CLOSE for the OPTIONS block in NPF",
     "options_file_k33overk": "OPEN/CLOSE for the OPTIONS block in NPF",
     "options_file_storagecoefficient": "OPEN/CLOSE for the OPTIONS block in STO",
+    "perched_ss_dis_81": "nothing holds the water's level.*layer 1, row 8, column 5",
     "repeat_counts": "cannot read .*m.npf",
     "river_bottom_above_stage": "wrong values for its rivers",
     "sto_period_file": "OPEN/CLOSE for the PERIOD block in STO",
