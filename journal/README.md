@@ -43,6 +43,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [one-assembler.md](one-assembler.md) | The groundwater equations in one place, dry cells, and upstream weighting |
 | [ground-in-shares.md](ground-in-shares.md) | Upper tiers that follow switches without being built again, three stalls, fences in one method, and the race with nested Newton |
 | [several-solutions.md](several-solutions.md) | Cells that balance both wet and dry, and how the tiers end at the solution that MODFLOW finds |
+| [capped-faces.md](capped-faces.md) | Giving the equations one solution, in place of choosing among several |
 | [hard-aquifers.md](hard-aquifers.md) | 2,000 random aquifers, and a last resort that settles them |
 | [flows.md](flows.md) | Transport, on a coarse level of aggregates |
 | [pagerank.md](pagerank.md) | Graphs with no short cuts, against the power iteration |

@@ -1,5 +1,7 @@
 # A right certificate for the wrong solution
 
+**All that this page builds has since been deleted.** [Capping the face](capped-faces.md) left the equations one solution.
+
 On Freyberg's model `nonlinear-tiers` certified heads that were 10 m from MODFLOW's in one pumped cell. Both vectors solve the equations. Under the
 standard formulation a face's conductance is a harmonic mean of two wet thicknesses, so the inflow to a cell first rises as its head falls, and
 then drops to nothing. A pumped cell therefore has three balances: wet, dry with its well failed, and an unstable one between. MODFLOW comes

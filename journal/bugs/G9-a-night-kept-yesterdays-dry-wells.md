@@ -4,7 +4,9 @@ Status: fixed
 
 Found by: the independent review of groundwater at `9350df9`.
 
-Tests: `crates/strategy/tests/jobs/descent.rs::a_job_that_had_come_down_to_its_last_resort_starts_again_with_newtons_steps`, `tests/test_several_solutions.py::test_wells_that_can_be_fed_do_not_fail_from_a_guess_that_is_dry_or_low`, `tests/test_several_solutions.py::test_nor_does_a_guess_decide_where_a_cell_could_be_wet_only_with_those_above_or_beneath`, `crates/strategy/tests/jobs/descent.rs::a_cell_that_could_be_wet_only_with_its_neighbours_casts_doubt_on_a_guess_and_not_on_the_nonlinear_tiers`, `tests/test_several_solutions.py::test_a_guess_that_leads_to_the_wet_solution_is_not_set_aside`, `crates/strategy/tests/jobs/descent.rs::what_the_nonlinear_tiers_leave_dry_is_sought_by_newtons_steps_and_by_them_again_if_those_do_not_settle`
+Tests: `tests/test_several_solutions.py::test_wells_that_can_be_fed_do_not_fail_from_a_guess_that_is_dry_or_low`, `tests/test_several_solutions.py::test_nor_does_a_guess_decide_where_a_cell_could_be_wet_only_with_those_above_or_beneath`, `tests/test_several_solutions.py::test_a_guess_that_leads_to_the_wet_solution_is_not_set_aside`
+
+**Later.** [Capped faces](../capped-faces.md) left the equations one solution, and what this page describes for choosing among several was deleted.
 
 **How it showed.** From a night on which wells had run dry, a night that could feed them all was certified with them dry, 28 m too low. With no guess, some runs in 12 blocks were drier too.
 

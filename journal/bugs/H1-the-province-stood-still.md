@@ -6,6 +6,8 @@ Found by: the independent review of hangs and crashes at `9350df9`.
 
 Tests: `tests/test_several_solutions.py::test_blocks_agree_on_which_cells_are_dry_at_the_foot_of_the_provinces_cliffs`, `tests/test_several_solutions.py::test_blocks_agree_on_which_wells_fail_when_some_must`
 
+**Later.** [Capped faces](../capped-faces.md) left the equations one solution, and what this page describes for choosing among several was deleted.
+
 **How it showed.** At full size, and in a window of 128 by 320 cells, runs stood still until they were started again.
 
 **Cause.** A cell that balances both wet and dry lay in the overlap of two blocks, which found different roots. Nothing compared the copy with the owner's.

@@ -4,7 +4,9 @@ Status: fixed
 
 Found by: `bench/faults` in an earlier independent review, most likely. It was traced by the independent review of failures that were already known at `9350df9`.
 
-Tests: `crates/strategy/tests/jobs/faults.rs::a_centre_that_was_taken_while_a_successor_caught_up_does_not_end_the_job`, `crates/strategy/tests/jobs/faults.rs::steps_of_newtons_that_faults_spoilt_are_not_counted_as_futile`, `crates/strategy/tests/jobs/faults.rs::any_number_of_steps_may_be_ruined_by_faults`, `crates/strategy/tests/jobs/faults.rs::polishing_that_faults_interrupt_is_no_reason_to_step_down`, `crates/strategy/tests/jobs/descent.rs::a_night_on_which_wells_really_fail_ends_though_no_solve_is_calm`, `crates/strategy/tests/jobs/ladder.rs::a_swing_that_a_fault_has_touched_does_not_shorten_the_steps`
+Tests: `crates/strategy/tests/jobs/faults.rs::a_centre_that_was_taken_while_a_successor_caught_up_does_not_end_the_job`, `crates/strategy/tests/jobs/faults.rs::steps_of_newtons_that_faults_spoilt_are_not_counted_as_futile`, `crates/strategy/tests/jobs/faults.rs::any_number_of_steps_may_be_ruined_by_faults`, `crates/strategy/tests/jobs/faults.rs::polishing_that_faults_interrupt_is_no_reason_to_step_down`, `crates/strategy/tests/jobs/ladder.rs::a_swing_that_a_fault_has_touched_does_not_shorten_the_steps`
+
+**Later.** [Capped faces](../capped-faces.md) left the equations one solution, and what this page describes for choosing among several was deleted.
 
 **How it showed.** Four counts went on running on snapshots that a fault had spoilt: the lenience for a centre, the 20 futile steps of Newton's, the 3 excuses for a ruined step, and the 3 polishings. The first is the likely cause of `bench/faults --exacting --seed 5270008`. All four were shown only at the level of the strategy.
 

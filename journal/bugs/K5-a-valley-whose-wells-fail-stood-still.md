@@ -6,6 +6,8 @@ Found by: not recorded. It was known before, and was listed by the independent r
 
 Tests: `tests/test_several_solutions.py::test_blocks_agree_on_which_wells_fail_when_some_must`
 
+**Later.** [Capped faces](../capped-faces.md) left the equations one solution, and what this page describes for choosing among several was deleted.
+
 **How it showed.** About one job in 20, on a valley of 2,304 cells in 9 blocks, stood still for a minute and was then started again.
 
 **Cause.** Blocks disagreed on which wells had failed, which is [H1](H1-the-province-stood-still.md). The verdict was slow because blocks at rest make a round a second.

@@ -1,10 +1,12 @@
 # M3 Dry cells carried the water, so wet heads were wrong by metres
 
-Status: open
+Status: fixed
 
 Found by: the independent review of MODFLOW's routes at `9350df9`.
 
-Tests: `tests/test_dry_cells.py::test_dry_gravel_does_not_drain_the_tight_rock_beneath_it`, `tests/test_dry_cells.py::test_nor_does_it_in_a_layered_model_with_a_layer_that_is_passed_through`, `tests/test_dry_cells.py::test_nor_does_a_top_layer_that_lies_on_confined_rock`, `tests/test_dry_cells.py::test_nor_does_a_patch_of_it`, `tests/test_dry_cells.py::test_a_store_that_asks_for_the_provinces_millionth_has_it`, `tests/test_dry_cells.py::test_a_dry_ridge_of_gravel_holds_back_a_basin_of_tight_rock`, `tests/test_dry_cells.py::test_so_does_one_that_is_perched_over_a_water_table`, `tests/test_dry_cells.py::test_the_error_is_bounded_in_a_dry_ridge_too`, `tests/test_dry_cells.py::test_dry_gravel_gives_no_water_to_rock_that_lies_under_the_same_cell`, `tests/test_dry_cells.py::test_roots_that_reach_under_a_dry_hill_find_no_water_there`, `tests/test_dry_cells.py::test_a_drain_that_is_switched_off_does_not_take_the_support_from_under_a_dry_hill`, `tests/test_upgrading.py::test_a_model_that_cannot_be_restored_is_left_as_it_is_and_the_cure_is_named`, `tests/test_dry_cells.py::test_a_film_of_water_on_high_ground_is_not_taken_for_divergence`, `tests/test_dry_cells.py::test_a_step_that_blows_up_beside_sealed_cells_is_given_up`, `tests/test_identity_across_sites.py::test_whether_the_top_layer_seals_does_not_depend_on_whose_partial_copy_is_asked`
+Tests: `tests/test_dry_cells.py::test_dry_gravel_does_not_drain_the_tight_rock_beneath_it`, `tests/test_dry_cells.py::test_nor_does_it_in_a_layered_model_with_a_layer_that_is_passed_through`, `tests/test_dry_cells.py::test_nor_does_a_top_layer_that_lies_on_confined_rock`, `tests/test_dry_cells.py::test_nor_does_a_patch_of_it`, `tests/test_dry_cells.py::test_a_dry_ridge_of_gravel_holds_back_a_basin_of_tight_rock`, `tests/test_dry_cells.py::test_so_does_one_that_is_perched_over_a_water_table`, `tests/test_dry_cells.py::test_the_error_is_bounded_in_a_dry_ridge_too`, `tests/test_dry_cells.py::test_dry_gravel_gives_no_water_to_rock_that_lies_under_the_same_cell`, `tests/test_dry_cells.py::test_roots_that_reach_under_a_dry_hill_find_no_water_there`, `tests/test_dry_cells.py::test_a_drain_that_is_switched_off_does_not_take_the_support_from_under_a_dry_hill`, `tests/test_upgrading.py::test_a_model_that_cannot_be_restored_is_left_as_it_is_and_the_cure_is_named`, `tests/test_dry_cells.py::test_a_film_of_water_on_high_ground_is_not_taken_for_divergence`, `tests/test_dry_cells.py::test_a_step_that_blows_up_beside_sealed_cells_is_given_up`, `tests/test_identity_across_sites.py::test_whether_the_top_layer_seals_does_not_depend_on_whose_partial_copy_is_asked`
+
+**The fix.** Every dry cell seals, in the province too, and `dry_cells_seal` is ignored. [Capped faces](../capped-faces.md) has the details. The rest of this page tells of the time before that.
 
 **How it showed.** Under `NEWTON`, with dry gravel over tight rock, the water table in the rock was certified at 50.3 m where MODFLOW has 79.8 m.
 

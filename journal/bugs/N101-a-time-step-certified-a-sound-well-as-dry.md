@@ -4,7 +4,9 @@ Status: fixed
 
 Found by: an independent tester of the core.
 
-Tests: `tests/test_pasts.py::test_a_well_that_rising_water_can_feed_does_not_fail`, `tests/test_pasts.py::test_nor_does_a_well_under_a_dry_layer_fail_if_rising_water_can_feed_it`, `tests/test_pasts.py::test_nor_does_one_beside_a_well_that_must`, `tests/test_pasts.py::test_a_well_that_must_fail_is_tried_again_only_in_the_step_that_dries_it`, `crates/strategy/tests/jobs/lifting.rs::each_further_lift_leaves_out_the_hardest_grade_and_old_news_calls_for_none`, `tests/test_pasts.py::test_a_lift_that_does_not_settle_does_not_end_the_simulation`, `crates/strategy/tests/jobs/lifting.rs::a_lift_that_does_not_settle_is_undone`, `crates/strategy/tests/jobs/lifting.rs::a_lift_that_loses_a_well_is_undone_even_by_a_successor`
+Tests: `tests/test_pasts.py::test_a_well_that_rising_water_can_feed_does_not_fail`, `tests/test_pasts.py::test_nor_does_a_well_under_a_dry_layer_fail_if_rising_water_can_feed_it`, `tests/test_pasts.py::test_nor_does_one_beside_a_well_that_must`, `tests/test_pasts.py::test_a_well_that_must_fail_costs_no_step_a_second_try`, `tests/test_pasts.py::test_wells_that_fail_under_dry_layers_do_not_end_the_simulation`
+
+**Later.** [Capped faces](../capped-faces.md) left the equations one solution, and what this page describes for choosing among several was deleted.
 
 **How it showed.** Under the standard formulation, beside a lake that stood above the water table, a well that can be fed at 13.71 m was certified dry. That came in a simulation's first step by default, and in any step by `grid-tiers`.
 

@@ -4,7 +4,9 @@ Status: fixed
 
 Found by: a search of random valleys, made to check the fix of [N36](N36-a-cell-over-a-well-was-certified-dry.md).
 
-Tests: `tests/test_several_solutions.py::test_nor_if_the_job_steps_down_from_the_tiers`, `crates/strategy/tests/jobs/descent.rs::it_casts_doubt_too_on_what_a_step_down_inherits_from_them`
+Tests: `tests/test_several_solutions.py::test_nor_if_the_job_steps_down_from_the_tiers`
+
+**Later.** [Capped faces](../capped-faces.md) left the equations one solution, and what this page describes for choosing among several was deleted.
 
 **How it showed.** In a valley with deep drains and cells 1,500 m thick, in nine blocks with an overlap of 17, `nonlinear-tiers` stalled and the job stepped down to `grid-tiers`.
 That certified one more cell dry than it does from above, 10 m low. It did so in 2 of 2 runs at `dd2d9d99`, and in 3 of 9 since N36's fix. No other of some 600 valleys showed it.

@@ -1,10 +1,12 @@
 # N114 A time step may leave a sound well dry
 
-Status: open
+Status: fixed
 
 Found by: a search of random drying models, made to check the fix of [N101](N101-a-time-step-certified-a-sound-well-as-dry.md).
 
 Tests: `tests/test_pasts.py::test_a_failed_well_is_wet_again_once_it_takes_less`
+
+**The fix.** [Capped faces](../capped-faces.md) let a dry cell fill from the side, so the well is wet again as soon as it can be fed. The rest of this page tells of the time before that.
 
 **How it showed.** Under the standard formulation, in two ways.
 - A well has failed, and later takes less. If no water beside it rises in that step, Newton's steps leave it dry, where `nonlinear-tiers` find it wet at 14 m. That is the test. By reading, it is the same for the tiers if the well is under a dry layer, and where the water rises only in another block.

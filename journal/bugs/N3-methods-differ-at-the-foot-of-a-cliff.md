@@ -1,10 +1,12 @@
 # N3 Methods end at different solutions at the foot of a cliff
 
-Status: open
+Status: fixed
 
 Found by: the author of the fix of [H1](H1-the-province-stood-still.md).
 
-Tests: `tests/test_several_solutions.py::test_two_methods_find_the_same_cells_dry_at_the_foot_of_the_provinces_cliffs`
+Tests: `tests/test_several_solutions.py::test_two_methods_find_the_same_cells_dry_at_the_foot_of_the_provinces_cliffs`, `tests/test_capped_faces.py::test_two_like_wells_share_what_there_is_whichever_the_guess_favours`, `tests/test_capped_faces.py::test_a_cliff_passes_its_rain_at_the_peak_and_the_error_is_bounded`
+
+**The fix.** [Capped faces](../capped-faces.md) leave one solution. The two methods agree to 1 mm on the coast. In the three cells below, both wells take the same: what can reach them. The rest of this page tells of the time before that.
 
 **How it showed.** While [H1](H1-the-province-stood-still.md) was being fixed. On its window of the province, with no guess, `nonlinear-tiers` and `grid-tiers` are both certified, with heads that differ
 by 5 to 11 m in a few cells of the first rows. Each leaves some cell dry that the other leaves wet. [The documents](../../docs/nonlinear.md#how-they-are-solved) promise the wet solution.

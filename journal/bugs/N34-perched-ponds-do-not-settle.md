@@ -1,10 +1,12 @@
 # N34 Ponds of gravel behind dry cells no longer settle
 
-Status: open
+Status: fixed
 
 Found by: an independent review of the fix of [M3](M3-dry-cells-carried-the-water.md).
 
 Tests: `tests/test_dry_cells.py::test_perched_ponds_of_gravel_on_tight_rock_are_certified`
+
+**The fix.** [Capped faces](../capped-faces.md) let a pond spill into the dry cell beside it. The three models were not all kept: the one in the test is certified. The rest of this page tells of the time before that.
 
 **How it showed.** While an independent review tried to break [M3](M3-dry-cells-carried-the-water.md). Of 100 perched models of gravel on tight rock, 3 that 9350df9 certified now stall or run out of time.
 So did one of 400 seeds of `bench/aquifers`, 2108, under the standard formulation, which is certified again since [N42](N42-the-last-resort-dries-cells.md)'s fix. No wrong answer is given.

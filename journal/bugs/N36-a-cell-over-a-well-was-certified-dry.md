@@ -1,10 +1,12 @@
 # N36 A cell over a well in confined rock was certified dry, with no guess
 
-Status: open
+Status: fixed
 
 Found by: an independent review of the fix of [N3](N3-methods-differ-at-the-foot-of-a-cliff.md).
 
-Tests: `crates/model/tests/wetting.rs::a_dry_cell_with_water_on_every_side_is_likely_to_fill_with_the_rock_beneath_it`, `crates/model/tests/wetting.rs::so_are_several_side_by_side_if_water_stands_at_the_rim_of_their_pit`, `tests/test_several_solutions.py::test_cells_side_by_side_over_a_field_of_wells_are_not_left_dry`, `tests/test_several_solutions.py::test_nor_are_they_if_their_pit_is_gentle_for_cells_so_thick`, `tests/test_several_solutions.py::test_nor_if_drains_make_the_gentle_pit`, `tests/test_several_solutions.py::test_nor_if_it_lies_across_blocks`, `tests/test_several_solutions.py::test_nor_if_it_does_and_is_very_gentle`, `tests/test_several_solutions.py::test_nor_if_the_water_far_around_would_fall_as_a_drained_cell_filled`, `crates/model/tests/wetting.rs::only_the_sea_is_trusted_to_drain_a_cell_dry_beside_water`, `crates/model/tests/wetting.rs::water_that_is_too_thin_for_a_trial_still_casts_doubt_on_a_pit`, `tests/test_several_solutions.py::test_nor_if_the_water_is_thin_for_its_cells`, `tests/test_several_solutions.py::test_nor_if_it_is_and_the_pit_is_wide`
+Tests: `tests/test_several_solutions.py::test_cells_side_by_side_over_a_field_of_wells_are_not_left_dry`, `tests/test_several_solutions.py::test_nor_are_they_if_their_pit_is_gentle_for_cells_so_thick`, `tests/test_several_solutions.py::test_nor_if_drains_make_the_gentle_pit`, `tests/test_several_solutions.py::test_nor_if_it_lies_across_blocks`, `tests/test_several_solutions.py::test_nor_if_it_does_and_is_very_gentle`, `tests/test_several_solutions.py::test_nor_if_the_water_far_around_would_fall_as_a_drained_cell_filled`, `tests/test_several_solutions.py::test_nor_if_the_water_is_thin_for_its_cells`, `tests/test_several_solutions.py::test_nor_if_it_is_and_the_pit_is_wide`
+
+**The fix.** [Capped faces](../capped-faces.md) leave one solution, so no pit has to be recognised. The rest of this page tells of the time before that.
 
 **How it showed.** A valley's wells took 0.9 of the most, from thin confined rock under the water table. In 2 of 24 runs with no guess, one cell was certified 143 m under its bottom, where the others had 8 m of water. It did so before [N13](N13-wells-under-a-dry-layer-do-not-settle.md)'s fix too.
 

@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: the simulator.
 
-Tests: `crates/simulator/src/story/scenes/runaways.rs::a_guess_from_which_the_nonlinear_tiers_cycle_is_set_aside`, `crates/simulator/tests/seeds.rs::a_poor_guess_makes_no_job_step_down`, `crates/strategy/tests/jobs/descent.rs::a_method_that_gets_nowhere_from_a_guess_is_tried_without_it_and_has_it_back_before_it_steps_down`, `crates/strategy/tests/jobs/descent.rs::newtons_steps_that_cycle_or_overshoot_from_a_guess_are_taken_again_without_it_unless_they_came_near`, `crates/strategy/tests/jobs/descent.rs::a_time_step_keeps_to_its_past`, `crates/strategy/tests/jobs/descent.rs::nonlinear_tiers_that_the_user_has_named_do_not_wander_from_a_guess_for_long`
+Tests: `crates/simulator/src/story/scenes/runaways.rs::a_guess_from_which_the_nonlinear_tiers_cycle_is_set_aside`, `crates/simulator/tests/seeds.rs::a_poor_guess_makes_no_job_step_down`, `crates/strategy/tests/jobs/guess.rs::a_method_that_gets_nowhere_from_a_guess_is_tried_without_it_and_has_it_back_before_it_steps_down`, `crates/strategy/tests/jobs/guess.rs::newtons_steps_that_cycle_or_overshoot_from_a_guess_are_taken_again_without_it_unless_they_came_near`, `crates/strategy/tests/jobs/guess.rs::a_time_step_keeps_to_its_past`, `crates/strategy/tests/jobs/guess.rs::nonlinear_tiers_that_the_user_has_named_do_not_wander_from_a_guess_for_long`
 
 **How it showed.** In `--switches` 94000056, `nonlinear-tiers` "stalled" on a wetland of side 21, and the job stepped down to `grid-tiers`. In `--crowd` 96601750, Newton's steps went between relative residuals of 3e6 and 1e3 for twenty steps,
 and the job stepped down to `gauss-seidel`. Neither did just that in twelve retrials. Both jobs were certified.

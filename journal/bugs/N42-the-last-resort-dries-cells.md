@@ -4,7 +4,9 @@ Status: fixed
 
 Found by: the author of an attempt to fix [N4](N4-layered-islands-get-any-level.md).
 
-Tests: `tests/test_several_solutions.py::test_the_last_resort_dries_no_cell_on_its_way_down`, `tests/test_islands.py::test_so_it_does_one_with_a_water_table`, `crates/strategy/tests/jobs/newton.rs::the_last_method_starts_afresh_once_if_it_cannot_finish_what_the_steps_began`, `crates/strategy/tests/jobs/newton.rs::the_last_method_is_not_diverging_while_it_gives_a_dry_cell_another_chance`
+Tests: `tests/test_several_solutions.py::test_the_last_resort_dries_no_cell_on_its_way_down`, `tests/test_islands.py::test_so_it_does_one_with_a_water_table`, `crates/strategy/tests/jobs/newton.rs::the_last_method_starts_afresh_once_if_it_cannot_finish_what_the_steps_began`
+
+**Later.** [Capped faces](../capped-faces.md) left the equations one solution, and what this page describes for choosing among several was deleted.
 
 **How it showed.** While [N4](N4-layered-islands-get-any-level.md) was being attempted. Two convertible layers under the standard formulation were solved by `--method gauss-seidel`, with no guess. In one block, a cell of each island
 was certified dry with 23 m of water on every side. In four blocks, so were most of an island, and some of a mainland that a lake holds at 25 m.

@@ -6,6 +6,8 @@ Found by: the author of the fix of [G9](G9-a-night-kept-yesterdays-dry-wells.md)
 
 Tests: `tests/test_several_solutions.py::test_the_last_resort_solves_a_valley_in_several_blocks`
 
+**Later.** [Capped faces](../capped-faces.md) left the equations one solution, and what this page describes for choosing among several was deleted.
+
 **How it showed.** While [G9](G9-a-night-kept-yesterdays-dry-wells.md) was being fixed. A valley whose wells take half of what they could, in 4 blocks by `--method gauss-seidel`, often stays at a relative
 residual of 4.0e-2, and ends as not certified. So it does on 9350df9. No wrong answer was seen, and one block solves it.
 

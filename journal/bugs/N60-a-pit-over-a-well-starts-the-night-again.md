@@ -1,10 +1,12 @@
 # N60 A pit over one of the province's wells starts its night again, by Newton's steps
 
-Status: open
+Status: fixed
 
 Found by: an independent review of the province at full size.
 
-Tests: `tests/test_several_solutions.py::test_nor_does_a_cell_that_one_of_its_wells_must_dry`, `tests/test_several_solutions.py::test_nor_does_one_that_is_near_another_block`, `tests/test_several_solutions.py::test_nor_does_one_on_the_border_of_a_large_tile`, `crates/certificate/src/dry_rows/system.rs::thin_layers_take_little_work_and_no_more_than_is_left`, `crates/protocol/src/coordinator/vigil.rs::tallies_that_are_always_long_cease_to_be_faults_and_hide_none_between_them`
+Tests: `tests/test_several_solutions.py::test_nor_does_a_cell_that_one_of_its_wells_must_dry`, `tests/test_several_solutions.py::test_nor_does_one_that_is_near_another_block`, `tests/test_several_solutions.py::test_nor_does_one_on_the_border_of_a_large_tile`, `tests/test_capped_faces.py::test_a_night_keeps_the_heads_of_the_last_though_cells_are_dry_beside_water`
+
+**The fix.** [Capped faces](../capped-faces.md) leave one solution, so no job starts again for its dry cells, cold or warm. The rest of this page tells of the time before that.
 
 **How it showed.** An independent review took 60 wells near the cliffs of the province at full size, on 25 seeds, each on the night of 1,500 on which it pumps most. Eight windows ended by `grid-tiers`, six of them by the rule of steep pits.
 It also happened on 2 of about 65 nights that were not chosen (seed 4, night 2, and seed 9, night 0), with wells of 841 and 271. The wells inland were not searched.

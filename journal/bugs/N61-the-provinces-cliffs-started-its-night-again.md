@@ -6,6 +6,8 @@ Found by: an independent review of the province at full size.
 
 Tests: `tests/test_several_solutions.py::test_cells_that_are_dry_at_the_provinces_coast_do_not_start_its_night_again`, `tests/test_several_solutions.py::test_nor_are_cells_that_deep_drains_leave_wet`
 
+**Later.** [Capped faces](../capped-faces.md) left the equations one solution, and what this page describes for choosing among several was deleted.
+
 **How it showed.** An independent review solved the stretches where the province's high land meets the edge of its box, at full size, in windows of 48 by 260 cells, on three nights. With seeds 1, 3, 8 and 9, of some seventeen, a window with no large well
 ended by `grid-tiers`: with seed 9, on every night. One such cell sends the whole job to Newton's steps, which take four to eight times as long there, and wait for every block. 9350df9 kept to `nonlinear-tiers`.
 

@@ -1,10 +1,12 @@
 # N69 A job that named `nonlinear-tiers` is solved by another method
 
-Status: open
+Status: fixed
 
 Found by: an independent review that held the documents to the list of promises.
 
 Tests: `tests/test_several_solutions.py::test_a_job_keeps_to_the_method_that_it_named_when_wells_fail`
+
+**The fix.** [Capped faces](../capped-faces.md) leave one solution, so what the named method finds is certified. The rest of this page tells of the time before that.
 
 **How it showed.** An independent review held the documents to [the list of promises](../list-of-promises.md). Promise K6 says that `--method NAME` chooses that method and no other, and an exception had been written into it.
 Four valleys with wells that must fail were each solved with `--method nonlinear-tiers`, in one block. All four ended by `grid-tiers`, where `9350df9` kept to the method. A fifth, whose wells can be fed, kept to it.

@@ -81,8 +81,7 @@ impl Diagnosis {
             );
         }
         if is_nonlinear {
-            return "the equations may have no solution, or only an unstable one. In an aquifer, wells may take more than \
-                    can reach them; and a water table on steep ground needs upstream weighting"
+            return "the equations may have no solution. In an aquifer, wells in confined cells may take more than can reach them"
                 .into();
         }
         let Self::Known { dominance: Dominance { row_ratio, column_ratio, .. }, .. } = *self else {

@@ -43,11 +43,14 @@ async fn start(
     plan.each.model = model.id.to_string();
     let steps = rows_of_step(&*gateway.layout(model.id).await?).await?.len();
     plan.check(steps)?;
+    let plan = SeriesPlan::Simulation(plan).text();
+    // An earlier format wrote the same plan in other words.
+    let same = old.as_ref().filter(|old| SeriesPlan::of(old).is_ok_and(|it| it.text() == plan));
     let spec = SeriesSpec {
         name: Simulation::series_name(&model),
         attempt: old.as_ref().map_or(0, |old| old.spec.attempt + 1),
         model: model.id,
-        plan: SeriesPlan::Simulation(plan).text(),
+        plan: same.map_or(plan, |old| old.spec.plan.clone()),
         length: steps as u32,
         is_chain: true,
         start: None,

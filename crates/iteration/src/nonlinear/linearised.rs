@@ -164,6 +164,19 @@ impl Unit for Linearised {
             let to = from + *value;
             *value = patch.nonlinear_row(point).map_or(to, |(kind, row)| kind.restrain(row, from, to));
         }
+        run.start.rhs.iter().for_each(|b| relax_strained_rows(patch, b, &run.origin, &mut values));
         values
+    }
+}
+
+/// Other blocks' rows are taken to stand at the origin.
+fn relax_strained_rows(patch: &Patch, b: &[f64], origin: &[f64], values: &mut Vec<f64>) {
+    let is_strained =
+        |&point: &usize| patch.nonlinear_row(point).is_some_and(|(kind, row)| kind.is_strained(row, values[point]));
+    let (own, strained) = (values.len(), Vec::from_iter((0..values.len()).filter(is_strained)));
+    if !strained.is_empty() {
+        values.extend(&origin[own..]);
+        relax(patch, b, values, strained.into_iter());
+        values.truncate(own);
     }
 }

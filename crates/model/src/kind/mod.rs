@@ -136,20 +136,30 @@ pub trait Kind: Sync {
         false
     }
 
+    /// Whether the row's own slope may be many times its derivative, so that steps by the slopes would only creep. Newton's
+    /// steps then [relax](Kind::relax) it after each.
+    fn is_strained(&self, _row: Row, _own: f64) -> bool {
+        false
+    }
+
     /// A value of the own unknown that suits the others better, and the residual that it met. `room` is as long as `x`.
     fn relax(&self, row: Row, rhs: f64, x: &[f64], room: &mut [f64]) -> (f64, f64) {
-        let (from, residual) = (x[row.own], rhs - self.linearise(row, x, room));
-        let to = self.restrain(row, from, from + residual / room[row.own]);
-        if self.leeway(row, from).contains(&to) {
-            return (to, residual);
-        }
-        // A step across a kink may overshoot, and then swing to and fro for ever. The secant stays between the two.
-        room.copy_from_slice(x);
-        room[row.own] = to;
-        let left = rhs - self.value(row, room).value();
-        let overshoots = left.signum() != residual.signum() && left.abs() > 0.5 * residual.abs();
-        (if overshoots { from + (to - from) * (residual / (residual - left)) } else { to }, residual)
+        relax_by_slope(self, row, rhs, x, room)
     }
+}
+
+fn relax_by_slope(kind: &(impl Kind + ?Sized), row: Row, rhs: f64, x: &[f64], room: &mut [f64]) -> (f64, f64) {
+    let (from, residual) = (x[row.own], rhs - kind.linearise(row, x, room));
+    let to = kind.restrain(row, from, from + residual / room[row.own]);
+    if kind.leeway(row, from).contains(&to) {
+        return (to, residual);
+    }
+    // A step across a kink may overshoot, and then swing to and fro for ever. The secant stays between the two.
+    room.copy_from_slice(x);
+    room[row.own] = to;
+    let left = rhs - kind.value(row, room).value();
+    let overshoots = left.signum() != residual.signum() && left.abs() > 0.5 * residual.abs();
+    (if overshoots { from + (to - from) * (residual / (residual - left)) } else { to }, residual)
 }
 
 /// What a layout says of a nonlinear system. It guides the choice of method, and a certificate reads only the kind.

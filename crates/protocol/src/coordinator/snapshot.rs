@@ -1,7 +1,6 @@
 //! A snapshot under way, and reading its tally: against which pinned data, and as a proof of what.
 
 use freewheel_certificate::{Equations, Residual, Void};
-use freewheel_iteration::Method;
 use freewheel_strategy::{Purpose, Sighting};
 
 use super::{Coordinator, sites::Sites};
@@ -103,9 +102,6 @@ impl Coordinator {
         let (is_of_solution, purpose) = (aim == Aim::Solution, snapshot.purpose);
         // If a snapshot with a sequel fails, its vector is all that is left of the run.
         let is_stored_anyway = is_of_solution && (catalog.jobs[&id].options.audit || snapshot.order.sequel.is_some());
-        if run.order.method == Method::NonlinearTiers {
-            run.vigil.note_tally(now - snapshot.called_at, run.progress.sweep_s);
-        }
         let sighting = Sighting { is_of_solution, purpose, residual, clearance, enclosure, is_stored_anyway };
         snapshot.tallied = Some(Tallied { at: now, sighting, frozen: tally.frozen().values().copied().collect() });
         Ok(())

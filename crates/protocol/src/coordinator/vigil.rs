@@ -28,8 +28,6 @@ pub(super) struct Vigil {
     round_at: Time,
     excused_at: Time,
     observed_at: Time,
-    /// When a tally that may take long was last awaited.
-    tallying_at: Option<Time>,
     hold_up: Option<(HoldUp, Time)>,
     /// Whom some site is waiting for. Unlike a hold-up, that is no excuse for a run that has stuck.
     awaited: Option<(String, Time)>,
@@ -40,19 +38,12 @@ pub(super) struct Vigil {
 struct Cadence {
     waited_s: f64,
     waits: f64,
-    /// How long the last tally took, of those that solve the rows around dry ones. No sweep is made meanwhile.
-    tally_s: f64,
 }
 
 impl Cadence {
     /// A longer wait for a round is a fault.
     fn longest_wait_s(self, sweep_s: f64) -> f64 {
         1.0 + 20.0 * sweep_s.max(self.waited_s / self.waits.max(1.0))
-    }
-
-    /// The same during such a tally. If each were a fault, no attempt would be calm, and a job that stalls would never step down.
-    fn longest_tally_s(self, sweep_s: f64) -> f64 {
-        self.longest_wait_s(sweep_s) + 2.0 * self.tally_s
     }
 
     /// One long fault must not hide the next.
@@ -90,7 +81,6 @@ impl Vigil {
             round_at: now,
             excused_at: now,
             observed_at: now,
-            tallying_at: None,
             hold_up: None,
             awaited: None,
         }
@@ -145,25 +135,9 @@ impl Vigil {
         if hold_up.as_ref() != self.hold_up.as_ref().map(|(hold_up, _)| hold_up) {
             self.hold_up = hold_up.map(|hold_up| (hold_up, self.hold_up.as_ref().map_or(now, |(_, since)| *since)));
         }
-        let rounds_have_stopped = self.have_rounds_stopped(now, progress.sweep_s);
+        let rounds_have_stopped =
+            self.rounds > 0 && (now - self.round_at).as_secs_f64() > self.cadence.longest_wait_s(progress.sweep_s);
         Observation { upset: is_absent || rounds_have_stopped || has_lapsed || is_unsettled, is_unsettled, events }
-    }
-
-    fn have_rounds_stopped(&self, now: Time, sweep_s: f64) -> bool {
-        let is_for_a_tally = self.tallying_at.is_some_and(|at| at >= self.round_at);
-        let longest_s =
-            if is_for_a_tally { self.cadence.longest_tally_s(sweep_s) } else { self.cadence.longest_wait_s(sweep_s) };
-        self.rounds > 0 && (now - self.round_at).as_secs_f64() > longest_s
-    }
-
-    /// A tally that solves the rows around dry ones is awaited.
-    pub fn note_tallying(&mut self, now: Time) {
-        self.tallying_at = Some(now);
-    }
-
-    /// It has come. A fault may be what kept it, so it counts for no more than was allowed.
-    pub fn note_tally(&mut self, wait: Duration, sweep_s: f64) {
-        self.cadence.tally_s = wait.as_secs_f64().min(self.cadence.longest_tally_s(sweep_s));
     }
 
     /// A job's record keeps few events, and repeats would push out those that matter.
@@ -216,25 +190,5 @@ mod tests {
         assert!((1..30).all(|second| !is_told(second, "north", "moved") && !is_told(second, "south", "moved")));
         assert!(is_told(30, "north", "lost a worker") && is_told(30, "north", "moved"));
         assert!(is_told(60, "south", "moved"));
-    }
-
-    #[test]
-    fn tallies_that_are_always_long_cease_to_be_faults_and_hide_none_between_them() {
-        let mut vigil = Vigil { rounds: 1, ..Vigil::new(Time::ZERO) };
-        let mut is_a_fault = |from, seconds, is_for_a_tally| {
-            let end = Time::from_secs(from + seconds);
-            vigil.round_at = Time::from_secs(from);
-            if is_for_a_tally {
-                vigil.note_tallying(end);
-            }
-            let is_a_fault = vigil.have_rounds_stopped(end, 0.01);
-            if is_for_a_tally {
-                vigil.note_tally(Duration::from_secs(seconds), 0.01);
-            }
-            is_a_fault
-        };
-        assert_eq!([10, 20, 30].map(|from| is_a_fault(from, 3, true)), [true, false, false]);
-        assert!(is_a_fault(40, 3, false));
-        assert!(is_a_fault(50, 60, true) && is_a_fault(120, 60, true));
     }
 }

@@ -6,7 +6,6 @@ mod steering;
 
 use std::{sync::Arc, time::Duration};
 
-use freewheel_iteration::Method;
 use freewheel_model::{BlockId, Layout};
 use freewheel_strategy::{Live, Strategy};
 
@@ -210,9 +209,6 @@ impl Coordinator {
         };
         let hold_up = hold_up.or(is_outranked.then(|| HoldUp::Waiting("yielding to jobs of a higher priority".into())));
         run.vigil.note_awaited(now, sites.awaited(id, &run.layout));
-        if run.order.method == Method::NonlinearTiers && run.snapshot.as_ref().is_some_and(|it| it.tallied.is_none()) {
-            run.vigil.note_tallying(now);
-        }
         let observation = run.vigil.observe(now, sites, &run.layout, &run.progress, hold_up);
         run.job.strategy.observe(run.live());
         if observation.upset {
