@@ -52,12 +52,14 @@ def test_a_well_fails_just_where_it_asks_more_than_the_peak_and_the_first_method
     assert (job["method"], second_tries(job)) == ("nonlinear-tiers", [])
 
 
-@pytest.mark.xfail(raises=Breach, reason="N116: wells side by side that ask just too much creep down together")
-def test_so_it_does_for_a_line_of_wells(tmp_path):
-    job, heads = solved(pairs_of_wells((1 + 1e-5) * MOST_PUMPED, is_walled=False), tmp_path)
-    assert heads[0] == pytest.approx(0.02 / (1 + 1e-5), abs=1e-8)
+CREEPS = pytest.mark.xfail(raises=Breach, reason="N116: wells side by side that ask just too much creep down together")
+
+
+@pytest.mark.parametrize("method", ["nonlinear-tiers", "gauss-seidel", pytest.param("grid-tiers", marks=CREEPS)])
+def test_so_does_a_line_of_wells(tmp_path, method):
     with promised():
-        assert (job["method"], second_tries(job)) == ("nonlinear-tiers", [])
+        _, heads = solved(pairs_of_wells(1.001 * MOST_PUMPED, is_walled=False), tmp_path, "--method", method)
+    assert heads[0] == pytest.approx(0.02 / 1.001, abs=1e-8)
 
 
 @pytest.mark.parametrize("barrier", [np.nan, 0.1, 1e-3])

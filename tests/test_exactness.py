@@ -86,3 +86,10 @@ def test_a_clusters_doors_for_a_layered_model(connected, tmp_path):
     assert meets_the_tolerance(state.window().values)
     assert meets_the_tolerance(state.at_wells(x=x, y=y, layer=1).values)
     assert meets_the_tolerance(layered.solve(PLAIN, **SAME_LIMIT, cluster=connected)["head"].values)
+
+
+@pytest.mark.parametrize("link", [3, 4, 5, 6])
+def test_the_tiers_stay_at_an_answer_whose_residual_is_exactly_zero(link):
+    block, b = np.array([[link, -link, 0], [-link, link + 10 + 2.7, -2.7], [0, -2.7, 1502.7]]), [-5, 1, 0.5]
+    result = freewheel.solve(sparse.block_diag([block] * 48).tocsr(), np.tile(b, 48), method="tiers", progress=False)
+    assert result.x == pytest.approx(np.tile(np.linalg.solve(block, b), 48), abs=1e-7)

@@ -106,7 +106,9 @@ impl Cycle {
     /// Adds one cycle's correction to `x`, and uses the residual up. The cycle starts from a `guess` for each aggregate.
     pub fn correct(&mut self, guess: &[f64], x: &mut [f64]) {
         // In units of the largest change in sight, single precision neither overflows nor underflows.
-        let least = (self.finest.largest_step() / self.unit).max(1e-3 * self.last_size).max(1e-150);
+        // The unit must fall more slowly than the momentum does, which is all that is left once the residual is exactly 0.
+        let least =
+            (self.finest.largest_step() / self.unit).max(2.0 * f64::from(MOMENTUM.1) * self.last_size).max(1e-150);
         let size = guess.iter().fold(least, |size, z| if z.abs() > size { z.abs() } else { size });
         let (scale, second) = (1.0 / size / self.unit, &mut self.lower[0]);
         second.rhs.iter_mut().for_each(|r| *r *= scale);
