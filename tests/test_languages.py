@@ -115,6 +115,12 @@ def test_a_petsc_program_may_go_on_to_tune_its_blocks(plume, ranks):
     assert [(reason, residual <= 1e-5) for reason, residual in solves] == [("CONVERGED_RTOL", True)] * 2
 
 
+@pytest.mark.parametrize(("ranks", "options"), [(2, []), (1, ["-pc_type", "bjacobi"])])
+def test_block_jacobi_factors_nothing_so_a_row_may_lack_its_diagonal(plume, ranks, options):
+    solves = plume(ranks, "-kind", "constrained", *options, name="operators")
+    assert [(reason, residual <= 1e-5) for reason, residual in solves] == [("CONVERGED_RTOL", True)] * 2
+
+
 def test_petscs_multigrid_may_use_us_on_its_coarsest_level(plume):
     outer = "-ksp_type", "fgmres", "-pc_type", "gamg", "-ksp_rtol", "1e-9"
     solves = plume(1, *outer, "-mg_coarse_ksp_type", "freewheel", name="operators")

@@ -14,3 +14,6 @@ Tests: `tests/test_languages.py::test_petscs_default_tolerance_keeps_a_mound_bet
 Leaving block Jacobi always in place failed: in PETSc 3.18 it is the default on several ranks even for a shell or a nest, which it cannot split.
 
 **Cost.** PETSc sets such a preconditioner up for nothing, unless `-pc_type none` is given. A factorisation is still replaced, so a program that fetches PETSc's factors gets an error.
+
+**An independent attempt.** Nine finite-element and real systems were within 2e-3 at PETSc's default tolerance, and the five that `c3f1440b` had wholly wrong within 1e-6. A saddle point under eight preconditioners found [N184](N184-the-plug-in-factored-its-blocks.md).
+`-pc_type fieldsplit` with no fields is PETSc's own error.

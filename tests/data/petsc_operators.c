@@ -15,7 +15,7 @@ static PetscErrorCode fill(PetscReal diagonal) {
     PetscCall(MatGetOwnershipRange(inner, &first, &end));
     for (PetscInt i = first; i < end; i++) {
         PetscScalar s = is("stiff") ? 1e10 : is("empty") && i == 7 && diagonal < 3 ? 0 : 1;
-        PetscInt columns[] = {i - 1, i, i + 1 < N ? i + 1 : -1};
+        PetscInt columns[] = {i - 1, is("constrained") && i == N - 1 ? -1 : i, i + 1 < N ? i + 1 : -1};
         PetscScalar values[] = {-s, diagonal * s, -0.9 * s};
         // Silt, in metres and seconds, between two rows of the identity.
         for (int k = 0; is("mound") && k < 3; k++) values[k] = i % (N - 1) == 0 ? k == 1 : k == 1 ? 2e-9 : -1e-9;

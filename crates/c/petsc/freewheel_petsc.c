@@ -267,8 +267,13 @@ static PetscErrorCode set_up(KSP ksp) {
     PetscCall(MatHasOperation(matrix, MATOP_GET_DIAGONAL_BLOCK, &has_blocks));
     PetscCall(PetscObjectTypeCompare((PetscObject)ksp->pc, PCBJACOBI, &is_by_blocks));
     PetscCallMPI(MPI_Comm_size(PetscObjectComm((PetscObject)ksp), &ranks));
-    if (has_inner_solvers && (!is_by_blocks || has_blocks || ranks == 1)) ksp->pc->ops->setuponblocks = NULL;
-    else PetscCall(PCSetType(ksp->pc, PCNONE));
+    if (has_inner_solvers && (!is_by_blocks || has_blocks || ranks == 1)) {
+        // Block Jacobi names that routine only as it is set up.
+        if (is_by_blocks) PetscCall(PCSetUp(ksp->pc));
+        ksp->pc->ops->setuponblocks = NULL;
+    } else {
+        PetscCall(PCSetType(ksp->pc, PCNONE));
+    }
 #if HAS_DIAGONAL_SCALE
     // We would certify another system.
     PetscCall(KSPSetDiagonalScale(ksp, PETSC_FALSE));
