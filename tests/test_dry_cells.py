@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 import xarray as xr
 from flopy import mf6
+from scipy.optimize import least_squares
 
 import freewheel
 from aquifer_trials import Ending, trial
@@ -165,7 +166,16 @@ def test_a_dry_cell_pours_nothing_down_a_gap_onto_a_full_aquifer(tmp_path):
     modflows = [24.31, 23.94, 23.31, 22.47, 21.46, 20.29, 18.91, 17.53, 16.14, 14.76, 13.38, 12.0]
     heads = perched(tmp_path, True, *gap)
     assert modflow.solve(tmp_path).heads[-1, 0] == pytest.approx(modflows, abs=0.01)
-    assert heads[-1] == pytest.approx(modflows, abs=0.1), "our own equations let water fall freely through the gap"
+
+    def gains(levels):
+        """By our own equations: water falls freely through the gap, and the upper faces are capped."""
+        wet, lower = np.r_[8, levels[:11] ** 2], np.r_[levels[11:], 12]
+        high, low = wet[:-1], np.maximum(wet[1:], (2**0.5 - 1) * wet[:-1])
+        along, fall = 20 * (high - low) * high * low / (high + low), 10 * (20 + wet - np.maximum(lower, 20))
+        return np.r_[np.diff(along, append=0) + fall[1:], 100 * np.diff(np.diff(lower), prepend=0) + fall[:-1]]
+
+    ours = least_squares(gains, np.r_[np.linspace(2.6, 0.1, 11), modflows[:-1]])
+    assert ours.cost < 1e-8 and heads[-1, :-1] == pytest.approx(ours.x[11:], abs=1e-3)
     assert np.nanmin(heads) >= 12
 
 
