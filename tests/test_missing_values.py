@@ -162,7 +162,7 @@ def refusal_of(*arguments):
 def test_a_night_a_field_and_initial_heads_are_read_by_the_same_rules(connected, tmp_path):
     model, is_east = valley(), valley().x > 600
     layered.simulate(write(model, tmp_path / "rules.zarr"), connected)
-    night = model[STRESSES].assign(recharge=model.recharge.where(is_east, 9).assign_attrs(valid_max=1))
+    night = model[STRESSES].assign(recharge=model.recharge.where(is_east, 999).assign_attrs(valid_max=1))
     found = layered.night("rules", write(night, tmp_path / "night.zarr"), connected).window()[0, 6, 8]
     assert found == pytest.approx(true_head(model.assign(recharge=model.recharge.where(is_east, 0))))
     holed = field(2.0).assign(multiplier=field(2.0).multiplier.where(is_east, 9999).assign_attrs(nodata=9999))

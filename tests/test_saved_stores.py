@@ -193,3 +193,13 @@ def test_a_passing_refusal_of_an_object_store_is_outlasted_and_a_key_may_have_an
         assert not any(faults.values()) and sealed == json.loads(freewheel("seal", store, "--check", "--json").stdout)
         for name in ("s3://key:secret@models/m.zarr", "s3://key:sec/ret@models/m.zarr"):
             assert "credentials go in each worker's" in freewheel("seal", name, **server.environment).stderr
+
+
+def test_a_partial_copy_is_not_solved_by_itself_though_no_seal_misses_its_chunks(connected, tmp_path):
+    model = valley().assign(fixed_head=xr.where(valley().x.isin([50, 1150]), 20.0, np.nan))
+    store = write(model, tmp_path / "west.zarr", encoding={"fixed_head": {"chunks": 4}})
+    (tmp_path / "west.zarr/fixed_head/c/2").unlink()
+    layered.seal(store, partial=True)
+    for door in layered.solve, lambda store: layered.simulate(store, connected):
+        with pytest.raises(BadInput, match="no copy that is read has the chunks of fixed_head"):
+            door(store)

@@ -48,7 +48,7 @@ def saved(path, content):
 @pytest.mark.parametrize("form", ANY_TEXT)
 def test_a_system_is_the_same_however_it_was_saved(tmp_path, form):
     matrix = saved(tmp_path / "A.mtx", ANY_TEXT[form](MATRIX))
-    for vector in VECTOR, COLUMN:
+    for vector in VECTOR, COLUMN, '"flow"\n' + COLUMN:
         x = freewheel.solve(matrix, saved(tmp_path / "b.txt", ANY_TEXT[form](vector))).x
         assert x == pytest.approx(np.linalg.solve(A, B), rel=1e-6)
 
@@ -79,3 +79,12 @@ def test_a_formula_that_failed_is_no_comment(tmp_path, cell):
 def test_a_decimal_comma_is_quoted(tmp_path):
     with pytest.raises(freewheel.BadInput, match="line 2: .*0,5"):
         freewheel.solve(saved(tmp_path / "A.mtx", MATRIX), saved(tmp_path / "b.txt", "1\n0,5\n3\n"))
+
+
+@pytest.mark.parametrize(
+    ("text", "words"), [("0\r\n1.5\r\n\r\n-3\r\n", "line 3: expected a number"), ("NA\n0\n-3\n", "2 values")]
+)
+def test_a_column_with_an_empty_cell_is_refused(tmp_path, text, words):
+    """The first has the name that pandas gives an unnamed column, and so as many numbers as are needed."""
+    with pytest.raises(freewheel.BadInput, match=words):
+        freewheel.solve(saved(tmp_path / "A.mtx", MATRIX), saved(tmp_path / "b.csv", text))

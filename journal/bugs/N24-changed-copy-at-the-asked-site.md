@@ -17,6 +17,8 @@ By reading, the same holds for a large model, if the change lies in windows that
 A list lapses once one of its chunks is back or the seal is another, or else a copy that was made whole again would excuse a later deletion. A list in the seal itself was rejected, since unsealed copies have none,
 and one at the top of the store because zarr-python warns of files there. Emptying a chunk that is declared as left out changes no file, so the manual says to change only whole copies.
 
+**An independent attempt.** Declared copies of both versions of Zarr, sealed or not, were used with no other copy. That found [N182](N182-a-partial-copy-was-solved-alone.md).
+
 ## Before partial copies declared themselves
 
 The rest of this page is of the earlier design, which guessed from the pattern of the absent chunks, and of why no guess could do. It was last in `c3f1440b`.

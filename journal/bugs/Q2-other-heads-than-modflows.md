@@ -10,3 +10,6 @@ Tests: `tests/test_modflow_drying.py::test_a_cell_that_dries_on_the_way_is_taken
 
 **Fix.** Both routes go through MODFLOW's iterations, take out the same cells, and certify the solution at which those end. Where that has no one outcome they refuse.
 [Following MODFLOW](../following-modflow.md) has the design, the counts and the cost.
+
+**An independent attempt.** 57 hilly models from FloPy, of up to four convertible layers under four IMS settings, went by both routes, against MODFLOW 6.7's last heads. `solve` refused none, and `import` 13, for cells that dry in a later step. `c3f1440b` had refused those or was 0.3 m or more out.
+The rest were within 2e-2 at the loosest closure and 3e-7 at the tightest. One had one other dry cell, and none once MODFLOW's linear solves were accurate. On 28 of MODFLOW's examples nothing that `c3f1440b` solved was lost.

@@ -11,3 +11,5 @@ Tests: `tests/test_missing_values.py::test_every_marking_of_a_missing_value_is_o
 **Cause.** Python left NetCDF to xarray, which masks neither the format's default fill value nor a valid range. The solver knew only xarray's conventions.
 
 **Fix.** `layered/src/decoding.rs` alone decides what is missing. Python hands it the stored numbers with their attributes, and asks it which cells are inactive. See [missing-values.md](../missing-values.md).
+
+**An independent attempt.** Files that went through CDO, NCO and GDAL were solved by path, opened, and converted to Zarr, against a separate finite-volume solver. That found [N178](N178-an-inherited-valid-range-erased-values.md), which this fix caused, [N181](N181-files-from-nco.md) and [N183](N183-gaps-in-a-vector.md).

@@ -12,3 +12,6 @@ Tests: `tests/test_saved_stores.py::test_every_usual_codec_is_read`, `tests/test
 
 **Fix.** `zarrs` gives Transpose, Fletcher32 and Adler32, and the crates `lz4_flex`, `bzip2`, `liblzma` and `zip` the rest, each held to the chunk's size. `zarrs` has no Delta, Quantize, AsType, CRC32 or `numcodecs`' PackBits, and its FixedScaleOffset refuses bytes, so `filters.rs` undoes those.
 ZFP and PCodec are left out for the sake of the build, and xarray needs further packages for them too. A folder counts if it is an array or has a name of the model's, so a variable that has lost its description is still refused.
+
+**An independent attempt.** h5netcdf with dask, tiles, pandas' nullable types, a MultiIndex, a DataTree and gzipped NetCDF gave the right heads. NCO's quantized files were refused: [N181](N181-files-from-nco.md).
+GDAL's stores of version 3 with a null fill value, which xarray cannot open either, raised `TypeError`, and raise `BadInput`.

@@ -14,3 +14,5 @@ Tests: `tests/test_text_files.py::test_a_system_is_the_same_however_it_was_saved
 exponents with no letter. Links may have semicolons, quotes and a heading, and a vector may be a bare column. A line that is refused is quoted.
 
 **Still refused, with the reason.** An index that has lost digits (`1.23457e+06`), a decimal comma, a heading such as `target,source`, and a matrix or vector whose last number has nothing after it, since that may be cut short.
+
+**An independent attempt.** About 35 forms of matrices, vectors and links, from SciPy and pandas, found [N183](N183-gaps-in-a-vector.md).

@@ -16,3 +16,5 @@ Tests: `tests/test_modflow_input.py::test_observations_and_options_that_every_mo
 - Of ten ways of saving the text, only a byte-order mark failed, by both routes. Both skip it. A file in UTF-16 is refused by name.
 
 `import` still refuses an option that the user's own libmf6 refuses, such as NetCDF output in a build without it.
+
+**An independent attempt.** FloPy's usual options for saving, units and origins, in the models that were tried for [Q2](Q2-other-heads-than-modflows.md), refused nothing.

@@ -10,8 +10,8 @@ Tests: `tests/test_missing_values.py::test_times_keep_their_unit_though_xarray_m
 
 **Cause.** Those versions make durations of any numbers with a unit of time. We dropped the encoding, and xarray chose another unit to write them in.
 
-**Fix.** Files are opened undecoded. A dataset whose `time` is durations gets its numbers back if its encoding shows that they were numbers, and is otherwise refused. An encoding of int64 shows nothing, since xarray saves true durations so, in a unit of its own choice.
+**Fix.** Files are opened undecoded. A dataset whose `time` is durations gets its numbers back if its encoding shows that they were numbers, and is otherwise refused. An encoding of int64 shows nothing under a later version, which saves true durations so, in a unit of its own choice.
 The test makes today's xarray decode as the old ones did.
 Every door was also tried by hand under xarray 2024.1 with zarr 2.18.
 
-**A limit.** Those versions save true durations as plain numbers, such as 36 "hours", with no mark. Such a file is read as it stands, unless `k` states another unit ([N149](N149-stated-units-that-disagree-were-solved.md)).
+**An independent attempt.** Durations, integers and floats were saved and opened under xarray 2024.7 and a current one. That found [N179](N179-durations-that-an-old-xarray-saved.md).

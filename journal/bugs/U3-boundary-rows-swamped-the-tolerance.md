@@ -13,3 +13,6 @@ Tests: `tests/test_row_scales.py::test_the_error_at_the_defaults_is_that_of_the_
 **Fix.** A relative tolerance must also hold with each row divided by its largest entry. [row-scales.md](../row-scales.md) has the design and the measurements.
 
 **Cost.** Such systems take the steps that they need. An `atol` that the user names still means what it says.
+
+**An independent attempt.** 48 systems, most from scikit-fem with fixed values condensed, enforced or penalised up to 1e30, were solved in process, from a guess and in four blocks, against a refined direct solve. In process the worst error was 2e-6 of the largest value, where `c3f1440b` had 1.
+Nothing that it solved rightly was lost or much slower. A mesh graded by 1e6 and a network with weights over twelve decades are not certified in four blocks within 6 s, as before.

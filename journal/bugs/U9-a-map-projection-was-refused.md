@@ -12,3 +12,5 @@ Tests: `tests/test_saved_stores.py::test_a_projection_and_bounds_are_labels_in_a
 
 **Fix.** Those attributes count too. A projection is also known by its own attributes, since arithmetic loses the `grid_mapping` that points to it.
 The heads that the workers write keep it, as `spatial_ref`.
+
+**An independent attempt.** Projections that had been through CDO, NCO, `gdalmdimtranslate`, `reproject_match`, `clip_box`, `where` and `open_mfdataset` gave the right heads, and every result could be saved.

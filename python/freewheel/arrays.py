@@ -23,6 +23,7 @@ def matrix(a: Any, name: str = "A") -> Any:
 
 def vector(name: str, values: Any) -> Vector:
     """Contiguous float64."""
+    values = _masked(values)
     if name == "x0" and isinstance(values, np.ma.MaskedArray):
         # A guess need not have a value for every unknown.
         values = values.filled(0)
@@ -44,9 +45,19 @@ def real(name: str, values: Any) -> Any:
 
 def plain(name: str, values: Any) -> Any:
     """As `np.asarray`, which would drop a mask and give whatever lies beneath it."""
-    if _has_masked(values):
+    if _has_masked(values := _masked(values)):
         raise BadInput(f"{name} has masked values; say what they stand for, as with `.filled(0)`")
     return np.asarray(values)
+
+
+def _masked(values: Any) -> Any:
+    """netCDF4's variables show their mask only when they are read. A raster in xarray may have only an attribute for it."""
+    if not hasattr(values, "__array__"):
+        return values
+    array, attributes = np.asanyarray(values), getattr(values, "attrs", {})
+    for key in {"_FillValue", "missing_value", "nodata", "nodatavals"}.intersection(attributes):
+        array = np.ma.masked_where(np.isin(array, attributes[key]), array)
+    return array
 
 
 def _has_masked(values: Any) -> bool:

@@ -33,7 +33,9 @@ PACKING = {"scale_factor": 1.0, "add_offset": 0.0}
 def opened(model: xr.Dataset | str | os.PathLike[str], scratch: Path) -> Iterator[tuple[xr.Dataset, str]]:
     """The model, for the sake of its coordinates, and a Zarr store that holds it."""
     if isinstance(model, xr.Dataset):
-        yield model, _saved(model, scratch)
+        # The solver doubts whole times, which in a file may stand for durations. These do not.
+        is_whole = "time" in model.indexes and model["time"].dtype.kind == "i"
+        yield model, _saved(model.assign_coords(time=model["time"].astype(float)) if is_whole else model, scratch)
         return
     with contextlib.ExitStack() as afterwards:
         is_zarr = Path(model).is_dir() or Path(model).suffix == ".zip"
@@ -44,7 +46,7 @@ def opened(model: xr.Dataset | str | os.PathLike[str], scratch: Path) -> Iterato
                 # Zarr's version 2 has 0 here by default, and no axis can have a missing value.
                 labelled.variables[axis].attrs.pop("_FillValue", None)
             labelled = xr.decode_cf(labelled, decode_coords="all", decode_timedelta=False)
-        except (OSError, ValueError, zipfile.BadZipFile) as error:
+        except (OSError, TypeError, ValueError, zipfile.BadZipFile) as error:
             raise BadInput(f"cannot read {model} as Zarr or NetCDF: {error}") from error
         yield labelled, os.fspath(model) if is_zarr else _saved(raw.set_coords(list(labelled.coords)), scratch)
 
@@ -115,6 +117,9 @@ def _plain(name: Hashable, variable: xr.Variable, *, is_netcdf: bool) -> xr.Vari
 
     source: dict[str, Any] = {"has_default_fill": is_netcdf and stored.get("_FillValue") is None}
     attributes = dict(variable.attrs)
+    if hasattr(variable.data, "units"):
+        # As pint's arrays have.
+        attributes["units"] = variable.data.units
     kind = np.dtype(stored.get("rasterio_dtype", stored.get("dtype", values.dtype)))
     packing = [np.asarray(stored.get(key, usual), float).item() for key, usual in PACKING.items()]
     if packing != list(PACKING.values()):
@@ -135,14 +140,19 @@ def _plain(name: Hashable, variable: xr.Variable, *, is_netcdf: bool) -> xr.Vari
 
 
 def _numbered_times(time: xr.Variable) -> xr.Variable:
-    """Older versions of xarray make durations of any numbers with a unit of time. It saves true durations as int64."""
-    unit = time.encoding.get("units")
-    if not unit or time.encoding.get("dtype", "int64") == "int64":
+    """Older versions of xarray make durations of any numbers with a unit of time. This gives the file's back."""
+    unit, kind = time.encoding.get("units"), np.dtype(time.encoding.get("dtype", "int64"))
+    # Later ones mark true durations in the file, where they are int64, and take the mark off as they read it.
+    may_be_marked = kind == "int64" and tuple(map(int, xr.__version__.split(".")[:2])) >= (2025, 6)
+    if not unit or may_be_marked:
         raise BadInput(
             "time must be rising numbers above 0, in the unit that k is in, and durations do not say which that is; "
             'divide them by it, as by `np.timedelta64(1, "D")`, or open the file with `decode_timedelta=False`'
         )
-    return xr.Variable(time.dims, time.values / pd.Timedelta(1, unit).to_timedelta64(), {"units": unit})
+    numbers = time.values / pd.Timedelta(1, unit).to_timedelta64()
+    is_whole = kind.kind == "i" and not (numbers % 1).any()
+    attributes = _plain_attributes(time.attrs) | {"units": unit}
+    return xr.Variable(time.dims, numbers.astype(int) if is_whole else numbers, attributes)
 
 
 def _plain_attributes(attributes: Mapping[Any, Any]) -> dict[Any, Any]:

@@ -92,7 +92,7 @@ pub(crate) fn coordinate(store: &Store, name: &str) -> Result<Vec<f64>> {
         ));
     }
     let variable = store.get(name).and_then(|variable| Some((variable, variable.length(name)?)));
-    let (variable, length) = variable.ok_or_else(|| invalid!("the model has no coordinate {name}"))?;
+    let (variable, length) = variable.ok_or_else(|| invalid!("the dataset has no coordinate {name}"))?;
     let values = if length <= LONGEST { variable.list(name, length)? } else { Vec::new() };
     if values.is_empty() || !values.iter().all(|value| value.is_finite()) {
         return Err(invalid!("the coordinate {name} must have from 1 to {LONGEST} finite numbers"));

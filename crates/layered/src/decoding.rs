@@ -20,6 +20,14 @@ const MARKERS: [&str; 6] = ["fillvalue", "missingvalue", "nodata", "nodatavalue"
 const MAY_BE_NONE: [&str; 6] =
     ["fixed_head", "river_stage", "drain_elevation", "general_head", "barrier_x", "barrier_y"];
 
+/// For these it is no error either, and acts as 0 does.
+const RATES: [&str; 2] = ["recharge", "evapotranspiration_rate"];
+const FLAGS: [&str; 3] = ["active", "convertible", "upstream_weighting"];
+
+/// The numbers that do not look like markers, as -99, 999.9 and all from 9999 on do.
+const ORDINARY: [RangeInclusive<f64>; 5] =
+    [-9998.99..=-1000.0, -998.99..=-100.0, -98.99..=98.99, 100.0..=998.99, 1000.0..=9998.99];
+
 /// What NetCDF writes for a masked float, of either precision, if the variable has no `_FillValue`.
 const DEFAULT_FILL: f64 = 9.969_209_968_386_869e36;
 
@@ -48,16 +56,19 @@ pub(crate) struct Decoding {
     pub element: Element,
     /// Whether zeros are missing only because that is the fill value of a store of version 2.
     pub loses_zeros: bool,
-    /// These three are of stored numbers, before they are unpacked.
+    /// These four are of stored numbers, before they are unpacked.
     missing: Vec<RangeInclusive<f64>>,
     valid: RangeInclusive<f64>,
-    /// Each with its refusal.
-    doubtful: Vec<(RangeInclusive<f64>, String)>,
+    doubtful: Vec<Doubt>,
+    doubtful_if_invalid: Vec<Doubt>,
     /// These two are from its [`Source`].
     original: Element,
     unpacked_by: Option<[f64; 2]>,
     packing: Option<[f64; 2]>,
 }
+
+/// Stored numbers, and the refusal of any of them.
+type Doubt = (RangeInclusive<f64>, String);
 
 const ALL: RangeInclusive<f64> = f64::NEG_INFINITY..=f64::INFINITY;
 
@@ -74,6 +85,15 @@ impl Decoding {
         let any_packing = packing.or(unpacked_by);
 
         let (mut markers, mut doubtful) = (attributes.markers()?, Vec::new());
+        // NCO packs a file from xarray so.
+        let has_only_nan = !markers.is_empty() && markers.iter().all(|marker| marker.is_nan());
+        if has_only_nan && packing.is_some() && !stored.is_float() && may_be_missing(name) {
+            let refusal = format!(
+                "{name} is packed into integers, which cannot hold its _FillValue of NaN, so a packed 0 may have been \
+                 missing; pack it again with a number for _FillValue, or drop that attribute if nothing was missing"
+            );
+            doubtful.push((0.0..=0.0, refusal));
+        }
         let mut doubt = |value: f64, why: &str, cure: &str| {
             let refusal = format!(
                 "{name} holds {value:?}, which may mean a number or a missing value, since {why}. If it is missing, give \
@@ -131,6 +151,9 @@ impl Decoding {
                 valid.start().min(original.nearest(*valid.start()))..=valid.end().max(original.nearest(*valid.end()));
         }
 
+        let doubtful_if_invalid =
+            if any_packing.is_none() { doubts_outside(&valid, name, original) } else { Vec::new() };
+
         // A marker for single precision may have been written in double, or the values widened since.
         let forms = |marker: f64| {
             let forms =
@@ -140,7 +163,17 @@ impl Decoding {
         };
         let mut missing = Vec::from_iter(markers.into_iter().flat_map(forms).map(around));
         missing.dedup();
-        Ok(Self { element, loses_zeros, missing, valid, doubtful, original: meant, unpacked_by, packing })
+        Ok(Self {
+            element,
+            loses_zeros,
+            missing,
+            valid,
+            doubtful,
+            doubtful_if_invalid,
+            original: meant,
+            unpacked_by,
+            packing,
+        })
     }
 
     /// Turns stored numbers into what they stand for, with NaN for those that are missing.
@@ -173,11 +206,44 @@ impl Decoding {
             blank(values, |value| (low <= value) & (value <= high));
         }
         if self.valid != ALL {
+            refuse_any(&self.doubtful_if_invalid, values)?;
             blank(values, |value| !self.valid.contains(&value));
         }
-        let met = self.doubtful.iter().find(|(doubtful, _)| values.iter().any(|value| doubtful.contains(value)));
-        met.map_or(Ok(()), |(_, refusal)| Err(invalid!("{refusal}")))
+        refuse_any(&self.doubtful, values)
     }
+}
+
+fn refuse_any(doubts: &[Doubt], values: &[f64]) -> Result<()> {
+    let met = doubts.iter().find(|(doubtful, _)| values.iter().any(|value| doubtful.contains(value)));
+    met.map_or(Ok(()), |(_, refusal)| Err(invalid!("{refusal}")))
+}
+
+/// xarray gives a raster's valid range to whatever is computed from it. Where a missing value is no error, ordinary numbers
+/// would then vanish unnoticed.
+fn doubts_outside(valid: &RangeInclusive<f64>, name: &str, element: Element) -> Vec<Doubt> {
+    let without = |ranges: &[RangeInclusive<f64>], gap: &RangeInclusive<f64>| {
+        let sides = ranges.iter().cloned().map(RangeInclusive::into_inner);
+        let sides = sides
+            .flat_map(|(low, high)| [low..=high.min(gap.start().next_down()), low.max(gap.end().next_up())..=high]);
+        Vec::from_iter(sides.filter(|side| !side.is_empty()))
+    };
+    let ordinary = match name {
+        _ if FLAGS.contains(&name) => vec![1.0..=1.0],
+        _ if !may_be_missing(name) => Vec::new(),
+        _ if !element.is_float() => without(&ORDINARY, &(-1.0..=0.0)),
+        _ if RATES.contains(&name) => without(&ORDINARY, &(0.0..=0.0)),
+        _ => ORDINARY.to_vec(),
+    };
+    let refusal = format!(
+        "{name} has values outside its valid range that look like no marker, and xarray passes a range on to whatever is \
+         computed from a variable. If they are numbers, drop the attributes valid_range, valid_min and valid_max; if they \
+         are missing, make them NaN or name them in missing_value"
+    );
+    without(&ordinary, valid).into_iter().map(|range| (range, refusal.clone())).collect()
+}
+
+fn may_be_missing(name: &str) -> bool {
+    MAY_BE_NONE.contains(&name) || RATES.contains(&name) || FLAGS.contains(&name)
 }
 
 /// It has no branch, so that it is vectorised.

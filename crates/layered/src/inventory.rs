@@ -23,6 +23,8 @@ pub struct Inventory {
     hashes: BTreeMap<String, BTreeMap<String, Option<Hash>>>,
     /// By variable, in one part of the inventory of the copy that a user means.
     absences: BTreeMap<String, Absences>,
+    /// By variable, in one part of each copy's: the chunks that it is declared to leave out, where no seal would miss them.
+    elsewhere: BTreeMap<String, BTreeSet<String>>,
     /// Of the sealed variables: see [`Contents`].
     aliases: BTreeMap<String, Hash>,
 }
@@ -103,6 +105,9 @@ impl Inventory {
                 if files.len() < listed.len() {
                     files.extend(variable.chunks(&[])?.map(|it| it.file).filter(|file| listed.contains(file)));
                 }
+                if seal.is_none() && part == 0 {
+                    inventory.elsewhere.insert(name.clone(), partial::left_out(&store.folder, name, &listed)?);
+                }
                 if is_meant && part == 0 {
                     let left_out = partial::left_out(&store.folder, name, &listed)?;
                     let is_lost = |file: &String| !listed.contains(file) && !left_out.contains(file) && !is_stray(file);
@@ -150,6 +155,21 @@ impl Inventory {
         let all = BTreeSet::from_iter(files.filter(|(_, file)| *file != SEAL_FILE)).len();
         let mut absences = parts.iter().flat_map(|(_, part)| part.absences.values());
         counts.values().all(|&count| count == all) && absences.all(|it| it.left_out.is_empty())
+    }
+
+    /// Refuses a partial copy that no other completes, since what it leaves out would be read as empty. Some of those chunks
+    /// may be empty in every copy.
+    pub fn check_completed(parts: &[(String, Self)]) -> Result<()> {
+        let is_held =
+            |(name, file)| parts.iter().any(|(_, it)| it.hashes.get(name).and_then(|it| *it.get(file)?).is_some());
+        for (_, part) in parts {
+            let mut left_out =
+                part.elsewhere.iter().flat_map(|(name, files)| files.iter().map(move |file| (name, file)));
+            if let Some((name, _)) = left_out.clone().next().filter(|_| !left_out.any(is_held)) {
+                return Err(partial::alone(name));
+            }
+        }
+        Ok(())
     }
 
     /// What the store holds, unless the copies differ. Each part of an inventory comes with the name of its site.

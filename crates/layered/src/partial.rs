@@ -70,3 +70,10 @@ pub(crate) fn undeclared(site: &str, variable: &str, file: &str) -> Error {
          left out because only other sites read it, run `freewheel seal --partial` on this copy"
     )
 }
+
+pub(crate) fn alone(variable: &str) -> Error {
+    invalid!(
+        "a copy of the store is declared to be partial, and no copy that is read has the chunks of {variable} which it \
+         leaves out. Use a whole copy or, if this one is whole, delete its files named {LEFT_OUT_FILE}"
+    )
+}

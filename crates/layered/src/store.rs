@@ -176,7 +176,8 @@ fn is_projection(array: &Array<Folder>) -> bool {
 
 /// The variables that CF's attributes point to. Some put a word before each, as in `area: cell_area` or `crs: x y`.
 fn listed_labels(attributes: &Map<String, Value>) -> impl Iterator<Item = String> {
-    let keys = ["coordinates", "grid_mapping", "bounds", "climatology", "cell_measures", "formula_terms"];
+    let keys =
+        ["coordinates", "grid_mapping", "bounds", "climatology", "cell_measures", "formula_terms", "quantization"];
     let lists = keys.into_iter().filter_map(|key| attributes.get(key)?.as_str());
     lists.flat_map(str::split_whitespace).map(|name| name.trim_end_matches(':').into())
 }
@@ -184,6 +185,10 @@ fn listed_labels(attributes: &Map<String, Value>) -> impl Iterator<Item = String
 impl Variable {
     pub fn length(&self, dimension: &str) -> Option<u64> {
         Some(self.array.shape()[self.dimensions.iter().position(|name| name == dimension)?])
+    }
+
+    pub fn holds_integers(&self) -> bool {
+        self.decoding().is_ok_and(|decoding| !decoding.element.is_float())
     }
 
     pub fn attribute(&self, name: &str) -> Option<&Value> {

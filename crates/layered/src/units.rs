@@ -13,16 +13,37 @@ use crate::{
     store::{Store, Variable},
 };
 
-/// The spellings of each unit, in the singular. Weather services give a millimetre of water as a kilogram on a square metre.
-const LENGTHS: &[&[&str]] = &[
-    &["m", "meter", "metre"],
-    &["mm", "millimeter", "millimetre", "kg"],
-    &["cm", "centimeter", "centimetre"],
-    &["km", "kilometer", "kilometre"],
-    &["ft", "foot", "feet"],
+/// Each unit's size, and its spellings in the singular.
+type Units = &'static [(f64, &'static [&'static str])];
+
+/// A measure of volume counts as the side of its cube. Weather services give a millimetre of water as a kilogram on a square metre.
+const LENGTHS: Units = &[
+    (1.0, &["m", "meter", "metre"]),
+    (1e-3, &["mm", "millimeter", "millimetre", "kg"]),
+    (1e-2, &["cm", "centimeter", "centimetre"]),
+    (1e3, &["km", "kilometer", "kilometre"]),
+    (0.3048, &["ft", "foot", "feet", "cfs", "cfd"]),
+    (0.0254, &["in", "inch", "inches"]),
+    (0.1, &["l", "liter", "litre"]),
+    (10.0, &["ml", "megaliter", "megalitre"]),
+    (0.156, &["gal", "gallon", "gpm", "gpd"]),
+    (15.6, &["mgal", "mgd"]),
+    (10.7, &["acre"]),
 ];
-const TIMES: &[&[&str]] =
-    &[&["s", "sec", "second"], &["min", "minute"], &["h", "hr", "hour"], &["d", "day"], &["month"], &["yr", "year"]];
+const TIMES: Units = &[
+    (1e-9, &["nanosecond"]),
+    (1e-6, &["microsecond"]),
+    (1e-3, &["millisecond"]),
+    (1.0, &["s", "sec", "second", "cfs"]),
+    (60.0, &["min", "minute", "gpm"]),
+    (3600.0, &["h", "hr", "hour"]),
+    (DAY, &["d", "day", "cfd", "gpd", "mgd"]),
+    (30.0 * DAY, &["month"]),
+    (365.0 * DAY, &["a", "y", "yr", "year"]),
+];
+const DAY: f64 = 86400.0;
+/// These are units only beside one of the other kind, as in `in/d`, `L/s` and `m/a`, but not in `L/T`.
+const VAGUE: [&str; 4] = ["in", "l", "a", "y"];
 
 /// How the names of maps in degrees begin: in CF, in both versions of WKT, in PROJ and by EPSG.
 const GEOGRAPHIC: [&str; 7] =
@@ -42,27 +63,53 @@ pub(crate) fn check(store: &Store) -> Result<()> {
         ["k", "k_vertical", "recharge", "time"].contains(&it.name.as_str())
             || ["_rate", "_conductance"].iter().any(|end| it.name.ends_with(end))
     };
-    check_agree(store.variables().filter(is_read), "length", LENGTHS)?;
-    check_agree(store.variables().filter(is_read).filter(is_timed), "time", TIMES)
+    let timed = || store.variables().filter(is_read).filter(is_timed);
+    check_agree(store.variables().filter(is_read).filter(|it| it.name != "time"), "length", LENGTHS)?;
+    check_agree(timed(), "time", TIMES)?;
+    match Vec::from_iter(timed().filter(|it| unit_among(TIMES, it).is_some()))[..] {
+        [time] if time.name == "time" => check_is_no_duration(store, time),
+        _ => Ok(()),
+    }
 }
 
-fn check_agree<'a>(variables: impl Iterator<Item = &'a Variable>, kind: &str, known: &[&[&str]]) -> Result<()> {
+/// Until 2025.6 xarray saved durations as plain integers, in the largest unit up to days in which all are whole.
+fn check_is_no_duration(store: &Store, time: &Variable) -> Result<()> {
+    let (unit, size) = (time.text("units"), unit_among(TIMES, time).unwrap_or(DAY));
+    let Some((larger, _)) = TIMES.iter().find(|&&(larger, _)| size < larger && larger <= DAY) else { return Ok(()) };
+    let is_so_saved = ["hours", "minutes", "seconds"].iter().any(|end| unit.ends_with(end)) && time.holds_integers();
+    if is_so_saved && coordinate(store, "time")?.iter().any(|time| time % (larger / size).round() != 0.0) {
+        return Err(invalid!(
+            "time is in whole {unit}, as an old xarray saves durations whatever unit k is in; give k the attribute units, \
+             or save time as floats in the unit of k"
+        ));
+    }
+    Ok(())
+}
+
+fn check_agree<'a>(variables: impl Iterator<Item = &'a Variable>, kind: &str, known: Units) -> Result<()> {
     let mut stated = variables.filter_map(|variable| Some((variable, unit_among(known, variable)?)));
     let Some((one, unit)) = stated.next() else { return Ok(()) };
-    let Some((other, _)) = stated.find(|&(_, other)| other != unit) else { return Ok(()) };
+    // A surveyor's foot is two millionths longer.
+    let Some((other, _)) = stated.find(|&(_, other)| (other / unit - 1.0).abs() > 1e-5) else { return Ok(()) };
     let [one, other] = [one, other].map(|it| format!("{} is in {:?}", it.name, it.text("units")));
     Err(invalid!(
         "{one}, but {other}, and a model must have one unit of {kind}; convert the values, and correct the attribute units"
     ))
 }
 
-/// The first of these that a variable's units mention.
-fn unit_among(known: &[&[&str]], variable: &Variable) -> Option<usize> {
+/// The size of the first of these that a variable's units mention. A length may have a factor: rioxarray's foot is `0.3048 metre`.
+fn unit_among(known: Units, variable: &Variable) -> Option<f64> {
     let is_spelt = |word: &str, spellings: &[&str]| {
         spellings.contains(&word) || word.len() > 2 && word.strip_suffix('s').is_some_and(|it| spellings.contains(&it))
     };
-    let units = variable.text("units").to_lowercase();
-    units.split(|it: char| !it.is_alphabetic()).find_map(|word| known.iter().position(|unit| is_spelt(word, unit)))
+    let units = variable.text("units").to_lowercase().replace("s.l", "sea level");
+    let first = |known: Units, is_vague| {
+        let mut words = units.split(|it: char| !it.is_alphabetic()).filter(|word| VAGUE.contains(word) == is_vague);
+        words.find_map(|word| known.iter().find(|(_, spellings)| is_spelt(word, spellings))).map(|&(size, _)| size)
+    };
+    let factor = units.split_whitespace().next().and_then(|word| word.parse().ok()).unwrap_or(1.0);
+    let (factor, others) = if known == LENGTHS { (factor, TIMES) } else { (1.0, LENGTHS) };
+    first(known, false).or_else(|| first(others, false).and(first(known, true))).map(|size| factor * size)
 }
 
 fn is_angle(store: &Store, name: &str) -> bool {

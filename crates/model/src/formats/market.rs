@@ -20,7 +20,14 @@ pub(super) fn has_banner(text: &[u8]) -> bool {
 
 /// Whether it begins as a dense vector does after its header, which is how `numpy.savetxt` writes one.
 pub(super) fn is_bare_column(text: &[u8]) -> bool {
-    data_lines(text).next().is_some_and(|(_, line)| real(line.trim_ascii()).is_some())
+    data_lines(&text[end_of_heading(text)..]).next().is_some_and(|(_, line)| real(line.trim_ascii()).is_some())
+}
+
+/// pandas and R put a column's name above it. One value too few betrays a missing one that was taken for a name.
+fn end_of_heading(text: &[u8]) -> usize {
+    let is_name =
+        |line: &[u8]| line.iter().find(|&&it| it != b'"').is_some_and(u8::is_ascii_alphabetic) && real(line).is_none();
+    data_lines(text).next().filter(|(_, line)| is_name(line.trim_ascii())).map_or(0, |(start, line)| start + line.len())
 }
 
 pub(super) fn read_matrix(text: &[u8], threads: usize) -> Result<Matrix> {
@@ -73,9 +80,15 @@ impl Header {
     /// The header, and how many bytes it takes.
     fn parse(text: &[u8]) -> Result<(Self, usize)> {
         if !has_banner(text) {
-            let rows = data_lines(text).count() as u64;
+            let body = end_of_heading(text);
+            let first = body + data_lines(&text[body..]).next().map_or(0, |(start, _)| start);
+            let column = text[first..].trim_ascii_end();
+            if let Some(gap) = ["\n\n", "\n\r\n"].iter().find_map(|gap| memchr::memmem::find(column, gap.as_bytes())) {
+                return Err(located(invalid!("expected a number"), text, first + gap + 1));
+            }
+            let rows = data_lines(column).count() as u64;
             ensure!(rows <= Matrix::MAX_ROWS, "{rows} rows are too many for one file");
-            return Ok((Self { rows, columns: 1, entries: rows, dense: true, pattern: false, symmetric: false }, 0));
+            return Ok((Self { rows, columns: 1, entries: rows, dense: true, pattern: false, symmetric: false }, body));
         }
         let (_, banner) = lines(text.trim_ascii_start()).next().unwrap_or_default();
         let banner = String::from_utf8_lossy(&banner[..banner.len().min(200)]).to_lowercase();
