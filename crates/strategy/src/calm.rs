@@ -7,7 +7,7 @@
 //! Slowness is no fault, since the judges count [rounds](crate::Live::rounds) and not time. A job that is hopeless therefore
 //! ends behind a slow link or on a busy cluster, as it does anywhere else.
 
-use crate::{Next, Strategy, cycle::Cycle, diagnosis::Diagnosis, newton::Newton};
+use crate::{Next, Strategy, diagnosis::Diagnosis, newton::Newton};
 
 impl<V: Copy + PartialEq> Strategy<V> {
     /// The residual may be rising for reasons that are no fault of the method's.
@@ -16,7 +16,6 @@ impl<V: Copy + PartialEq> Strategy<V> {
         // Most faults are got over, and then it would be a waste to start again.
         self.supervisor.handle_upset();
         self.pace.handle_upset();
-        self.cycle = Cycle::default();
     }
 
     /// Some blocks have been taken over, and have started again from what was stored. Until they have caught up, no vector

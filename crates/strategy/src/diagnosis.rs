@@ -42,6 +42,11 @@ impl Diagnosis {
         !islands.is_empty() || (!is_last_method && dominance.row_ratio.min(dominance.column_ratio) >= OUTWEIGHED)
     }
 
+    /// Whether the matrix is diagonally dominant and tied to its boundaries, so that Gauss-Seidel converges under any delays.
+    pub fn suits_relaxation(&self) -> bool {
+        self.dominance().is_some() && !self.is_unpromising(false)
+    }
+
     pub fn singularity(&self) -> Option<String> {
         let (island, others) = self.islands().split_first()?;
         let more = if others.is_empty() { String::new() } else { format!(", and {} more like it", others.len()) };

@@ -13,7 +13,7 @@ pub(crate) const REFINEMENT_GAIN: f64 = 0.1;
 /// Gauss-Seidel itself may be what drives a vector from the floor, so the job does not go to and fro for ever.
 const MOST_POLISHINGS: u32 = 3;
 /// How often the nonlinear tiers may start again from a stored vector, before the job turns to Newton's steps.
-const MOST_RECONCILIATIONS: u32 = 2;
+const MOST_RECONCILIATIONS: u32 = 1;
 /// With steps shorter than an eighth, the next method would be the quicker.
 const MOST_HALVINGS: u8 = 3;
 
@@ -106,10 +106,10 @@ impl<V: Copy + PartialEq> Strategy<V> {
             Verdict::Stalled(_) => {
                 self.refine().or_else(|| self.reconcile()).unwrap_or_else(|| self.condemn(|it| it.fail("stalled")))
             }
-            Verdict::Crawling => {
-                self.reconcile().unwrap_or_else(|| self.condemn(|it| it.step_down("converged too slowly")))
+            Verdict::Crawling if self.stage.method == Method::NonlinearTiers => {
+                self.reconcile().unwrap_or_else(|| self.condemn(|it| it.fail("stalled")))
             }
-            Verdict::Circling => self.condemn(|it| it.fail("went round a cycle")),
+            Verdict::Crawling => self.condemn(|it| it.step_down("converged too slowly")),
             Verdict::Rough => self.refine().unwrap_or_else(|| self.polish()),
             Verdict::Scratched(norm) => self.leave_polishing(norm),
             Verdict::Hopeless(why) => self.condemn(|it| it.disinherit().unwrap_or_else(|| it.give_up(why))),

@@ -6,7 +6,7 @@
 //!
 //! | Loop | Begins another run when | In |
 //! | --- | --- | --- |
-//! | The ladder | a method diverges, stalls or crawls, so that another is needed | `ladder`, on the verdict of `supervisor`, `pace` or `cycle` |
+//! | The ladder | a method diverges, stalls or crawls, so that another is needed | `ladder`, on the verdict of `supervisor`, `pace` or `headway` |
 //! | Refinement and polishing | a method has reached the floor that rounding sets for it | `ladder` |
 //! | Newton's method | a linearised run has gained enough | `newton` |
 //! | Doing without the guess | a nonlinear method has gone astray before it came near a solution | `guess` |
@@ -23,11 +23,11 @@
 //! [`Criterion`](freewheel_certificate::Criterion) is proofs that the certificate's own code has made.
 
 mod calm;
-mod cycle;
 mod diagnosis;
 mod enclosing;
 mod findings;
 mod guess;
+mod headway;
 mod hopeless;
 mod inheritance;
 mod ladder;

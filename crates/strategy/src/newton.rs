@@ -81,7 +81,6 @@ impl<V: Copy + PartialEq> Strategy<V> {
 
     /// Starts the next step from its origin.
     fn step_on(&mut self) -> Next {
-        self.earlier_sweeps = self.sweeps();
         if self.newton.goes_on() { self.restart(true) } else { self.condemn(Self::leave_steps) }
     }
 

@@ -8,7 +8,6 @@ use freewheel_model::{Hash, Layout};
 
 use crate::{
     Aim, Checkpoint, Findings, Live, Next, Purpose, Sighting, Stage, Subject, Target, Worth,
-    cycle::Cycle,
     diagnosis::Diagnosis,
     guess::Suspicion,
     hopeless,
@@ -19,7 +18,7 @@ use crate::{
     supervisor::{Patience, Supervisor, Verdict},
 };
 
-/// Above this relative residual a nonlinear run may well wander, and its pace says nothing.
+/// Above this relative residual a nonlinear run may well wander.
 pub(crate) const SWITCHES_HAVE_TURNED: f64 = 1e-2;
 
 pub struct Strategy<V> {
@@ -34,7 +33,6 @@ pub struct Strategy<V> {
     pub(crate) live: Live,
     pub(crate) supervisor: Supervisor,
     pub(crate) pace: Pace,
-    pub(crate) cycle: Cycle,
 
     pub(crate) chances: Chances,
     pub(crate) suspicion: Suspicion,
@@ -42,7 +40,7 @@ pub struct Strategy<V> {
     pub(crate) newton: Newton,
     pub(crate) diagnosis: Diagnosis,
     pub(crate) shown_target: Option<Target>,
-    /// The sweeps of Newton's earlier steps, and of the runs for earlier aims.
+    /// Those of all the job's earlier runs.
     pub(crate) earlier_sweeps: f64,
     pub(crate) news: Vec<String>,
 }
@@ -69,7 +67,6 @@ impl<V: Copy + PartialEq> Strategy<V> {
             stage,
             live: Live::default(),
             pace: Pace::default(),
-            cycle: Cycle::default(),
             chances: Chances::default(),
             suspicion: Suspicion::default(),
             newton: Newton::default(),
@@ -113,7 +110,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         std::mem::take(&mut self.news)
     }
 
-    /// The mean over blocks, in all that has led to the present vector.
+    /// The mean over blocks, in all the job's runs by any method.
     pub fn sweeps(&self) -> f64 {
         self.earlier_sweeps + self.live.sweeps
     }
@@ -150,7 +147,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         self.live = live;
         if self.stage.method.lets_blocks_rest() && self.layout.nonlinear.is_none() {
             self.pace.observe(live, self.target().norm, self.has_a_second_choice());
-        } else if self.can_reconcile() && live.residual < SWITCHES_HAVE_TURNED * live.scale {
+        } else if self.must_make_headway() {
             self.pace.observe_nonlinear(live, self.target().norm);
         }
     }
@@ -215,7 +212,8 @@ impl<V: Copy + PartialEq> Strategy<V> {
     }
 
     pub(crate) fn begin(&mut self, stage: Stage<V>, set_up_anew: bool) -> Next {
-        (self.stage, self.live, self.pace, self.cycle) = (stage, Live::default(), Pace::default(), Cycle::default());
+        self.earlier_sweeps = self.sweeps();
+        (self.stage, self.live, self.pace) = (stage, Live::default(), Pace::default());
         self.supervisor = supervisor_of(stage, &self.ladder, &self.layout);
         self.newton.handle_run();
         self.chances.handle_run();
@@ -226,7 +224,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
     pub(crate) fn turn_to(&mut self, aim: Aim<V>) -> Next {
         let own = self.stage.polishes.unwrap_or(self.stage.method);
         let method = if self.stage.aim == Aim::WitnessByComparison { self.ladder[0] } else { own };
-        (self.earlier_sweeps, self.newton, self.shown_target) = (self.sweeps(), Newton::default(), None);
+        (self.newton, self.shown_target) = (Newton::default(), None);
         self.chances.handle_new_aim();
         self.begin(Stage { aim, method, polishes: None, ..self.stage }, false)
     }
@@ -242,6 +240,12 @@ impl<V: Copy + PartialEq> Strategy<V> {
     /// The grid's multigrid can miss what the algebraic one sees. Every other step down is to a slower method.
     fn has_a_second_choice(&self) -> bool {
         self.stage.method == Method::GridTiers && self.methods_left().first() == Some(&Method::Tiers)
+    }
+
+    /// Whether the run is of the nonlinear tiers, and something else could be tried.
+    fn must_make_headway(&self) -> bool {
+        let is_theirs = self.stage.method == Method::NonlinearTiers && self.stage.aim.is_solution();
+        self.can_reconcile() || is_theirs && !self.methods_left().is_empty()
     }
 
     /// Whether it may soon give up, and so should keep each vector that is its best so far.
@@ -266,6 +270,10 @@ impl<V: Copy + PartialEq> Strategy<V> {
             self.supervisor.hurry(Patience::if_unpromising(self.stage.method));
         }
         self.supervisor.is_a_long_shot = self.is_a_costly_lottery();
+        // A job that has come down the ladder must still end by itself.
+        self.supervisor.is_sure_to_converge = self.ladder == [Method::GaussSeidel]
+            && self.layout.nonlinear.is_none()
+            && self.diagnosis.suits_relaxation();
         if self.stage.polishes.is_some() && hopeless::has_left_the_floor(residual) {
             return Verdict::Scratched(residual.norm);
         }
@@ -273,14 +281,9 @@ impl<V: Copy + PartialEq> Strategy<V> {
         let fallback_norm = if self.is_linearised() { f64::INFINITY } else { fallback_norm };
         let verdict = self.supervisor.judge(residual, demands, fallback_norm, self.chances.tailoring.radius);
         let is_crawling = self.pace.condemns(residual.norm)
-            && (self.has_a_second_choice() || self.can_reconcile())
+            && (self.has_a_second_choice() || self.must_make_headway())
             && hopeless::has_left_the_floor(residual);
         let verdict = if verdict == Verdict::CarryOn && is_crawling { Verdict::Crawling } else { verdict };
-        let may_circle = self.stage.method == Method::NonlinearTiers
-            && self.stage.aim.is_solution()
-            && !self.methods_left().is_empty();
-        let is_circling = may_circle && self.cycle.is_shown_by(residual, self.live.rounds);
-        let verdict = if verdict == Verdict::CarryOn && is_circling { Verdict::Circling } else { verdict };
         let is_going_well = matches!(verdict, Verdict::CarryOn | Verdict::Rough) && !self.is_worried();
         let is_floor_sound =
             hopeless::has_met_the_floor(residual) && !residual.may_have_run_away() && !residual.has_an_open_island();

@@ -29,6 +29,8 @@ const STANDSTILL: f64 = 1.0 / 8.0;
 /// It stands still if this many snapshots show it to move at less than half the least rate that would do.
 const STILL_SNAPSHOTS: u32 = 3;
 const SHORT_PATIENCE: u64 = 100;
+/// A norm that changes by no more than this part does not move at all.
+const MOTIONLESS: f64 = 1e-7;
 
 fn is_oversized(residual: &Residual) -> bool {
     residual.rhs_norm > 0.0 && residual.rounding_bound > OVERSIZED_ROUNDING * residual.rhs_norm
@@ -52,8 +54,6 @@ pub(crate) enum Verdict {
     Stalled(f64),
     /// It gains so slowly that the next method would be done sooner.
     Crawling,
-    /// It goes round a [cycle](crate::cycle), far from any solution.
-    Circling,
     /// The 2-norm can fall no further, and the worst rows have stopped falling too.
     Rough,
     /// It was being polished, and is now too far from the floor for that, with a residual of this norm.
@@ -100,6 +100,9 @@ pub(crate) struct Supervisor {
     patience: Patience,
     /// The method has few rounds, but only for as long as this holds: a better vector may bring the tolerance within reach.
     pub is_a_long_shot: bool,
+    /// The method is proved to converge on this matrix. No stretch of snapshots tells a ragged crawl from a stall, so it has
+    /// stalled only if its residual does not move at all, or is near the floor.
+    pub is_sure_to_converge: bool,
     /// See [`Layout::closed`](freewheel_model::Layout::closed).
     is_closed: bool,
     /// Gauss-Seidel sweeps may follow this method.
@@ -142,6 +145,7 @@ impl Supervisor {
         Self {
             patience,
             is_a_long_shot: false,
+            is_sure_to_converge: false,
             is_closed,
             can_be_polished,
             anchor: None,
@@ -217,7 +221,8 @@ impl Supervisor {
         let is_polishable = self.can_be_polished && hopeless::is_within_polishing(residual);
         let stalled =
             if is_polishable && miss_of_worst_rows(demands) > 1.0 { Verdict::Rough } else { Verdict::Stalled(norm) };
-        if self.stands_still(here, residual.worst_row) {
+        let may_crawl = self.is_sure_to_converge && hopeless::has_left_the_floor(residual);
+        if self.stands_still(here, residual.worst_row, may_crawl) {
             return if norm > RUINOUS_GROWTH * fallback_norm { Verdict::Diverged } else { stalled };
         }
         if self.anchor.is_none_or(|anchor| rounds < anchor.rounds) {
@@ -239,7 +244,7 @@ impl Supervisor {
             self.imbalance = imbalance;
         } else if grown_for >= Some(ROUNDS_TO_DIVERGE) {
             return Verdict::Diverged;
-        } else if passed >= self.patience().rounds && grown_for.is_none() {
+        } else if passed >= self.patience().rounds && grown_for.is_none() && !may_crawl {
             return if norm > JITTER * anchor.norm { Verdict::Diverged } else { stalled };
         }
         Verdict::CarryOn
@@ -254,9 +259,9 @@ impl Supervisor {
     }
 
     /// A front that is being swept downstream keeps its norm too, but not its place. A short patience needs no cutting.
-    fn stands_still(&mut self, here: Anchor, worst_row: u64) -> bool {
+    fn stands_still(&mut self, here: Anchor, worst_row: u64, may_crawl: bool) -> bool {
         let Patience { rounds, factor } = self.patience();
-        let band = (1.0 - factor) * STANDSTILL / 2.0;
+        let band = if may_crawl { MOTIONLESS } else { (1.0 - factor) * STANDSTILL / 2.0 };
         self.standstill
             .take_if(|still| still.worst_row != worst_row || !((here.norm / still.since.norm - 1.0).abs() <= band));
         let still = self.standstill.get_or_insert(Standstill { since: here, worst_row, snapshots: 0 });

@@ -148,25 +148,39 @@ fn trouble_that_a_fault_made_does_not_shorten_the_patience() {
 }
 
 /// What Gauss-Seidel shows on starved processors: an early snapshot is lucky, and the later ones are ten times as uneven.
-fn is_given_up_while_ragged(gain: f64) -> bool {
+/// A look at the matrix shows this `ratio` of dominance.
+fn is_given_up_while_ragged(gain: f64, ratio: Option<f64>) -> bool {
     let tolerance = Tolerance::of(Some(1e-8), None, None, None, None);
     let mut job = Job::resumed("basin:side=100", tolerance, Some(Method::GaussSeidel), Findings::default());
     (0..600).any(|snapshot| {
         let sum = 30.0 * f64::powi(gain, snapshot);
         let mut ragged = residual(if snapshot == 0 { 1.0 } else { sum / f64::from(2 + snapshot % 2) });
         ragged.imbalance = sum;
+        if let Some(ratio) = ratio.filter(|_| job.strategy.subject() == Subject::Matrix) {
+            assert_eq!(job.strategy.handle_matrix(dominance(ratio), Vec::new()), Next::CarryOn);
+        }
         matches!(job.shows(ragged, Purpose::Checkpoint), Next::GiveUp(_))
     })
 }
 
 #[test]
 fn a_residual_that_is_only_ragged_at_the_borders_has_not_stalled() {
-    assert_eq!([0.998, 1.0].map(is_given_up_while_ragged), [false, true]);
+    assert_eq!([0.998, 1.0].map(|gain| is_given_up_while_ragged(gain, None)), [false, true]);
 }
 
 #[test]
-// N57: a smooth residual may gain as little as a hundredth in the same rounds.
-#[should_panic(expected = "it was given up")]
 fn nor_has_a_ragged_one_whose_sum_falls_slowly() {
-    assert!(!is_given_up_while_ragged(0.9995), "it was given up");
+    assert!(!is_given_up_while_ragged(0.9995, Some(1.0)), "it was given up");
+    assert!(is_given_up_while_ragged(0.9995, Some(1.5)), "nothing proves that it converges on this matrix");
+}
+
+#[test]
+fn gauss_seidel_on_a_dominant_matrix_is_given_up_only_if_it_does_not_move_at_all() {
+    let is_given_up = |gain: f64| {
+        let (tolerance, method) = (Tolerance::relative(1e-8), Some(Method::GaussSeidel));
+        let mut job = Job::resumed("basin:side=100", tolerance, method, Findings::default());
+        assert_eq!(job.strategy.handle_matrix(dominance(1.0), Vec::new()), Next::CarryOn);
+        matches!(job.runs((0..600).map(|snapshot| gain.powi(snapshot))), Next::GiveUp(_))
+    };
+    assert_eq!([0.99999, 1.0].map(is_given_up), [false, true]);
 }

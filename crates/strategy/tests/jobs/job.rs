@@ -15,6 +15,7 @@ pub struct Job {
     pub strategy: Strategy<u32>,
     pub snapshots: u32,
     pub rounds: u64,
+    pub sweeps: f64,
 }
 
 /// Of a system with `‖b‖ = 1`, in which every norm of the residual is the same.
@@ -56,7 +57,7 @@ impl Job {
         let layout = model.parse::<Gallery>().unwrap().layout(&SiteShare::equal(["a"]), Some(4)).unwrap();
         let stage = Stage::solving_by(chosen.unwrap_or(Method::ladder(&layout)[0]));
         let strategy = Strategy::new(Arc::new(layout), Hash::default(), tolerance, chosen, findings, stage);
-        Self { strategy, snapshots: 0, rounds: 0 }
+        Self { strategy, snapshots: 0, rounds: 0, sweeps: 0.0 }
     }
 
     pub fn method(&self) -> Method {
@@ -73,7 +74,14 @@ impl Job {
     pub fn sights(&mut self, sighting: Sighting) -> Next {
         (self.rounds, self.snapshots) = (self.rounds + 10, self.snapshots + 1);
         let has_guess = self.strategy.guess().is_some();
-        self.strategy.observe(Live { rounds: self.rounds, rhs: 1.0, scale: 1.0, has_guess, ..Live::default() });
+        self.strategy.observe(Live {
+            rounds: self.rounds,
+            sweeps: self.sweeps,
+            rhs: 1.0,
+            scale: 1.0,
+            has_guess,
+            ..Live::default()
+        });
         self.strategy.handle_call(sighting.purpose);
         let stored = (self.strategy.worth(&sighting) == Worth::Keeping).then_some(self.snapshots);
         let next = self.strategy.judge(&sighting, stored);

@@ -10,10 +10,11 @@ use crate::job::{Job, residual};
 /// Returns the lap at which it was ended, unless it reached the tolerance or 200 laps.
 fn follow(job: &mut Job, norm: impl Fn(i32) -> f64, is_upset: impl Fn(i32) -> bool) -> Option<i32> {
     (1..200).take_while(|&lap| norm(lap) > 1e-8).find(|&lap| {
+        job.sweeps = 2.0 * f64::from(lap);
         job.strategy.observe(Live {
             rounds: 2 * lap as u64,
             laps: lap as u64,
-            sweeps: 2.0 * f64::from(lap),
+            sweeps: job.sweeps,
             residual: norm(lap),
             rhs: 1.0,
             scale: 1.0,
@@ -77,36 +78,44 @@ fn the_algebraic_method_may_crawl_and_has_its_work_stored_only_as_it_gains() {
     assert_eq!((job.method(), follow(&mut job, crawl, |_| false), job.snapshots), (Method::Tiers, None, 1));
 }
 
+fn wetland() -> Job {
+    Job::new("wetland:side=100", Tolerance::relative(1e-8))
+}
+
+/// They stand still while switches turn and after, go round cycles, and run away.
+const FAILURES: [fn(i32) -> f64; 5] = [
+    |_| 0.5,
+    |_| 2e-4,
+    |lap| [8.0, 0.7][lap as usize % 2],
+    |lap| [2e-3, 4e-2, 3e-4][lap as usize % 3],
+    |lap| 1e-3 * 1.2_f64.powi(lap),
+];
+
 #[test]
-fn a_nonlinear_run_that_stands_still_starts_again_from_its_vector_but_not_while_switches_turn_nor_for_ever() {
-    let mut job = Job::new("wetland:side=100", Tolerance::relative(1e-8));
-    assert_eq!(follow(&mut job, |_| 0.5, |_| false), None);
-    for level in [2e-4, 1e-4] {
-        assert!(follow(&mut job, |_| level, |_| false).is_some_and(|lap| lap < 15));
-        assert!(
-            job.has_said("stood still") && job.method() == Method::NonlinearTiers && job.strategy.guess().is_some()
-        );
+fn a_nonlinear_run_that_fails_starts_again_within_fifty_sweeps_and_then_steps_down_as_soon() {
+    for norm in FAILURES {
+        let mut job = wetland();
+        assert_eq!(follow(&mut job, norm, |_| false), Some(19));
+        assert!(job.has_said("stood still") && job.strategy.guess().is_some());
+        assert_eq!(job.method(), Method::NonlinearTiers);
+        assert_eq!((follow(&mut job, norm, |_| false), job.method()), (Some(19), Method::GridTiers));
+        assert_eq!(job.strategy.sweeps(), 76.0, "the sweeps of both runs count");
     }
-    assert_eq!(follow(&mut job, |_| 1e-4, |_| false), None);
-}
-
-/// As on the province's coast, where the residual may swell fortyfold over forty laps before it falls again.
-#[test]
-fn a_nonlinear_run_that_dwells_for_a_while_is_left_alone_but_not_one_that_crawls_for_good() {
-    let wetland = || Job::new("wetland:side=100", Tolerance::relative(1e-8));
-    let dwell = |lap: i32| 1e-5 * 1.1_f64.powi(lap.min(40)) * 0.85_f64.powi((lap - 40).max(0));
-    assert_eq!(follow(&mut wetland(), dwell, |_| false), None);
-    assert!(follow(&mut wetland(), crawl, |_| false).is_some_and(|lap| lap < 110));
 }
 
 #[test]
-fn a_nonlinear_run_that_goes_round_a_cycle_steps_down_but_not_one_that_wanders() {
-    let method_after = |norm: fn(i32) -> f64| {
-        let mut job = Job::new("wetland:side=100", Tolerance::relative(1e-8));
-        let _ = job.runs((0..15).map(norm));
-        job.method()
-    };
-    assert_eq!(method_after(|turn| [8.0, 37.0][turn as usize % 2]), Method::GridTiers);
-    assert_eq!(method_after(|turn| [8.0, 37.0][turn as usize % 2] * 0.999_f64.powi(turn)), Method::NonlinearTiers);
-    assert_eq!(method_after(|turn| [0.2, 0.4][turn as usize % 2]), Method::NonlinearTiers);
+fn faults_never_make_it_step_down() {
+    for norm in FAILURES {
+        assert_eq!(follow(&mut wetland(), norm, |lap| lap % 15 == 0), None);
+        let mut job = wetland();
+        (0..5).for_each(|_| _ = follow(&mut job, norm, |lap| lap == 3));
+        assert_eq!(job.method(), Method::NonlinearTiers);
+    }
+}
+
+#[test]
+fn a_nonlinear_run_that_gains_slowly_and_unevenly_is_left_alone_but_not_one_that_crawls_for_good() {
+    let (mut job, uneven) = (wetland(), |lap: i32| [1.0, 30.0, 0.2][lap as usize % 3] * 0.9_f64.powi(lap));
+    assert_eq!((follow(&mut job, uneven, |_| false), job.snapshots), (None, 0));
+    assert!(follow(&mut wetland(), crawl, |_| false).is_some_and(|lap| lap <= 25));
 }
