@@ -374,6 +374,9 @@ impl Summary {
             Some(census) => Layout::of_census(census, cutting)?,
             None => Layout::of_grid(self.grid, &cutting.sites, cutting.blocks_for(self.grid.cells()))?,
         };
+        // Any method solves a smaller model in a moment. A larger one needs the nonlinear tiers, however finely it is cut.
+        let needs_coarse_lines = self.nonlinear && tiled.active() >= 10_000;
+        let tiled = if needs_coarse_lines { tiled.on_coarse_lines(census, cutting)? } else { tiled };
         let nonlinear = self.nonlinear.then(|| Nonlinear { kind: Groundwater.name().into(), margin: 0.0 });
         let overlap = cutting.overlap.unwrap_or(tiled.overlap);
         Ok(Layout { nonlinear, origin: Some(origin), overlap, has_lenses: self.has_lenses, ..tiled })

@@ -12,6 +12,7 @@ pub(crate) mod overlap;
 mod profile;
 mod seams;
 mod shares;
+mod small_tiles;
 mod small_world;
 mod tiles;
 mod trimmed;
