@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: the test of [H1](H1-the-province-stood-still.md), on a loaded machine. Who ran it is not recorded.
 
-Tests: `crates/strategy/tests/jobs/pace.rs::a_nonlinear_run_that_dwells_for_a_while_is_left_alone_but_not_one_that_crawls_for_good`
+Tests: `crates/strategy/tests/jobs/pace.rs::a_nonlinear_run_that_gains_slowly_and_unevenly_is_left_alone_but_not_one_that_crawls_for_good`
 
 **How it showed.** [H1](H1-the-province-stood-still.md)'s test of the coast failed in 1 of 10 runs on a loaded machine, and a few such jobs in a thousand said that they stood still. Each was certified.
 
@@ -18,3 +18,5 @@ Of 699 jobs on a loaded machine 4 were started again before, and of 706 none aft
 
 **Attempt to break it.** An independent review read the change, and ran the reproductions of H1, K5 and G9 on it. None of 54 runs stood still, all 107 jobs ended, and every night was wet. It made no new attack.
 It also read the change to `test_wells_that_can_just_be_fed_do_not_fail`, which holds the heads as before and now allows another method only after G9's start from above.
+
+**Since then** the faces have been capped, and no balance is unstable. So `headway.rs` has taken the place of that rule: the residual must halve in 24 sweeps and 8 laps, however unevenly.

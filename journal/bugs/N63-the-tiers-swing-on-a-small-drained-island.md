@@ -4,7 +4,7 @@ Status: open
 
 Found by: not recorded.
 
-Tests: `tests/test_islands.py::test_a_small_island_that_rain_lifts_to_its_drains_is_soon_certified`, `tests/test_islands.py::test_so_is_a_larger_one_with_strong_drains_that_is_closely_watched`, `crates/strategy/tests/jobs/pace.rs::a_nonlinear_run_that_goes_round_a_cycle_steps_down_but_not_one_that_wanders`
+Tests: `tests/test_islands.py::test_a_small_island_that_rain_lifts_to_its_drains_is_soon_certified`, `tests/test_islands.py::test_so_is_a_larger_one_with_strong_drains_that_is_closely_watched`, `crates/strategy/tests/jobs/pace.rs::a_nonlinear_run_that_fails_starts_again_within_fifty_sweeps_and_then_steps_down_as_soon`
 
 **How it showed.** A water table of 20,000 cells in four blocks, with a drain in every top cell and 50 cells cut off, was not certified in 40 s. Its relative residual stayed at 2e3, largest on the island.
 Without the island it took 0.4 s, and by `grid-tiers` 1.3 s. 9350df9 failed so in one run of 4 s, and certified another. No wrong answer was seen.
@@ -12,7 +12,7 @@ Without the island it took 0.4 s, and by `grid-tiers` 1.3 s. 9350df9 failed so i
 **Cause.** The run goes round a cycle, in which the same residuals come back to seven digits or more. By reading, the island is singular within its block whenever all its drains are off, and the trust region holds only coarse values.
 The job did step down, but after 90 s. A stall takes 60 rounds to show, and three runs must fail. Rounds pass at about one a second once the other blocks are at rest: in one block it all took 2 s.
 
-**Fix.** The job steps down once its snapshots have come back four times to an earlier residual that is larger than `b`, each time in a later round and with no fault between (`crates/strategy/src/cycle.rs`).
+**Fix.** The job steps down once its snapshots have come back four times to an earlier residual that is larger than `b`, each time in a later round and with no fault between.
 The tiers themselves still swing. Forty runs of five such models, eight at a time on four cores, were certified in 2 to 11 s. Before, none of the four that have several blocks was in 25 s.
 
 **What is left.** Some slow runs show no such cycle. With 1,152 cells cut off, drains ten times as strong, two blocks and `--status-share 0.5`, 3 of 26 runs were not certified in 25 s, and 3 of 28 on `6d137ec4`.

@@ -9,10 +9,8 @@ use std::{error::Error, path::Path};
 
 use clap::{Parser, ValueEnum};
 use freewheel_iteration::{Method, UnitId};
-use freewheel_layered::{Aquifer, Window};
 use freewheel_model::{Cutting, Gallery, Parts, SiteShare, System};
-use rayon::prelude::*;
-use rehearsal::{Fleet, Outcome, Rehearsal};
+use rehearsal::{Fleet, Outcome, Rehearsal, parts_of_store};
 
 #[derive(Parser)]
 struct Options {
@@ -149,7 +147,7 @@ impl Options {
             Cutting { sites, blocks: Some(self.blocks), overlap: self.overlap, threads: 4, ..Cutting::default() };
         let folder = Path::new(system);
         if folder.extension().is_some_and(|extension| extension == "zarr") {
-            return Self::parts_of_store(system, &cutting);
+            return parts_of_store(system, &cutting);
         } else if folder.is_dir() {
             return Ok(System::open(folder.join("A.npz"), Some(&folder.join("b.npy")), 4)?.cut(&cutting)?.parts()?);
         }
@@ -157,16 +155,6 @@ impl Options {
         let mut layout = gallery.layout(&cutting.sites, Some(self.blocks))?;
         layout.overlap = self.overlap.unwrap_or(layout.overlap);
         Ok(gallery.parts(&layout))
-    }
-
-    fn parts_of_store(path: &str, cutting: &Cutting) -> Result<Parts, Box<dyn Error>> {
-        let aquifer = Aquifer::open(path)?;
-        let summary = aquifer.summary()?;
-        let layout = summary.layout(summary.origin.clone(), Some(&aquifer.census(4)?), cutting)?;
-        let assemble = |block| Window::read(&aquifer, &layout, block)?.assemble();
-        let (patches, rhs) =
-            Vec::from_iter(layout.block_ids()).into_par_iter().map(assemble).collect::<Result<_, _>>()?;
-        Ok(Parts { layout, patches, rhs })
     }
 
     fn solve(&self, name: &str, rehearsal: &mut Rehearsal) {

@@ -10,6 +10,7 @@ mod links;
 mod losses;
 mod member;
 mod outcome;
+mod stores;
 mod systems;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -21,6 +22,7 @@ use links::{Edge, Links};
 pub use losses::survives_any_losses;
 pub use member::Member;
 pub use outcome::Outcome;
+pub use stores::{Store, parts_of_store};
 pub use systems::{basin, block, line, transport};
 
 #[derive(Clone, Copy, Debug)]

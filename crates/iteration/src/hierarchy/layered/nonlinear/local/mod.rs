@@ -4,8 +4,8 @@
 //! chosen with every cell wet. No damping makes up for either. So after each cycle a *region* of columns is solved by Newton's
 //! method, with the rest held. This is nonlinear elimination (Lanzkron, Rose and Wilkes, 1996).
 //!
-//! The region starts empty, and grows only while the block gains too slowly. At worst it becomes the whole patch, and the sweep
-//! an exact step of nonlinear Schwarz. journal/local-solves.md has the measurements.
+//! The region starts empty, and grows only while the block gains too slowly. At worst it becomes the whole patch, which is then
+//! solved whatever the cycle does. journal/local-solves.md has the measurements.
 
 mod choice;
 mod linear;

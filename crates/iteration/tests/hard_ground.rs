@@ -1,0 +1,91 @@
+//! Ground on which the nonlinear tiers' linear model misleads, in simulated time, so that the sweeps can be bounded.
+
+mod rehearsal;
+
+use freewheel_iteration::Method;
+use rehearsal::{Fleet, Rehearsal, Store, block};
+
+const PLAN: &[&str] = &["y", "x"];
+const CELLS: &[&str] = &["y", "x", "layer"];
+
+/// Smooth, irregular, and between about −2 and 2.
+fn waves(y: f64, x: f64, length: f64) -> f64 {
+    let [y, x] = [y / length, x / length];
+    (x + 0.7 * y).sin() + (1.3 * y - 0.4 * x + 2.0).sin() * (0.5 + (0.61 * x).cos() / 2.0) + 0.3 * (2.9 * x + y).sin()
+}
+
+fn only_if(condition: bool, value: f64) -> f64 {
+    if condition { value } else { f64::NAN }
+}
+
+/// Land with a drain in every cell of its surface, and layers down to these depths.
+fn drained(side: usize, depths: &[f64], conductance: f64, top: fn(f64, f64) -> f64) -> Store {
+    Store::new(side, depths.len())
+        .with("top", PLAN, |[y, x, _]| top(y, x))
+        .with("bottom", CELLS, |[y, x, layer]| top(y, x) - depths[layer as usize])
+        .with("drain_elevation", CELLS, |[y, x, layer]| only_if(layer == 0.0, top(y, x)))
+        .with("drain_conductance", &[], |_| conductance)
+}
+
+fn rehearsal(store: &Store, blocks: u32) -> Rehearsal {
+    let parts = store.parts(blocks);
+    assert_eq!(Method::ladder(&parts.layout)[0], Method::NonlinearTiers, "{blocks} blocks");
+    // A round of sweeps takes about 20 ms.
+    let row_s = Some(0.02 * f64::from(blocks.min(4)) / parts.layout.active() as f64);
+    let fleet = Fleet { workers_a_site: 4, slowdown: 1.0, row_s, ..Fleet::default() };
+    Rehearsal::new(&parts, Method::NonlinearTiers, fleet)
+}
+
+fn assert_solved_within(sweeps: f64, store: &Store, cuts: &[u32]) {
+    for &blocks in cuts {
+        let outcome = rehearsal(store, blocks).solve(1e-7, 0.05 * sweeps);
+        assert!(outcome.residual <= 1e-7 && outcome.sweeps <= sweeps, "{blocks} blocks: {outcome:?}");
+    }
+}
+
+fn sheet_on_a_slope(upstream_weighting: bool) -> Store {
+    drained(80, &[5.0], 1e3, |y, x| 300.0 - 2.0 * x + 6.0 * waves(y, x, 9.0))
+        .with("k", PLAN, |[y, x, _]| 30.0 * waves(x, y, 3.0).exp())
+        .with("convertible", &[], |_| 1.0)
+        .with("upstream_weighting", &[], |_| upstream_weighting.into())
+        .with("recharge", &[], |_| 5e-5)
+}
+
+#[test]
+fn a_thin_sheet_of_water_runs_down_a_long_slope() {
+    for upstream_weighting in [false, true] {
+        assert_solved_within(60.0, &sheet_on_a_slope(upstream_weighting), &[1, 9]);
+    }
+}
+
+#[test]
+fn a_block_that_is_lost_from_that_slope_costs_only_time() {
+    let mut rehearsal = rehearsal(&sheet_on_a_slope(false), 9);
+    assert!(rehearsal.solve(1e-3, 2.0).residual <= 1e-3);
+    rehearsal.lose(&rehearsal.hosted_with(block(4)), 0.1);
+    let outcome = rehearsal.solve(1e-7, 4.0);
+    assert!(outcome.residual <= 1e-7, "{outcome:?}");
+}
+
+#[test]
+fn thin_soil_on_tight_rock_dries_and_fills_without_swinging() {
+    let store = drained(64, &[4.0, 24.0, 124.0], 1e4, |y, x| 500.0 + 40.0 * waves(y, x, 7.0).abs())
+        .with("k", CELLS, |[y, x, layer]| [10.0, 0.02, 1e-3][layer as usize] * waves(x + 9.0 * layer, y, 2.0).exp())
+        .with("convertible", &["layer"], |[layer, ..]| (layer == 0.0).into())
+        .with("recharge", &[], |_| 2e-4);
+    assert_solved_within(60.0, &store, &[1, 4, 40]);
+}
+
+#[test]
+fn hundreds_of_islets_are_each_held_by_the_sea() {
+    let store = Store::new(120, 1)
+        .with("active", PLAN, |[y, x, _]| (x < 20.0 || waves(y * y, x * x, 1.7) > 0.5).into())
+        .with("top", &[], |_| 2.0)
+        .with("bottom", PLAN, |[y, x, _]| 10.0 * waves(y, x, 5.0) - 100.0)
+        .with("k", PLAN, |[y, x, _]| 8.0 * waves(x, y, 3.0).exp())
+        .with("convertible", &[], |_| 1.0)
+        .with("general_head", &[], |_| 0.0)
+        .with("general_head_conductance", &[], |_| 400.0)
+        .with("recharge", &[], |_| 5e-4);
+    assert_solved_within(30.0, &store, &[1, 4]);
+}
