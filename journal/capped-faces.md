@@ -28,6 +28,7 @@ One change is real: a well that asks too much takes what can reach it, where it 
 - **Barriers.** The flow turned out to be concave in the lower cell's depth, with a barrier too. Newton's steps from the closed form, with the barrier counted as part of the upper cell, rise to the peak without overshooting.
 - **Rounding.** Following the rounding through a square root and those steps would have needed a proof for each. By concavity, the tangent at any depth bounds the peak, so the search needs no trust.
 - **Speed.** The prototype took a square root at every face. A face cannot be capped unless its drop exceeds the lower cell's depth, so a batch of eight tests that, and mostly goes on.
+  In one profile each of the province, that kernel took 128 samples a sweep before and 131 after, which is under 5% of the job.
 - **`PERCHED` across a gap** jumped upwards as the lower head passed its cell's top. Capping it from above would have changed every perched flow. It is held to the flow of free fall instead, which differs from
   MODFLOW's only while the lower head is in the gap: by 7 cm of head in the one test of that.
 - **Stored results.** The rows' bytes mean the same, so a job records the first snapshot that was tallied under the cap. One flag for a job was not enough: a job that is under way at the upgrade has snapshots of both rules,

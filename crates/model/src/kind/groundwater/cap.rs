@@ -137,3 +137,21 @@ impl Spill {
         over(slope.value() + slope.error(), room_above) + over(-slope.least(), room_below)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_shortfall_covers_a_peak_that_was_sought_in_the_wrong_place() {
+        for (step, wall) in [(0.0, 0.0), (0.0, 30.0), (50.0, 0.0), (50.0, 0.3), (900.0, 0.0)] {
+            let (own, extent) = (Extent::new(step, 20.0), Extent::new(0.0, 20.0));
+            let term = Term::Face { beyond: super::super::Beyond::Entry(1), extent, near: 0.2, far: 0.7, wall };
+            let face = Spill::of(term, own, step + 10.0, 0.01).unwrap();
+            let flow = |depth: f64| (face.high - depth) / face.resistance(face.wet, depth).value();
+            for depth in (1..1000).map(|it| f64::from(it) / 100.0) {
+                assert!((0.0..=face.shortfall(depth)).contains(&(flow(face.depth_at_peak()) - flow(depth))));
+            }
+        }
+    }
+}
