@@ -92,6 +92,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [missing-values.md](missing-values.md) | One reader decides what is missing, and refuses what tools disagree on |
 | [sharing.md](sharing.md) | Jobs side by side on tracks, batches, and why scenarios are bound by their sweeps |
 | [series.md](series.md), [zarr-windows.md](zarr-windows.md) | Edits, time steps and Zarr, all made where the blocks lie |
+| [clients-and-memory.md](clients-and-memory.md) | Budgets for slow readers, stalled uploads and waiting clients |
 | [files-to-files.md](files-to-files.md) | Budgets that read no model, heads that the workers write, and object stores |
 
 | The checks | |

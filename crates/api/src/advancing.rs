@@ -42,8 +42,12 @@ impl Turns {
     }
 
     pub async fn acquire(&self) -> (SemaphorePermit<'_>, Occupied) {
+        self.acquire_many(1).await
+    }
+
+    pub async fn acquire_many(&self, turns: u32) -> (SemaphorePermit<'_>, Occupied) {
         let _queueing = Pulse::occupy(Occupation::Queueing);
-        (self.0.acquire().await.expect("it is never closed"), Pulse::occupy(Occupation::HoldingATurn))
+        (self.0.acquire_many(turns).await.expect("it is never closed"), Pulse::occupy(Occupation::HoldingATurn))
     }
 }
 

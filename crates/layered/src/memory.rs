@@ -24,6 +24,10 @@ pub fn limit_memory(bytes: u64) {
     LIMIT_BYTES.fetch_min(bytes, Relaxed);
 }
 
+pub fn memory_limit() -> u64 {
+    LIMIT_BYTES.load(Relaxed)
+}
+
 /// The most for one array, chunk or file. It is seldom alone: a chunk lies beside its file, and beside what is read from it.
 pub(crate) fn most_for_one() -> u64 {
     LIMIT_BYTES.load(Relaxed) / 2

@@ -15,6 +15,7 @@ use crate::{Error, Result};
 pub struct Access {
     pub(super) tls: Arc<ClientConfig>,
     token: String,
+    pub(super) is_a_workers: bool,
 }
 
 impl Access {
@@ -35,7 +36,7 @@ impl Access {
             .expect("ring has the default versions")
             .with_root_certificates(roots)
             .with_no_client_auth();
-        Ok(Self { tls: Arc::new(tls), token: token.trim().into() })
+        Ok(Self { tls: Arc::new(tls), token: token.trim().into(), is_a_workers: false })
     }
 
     pub fn token(&self) -> &str {
@@ -45,6 +46,6 @@ impl Access {
 
 impl From<&Credentials> for Access {
     fn from(credentials: &Credentials) -> Self {
-        Self { tls: credentials.client(), token: credentials.token().into() }
+        Self { tls: credentials.client(), token: credentials.token().into(), is_a_workers: true }
     }
 }

@@ -63,6 +63,7 @@ pub use series::{Afterwards, Series, SeriesRun};
 pub use simulation::JobName;
 pub use submit::Vectors;
 pub(crate) use submit::fresh_key;
+pub(crate) use transport::FROM_A_WORKER;
 use transport::Transport;
 
 use crate::{

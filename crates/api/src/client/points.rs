@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use freewheel_layered::memory_limit;
 use freewheel_model::{BlockId, Layout, Outline, Slab, Zone};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 
@@ -13,6 +14,8 @@ use crate::{
 
 /// The most values that are read in one go.
 pub const MOST_VALUES: usize = 8 << 20;
+/// As JSON a value takes up to 56 bytes while it is made, so a small process reads fewer.
+const MEMORY_PER_VALUE: u64 = 100;
 /// Keeps a request well within what a worker accepts.
 const MOST_PICKS: usize = 1 << 19;
 
@@ -117,13 +120,25 @@ async fn gather<T: Clone, F: Future<Output = Result<Vec<(usize, T)>>>>(
     zones: &[Zone],
     find: impl Fn(BlockId, Vec<u64>) -> F,
 ) -> Result<Vec<Option<T>>> {
-    let mut unknowns = Vec::new();
-    for zone in zones {
-        unknowns.extend(zone.within(layout)?.unknowns().take(MOST_VALUES + 1 - unknowns.len()));
-        if unknowns.len() > MOST_VALUES {
-            return Err(Error::invalid(format!("ask for at most {MOST_VALUES} values at a time")));
-        }
+    let most = MOST_VALUES.min((memory_limit() / MEMORY_PER_VALUE) as usize);
+    let bounds = zones.iter().map(|zone| zone.within(layout)).collect::<Result<Vec<_>, _>>()?;
+    let unknowns = Vec::from_iter(bounds.iter().flat_map(|bounds| bounds.unknowns()).take(most + 1));
+    if unknowns.len() > most {
+        return Err(Error::invalid(format!("ask for at most {most} values at a time")));
     }
+    let mut all = Vec::with_capacity(unknowns.len());
+    // A search takes some eighty bytes for each unknown.
+    for some in unknowns.chunks(MOST_PICKS.min(most.div_ceil(16)).max(1)) {
+        all.extend(search(layout, some.to_vec(), &find).await?);
+    }
+    Ok(all)
+}
+
+async fn search<T: Clone, F: Future<Output = Result<Vec<(usize, T)>>>>(
+    layout: &Layout,
+    mut unknowns: Vec<u64>,
+    find: impl Fn(BlockId, Vec<u64>) -> F,
+) -> Result<Vec<Option<T>>> {
     let mut order: Vec<_> = (0..unknowns.len()).collect();
     order.sort_unstable_by_key(|&at| unknowns[at]);
     unknowns.sort_unstable();

@@ -40,9 +40,11 @@ const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(300);
 /// A larger request takes a detour only once its own way has been given up, since its link may just be full.
 const MOST_SENT_TWICE_BYTES: usize = 1 << 20;
 const HEALTH: &str = "/v1/health";
+/// The header on a worker's own calls, which need no client's seat. It opens no route that the token does not.
+pub(crate) const FROM_A_WORKER: &str = "freewheel-worker";
 
 pub(super) enum Transport {
-    Tls { pool: Box<legacy::Client<HttpsConnector<HttpConnector>, Body>>, authorization: String },
+    Tls { pool: Box<legacy::Client<HttpsConnector<HttpConnector>, Body>>, authorization: String, is_a_workers: bool },
     Embedded(BTreeMap<String, Router>),
 }
 
@@ -65,7 +67,11 @@ impl Transport {
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(Duration::from_secs(20))
             .build(connector);
-        Self::Tls { pool: Box::new(pool), authorization: format!("Bearer {}", access.token()) }
+        Self::Tls {
+            pool: Box::new(pool),
+            authorization: format!("Bearer {}", access.token()),
+            is_a_workers: access.is_a_workers,
+        }
     }
 }
 
@@ -109,8 +115,9 @@ impl Client {
             return Ok(http::Response::new(self.bytes_from(&way.api, &knock).await?.into()));
         }
         let (head, body) = request.into_parts();
-        let answer =
-            self.exchange(&way, &head.method, &onward.path, head.headers.get(header::CONTENT_TYPE).cloned(), body);
+        let (content_type, is_a_workers) =
+            (head.headers.get(header::CONTENT_TYPE), head.headers.contains_key(FROM_A_WORKER));
+        let answer = self.exchange(&way, &head.method, &onward.path, content_type.cloned(), is_a_workers, body);
         let answer = self.while_alive(&way, BULK_PROBE_LIMIT, answer);
         let (head, body) = self.or_by_detour(&way, answer, |_| None::<Ready<_>>).await?.into_parts();
         let (client, mut chunks) = (self.clone(), body.into_data_stream());
@@ -154,7 +161,9 @@ impl Client {
 
     async fn send(&self, way: &Way, call: &Call) -> Result<Body> {
         let (api, content_type) = (&way.api, Some(HeaderValue::from_static(call.content_type)));
-        let response = self.exchange(way, &call.method, &call.path, content_type, call.body.clone().into()).await?;
+        let is_a_workers = matches!(self.shared.transport, Transport::Tls { is_a_workers: true, .. });
+        let response =
+            self.exchange(way, &call.method, &call.path, content_type, is_a_workers, call.body.clone().into()).await?;
         let status = response.status();
         if status.is_success() {
             return Ok(response.into_body());
@@ -169,13 +178,15 @@ impl Client {
         method: &Method,
         path: &str,
         content_type: Option<HeaderValue>,
+        is_a_workers: bool,
         body: Body,
     ) -> Result<http::Response<Body>> {
         let request = http::Request::builder().method(method);
         let request = content_type.into_iter().fold(request, |request, it| request.header(header::CONTENT_TYPE, it));
+        let request = if is_a_workers { request.header(FROM_A_WORKER, "1") } else { request };
         let malformed = |why| Error::invalid(format!("{api}: {why}"));
         match &self.shared.transport {
-            Transport::Tls { pool, authorization } => {
+            Transport::Tls { pool, authorization, .. } => {
                 let onward = || Onward { to: api.clone(), path: path.into(), most_relays: most_relays - 1 };
                 let (next, path) = match via {
                     Some(relay) => (relay, Call::get(Onward::PATH).query(onward()).path),

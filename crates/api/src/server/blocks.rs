@@ -75,7 +75,9 @@ async fn block(State(gateway): Worker, Path(at): BlockPath, Query(get): Query<Ge
     let (bytes, offset) =
         (gateway.handle.load(name(at, get.hash)).await?, |at: usize| at.saturating_mul(size_of::<f64>()));
     let part = bytes.get(get.start.map_or(0, offset)..get.end.map_or(bytes.len(), offset));
-    part.map(|part| bytes.slice_ref(part)).ok_or(Error::invalid("that range is not within the block"))
+    // A slice would keep the whole block in memory until it has been sent.
+    part.map(|part| if part.len() == bytes.len() { bytes.clone() } else { Bytes::copy_from_slice(part) })
+        .ok_or(Error::invalid("that range is not within the block"))
 }
 
 /// Some values of one block of a vector. The body has their positions in the block, as little-endian uint32.

@@ -52,8 +52,13 @@ pub(crate) struct Gateway {
     pub(super) loads: Semaphore,
     /// The same for ranges of results. Apart, since a range waits for blocks.
     pub(super) windows: Turns,
+    /// For zones and windows of heads, each of which may take half of a small worker's memory.
+    pub(super) selections: Turns,
     /// And for blocks that are being made, which may wait for ranges.
     pub(super) makings: Turns,
+    /// And for requests that visit every block of a result, each of which has many calls under way.
+    pub(super) surveys: Turns,
+    pub(super) watches: super::watch::Watches,
     pub(super) drained: Notify,
     /// Models, by name and by number. A model may since have been deleted, but its number is never used again.
     pub(super) models: Cache<String, Arc<ModelRecord>>,
@@ -80,7 +85,10 @@ impl Gateway {
             turns: Semaphore::new(4),
             loads: Semaphore::new(4),
             windows: Turns::new(2),
+            selections: Turns::new(if freewheel_layered::memory_limit() < 4 << 30 { 1 } else { 2 }),
             makings: Turns::new(Self::MAKINGS),
+            surveys: Turns::new(4),
+            watches: Default::default(),
             drained: Notify::new(),
             models: Cache::new(256),
             offered_layouts: Cache::new(8),

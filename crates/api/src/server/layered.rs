@@ -82,15 +82,20 @@ async fn heads(
     Json(selection): Json<Selection>,
 ) -> Result<Json<Heads>> {
     let reader = client.reader(job, Which::default()).await?;
-    let _turn = gateway.windows.acquire().await;
+    let _turn = gateway.selections.acquire().await;
     Ok(Json(reader.heads(selection).await?))
 }
 
 /// A layered model's water budget: an `inflow` and an `outflow` for each kind of boundary.
 #[utoipa::path(post, path = "/v1/jobs/{job}/budget", tag = "results", params(("job" = u64, Path)),
     responses((status = 200, body = Object)))]
-async fn budget(Extension(client): Extension<Client>, Path(job): Path<u64>) -> Result<Json<Budget>> {
+async fn budget(
+    State(gateway): Worker,
+    Extension(client): Extension<Client>,
+    Path(job): Path<u64>,
+) -> Result<Json<Budget>> {
     let reader = client.reader(job, Which::default()).await?;
+    let _turn = gateway.surveys.acquire().await;
     Ok(Json(reader.budget(&Progress::default()).await?))
 }
 

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use axum::{Extension, Router, middleware};
+use axum::{Extension, Router, body::Body, middleware};
 use freewheel_model::Hash;
 use freewheel_node::{
     Handle, NodeOptions, Strangers,
@@ -18,7 +18,6 @@ use hyper::{Request, body::Incoming, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::{
     net::{TcpListener, TcpStream},
-    sync::{OnceCell, OwnedSemaphorePermit, Semaphore},
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
@@ -26,6 +25,7 @@ use tower::{BoxError, ServiceExt};
 
 use super::{
     Gateway,
+    admission::{Admission, Seat},
     feeder::feed_series,
     guard, page,
     pauses::{Arrival, Pauses},
@@ -33,16 +33,17 @@ use super::{
 };
 use crate::{Access, Client};
 
-/// Connections that have shown the token. While there are so many, further ones wait in the kernel's queue.
-const MAX_CLIENTS: usize = 512;
 /// What a stranger can make us hold by a request that never ends.
 const MAX_BUFFER_BYTES: usize = 128 << 10;
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 const IDLE_LIMIT: Duration = Duration::from_secs(30);
+/// A client that takes nothing of its answer for so long loses its connection, and with it its seat.
+const UNREAD_LIMIT: Duration = Duration::from_secs(300);
 
 pub struct Server {
     gateway: Arc<Gateway>,
     client: Client,
+    admission: Arc<Admission>,
     router: Router,
     tls: TlsAcceptor,
     token: Hash,
@@ -55,13 +56,15 @@ impl Server {
         let own_client = Client::new(vec![handle.config().api.clone()], &Access::from(credentials));
         let token = Hash::of(credentials.token().as_bytes());
         let gateway = Gateway::new(handle, Some(own_client.clone()));
+        let admission = Arc::new(Admission::new(freewheel_layered::memory_limit() as usize));
         let router = router(gateway.clone())
             .merge(relay::router(gateway.clone()))
             .layer(Extension(own_client.clone()))
+            .layer(Extension(admission.answers.clone()))
             .layer(Extension(Arc::new(options)))
             .layer(middleware::from_fn_with_state(token, guard::require_token))
             .merge(page::router());
-        Self { gateway, client: own_client, router, tls: credentials.api_server().into(), token }
+        Self { gateway, client: own_client, admission, router, tls: credentials.api_server().into(), token }
     }
 
     /// Serves until a client has had the worker drained.
@@ -76,14 +79,14 @@ impl Server {
     }
 
     async fn accept(&self, listener: TcpListener) {
-        let seats = Arc::new(Semaphore::new(MAX_CLIENTS));
         let (mut strangers, pauses) = (Strangers::default(), Pauses::watch());
         loop {
-            drop(seats.acquire().await);
             match listener.accept().await {
                 Ok((socket, peer)) => {
-                    let (token, seats, is_known) = (self.token, seats.clone(), Arc::new(AtomicBool::new(false)));
-                    let caller = Arc::new(Caller { token, is_known: is_known.clone(), seats, seat: OnceCell::new() });
+                    let (token, admission, is_known) =
+                        (self.token, self.admission.clone(), Arc::new(AtomicBool::new(false)));
+                    let caller =
+                        Arc::new(Caller { token, is_known: is_known.clone(), admission, seat: Seat::default() });
                     let first = Arrival { after: Instant::now(), pauses: pauses.clone() };
                     let conversation = converse(socket, self.tls.clone(), self.router.clone(), caller, first);
                     let task = tokio::spawn(async move {
@@ -108,8 +111,8 @@ impl Server {
 struct Caller {
     token: Hash,
     is_known: Arc<AtomicBool>,
-    seats: Arc<Semaphore>,
-    seat: OnceCell<OwnedSemaphorePermit>,
+    admission: Arc<Admission>,
+    seat: Seat,
 }
 
 async fn converse(
@@ -120,6 +123,8 @@ async fn converse(
     first: Arrival,
 ) -> Result<(), BoxError> {
     socket.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(UNREAD_LIMIT))?;
     let stream = TokioIo::new(timeout(HANDSHAKE_LIMIT, tls.accept(socket)).await??);
     let previous = Mutex::new(first.after);
     let answer = service_fn(move |mut request: Request<Incoming>| {
@@ -129,7 +134,7 @@ async fn converse(
         async move {
             if guard::shows_token(request.headers(), caller.token) {
                 caller.is_known.store(true, Relaxed);
-                caller.seat.get_or_try_init(|| caller.seats.clone().acquire_owned()).await.ok();
+                return Ok(caller.admission.serve(&caller.seat, request.map(Body::new), router).await);
             }
             router.oneshot(request).await
         }

@@ -4,20 +4,26 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use axum::{Extension, Json, extract::State};
 use bytes::Bytes;
-use freewheel_layered::{Intake, Night, Stresses};
+use freewheel_layered::{Intake, Night, Stresses, memory_limit};
 use freewheel_model::{BlockId, Edit, Editor, Gallery, Hash, Layout, Outline, Patch, Reach, StoredRhs, TimeStep};
 use freewheel_node::containment::{Suspect, contain_future};
-use freewheel_protocol::{BlobName, DatasetId, ModelId, WorkerId};
+use freewheel_protocol::{BlobName, DatasetId, ModelId, WorkerId, name_bytes};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
 use tokio::sync::Mutex;
 use utoipa_axum::routes;
 
 use super::{Gateway, Routes, Worker};
 use crate::{
-    Client, Error, Reader, Result, blocking,
+    Client, Error, ErrorKind, Reader, Result, blocking,
     client::Assembly,
     json::{Forced, LoosePieces, Made, Making, Pinned, Recipe},
 };
+
+/// The peak for a cell while its block is made and stored. A confined one takes 250 to 350 bytes, one with a general head or a
+/// water table 550, and one with a river and a drain 700.
+const BYTES_PER_CELL: u64 = 700;
+/// A matrix's entry is held as it was stored, expanded, edited and encoded.
+const BYTES_PER_ENTRY: u64 = 48;
 
 pub(super) fn routes() -> Routes {
     Routes::new().routes(routes!(make))
@@ -77,6 +83,7 @@ async fn follow(gateway: Arc<Gateway>, client: Client, recipe: Recipe, batch: Ba
                 // One at a time, while those before are being saved. A worker has one core, and fresh memory is dear.
                 let turn = Mutex::new(());
                 let in_turn = async |block| {
+                    check_room(&layout, block)?;
                     let _turn = turn.lock().await;
                     assembly.clone().block(block).await.map(Vec::from)
                 };
@@ -90,6 +97,25 @@ async fn follow(gateway: Arc<Gateway>, client: Client, recipe: Recipe, batch: Ba
             make.await.map_err(|error| gateway.locate_in(&layout, error))
         }
     }
+}
+
+fn bytes_to_make(layout: &Layout, block: BlockId) -> u64 {
+    let with_overlap = layout
+        .tile(block)
+        .map_or(1.0, |(grid, tile)| grid.around(tile, layout.overlap).area() as f64 / tile.area() as f64);
+    let entries_per_row = layout.nonzeros / layout.unknowns.max(1);
+    let bytes_per_row = BYTES_PER_CELL.max(BYTES_PER_ENTRY.saturating_mul(entries_per_row));
+    (f64::from(layout.block(block).rows) * with_overlap * bytes_per_row as f64) as u64
+}
+
+fn check_room(layout: &Layout, block: BlockId) -> Result<()> {
+    let (needed, limit) = (bytes_to_make(layout, block), memory_limit());
+    if needed <= limit {
+        return Ok(());
+    }
+    let (needed, limit) = (name_bytes(needed), name_bytes(limit));
+    let advice = format!("making one block may take {needed} of memory, and this worker has {limit}; use more blocks");
+    Err(Error::new(ErrorKind::TooLarge, advice))
 }
 
 /// The blocks that one request asks for, each with its mirror.
@@ -111,7 +137,9 @@ impl Batch<'_> {
                 return Err(Error::invalid(format!("the model has no block {block}")));
             }
             self.gateway.check_site(layout, block)?;
-            let _turn = self.gateway.makings.acquire().await;
+            // The turns share half of the memory.
+            let turns = bytes_to_make(layout, block).div_ceil((memory_limit() / (2 * Gateway::MAKINGS as u64)).max(1));
+            let _turns = self.gateway.makings.acquire_many(turns.clamp(1, Gateway::MAKINGS as u64) as u32).await;
             let made = self.datasets.iter().zip(make(block).await?);
             try_join_all(Vec::from_iter(made.map(|(&dataset, bytes)| self.save(dataset, block, bytes, mirror)))).await
         };

@@ -1,5 +1,6 @@
 //! The routes that every worker serves. Any worker can answer for the whole cluster.
 
+mod admission;
 mod batches;
 mod blocks;
 mod cluster;
@@ -19,6 +20,7 @@ mod models;
 mod page;
 mod pauses;
 mod queries;
+mod ranges;
 mod relay;
 mod simulations;
 mod starts;

@@ -1,8 +1,11 @@
 //! Routes that read a job's vectors. Only a certified result is given unless another is asked for by name.
 
+use std::sync::Arc;
+
 use axum::{
     Extension, Json,
     extract::{Path, Query, State},
+    response::Response,
 };
 use bytes::Bytes;
 use freewheel_model::{Slab, Zone};
@@ -11,7 +14,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::{Routes, Worker};
+use super::{Routes, Worker, admission::Answers, ranges};
 use crate::{
     Client, Error, Progress, Result,
     client::MOST_VALUES,
@@ -85,17 +88,17 @@ struct Rows {
 async fn values(
     State(gateway): Worker,
     Extension(client): Extension<Client>,
+    Extension(answers): Extension<Arc<Answers>>,
     Path(id): Path<u64>,
     Query(rows): Query<Rows>,
     Query(which): Query<Which>,
-) -> Result<Bytes> {
+) -> Result<Response> {
     let reader = client.reader(id, which).await?;
     let range = rows.start.unwrap_or(0)..rows.end.unwrap_or(reader.layout().unknowns);
     if range.end.saturating_sub(range.start) > MOST_VALUES as u64 {
         return Err(Error::invalid(format!("ask for at most {MOST_VALUES} values at a time, with start and end")));
     }
-    let _turn = gateway.windows.acquire().await;
-    Ok(Slab::from(reader.values(range).await?).bytes().clone())
+    ranges::send(gateway, answers, reader, range).await
 }
 
 /// The same for a list of zones, such as a window or some wells: each zone's values in turn, in order of unknown.
@@ -112,7 +115,7 @@ async fn zones(
     Json(zones): Json<Vec<Zone>>,
 ) -> Result<Bytes> {
     let reader = client.reader(id, which).await?;
-    let _turn = gateway.windows.acquire().await;
+    let _turn = gateway.selections.acquire().await;
     Ok(Slab::from(reader.zones_with_nan(&zones).await?).bytes().clone())
 }
 
@@ -127,11 +130,13 @@ struct Layer {
 #[utoipa::path(get, path = "/v1/jobs/{job}/map", tag = "results", params(("job" = u64, Path), Layer, Which),
     responses((status = 200, body = Map)))]
 async fn map(
+    State(gateway): Worker,
     Extension(client): Extension<Client>,
     Path(id): Path<u64>,
     Query(Layer { layer }): Query<Layer>,
     Query(which): Query<Which>,
 ) -> Result<Json<Map>> {
+    let _turn = gateway.surveys.acquire().await;
     Ok(Json(client.reader(id, which).await?.map(layer.unwrap_or(0), MAP_SIDE).await?))
 }
 
@@ -139,10 +144,12 @@ async fn map(
 #[utoipa::path(post, path = "/v1/jobs/{job}/verify", tag = "results", params(("job" = u64, Path), Which),
     responses((status = 200, body = Verification)))]
 async fn verify(
+    State(gateway): Worker,
     Extension(client): Extension<Client>,
     Path(id): Path<u64>,
     Query(which): Query<Which>,
 ) -> Result<Json<Verification>> {
     let which = Which { witness: None, ..which };
+    let _turn = gateway.surveys.acquire().await;
     Ok(Json(client.reader(id, which).await?.verify(&Progress::default()).await?))
 }

@@ -1,6 +1,12 @@
 //! A job's changes as server-sent events. Each `job` event is a committed record of a higher version than the last.
 
-use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    pin::pin,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use async_stream::{stream, try_stream};
 use axum::response::{
@@ -8,7 +14,10 @@ use axum::response::{
     sse::{Event, KeepAlive},
 };
 use freewheel_protocol::{JobId, Reply, Request};
-use futures::{Stream, StreamExt, stream::select_all};
+use futures::{
+    FutureExt, Stream, StreamExt,
+    future::{BoxFuture, Shared, WeakShared},
+};
 use tokio::time::sleep;
 
 use super::{Gateway, gateway::ask};
@@ -46,60 +55,102 @@ fn news(
     live: bool,
 ) -> impl Stream<Item = Result<News>> {
     try_stream! {
-        let first = first.await?;
-        let (id, mut version, mut ended) = (first.id, first.version, first.state.has_ended());
-        yield News::Job(Box::new(first));
-
-        let mut sources = vec![changes(&gateway, id, version).boxed(), reads(&gateway, id).boxed()];
-        sources.extend(live.then(|| estimates(&gateway, id).boxed()));
-        let mut sources = pin!(select_all(sources));
-        while !ended && let Some(news) = sources.next().await {
-            match news? {
-                News::Job(job) if job.version <= version => {}
-                News::Job(job) => {
-                    (version, ended) = (job.version, job.state.has_ended());
-                    yield News::Job(job);
-                }
-                estimate => yield estimate,
+        let mut job = first.await?;
+        let mut estimates = pin!(estimates(&gateway, job.id));
+        loop {
+            let (id, version, has_ended) = (job.id, job.version, job.state.has_ended());
+            yield News::Job(Box::new(job));
+            if has_ended {
+                break;
             }
+            let mut change = gateway.watches.changes.join((id, version), || next_change(gateway.clone(), id, version));
+            job = loop {
+                let estimate = tokio::select! {
+                    biased;
+                    job = &mut change => break job,
+                    Some(estimate) = estimates.next(), if live => estimate,
+                };
+                yield News::Estimate(estimate);
+            }?;
         }
     }
 }
 
-/// The coordinator tells of each change as soon as it is committed.
-fn changes(gateway: &Gateway, id: u64, mut after_version: u64) -> impl Stream<Item = Result<News>> {
-    stream! {
+/// What this worker's watchers wait for. However many follow a job, the coordinator and etcd are asked once.
+#[derive(Default)]
+pub(super) struct Watches {
+    /// By the job, and the version that is known.
+    changes: Awaited<(u64, u64), Result<Job>>,
+    estimates: Awaited<(), Arc<[Estimate]>>,
+}
+
+/// Futures that are shared by all who want their outcome, and dropped with the last of them.
+struct Awaited<K, T>(Mutex<BTreeMap<K, WeakShared<BoxFuture<'static, T>>>>);
+
+impl<K, T> Default for Awaited<K, T> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<K: Ord, T: Clone> Awaited<K, T> {
+    fn join<F: Future<Output = T> + Send + 'static>(
+        &self,
+        key: K,
+        start: impl FnOnce() -> F,
+    ) -> Shared<BoxFuture<'static, T>> {
+        let mut awaited = self.0.lock().expect("no holder of the lock panics");
+        let under_way = |weak: &WeakShared<_>| weak.upgrade().filter(|future| future.peek().is_none());
+        awaited.get(&key).and_then(under_way).unwrap_or_else(|| {
+            let future = start().boxed().shared();
+            awaited.retain(|_, weak| under_way(weak).is_some());
+            awaited.extend(future.downgrade().map(|weak| (key, weak)));
+            future
+        })
+    }
+}
+
+async fn next_change(gateway: Arc<Gateway>, id: u64, after_version: u64) -> Result<Job> {
+    // The coordinator tells of each change as soon as it is committed.
+    let told = async {
         loop {
             match ask!(gateway, Request::Watch { job: JobId(id), after_version }, Reply::Job(job) => job) {
-                Ok(job) => {
-                    after_version = job.version;
-                    yield Ok(News::Job(Box::new(Job::from(&*job))));
-                }
+                Ok(job) if job.version > after_version => return job,
                 // Whether the job is quiet, gone or out of reach is for the reads to say.
-                Err(_) => sleep(Duration::from_millis(10)).await,
+                _ => sleep(Duration::from_millis(10)).await,
             }
         }
-    }
-}
-
-/// A worker that is cut off hears of no changes. It must say so, for the client to go elsewhere.
-fn reads(gateway: &Gateway, id: u64) -> impl Stream<Item = Result<News>> {
-    stream! {
+    };
+    // A worker that is cut off hears of no changes. It must say so, for the client to go elsewhere.
+    let read = async {
         loop {
             sleep(READ_INTERVAL).await;
-            yield gateway.job(id).await.map(|job| News::Job(Box::new(Job::from(&*job))));
+            match gateway.job(id).await {
+                Ok(job) if job.version <= after_version => {}
+                outcome => return outcome,
+            }
         }
+    };
+    tokio::select! {
+        job = told => Ok(Job::from(&*job)),
+        job = read => Ok(Job::from(&*job?)),
     }
 }
 
-fn estimates(gateway: &Gateway, id: u64) -> impl Stream<Item = Result<News>> {
+fn estimates(gateway: &Arc<Gateway>, id: u64) -> impl Stream<Item = Estimate> {
+    let ask_after = |gateway: Arc<Gateway>, pause| async move {
+        sleep(pause).await;
+        let activities = ask!(gateway, Request::Cluster, Reply::Cluster(view) => view.activities).unwrap_or_default();
+        Arc::from_iter(activities.into_iter().map(Estimate::from))
+    };
     stream! {
+        let mut pause = Duration::ZERO;
         loop {
-            let activities = ask!(gateway, Request::Cluster, Reply::Cluster(view) => view.activities).unwrap_or_default();
-            if let Some(estimate) = activities.into_iter().map(Estimate::from).find(|estimate| estimate.job == id) {
-                yield Ok(News::Estimate(estimate));
+            let all = gateway.watches.estimates.join((), || ask_after(gateway.clone(), pause)).await;
+            pause = ESTIMATE_INTERVAL;
+            if let Some(estimate) = all.iter().find(|estimate| estimate.job == id) {
+                yield *estimate;
             }
-            sleep(ESTIMATE_INTERVAL).await;
         }
     }
 }
