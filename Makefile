@@ -75,6 +75,7 @@ python: .venv/installed
 	.ci/install venv
 	python3 -m venv .venv
 	$(PYTHON) -m pip install --quiet --disable-pip-version-check -r $<
+	for packages in .venv/lib/*/site-packages; do echo ../../../../python >$$packages/freewheel.pth; done
 	touch $@
 
 tools:
