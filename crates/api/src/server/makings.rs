@@ -114,7 +114,8 @@ fn check_room(layout: &Layout, block: BlockId) -> Result<()> {
         return Ok(());
     }
     let (needed, limit) = (name_bytes(needed), name_bytes(limit));
-    let advice = format!("making one block may take {needed} of memory, and this worker has {limit}; use more blocks");
+    let advice =
+        format!("making one block would take up to {needed} of memory, and this worker has {limit}; use more blocks");
     Err(Error::new(ErrorKind::TooLarge, advice))
 }
 
