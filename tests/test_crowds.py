@@ -1,6 +1,5 @@
 """No client can kill or starve a worker: not by waiting, by reading slowly, by stalling, or by asking for much."""
 
-import contextlib
 import http.client
 import json
 import resource
