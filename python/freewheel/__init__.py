@@ -14,7 +14,7 @@ from .errors import BadInput, Error, NotCertified, Unavailable
 from .forms import FixedPoint, PageRank
 from .inspection import Inspection, inspect
 from .nonlinear import DecisionProcess, Nonlinear
-from .records import Certificate, Job, Model, Result
+from .records import Certificate, Job, Model, Result, Shortfall
 from .solver import Solver
 
 __all__ = [
@@ -31,6 +31,7 @@ __all__ = [
     "NotCertified",
     "PageRank",
     "Result",
+    "Shortfall",
     "Solver",
     "Unavailable",
     "connect",

@@ -15,7 +15,7 @@ from .errors import BadInput, Error
 from .files import Matrix, Values, temporary_files
 from .inspection import Inspection
 from .progress import Descent
-from .records import UNENDED, Edit, Job, Model, Norm, Result, Vector, Zone, read
+from .records import UNENDED, Edit, Job, Model, Norm, Result, Shortfall, Vector, Zone, read
 
 
 def connect(
@@ -213,6 +213,10 @@ class Cluster:
         answer = self._run("status", _id(job), live=live)
         _require_same(job, answer)
         return Job.from_json(answer)
+
+    def shortfall(self, job: Job | int) -> Shortfall:
+        """The wells of a certified result that got less than they asked for."""
+        return Shortfall.from_json(self._run("shortfall", self._number(job)))
 
     def cancel(self, job: Job | int) -> Job:
         """Ends a job that is queued, running or paused."""

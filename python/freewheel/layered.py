@@ -23,7 +23,7 @@ from .errors import BadInput
 from .extras import needing
 from .files import temporary_files
 from .progress import Count
-from .records import Certificate, Job, Model
+from .records import Certificate, Job, Model, Shortfall
 
 with needing("xarray"):
     import xarray as xr
@@ -55,7 +55,8 @@ def solve(
 
     Returns:
         `head`, with the model's coordinates and NaN where a cell is inactive; `inflow` and `outflow` by kind of
-        `boundary`; and the certified `residual` and `relative_residual`.
+        `boundary`; `well_shortfall`, which is how much less each `well` got than it asked for; and the certified
+        `residual` and `relative_residual`.
     """
     name = f"layered-{uuid.uuid4().hex[:12]}"
     with temporary_files() as files, datasets.opened(model, files.folder) as (dataset, store):
@@ -80,7 +81,7 @@ def solve(
                 cluster._discard(lambda stored: stored.name.startswith(name))
         command.run("floors", store, files.folder / "floors")
         floors = np.fromfile(files.folder / "floors").reshape([dataset.sizes[axis] for axis in AXES])
-        results = [_result(dataset, floors, line) for line in lines]
+        results = [_result(dataset, floors, step, line) for step, line in enumerate(lines)]
         if "time" not in dataset.dims:
             return results[0]
         return xr.concat(results, dataset["time"], join="outer", fill_value={"inflow": 0.0, "outflow": 0.0})
@@ -121,6 +122,11 @@ class State:
     def budget(self) -> xr.Dataset:
         """`inflow` and `outflow` by kind of `boundary`. The workers sum it from what they hold, and need no store."""
         return _budget(self.cluster._run("budget", self.cluster._number(self.job)))
+
+    @functools.cached_property
+    def shortfall(self) -> Shortfall:
+        """The wells that got less than they asked for."""
+        return self.cluster.shortfall(self.job)
 
     # `by_site` is off by default: see `ZarrOutput::by_site` in crates/cli/src/commands/options/zarr_output.rs.
     def to_zarr(self, store: str | os.PathLike[str], *, chunk: int | None = None, by_site: bool = False) -> None:
@@ -259,7 +265,7 @@ def _simulate(
     return lines
 
 
-def _result(dataset: xr.Dataset, floors: Any, line: dict[str, Any]) -> xr.Dataset:
+def _result(dataset: xr.Dataset, floors: Any, step: int, line: dict[str, Any]) -> xr.Dataset:
     """`floors` are the heads below which the cells are dry, and NaN where they are inactive."""
     maps = {name for name, it in dataset.items() if not it.dims and {"crs_wkt", "grid_mapping_name"} & set(it.attrs)}
     dataset = dataset.set_coords(maps | {"dy", "dx"} & set(dataset.variables))
@@ -270,7 +276,25 @@ def _result(dataset: xr.Dataset, floors: Any, line: dict[str, Any]) -> xr.Datase
         message = f"{dry} cells have heads below their bottoms; water hardly enters them from the side without upstream_weighting"
         warnings.warn(message, RuntimeWarning, stacklevel=4)
     residuals = {"residual": line["absolute_residual"], "relative_residual": line["relative_residual"]}
-    return _budget(line["budget"]).assign(head=heads.transpose("layer", "y", "x"), **residuals)
+    result = _budget(line["budget"]).assign(head=heads.transpose("layer", "y", "x"), **residuals)
+    return result.assign(well_shortfall=_well_shortfall(dataset, step, line)) if "well_rate" in dataset else result
+
+
+def _well_shortfall(dataset: xr.Dataset, step: int, line: dict[str, Any]) -> xr.DataArray:
+    """The solver knows a well by its cell, and all that pump from one cell lack the same part of their rates."""
+    now = dataset.isel(time=step, missing_dims="ignore", drop=True)
+    rates, *places = xr.broadcast(*(now[f"well_{it}"].reset_coords(drop=True).compute() for it in ("rate", *AXES)))
+    lacks = {it.unknown: 1 - it.got / it.asked for it in Shortfall.from_json(line.get("shortfall")).wells}
+    if not lacks:
+        return xr.DataArray(np.zeros(rates.shape), rates.coords, rates.dims)
+    indices = [
+        _holding(now, axis, at) if f"d{axis}" in now else now.indexes[axis].get_indexer(at, method="nearest")
+        for axis, at in zip(AXES[:2], (it.values.ravel() for it in places), strict=False)
+    ]
+    layers = now.indexes["layer"].get_indexer(places[2].values.ravel())
+    cells = np.ravel_multi_index((*indices, layers), [now.sizes[axis] for axis in AXES])
+    parts = np.reshape([lacks.get(cell, 0.0) for cell in np.ravel(cells)], rates.shape)
+    return xr.DataArray(np.maximum(-rates.values, 0) * parts, rates.coords, rates.dims)
 
 
 def _budget(budget: dict[str, Any]) -> xr.Dataset:

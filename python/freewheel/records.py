@@ -81,6 +81,34 @@ class Certificate:
 
 
 @dataclass(frozen=True)
+class ShortWell:
+    """A well that got less than it asked for. Its cell's place counts from 0, as in a `Zone`."""
+
+    unknown: int
+    row: int | None
+    column: int | None
+    layer: int | None
+    boundary: Literal["wells", "edits"]
+    asked: float
+    got: float
+
+
+@dataclass(frozen=True)
+class Shortfall:
+    """The wells whose cells ran dry. `pandas.DataFrame(shortfall.wells)` makes a table of them."""
+
+    count: int = 0
+    total: float = 0.0
+    """How much less they got than they asked for, as a volume for each unit of time."""
+    wells: tuple[ShortWell, ...] = field(default=(), repr=False)
+    """The one that lacks most comes first."""
+
+    @classmethod
+    def from_json(cls, json: dict[str, Any] | None) -> Self:
+        return cls(json["count"], json["total"], tuple(read(ShortWell, it) for it in json["wells"])) if json else cls()
+
+
+@dataclass(frozen=True)
 class Model:
     """A matrix and a right-hand side that a cluster stores."""
 

@@ -6,6 +6,7 @@
 docs/series.md describes the edits.
 """
 
+import json
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, Literal, TypedDict, Unpack
@@ -17,7 +18,7 @@ from .cluster import Cluster
 from .errors import BadInput
 from .files import Matrix, Values, temporary_files
 from .progress import Count
-from .records import Capacity, Certificate, Edit, Job, Model, Vector, Zone
+from .records import Capacity, Certificate, Edit, Job, Model, Shortfall, Vector, Zone
 
 if TYPE_CHECKING:
     import xarray
@@ -33,6 +34,8 @@ class Outcome:
     """The values in each zone of `observe`, one after another. An inactive cell is NaN."""
     x: Vector | None
     """The whole result, if it was fetched."""
+    shortfall: Shortfall
+    """The wells that got less than they asked for."""
 
 
 class Conductivity(Zone, total=False):
@@ -89,6 +92,7 @@ def batch(model: Model | Matrix, members: Mapping[str, Member], **options: Unpac
 
     Returns:
         `observed` by `member` and `point`, and by `member` also `certified`, `relative_residual`, `job` and `message`.
+        `shortfall` is how much less its wells got than they asked for, and `short_wells` lists them, as JSON.
         `to_dataframe()` makes one table of it.
     """
     import xarray
@@ -104,6 +108,10 @@ def batch(model: Model | Matrix, members: Mapping[str, Member], **options: Unpac
         "relative_residual": [line.get("relative_residual", np.nan) for line in lines],
         "job": [line.get("id", -1) for line in lines],
         "message": [line.get("refusal", line).get("message") or "" for line in lines],
+        "shortfall": [
+            line.get("shortfall", {}).get("total", 0.0) if line.get("certified") else np.nan for line in lines
+        ],
+        "short_wells": np.array([json.dumps(line.get("shortfall", {}).get("wells", [])) for line in lines], object),
     }
     by_member = {name: ("member", fact) for name, fact in facts.items()}
     return xarray.Dataset({"observed": (("member", "point"), values), **by_member}, {"member": list(members)})
@@ -163,4 +171,6 @@ def _outcome(line: dict[str, Any]) -> Outcome:
     if "refusal" in line:
         raise BadInput(f"member {line['name']!r}: {line['refusal']['message']}")
     job = Job.from_json(line)
-    return Outcome(job.certified(), job, np.array(line["observed"], float), line["x"])
+    return Outcome(
+        job.certified(), job, np.array(line["observed"], float), line["x"], Shortfall.from_json(line.get("shortfall"))
+    )

@@ -33,6 +33,9 @@ pub struct Residual {
     /// The least and the greatest entry of `x`.
     pub least_value: f64,
     pub greatest_value: f64,
+    /// How many rows [fall short](freewheel_model::kind::Kind::falls_short). No verdict rests on it, and a record of format 4
+    /// or earlier lacks it.
+    pub failing_cells: Option<u64>,
     pub matrix_hash: Hash,
     pub rhs_hash: Hash,
     pub vector_hash: Hash,
@@ -58,6 +61,7 @@ impl Residual {
             imbalance: sums.imbalance,
             least_value: sums.least_value,
             greatest_value: sums.greatest_value,
+            failing_cells: Some(sums.failing_cells),
             matrix_hash,
             rhs_hash,
             vector_hash,

@@ -42,6 +42,7 @@ impl<'a> Rows<'a> {
                 let found = self.any(row, equation, &mut near);
                 batch.push(found, &mut sums);
                 let Some((kind, it)) = nonlinear else { continue };
+                sums.failing_cells += u64::from(kind.falls_short(it, self.own[row]));
                 if self.rhs[row] == 0.0 && kind.is_at_rest(it, &near) {
                     sums.trickle.include(found.residual);
                 }

@@ -34,6 +34,7 @@ pub struct Size {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Sums {
     pub rows: u64,
+    pub failing_cells: u64,
     pub rhs: SumOfSquares,
     pub residual: SumOfSquares,
     pub rounding: SumOfSquares,
@@ -55,6 +56,7 @@ impl Default for Sums {
     fn default() -> Self {
         Self {
             rows: 0,
+            failing_cells: 0,
             rhs: SumOfSquares::default(),
             residual: SumOfSquares::default(),
             rounding: SumOfSquares::default(),
@@ -127,6 +129,7 @@ fn include(sums: &mut Sums, ids: &[u64], columns: [&[f64]; 6]) {
 impl Sums {
     pub fn merge(&mut self, other: Self) {
         self.rows += other.rows;
+        self.failing_cells += other.failing_cells;
         self.rhs.merge(other.rhs);
         self.residual.merge(other.residual);
         self.rounding.merge(other.rounding);

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use freewheel_model::{
     Result, Slab, StoredRhs,
-    groundwater::{Budget, Exchange},
+    groundwater::{Budget, Exchange, Outlets},
     kind::groundwater::FaceRule,
 };
 use serde::{Deserialize, Serialize};
@@ -49,6 +49,11 @@ impl Intake {
     pub fn budget(&self, vectors: Vectors, rule: FaceRule) -> Result<Budget> {
         self.account(vectors, rule)
             .ok_or_else(|| invalid!("the job's vectors do not fit its model; load the model again"))
+    }
+
+    /// What is withdrawn from the water tables of the block's own cells, and so can fail.
+    pub fn pump_outlets(&self) -> &Outlets {
+        &self.pump_outlets
     }
 
     fn account(&self, Vectors { heads, rhs, past, loaded_rhs }: Vectors, rule: FaceRule) -> Option<Budget> {

@@ -1,4 +1,4 @@
-//! Reading a layered model's result in a hydrologist's terms: heads with their coordinates, and the water budget.
+//! Reading a layered model's result in a hydrologist's terms: heads with their coordinates, the water budget, and the wells that fell short.
 
 use freewheel_model::{Span, Zone, groundwater::Budget};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     Result,
-    json::{BlockBudget, Heads, Selection},
+    json::{BlockBudget, BlockShortfall, Heads, Job, Selection, Shortfall, Which},
 };
 
 /// Each takes a round trip and a few milliseconds, so only the client's sockets limit this.
@@ -19,6 +19,15 @@ const PARTS_AT_ONCE: usize = 256;
 const WELLS_AT_ONCE: usize = 50_000;
 
 impl Client {
+    /// The wells of a job's result that got less than they asked for, if there are any.
+    pub async fn shortfall_of(&self, job: &Job) -> Result<Option<Shortfall>> {
+        if !job.certified || job.failing_cells() == Some(0) {
+            return Ok(None);
+        }
+        let shortfall = self.reader(job.id, Which::default()).await?.shortfall(Shortfall::MOST_LISTED).await?;
+        Ok(Some(shortfall).filter(|it| it.count > 0))
+    }
+
     pub async fn heads(&self, job: u64, selection: &Selection) -> Result<Heads> {
         let ask = |selection: &Selection| self.ask(Call::post(format!("/v1/jobs/{job}/heads"), selection).slow());
         if selection.wells.is_empty() {
@@ -59,6 +68,25 @@ impl Reader {
             progress.0(done, self.layout.blocks.len());
         }
         Ok(budget)
+    }
+
+    /// Lists at most so many. Each block's are found where it lies, so only they travel.
+    pub async fn shortfall(&self, most: usize) -> Result<Shortfall> {
+        let part = async |block| -> Result<Shortfall> {
+            let [rows, heads] = [&self.rows, &self.values].map(|it| it.pinned().blob(block));
+            let call = Call::post("/v1/shortfalls", &BlockShortfall { model: self.model, rows, heads, most }).slow();
+            self.rows.ask_home_first(block, &call, |bytes| parse(&bytes).ok()).await
+        };
+        let can_dry = self.layout.is_water_balance() && self.layout.nonlinear.is_some();
+        let parts: Vec<_> = self.layout.block_ids().filter(|_| can_dry).map(part).collect();
+        let (mut parts, mut all) = (stream::iter(parts).buffered(PARTS_AT_ONCE), Shortfall::default());
+        while let Some(part) = parts.try_next().await? {
+            all.merge(part);
+            if all.wells.len() / 2 > most {
+                all = all.listing(most);
+            }
+        }
+        Ok(all.listing(most))
     }
 
     /// To be called where the store can be read.

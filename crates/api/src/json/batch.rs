@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use utoipa::ToSchema;
 
-use super::{Conductivity, EDITION, Job, JobState, Model, SeriesPlan, SimulationState, Submission};
+use super::{Conductivity, EDITION, Job, JobState, Model, SeriesPlan, Shortfall, SimulationState, Submission};
 use crate::{Error, Result, client::multipliers};
 
 /// What is asked for.
@@ -97,6 +97,9 @@ pub struct Extract {
     /// The values in each zone of `keep_only` in turn. Present if the job was certified, and is not kept.
     /// An inactive cell is `null`.
     pub values: Option<Vec<Option<f64>>>,
+    /// With the values: the wells that got less than they asked for, if any did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shortfall: Option<Shortfall>,
     /// Why it has no job, or no values.
     pub refusal: Option<Error>,
 }
@@ -171,6 +174,13 @@ impl BatchPlan {
     const MOST_VALUES_KEPT: usize = SeriesSpec::MOST_EXTRACT_BYTES / 32;
     /// So that the extracts of any one batch leave most of the store free.
     const MOST_VALUES_KEPT_IN_ALL: usize = 10_000_000;
+
+    /// How many short wells an extract has room for beside so many values. One takes the room of six.
+    pub(crate) fn room_for_wells(&self, values: usize) -> usize {
+        const ALWAYS: usize = 20;
+        let most = Self::MOST_VALUES_KEPT.min(Self::MOST_VALUES_KEPT_IN_ALL / self.members.len());
+        ALWAYS.max(most.saturating_sub(values) / 6)
+    }
 
     /// The same for every plan that asks for the same batch.
     pub(crate) fn series_name(&self) -> String {

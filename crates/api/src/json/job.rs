@@ -149,6 +149,11 @@ impl JobState {
 }
 
 impl Job {
+    /// How many cells of its result are too dry to give all that is withdrawn, if it has a result and they were counted.
+    pub fn failing_cells(&self) -> Option<u64> {
+        self.report.filter(|_| self.certified)?.residual.failing_cells
+    }
+
     pub fn criterion(&self) -> Criterion {
         let Self { rtol: relative, atol: absolute, reduction, norm, max_error, .. } = *self;
         let tolerance = Tolerance { relative, absolute, reduction, norm, max_error, is_default: false };

@@ -54,6 +54,9 @@ pub struct Residual {
     pub largest_rhs: f64,
     /// The sum of the rows' residuals: in a groundwater model, the error of the water budget.
     pub budget_error: f64,
+    /// How many cells are too dry to give all that wells and negative recharge would take. The job's `shortfall` lists the
+    /// wells. Null in a record of format 4 or earlier.
+    pub failing_cells: Option<u64>,
     #[schema(value_type = String)]
     pub matrix_hash: Hash,
     #[schema(value_type = String)]
@@ -129,6 +132,7 @@ impl From<certificate::Residual> for Residual {
             worst_residual: residual.worst_residual,
             largest_rhs: residual.largest_rhs,
             budget_error: residual.imbalance,
+            failing_cells: residual.failing_cells,
             matrix_hash: residual.matrix_hash,
             rhs_hash: residual.rhs_hash,
             vector_hash: residual.vector_hash,

@@ -223,7 +223,10 @@ impl Gateway {
             }
             let read = async { client.reader(job.id, Which::default()).await?.zones(&plan.keep_only).await };
             let values = if job.certified { Some(read.await?) } else { None };
-            self.note_extract(&batch, index, &Extract { job: Some(job.clone()), values, refusal: None }).await?;
+            let room = plan.room_for_wells(values.as_ref().map_or(0, Vec::len));
+            let shortfall = client.shortfall_of(&job).await?.map(|it| it.listing(room));
+            self.note_extract(&batch, index, &Extract { job: Some(job.clone()), values, shortfall, refusal: None })
+                .await?;
         }
         let unended =
             plan.members.iter().zip(&batch.members).filter(|(_, it)| it.is_none_or(|it| it.outcome.is_none()));

@@ -22,6 +22,7 @@ mod pauses;
 mod queries;
 mod ranges;
 mod relay;
+mod shortfall;
 mod simulations;
 mod starts;
 mod uploads;
@@ -74,6 +75,7 @@ fn routes() -> Routes {
         uploads::routes(),
         makings::routes(),
         layered::routes(),
+        shortfall::routes(),
         exports::routes(),
     ];
     parts.into_iter().fold(Routes::with_openapi(<Description as utoipa::OpenApi>::openapi()), Routes::merge)

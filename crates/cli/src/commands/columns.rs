@@ -10,7 +10,7 @@ use freewheel_model::{Columns, Vector, VectorWriter};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
-use super::{blocking, following::TimedJob, options::FromJob};
+use super::{blocking, following::TimedJob, options::FromJob, shortfall};
 use crate::{
     display::{self, Output},
     exit::{Exit, Result},
@@ -60,7 +60,7 @@ impl ColumnJobs<'_> {
             if wait && !job.certified {
                 exit = Exit::NotCertified;
             }
-            self.tell(column, job, output);
+            self.tell(column, job, output).await;
         }
         Ok(exit)
     }
@@ -72,7 +72,7 @@ impl ColumnJobs<'_> {
         for column in 0..self.columns.count {
             let (submission, vectors) = self.input(column).await?;
             let job = self.client.run(submission, &vectors, false, |_| {}).await?;
-            self.tell(column, job.clone(), output);
+            self.tell(column, job.clone(), output).await;
             if !job.certified {
                 return Ok(Exit::NotCertified);
             } else if let Some(file) = &file {
@@ -91,10 +91,13 @@ impl ColumnJobs<'_> {
         Ok((Submission { key, ..self.usual.clone() }, Vectors { rhs: Some(rhs), x0: self.x0.clone() }))
     }
 
-    fn tell(&self, column: usize, job: Job, output: Output) {
-        let outcome = Outcome { column, timed: TimedJob::since(self.started, job) };
+    async fn tell(&self, column: usize, job: Job, output: Output) {
+        let shortfall = shortfall::find_if_quick(self.client, &job).await;
+        let outcome = Outcome { column, timed: TimedJob::since(self.started, job, shortfall) };
         output.result(&outcome, || match &outcome.timed.job {
-            job if job.state.has_ended() => display::member(&format!("column {column}"), job, &[]),
+            job if job.state.has_ended() => {
+                display::member(&format!("column {column}"), job, &[]) + &outcome.timed.short_wells()
+            }
             job => display::done(format!("column {column}: job {} is {}", job.id, job.state.name())),
         });
     }

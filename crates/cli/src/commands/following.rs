@@ -2,11 +2,11 @@
 
 use std::time::Instant;
 
-use freewheel_api::json::{Job, News};
+use freewheel_api::json::{Job, News, Shortfall};
 use serde::Serialize;
 use serde_json::json;
 
-use crate::display::{Descent, Output};
+use crate::display::{self, Descent, Output};
 
 #[derive(Serialize)]
 pub struct TimedJob {
@@ -14,11 +14,17 @@ pub struct TimedJob {
     pub job: Job,
     /// Seconds from the start of the command to its answer.
     pub wall_s: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub shortfall: Option<Shortfall>,
 }
 
 impl TimedJob {
-    pub fn since(started: Instant, job: Job) -> Self {
-        Self { job, wall_s: started.elapsed().as_secs_f64() }
+    pub fn since(started: Instant, job: Job, shortfall: Option<Shortfall>) -> Self {
+        Self { job, wall_s: started.elapsed().as_secs_f64(), shortfall }
+    }
+
+    pub fn short_wells(&self) -> String {
+        display::largest_shortfalls(self.shortfall.as_ref())
     }
 }
 

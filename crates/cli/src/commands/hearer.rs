@@ -7,12 +7,12 @@ use std::{
 
 use freewheel_api::{
     Client, Error, JobName,
-    json::{Extract, Job, Which},
+    json::{Extract, Job, Shortfall, Which},
 };
 use freewheel_model::{Hash, Zone};
 use serde::Serialize;
 
-use super::{notes::Notes, options::Keeping, table::Table};
+use super::{notes::Notes, options::Keeping, shortfall, table::Table};
 use crate::{
     connection::home,
     display::{self, Output},
@@ -40,6 +40,8 @@ struct Outcome<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     refusal: Option<&'a Error>,
     observed: Vec<Option<f64>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    shortfall: Option<Shortfall>,
     out: Option<PathBuf>,
     /// Seconds since the command started.
     wall_s: f64,
@@ -76,10 +78,10 @@ impl<'a> Hearer<'a> {
             .collect()
     }
 
-    fn note(&mut self, name: &str, job: &Job, observed: &[Option<f64>]) -> Result<()> {
+    fn note(&mut self, name: &str, job: &Job, observed: &[Option<f64>], shortfall: Option<Shortfall>) -> Result<()> {
         let Some(notes) = &self.notes else { return Ok(()) };
         self.keeping.zip(vector_hash(job)).map_or(Ok(()), |(keeping, heads)| keeping.sign(name, job, heads))?;
-        let note = Extract { job: Some(job.clone()), values: Some(observed.into()), refusal: None };
+        let note = Extract { job: Some(job.clone()), values: Some(observed.into()), shortfall, refusal: None };
         if let Err(why) = notes.add(&(name.into(), note)) {
             display::warn(format!(
                 "cannot write {}: {why}. Run again, this series will begin anew",
@@ -90,7 +92,7 @@ impl<'a> Hearer<'a> {
         Ok(())
     }
 
-    pub async fn hear(&mut self, name: &str, Extract { job, values, refusal }: &Extract) -> Result<()> {
+    pub async fn hear(&mut self, name: &str, Extract { job, values, shortfall, refusal }: &Extract) -> Result<()> {
         let (mut observed, mut out) = (values.clone().unwrap_or_default(), None);
         let saving = self.keeping.filter(|keeping| keeping.out.is_some());
         match job.as_ref().filter(|job| job.certified) {
@@ -105,13 +107,18 @@ impl<'a> Hearer<'a> {
             // Values that come with a member are from a note or an extract. A note's file is there already.
             Some(_) => out = saving.and_then(|keeping| keeping.file(name)),
         }
+        let mut shortfall = shortfall.clone();
         if let Some(job) = job.as_ref().filter(|job| job.certified && values.is_none()) {
-            self.note(name, job, &observed)?;
+            shortfall = self.client.shortfall_of(job).await?;
+            self.note(name, job, &observed, shortfall.clone())?;
         }
+        shortfall.iter().for_each(|it| shortfall::warn(&format!("member {name:?}"), it));
         let wall_s = self.started.elapsed().as_secs_f64();
-        let outcome = Outcome { name, job: job.as_ref(), refusal: refusal.as_ref(), observed, out, wall_s };
+        let outcome = Outcome { name, job: job.as_ref(), refusal: refusal.as_ref(), observed, shortfall, out, wall_s };
         self.output.result(&outcome, || match job {
-            Some(job) => display::member(name, job, &outcome.observed),
+            Some(job) => {
+                display::member(name, job, &outcome.observed) + &display::largest_shortfalls(outcome.shortfall.as_ref())
+            }
             None => display::refused(name, refusal.as_ref()),
         });
         self.table.iter_mut().for_each(|table| table.push(outcome.row()));
@@ -130,12 +137,13 @@ fn vector_hash(job: &Job) -> Option<Hash> {
 impl Outcome<'_> {
     fn row(&self) -> Vec<String> {
         let report = self.job.and_then(|job| job.report);
+        let message = self.refusal.map(Error::to_string).or(self.job.and_then(|job| job.message.clone()));
         let facts = [
             Some(self.name.into()),
             self.job.map(|job| job.id.to_string()),
             Some(self.job.is_some_and(|job| job.certified).to_string()),
             report.map(|report| format!("{:e}", report.residual.relative_residual)),
-            self.refusal.map(Error::to_string).or(self.job.and_then(|job| job.message.clone())),
+            display::joined(message.into_iter().chain(self.shortfall.as_ref().map(display::short_wells))),
         ];
         let values = self.observed.iter().map(|value| value.unwrap_or(f64::NAN).to_string());
         facts.map(Option::unwrap_or_default).into_iter().chain(values).collect()

@@ -16,6 +16,7 @@ use super::{
     columns::{ColumnJobs, columns_of, key_of_column},
     following::{Follower, TimedJob},
     options::{FromJob, JobOptions, gallery_named, open_vector, read_json, store_path},
+    shortfall,
 };
 use crate::{
     connection::Connection,
@@ -118,8 +119,9 @@ impl Submit {
         let run = async |it| client.run(it, &vectors, live, |news| follower.hear(news)).await;
         let job = FromJob::submit(from_job, &client, submission, run).await?;
         drop(follower);
-        let timed = TimedJob::since(started, job);
-        output.result(&timed, || display::status(&timed.job, Some(timed.wall_s)));
+        let shortfall = shortfall::find_if_quick(&client, &job).await;
+        let timed = TimedJob::since(started, job, shortfall);
+        output.result(&timed, || display::status(&timed.job, Some(timed.wall_s)) + &timed.short_wells());
         Ok(Exit::after(&timed.job))
     }
 }
@@ -208,7 +210,8 @@ impl Watch {
         let (client, mut follower) = (self.connection.client()?, Follower::new(output));
         let job = client.watch(self.job, self.live || follower.wants_estimates(), |news| follower.hear(news)).await?;
         drop(follower);
-        output.result(&job, || display::status(&job, None));
+        let shortfall = shortfall::find_if_quick(&client, &job).await;
+        output.result(&job, || display::status(&job, None) + &display::largest_shortfalls(shortfall.as_ref()));
         Ok(Exit::after(&job))
     }
 }

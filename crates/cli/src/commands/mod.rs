@@ -18,6 +18,7 @@ mod options;
 mod results;
 mod seal;
 mod series;
+mod shortfall;
 mod simulate;
 mod solve;
 mod table;
@@ -55,6 +56,7 @@ pub enum Command {
     Fetch(results::Fetch),
     Heads(layered::Heads),
     Budget(layered::Budget),
+    Shortfall(shortfall::Shortfall),
     Seal(seal::Seal),
     Verify(results::Verify),
     Gallery(models::Export),
@@ -101,6 +103,7 @@ impl Command {
             Self::Modflow(command) => command.run(output).await,
             Self::Heads(command) => command.run(output).await,
             Self::Budget(command) => command.run(output).await,
+            Self::Shortfall(command) => command.run(output).await,
             Self::Seal(command) => command.run(output).await,
             Self::Status(command) => command.run(output).await,
             Self::Watch(command) => command.run(output).await,

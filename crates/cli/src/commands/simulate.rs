@@ -12,6 +12,7 @@ use serde_json::json;
 
 use super::{
     options::{JobOptions, Keeping, ZarrOutput, open_layered, usual_name},
+    shortfall,
     solve::embedded,
 };
 use crate::{
@@ -90,6 +91,8 @@ struct State<'a> {
     #[serde(flatten)]
     job: &'a Job,
     budget: Option<json::Budget>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    shortfall: Option<json::Shortfall>,
     out: Option<PathBuf>,
     warning: Option<&'a str>,
 }
@@ -136,13 +139,15 @@ impl Simulate {
         let hear = async |step: usize, job: &Job| {
             heard.push(step);
             let time = times.get(step).copied();
+            let name = time.map_or("steady state".into(), |time| format!("time {time}"));
             let warning = display::joined(warnings.borrow().clone());
-            let mut state = State { time, job, budget: None, out: None, warning: warning.as_deref() };
+            let mut state = State { time, job, budget: None, shortfall: None, out: None, warning: warning.as_deref() };
             if job.certified {
                 let reader = client.reader(job.id, Which::default()).await?;
                 if !self.no_budget {
                     state.budget = Some(reader.budget(&Progress::default()).await?);
                 }
+                state.shortfall = shortfall::find(&client, &name, job).await?;
                 state.out = match &destination {
                     Some(store) => {
                         known.borrow_mut()[step] = KnownAs::Vector(reader.hash());
@@ -157,9 +162,11 @@ impl Simulate {
                 }
             }
             exit = Exit::after(job);
-            let name = time.map_or("steady state".into(), |time| format!("time {time}"));
-            let text =
-                || display::member(&name, job, &[]) + &state.budget.as_ref().map(display::budget).unwrap_or_default();
+            let text = || {
+                display::member(&name, job, &[])
+                    + &state.budget.as_ref().map(display::budget).unwrap_or_default()
+                    + &display::largest_shortfalls(state.shortfall.as_ref())
+            };
             steps.aside(|| output.result(&state, text));
             Ok::<_, Failure>(())
         };

@@ -10,6 +10,7 @@ use super::{
     cores,
     following::{Follower, TimedJob},
     options::{InputOptions, JobOptions, check_extension, open_vector},
+    shortfall,
 };
 use crate::{
     display::{self, Output, Steps},
@@ -96,10 +97,13 @@ impl Solve {
         }
         let label = if job.certified { "written to" } else { "uncertified, in" };
         let written = self.out.filter(|_| is_written).map(|path| (label, path.display().to_string()));
-        let timed = TimedJob::since(started, job);
+        let shortfall = shortfall::find(&client, "in this result", &job).await?;
+        let timed = TimedJob::since(started, job, shortfall);
         let (cut_s, solve_s, write_s) = (loaded_s - read_s, solved_s - loaded_s, timed.wall_s - solved_s);
         let solved = Solved { timed, read_s, cut_s, solve_s, write_s };
-        output.result(&solved, || display::verdict(&solved.timed.job, Some(solved.timed.wall_s), written));
+        output.result(&solved, || {
+            display::verdict(&solved.timed.job, Some(solved.timed.wall_s), written) + &solved.timed.short_wells()
+        });
         Ok(Exit::after(&solved.timed.job))
     }
 }

@@ -5,6 +5,7 @@ mod lists;
 mod modflow;
 mod progress;
 mod reports;
+mod shortfall;
 mod table;
 mod water;
 
@@ -20,6 +21,7 @@ pub use modflow::modflow;
 pub use progress::{Descent, Steps};
 pub use reports::{ahead, estimate, loss, member, refused, status, verdict, verification};
 use serde::Serialize;
+pub use shortfall::{largest_shortfalls, short_wells, shortfall};
 pub use water::{budget, heads};
 
 use crate::exit::{Exit, Failure};

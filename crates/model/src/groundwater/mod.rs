@@ -21,7 +21,7 @@ pub use balance::Balance;
 pub use budget::{Budget, Exchange, Flow};
 pub use ground::{Cell, Direction, Face, Formulation};
 pub use islands::{IslandMark, IslandSearch, LoosePiece};
-pub use outlets::Outlets;
+pub use outlets::{Outlets, Withdrawal};
 pub use reservoirs::Reservoirs;
 pub use stress::{Reservoir, Storage, Stress};
 pub use unstructured::{Account, Connection, Unstructured};

@@ -6,9 +6,12 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Budget, Exchange};
-use crate::kind::{
-    Kind, Row,
-    groundwater::{Extent, FaceRule, Groundwater, Term},
+use crate::{
+    Patch,
+    kind::{
+        Kind, Row,
+        groundwater::{Extent, FaceRule, Groundwater, Term},
+    },
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -19,7 +22,29 @@ pub struct Outlets {
     numbers: Vec<f64>,
 }
 
+/// What is taken from the water table in one row.
+pub struct Withdrawal {
+    pub point: u32,
+    pub boundary: Exchange,
+    pub asked: f64,
+    pub got: f64,
+}
+
 impl Outlets {
+    /// The withdrawals of a block's own rows. A row does not say what each is for, so all count as wells.
+    pub fn withdrawals_of(patch: &Patch) -> Self {
+        let (mut outlets, mut equations) = (Self::default(), patch.equations());
+        for point in 0..patch.own_rows() {
+            if let Some((_, row)) = equations.at(point).nonlinear
+                && let Some(extent) = Extent::of(row)
+            {
+                let wells = Term::all(row).filter(|term| matches!(term, Term::Well { .. }));
+                wells.for_each(|well| outlets.push(point as u32, Exchange::Wells, extent, well));
+            }
+        }
+        outlets
+    }
+
     /// Adds a term that leads to no free cell. `extent` is that of the row's own cell.
     pub fn push(&mut self, point: u32, exchange: Exchange, extent: Extent, term: Term) {
         let start = self.numbers.len();
@@ -34,6 +59,32 @@ impl Outlets {
 
     /// Adds their flows at these heads to a budget. Returns `None` if they are damaged, or the heads are too few.
     pub fn account(&self, heads: &[f64], rule: FaceRule, budget: &mut Budget) -> Option<()> {
+        self.for_each(heads, |_, exchange, row, head| {
+            budget.include(exchange, -rule.kind().outer_loss(row, &[head]).value())
+        })
+    }
+
+    /// The withdrawals that get less than their rates, but for negative recharge. `None` as for [`Self::account`].
+    pub fn short_wells(&self, heads: &[f64]) -> Option<Vec<Withdrawal>> {
+        let mut short = Vec::new();
+        self.for_each(heads, |point, boundary, row, head| {
+            if boundary != Exchange::Recharge
+                && Groundwater.falls_short(row, head)
+                && let Some(Term::Well { rate }) = Term::all(row).last()
+            {
+                short.push(Withdrawal {
+                    point,
+                    boundary,
+                    asked: rate,
+                    got: Groundwater.outer_loss(row, &[head]).value(),
+                });
+            }
+        })?;
+        Some(short)
+    }
+
+    /// Gives each one's row number, what it leads to, a row that has only it, and the head there.
+    fn for_each(&self, heads: &[f64], mut visit: impl FnMut(u32, Exchange, Row, f64)) -> Option<()> {
         let (mut numbers, mut terms) = (&self.numbers[..], Vec::new());
         for &(point, exchange, length) in &self.outlets {
             terms.clear();
@@ -41,7 +92,7 @@ impl Outlets {
             terms.resize(terms.len().next_multiple_of(Term::WIDTH), 0.0);
             let row = Row { entries: &[1.0], own: 0, terms: &terms };
             Groundwater.check(row).ok()?;
-            budget.include(exchange, -rule.kind().outer_loss(row, &[*heads.get(point as usize)?]).value());
+            visit(point, exchange, row, *heads.get(point as usize)?);
         }
         Some(())
     }

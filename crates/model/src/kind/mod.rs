@@ -64,6 +64,11 @@ pub trait Kind: Sync {
         false
     }
 
+    /// Whether the row, with this as its own unknown, gives less than is demanded of it, as a dry cell does to a well.
+    fn falls_short(&self, _row: Row, _own: f64) -> bool {
+        false
+    }
+
     /// Sets `∂fᵢ/∂xⱼ` for each entry, or something near it. They come as zeros, and the own one must not stay so.
     fn slopes(&self, row: Row, x: &[f64], slopes: &mut [f64]);
 

@@ -37,6 +37,7 @@ pub fn residual(norm: f64) -> Residual {
         imbalance: 0.0,
         least_value: 1.0,
         greatest_value: 2.0,
+        failing_cells: Some(0),
         matrix_hash: Hash::default(),
         rhs_hash: Hash::default(),
         vector_hash: Hash::default(),

@@ -89,6 +89,10 @@ impl Kind for Uncapped {
             && plain_entries(row).all(|entry| x[entry] == x[row.own])
     }
 
+    fn falls_short(&self, row: Row, head: f64) -> bool {
+        Groundwater.falls_short(row, head)
+    }
+
     fn slopes(&self, row: Row, x: &[f64], slopes: &mut [f64]) {
         Groundwater.slopes(row, x, slopes);
     }

@@ -1,0 +1,69 @@
+//! The wells that got less than they asked for, because their cells ran dry.
+
+use freewheel_model::groundwater::Exchange;
+use freewheel_protocol::BlobName;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The wells of a result that got less than they asked for. Rates are volumes for each unit of time, and none is negative.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Shortfall {
+    /// How many they are.
+    pub count: u64,
+    /// How much less they got, together.
+    pub total: f64,
+    /// The one that lacks most comes first. If they are fewer than `count`, the rest found no room.
+    pub wells: Vec<ShortWell>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ShortWell {
+    /// The number of its cell.
+    pub unknown: u64,
+    /// On a layered model, these three count from 0, as in a zone.
+    pub row: Option<u32>,
+    pub column: Option<u32>,
+    pub layer: Option<u32>,
+    /// Its line in the budget: `wells`, or `edits`.
+    #[schema(value_type = String)]
+    pub boundary: Exchange,
+    pub asked: f64,
+    pub got: f64,
+}
+
+/// What one block's short wells are found from.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct BlockShortfall {
+    pub model: u64,
+    pub rows: BlobName,
+    pub heads: BlobName,
+    pub most: usize,
+}
+
+impl Shortfall {
+    /// An edit may withdraw from every cell of a layer, so a list that nobody has asked for by name must have an end.
+    pub const MOST_LISTED: usize = 100_000;
+
+    pub(crate) fn of(wells: Vec<ShortWell>) -> Self {
+        Self { count: wells.len() as u64, total: wells.iter().fold(0.0, |sum, it| sum + it.lack()), wells }
+    }
+
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.count += other.count;
+        self.total += other.total;
+        self.wells.extend(other.wells);
+    }
+
+    /// Puts the wells in order, and lists at most so many.
+    pub(crate) fn listing(mut self, most: usize) -> Self {
+        self.wells.sort_by(|one, other| other.lack().total_cmp(&one.lack()).then(one.unknown.cmp(&other.unknown)));
+        self.wells.truncate(most);
+        self
+    }
+}
+
+impl ShortWell {
+    pub fn lack(&self) -> f64 {
+        self.asked - self.got
+    }
+}

@@ -1,0 +1,60 @@
+//! Routes that list the wells that got less than they asked for.
+
+use axum::{
+    Extension, Json,
+    extract::{Path, State},
+};
+use freewheel_model::{
+    Patch, Slab,
+    groundwater::{Outlets, Withdrawal},
+};
+use freewheel_protocol::ModelId;
+use utoipa_axum::routes;
+
+use super::{Routes, Worker};
+use crate::{
+    Client, Error, Result, blocking,
+    json::{BlockShortfall, ShortWell, Shortfall, Which},
+};
+
+pub(super) fn routes() -> Routes {
+    Routes::new().routes(routes!(shortfall)).routes(routes!(block_shortfall))
+}
+
+/// The wells that got less than they asked for. At most 100,000 are listed.
+#[utoipa::path(post, path = "/v1/jobs/{job}/shortfall", tag = "results", params(("job" = u64, Path)),
+    responses((status = 200, body = Shortfall)))]
+async fn shortfall(Extension(client): Extension<Client>, Path(job): Path<u64>) -> Result<Json<Shortfall>> {
+    Ok(Json(client.reader(job, Which::default()).await?.shortfall(Shortfall::MOST_LISTED).await?))
+}
+
+/// Those of one block.
+#[utoipa::path(post, path = "/v1/shortfalls", tag = "transfer",
+    request_body(content = Object, content_type = "application/json"), responses((status = 200, body = Shortfall)))]
+async fn block_shortfall(State(gateway): Worker, Json(of): Json<BlockShortfall>) -> Result<Json<Shortfall>> {
+    let _turn = gateway.makings.acquire().await;
+    let layout = gateway.layout(ModelId(of.model)).await?;
+    let pumps = if layout.origin.is_some() {
+        gateway.intake(of.rows).await?.pump_outlets().clone()
+    } else {
+        let rows = gateway.blob(of.rows).await?;
+        blocking(move || Ok(Outlets::withdrawals_of(&Patch::decode(rows)?))).await?
+    };
+    if pumps == Outlets::default() {
+        return Ok(Json(Shortfall::default()));
+    }
+    let heads = Slab::<f64>::from_bytes(gateway.blob(of.heads).await?);
+    let misfit = move || Error::invalid(format!("the heads do not fit the rows of block {}", of.rows.block));
+    let short = blocking(move || heads.and_then(|heads| pumps.short_wells(&heads)).ok_or_else(misfit)).await?;
+    if short.is_empty() {
+        return Ok(Json(Shortfall::default()));
+    }
+    let ids = gateway.outline(of.rows).await?.ids;
+    let well = |Withdrawal { point, boundary, asked, got }| {
+        let unknown = *ids.get(point as usize).ok_or_else(misfit)?;
+        let cell = layout.grid.map(|grid| <[u32; 3]>::from(grid.cell(unknown)));
+        let [row, column, layer] = cell.map_or([None; 3], |cell| cell.map(Some));
+        Ok(ShortWell { unknown, row, column, layer, boundary, asked, got })
+    };
+    Ok(Json(Shortfall::of(short.into_iter().map(well).collect::<Result<_>>()?).listing(of.most)))
+}
