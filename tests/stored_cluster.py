@@ -58,6 +58,15 @@ def fill_with_a_swamped_result(cluster, scratch):
     cluster.run("submit", "penalty", "--wait").json()
 
 
+def fill_with_an_observed_hole(cluster, scratch):
+    from test_requests import HOLE, WELL, holed, write
+
+    cluster.run("load", write(holed(), scratch / "holed.zarr"), "--blocks", 2).json()
+    plan = {"scenarios": [{}], "observe": [HOLE, WELL, WELL | {"column": 0}], "keep_only_observed": True}
+    (scratch / "plan.json").write_text(json.dumps(plan))
+    assert cluster.run("series", "holed", scratch / "plan.json").json()["observed"][0] == 0
+
+
 def record(path, fill=fill):
     with tempfile.TemporaryDirectory() as scratch, OperatedCluster(Path(scratch), *SIZE) as cluster:
         fill(cluster, Path(scratch))

@@ -11,6 +11,7 @@ import xarray as xr
 import freewheel as package
 from freewheel import BadInput, layered, modflow, series
 from local_cluster import LocalCluster
+from open_bugs import Breach, promised
 from support import BAD_INPUT, freewheel
 from valley import SIDE, STRESSES, WELL, head_of, refusal, through, true_head, true_heads, valley, write
 
@@ -220,3 +221,13 @@ def test_a_batch_whose_file_is_just_within_the_limit_is_taken(cluster, saved):
     batch = cluster.run("series", "valley", file, "--detach").json()["id"]
     cluster.run("batches", batch, "--cancel").json()
     assert cluster.ask("GET", f"/v1/batches/{batch}/plan")["members"][-1]["edits"] == members[-1]["edits"]
+
+
+@pytest.mark.xfail(raises=Breach, strict=True, reason="N156: an inactive cell of an aquifer.npz is observed as 0")
+def test_an_inactive_cell_of_an_aquifer_from_tables_is_observed_as_nan(tmp_path):
+    cells = [[cell != 2, 1, 0, 100, 1, 1, 1, 0, np.nan if cell else 5, 5] for cell in range(3)]
+    np.savez(tmp_path / "aquifer.npz", cells=cells, faces=[[0, 1, 0, 10, 5, 5, 0]], wells=[[1, 1.0]])
+    found = series.scenarios(tmp_path, {"a": []}, observe=[{"unknown": (0, 3)}])["a"].observed
+    assert found[:2] == pytest.approx([5, 6])
+    with promised():
+        assert np.isnan(found[2])

@@ -26,7 +26,7 @@ def plain(rates=(-1500.0, -1500.0)):
     )
     model["general_head"] = xr.where((model.x == 0) & (model.layer == 3), 3.0, np.nan)
     model = model.assign(general_head_conductance=500.0, well_y=1000, well_x=1200, well_layer=("well", [1, 3]))
-    return model.assign(well_rate=("well", list(rates))).assign_coords(well=["upper", "lower"])
+    return model.assign(well_rate=("well", list(rates))).assign_coords(well=np.array(["upper", "lower"], object))
 
 
 def days():

@@ -22,6 +22,8 @@ FORMAT_4 = ROOT / "tests/data/format-4.zip"
 """Written by c3f1440b."""
 WATERED_WELL = ROOT / "tests/data/format-3-watered-well.zip"
 """Written by 6d137ec4, with `fill_with_a_watered_well`."""
+OBSERVED_HOLE = ROOT / "tests/data/format-4-observed-hole.zip"
+"""Written by c3f1440b, with `fill_with_an_observed_hole`."""
 LAYOUT_OF_55860E6 = base64.b64decode("oDiY9AIBAAAAAAABHh4IAAAIAQVzaXRlMAEAoDgAoDgBAB4AHg==")
 
 
@@ -115,6 +117,13 @@ def test_a_result_on_a_model_that_an_earlier_build_derived_from_the_gallery_keep
     cluster.run("fetch", step, "--zone", "row=4,column=3", "--out", tmp_path / "column.npy").json()
     cluster.run("fetch", step, "--out", tmp_path / "all.npy").json()
     assert np.array_equal(np.load(tmp_path / "column.npy"), np.load(tmp_path / "all.npy").reshape(8, 8, -1)[4, 3])
+
+
+def test_an_extract_that_stored_an_inactive_cell_as_zero_gives_null_there(cluster):
+    (batch,) = put_back(cluster, OBSERVED_HOLE)["batches"]
+    (stored,) = (json.loads(it)["values"] for key, it in cluster.records().items() if "/extract/" in key)
+    cluster.up().json()
+    assert stored[0] == 0 and cluster.run("batches", batch["id"]).json()["observed"] == [None, *stored[1:]]
 
 
 def test_records_from_before_formats_were_numbered_are_refused_if_they_cannot_be_read(cluster):

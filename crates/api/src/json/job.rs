@@ -10,6 +10,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::{Amplification, Enclosure, Estimate, Report, Residual};
 
 /// A job as it was committed.
+// Extracts store it in this form, so a new field needs a default.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Job {
     pub id: u64,
@@ -31,6 +32,7 @@ pub struct Job {
     pub past_hash: Option<Hash>,
     /// Which equations a water table in it obeys: `capped`, or `uncapped` if it was solved under format 4 or earlier.
     #[schema(value_type = String, example = "capped")]
+    #[serde(default)]
     pub face_rule: FaceRule,
     pub state: JobState,
     #[schema(value_type = String, example = "normal")]

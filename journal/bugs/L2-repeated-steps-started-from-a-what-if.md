@@ -1,0 +1,28 @@
+# L2 Time steps that were run again started from somebody's what-if
+
+Status: fixed
+
+Found by: an independent review at `c3f1440b`.
+
+Tests: `tests/test_origins.py::test_steps_from_the_last_job_go_on_from_it_until_they_have_ended_and_a_night_has_come`
+
+**How it showed.** `series STEPS --from-job last` was interrupted, a batch ended, and the same command wrote heads 14.5 m away over its first run's files.
+
+**Cause.** The command worked `last` out anew each time, and the result was part of the series' identity.
+
+**Fix.** A series is known by what was asked, and its origin is a fact that the cluster holds.
+
+- A batch's plan says `from_last`, and its name leaves the origin out. The route fills that in once, and the record keeps it.
+- Steps that are given as edits have no record but their jobs. Their keys carry the origin's number and the hash of its heads (`client/trail.rs`).
+
+**When do steps begin anew?** The same command is also a nightly forecast, which must follow the nights.
+
+| Rule | Why not |
+| --- | --- |
+| Never | A forecast would give its first night's heads for ever |
+| Once they have ended | A repeat after a what-if would still write over the files |
+| `last` passes over all members of batches | It changes the documented answer for one who steps on from a scenario |
+| **Once they have ended, and a job that is no member is newer than their origin** | Chosen. If a newer job is passed over, a warning names both |
+
+**Cost.** Steps from `last` list the jobs that are newer than their model, and share no job with a series that begins alike.
+A what-if by `submit --edits` cannot be told from a night, so steps that have ended do follow it.
