@@ -69,6 +69,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [replication-and-takeover.md](replication-and-takeover.md) | Copies, successors and seats |
 | [storing-less.md](storing-less.md) | Trimmed and packed vectors, and the rest of a job's end |
 | [keeping-data.md](keeping-data.md) | The scrub, and an etcd restored from a backup |
+| [deleting-on-record.md](deleting-on-record.md) | Deleting only on a record, and numbers that outlast a restore |
 | [losing-a-site.md](losing-a-site.md) | Pausing for a site, going on without it, and telling lost from out of reach |
 | [archive.md](archive.md) | Ten thousand kept jobs, and what they may cost |
 | [room.md](room.md) | Memory and disk: refusing, waiting, shedding work, and learning a limit from being killed |

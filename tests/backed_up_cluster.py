@@ -15,8 +15,8 @@ class BackedUp(OperatedCluster):
         with self.paused("etcd0"):
             shutil.copytree(self.data("etcd0"), self.home / "backup")
 
-    def restore(self, copy="backup"):
-        """Touches no worker. The revision is carried past the true one, so that it gives nothing away."""
+    def restore(self, copy="backup", *, is_disguised=True):
+        """Touches no worker. To disguise it, its revision is carried past the true one."""
         command = Path(f"/proc/{self.pid('etcd0')}/cmdline").read_text().split("\0")[:-1]
         revision = self.revision()
         self.stop("etcd0")
@@ -24,10 +24,20 @@ class BackedUp(OperatedCluster):
         (self.home / copy).rename(self.data("etcd0"))
         self.spawn("etcd0", command)
         wait_until(self.serves, "etcd to serve")
-        self.raise_revision(revision)
+        self.raise_revision(revision if is_disguised else 0)
 
     def lineage(self):
         return json.loads(self.records()["catalog/lineage"])
+
+    def reserved_below(self):
+        return json.loads(self.records()["catalog/numbers"])["reserved_below"]
+
+    def draw_numbers(self, count, api=None):
+        """Those of datasets, for uploads that never come."""
+        uploads = [
+            self.ask("POST", "/v1/uploads", {"model": "basin", "key": f"k{key}"}, api=api) for key in range(count // 2)
+        ]
+        return {upload[vector] for upload in uploads for vector in ("rhs", "x0")}
 
     def serves(self):
         try:

@@ -2,11 +2,13 @@
 
 import json
 import os
+import shutil
 
 import pytest
 
 from backed_up_cluster import FORGOTTEN, BackedUp
 from lab import wait_until
+from operated_cluster import PREFIX, encoded
 
 SLOW_JOB = "--method", "gauss-seidel", "--rtol", 1e-11, "--status-share", 0.5
 
@@ -39,7 +41,7 @@ def test_a_backup_that_would_take_numbers_back_is_refused(cluster, give_out):
     job = cluster.run("submit", "basin", *SLOW_JOB).json()["id"]
     wait_until(lambda: "snapshot" in cluster.ask("GET", f"/v1/jobs/{job}"), "a report")
     cluster.back_up()
-    give_out(cluster, job, beyond=100 * (cluster.revision() + 1))
+    give_out(cluster, job, beyond=cluster.reserved_below())
 
     cluster.stop(*cluster.workers)
     cluster.restore()
@@ -129,3 +131,44 @@ def test_workers_that_keep_running_give_no_answer_from_a_backup(cluster):
     cluster.restore()
     assert {cluster.answer(f"/v1/jobs/{job}", api) for api in cluster.apis} <= {503, None}
     wait_until(lambda: all(FORGOTTEN in cluster.log(name) for name in cluster.workers), "the workers to stop")
+
+
+def test_a_backup_that_is_accepted_gives_out_no_number_again_however_often_it_is_restored(cluster):
+    cluster.run("load", "basin:side=20").json()
+    cluster.back_up()
+    shutil.copytree(cluster.home / "backup", cluster.home / "original")
+    used = set()
+    for _ in range(3):
+        job = cluster.run("submit", "basin", "--night", 1, "--wait").json()
+        plan = {"each": {"model": "basin"}, "members": [{}], "keep_only": [{"unknown": 7}]}
+        batch, model = cluster.ask("POST", "/v1/batches", plan)["id"], cluster.run("load", "cube:side=4").json()["id"]
+        wait_until(lambda at=batch: cluster.answer(f"/v1/batches/{at}/extracts/0", None) == 200, "its extract")
+        numbers = {job["id"], job["snapshot"], batch, model} | cluster.draw_numbers(60)
+        assert not numbers & used and max(numbers) < 2**53
+        assert cluster.run("verify", job["id"]).json()["verified"]
+        used |= numbers
+
+        cluster.stop(*cluster.workers)
+        cluster.restore(is_disguised=False)
+        shutil.rmtree(cluster.home / "true")
+        shutil.copytree(cluster.home / "original", cluster.home / "backup")
+        for name in cluster.workers:
+            (cluster.data(name) / "lineage.json").unlink()
+        cluster.up().json()
+
+
+def test_a_result_stays_on_the_disks_if_etcd_has_only_lost_its_record(cluster):
+    def files(job):
+        return [
+            path for name in cluster.workers for path in (cluster.data(name) / "blobs").glob(f"{job['snapshot']}-*")
+        ]
+
+    cluster.run("load", "basin:side=20").json()
+    lost, deleted = (cluster.run("submit", "basin", "--night", night, "--wait").json() for night in (1, 2))
+    kept = files(lost)
+    cluster.stop(*cluster.workers)
+    assert cluster.etcd("kv/deleterange", key=encoded(f"{PREFIX}catalog/job/{lost['id']:020}"))["deleted"]
+    cluster.up().json()
+    cluster.run("delete", "--job", deleted["id"]).json()
+    wait_until(lambda: not files(deleted), "the room to be freed")
+    assert kept and all(path.exists() for path in kept)

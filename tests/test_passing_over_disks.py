@@ -4,15 +4,16 @@ import contextlib
 import json
 import os
 import shutil
+import time
 
 import pytest
 
 from backed_up_cluster import FORGOTTEN, BackedUp
 from lab import wait_until
-from open_bugs import Breach, promised
 from operated_cluster import contents
 
 AWAITING = "waiting for more machines to start"
+ROSTER_IS_READ_S = 4
 
 
 def sicken_lineage(cluster, name, sicken):
@@ -427,7 +428,26 @@ def forget_another_just_before(cluster):
     return job
 
 
-@pytest.mark.xfail(raises=Breach, strict=False, reason="X9: a disk is passed over that can start the cluster alone")
+def files(cluster, name):
+    return {path.name for path in (cluster.data(name) / "blobs").iterdir() if path.suffix != ".part"}
+
+
+def assert_the_backup_does_no_harm(cluster, name, held, lost_numbers):
+    """This worker is serving it, and had these files before."""
+    api = cluster.apis[cluster.workers.index(name)]
+    assert FORGOTTEN in cluster.refusal("worker0")
+    for worker in roster(cluster).values():
+        if cluster.answer("/v1/health", worker["api"]) is None:
+            cluster.ask("DELETE", f"/v1/workers/{worker['id']}", api=api)
+    # One machine can store nothing, but a load is given its numbers before that.
+    (site,) = (it["site"] for it in roster(cluster).values() if it["api"] == api)
+    layout = cluster.ask("GET", f"/v1/models/{cluster.ask('GET', '/v1/models/basin', api=api)['id']}/layout", api=api)
+    numbers = cluster.ask("POST", "/v1/loads", {"name": "next", "layout": layout | {"sites": [site]}}, api=api)
+    assert min(numbers.values()) > max(lost_numbers)
+    time.sleep(ROSTER_IS_READ_S)
+    assert held <= files(cluster, name)
+
+
 @pytest.mark.parametrize(
     ("stage", "sick", "site"),
     [
@@ -437,11 +457,37 @@ def forget_another_just_before(cluster):
         (forget_another_just_before, "worker2", "far"),
     ],
 )
-def test_no_disk_is_passed_over_that_could_start_the_cluster_alone(tmp_path, stage, sick, site):
+def test_a_disk_that_was_passed_over_and_starts_alone_on_a_backup_loses_no_file_and_repeats_no_number(
+    tmp_path, stage, sick, site
+):
     with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
-        is_taken_back = takes_back_a_deletion(cluster, stage(cluster), sick, site=site)
-        with promised():
-            assert not is_taken_back
+        job = stage(cluster)
+        # A deletion that waits for the sick disk is not confirmed, and then there is nothing to take back.
+        if cluster.run("delete", "--job", job, "--patience", 8).status == 0:
+            go_on_and_restore(cluster, job, sick, lambda: cluster.start(sick, site=site))
+
+
+def go_on_and_restore(cluster, deleted, sick, start):
+    """Returns whether the worker with the sick disk serves the backup."""
+
+    def answer():
+        return cluster.answer(f"/v1/jobs/{deleted}", cluster.apis[cluster.workers.index(sick)])
+
+    before = files(cluster, "worker0")
+    cluster.run("load", "cube:side=4", "--patience", 5)
+    cluster.stop(*cluster.workers)
+    (cluster.data(sick) / "lineage.part").unlink()
+    # As if it had hung only after it took its copies.
+    newer = files(cluster, "worker0") - before
+    for name in newer:
+        shutil.copy(cluster.data("worker0") / "blobs" / name, cluster.data(sick) / "blobs")
+    held = files(cluster, sick) & files(cluster, "worker0")
+    cluster.restore(is_disguised=False)
+    worker = start()
+    wait_until(lambda: worker.poll() or AWAITING in cluster.log(sick) or answer() == 200, "it to decide")
+    if is_served := answer() == 200:
+        assert_the_backup_does_no_harm(cluster, sick, held, [deleted, *(int(name.split("-")[0]) for name in newer)])
+    return is_served
 
 
 def test_a_site_deletes_nothing_on_the_word_of_one_that_was_down(tmp_path):
@@ -463,7 +509,7 @@ def test_a_site_deletes_nothing_on_the_word_of_one_that_was_down(tmp_path):
         start_far_site(cluster), cluster.start("worker1")
         wait_until(lambda: cluster.lineage() != restored, "the backup to be accepted")
         wait_until(lambda: json.loads(lineage.read_text())["lineage"] == cluster.lineage(), "it to have had orders")
-        wait_until(lambda: "it frees no room" in cluster.run("doctor").stdout, "the doctor to say why")
+        wait_until(lambda: "etcd has no record of" in cluster.run("doctor").stdout, "the doctor to tell of its files")
         cluster.stop(*cluster.workers)
         assert blobs <= contents(folder).keys()
 
@@ -476,22 +522,17 @@ def test_a_site_deletes_nothing_on_the_word_of_one_that_was_down(tmp_path):
         wait_until(lambda: not any((folder / path).exists() for path in newer), "it to delete again")
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="X9: it follows a worker that was down and accepts the backup")
-def test_a_worker_whose_disk_was_sick_takes_nothing_back_on_the_word_of_a_site_that_was_down(tmp_path):
+def test_nor_does_one_that_follows_a_site_which_was_down_onto_a_backup(tmp_path):
+    def start():
+        start_far_site(cluster)
+        wait_until(lambda: cluster.answer(f"/v1/jobs/{job}", cluster.apis[2]) == 200, "that site to accept the backup")
+        worker = cluster.start("worker1")
+        wait_until(lambda: cluster.answer(f"/v1/jobs/{job}", cluster.apis[1]) == 200, "the sick one to follow")
+        return worker
+
     with BackedUp(tmp_path, "--sites=1", "--workers=4") as cluster:
         job = solve_and_add_a_site_that_is_down(cluster)
-        draft = sicken_lineage(cluster, "worker1", os.mkfifo)
+        sicken_lineage(cluster, "worker1", os.mkfifo)
         cluster.back_up()
         cluster.run("delete", "--job", job).json()
-
-        cluster.stop(*cluster.workers)
-        draft.unlink()
-        cluster.restore()
-        start_far_site(cluster)
-        worker = cluster.start("worker1")
-        wait_until(
-            lambda: worker.poll() or cluster.answer(f"/v1/jobs/{job}", cluster.apis[1]) == 200,
-            "it to stop or to answer",
-        )
-        with promised():
-            assert FORGOTTEN in cluster.log("worker1")
+        assert go_on_and_restore(cluster, job, "worker1", start)

@@ -36,7 +36,7 @@ def test_a_cluster_starts_although_its_workers_have_changed_their_addresses(tmp_
         assert cluster.run("verify", job).json()["verified"]
 
 
-def test_what_a_backup_could_lack_is_kept_until_every_worker_of_the_site_has_accepted_it(tmp_path):
+def test_what_a_backup_could_lack_is_kept_until_it_is_deleted_on_purpose(tmp_path):
     def files(job):
         return set((cluster.data("worker1") / "blobs").glob(f"{job['snapshot']}-*"))
 
@@ -70,12 +70,20 @@ def test_what_a_backup_could_lack_is_kept_until_every_worker_of_the_site_has_acc
 
         cluster.start("worker1"), cluster.start("worker2")
         cluster.run("forget", "worker0").json()
-        wait_until(lambda: not files(newer), "the rest to go once the witness is written off")
+        last = cluster.run("submit", "basin", "--night", 4, "--wait").json()
+        cluster.run("delete", "--job", last["id"]).json()
+        wait_until(lambda: not files(last), "the room to be freed with the witness written off")
+        assert files(newer) == result
+        wait_until(lambda: "freewheel delete --unclaimed" in cluster.run("doctor").stdout, "the doctor to tell of them")
+        assert cluster.persist("DELETE", "/v1/unclaimed?follows=1", api=cluster.apis[1])[0] == 428
+        assert files(newer) == result
+        cluster.run("delete", "--unclaimed").json()
+        wait_until(lambda: not files(newer), "the rest to go")
 
 
-def test_a_worker_is_not_drained_while_it_keeps_what_an_accepted_backup_lacks(tmp_path):
+def test_a_worker_that_drains_hands_over_what_an_accepted_backup_lacks(tmp_path):
     def files(name):
-        return {path.name for path in (cluster.data(name) / "blobs").glob(f"{job['snapshot']}-*")}
+        return {path.name for path in (cluster.data(name) / "blobs").iterdir() if path.suffix != ".part"}
 
     with BackedUp(tmp_path, "--sites=1", "--workers=4") as cluster:
         cluster.stop("worker2", "worker3")
@@ -83,7 +91,6 @@ def test_a_worker_is_not_drained_while_it_keeps_what_an_accepted_backup_lacks(tm
         lineage = cluster.data("worker1") / "lineage.json"
         wait_until(lambda: json.loads(lineage.read_text())["lineage"] == cluster.lineage(), "it to hear of the load")
         before_the_backup = lineage.read_text()
-        older = {path.name for path in (cluster.data("worker1") / "blobs").iterdir()}
         cluster.back_up()
         job = cluster.run("submit", "basin", "--wait").json()
 
@@ -93,19 +100,10 @@ def test_a_worker_is_not_drained_while_it_keeps_what_an_accepted_backup_lacks(tm
         leaver, *_ = [cluster.start(name) for name in cluster.workers[1:]]
         wait_until(lambda: cluster.answer("/v1/jobs", cluster.apis[1]) == 200, "the backup to be accepted")
 
-        def is_held():
-            status, answer = cluster.call("POST", "/v1/drain", api=cluster.apis[1])
-            assert status == 503
-            return b"files that etcd does not know" in answer and b"freewheel forget" in answer
-
-        def has_the_model(name):
-            return all((cluster.data(name) / "blobs" / file).exists() for file in older)
-
-        wait_until(is_held, "the cause and the cure")
-        wait_until(lambda: has_the_model("worker2") and has_the_model("worker3"), "the model to be handed over")
-        assert is_held() and files("worker1") and cluster.is_running("worker1")
-        cluster.run("forget", "worker0").json()
-        assert leaver.wait(60) == 0
+        held = files("worker1")
+        assert any(name.startswith(f"{job['snapshot']}-") for name in held)
+        cluster.run("drain", "worker1").json()
+        assert leaver.wait(60) == 0 and held <= files("worker2") & files("worker3")
 
 
 def test_a_worker_is_drained_after_a_restart_without_another_if_etcd_knows_all_that_it_has(tmp_path):
@@ -113,7 +111,6 @@ def test_a_worker_is_drained_after_a_restart_without_another_if_etcd_knows_all_t
         cluster.stop("worker2", "worker3")
         cluster.run("load", "basin:side=20").json()
         cluster.stop(*cluster.workers)
-        # That leaves all of its files unsettled.
         (cluster.data("worker1") / "lineage.json").unlink()
         assert any((cluster.data("worker1") / "blobs").iterdir())
         for name in cluster.workers[1:]:

@@ -62,8 +62,9 @@ impl Cluster {
                 checkpoint_interval: 20 * TICK,
                 scrub_interval: 100 * TICK,
                 recent_jobs: Config::RECENT_JOBS, one_job_at_a_time: false, folder: Default::default(), nonce: index.into(),
+                started_at: Default::default(), remembers_since: None,
             };
-            Worker::new(config, Vec::new(), Lineage::default(), Default::default())
+            Worker::new(config, Vec::new(), Lineage::default())
         };
         let (workers, disks) = ((0..WORKERS).map(worker).collect(), vec![BTreeMap::new(); WORKERS.into()]);
         let (store, inputs, frames_sent, ended) = Default::default();

@@ -81,12 +81,14 @@ impl Process {
             one_job_at_a_time: false,
             folder: Default::default(),
             nonce: (index as u64) << 32,
+            started_at: Default::default(),
+            remembers_since: None,
         };
         // A brisk worker starts first and so leads. Waiting for a slow lead to abdicate would only take longer.
         let is_first = (index.saturating_sub(2)..index).all(|other| fleet.site_of(other) != site || other % 4 == 3);
         let starts_s = if is_first && index % 4 != 3 { 0.0 } else { 0.5 + 0.5 * dice.f64() };
         Self {
-            worker: Worker::new(config, Vec::new(), Default::default(), Default::default()),
+            worker: Worker::new(config, Vec::new(), Default::default()),
             site,
             share,
             slowness,

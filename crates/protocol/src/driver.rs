@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BlobName, Bundle, Computed, Culprit, Lineage, Refusal, Reply, Request, RequestId, Room, Task, TransactionId,
-    UnreadableEntry, Unsettled, WorkerId, keys,
+    UnreadableEntry, WorkerId, keys,
 };
 
 #[derive(Clone, Debug)]
@@ -34,8 +34,12 @@ pub struct Config {
     // Off by default: see `Worker::one_job_at_a_time` in crates/cli/src/commands/worker.rs.
     pub one_job_at_a_time: bool,
     pub folder: crate::FolderRecord,
+    /// How many confirmations the first [`Lineage`] on its disk had, if it has kept one ever since.
+    pub remembers_since: Option<u64>,
     /// Drawn at random for each start.
     pub nonce: u64,
+    /// In Unix time, by its machine's clock, which may be wrong. It only keeps numbers apart across a restore.
+    pub started_at: Duration,
 }
 
 impl Config {
@@ -157,9 +161,8 @@ pub enum Output {
     },
     Delete(BlobName),
     /// Keep this on the disk for the next start, unless a longer one is there, and answer [`Input::Remembered`]. If the
-    /// write fails, say [`Input::SaveFailed`] and go on trying. What is unsettled takes the place of the last, and must
-    /// not reach the disk before this lineage does.
-    Remember(Arc<Lineage>, Option<Unsettled>),
+    /// write fails, say [`Input::SaveFailed`] and go on trying.
+    Remember(Arc<Lineage>),
     Transact(TransactionId, Transaction),
     Reply(RequestId, Result<Reply, Refusal>),
     Drained,

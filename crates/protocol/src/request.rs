@@ -60,6 +60,10 @@ pub enum Request {
     /// Waits until the job has ended, one way or another: [`Reply::Job`].
     Cancel(JobId),
     DeleteJob(JobId),
+    /// Records as deleted all the data that workers keep in case the store is a backup which lacks it: [`Reply::Done`].
+    DeleteUnclaimed {
+        follows: u64,
+    },
     /// Waits until the series is recorded: [`Reply::Series`]. Its members are then to be submitted.
     BeginSeries {
         spec: SeriesSpec,
@@ -342,6 +346,8 @@ pub struct WorkerView {
     /// Steps of its blocks since it started.
     pub sweeps: u64,
     pub blobs: u32,
+    /// Datasets on its disk that are neither in the catalog nor recorded as deleted.
+    pub unclaimed: u32,
     pub trouble: Option<String>,
     /// Why its lead has set it aside.
     pub aside: Option<String>,

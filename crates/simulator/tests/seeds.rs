@@ -2,7 +2,7 @@
 
 use freewheel_simulator::{
     Breach, Statistics, VARIED_EVERY, simulate, simulate_chain, simulate_crowd, simulate_failing_disks,
-    simulate_repair, simulate_series, simulate_sickness, simulate_switches,
+    simulate_repair, simulate_restore, simulate_series, simulate_sickness, simulate_switches,
 };
 
 /// Runs them on two threads, and checks that they did not pass for want of these things to judge.
@@ -27,6 +27,11 @@ fn the_first_seeds_keep_every_promise() {
     let having = ["reports recomputed", "jobs paused", "workers drained", "jobs certified by tiers"];
     let aims = ["faults aimed at the host of an upper tier", "faults before a running job's first report"];
     assert_clean(simulate, (0..160).collect(), &[&having[..], &aims, &["faults: Destroy", "faults: Rot"]].concat());
+}
+
+#[test]
+fn a_backup_that_is_accepted_costs_no_file_and_gives_no_number_twice() {
+    assert_clean(simulate_restore, (0..24).collect(), &["backups accepted"]);
 }
 
 #[test]

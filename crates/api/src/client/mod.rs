@@ -225,6 +225,11 @@ impl Client {
         self.delete(format!("/v1/jobs/{}", job.id)).await.map(|()| job)
     }
 
+    /// Deletes the files that workers keep in case etcd is a backup which lacks them.
+    pub async fn delete_unclaimed(&self) -> Result<()> {
+        self.ask(Call::new(Method::DELETE, "/v1/unclaimed").query(self.follows().await?)).await
+    }
+
     /// Takes a worker that is gone for good off the roster.
     pub async fn forget(&self, worker: &str) -> Result<()> {
         self.delete(format!("/v1/workers/{}", escaped(worker))).await

@@ -61,6 +61,8 @@ pub struct Worker {
     /// Steps of its blocks since it started.
     pub sweeps: u64,
     pub blobs: u32,
+    /// Datasets on its disk that etcd has no record of. They are kept in case etcd is a backup.
+    pub unclaimed: u32,
     pub trouble: Option<String>,
     /// Why it is given no work at present, although it is alive.
     pub set_aside: Option<String>,
@@ -209,6 +211,7 @@ impl From<WorkerView> for Worker {
             upper_units,
             sweeps,
             blobs,
+            unclaimed: view.unclaimed,
             trouble,
             set_aside: view.aside,
             detours: view.detours.iter().map(ToString::to_string).collect(),

@@ -1,6 +1,9 @@
 //! What a change by name follows, so that one which was held up on its way [is refused](freewheel_protocol::Tombstone).
 
-use axum::{Json, extract::State};
+use axum::{
+    Json,
+    extract::{Query, State},
+};
 use freewheel_protocol::{Change, KeyDigest, ModelRecord, Refusal, Reply, Request, SeriesRecord, SeriesState, keys};
 use utoipa_axum::routes;
 
@@ -8,16 +11,27 @@ use super::{
     Gateway, Routes, Worker,
     gateway::{ask, number_in},
 };
-use crate::{ErrorKind, Result, json::CatalogVersion};
+use crate::{
+    Error, ErrorKind, Result,
+    json::{CatalogVersion, Follows},
+};
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(catalog))
+    Routes::new().routes(routes!(catalog)).routes(routes!(delete_unclaimed))
 }
 
 /// The version of the catalog of models, jobs, batches and simulations, read linearizably.
 #[utoipa::path(get, path = "/v1/catalog", tag = "models", responses((status = 200, body = CatalogVersion)))]
 async fn catalog(State(gateway): Worker) -> Result<Json<CatalogVersion>> {
     Ok(Json(CatalogVersion { version: gateway.read_together(Vec::new()).await?.version() }))
+}
+
+/// Deletes the files that workers keep in case etcd is a backup which lacks them. It must say what it follows.
+#[utoipa::path(delete, path = "/v1/unclaimed", tag = "models", params(Follows),
+    responses((status = 200, description = "Recorded as deleted")))]
+async fn delete_unclaimed(State(gateway): Worker, Query(Follows { follows }): Query<Follows>) -> Result<Json<()>> {
+    let unsaid = || Error::new(ErrorKind::Stale, "give `?follows=` with the `version` from /v1/catalog");
+    ask!(gateway, Request::DeleteUnclaimed { follows: follows.ok_or_else(unsaid)? }, Reply::Done => Json(()))
 }
 
 // Each check comes after the read that found what the request is to act on, and that is then changed by its number.

@@ -292,6 +292,9 @@ pub struct Delete {
     /// The model's name or number
     #[arg(long, group = "what")]
     model: Option<String>,
+    /// The files that etcd has no record of. If it was restored from a backup, they may be results that it lacks
+    #[arg(long, group = "what")]
+    unclaimed: bool,
     #[command(flatten)]
     connection: Connection,
 }
@@ -304,6 +307,12 @@ impl Delete {
         }
         if let Some(name) = self.model {
             output.result(&client.delete_model(&name).await?, || display::done(format!("Deleted model {name}.")));
+        }
+        if self.unclaimed {
+            client.delete_unclaimed().await?;
+            output.result(&serde_json::json!({ "deleted": "unclaimed" }), || {
+                display::done("Deleted the unclaimed files.")
+            });
         }
         Ok(Exit::Done)
     }

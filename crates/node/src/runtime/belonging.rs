@@ -57,7 +57,9 @@ pub async fn record_of(folder: &Folder, worker: WorkerId, etcd: &Etcd) -> Result
                 "{} is not the folder that this worker had before; if its disk is not mounted, mount it",
                 folder.path().display()
             );
-            return Ok(FolderRecord::replacing(folder.id(), models.revision));
+            let numbers = read(etcd, keys::NUMBERS.into()).await?;
+            let catalog = Catalog::decode(&numbers.entries).map_err(Error::StoreUnreadable)?;
+            return Ok(FolderRecord { id: Some(folder.id()), replaced_at: catalog.reserved_below(numbers.revision) });
         }
     }
     Ok(FolderRecord { id: Some(folder.id()), ..former.unwrap_or_default() })

@@ -105,7 +105,9 @@ pub async fn start(options: NodeOptions) -> Result<Handle> {
         recent_jobs: Config::RECENT_JOBS,
         one_job_at_a_time: options.one_job_at_a_time,
         folder,
+        remembers_since: services.shelf.remembers_since(),
         nonce,
+        started_at: std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
     };
     tracing::info!(%id, config.site, config.machine, config.speed, "the worker has started");
     Ok(launch(thread, config, services, inbox, compute, Some((speedometer, surveyor))))

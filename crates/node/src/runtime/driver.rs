@@ -75,12 +75,7 @@ pub fn launch(
     let services = Arc::new(services);
     let (commands, life) = (mpsc::unbounded_channel(), watch::channel(Life::Working));
     let driver = Driver {
-        worker: Worker::new(
-            config.clone(),
-            services.shelf.holdings(),
-            Lineage::clone(&services.shelf.lineage()),
-            services.shelf.unsettled(),
-        ),
+        worker: Worker::new(config.clone(), services.shelf.holdings(), Lineage::clone(&services.shelf.lineage())),
         started: Instant::now(),
         services: services.clone(),
         inbox,
@@ -232,8 +227,8 @@ impl Driver {
             Output::Recheck(name) => detach(async move { services.shelf.recheck(name).await }),
             Output::Copy { name, to } => detach(async move { services.network.offer(to, name, None).await }),
             Output::Delete(name) => detach(services.shelf.delete(name)),
-            Output::Remember(lineage, unsettled) => {
-                services.shelf.remember(lineage, unsettled).unwrap_or_else(|error| self.obey(Command::Fail(error)));
+            Output::Remember(lineage) => {
+                services.shelf.remember(lineage).unwrap_or_else(|error| self.obey(Command::Fail(error)));
             }
             Output::Transact(id, transaction) => {
                 let (completions, commands) = (self.inbox.senders.completions.clone(), self.own_commands.clone());

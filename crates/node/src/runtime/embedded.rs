@@ -57,6 +57,8 @@ pub fn start_embedded(workers: usize) -> Result<Vec<Handle>> {
             one_job_at_a_time: false,
             folder: Default::default(),
             nonce: 0,
+            started_at: Default::default(),
+            remembers_since: None,
         };
         let services = Services {
             shelf: household.0[&id].shelf.clone(),

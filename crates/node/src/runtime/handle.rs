@@ -96,7 +96,7 @@ impl Handle {
         prefixes.push(keys::LINEAGE.into());
         let read = self.read_catalog(Transaction { reads: prefixes, ..Transaction::default() });
         let catalog = timeout_at(deadline, read).await.unwrap_or(Err(Refusal::Unavailable))?;
-        if !catalog.lineage.includes(&known) || shelf.remember(catalog.lineage.clone(), None).is_err() {
+        if !catalog.lineage.includes(&known) || shelf.remember(catalog.lineage.clone()).is_err() {
             self.0.commands.send(Command::Fail(Error::StoreRolledBack)).ok();
             return Err(Refusal::Unavailable);
         }

@@ -1,8 +1,8 @@
 //! A worker's data folder: private, locked, and labelled with the cluster and the site that it belongs to.
 //!
-//! A worker deletes the blobs that the catalog does not name. So it must never obey the wrong catalog, an empty one or
-//! an old one. The label tells the first two, and the [`Lineage`] the last. Nor may it take its blobs to another site,
-//! whose lead would not look after them.
+//! A worker serves and deletes blobs by their numbers in the catalog. So it must never obey the wrong catalog, an empty
+//! one or an old one. The label tells the first two, and the [`Lineage`] the last. Nor may it take its blobs to
+//! another site, whose lead would not look after them.
 
 use std::{
     fs::{self, File, Permissions, TryLockError},
@@ -13,7 +13,7 @@ use std::{
 };
 
 use freewheel_model::Hash;
-use freewheel_protocol::{Lineage, Unsettled};
+use freewheel_protocol::Lineage;
 use serde::{Deserialize, Serialize};
 
 use super::{blobs_in, label::Label, spare::Spare};
@@ -56,12 +56,13 @@ struct SealedLineage {
     seal: Hash,
 }
 
-/// What [`LINEAGE`] holds. The spare file has only the lineage, which leaves more unsettled than need be.
-#[derive(Serialize)]
+/// What [`LINEAGE`] holds.
+#[derive(Serialize, Deserialize)]
 struct Record {
     #[serde(flatten)]
     lineage: SealedLineage,
-    unsettled: (Unsettled, Hash),
+    /// How many confirmations there were when it was first written, with a seal. Formats 2 to 4 do not say.
+    since: Option<(u64, Hash)>,
 }
 
 impl Folder {
@@ -148,15 +149,11 @@ impl Folder {
         Ok(sound.max_by_key(Lineage::confirmations).unwrap_or_default())
     }
 
-    /// Everything is, if the record is lost or damaged. One from before format 4 does not say, and counts as it did then.
-    pub fn unsettled(&self) -> Result<Unsettled> {
-        let text = read(&self.path.join(LINEAGE))?.filter(|text| SealedLineage::open(text).is_some());
-        let Some(Ok(serde_json::Value::Object(mut record))) = text.as_deref().map(serde_json::from_slice) else {
-            return Ok(Unsettled::default());
-        };
-        let Some(sealed) = record.remove("unsettled") else { return Ok(Unsettled::none()) };
-        let sound = serde_json::from_value(sealed).ok().filter(|(unsettled, seal)| seal_of(unsettled) == *seal);
-        Ok(sound.map(|(unsettled, _): (_, Hash)| unsettled).unwrap_or_default())
+    /// `None` if the record is lost or damaged.
+    pub fn remembers_since(&self) -> Option<u64> {
+        let text = fs::read(self.path.join(LINEAGE)).ok().filter(|text| SealedLineage::open(text).is_some())?;
+        let Record { since, .. } = serde_json::from_slice(&text).ok()?;
+        since.map_or(Some(0), |(since, seal)| (seal_of(&since) == seal).then_some(since))
     }
 
     /// The later of the spare file's two, and which half has it.
@@ -167,9 +164,10 @@ impl Folder {
         Ok(lineages.enumerate().max_by_key(|(_, lineage)| lineage.confirmations()))
     }
 
-    pub fn remember(&self, lineage: &Lineage, unsettled: &Unsettled) -> Result<()> {
+    pub fn remember(&self, lineage: &Lineage) -> Result<()> {
         let path = self.path.join(LINEAGE);
-        let record = Record { lineage: SealedLineage::of(lineage), unsettled: (unsettled.clone(), seal_of(unsettled)) };
+        let since = self.remembers_since().unwrap_or(lineage.confirmations());
+        let record = Record { lineage: SealedLineage::of(lineage), since: Some((since, seal_of(&since))) };
         replace(&path, &record).trying_to(format_args!("write {}", path.display()))?;
         let mut spare = self.spare.lock().unwrap();
         *spare = spare.take().or_else(|| Spare::reserve(&self.path.join(SPARE)).ok());

@@ -1,8 +1,8 @@
-//! The longest [`Lineage`] that a worker has heard of, with what is [`Unsettled`] by it, and getting them onto its disk.
+//! The longest [`Lineage`] that a worker has heard of, and getting it onto its disk.
 
 use std::{sync::Arc, time::Duration};
 
-use freewheel_protocol::{Input, Lineage, Unsettled};
+use freewheel_protocol::{Input, Lineage};
 use tokio::{sync::watch, time::timeout};
 
 use super::{Shelf, disk::Disk};
@@ -10,53 +10,48 @@ use crate::{Error, Result};
 
 const RETRY: Duration = Duration::from_secs(1);
 
-type Record = (Arc<Lineage>, Unsettled);
-
 pub(super) struct History {
-    heard: watch::Sender<Record>,
+    heard: watch::Sender<Arc<Lineage>>,
     /// What was on the disk when the worker started.
-    at_start: Record,
+    at_start: Arc<Lineage>,
 }
 
 impl History {
-    pub fn new(lineage: Lineage, unsettled: Unsettled) -> Self {
-        let at_start = (Arc::new(lineage), unsettled);
+    pub fn new(lineage: Lineage) -> Self {
+        let at_start = Arc::new(lineage);
         Self { heard: watch::Sender::new(at_start.clone()), at_start }
     }
 }
 
 impl Shelf {
     pub fn lineage(&self) -> Arc<Lineage> {
-        self.history.heard.borrow().0.clone()
+        self.history.heard.borrow().clone()
     }
 
-    pub fn unsettled(&self) -> Unsettled {
-        self.history.heard.borrow().1.clone()
+    pub fn remembers_since(&self) -> Option<u64> {
+        self.disk.as_ref()?.folder.remembers_since()
     }
 
     /// Takes note of a lineage if it goes beyond what is known. One of another history is an error.
-    pub fn remember(&self, lineage: Arc<Lineage>, unsettled: Option<Unsettled>) -> Result<()> {
+    pub fn remember(&self, lineage: Arc<Lineage>) -> Result<()> {
         let mut has_forked = false;
         self.history.heard.send_modify(|known| {
-            has_forked = lineage.has_forked_from(&known.0);
-            if !has_forked && lineage.confirmations() > known.0.confirmations() {
-                known.0 = lineage;
-            }
-            if let Some(unsettled) = unsettled.filter(|_| !has_forked) {
-                known.1 = unsettled;
+            has_forked = lineage.has_forked_from(known);
+            if !has_forked && lineage.confirmations() > known.confirmations() {
+                *known = lineage;
             }
         });
         if has_forked { Err(Error::StoreRolledBack) } else { Ok(()) }
     }
 
-    /// Writes whichever record is the latest, for as long as the worker runs.
+    /// Writes whichever lineage is the latest, for as long as the worker runs.
     pub async fn keep_history(self: Arc<Self>) {
         let (Some(disk), mut heard, mut is_failing) = (&self.disk, self.history.heard.subscribe(), false) else {
             return;
         };
         let mut written = self.history.at_start.clone();
         while let Ok(record) = heard.wait_for(|heard| *heard != written).await.map(|heard| heard.clone()) {
-            let (confirmations, again, copy) = (record.0.confirmations(), record.0.clone(), record.clone());
+            let (confirmations, again, copy) = (record.confirmations(), record.clone(), record.clone());
             let Err(error) = disk.clone().run(move |disk| disk.remember(&copy)).await else {
                 (written, is_failing) = (record, false);
                 self.tell(Input::Remembered(confirmations));
@@ -69,20 +64,20 @@ impl Shelf {
             if disk.clone().run(move |disk| disk.folder.remember_in_place(&again)).await {
                 self.tell(Input::Remembered(confirmations));
             }
-            timeout(RETRY, heard.wait_for(|heard| heard.0.confirmations() > confirmations)).await.ok();
+            timeout(RETRY, heard.wait_for(|heard| heard.confirmations() > confirmations)).await.ok();
         }
     }
 }
 
 impl Disk {
     /// The record must be where the blobs are. In a folder that has taken their place it would guard nothing.
-    fn remember(&self, (lineage, unsettled): &Record) -> Result<()> {
+    fn remember(&self, lineage: &Lineage) -> Result<()> {
         if self.is_in_place() != Some(true) {
             return Err(Error::Invalid(format!(
                 "{} is no longer where it was; mount that disk again, or restart the worker if it has been replaced",
                 self.blobs.display()
             )));
         }
-        self.folder.remember(lineage, unsettled)
+        self.folder.remember(lineage)
     }
 }

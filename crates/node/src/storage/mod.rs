@@ -31,7 +31,7 @@ pub use disk::{blobs_in, is_seen_to_be_empty};
 pub use folder::Folder;
 use freewheel_model::Packed;
 pub use freewheel_protocol::MAX_BLOB_BYTES;
-use freewheel_protocol::{BlobName, Input, Lineage, Refusal, Unsettled};
+use freewheel_protocol::{BlobName, Input, Lineage, Refusal};
 use history::History;
 pub use queue::DISK_THREADS;
 use reading::{Reading, Trust};
@@ -67,7 +67,7 @@ impl Shelf {
             unreadable: Default::default(),
             disk: None,
             writer: Default::default(),
-            history: History::new(Lineage::default(), Unsettled::none()),
+            history: History::new(Lineage::default()),
             turns: std::array::from_fn(|_| Turn::new(())),
             worker,
         }
@@ -75,7 +75,7 @@ impl Shelf {
 
     /// Reads the whole folder, and keeps what is sound.
     pub fn on_disk(folder: Folder, worker: UnboundedSender<Input>) -> Result<Self> {
-        let history = History::new(folder.lineage()?, folder.unsettled()?);
+        let history = History::new(folder.lineage()?);
         let disk = Arc::new(Disk::open(folder)?);
         let (sound, unreadable) = disk.scrub()?;
         let held = Mutex::new(sound.into_iter().map(|name| (name, Place::Disk(disk.clone()))).collect());

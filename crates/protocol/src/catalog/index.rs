@@ -58,11 +58,11 @@ impl ArchiveIndex {
     }
 
     /// The jobs that are here and not in the other. Only the pages that differ are looked at.
-    pub(super) fn beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = JobId> + 'a {
+    pub(crate) fn beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a ArchivedJob> {
         let changed = self.pages.iter().filter(|(name, page)| other.pages.get(name) != Some(page));
         changed.flat_map(|(name, page)| {
-            let is_new = |id: &JobId| other.pages.get(name).is_none_or(|theirs| theirs.iter().all(|job| job.id != *id));
-            page.iter().map(|job| job.id).filter(is_new)
+            let is_new = |id: JobId| other.pages.get(name).is_none_or(|theirs| theirs.iter().all(|job| job.id != id));
+            page.iter().filter(move |job| is_new(job.id))
         })
     }
 }

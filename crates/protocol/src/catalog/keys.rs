@@ -15,18 +15,21 @@ pub const MANIFESTS: &str = "catalog/manifest/";
 /// The records of archived jobs, which are read only one by one, and the pages of the index to them.
 pub const ARCHIVED_JOBS: &str = "catalog/archive/job/";
 pub const ARCHIVE_INDEX: &str = "catalog/archive/index/";
-/// Under the digest of its key, the number of each job that was deleted lately.
+/// Each [`Tombstone`](crate::Tombstone), under the digest of a key or a change.
 pub const TOMBSTONES: &str = "catalog/tombstone/";
+/// The pages of the [`Deletions`](crate::Deletions).
+pub const DELETIONS: &str = "catalog/deleted/";
+pub const NUMBERS: &str = "catalog/numbers";
 pub const LINEAGE: &str = "catalog/lineage";
 
 /// The entries that can each be decoded alone. The rest are text.
-pub const RECORDS: [&str; 9] =
-    [LINEAGE, MODELS, LAYOUTS, JOBS, SERIES, ARCHIVE_INDEX, MANIFESTS, ARCHIVED_JOBS, TOMBSTONES];
+pub const RECORDS: [&str; 11] =
+    [LINEAGE, MODELS, LAYOUTS, JOBS, SERIES, ARCHIVE_INDEX, MANIFESTS, ARCHIVED_JOBS, TOMBSTONES, DELETIONS, NUMBERS];
 
 /// What a new coordinator reads with its claim. It must be little, since a rival deposes one that is slow to take office.
-pub(crate) const CLAIMED: [&str; 3] = [JOBS, MODELS, LINEAGE];
+pub(crate) const CLAIMED: [&str; 4] = [JOBS, MODELS, LINEAGE, NUMBERS];
 /// What it reads once it is in office, however long that takes.
-pub(crate) const BULK: [&str; 5] = [SERIES, LAYOUTS, MANIFESTS, ARCHIVE_INDEX, TOMBSTONES];
+pub(crate) const BULK: [&str; 6] = [SERIES, LAYOUTS, MANIFESTS, ARCHIVE_INDEX, TOMBSTONES, DELETIONS];
 
 pub(crate) const SEATS: &str = "seat/";
 pub const COORDINATOR_SEAT: &str = "seat/coordinator";
@@ -53,6 +56,10 @@ pub fn archived_job(id: JobId) -> String {
 
 pub(crate) fn archive_page(first: JobId) -> String {
     format!("{ARCHIVE_INDEX}{:020}", first.0)
+}
+
+pub(crate) fn deletions(page: u64) -> String {
+    format!("{DELETIONS}{page:020}")
 }
 
 pub fn tombstone(key: KeyDigest) -> String {

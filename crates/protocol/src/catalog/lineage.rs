@@ -1,14 +1,14 @@
 //! Which history of the catalog is the true one.
 //!
 //! A store that was restored from a backup looks sound, and its revision soon passes any that a worker has seen. Its
-//! catalog would then call the newer data dead, and give out their numbers again. So the catalog counts its
+//! catalog would then deny newer jobs, and bring back deleted ones. So the catalog counts its
 //! *confirmations*, which are its changes and its reservations of numbers, and by whose hand, as a timeline history does in PostgreSQL.
 //! Each worker keeps on its disk the longest lineage that it has heard of, and serves no store whose own does not
 //! include it. A client is told nothing until its lineage has been [witnessed](crate::Request::Witness).
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, DatasetId, Outcome, coordinator::reserved_by};
+use crate::{Catalog, DatasetId, Outcome};
 
 /// A lineage travels in every briefing, so only the latest reigns are named.
 const MOST_REIGNS: usize = 32;
@@ -47,11 +47,12 @@ impl Lineage {
 
     /// Whether a disk with this lineage knows of something that a store does not, whose own lineage has just been read.
     pub fn is_ahead_of(&self, store: &Outcome, newest_on_disk: Option<DatasetId>) -> bool {
-        if self.reigns.is_empty() {
-            // It may have been lost. Numbers that the store has yet to give out still tell.
-            return newest_on_disk.is_some_and(|dataset| dataset.0 >= reserved_by(store.revision).end);
-        }
-        Catalog::decode(&store.entries).is_ok_and(|catalog| !catalog.lineage.includes(self))
+        Catalog::decode(&store.entries).is_ok_and(|catalog| {
+            // The disk may have lost its lineage. A store that is new would still give out the numbers of its files.
+            let would_reuse =
+                |dataset: DatasetId| catalog.is_new() && dataset.0 >= catalog.reserved_below(store.revision);
+            !catalog.lineage.includes(self) || newest_on_disk.is_some_and(would_reuse)
+        })
     }
 
     pub(crate) fn add_confirmation(&mut self, token: u64) {

@@ -5,16 +5,17 @@
 //! A job that ended some time ago is *archived*. Its record moves to where nobody reads it unasked, its manifests move to
 //! the workers' disks, and a line in the [`ArchiveIndex`] is all that a coordinator keeps of it.
 
+mod deletions;
 mod derivation;
 mod index;
 mod joining;
 pub mod keys;
 mod lineage;
 mod members;
+mod numbers;
 mod records;
 mod series;
 mod tombstones;
-mod unsettled;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,12 +23,14 @@ use std::{
 };
 
 use bytes::Bytes;
+pub use deletions::Deletions;
 pub use derivation::{Derivation, Difference};
 use freewheel_model::Layout;
 pub use index::{ArchiveIndex, ArchivedJob};
 pub use joining::Joining;
 pub(crate) use joining::alone_until;
 pub use lineage::Lineage;
+pub use numbers::{Doubt, Numbers};
 pub use records::{
     Checkpoint, Dataset, Enclosing, Event, FolderRecord, FormerModel, JobRecord, JobState, Manifest, Milestone,
     ModelRecord, Registration, Report,
@@ -35,7 +38,6 @@ pub use records::{
 use serde::Serialize;
 pub use series::{Member, Membership, RunningSeries, SeriesRecord, SeriesSpec, SeriesState, Start};
 pub use tombstones::{Change, KeyDigest, Tombstone};
-pub use unsettled::Unsettled;
 
 use crate::{DatasetId, Entry, JobId, ModelId, SeriesId};
 
@@ -55,6 +57,8 @@ pub struct Catalog {
     /// What has lately become of keys and names.
     pub tombstones: BTreeMap<KeyDigest, Arc<Tombstone>>,
     pub lineage: Arc<Lineage>,
+    pub numbers: Option<Arc<Numbers>>,
+    pub deletions: Arc<Deletions>,
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -77,6 +81,13 @@ impl Catalog {
         if key == keys::LINEAGE {
             return serde_json::from_slice(value).ok().map(|lineage| self.lineage = lineage);
         }
+        if key == keys::NUMBERS {
+            return serde_json::from_slice(value).ok().map(|numbers| self.numbers = Some(numbers));
+        }
+        if key.starts_with(keys::EXTRACTS) {
+            self.extracts.insert(key.clone(), value.clone());
+            return Some(());
+        }
         if let Some(name) = key.strip_prefix(keys::SERIES) {
             return self.include_series(name, value);
         }
@@ -93,7 +104,9 @@ impl Catalog {
                     String::from_utf8(value.to_vec()).ok()?
             }
             keys::TOMBSTONES => drop(self.tombstones.insert(KeyDigest(number), serde_json::from_slice(value).ok()?)),
-            keys::EXTRACTS => drop(self.extracts.insert(key.clone(), value.clone())),
+            keys::DELETIONS => {
+                drop(Arc::make_mut(&mut self.deletions).pages.insert(number, postcard::from_bytes(value).ok()?))
+            }
             keys::LAYOUTS => drop(self.layouts.insert(ModelId(number), postcard::from_bytes(value).ok()?)),
             keys::MANIFESTS => drop(self.manifests.insert(DatasetId(number), postcard::from_bytes(value).ok()?)),
             _ => return None,
@@ -109,10 +122,11 @@ impl Catalog {
 
     /// Adds the [bulk](keys::BULK) to the [records](keys::CLAIMED) that came with a claim.
     pub(crate) fn with_bulk(self, entries: &[Entry]) -> Result<Self, UnreadableEntry> {
-        Ok(Self { models: self.models, jobs: self.jobs, lineage: self.lineage, ..Self::decode(entries)? })
+        let Self { models, jobs, lineage, numbers, .. } = self;
+        Ok(Self { models, jobs, lineage, numbers, ..Self::decode(entries)? })
     }
 
-    /// The writes that turn `before` into this, but for the lineage.
+    /// The writes that turn `before` into this, but for the lineage and the accounts.
     pub(crate) fn changes_since(&self, before: &Self) -> Vec<(String, Option<Bytes>)> {
         let mut writes = changes(&before.models, &self.models, keys::model, json);
         writes.extend(changes(&before.jobs, &self.jobs, keys::job, json));
@@ -121,10 +135,17 @@ impl Catalog {
         writes.extend(changes(&before.archive.pages, &self.archive.pages, keys::archive_page, crate::post::encode));
         // A job is archived only once its end is committed, so `before` has its last record.
         let archived = self.archive.beyond(&before.archive);
-        writes.extend(archived.map(|id| (keys::archived_job(id), Some(json(&before.jobs[&id])))));
-        writes.extend(before.archive.beyond(&self.archive).map(|id| (keys::archived_job(id), None)));
+        writes.extend(archived.map(|job| (keys::archived_job(job.id), Some(json(&before.jobs[&job.id])))));
+        writes.extend(before.archive.beyond(&self.archive).map(|job| (keys::archived_job(job.id), None)));
         writes.extend(changes(&before.layouts, &self.layouts, keys::layout, crate::post::encode));
         writes.extend(changes(&before.manifests, &self.manifests, keys::manifest, crate::post::encode));
+        writes
+    }
+
+    /// The same for its accounts of numbers, of which no client is told.
+    pub(crate) fn accounts_since(&self, before: &Self) -> Vec<(String, Option<Bytes>)> {
+        let mut writes = changes(&before.deletions.pages, &self.deletions.pages, keys::deletions, crate::post::encode);
+        writes.extend((self.numbers != before.numbers).then(|| (keys::NUMBERS.into(), Some(json(&self.numbers)))));
         writes
     }
 

@@ -72,13 +72,6 @@ pub struct FolderRecord {
     pub replaced_at: u64,
 }
 
-impl FolderRecord {
-    /// For a folder that has taken the place of another at this revision of the store.
-    pub fn replacing(id: Hash, revision: u64) -> Self {
-        Self { id: Some(id), replaced_at: crate::coordinator::reserved_by(revision).end }
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ModelRecord {
     pub id: ModelId,

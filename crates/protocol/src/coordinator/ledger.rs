@@ -8,19 +8,17 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
 
+use super::numbering::Numbering;
 use crate::{
     ArchivedJob, Catalog, Dataset, DatasetId, JobId, JobRecord, Manifest, Outcome, Output, Refusal, SeriesId,
     StoreSpace, Term, Transaction, TransactionId, UnreadableEntry, keys, name_bytes, worker::Outputs,
 };
 
-/// A write at revision `r` may reserve this many numbers, from `r` times this. A later coordinator has a later revision,
-/// unless the store is restored from a backup. So such a write is also a confirmation in the [`Lineage`](crate::Lineage):
-/// a backup either has it, and goes on above its numbers, or is refused by the workers that have heard of them.
-const NUMBERS_PER_REVISION: u64 = 100;
 /// No one step of the coordinator takes more numbers than this.
 const NUMBERS_PER_STEP: u64 = 8;
 /// Keeps a write well within what the store accepts.
@@ -42,8 +40,6 @@ pub(super) struct Ledger {
     /// What the catalog is to become.
     pub wanted: Catalog,
     writing: Option<(TransactionId, Catalog)>,
-    /// Whether that write reserves numbers.
-    is_reserving: bool,
     /// Whether the next is a confirmation even if it changes nothing.
     must_confirm: bool,
     /// Changes to `wanted` since the last write began.
@@ -52,7 +48,7 @@ pub(super) struct Ledger {
     attachments: BTreeMap<String, Option<Bytes>>,
     pub writes_begun: u64,
     pub writes_confirmed: u64,
-    numbers: std::ops::Range<u64>,
+    pub numbering: Numbering,
     opening: Opening,
     /// As the latest answer from the store had it.
     space: Option<StoreSpace>,
@@ -72,12 +68,12 @@ enum Opening {
 }
 
 impl Ledger {
-    pub fn new(term: Term, nonce: u64, catalog: Catalog) -> Self {
-        let (agreed, wanted, numbers) = (catalog.clone(), catalog, 0..0);
+    pub fn new(term: Term, nonce: u64, unix_time: Duration, catalog: Catalog) -> Self {
+        let (agreed, wanted) = (catalog.clone(), catalog);
         let (token, revision) = (nonce ^ term.0, term.0);
+        let numbering = Numbering::take_over(&agreed, revision, unix_time, token);
         // Tombstones outlast models, so only a new cluster has nothing to read.
-        let is_new = agreed.models.is_empty() && agreed.lineage.confirmations() == 0;
-        let opening = if is_new { Opening::Reserving } else { Opening::Due };
+        let opening = if agreed.is_new() { Opening::Reserving } else { Opening::Due };
         Self {
             term,
             token,
@@ -85,13 +81,12 @@ impl Ledger {
             agreed,
             wanted,
             writing: None,
-            is_reserving: false,
             must_confirm: false,
             changes: 0,
             attachments: BTreeMap::new(),
             writes_begun: 0,
             writes_confirmed: 0,
-            numbers,
+            numbering,
             opening,
             space: None,
             recalled: BTreeMap::new(),
@@ -102,8 +97,8 @@ impl Ledger {
     /// Whether the whole catalog has been read and numbers reserved, without which nothing else may be done. The nearest
     /// member of the store can answer the read by itself, since the guard shows that nothing has been written since the claim.
     pub fn open(&mut self, may_write: bool, out: &mut Outputs) -> bool {
-        if may_write && self.has_been_read() {
-            self.write(out);
+        if may_write && self.has_been_read() && self.is_write_due() {
+            self.write(&BTreeSet::new(), out);
         }
         if let Opening::Due = self.opening {
             let (guard, reads) = (Some((keys::RESERVATION.into(), self.revision)), keys::BULK.map(String::from).into());
@@ -164,16 +159,16 @@ impl Ledger {
 
     /// Whether there are numbers left, and room in the next write, for one more step.
     pub fn has_room(&self) -> bool {
-        self.numbers.end - self.numbers.start >= NUMBERS_PER_STEP && self.changes < MOST_CHANGES
+        self.numbering.free.end - self.numbering.free.start >= NUMBERS_PER_STEP && self.changes < MOST_CHANGES
     }
 
     pub fn take_number(&mut self) -> u64 {
-        self.numbers.next().expect("each step begins with numbers to spare")
+        self.numbering.free.next().expect("each step begins with numbers to spare")
     }
 
     /// No number from here on has been given out.
     pub fn horizon(&self) -> u64 {
-        self.numbers.start
+        self.numbering.free.start
     }
 
     pub fn edit(&mut self) -> &mut Catalog {
@@ -241,20 +236,24 @@ impl Ledger {
         [&self.agreed, &self.wanted].into_iter().chain(self.writing.as_ref().map(|(_, catalog)| catalog))
     }
 
-    pub fn write(&mut self, out: &mut Outputs) {
-        if self.writing.is_some() || (self.changes == 0 && !self.is_short_of_numbers()) {
-            return;
-        }
+    pub fn is_write_due(&self) -> bool {
+        self.writing.is_none() && (self.changes > 0 || self.numbering.is_short() || self.numbering.wants_a_write)
+    }
+
+    /// Any dataset that leaves the catalog, or was never in it, is recorded as deleted unless it is `in_use`.
+    pub fn write(&mut self, in_use: &BTreeSet<DatasetId>, out: &mut Outputs) {
+        assert!(self.writing.is_none(), "one write is outstanding at a time");
         let needed: BTreeSet<_> = self.wanted.datasets().map(|(dataset, _)| dataset).collect();
         self.wanted.manifests.retain(|dataset, _| needed.contains(dataset));
         self.changes = 0;
 
-        self.is_reserving = self.is_short_of_numbers();
         let mut writes = self.wanted.changes_since(&self.agreed);
         // Even a report: a backup without it would show a client an earlier one again.
-        if std::mem::take(&mut self.must_confirm) || self.is_reserving || !writes.is_empty() {
+        if std::mem::take(&mut self.must_confirm) || self.numbering.is_short() || !writes.is_empty() {
             writes.push(self.wanted.confirm(self.token));
         }
+        self.numbering.prepare(&self.agreed, &mut self.wanted, in_use);
+        writes.extend(self.wanted.accounts_since(&self.agreed));
         self.wanted.note_paging(&self.agreed);
         writes.extend(std::mem::take(&mut self.attachments));
         writes.push((keys::RESERVATION.into(), Some(Bytes::new())));
@@ -282,9 +281,7 @@ impl Ledger {
         }
         let recalled = Catalog::decode(&outcome.entries).map(|read| read.jobs).unwrap_or_default();
         self.recalled.extend(recalled.into_iter().filter(|&(id, _)| self.wanted.archive.contains(id)));
-        if self.is_reserving {
-            self.numbers = reserved_by(outcome.revision);
-        }
+        self.numbering.handle_commit();
         if let Opening::Reserving = self.opening {
             self.opening = Opening::Done;
         }
@@ -303,12 +300,4 @@ impl Ledger {
         (self.agreed, self.wanted, self.opening) = (catalog.clone(), catalog, Opening::Reserving);
         self.agreed.datasets().all(|(dataset, _)| self.agreed.manifests.contains_key(&dataset))
     }
-
-    fn is_short_of_numbers(&self) -> bool {
-        self.numbers.end - self.numbers.start < NUMBERS_PER_REVISION / 3
-    }
-}
-
-pub(crate) fn reserved_by(revision: u64) -> std::ops::Range<u64> {
-    revision * NUMBERS_PER_REVISION..(revision + 1) * NUMBERS_PER_REVISION
 }

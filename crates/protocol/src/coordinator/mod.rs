@@ -18,6 +18,7 @@ mod jobs;
 mod ledger;
 mod losses;
 mod models;
+mod numbering;
 mod orders;
 mod queue;
 mod relocation;
@@ -41,7 +42,6 @@ use std::{
 use archiving::Archiving;
 use drafts::Drafts;
 use ledger::Ledger;
-pub(crate) use ledger::reserved_by;
 use queue::Crowding;
 use requests::Waiting;
 use run::Run;
@@ -69,6 +69,8 @@ pub(crate) struct Coordinator {
     trust: Trust,
     /// Lower numbers were given out by earlier coordinators.
     first_number: u64,
+    /// The version of the catalog that it found.
+    first_version: u64,
     ledger: Ledger,
     drafts: Drafts,
     archiving: Archiving,
@@ -89,7 +91,7 @@ pub(crate) struct Coordinator {
 
 impl Coordinator {
     pub fn new(now: Time, config: &Config, term: Term, catalog: Catalog) -> Self {
-        let ledger = Ledger::new(term, config.nonce, catalog);
+        let ledger = Ledger::new(term, config.nonce, config.started_at.saturating_add(now), catalog);
         Self {
             me: config.id,
             copies: config.copies,
@@ -98,7 +100,8 @@ impl Coordinator {
             one_job_at_a_time: config.one_job_at_a_time,
             took_office: now,
             trust: Trust::Awaited,
-            first_number: reserved_by(term.0).start,
+            first_number: ledger.numbering.first,
+            first_version: ledger.agreed.version(),
             ledger,
             drafts: Drafts::default(),
             archiving: Archiving::default(),
@@ -150,7 +153,10 @@ impl Coordinator {
         self.forget_empty_batches();
         self.sweep_tombstones(now);
         self.archive_old_jobs(now, &sites);
-        self.ledger.write(out);
+        self.dispel_doubts(directory, post);
+        if self.ledger.is_write_due() {
+            self.ledger.write(&self.datasets_with([&self.ledger.wanted]).into_keys().collect(), out);
+        }
         self.give_orders(now, &sites, post);
         answered
     }

@@ -6,7 +6,7 @@ use freewheel_model::Layout;
 
 use super::{Coordinator, run::Run, sites::Sites};
 use crate::{
-    DatasetId, JobState, ModelId, Priority, Time,
+    Catalog, DatasetId, JobState, ModelId, Priority, Time,
     notice::{Aim, DatasetOrder, Guessing, Live, ModelOrder, Notice, Orders, Recipe, RunOrder, TrackOrder, Work},
     post::Post,
 };
@@ -17,19 +17,18 @@ impl Coordinator {
         let numbers = self.layouts().keys().map(|model| model.0).chain(datasets.keys().map(|it| it.0)).collect();
         self.list_archive(&numbers);
         let (layouts, archive) = (self.layouts(), &self.archiving.list);
-        let unsettled = datasets.keys().find(|dataset| !self.ledger.agreed.manifests.contains_key(dataset));
         let orders = Arc::new(Orders {
             term: self.ledger.term,
             live: Arc::new(Live {
                 horizon: self.ledger.horizon(),
                 numbers,
                 archived_below: archive.below,
-                settled_below: self.ledger.horizon().min(unsettled.map_or(u64::MAX, |dataset| dataset.0)),
                 lineage: self.ledger.agreed.lineage.clone(),
             }),
             models: layouts.iter().map(|(&model, (order, _))| (model, *order)).collect(),
             datasets,
             filing: self.archiving.filing.clone(),
+            doubted: self.ledger.numbering.doubts().iter().map(|doubt| doubt.version).collect(),
             archive_edition: archive.edition,
             tracks: self
                 .tracks
@@ -97,15 +96,23 @@ impl Coordinator {
             .collect()
     }
 
-    /// Every dataset that is or may come to be needed, outside the archive. Any other is deleted.
+    /// Every dataset that is or may come to be needed, outside the archive.
     pub(super) fn datasets(&self) -> BTreeMap<DatasetId, DatasetOrder> {
+        self.datasets_with(self.ledger.possible_catalogs())
+    }
+
+    /// Those of the drafts, the runs and these catalogs.
+    pub(super) fn datasets_with<'a>(
+        &self,
+        catalogs: impl IntoIterator<Item = &'a Catalog>,
+    ) -> BTreeMap<DatasetId, DatasetOrder> {
         let mut datasets = BTreeMap::new();
         let mut need = |dataset, model, awaited, recipe: Option<Recipe>| {
             let pinned = self.manifest(dataset).is_some();
             let order = datasets.entry(dataset).or_insert(DatasetOrder { model, pinned, awaited, recipe: None });
             (order.awaited, order.recipe) = (order.awaited || awaited, order.recipe.take().or(recipe));
         };
-        for (dataset, model) in self.ledger.possible_catalogs().flat_map(|catalog| catalog.datasets()) {
+        for (dataset, model) in catalogs.into_iter().flat_map(|catalog| catalog.datasets()) {
             need(dataset, model, false, None);
         }
         for (&model, load) in &self.drafts.loads {

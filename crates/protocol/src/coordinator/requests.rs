@@ -121,6 +121,7 @@ impl Coordinator {
             Request::Submit(spec) => self.submit(now, spec, sites),
             Request::Watch { job, after_version } => self.watch(*job, *after_version),
             Request::Cancel(job) => self.cancel(*job),
+            Request::DeleteUnclaimed { follows } => self.delete_unclaimed(*follows),
             Request::DeleteJob(job) => self.delete_job(*job),
             Request::NoteMember { member, attempt, job, extract } => {
                 self.note_extract(*member, *attempt, *job, extract)

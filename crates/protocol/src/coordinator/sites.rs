@@ -67,7 +67,7 @@ impl Sites {
             }
             let (is_absent, is_stuck) = (now >= last.heard_at + ABSENCE, now >= last.stored_at + LASTING_TROUBLE);
             let is_about_to_report = now < last.heard_at + REPORTING && !post.is_silent(now, lead.worker, 1);
-            let synced = heard.and_then(|heard| heard.site_witnessed).map_or(0, |it| it.synced);
+            let synced = heard.and_then(|heard| heard.site_witnessed.as_ref()).map_or(0, |it| it.synced);
             let witnessed =
                 ((reachable || is_about_to_report) && synced != SiteWitnessed::PASSED_OVER).then_some(synced);
             (

@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-use super::{Coordinator, sites::Sites};
+use super::{Coordinator, requests::Answer, sites::Sites};
 use crate::{
-    Time,
+    Refusal, Reply, Time,
     notice::SiteWitnessed,
     post::{Errand, Post},
     worker::Directory,
@@ -40,6 +40,30 @@ impl Coordinator {
         witnesses(directory, post).any(|site| site.grown_at == Some(self.ledger.wanted.lineage.confirmations()))
     }
 
+    /// A worker that had heard of a later version would have refused this store. So nothing was confirmed after a doubt if
+    /// all the workers of its time have accepted the store with the disks they had, or half of them have never stopped.
+    pub(super) fn dispel_doubts(&mut self, directory: &Directory, post: &Post) {
+        if let Some((_, workers)) = witnesses(directory, post).filter_map(|site| site.roster).max() {
+            self.ledger.numbering.note_roster(workers.max(witnesses(directory, post).map(|site| site.workers).sum()));
+        }
+        self.ledger.numbering.dispel(|doubt| {
+            let of_sites = || witnesses(directory, post).filter_map(|site| site.veterans.get(&doubt.version));
+            let running: u32 = of_sites().map(|it| it.never_stopped).sum();
+            let present: u32 = of_sites().map(|it| it.with_their_disks).sum();
+            doubt.workers.is_some_and(|workers| present >= workers || 2 * running >= workers)
+        });
+    }
+
+    pub(super) fn delete_unclaimed(&mut self, follows: u64) -> Answer {
+        if !(self.first_version + 1..=self.ledger.wanted.version()).contains(&follows) {
+            return Err(Refusal::Stale(
+                "the coordinator has changed, and other files may be unclaimed; ask again".into(),
+            ));
+        }
+        self.ledger.numbering.write_off_the_past();
+        Ok(Some(Reply::Done))
+    }
+
     pub(super) fn stand_by(&mut self, now: Time, directory: &Directory, post: &mut Post) -> Vec<Errand> {
         if self.trust == Trust::Given || !self.ledger.has_been_read() || now < self.took_office + STARTING {
             return Vec::new();
@@ -56,6 +80,6 @@ impl Coordinator {
     }
 }
 
-fn witnesses(directory: &Directory, post: &Post) -> impl Iterator<Item = SiteWitnessed> {
-    directory.leads.values().filter_map(|lead| post.heard(lead.worker)?.site_witnessed)
+fn witnesses<'a>(directory: &'a Directory, post: &'a Post) -> impl Iterator<Item = &'a SiteWitnessed> {
+    directory.leads.values().filter_map(|lead| post.heard(lead.worker)?.site_witnessed.as_ref())
 }

@@ -41,7 +41,7 @@ use troupe::Troupe;
 
 use crate::{
     BlobName, Config, Culprit, DatasetId, Input, JobId, Joining, Lesson, Lineage, ModelId, Output, Room, Time, TrackId,
-    Unsettled, Vitals, WorkerId,
+    Vitals, WorkerId,
     defect::Defects,
     notice::{Briefing, Holdings},
     post::{Mailboxes, Post},
@@ -107,7 +107,7 @@ enum Drain {
 }
 
 impl Host {
-    pub fn new(config: &Config, holdings: Vec<BlobName>, lineage: Lineage, unsettled: Unsettled) -> Self {
+    pub fn new(config: &Config, holdings: Vec<BlobName>, lineage: Lineage) -> Self {
         Self {
             machine: config.machine.clone(),
             joining: None,
@@ -121,7 +121,7 @@ impl Host {
             drain: Drain::No,
             briefing: Arc::default(),
             troupes: BTreeMap::new(),
-            shelf: Shelf::new(holdings, lineage, unsettled),
+            shelf: Shelf::new(holdings, lineage, config.remembers_since),
             holdings: Holdings::default(),
             scrub: Scrub::new(config.scrub_interval),
             made: BTreeMap::new(),
@@ -264,18 +264,18 @@ impl Host {
     }
 
     fn tend_storage(&mut self, now: Time, out: &mut Outputs) {
-        let Briefing { live, copies, released, warm, filings, review, clearance, .. } = &*self.briefing;
+        let Briefing { live, copies, released, warm, filings, review, .. } = &*self.briefing;
         let warm = warm.as_ref().filter(|_| self.warm().is_some());
         self.troupes.values_mut().for_each(|troupe| troupe.tend_cuts(now, &mut self.shelf, out));
         self.shelf.offer(now, copies, out);
         filings.iter().for_each(|(dataset, manifest)| self.shelf.file(now, *dataset, manifest, out));
-        if self.shelf.discard_dead(live, review, *clearance, out) {
+        if self.shelf.discard_dead(live, review, out) {
             (self.holdings.surprises, self.changed) = (self.holdings.surprises + 1, true);
         }
         self.scrub.poll(now, self.shelf.on_disk(), out);
         self.shelf.keep_in_memory(warm, out, |name| self.troupes.values().any(|troupe| troupe.uses(name)));
         let is_released = *released == Some(self.holdings.arrivals);
-        if is_released && self.drain == Drain::Asked && !self.shelf.keeps_what_the_store_may_lack() {
+        if is_released && self.drain == Drain::Asked {
             self.drain = Drain::Done;
             out.push(Output::Drained);
         }

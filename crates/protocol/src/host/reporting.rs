@@ -37,7 +37,7 @@ impl Host {
             trouble: self.shelf.trouble(now),
             doubts_its_disk: self.shelf.doubts.are_of_the_whole_disk(),
             has_unreadable_blobs: !self.shelf.doubts.unreadable.is_empty(),
-            keeps_what_the_store_may_lack: self.drain == Drain::Asked && self.shelf.keeps_what_the_store_may_lack(),
+            unclaimed: self.shelf.unclaimed(),
             defects: self.defects.clone(),
             detours: post.detours(now),
             tracks: self.troupes.iter().map(|(&track, troupe)| (track, troupe.hosting())).collect(),

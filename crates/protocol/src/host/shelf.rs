@@ -12,8 +12,8 @@ use freewheel_model::{Hash, Patch};
 
 use super::doubts::Doubts;
 use crate::{
-    BlobName, Dataset, DatasetId, Lineage, Manifest, Output, Time, Unsettled, WorkerId,
-    notice::{Clearance, Live, Review, Warm, Witnessed, numbered},
+    BlobName, Dataset, DatasetId, Lineage, Manifest, Output, Time, WorkerId,
+    notice::{Live, Review, Warm, Witnessed, numbered},
     worker::Outputs,
 };
 
@@ -31,17 +31,13 @@ pub(super) struct Shelf {
     /// How many of that history's confirmations the disk has.
     pub witnessed: u64,
     is_new: bool,
-    /// What its disk said when it started.
-    unsettled_at_start: Unsettled,
-    /// Those of them that it had files of, until it is cleared to delete all that is dead.
-    inherited: BTreeSet<DatasetId>,
-    /// Those of them that the store has been seen to know. Any other may be dead, or be what a backup lacks.
-    recognised: BTreeSet<DatasetId>,
-    clearance: Clearance,
+    /// How many the disk first had, and how many there were by the first orders since the start.
+    remembers_since: Option<u64>,
+    first_heard: Option<u64>,
+    /// The datasets that a review has found neither live nor deleted.
+    unclaimed: BTreeSet<DatasetId>,
     /// It has been asked about a window of the archive while it could delete nothing.
     has_missed_a_review: bool,
-    /// It has kept one that is dead and inherited, which by now only a review may find again.
-    has_spared_a_file: bool,
     /// The horizon of the latest list that included that history. A list with a higher one is later, and must include it too.
     horizon: Option<u64>,
     saving: BTreeSet<BlobName>,
@@ -54,20 +50,18 @@ pub(super) struct Shelf {
 }
 
 impl Shelf {
-    pub fn new(holdings: Vec<BlobName>, lineage: Lineage, unsettled: Unsettled) -> Self {
+    pub fn new(holdings: Vec<BlobName>, lineage: Lineage, remembers_since: Option<u64>) -> Self {
         Self {
             is_new: holdings.is_empty() && lineage.confirmations() == 0,
-            inherited: holdings.iter().map(|name| name.dataset).filter(|&it| unsettled.contains(it)).collect(),
-            unsettled_at_start: unsettled,
-            recognised: BTreeSet::new(),
+            remembers_since,
+            first_heard: None,
+            unclaimed: BTreeSet::new(),
             on_disk: holdings.into_iter().collect(),
             witnessed: lineage.confirmations(),
             doubts: Doubts::default(),
             lineage: Arc::new(lineage),
             horizon: None,
-            clearance: Clearance::Nothing,
             has_missed_a_review: false,
-            has_spared_a_file: false,
             saving: Default::default(),
             loading: Default::default(),
             in_memory: Default::default(),
@@ -78,9 +72,10 @@ impl Shelf {
     }
 
     pub fn witness(&self) -> Witnessed {
-        let has_had_orders = self.horizon > Some(0);
-        let heard = if has_had_orders { self.lineage.confirmations() } else { 0 };
-        Witnessed { synced: self.witnessed, heard, is_new: self.is_new, clearance: self.clearance }
+        let (first_heard, heard) = self.first_heard.map_or((0, 0), |first| (first, self.lineage.confirmations()));
+        // A disk that was emptied learns the version of a backup before any coordinator has trusted that.
+        let first_known = self.remembers_since.map_or(first_heard, |since| first_heard.min(since + 1));
+        Witnessed { synced: self.witnessed, heard, is_new: self.is_new, first_heard, first_known }
     }
 
     pub fn on_disk(&self) -> &BTreeSet<BlobName> {
@@ -92,10 +87,8 @@ impl Shelf {
         numbered(&self.on_disk, numbers)
     }
 
-    /// Whether it keeps files that the store does not know, in case that is a backup. Nobody else would keep a copy of them.
-    pub fn keeps_what_the_store_may_lack(&self) -> bool {
-        let has_files = |dataset: &DatasetId| self.files(dataset.0..dataset.0.saturating_add(1)).next().is_some();
-        self.inherited.difference(&self.recognised).any(has_files)
+    pub fn unclaimed(&self) -> u32 {
+        self.unclaimed.len() as u32
     }
 
     /// With those that cannot be read.
@@ -163,10 +156,6 @@ impl Shelf {
 
     /// The same for one that cannot be read, and whether that is news.
     pub fn handle_unreadable(&mut self, now: Time, name: BlobName) -> (bool, Option<Bytes>) {
-        let is_from_before_the_start = !self.on_disk.contains(&name) && !self.doubts.unreadable.contains(&name);
-        if is_from_before_the_start && self.unsettled_at_start.contains(name.dataset) {
-            self.inherited.insert(name.dataset);
-        }
         (self.doubts.handle_unreadable(now, name, &self.on_disk), self.take_off(name))
     }
 
@@ -220,13 +209,8 @@ impl Shelf {
 
     /// A list from earlier in this disk's history is old news, and one from another history is no licence at all.
     /// Returns whether the archive must be reviewed again, for what could not be collected the last time.
-    pub fn discard_dead(&mut self, live: &Live, review: &Review, clearance: Clearance, out: &mut Outputs) -> bool {
-        let is_licence = self.follow_history(live, clearance, out);
-        if is_licence {
-            let is_known = |it: &&DatasetId| live.numbers.contains(&it.0) || review.kept.contains(&it.0);
-            self.recognised.extend(self.inherited.iter().filter(is_known));
-        }
-        if is_licence && self.clearance > Clearance::Nothing {
+    pub fn discard_dead(&mut self, live: &Live, review: &Review, out: &mut Outputs) -> bool {
+        if self.follow_history(live, out) {
             self.collect(live, review, out);
             return std::mem::take(&mut self.has_missed_a_review);
         }
@@ -235,7 +219,7 @@ impl Shelf {
     }
 
     /// Returns whether this list is a licence to delete.
-    fn follow_history(&mut self, live: &Live, clearance: Clearance, out: &mut Outputs) -> bool {
+    fn follow_history(&mut self, live: &Live, out: &mut Outputs) -> bool {
         if !live.lineage.includes(&self.lineage) {
             if !self.lineage.includes(&live.lineage) || self.horizon.is_some_and(|horizon| live.horizon > horizon) {
                 out.push(Output::StoreRolledBack);
@@ -243,33 +227,23 @@ impl Shelf {
             return false;
         }
         self.horizon = self.horizon.max(Some(live.horizon));
-        let mut is_news = live.lineage != self.lineage;
+        if live.lineage != self.lineage {
+            self.lineage = live.lineage.clone();
+            out.push(Output::Remember(live.lineage.clone()));
+        }
         // Otherwise its coordinator does not trust the store yet.
         let is_licence = live.horizon > 0;
-        if is_licence {
-            self.clearance = self.clearance.max(clearance);
-            if self.clearance == Clearance::All && !self.inherited.is_empty() {
-                self.inherited.clear();
-                self.has_missed_a_review |= std::mem::take(&mut self.has_spared_a_file);
-                is_news = true;
-            }
-        }
-        if is_news {
-            self.lineage = live.lineage.clone();
-            let unsettled = Unsettled { from: live.settled_below, inherited: self.inherited.clone() };
-            out.push(Output::Remember(live.lineage.clone(), is_licence.then_some(unsettled)));
-        }
+        self.first_heard = self.first_heard.or(is_licence.then(|| self.lineage.confirmations()));
         is_licence
     }
 
     fn collect(&mut self, live: &Live, review: &Review, out: &mut Outputs) {
+        let in_view = Vec::from_iter(self.files(review.window.clone()));
+        self.unclaimed.retain(|dataset| dataset.0 < live.archived_below && !review.window.contains(&dataset.0));
+        self.unclaimed.extend(in_view.iter().map(|name| name.dataset).filter(|&it| review.is_unclaimed(it)));
         let recent = self.files(live.archived_below..live.horizon).filter(|name| live.omits(name.dataset.0));
-        let reviewed = self.files(review.window.clone()).filter(|name| !review.kept.contains(&name.dataset.0));
-        for name in BTreeSet::from_iter(recent.chain(reviewed)) {
-            if self.inherited.contains(&name.dataset) {
-                self.has_spared_a_file = true;
-                continue;
-            }
+        let recorded = in_view.into_iter().filter(|name| review.is_deleted(name.dataset));
+        for name in BTreeSet::from_iter(recent.chain(recorded)) {
             self.on_disk.remove(&name);
             self.doubts.forget(name);
             out.push(Output::Delete(name));

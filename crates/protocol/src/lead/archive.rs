@@ -3,6 +3,8 @@
 //! A lead has no manifest for such data. So it keeps two copies of whatever versions of a block there are, and leaves it
 //! to the reader to pick the one with the right hash.
 
+use std::collections::BTreeSet;
+
 use freewheel_model::BlockId;
 
 use super::{
@@ -14,7 +16,7 @@ use super::{
 };
 use crate::{
     Dataset, DatasetId, Time, WorkerId,
-    notice::{Orders, RunOrder},
+    notice::{Orders, Review, RunOrder, numbered},
     post::Post,
     worker::Directory,
 };
@@ -67,18 +69,33 @@ impl Lead {
                     flaws.lost.extend(self.is_lost((dataset, block, None), post).then_some(block));
                 }
             }
-            repairs += self.hand_over(dataset, model, true, post, plan, &mut flaws.handover);
+            repairs += self.hand_over(dataset, Some(model), true, post, plan, &mut flaws.handover);
+            self.curator.record(now, dataset, flaws);
+        }
+        for dataset in self.unclaimed_of_leavers(post) {
+            let mut flaws = Flaws::default();
+            repairs += self.hand_over(dataset, None, false, post, plan, &mut flaws.handover);
             self.curator.record(now, dataset, flaws);
         }
         // A worker that died just before may not be suspected yet, so its standing word is not enough.
+        let Review { opened_at, window, .. } = &*self.curator.review;
         let has_answered = |&id: &WorkerId| {
-            post.holdings_of(id).is_some_and(|holdings| holdings.scope.window == self.curator.review.window)
-                && post.has_answered_since(id, self.curator.opened_at)
+            post.holdings_of(id).is_some_and(|it| (&it.scope.review, &it.scope.window) == (opened_at, window))
+                && post.has_answered_since(id, *opened_at)
         };
         if has_seen_all && self.members.alive.keys().all(has_answered) {
             self.plan_is_stale |= self.curator.finish(now, repairs);
         }
         self.curator.report(orders, &mut self.storage);
+    }
+
+    /// Those in the window, with any whose handover was unfinished when it was last seen.
+    fn unclaimed_of_leavers(&self, post: &Post) -> BTreeSet<DatasetId> {
+        let review = &self.curator.review;
+        let files =
+            self.leaving.keys().filter_map(|&id| post.holdings_of(id)).flat_map(|it| [&it.blobs, &it.unreadable]);
+        let held = files.flat_map(|files| numbered(files, review.window.clone())).map(|name| name.dataset);
+        held.chain(self.curator.flawed()).filter(|&dataset| review.is_unclaimed(dataset)).collect()
     }
 
     /// A new run's guess, if it comes from the archive and some worker has yet to say which blocks of it it has. The run

@@ -51,13 +51,14 @@ pub(super) struct Standing {
 pub(super) struct Curator {
     pub archive: Arc<Archive>,
     pub review: Arc<Review>,
-    pub opened_at: Time,
     /// The numbers that are to be looked at.
     due: BTreeSet<u64>,
     /// The datasets that have not been seen since something changed, and whether each was whole and can only still be.
     unseen: BTreeMap<DatasetId, bool>,
     /// The same of the working set, from which a dataset takes it along into the archive.
     working: BTreeMap<DatasetId, bool>,
+    /// The numbers at which a stretch without archived datasets begins, where there may be files that have not been seen.
+    unswept: BTreeSet<u64>,
     resumes_at: Time,
     /// Since when something dead has been waiting to be collected.
     dead_since: Option<Time>,
@@ -97,13 +98,32 @@ impl Curator {
         self.unseen.retain(|dataset, _| new.datasets.contains_key(dataset));
         self.due.extend(only_in(&old, new).into_iter().chain(entered));
         self.due.extend(old.spared.difference(&new.spared));
+        self.due.extend(new.deleted.beyond(&old.deleted, old.below).map(|numbers| numbers.start));
         self.due.retain(|&number| number < new.below);
-        self.flaws.retain(|dataset, _| new.datasets.contains_key(dataset));
+        self.unswept.retain(|&number| number < new.below);
+        let may_be_unclaimed = |it: &DatasetId| {
+            it.0 < new.below
+                && !old.datasets.contains_key(it)
+                && !new.spared.contains(&it.0)
+                && !new.deleted.contains(it.0)
+        };
+        self.flaws.retain(|dataset, _| new.datasets.contains_key(dataset) || may_be_unclaimed(dataset));
+        if new.edition.0 != old.edition.0 {
+            self.sweep_from(old.below);
+        }
+    }
+
+    fn sweep_from(&mut self, number: u64) {
+        if number < self.archive.below {
+            self.due.insert(number);
+            self.unswept.insert(number);
+        }
     }
 
     pub fn handle_roll(&mut self, now: Time, roll: Roll) {
         let Some(before) = self.roll.replace(roll.clone()).filter(|before| *before != roll) else { return };
         self.due.extend(self.archive.datasets.keys().map(|dataset| dataset.0));
+        self.sweep_from(0);
         // One that only arrives takes nothing away, though it may bring the last copy of something.
         let has_lost_none = before.iter().all(|(worker, was)| roll.get(worker) == Some(was));
         for &dataset in self.archive.datasets.keys() {
@@ -154,7 +174,7 @@ impl Curator {
         let first = self.due.range(self.cursor..).chain(&self.due).next().copied();
         if let Some(first) = first.filter(|_| review.window.is_empty() && now >= self.resumes_at && !can_wait) {
             // It takes in the gaps on either side, so that the windows of a whole round leave no dead number out.
-            let Archive { datasets, spared, below, .. } = &*self.archive;
+            let Archive { datasets, spared, below, deleted, .. } = &*self.archive;
             let start = datasets.range(..DatasetId(first)).next_back().map_or(0, |(before, _)| before.0 + 1);
             let (mut end, mut blocks) = (*below, 0);
             for (&DatasetId(number), &model) in datasets.range(DatasetId(first)..) {
@@ -166,8 +186,9 @@ impl Curator {
             }
             let archived = datasets.range(DatasetId(start)..DatasetId(end)).map(|(dataset, _)| dataset.0);
             (review.window, review.kept) = (start..end, archived.chain(spared.range(start..end).copied()).collect());
+            review.deleted = deleted.within(start..end).collect();
             self.due.retain(|number| !review.window.contains(number));
-            (self.cursor, self.opened_at, self.headway) = (end, now, (0, now));
+            (self.cursor, review.opened_at, self.headway) = (end, now, (0, now));
         }
         if review != *self.review {
             self.review = Arc::new(review);
@@ -182,7 +203,8 @@ impl Curator {
 
     pub fn record(&mut self, now: Time, dataset: DatasetId, flaws: Flaws) {
         self.seen.insert(dataset);
-        if flaws == Flaws::default() {
+        // The window may be from before a deletion.
+        if flaws == Flaws::default() || self.archive.deleted.contains(dataset.0) || dataset.0 >= self.archive.below {
             self.flaws.remove(&dataset);
         } else {
             self.flaws.insert(dataset, (flaws, now + RETRY));
@@ -202,6 +224,7 @@ impl Curator {
         if is_done {
             let window = DatasetId(self.review.window.start)..DatasetId(self.review.window.end);
             self.unseen.extract_if(window.clone(), |dataset, _| !self.due.contains(&dataset.0)).for_each(drop);
+            self.unswept.retain(|number| !self.review.window.contains(number) || self.due.contains(number));
             // Its copies may only have been queued behind others.
             self.due.extend(self.flaws.range(window).filter(|_| repairs > 0).map(|(dataset, _)| dataset.0));
             self.review = Arc::new(Review { wanted: self.review.wanted.clone(), ..Review::default() });
@@ -211,7 +234,11 @@ impl Curator {
 
     /// Whether all the datasets up to this one have been seen since anything last changed.
     pub fn has_seen_up_to(&self, newest: DatasetId) -> bool {
-        self.unseen.range(..=newest).next().is_none()
+        self.unswept.is_empty() && self.unseen.range(..=newest).next().is_none()
+    }
+
+    pub fn flawed(&self) -> impl Iterator<Item = DatasetId> {
+        self.flaws.keys().copied()
     }
 
     pub fn handovers(&self) -> impl Iterator<Item = &Handover> {

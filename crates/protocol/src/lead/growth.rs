@@ -2,7 +2,7 @@
 //!
 //! No witness that has joined since would be asked about that backup. So those machines are waited for, however sick.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::members::{Member, Members};
 use crate::{Joining, Outcome, Registration, WorkerId, catalog::alone_until};
@@ -11,6 +11,8 @@ use crate::{Joining, Outcome, Registration, WorkerId, catalog::alone_until};
 #[derive(Default)]
 pub(super) struct Growth {
     revision: u64,
+    /// At all sites. One that has had several addresses counts once.
+    workers: u32,
     alone_until: Option<u64>,
     joinings: BTreeMap<WorkerId, Joining>,
     /// When each of the site's machines joined.
@@ -29,13 +31,20 @@ impl Growth {
         }
         let mut machines_joined_at = Vec::from_iter(machines.values().copied());
         machines_joined_at.sort_unstable();
+        let folders = BTreeSet::from_iter(roster.iter().map(|it| (&it.machine, it.folder.id.ok_or(it.id))));
         Self {
+            workers: folders.len() as u32,
             revision: read.revision,
             alone_until: alone_until(roster, &read.entries),
             joinings: at_site().filter_map(|worker| Some((worker.id, worker.joining?))).collect(),
             machines,
             machines_joined_at,
         }
+    }
+
+    /// The revision at which it was read, and how many workers it has.
+    pub fn roster(&self) -> Option<(u64, u32)> {
+        (self.workers > 0).then_some((self.revision, self.workers))
     }
 
     pub fn is_older_than(&self, revision: u64) -> bool {

@@ -60,7 +60,7 @@ use way_out::WayOut;
 
 use crate::{
     BlobName, Config, DatasetId, ModelId, RunId, Term, Time, TrackId, WorkerId,
-    notice::{Bulletin, Clearance, Orders, Routes, RunOrder, Storage, Work},
+    notice::{Bulletin, Orders, Routes, RunOrder, Storage, Work},
     post::Post,
     room::SiteRoom,
     worker::Directory,
@@ -105,7 +105,6 @@ pub(crate) struct Lead {
     room: SiteRoom,
     attendance: Attendance,
     growth: Growth,
-    clearance: Clearance,
     losses: Losses,
     curator: Curator,
     /// When it first saw the horizon that its receipts answer, and whether one is withheld until a holder has answered.
@@ -156,7 +155,6 @@ impl Lead {
             room: SiteRoom::default(),
             attendance: Attendance::default(),
             growth: Growth::default(),
-            clearance: Clearance::Nothing,
             losses: Losses::default(),
             curator: Curator::default(),
             roll_called_at: now,
@@ -216,7 +214,6 @@ impl Lead {
         if beat.is_some() || plan_is_due {
             self.keep_watch(now, beat, directory, post);
         }
-        self.raise_clearance(directory.has_one_site(), post);
         if let Some(coordinator) = directory.coordinator {
             self.report_witnesses(coordinator.worker, directory.has_one_site(), post);
         }

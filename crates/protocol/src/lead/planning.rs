@@ -47,10 +47,10 @@ impl Lead {
             let may_leave = own.tracks.values().all(|assignment| assignment.duties.is_empty())
                 && self.has_handed_over(worker, &orders, post);
             let released = post.holdings_of(worker).filter(|_| may_leave).map(|holdings| holdings.arrivals);
-            let (incarnation, live, clearance) = (member.incarnation, orders.live.clone(), self.clearance);
+            let (incarnation, live) = (member.incarnation, orders.live.clone());
             post.tell(worker, Notice::Routes(routes.clone()));
             let (term, review) = (self.term, review.clone());
-            let briefing = Briefing { term, incarnation, live, review, clearance, released, ..own };
+            let briefing = Briefing { term, incarnation, live, review, released, ..own };
             post.tell(worker, Notice::Briefing(Arc::new(briefing)));
         }
     }

@@ -7,8 +7,7 @@
 //! A worker that has another folder than it once had cannot tell a disk that was replaced from one that is not mounted.
 //! So it is taken to hold every block that the former folder could.
 //!
-//! What is dead by these orders may be what a backup lacks. Only the leaver knows which of its files are
-//! [unsettled](crate::Unsettled), so it stays for those of its own accord.
+//! What is [unclaimed](crate::notice::Review::deleted) may be what a backup lacks, so it is handed over like the rest.
 
 use std::collections::BTreeSet;
 
@@ -40,31 +39,33 @@ impl Lead {
     pub(super) fn hand_over_working_set(&self, orders: &Orders, post: &Post, plan: &mut Plan) -> Handover {
         let mut handover = Handover::default();
         for (&dataset, order) in &orders.datasets {
-            self.hand_over(dataset, order.model, order.pinned, post, plan, &mut handover);
+            self.hand_over(dataset, Some(order.model), order.pinned, post, plan, &mut handover);
         }
         handover
     }
 
     /// Has the leavers' blobs of one dataset copied to other machines. Returns how many copies it could ask for.
+    /// One that is unclaimed has no model, and its blobs may go anywhere.
     pub(super) fn hand_over(
         &self,
         dataset: DatasetId,
-        model: ModelId,
+        model: Option<ModelId>,
         is_pinned: bool,
         post: &Post,
         plan: &mut Plan,
         handover: &mut Handover,
     ) -> u32 {
         let (mut asked, mut takers) = (0, None);
+        let placement = model.and_then(|model| self.placements.get(&model));
         for (&leaver, &since) in &self.leaving {
             let holdings = post.holdings_of(leaver).filter(|holdings| holdings.scope.covers(dataset));
-            let Some((holdings, placement)) = holdings.zip(self.placements.get(&model)) else {
+            let Some(holdings) = holdings.filter(|_| placement.is_some() || model.is_none()) else {
                 handover.kept.insert(leaver);
                 continue;
             };
             let is_elsewhere = |&id: &WorkerId| self.members.machine_of(id) != self.members.machine_of(leaver);
             let mut names = BTreeSet::from_iter(holdings.files_of(dataset));
-            if is_pinned && dataset.0 < self.folder_replaced_at(leaver) {
+            if let Some(placement) = placement.filter(|_| is_pinned && dataset.0 < self.folder_replaced_at(leaver)) {
                 let (seen, is_whole) = self.blobs_seen(dataset, placement, post);
                 names.extend(seen);
                 if !is_whole {
@@ -73,8 +74,9 @@ impl Lead {
                 }
             }
             for name in names {
-                let place = placement.units.get(&name.block.into()).copied();
-                let Some(place) = place.or((name.block == Dataset::MANIFEST).then(Default::default)) else {
+                let place = placement.and_then(|it| it.units.get(&name.block.into())).copied();
+                let is_placeless = name.block == Dataset::MANIFEST || model.is_none();
+                let Some(place) = place.or(is_placeless.then(Default::default)) else {
                     handover.kept.insert(leaver);
                     handover.strangers.insert(leaver);
                     continue;
@@ -141,14 +143,6 @@ impl Lead {
                  mount that disk, or delete or load again what is lost"
                     .into(),
             );
-        }
-        if self.members.alive.get(&worker).is_some_and(|member| member.profile.keeps_what_the_store_may_lack) {
-            return Some(format!(
-                "it cannot be drained, since it keeps files that etcd does not know, and only the workers of {} that have not \
-                 started since the site stopped can tell whether etcd is a backup; start them, or `freewheel forget` those \
-                 that are gone for good, but none that has refused etcd",
-                self.site
-            ));
         }
         let has_strange_blocks = self.handovers().any(|handover| handover.strangers.contains(&worker));
         has_strange_blocks.then(|| {

@@ -28,10 +28,10 @@ impl Lead {
                 units: run.iter().flat_map(|run| profile.units(run.track)).collect(),
                 sweeps: heard.pulse.as_ref().map_or(0, |pulse| pulse.steps),
                 blobs: heard.holdings.as_ref().map_or(0, |holdings| holdings.blobs.len() as u32),
+                unclaimed: profile.unclaimed,
                 trouble: (self.obstacle_to_leaving(id).or_else(|| self.trouble_of(now, id, profile)))
                     .or_else(|| profile.has_unreadable_blobs.then(|| UNREADABLE.into()))
-                    .or_else(|| profile.room.lessons.iter().find(|it| it.teacher == Teacher::Kills).map(killed))
-                    .or_else(|| self.obstacle_to_deleting().filter(|_| alive)),
+                    .or_else(|| profile.room.lessons.iter().find(|it| it.teacher == Teacher::Kills).map(killed)),
                 aside: self.members.aside.get(&id).map(ToString::to_string),
                 detours: profile.detours.iter().copied().filter(|_| alive).collect(),
                 progress: pulse.iter().flat_map(|pulse| pulse.blocks.clone()).collect(),

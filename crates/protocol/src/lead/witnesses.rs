@@ -4,9 +4,6 @@
 //! client is told only what enough machines have synced, and after a stop of the whole cluster the coordinator
 //! [trusts](crate::coordinator) the store only once one of any such machines must have started, and so accepted it.
 //! A backup from before the roster [grew](super::growth) needs fewer machines, so a disk from that time is waited for.
-//!
-//! The site that vouches may itself have been down. So each site deletes nothing until its own machines would know.
-//! Most of them may have been down too, so what a backup could lack is kept until all have started.
 
 use std::{
     cmp::Reverse,
@@ -16,7 +13,7 @@ use std::{
 use super::Lead;
 use crate::{
     WorkerId,
-    notice::{Clearance, Notice, SiteWitnessed, Witnessed},
+    notice::{Notice, SiteWitnessed, Veterans, Witnessed},
     post::Post,
 };
 
@@ -28,42 +25,43 @@ const SPARED_WORKERS: usize = 1;
 impl Lead {
     pub(super) fn report_witnesses(&mut self, coordinator: WorkerId, is_only_site: bool, post: &mut Post) {
         let Some(heard) = self.witnesses(post).map(|it| it.heard).max() else { return };
-        let vouches = heard > 0 || (self.clearance > Clearance::Nothing && !self.attendance.is_a_bystander());
+        let vouches = heard > 0 || (self.would_know_a_backup(is_only_site, post) && !self.attendance.is_a_bystander());
         let synced = if self.mustering.is_empty() { self.synced_enough(heard, is_only_site, post) } else { 0 };
-        let grown_at = self.growth.grown_at();
-        post.tell(coordinator, Notice::SiteWitnessed(SiteWitnessed { synced, heard, vouches, grown_at }));
+        let (grown_at, roster, veterans) = (self.growth.grown_at(), self.growth.roster(), self.veterans(post));
+        let workers = self.enrolled(post);
+        post.tell(
+            coordinator,
+            Notice::SiteWitnessed(SiteWitnessed { synced, heard, vouches, grown_at, roster, workers, veterans }),
+        );
     }
 
-    /// By the site's own machines, and not on the word of another site.
-    pub(super) fn raise_clearance(&mut self, is_only_site: bool, post: &Post) {
-        if self.clearance == Clearance::All {
-            return;
-        }
+    fn would_know_a_backup(&self, is_only_site: bool, post: &Post) -> bool {
         // Workers with empty disks have nothing to take back, and must be able to go on without those that are gone.
-        let are_all_new = self.witnesses(post).next().is_some() && self.witnesses(post).all(|it| it.is_new);
-        let earned =
-            if self.attendance.disks(&self.members).is_some_and(|mut disks| disks.all(|(_, is_alive)| is_alive)) {
-                Clearance::All
-            } else if self.clearance == Clearance::Settled || are_all_new || self.has_enough_machines(is_only_site) {
-                Clearance::Settled
-            } else {
-                Clearance::Nothing
-            };
-        let clearance = self.witnesses(post).map(|it| it.clearance).fold(earned, Clearance::max);
-        if clearance > self.clearance {
-            (self.clearance, self.plan_is_stale) = (clearance, true);
-        }
+        self.witnesses(post).all(|it| it.is_new) || self.has_enough_machines(is_only_site)
     }
 
-    /// Why the site's disks are filling up.
-    pub(super) fn obstacle_to_deleting(&self) -> Option<String> {
-        (self.clearance == Clearance::Nothing && self.attendance.roster().is_some()).then(|| {
-            format!(
-                "it frees no room, since {} has restarted with half of its machines or fewer, and only the rest may know \
-                 whether etcd is up to date; start them, or `freewheel forget` those that are gone for good",
-                self.site
-            )
-        })
+    /// A worker is counted before it has orders, or it could later stand in for another that knew more.
+    fn enrolled(&self, post: &Post) -> u32 {
+        let read_at = self.growth.roster().map_or(0, |(revision, _)| revision);
+        let has_joined_since = |id: &&WorkerId| {
+            self.attendance.roster().is_none_or(|roster| !roster.contains_key(id))
+                && (self.members.alive.contains_key(id) || post.incarnation_of(**id).is_some_and(|it| it.0 > read_at))
+        };
+        let listed = self.attendance.disks(&self.members).map_or(0, Iterator::count);
+        (listed + self.members.known.iter().filter(has_joined_since).count()) as u32
+    }
+
+    fn veterans(&self, post: &Post) -> BTreeMap<u64, Veterans> {
+        let mut veterans = BTreeMap::<_, Veterans>::new();
+        let Some(orders) = self.planned.as_ref().filter(|orders| !orders.doubted.is_empty()) else { return veterans };
+        for witness in self.witnesses(post) {
+            for &version in orders.doubted.iter().filter(|it| (witness.first_known..witness.heard).contains(it)) {
+                let count = veterans.entry(version).or_default();
+                count.with_their_disks += 1;
+                count.never_stopped += u32::from(witness.first_heard <= version);
+            }
+        }
+        veterans
     }
 
     fn witnesses(&self, post: &Post) -> impl Iterator<Item = Witnessed> {

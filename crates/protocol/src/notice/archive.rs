@@ -8,10 +8,10 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DatasetId, ModelId, Term};
+use crate::{DatasetId, Deletions, ModelId, Term, Time};
 
-/// From the coordinator to the leads: all that is live under some number. Like [`Live`](super::Live), an old one can
-/// only spare too much.
+/// From the coordinator to the leads: all that is live under some number, and all that is deleted. An old one can only
+/// spare too much.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Archive {
     pub edition: (Term, u64),
@@ -19,21 +19,38 @@ pub(crate) struct Archive {
     pub datasets: Arc<BTreeMap<DatasetId, ModelId>>,
     /// The live numbers that are not of archived jobs, such as those of old models.
     pub spared: BTreeSet<u64>,
+    pub deleted: Arc<Deletions>,
 }
 
 /// From a lead to its workers: which part of the archive it is looking at.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Review {
+    /// Tells it from an earlier one of the same window.
+    pub opened_at: Time,
     pub window: Range<u64>,
-    /// The live numbers in the window. All the others in it are dead.
+    /// The live numbers in the window.
     pub kept: BTreeSet<u64>,
+    /// Those that are recorded as deleted, in order. Any other is *unclaimed*, and its files stay.
+    pub deleted: Vec<Range<u64>>,
     /// Datasets that clients are reading.
     pub wanted: BTreeSet<u64>,
+}
+
+impl Review {
+    pub fn is_deleted(&self, DatasetId(number): DatasetId) -> bool {
+        self.deleted.get(self.deleted.partition_point(|it| it.end <= number)).is_some_and(|it| it.contains(&number))
+    }
+
+    pub fn is_unclaimed(&self, dataset: DatasetId) -> bool {
+        self.window.contains(&dataset.0) && !self.kept.contains(&dataset.0) && !self.is_deleted(dataset)
+    }
 }
 
 /// The datasets about which a worker's holdings say anything.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Scope {
+    /// When the review that it answers was opened.
+    pub review: Time,
     pub from: u64,
     pub window: Range<u64>,
     pub also: BTreeSet<u64>,
@@ -42,7 +59,7 @@ pub(crate) struct Scope {
 impl Scope {
     pub fn new(live: &super::Live, review: &Review) -> Self {
         let also = live.numbers.range(..live.archived_below).chain(&review.wanted).copied().collect();
-        Self { from: live.archived_below, window: review.window.clone(), also }
+        Self { review: review.opened_at, from: live.archived_below, window: review.window.clone(), also }
     }
 
     pub fn covers(&self, DatasetId(number): DatasetId) -> bool {

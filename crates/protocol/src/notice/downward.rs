@@ -27,6 +27,8 @@ pub(crate) struct Orders {
     pub filing: BTreeSet<DatasetId>,
     /// That of the [`Archive`](super::Archive) which has the live datasets that these orders leave out.
     pub archive_edition: (Term, u64),
+    /// The version of each [`Doubt`](crate::Doubt).
+    pub doubted: Vec<u64>,
     pub tracks: BTreeMap<TrackId, TrackOrder>,
 }
 
@@ -181,7 +183,7 @@ pub(crate) enum Recipe {
     Rhs(Gallery),
 }
 
-/// The only licence to delete anything.
+/// The licence to delete what this coordinator has itself numbered, and has since given up or recorded as deleted.
 ///
 /// A number is live from the moment that it is given out, and once dead it is never used again. So a list that is old,
 /// or from a coordinator that has been deposed, can only spare too much.
@@ -191,10 +193,9 @@ pub(crate) struct Live {
     pub horizon: u64,
     /// Models and datasets, except those of archived jobs.
     pub numbers: BTreeSet<u64>,
-    /// Those all have lower numbers than this. Under it, only a [`Review`] says what is dead.
+    /// Those all have lower numbers than this, and so has all that earlier coordinators gave out. Under it, only a
+    /// [`Review`] says what is dead.
     pub archived_below: u64,
-    /// Every dataset with a lower number than this is dead, or has been committed to the catalog.
-    pub settled_below: u64,
     /// All of that holds only within one history of the store: this one, as far as it is committed.
     pub lineage: Arc<Lineage>,
 }
@@ -251,18 +252,6 @@ pub(crate) struct Briefing {
     /// It is draining, and nothing depends on it any more, as of its holdings with so many `arrivals`. A copy that was on its way
     /// may have come since, and become the last.
     pub released: Option<u64>,
-    pub clearance: Clearance,
-}
-
-/// How much of what is dead a worker may delete, by how many of its own site have accepted the store since they all stopped.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Clearance {
-    #[default]
-    Nothing,
-    /// Most machines have. It keeps only what was [unsettled](crate::Unsettled) when it started.
-    Settled,
-    /// Every worker has.
-    All,
 }
 
 impl Briefing {

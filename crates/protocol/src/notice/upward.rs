@@ -38,8 +38,8 @@ pub(crate) struct Profile {
     /// Its disk has given an error, and it has yet to read all that it holds.
     pub doubts_its_disk: bool,
     pub has_unreadable_blobs: bool,
-    /// It is draining, but will not go while it has [unsettled](crate::Unsettled) files that the store does not know.
-    pub keeps_what_the_store_may_lack: bool,
+    /// How many of its datasets are [unclaimed](super::Review::deleted).
+    pub unclaimed: u32,
     pub defects: Defects,
     /// The peers that it reaches only through a third worker.
     pub detours: Vec<WorkerId>,
@@ -61,11 +61,20 @@ pub(crate) struct Witnessed {
     pub heard: u64,
     /// It started with an empty disk.
     pub is_new: bool,
-    /// The most that it has been given since it started.
-    pub clearance: super::Clearance,
+    /// The first that it has [heard](Self::heard).
+    pub first_heard: u64,
+    /// The same, or the one after the first that [its disk had](crate::Config::remembers_since).
+    pub first_known: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// How many of a site's workers knew some version of the catalog or an earlier one, and have accepted a later one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Veterans {
+    pub with_their_disks: u32,
+    pub never_stopped: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SiteWitnessed {
     /// How many confirmations enough of its disks have.
     pub synced: u64,
@@ -75,6 +84,12 @@ pub(crate) struct SiteWitnessed {
     pub vouches: bool,
     /// How many confirmations there were when the roster last grew, as far as its lead knows.
     pub grown_at: Option<u64>,
+    /// The revision at which its lead last read the roster, and how many workers all sites had there.
+    pub roster: Option<(u64, u32)>,
+    /// How many this site has, with those that have joined since.
+    pub workers: u32,
+    /// For each version that is [doubted](super::Orders::doubted).
+    pub veterans: BTreeMap<u64, Veterans>,
 }
 
 impl SiteWitnessed {

@@ -19,7 +19,7 @@ use registering::Registering;
 use seat::Seat;
 
 use crate::{
-    BlobName, Config, Incarnation, Input, Lineage, Output, RequestId, Time, TrackId, TransactionId, Unsettled,
+    BlobName, Config, Incarnation, Input, Lineage, Output, RequestId, Time, TrackId, TransactionId,
     coordinator::Coordinator,
     host::Host,
     keys,
@@ -72,8 +72,8 @@ struct Running {
 impl Worker {
     /// `holdings` are the blobs on its disk, each checked against its hash, and the rest is what it last
     /// [remembered](Output::Remember) there.
-    pub fn new(config: Config, holdings: Vec<BlobName>, lineage: Lineage, unsettled: Unsettled) -> Self {
-        let host = Host::new(&config, holdings, lineage, unsettled);
+    pub fn new(config: Config, holdings: Vec<BlobName>, lineage: Lineage) -> Self {
+        let host = Host::new(&config, holdings, lineage);
         Self(Stage::Registering(Box::new(Registering::new(config, host))))
     }
 
@@ -162,10 +162,7 @@ impl Running {
             post: Post::new(config.id, incarnation, config.shares_memory),
             mailboxes: Mailboxes::default(),
             out: std::mem::take(&mut start.out),
-            host: std::mem::replace(
-                &mut start.host,
-                Host::new(&config, Vec::new(), Lineage::default(), Unsettled::none()),
-            ),
+            host: std::mem::replace(&mut start.host, Host::new(&config, Vec::new(), Lineage::default())),
             lead: None,
             coordinator: None,
             directory: Directory::default(),

@@ -91,8 +91,10 @@ pub(crate) struct Auditor {
     filed: BTreeSet<DatasetId>,
     pub counts: BTreeMap<String, u64>,
     pub longest_stall: Duration,
-    /// Blobs that workers were sent under a restored store. The true one has yet to reach their numbers and end them.
+    /// Blobs that workers were sent under a restored store. The true one has no record of them.
     pub strays: BTreeSet<BlobName>,
+    /// The checkpoints that the jobs in a restored store have, and may replace as they go on.
+    pub replaceable: BTreeSet<DatasetId>,
     repairs: Option<repairs::Repairs>,
     committed_at: Duration,
     has_seen_a_fault: bool,
@@ -157,6 +159,7 @@ impl Auditor {
             {
                 Ok(())
             }
+            Sighting::Deleted(_, name) if self.replaceable.contains(&name.dataset) => Ok(()),
             Sighting::Deleted(node, name) => {
                 require!(Durable, !self.needed().contains(&name.dataset), "{node} deleted {name:?}, which is needed");
                 Ok(())
@@ -227,6 +230,10 @@ impl Auditor {
         self.judge_queue(&started, world)?;
         self.catalog.series.values().try_for_each(|series| self.judge_series(series))?;
         self.judge_filing(&removed, world)?;
+        let deletions =
+            Catalog::decode(&world.store.contents.read(keys::DELETIONS)).expect("they can be read").deletions;
+        let condemned = self.needed().into_iter().find(|dataset| deletions.contains(dataset.0));
+        require!(Durable, condemned.is_none(), "dataset {condemned:?} is needed, and is recorded as deleted");
         let unpinned = self.needed().into_iter().find(|dataset| !self.catalog.manifests.contains_key(dataset));
         require!(Durable, unpinned.is_none(), "dataset {unpinned:?} is needed and has no manifest");
         Ok(())
@@ -238,7 +245,7 @@ impl Auditor {
         match kind {
             keys::MANIFESTS => drop(self.filed.insert(DatasetId(number))),
             keys::JOBS | keys::ARCHIVED_JOBS => drop(self.catalog.jobs.remove(&JobId(number))),
-            keys::TOMBSTONES => return Ok(()),
+            keys::TOMBSTONES | keys::DELETIONS => return Ok(()),
             // It goes with its model.
             keys::SERIES => number = self.catalog.series.remove(&SeriesId(number)).map_or(0, |it| it.spec.model.0),
             _ => drop(self.catalog.models.remove(&ModelId(number))),

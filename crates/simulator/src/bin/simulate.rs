@@ -13,7 +13,7 @@ use std::{
 use clap::Parser;
 use freewheel_simulator::{
     Statistics, VARIED_EVERY, print_trace, simulate, simulate_chain, simulate_crowd, simulate_failing_disks,
-    simulate_repair, simulate_series, simulate_sickness, simulate_switches,
+    simulate_repair, simulate_restore, simulate_series, simulate_sickness, simulate_switches,
 };
 
 #[global_allocator]
@@ -49,6 +49,9 @@ struct Arguments {
     /// Has each seed's fleet lose one machine, while it has an archive and a job that never stops.
     #[arg(long, conflicts_with_all = ["series", "sick", "switches", "chain", "crowd", "failing"])]
     repair: bool,
+    /// Has each seed's fleet accept a backup of the store, and work on with it.
+    #[arg(long, conflicts_with_all = ["series", "sick", "switches", "chain", "crowd", "failing", "repair"])]
+    restore: bool,
     /// Runs one seed, and prints what happens.
     #[arg(long, value_name = "SEED", conflicts_with = "seeds")]
     replay: Option<u64>,
@@ -85,6 +88,7 @@ fn main() -> ExitCode {
         crowd,
         failing,
         repair,
+        restore,
         replay,
         level,
         threads,
@@ -100,6 +104,7 @@ fn main() -> ExitCode {
         (.., true) => (simulate_switches, "simulate --switches"),
         _ if failing => (simulate_failing_disks, "simulate --failing"),
         _ if repair => (simulate_repair, "simulate --repair"),
+        _ if restore => (simulate_restore, "simulate --restore"),
         _ if crowd => (simulate_crowd, "simulate --crowd"),
         _ => (simulate, "simulate"),
     };

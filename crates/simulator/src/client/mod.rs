@@ -274,6 +274,17 @@ impl Client {
         }
     }
 
+    pub async fn delete_unclaimed(&self) -> Result<(), Breach> {
+        loop {
+            let follows = self.simulation.world().store.version();
+            match self.ask(Request::DeleteUnclaimed { follows }).await? {
+                Ok(Reply::Done) => return Ok(()),
+                Err(Refusal::Stale(_)) => {}
+                other => return Err(unexpected("the deletion of what is unclaimed", other)),
+            }
+        }
+    }
+
     pub async fn begin_series(&self, spec: &SeriesSpec) -> Result<Arc<SeriesRecord>, Breach> {
         let follows = Some(self.simulation.world().store.version());
         match self.ask(Request::BeginSeries { spec: spec.clone(), follows }).await? {

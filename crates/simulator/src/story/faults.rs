@@ -33,9 +33,6 @@ enum Fault {
     Drain,
 }
 
-/// How long a drain goes on before its operator asks why.
-const DRAIN_PATIENCE: Duration = Duration::from_secs(20);
-
 const FAULTS: [Fault; 22] = {
     use Fault::*;
     [
@@ -219,25 +216,12 @@ impl Strike<'_> {
             Fault::Join => self.join(),
             Fault::Drain => {
                 self.join();
-                let operator_comes = self.simulation.now() + DRAIN_PATIENCE;
                 // A worker that restarts has forgotten that it was draining.
                 while !world()[target].retired {
                     world().drain(target);
-                    if self.simulation.now() > operator_comes {
-                        self.help_to_drain(target);
-                    }
                     self.simulation.sleep(Duration::from_millis(200)).await;
                 }
             }
-        }
-    }
-
-    /// A worker stays for its unsettled files until those who are gone have been forgotten.
-    fn help_to_drain(&self, leaver: Node) {
-        let mut kept = self.simulation.auditor().garbage(&self.simulation.world());
-        kept.retain(|&(node, _)| node == leaver);
-        if !kept.is_empty() {
-            self.simulation.world().forget_the_retired_that_keep(&kept);
         }
     }
 

@@ -86,6 +86,11 @@ pub fn simulate_repair(seed: u64) -> Result<Statistics, Breach> {
     simulate_story(seed, repair::lose_a_machine)
 }
 
+/// The seed's fleet is deceived by a backup of the store, and works on with it.
+pub fn simulate_restore(seed: u64) -> Result<Statistics, Breach> {
+    simulate_story(seed, backup::go_on_from_a_backup)
+}
+
 fn simulate_story(
     seed: u64,
     story: impl AsyncFnOnce(&Simulation, &Client, Dice) -> Result<(), Breach> + UnwindSafe + 'static,
@@ -99,9 +104,9 @@ fn simulate_story(
             let client = Client::new(&simulation, story_dice.fork());
             simulation.auditor().time_repairs();
             story(&simulation, &client, story_dice).await?;
-            settle(&simulation).await?;
+            settle(&simulation, &client).await?;
             delete_everything(&simulation, &client).await?;
-            settle(&simulation).await
+            settle(&simulation, &client).await
         })?;
         for setback in &ending.setbacks {
             let happens_in_peace = setback.was_in_peace || recurs_in_peace(&fleet, setback, &mut dice)?;
@@ -151,7 +156,7 @@ fn recurs_in_peace(fleet: &Fleet, setback: &Setback, dice: &mut Dice) -> Result<
     Ok(false)
 }
 
-async fn settle(simulation: &Simulation) -> Result<(), Breach> {
+async fn settle(simulation: &Simulation, client: &Client) -> Result<(), Breach> {
     let deadline = simulation.now() + TIME_TO_TIDY;
     let mut operator_comes = Some(simulation.now() + TIME_TO_TIDY / 2);
     loop {
@@ -162,7 +167,10 @@ async fn settle(simulation: &Simulation) -> Result<(), Breach> {
         let is_untidy = verdict.is_err_and(|breach| matches!(breach.promise, Promise::Tidy));
         if operator_comes.take_if(|at| is_untidy && simulation.now() > *at).is_some() {
             let garbage = simulation.auditor().garbage(&simulation.world());
-            simulation.world().forget_the_retired_that_keep(&garbage);
+            if simulation.world().are_in_doubt(&garbage) {
+                simulation.auditor().count("unclaimed files deleted by the operator");
+                client.delete_unclaimed().await?;
+            }
         }
         simulation.sleep(Duration::from_millis(100)).await;
     }

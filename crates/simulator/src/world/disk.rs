@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use freewheel_model::Hash;
-use freewheel_protocol::{BlobName, Input, Lineage, Unsettled};
+use freewheel_protocol::{BlobName, Input, Lineage};
 
 use super::{Cue, Happening, Node, Sighting, World};
 use crate::Dice;
@@ -21,7 +21,8 @@ pub(crate) struct Disk {
     /// Synced blobs that a fault took, and when.
     pub destroyed: BTreeMap<BlobName, (Duration, Bytes)>,
     pub lineage: Lineage,
-    pub unsettled: Unsettled,
+    /// How many confirmations that had when it was first written.
+    since: u64,
     pub is_full: bool,
     /// Every read and write gives an error, and nothing on it is harmed.
     pub is_failing: bool,
@@ -40,7 +41,7 @@ pub(crate) struct Disk {
 
 /// What a disk held at some time. The default is an empty one.
 #[derive(Clone, Default)]
-pub(crate) struct Image(BTreeMap<BlobName, Bytes>, Lineage, Unsettled);
+pub(crate) struct Image(BTreeMap<BlobName, Bytes>, Lineage, u64);
 
 impl Disk {
     /// Each change that was not synced is as likely lost as not.
@@ -77,19 +78,16 @@ impl Disk {
         !self.reads_hang
     }
 
-    /// What is unsettled is never on the disk without its lineage.
-    pub(super) fn settle(&mut self, lineage: &Lineage, unsettled: Option<Unsettled>) {
-        if let Some(unsettled) = unsettled.filter(|_| self.lineage.includes(lineage) && !self.is_full) {
-            self.unsettled = unsettled;
-        }
+    pub(super) fn remembers_since(&self) -> Option<u64> {
+        (self.lineage.confirmations() > 0).then_some(self.since)
     }
 
     pub fn image(&self) -> Image {
-        Image(self.synced.clone(), self.lineage.clone(), self.unsettled.clone())
+        Image(self.synced.clone(), self.lineage.clone(), self.since)
     }
 
-    pub fn restore(&mut self, now: Duration, Image(blobs, lineage, unsettled): Image) {
-        (self.lineage, self.unsettled) = (lineage, unsettled);
+    pub fn restore(&mut self, now: Duration, Image(blobs, lineage, since): Image) {
+        (self.lineage, self.since) = (lineage, since);
         let taken = std::mem::replace(&mut self.synced, blobs);
         self.destroyed.extend(taken.into_iter().map(|(name, bytes)| (name, (now, bytes))));
         self.rotten.clear();
@@ -135,24 +133,19 @@ impl World {
     }
 
     /// Writes that were stalled may end in any order, and the runtime's then all write the latest.
-    pub(super) fn finish_remembering(
-        &mut self,
-        node: Node,
-        lineage: Arc<Lineage>,
-        unsettled: Option<Unsettled>,
-    ) -> Input {
+    pub(super) fn finish_remembering(&mut self, node: Node, lineage: Arc<Lineage>) -> Input {
         let disk = &mut self[node].disk;
         disk.remembering_since = None;
         if !disk.lineage.includes(&lineage) {
             if disk.is_full {
-                self.schedule(Duration::from_secs(1), node, self.life(node), Happening::Remembered(lineage, unsettled));
+                self.schedule(Duration::from_secs(1), node, self.life(node), Happening::Remembered(lineage));
                 return Input::SaveFailed { reason: "the disk is full".into() };
             }
             if lineage.includes(&disk.lineage) {
+                disk.since = disk.remembers_since().unwrap_or(lineage.confirmations());
                 disk.lineage = Lineage::clone(&lineage);
             }
         }
-        disk.settle(&lineage, unsettled);
         Input::Remembered(disk.lineage.confirmations())
     }
 

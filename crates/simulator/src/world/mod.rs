@@ -13,7 +13,7 @@ use agenda::Agenda;
 use bytes::Bytes;
 pub(crate) use disk::{Disk, Image};
 pub use fleet::Fleet;
-use freewheel_protocol::{BlobName, Input, Lineage, Transaction, TransactionId, Unsettled, WorkerId};
+use freewheel_protocol::{BlobName, Input, Lineage, Transaction, TransactionId, WorkerId};
 use futures::channel::oneshot;
 use network::Network;
 pub(crate) use process::Death;
@@ -126,7 +126,7 @@ enum Happening {
     Read(BlobName),
     Check(BlobName),
     Recheck(BlobName),
-    Remembered(Arc<Lineage>, Option<Unsettled>),
+    Remembered(Arc<Lineage>),
 }
 
 impl World {

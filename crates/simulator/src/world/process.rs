@@ -1,13 +1,8 @@
 //! One start of a worker: its clock, its inputs and outputs, and the ways in which it can be stopped.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
-use freewheel_protocol::{
-    Config, DatasetId, Input, JobRecord, Output, Refusal, Reply, Request, RequestId, Vitals, Worker,
-};
+use freewheel_protocol::{Config, Input, JobRecord, Output, Refusal, Reply, Request, RequestId, Vitals, Worker};
 use futures::channel::oneshot;
 
 use super::{Fleet, Happening, Life, Node, Sighting, World};
@@ -24,8 +19,8 @@ pub(super) struct Process {
     pauses: u32,
     backlog: Vec<Happening>,
     callers: BTreeMap<RequestId, oneshot::Sender<Result<Reply, Refusal>>>,
-    /// The datasets that were unsettled on its disk when it started. `None` if it has run since the world began.
-    pub inherited: Option<BTreeSet<DatasetId>>,
+    /// The version of the catalog that was its first news.
+    pub first_news: Option<u64>,
     draining_since: Option<Duration>,
     task_ends: Option<Duration>,
     longest_rest: Duration,
@@ -73,14 +68,18 @@ impl World {
             recent_jobs: [0, 0, 1, Config::RECENT_JOBS][life as usize % 4],
             one_job_at_a_time: false,
             folder: Default::default(),
+            remembers_since: self[node].disk.remembers_since(),
             nonce: life << 32,
+            // Some clocks were never set, and some are an hour fast.
+            started_at: match life % 7 {
+                0 => Duration::ZERO,
+                1 => Duration::from_secs(1_800_003_600) + now,
+                _ => Duration::from_secs(1_800_000_000) + now,
+            },
         };
         let (sound, unreadable) = self[node].disk.scrub(now);
-        let mut worker = Worker::new(config, sound, self[node].disk.lineage.clone(), self[node].disk.unsettled.clone());
+        let mut worker = Worker::new(config, sound, self[node].disk.lineage.clone());
         unreadable.into_iter().for_each(|name| worker.handle(Duration::ZERO, Input::Unreadable(name)));
-        let disk = &self[node].disk;
-        let unsettled = disk.synced.keys().map(|name| name.dataset).filter(|&it| disk.unsettled.contains(it));
-        let inherited = Some(unsettled.collect()).filter(|_| now > Duration::ZERO);
         let clock = Clock { started: now, rate, jumped: Duration::ZERO };
         let (wake_at, pauses, backlog, callers, draining_since, task_ends, longest_rest) = Default::default();
         self[node].process = Some(Process {
@@ -91,7 +90,7 @@ impl World {
             pauses,
             backlog,
             callers,
-            inherited,
+            first_news: None,
             draining_since,
             task_ends,
             longest_rest,
@@ -210,7 +209,7 @@ impl World {
                 Input::Loaded(..) => return,
                 lost => lost,
             },
-            Happening::Remembered(lineage, unsettled) => self.finish_remembering(node, lineage, unsettled),
+            Happening::Remembered(lineage) => self.finish_remembering(node, lineage),
             Happening::Recheck(name) => match self.finish_reading(node, name) {
                 Input::Loaded(..) => Input::Saved(name),
                 lost => lost,
@@ -281,18 +280,17 @@ impl World {
             Output::Recheck(name) => self.schedule(self.fleet.sync / 4, node, Some(life), Happening::Recheck(name)),
             Output::Copy { name, to } => self.copy(node, name, Node::of(to)),
             Output::Delete(name) => self.delete(node, name),
-            Output::Remember(lineage, _) if lineage.has_forked_from(&slot.disk.lineage) => {
+            Output::Remember(lineage) if lineage.has_forked_from(&slot.disk.lineage) => {
                 self.carry_out(node, life, Output::StoreRolledBack);
             }
-            Output::Remember(lineage, unsettled) if slot.disk.lineage.includes(&lineage) => {
-                slot.disk.settle(&lineage, unsettled)
-            }
-            Output::Remember(lineage, unsettled) => {
+            Output::Remember(lineage) if slot.disk.lineage.includes(&lineage) => {}
+            Output::Remember(lineage) => {
+                slot.process.iter_mut().for_each(|it| _ = it.first_news.get_or_insert(lineage.confirmations()));
                 let took = self.fleet.sync + slot.disk.stalled_until.saturating_sub(now);
                 if slot.disk.stalled_until > now {
                     slot.disk.remembering_since.get_or_insert(now);
                 }
-                self.schedule(took, node, Some(life), Happening::Remembered(lineage, unsettled));
+                self.schedule(took, node, Some(life), Happening::Remembered(lineage));
             }
             Output::Transact(id, transaction) => self.transact(node, life, id, transaction),
             Output::Reply(id, reply) => {
@@ -304,7 +302,6 @@ impl World {
                 tracing::info!("drained");
                 (slot.process, slot.retired, slot.refuses) = (None, true, true);
                 self.story_can_go_on = true; // its callers are disconnected
-                self.store.drained.push(node);
                 self.sightings.push(Sighting::Drained { node, asked_at });
             }
             Output::StoreUnreadable(entry) => panic!("{entry}"),

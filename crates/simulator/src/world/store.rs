@@ -1,9 +1,6 @@
 //! The store as a worker meets it: always right, often slow, and at times leaving it in doubt.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use freewheel_protocol::{BlobName, Catalog, Input, MemoryStore, Transaction, TransactionId, keys};
 
@@ -20,8 +17,6 @@ pub(crate) struct Store {
     pub doubt: f64,
     /// How often each has tried to take a seat.
     pub claims: BTreeMap<Node, u32>,
-    /// A real worker takes itself off the roster once it has drained. Here that is put off for as long as it can be.
-    pub(super) drained: Vec<Node>,
     /// Who last wrote to the catalog, and when that process was last running.
     reign: (Option<(Node, Life)>, Duration),
 }
@@ -37,7 +32,7 @@ const OPERATORS_PATIENCE: Duration = Duration::from_secs(8);
 
 impl World {
     pub(super) fn transact(&mut self, node: Node, life: Life, id: TransactionId, transaction: Transaction) {
-        if writes_under(&transaction, keys::CATALOG) {
+        if writes_under(&transaction, keys::LINEAGE) {
             self.give(Cue::Proposed);
         }
         if writes_under(&transaction, "seat/") {
@@ -56,9 +51,9 @@ impl World {
     }
 
     pub(super) fn commit(&mut self, transaction: Transaction, sender: Option<(Node, Life, TransactionId)>) {
-        let cues = [(keys::CATALOG, Cue::Committed), ("seat/", Cue::Elected)];
+        let cues = [(keys::LINEAGE, Cue::Committed), ("seat/", Cue::Elected)];
         let cue = cues.into_iter().find(|(prefix, _)| writes_under(&transaction, prefix));
-        let is_coordinating = writes_under(&transaction, keys::CATALOG);
+        let is_coordinating = writes_under(&transaction, keys::LINEAGE);
         let (writes, outcome) = (transaction.writes.clone(), self.store.contents.transact(transaction));
         if let Some((_, cue)) = cue.filter(|_| outcome.held && self.store.set_aside.is_none()) {
             self.sightings.push(Sighting::Committed(writes));
@@ -85,36 +80,18 @@ impl World {
         }
     }
 
-    /// A site whose workers have all restarted deletes nothing while it lacks half of its machines, and keeps what was
-    /// unsettled while it lacks any worker. A site that has any other `garbage` is given no help, but that
-    /// its drained workers leave the roster at last.
-    pub fn forget_the_retired_that_keep(&mut self, garbage: &[(Node, BlobName)]) {
-        let inherited = |node: Node| self[node].process.as_ref().and_then(|process| process.inherited.as_ref());
-        let roster = BTreeSet::from_iter(self.store.contents.read(keys::WORKERS).into_iter().map(|entry| entry.key));
-        let is_enrolled = |node: Node| roster.contains(&keys::worker(node.id()));
-        let is_only_site = self.seated("lead").len() <= 1;
-        let is_unsettled = |node: Node, dataset| {
-            inherited(node).is_some_and(|it| it.contains(&dataset)) && self[node].disk.unsettled.contains(dataset)
-        };
-        let is_excused = |site| {
-            let nodes = Vec::from_iter(self.all_nodes().filter(|&node| self[node].site == site && is_enrolled(node)));
-            let at_site = || nodes.iter().copied();
-            let machines = BTreeSet::from_iter(at_site().map(|node| self[node].machine));
-            let is_present = |&&machine: &&_| {
-                let workers = || at_site().filter(|&node| self[node].machine == machine);
-                workers().filter(|&node| !self[node].retired).count() >= workers().count().min(2)
-            };
-            let present = machines.iter().filter(is_present).count();
-            let is_one_of_a_lone_pair = is_only_site && (present, machines.len()) == (1, 2);
-            let lacks_half = 2 * present <= machines.len() && !is_one_of_a_lone_pair;
-            let mut kept = garbage.iter().filter(|(node, _)| self[*node].site == site).peekable();
-            at_site().all(|node| self[node].retired || inherited(node).is_some())
-                && kept.peek().is_some()
-                && (lacks_half || kept.all(|(node, name)| is_unsettled(*node, name.dataset)))
-        };
-        self.forget(Vec::from_iter(self.all_nodes().filter(|&node| self[node].retired && is_excused(self[node].site))));
-        let drained = std::mem::take(&mut self.store.drained);
-        self.forget(drained);
+    /// Whether only an operator can have these deleted: a coordinator left them open, most of the workers of its
+    /// time have stopped since, and not all have come back with the disk of that time.
+    pub fn are_in_doubt(&self, garbage: &[(Node, BlobName)]) -> bool {
+        let numbers = Catalog::decode(&self.store.contents.read(keys::NUMBERS)).expect("it can be read").numbers;
+        let mut doubts = numbers.unwrap_or_default().doubts.clone();
+        doubts.retain(|doubt| {
+            let running = self.nodes().filter_map(|node| self[node].process.as_ref()?.first_news);
+            let disks = self.nodes().filter_map(|node| self[node].disk.remembers_since());
+            let running = running.filter(|&first| first < doubt.version).count();
+            Some(disks.filter(|&since| since < doubt.version).count().max(2 * running) as u32) < doubt.workers
+        });
+        garbage.iter().all(|(_, name)| doubts.iter().flat_map(|it| &it.numbers).any(|it| it.contains(&name.dataset.0)))
     }
 
     pub(crate) fn forget(&mut self, nodes: Vec<Node>) {

@@ -91,7 +91,7 @@ pub fn certificates(examined: &[Examined]) -> Finding {
     Finding::new("certificates", "from our authority, and the token is accepted".into(), problems.collect())
 }
 
-pub fn disks(examined: &[Examined]) -> Finding {
+pub fn disks(examined: &[Examined], cluster: Option<&Cluster>) -> Finding {
     let problem = |(name, checkup): &Examined| match checkup.disk? {
         disk if disk.free_bytes < LEAST_FREE_BYTES => {
             Some(format!("{name} has {} free; delete old jobs, or make room", DecimalBytes(disk.free_bytes)))
@@ -109,7 +109,17 @@ pub fn disks(examined: &[Examined]) -> Finding {
     let free = DecimalBytes(disks().map(|disk| disk.free_bytes).min().unwrap_or(0));
     let sync = seconds(disks().map(|disk| disk.sync_s).fold(0.0, f64::max));
     let problems = examined.iter().filter_map(|worker| unwritable(worker).or_else(|| problem(worker)));
-    Finding::new("disks", format!("at least {free} free, and a sync takes at most {sync}"), problems.collect())
+    let mut summary = format!("at least {free} free, and a sync takes at most {sync}");
+    let keepers =
+        cluster.iter().flat_map(|it| &it.workers).filter(|worker| worker.alive && worker.unclaimed > 0).count();
+    if keepers > 0 {
+        summary += &format!(
+            "; files that etcd has no record of are kept on {}. Unless it was restored from a backup, free them with \
+             `freewheel delete --unclaimed`",
+            many(keepers as u64, "worker")
+        );
+    }
+    Finding::new("disks", summary, problems.collect())
 }
 
 pub fn etcd(examined: &[Examined]) -> Finding {

@@ -77,7 +77,11 @@ async fn examine(client: &Client, started: Instant) -> Result<Vec<Finding>> {
     problems.extend(findings::strangers(examined.iter().chain(&unlisted)));
     let mut all = vec![findings::workers(&cluster, &examined, problems)];
     if !examined.is_empty() {
-        all.extend([findings::certificates(&examined), findings::disks(&examined), findings::etcd(&examined)]);
+        all.extend([
+            findings::certificates(&examined),
+            findings::disks(&examined, cluster.as_ref().ok()),
+            findings::etcd(&examined),
+        ]);
     }
     all.extend(cluster.iter().map(|cluster| findings::links(cluster, &examined)));
     all.extend(of_the_whole.into_iter().flatten());

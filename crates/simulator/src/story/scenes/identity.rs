@@ -120,18 +120,19 @@ fn blobs_of_another_history_are_not_taken_for_what_a_recipe_makes() {
         let model = client.load(&earlier).await?;
         let rows = catalog(simulation).models[&model].rows.id;
         // Its rows, under each number that the next model could be given.
+        let planted = rows.0 + 3..rows.0 + 300;
         for node in [0, 1].map(Node) {
             let world = &mut *simulation.world();
-            world.crash(node, Death::Killed);
-            let disk = &mut world[node].disk.synced;
+            let disk = &world[node].disk.synced;
             let bytes = disk.iter().find(|(name, _)| name.dataset == rows).expect("it has a copy").1.clone();
             let named = |number| BlobName { dataset: DatasetId(number), block: BlockId(0), hash: Hash::of(&bytes) };
-            disk.extend((rows.0 + 10..rows.0 + 3000).map(|number| (named(number), bytes.clone())));
-            world.start(node);
+            planted.clone().for_each(|number| world.upload(node, named(number), bytes.clone(), None));
         }
+        simulation.sleep(Duration::from_secs(2)).await;
+        assert!([0, 1].iter().all(|&node| simulation.world()[Node(node)].disk.synced.len() > planted.clone().count()));
         let later = client.load(&problem(simulation, "cube:side=8,seed=2", 1)).await?;
         let models = catalog(simulation).models;
-        assert!(models[&later].rows.id.0 < rows.0 + 3000 && models[&later].rows.hash != models[&model].rows.hash);
+        assert!(planted.contains(&models[&later].rows.id.0) && models[&later].rows.hash != models[&model].rows.hash);
         Ok(())
     });
 }

@@ -18,14 +18,17 @@ type Trial = (Option<u32>, f64);
 
 #[test]
 fn a_job_that_is_polished_keeps_its_method() {
-    let statistics = [(None, 0.04), (None, 0.004), (Some(3), 0.004)].map(|trial| {
-        play(0..4, &[2, 2], async move |simulation, client, _| {
+    let is_polished = |seeds, trial| {
+        let statistics = play(seeds, &[2, 2], async move |simulation, client, _| {
             let job = submit_at_the_floor(simulation, client, trial).await?;
             see_certified_and_count(simulation, client, job, POLISHED).await
-        })
-    });
+        });
+        statistics.counts.contains_key(POLISHED)
+    };
+    let polished = [(None, 0.04), (None, 0.004), (Some(3), 0.004)].map(|trial| is_polished(0..4, trial));
+    // Few jobs come to it, and any change to a message moves which. Each that is played must be certified.
     assert!(
-        statistics.iter().any(|it| it.counts.contains_key(POLISHED)),
+        polished.contains(&true) || (4..200).any(|seed| is_polished(seed..seed + 1, (Some(2), 0.001))),
         "every job was lucky enough to need no polishing"
     );
 }

@@ -57,6 +57,6 @@ fn what_a_late_repeat_has_uploaded_is_collected() {
         let job = see_certified(client, submit(client, &order).await?).await?;
         client.delete_job(job.id).await?;
         client.revive(job.id, &order).await?;
-        settle(simulation).await
+        settle(simulation, client).await
     });
 }

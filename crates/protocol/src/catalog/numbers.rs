@@ -1,0 +1,43 @@
+//! Which numbers have been reserved, and which of those are still *open*: neither in the catalog nor recorded as deleted.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::Catalog;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Numbers {
+    /// None from here on has been given out in this history.
+    pub reserved_below: u64,
+    /// Those of the coordinator in office: of drafts and snapshots, or yet to be given out.
+    pub open: Vec<Range<u64>>,
+    /// How many workers are on the roster, if that is known.
+    pub workers: Option<u32>,
+    /// The oldest first.
+    pub doubts: Vec<Doubt>,
+}
+
+/// The numbers that a coordinator left open. Their data was abandoned, unless this store is a backup, and that
+/// coordinator went on to confirm it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Doubt {
+    /// The last [version](Catalog::version) that it wrote, by this store's account.
+    pub version: u64,
+    /// How many were on the roster then.
+    pub workers: Option<u32>,
+    pub numbers: Vec<Range<u64>>,
+}
+
+impl Catalog {
+    /// No number from here on has been given out. A store that has no record of that goes by its revision: it is new, or
+    /// of format 4 or less.
+    pub fn reserved_below(&self, revision: u64) -> u64 {
+        self.numbers.as_ref().map_or((revision + 1) * 100, |numbers| numbers.reserved_below)
+    }
+
+    /// Whether no coordinator has ever written to it.
+    pub(crate) fn is_new(&self) -> bool {
+        self.models.is_empty() && self.version() == 0
+    }
+}
