@@ -38,7 +38,7 @@ impl Coordinator {
         job.witness = job.witness.filter(|_| is_enclosed);
         (job.certificate, job.result, job.checkpoint) = (Some(certificate), Some(result), None);
         if job.options.keep_last.is_some() {
-            self.expiring.insert(id);
+            self.expiry.certified.insert(id);
         }
         self.end(now, id, JobState::Converged, None);
         Some(())

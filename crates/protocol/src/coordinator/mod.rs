@@ -34,13 +34,11 @@ mod tracks;
 mod trust;
 mod vigil;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use archiving::Archiving;
 use drafts::Drafts;
+use expiry::Expiry;
 use ledger::Ledger;
 use queue::Crowding;
 use requests::Waiting;
@@ -83,8 +81,7 @@ pub(crate) struct Coordinator {
     runs: BTreeMap<JobId, Run>,
     tracks: Tracks,
     crowding: Crowding,
-    /// Jobs that have been certified, and whose rule for older results is yet to be applied.
-    expiring: BTreeSet<JobId>,
+    expiry: Expiry,
     /// Those that wait for an absent site, each with advice.
     stranded_series: BTreeMap<SeriesId, String>,
 }
@@ -113,7 +110,7 @@ impl Coordinator {
             runs: BTreeMap::new(),
             tracks: Tracks::default(),
             crowding: Crowding::default(),
-            expiring: BTreeSet::new(),
+            expiry: Expiry::default(),
             stranded_series: BTreeMap::new(),
         }
     }
@@ -149,7 +146,7 @@ impl Coordinator {
             self.tend_runs(now, &sites);
             self.tend_series();
         }
-        self.expire_results();
+        self.expire_results(now);
         self.forget_empty_batches();
         self.sweep_tombstones(now);
         self.archive_old_jobs(now, &sites);

@@ -1,0 +1,48 @@
+//! Results that later ones replace, when jobs do not end in their order.
+
+use std::{num::NonZeroU32, time::Duration};
+
+use freewheel_certificate::Tolerance;
+use freewheel_iteration::Method;
+use freewheel_protocol::{JobOptions, Priority};
+
+use super::{order, play, problem, see_certified, submit};
+use crate::{Order, world::Death};
+
+#[test]
+fn an_overtaken_result_stays_for_ten_minutes_and_then_the_rule_holds_whoever_coordinates() {
+    for (kept, changes_coordinator) in [(1, false), (1, true), (2, false), (2, true)] {
+        play(0..1, &[2], async move |simulation, client, _| {
+            let cube = problem(simulation, "cube:side=12,seed=1", 4);
+            let start = async |key, priority, method, relative| {
+                let (usual, tolerance, keep_last) =
+                    (order(key, &cube), Tolerance::relative(relative), NonZeroU32::new(kept));
+                submit(
+                    client,
+                    &Order { options: JobOptions { keep_last, priority, method, tolerance, ..usual.options }, ..usual },
+                )
+                .await
+            };
+            let jobs_after = async |seconds| {
+                simulation.world().note_fault(Duration::from_secs(seconds));
+                simulation.sleep(Duration::from_secs(seconds)).await;
+                Vec::from_iter(simulation.auditor().catalog.jobs.keys().copied())
+            };
+            let first = see_certified(client, start("first", Priority::Normal, None, 1e-2).await?).await?.id;
+            simulation.auditor().expect_deletion(first.0);
+            let slow = start("slow", Priority::Low, Some(Method::GaussSeidel), 1e-9).await?;
+            let newer = see_certified(client, start("newer", Priority::High, None, 1e-2).await?).await?.id;
+            assert!(!simulation.auditor().catalog.jobs[&slow.id].state.has_ended(), "it was not overtaken");
+            let all = [first, see_certified(client, slow).await?.id, newer];
+            if changes_coordinator {
+                let coordinator = simulation.world().seated("coordinator")[0];
+                simulation.world().crash(coordinator, Death::Killed);
+                simulation.world().start(coordinator);
+            }
+            assert_eq!(jobs_after(590).await, all[2 - kept as usize..]);
+            simulation.auditor().expect_deletion(all[1].0);
+            assert_eq!(jobs_after(30).await, all[3 - kept as usize..]);
+            Ok(())
+        });
+    }
+}
