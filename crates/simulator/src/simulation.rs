@@ -1,7 +1,7 @@
 //! Running a story in a world. Stories are `async`, and wait only on the simulated clock.
 
 use std::{
-    cell::{RefCell, RefMut},
+    cell::{Cell, RefCell, RefMut},
     collections::BTreeMap,
     rc::Rc,
     time::Duration,
@@ -19,13 +19,27 @@ use crate::{
     world::{Cue, World},
 };
 
-/// How long a story may go on after its last fault has healed.
-const TIME_TO_FINISH: Duration = Duration::from_secs(400);
+pub(crate) const OVERDUE: &str = "long after the last fault";
+
+#[derive(Clone, Copy)]
+pub(crate) struct Limits {
+    /// How long a story may go on after its last fault has healed.
+    pub story: Duration,
+    /// A job is slow if it has had so much time to itself since then.
+    pub job: Duration,
+}
+
+impl Limits {
+    pub const USUAL: Self = Self { story: Duration::from_secs(400), job: Duration::from_secs(60) };
+    /// Work that passes one of those may take this many times as long as it does without faults.
+    pub const OVER_PEACE: f64 = 1.25;
+}
 
 #[derive(Clone)]
 pub struct Simulation {
     world: Rc<RefCell<World>>,
     auditor: Rc<RefCell<Auditor>>,
+    pub(crate) limits: Rc<Cell<Limits>>,
     spawner: LocalSpawner,
     verdict: Rc<RefCell<Option<Result<(), Breach>>>>,
 }
@@ -63,7 +77,8 @@ impl Simulation {
     ) -> Result<Ending, Breach> {
         let mut pool = LocalPool::new();
         let (world, auditor, verdict) = (Rc::new(World::new(fleet, dice).into()), Rc::default(), Rc::default());
-        let simulation = Self { world, auditor, spawner: pool.spawner(), verdict };
+        let simulation =
+            Self { world, auditor, limits: Rc::new(Limits::USUAL.into()), spawner: pool.spawner(), verdict };
         let main = simulation.clone();
         simulation.spawn(async move {
             story(main.clone()).await?;
@@ -88,8 +103,8 @@ impl Simulation {
                 auditor.judge(sighting, &world)?;
             }
             auditor.judge_repairs(&world)?;
-            if world.now > world.calm_from + TIME_TO_FINISH {
-                return Err(Promise::Progress.broken(format!("long after the last fault, {}", auditor.unfinished())));
+            if world.now > world.calm_from + self.limits.get().story {
+                return Err(Promise::Progress.broken(format!("{OVERDUE}, {}", auditor.unfinished())));
             }
         }
         trace::stamp(world.now, None);

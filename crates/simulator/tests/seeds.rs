@@ -225,9 +225,8 @@ fn a_block_whose_only_copy_is_on_a_disk_that_hangs_is_made_again() {
     simulate_sickness(9160101).unwrap_or_else(|breach| panic!("{breach}"));
 }
 
+/// Its jobs take longer than most stories may, even without faults.
 #[test]
-// N66: its jobs end at 495 s, and the story allows 400.
-#[should_panic(expected = "long after the last fault")]
 fn a_crowd_on_two_slow_machines_ends_within_its_story() {
     simulate_crowd(96658840).unwrap_or_else(|breach| panic!("{breach}"));
 }

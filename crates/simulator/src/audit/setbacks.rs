@@ -1,6 +1,6 @@
 //! A method that failed a job. No fault may cause that, so it must fail in the same way without any.
 
-use std::{fmt, rc::Rc};
+use std::{fmt, rc::Rc, time::Duration};
 
 use freewheel_iteration::Method;
 use freewheel_protocol::JobRecord;
@@ -23,6 +23,8 @@ pub struct Setback {
     pub method: Method,
     /// It came before the first fault.
     pub was_in_peace: bool,
+    /// How long the job was seen to take, if it was only slow.
+    pub took: Option<Duration>,
     /// `None` if the coordinator fell before it had said.
     cause: Option<String>,
 }
@@ -56,10 +58,12 @@ impl Auditor {
         }
     }
 
-    pub fn note_slowness(&mut self, job: &JobRecord) {
-        if !self.setbacks.contains_key(&(job.key.clone(), job.method, true)) {
+    pub fn note_slowness(&mut self, job: &JobRecord, took: Duration) {
+        let key = (job.key.clone(), job.method, true);
+        if !self.setbacks.contains_key(&key) {
             self.note_setback(job, job.method, Some(SLOWNESS));
         }
+        self.setbacks.entry(key).and_modify(|setback| setback.took = setback.took.max(Some(took)));
     }
 
     pub fn note_setback(&mut self, job: &JobRecord, method: Method, words: Option<&str>) {
@@ -76,6 +80,7 @@ impl Auditor {
                 order: order.into(),
                 method,
                 was_in_peace,
+                took: None,
                 cause,
             });
         }

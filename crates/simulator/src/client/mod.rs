@@ -22,7 +22,6 @@ use crate::{Breach, Dice, Node, Promise, Simulation, world::World};
 
 const PATIENCE: Duration = Duration::from_secs(2);
 const BACKOFF: Duration = Duration::from_millis(100);
-const LONGEST_JOB: Duration = Duration::from_secs(60);
 
 pub struct Client {
     simulation: Simulation,
@@ -237,8 +236,10 @@ impl Client {
             began += waited.mul_f64(1.0 - self.simulation.auditor().share_of(&job));
             if job.state == JobState::Queued {
                 began = self.simulation.now();
-            } else if self.simulation.now() > LONGEST_JOB + began.max(self.simulation.calm_from()) {
-                self.simulation.auditor().note_slowness(&job);
+            }
+            let took = self.simulation.now().saturating_sub(began.max(self.simulation.calm_from()));
+            if took > self.simulation.limits.get().job {
+                self.simulation.auditor().note_slowness(&job, took);
             }
             if job.state == JobState::Paused && job.past().is_some_and(|past| self.is_destroyed(past)) {
                 self.simulation.auditor().count("steps whose past was destroyed");

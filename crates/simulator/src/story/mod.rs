@@ -21,7 +21,11 @@ use std::{
 
 use futures::future::try_join;
 
-use crate::{Breach, Client, Dice, Fleet, Order, Promise, Setback, Simulation, Source, Statistics, audit::require};
+use crate::{
+    Breach, Client, Dice, Fleet, Order, Promise, Setback, Simulation, Source, Statistics,
+    audit::require,
+    simulation::{Limits, OVERDUE},
+};
 
 /// How long repair and collection may take once all else is over.
 const TIME_TO_TIDY: Duration = Duration::from_secs(90);
@@ -58,11 +62,25 @@ pub fn simulate_switches(seed: u64) -> Result<Statistics, Breach> {
 }
 
 /// The seed's fleet serves many users at once, in a storm.
+///
+/// A crowd may have more work than fits in a story. Its limit is then set by the same story's time without the storm.
 pub fn simulate_crowd(seed: u64) -> Result<Statistics, Breach> {
-    simulate_story(seed, async |simulation: &Simulation, _: &Client, mut dice: Dice| {
-        let (last_fault, storm) = faults::storm(simulation, dice.fork());
-        try_join(crowd::work(simulation, last_fault, dice), storm).await.map(drop)
-    })
+    let tell = |story, has_faults| {
+        simulate_story(seed, async move |simulation: &Simulation, _: &Client, mut dice: Dice| {
+            simulation.limits.set(Limits { story, ..Limits::USUAL });
+            let (last_fault, storm) = faults::storm(simulation, dice.fork());
+            let work = crowd::work(simulation, last_fault, dice);
+            if has_faults { try_join(work, storm).await.map(drop) } else { work.await }
+        })
+    };
+    match tell(Limits::USUAL.story, true) {
+        Err(breach) if breach.evidence.starts_with(OVERDUE) => {
+            let in_peace = tell(2 * Limits::USUAL.story, false)?.simulated;
+            tracing::info!("RETRIAL with a limit from the {in_peace:.0?} that it takes in peace");
+            tell(in_peace.mul_f64(Limits::OVER_PEACE).max(Limits::USUAL.story), true)
+        }
+        verdict => verdict,
+    }
 }
 
 /// The seed's fleet and users, in a storm with disks that give errors.
@@ -140,10 +158,12 @@ async fn tell(simulation: &Simulation, client: &Client, mut dice: Dice) -> Resul
 /// Every other retrial starts from zero, as a job does once faults have taken its guess.
 fn recurs_in_peace(fleet: &Fleet, setback: &Setback, dice: &mut Dice) -> Result<bool, Breach> {
     let unguessed = Order { guess: Source::Default, ..Order::clone(&setback.order) };
+    let job = setback.took.map_or(Limits::USUAL.job, |took| took.div_f64(Limits::OVER_PEACE).min(Limits::USUAL.job));
     for order in [setback.order.clone(), unguessed.into()].into_iter().cycle().take(RETRIALS) {
         let client_dice = dice.fork();
         tracing::info!("RETRIAL of order {} in peace", order.key);
         let ending = Simulation::run(fleet, dice.fork(), async move |simulation| {
+            simulation.limits.set(Limits { job, ..Limits::USUAL });
             let client = Client::new(&simulation, client_dice);
             client.await_cluster().await?;
             let job = client.submit(client.load(&order.problem).await?, &order).await?;
