@@ -25,7 +25,9 @@ pub(super) struct Members {
     /// Those that were not alive when the roster was last asked for. Any other may have joined after it was read.
     pub absent: BTreeSet<WorkerId>,
     pub alive: BTreeMap<WorkerId, Member>,
-    /// Those of them that are in [quarantine](super::quarantine).
+    /// When each of the others was given up, and in which incarnation.
+    pub lost: BTreeMap<WorkerId, (Time, Incarnation)>,
+    /// The living that are in [quarantine](super::quarantine).
     pub aside: BTreeMap<WorkerId, Ailment>,
     /// Those whose disks have hung for so long that they may never be read again.
     pub hung: BTreeSet<WorkerId>,
@@ -60,6 +62,13 @@ impl Members {
         let patience = |id| if self.alive.contains_key(&id) { machines.clamp(1, 16) } else { 1 };
         let dark = self.dark_workers(now, &alive, post);
         alive.retain(|&id, _| !post.is_silent(now, id, patience(id)) && !dark.contains(&id));
+        // Silence is measured against a timeout that may grow, and that alone brings nobody back.
+        self.lost.retain(|&id, (at, was)| {
+            self.known.contains(&id) && post.incarnation_of(id) == Some(*was) && !post.has_answered_since(id, *at)
+        });
+        alive.retain(|id, _| !self.lost.contains_key(id));
+        let silenced = self.alive.iter().filter(|(id, _)| !alive.contains_key(id));
+        self.lost.extend(silenced.map(|(&id, member)| (id, (now, member.incarnation))));
 
         let survives = |id, member: &Member| alive.get(id).is_some_and(|now| now.incarnation == member.incarnation);
         let lost = self.alive.iter().filter(|(id, member)| !survives(*id, member)).map(|(&id, _)| id).collect();

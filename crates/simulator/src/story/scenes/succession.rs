@@ -27,7 +27,18 @@ async fn living_members(client: &Client) -> Result<usize, Breach> {
 
 #[test]
 fn workers_that_have_left_the_roster_do_not_delay_the_next_lead() {
-    play(0..1, &[5], async |simulation, _, _| {
+    // It depends on where in their beats the others are, so the limit is the longest at a site that has had no visitors.
+    let in_peace = play(0..16, &[5], async |simulation, _, dice| {
+        simulation.sleep(ROSTER_READ + dice.seconds(0.1, 1.0)).await;
+        let lead = simulation.world().seated("lead/")[0];
+        simulation.world().crash(lead, Death::PowerLoss);
+        let vacancy = time_to_replace(simulation, lead).await;
+        simulation.auditor().count(vacancy.as_millis().to_string());
+        Ok(())
+    });
+    let usual_ms = in_peace.counts.keys().filter_map(|it| it.parse().ok()).max().expect("each was counted");
+    assert!(usual_ms < 1300, "the seat is vacant for up to {usual_ms} ms anyway");
+    play(0..1, &[5], async move |simulation, _, _| {
         for _ in 0..10 {
             let first = simulation.world().all_nodes().count();
             simulation.world().add_machine(0, 20, 1.0);
@@ -43,7 +54,7 @@ fn workers_that_have_left_the_roster_do_not_delay_the_next_lead() {
         let lead = simulation.world().seated("lead/")[0];
         simulation.world().crash(lead, Death::PowerLoss);
         let vacancy = time_to_replace(simulation, lead).await;
-        assert!(vacancy < Duration::from_secs(1), "the seat was vacant for {vacancy:?}");
+        assert!(vacancy.as_millis() <= usual_ms, "the seat was vacant for {vacancy:?}");
         Ok(())
     });
 }
@@ -81,5 +92,23 @@ fn a_vacant_seat_is_claimed_once_while_the_store_is_away_and_taken_soon_after() 
         assert!(vacancy < Duration::from_secs(3), "the seat was vacant for {vacancy:?}");
         let job = submit(client, &order("after", &problem(simulation, "basin:side=8", 2))).await?;
         see_certified(client, job).await.map(drop)
+    });
+}
+
+#[test]
+fn a_dead_worker_stays_lost_when_anothers_late_answer_lengthens_the_timeout() {
+    play(0..8, &[6], async |simulation, client, _| {
+        simulation.sleep(Duration::from_secs(3)).await;
+        let lead = simulation.world().seated("lead/")[0];
+        let others = Vec::from_iter(simulation.world().nodes().filter(|&node| node != lead));
+        simulation.world().crash(others[0], Death::PowerLoss);
+        simulation.world()[others[0]].retired = true;
+        let paused = Vec::from_iter(others[1..].iter().map(|&node| (node, simulation.world().pause(node))));
+        simulation.sleep(Duration::from_secs(6)).await;
+        assert_eq!(simulation.world().seated("lead/"), [lead]);
+        paused.into_iter().for_each(|(node, life)| simulation.world().resume(node, life));
+        simulation.sleep(Duration::from_secs(1)).await;
+        assert_eq!(living_members(client).await?, 5);
+        Ok(())
     });
 }
