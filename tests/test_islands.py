@@ -1,4 +1,4 @@
-"""Cells whose level nothing holds stay where they began, and a load says where they are."""
+"""Cells whose level nothing holds stay at their initial heads, and a load says where they are."""
 
 import re
 import shutil
@@ -10,7 +10,6 @@ from scipy import ndimage
 
 import freewheel
 from freewheel import layered, series
-from open_bugs import Breach, promised
 from support import freewheel as command
 from test_zarr import CELL, write
 
@@ -96,7 +95,7 @@ def islands_of(x):
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
 @pytest.mark.parametrize("convertible", [False, True], ids=["confined", "water table"])
 @pytest.mark.parametrize("blocks", [1, 9])
-def test_an_island_stays_at_its_guess_or_else_at_its_initial_head(connected, tmp_path, convertible, blocks):
+def test_an_island_stays_at_its_initial_head_whatever_the_guess(connected, tmp_path, convertible, blocks):
     store, name = (
         write(with_islands(convertible), tmp_path / "m.zarr", encoding={"k": {}}),
         f"isles{convertible}{blocks}",
@@ -110,27 +109,22 @@ def test_an_island_stays_at_its_guess_or_else_at_its_initial_head(connected, tmp
     for method in None, "tiers":
         west, east, lone = islands_of(solved(method=method))
         assert west == pytest.approx(20, abs=1e-3) and east == pytest.approx(14, abs=0.5) and lone == pytest.approx(14)
-        west, east, _ = islands_of(solved(method=method, x0=np.full(24 * 24 * 2, 7.0)))
-        assert west == pytest.approx(7, abs=1e-3) and east == pytest.approx(7, abs=0.5)
+        west, guessed, _ = islands_of(solved(method=method, x0=np.full(24 * 24 * 2, 7.0)))
+        assert west == pytest.approx(20, abs=1e-3) and guessed == pytest.approx(east, abs=1e-3)
 
 
-@pytest.mark.xfail(
-    raises=Breach, strict=False, reason="N73: a step down keeps the pin where the nonlinear tiers left it"
-)
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
 def test_the_default_method_leaves_the_pond_in_a_dry_valley_at_its_initial_head(tmp_path):
     bottom = np.zeros((2, 24, 24)) + [[[0.0]], [[-5.0]]]
     bottom[:, 12:] += 6 * abs(np.arange(24) - 10)
     store = on_a_slope(tmp_path, 0.0, 1e-4, bottom=(CELL, bottom), drain_elevation=np.nan)
-    with promised(freewheel.NotCertified):
-        heads = freewheel.solve(store, blocks=1, time_limit_s=30).x.reshape(24, 24, 2)
-        assert heads[12:, 10] == pytest.approx(14, abs=1e-3)
+    heads = freewheel.solve(store, blocks=1, time_limit_s=30).x.reshape(24, 24, 2)
+    assert heads[12:, 10] == pytest.approx(14, abs=1e-3)
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
 @pytest.mark.parametrize("method", ["tiers", "plain", "krylov"])
-def test_newtons_steps_start_all_of_a_water_table_at_its_initial_head(tmp_path, method):
-    """To carry it there by its pin, they would take it down a slope."""
+def test_newtons_steps_leave_all_of_a_water_table_at_its_initial_head(tmp_path, method):
     store = on_a_slope(tmp_path, slope=0.0997, recharge=1e-4, drain_elevation=np.nan)
     assert pond_of(freewheel.solve(store, method=method, blocks=3).x) == pytest.approx(14, abs=1e-3)
 
@@ -140,10 +134,10 @@ def test_newtons_steps_start_all_of_a_water_table_at_its_initial_head(tmp_path, 
 @pytest.mark.parametrize(("sill", "blocks"), [(60.0, 1), (60.0, 4), (12.0, 4)])
 def test_an_island_under_a_drain_that_takes_nothing_stays_at_its_initial_head(tmp_path, convertible, sill, blocks):
     store = write(with_drains(convertible, sill), tmp_path / "m.zarr", encoding={"k": {}})
-    for guess, levels in (None, (20, 14)), (np.full(24 * 24 * 2, 16.0), (16, 16)):
+    for guess in None, np.full(24 * 24 * 2, 16.0):
         west, east, _ = islands_of(freewheel.solve(store, x0=guess, blocks=blocks).x)
-        assert west == pytest.approx(min(levels[0], sill), abs=0.05)
-        assert east == pytest.approx(min(levels[1], sill), abs=0.5)
+        assert west == pytest.approx(min(20, sill), abs=0.05)
+        assert east == pytest.approx(min(14, sill), abs=0.5)
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
@@ -173,10 +167,10 @@ def test_an_island_whose_drain_is_idle_on_a_later_night_stays_at_its_initial_hea
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
 @pytest.mark.parametrize("method", ["nonlinear-tiers", "grid-tiers"])
-def test_it_is_not_left_to_a_method_whose_coarse_cells_may_span_it_and_its_neighbours(tmp_path, method):
+def test_so_it_does_under_a_method_whose_coarse_cells_may_span_it_and_its_neighbours(tmp_path, method):
     store = write(with_drains(False, 60.0), tmp_path / "m.zarr", encoding={"k": {}})
     job = command("solve", store, "--method", method, "--blocks", 1, "--out", tmp_path / "x.npy", "--json").json()
-    assert job["method"] == "tiers" and islands_of(np.load(tmp_path / "x.npy"))[1] == pytest.approx(14, abs=0.5)
+    assert job["method"] == method and islands_of(np.load(tmp_path / "x.npy"))[1] == pytest.approx(14, abs=0.5)
 
 
 def on_a_slope(folder, slope, recharge, rain=0.0, layers=2, **changes):
@@ -215,19 +209,20 @@ def test_one_is_at_rest_too_if_the_guess_has_even_its_dry_cells_at_its_level(tmp
 
 
 @pytest.mark.parametrize(("guess", "method"), [(10.0, None), (13.0, None), (14.01, "plain"), (13.0, "krylov")])
-def test_one_that_is_partly_dry_stays_at_another_guess(tmp_path, guess, method):
-    assert level_after_a_guess(tmp_path, guess, method=method) == pytest.approx(guess, abs=1e-3)
+def test_one_that_is_partly_dry_does_not_follow_another_guess(tmp_path, guess, method):
+    assert level_after_a_guess(tmp_path, guess, method=method) == pytest.approx(14, abs=1e-3)
 
 
-def test_so_it_does_if_its_wells_balance(tmp_path):
+def test_nor_does_it_if_its_wells_balance(tmp_path):
     wells = dict(well_y=("well", [1040.0, 1680]), well_x=0.0, well_rate=("well", [1.0, -1]), well_layer=2)
-    assert level_after_a_guess(tmp_path, 13.0, **wells) == pytest.approx(13, abs=0.5)
+    assert level_after_a_guess(tmp_path, 13.0, **wells) == pytest.approx(14, abs=0.5)
 
 
-def test_but_it_rises_if_rain_on_its_dry_slope_must_reach_its_well(tmp_path):
+def test_rain_runs_down_its_dry_slope_to_a_well_that_stays_at_its_initial_head(tmp_path):
     well = dict(well_y=("well", [1040.0]), well_x=0.0, well_rate=-0.1, well_layer=1)
     store = on_a_slope(tmp_path, 0.025, 1e-4, rain=0.1, layers=1, upstream_weighting=False, **well)
-    assert freewheel.solve(store, method="tiers", blocks=3).x.reshape(24, 24)[12:, :20].min() > 0.025 * 950
+    heads = freewheel.solve(store, method="tiers", blocks=3).x.reshape(24, 24)
+    assert heads[13, 0] == pytest.approx(14, abs=1e-3) and (heads[12:, :20] > 0.025 * 50 * np.arange(20)).all()
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
@@ -240,8 +235,8 @@ def test_a_well_may_feed_another_across_a_ridge_that_is_dry_at_the_initial_head(
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
-def test_the_dry_slope_above_it_is_no_reason_to_start_again_without_the_guess(tmp_path):
-    assert level_after_a_guess(tmp_path, 18.0, slope=0.12, upstream_weighting=False) == pytest.approx(18, abs=1e-3)
+def test_a_guess_sets_no_level_under_the_standard_formulation_either(tmp_path):
+    assert level_after_a_guess(tmp_path, 18.0, slope=0.12, upstream_weighting=False) == pytest.approx(14, abs=1e-3)
 
 
 @pytest.mark.parametrize("blocks", [1, 3])
@@ -256,15 +251,14 @@ def test_the_trickle_from_its_dry_cells_counts_once_against_a_tolerance_that_is_
     assert pond_of(freewheel.solve(store, blocks=3, rtol=0, atol=2e-10).x) == pytest.approx(14, abs=1e-3)
 
 
-@pytest.mark.xfail(raises=Breach, strict=False, reason="N92: the job starts again with no guess at all")
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
-def test_an_island_stays_at_a_guess_that_the_mainland_sets_aside(tmp_path):
+def test_an_island_is_at_its_initial_head_whatever_becomes_of_the_guess(tmp_path):
     model = with_islands(True).assign(top=200.0)
     model["bottom"] = model.bottom + xr.where((model.y > 500) & (model.y < 800), (model.y - 400) / 3, 0.0)
-    store = write(model, tmp_path / "m.zarr", encoding={"k": {}})
-    with promised(freewheel.NotCertified):
-        west, *_ = islands_of(freewheel.solve(store, x0=np.full(24 * 24 * 2, 25.0), blocks=1, time_limit_s=60).x)
-        assert west == pytest.approx(25, abs=0.5)
+    for name, it in ("hilly", model), ("flat", with_islands(True)):
+        store = write(it, tmp_path / f"{name}.zarr", encoding={"k": {}})
+        west, east, _ = islands_of(freewheel.solve(store, x0=np.full(24 * 24 * 2, 25.0), blocks=1, time_limit_s=60).x)
+        assert west == pytest.approx(20, abs=1e-3) and east[9, 7, 1] == pytest.approx(14, abs=1e-3)
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
@@ -354,9 +348,9 @@ def test_it_leaves_an_island_dry_that_begins_so(tmp_path):
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
-def test_an_island_that_is_too_low_to_feed_its_well_is_not_certified_in_the_clouds(tmp_path):
-    with pytest.raises(freewheel.NotCertified):
-        water_tables(tmp_path, east=-4.99, method="gauss-seidel", blocks=1, time_limit_s=3)
+def test_an_island_that_is_too_low_to_feed_its_well_stands_just_high_enough(tmp_path):
+    _, east, _ = water_tables(tmp_path, east=-4.999, method="gauss-seidel", blocks=1)
+    assert east[9, 7, 1] == pytest.approx(-5 + 5e-3, abs=1e-5) and east.max() < 0
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
@@ -386,15 +380,12 @@ def test_a_small_island_that_rain_lifts_to_its_drains_is_soon_certified(tmp_path
     assert heads[-5:, -5:] == pytest.approx(40 + 1e-5 * 80 * 50 / 5, abs=1e-3)
 
 
-@pytest.mark.xfail(raises=Breach, strict=False, reason="N63: now and then no cycle is seen, and the job is slow")
 def test_so_is_a_larger_one_with_strong_drains_that_is_closely_watched(tmp_path):
     store = rained_on(tmp_path, wall=25, recharge=1e-4, conductance=50.0, seed=2)
     outcome = command("solve", store, "--blocks", 2, "--status-share", 0.5, "--time-limit", 15, "--json")
-    with promised():
-        outcome.json()
+    assert outcome.json()["certified"]
 
 
-@pytest.mark.xfail(raises=Breach, strict=False, reason="N115: `tiers` does not settle on it")
 def test_an_overdrawn_island_on_a_dry_slope_is_certified_by_the_tiers(tmp_path):
     hills = ndimage.gaussian_filter(np.random.default_rng(1023).normal(size=(24, 24)), 6)
     hills -= hills[12:, :20].min()
@@ -408,7 +399,6 @@ def test_an_overdrawn_island_on_a_dry_slope_is_certified_by_the_tiers(tmp_path):
     model = model.assign(drain_elevation=drain, drain_conductance=40.0, well_layer=1, well_rate=("well", [3.0, -6.0]))
     model = model.assign(well_x=("well", [250.0, 150.0]), well_y=("well", [1280.0, 1520.0]))
     model.to_zarr(store := tmp_path / "slope.zarr", consolidated=False)
-    done = command("solve", store, "--blocks", 1, "--method", "tiers", "--time-limit", 5, "--json")
-    assert done.status in (0, 3), done
-    with promised():
-        assert done.status == 0
+    heads = freewheel.solve(store, blocks=1, method="tiers", time_limit_s=60).x.reshape(24, 24)
+    # The well takes half of what it asks, and so stands halfway up the lowest thousandth of its cell.
+    assert heads[19, 3] == pytest.approx(bottom[19, 3] + (200 - bottom[19, 3]) / 2000, abs=1e-5)

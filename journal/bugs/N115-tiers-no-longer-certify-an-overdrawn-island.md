@@ -1,6 +1,6 @@
 # N115 `tiers` by name no longer certifies an overdrawn island on a dry slope
 
-Status: open
+Status: fixed
 
 Found by: the author of the last mends of [N72](N72-a-partly-dry-island-under-a-drain.md), on a tester's random islands.
 
@@ -13,8 +13,10 @@ Another is certified at its drain, 150 m, where `dd2d9d99` gave 52 m, and its in
 
 **Cause.** Not traced.
 
-**Fix.** None was tried. N72's fix stays, since that bug gave wrong levels, and 90 of those islands are now certified for 82.
+**An earlier attempt.** None was tried. N72's fix stays, since that bug gave wrong levels, and 90 of those islands are now certified for 82.
 
 **Cost.** None.
 
 **Attempt to break it.** There is no fix to break.
+
+**Fix.** Two things kept Newton's steps from settling. The rules for islands took a dry row to be solved and lifted cells onto their supports, and are [deleted](../free-levels.md). And a dry cell's slope is a millionth of its slope under the thinnest film, so each cell down a slope magnified the trickle from the one above. A step that wets a dry cell ends at its bottom. The test also asserts the head at the well.

@@ -1,6 +1,6 @@
 # N54 A closed box with a current was pinned upstream, and no longer solved
 
-Status: open
+Status: fixed
 
 Found by: an independent review of the fix of [M2](M2-closed-parts-got-any-level.md).
 
@@ -11,7 +11,7 @@ The command did much the same. The generator of a Markov chain is such a matrix.
 
 **Cause.** Only the columns of such a part sum to zero, and its undetermined vector falls by a factor at every cell upstream. It was pinned at its largest diagonal, where that vector may be 1e-50 of its peak, and so the pin held nothing.
 
-**Fix.** The vector is estimated by detailed balance along a tree of the links, and the pin goes where most flows (`crates/model/src/remedy/drift.rs`). That serves `Solver` and the load alike.
+**An earlier attempt.** The vector is estimated by detailed balance along a tree of the links, and the pin goes where most flows (`crates/model/src/remedy/drift.rs`). That serves `Solver` and the load alike.
 That alone mended all 45, but not spirals, in which there is no detailed balance. So a part whose estimate contradicts itself gets no pin, as on 9350df9, unless its rows sum to zero. Then it keeps its firmest. A load now tries sweeps before it gives up: see below.
 Every case of the first test passes on 9350df9 and fails on 6d137ec4. In those 45, their transposes, and 32 other singular matrices with theirs, no route now fails that succeeded on 9350df9.
 
@@ -39,7 +39,12 @@ A mesh of a million such states still takes 23 processor seconds to start, for 9
 A sixth review gave that mend 46 chains with uneven rates, half of them transposes: random and dense graphs, and meshes with faint short cuts or a faint hub. 44 were certified in 6 s, as at `a75dfef3`, for 45 on `9350df9`.
 It **found that a hub makes a mesh pass for a small world**, which loses the pin that the sweeps gave it: see below.
 
-**What is left.** Where several eddies are deep, the pin may still fall in the wrong one. Of 24 such channels, 3 are not certified in 4 s, for 8 before the last mend, and none on `9350df9`, which pinned nothing. The last test is one, and is expected to fail.
+**What that left.** Where several eddies are deep, the pin may still fall in the wrong one. Of 24 such channels, 3 are not certified in 4 s, for 8 before the last mend, and none on `9350df9`, which pinned nothing. The last test is one, and is expected to fail.
 Of 100 other channels and swirls, 4 are not certified in 6 s, and 4 were not on `9350df9`, which also left 17 with unknowns over 1e4, for 2. No certificate was false. In a model of the sweeps, 3,200 of them still missed one channel's peak.
 A mesh of 45 by 45 rows whose columns sum to zero, with a link of about 1e-6 from every row to one hub, gets no sweeps and no pin. Of the eight worst of 14, run again in two blocks, six had unknowns over 1e4 for a few units, for one with the sweeps (`e6199b36`) and six on `9350df9`.
 One of them was given up for rounding in 2 runs of 6, for none with the sweeps, and 5 both at `a75dfef3` and on `9350df9`. No fix was tried, and this case has no test of its own.
+
+**Fix.** The sweeps are replaced by multilevel aggregation (`crates/model/src/remedy/stationary.rs`), which makes neighbours of the eddies. On 40 channels, 8 uneven meshes, 12 spirals and 12 spirals with a hub, its pin had at least a third of the true largest flow every time, by elimination without subtraction.
+An uneven mesh of 160,000 rows took 0.8 s. A link under 1e-4 of its diagonal no longer makes a mesh pass for a small world, which mends the hub: `tests/test_solver_object.py::test_so_is_a_spiral_with_a_faint_link_from_every_cell_to_one`.
+
+**A shift in place of the pin was tried, and is worse.** `A + 1e-10 diag(A)` solves all 40 channels. But of 40 transposes of five families, 21 were not certified in 4 s, against 1 with pins, and of the 40 others 5 had unknowns over 100, as with pins.

@@ -1,6 +1,6 @@
 # N63 The nonlinear tiers may swing for long on a small island that rain lifts to its drains
 
-Status: open
+Status: fixed
 
 Found by: not recorded.
 
@@ -12,10 +12,10 @@ Without the island it took 0.4 s, and by `grid-tiers` 1.3 s. 9350df9 failed so i
 **Cause.** The run goes round a cycle, in which the same residuals come back to seven digits or more. By reading, the island is singular within its block whenever all its drains are off, and the trust region holds only coarse values.
 The job did step down, but after 90 s. A stall takes 60 rounds to show, and three runs must fail. Rounds pass at about one a second once the other blocks are at rest: in one block it all took 2 s.
 
-**Fix.** The job steps down once its snapshots have come back four times to an earlier residual that is larger than `b`, each time in a later round and with no fault between.
+**An earlier attempt.** The job steps down once its snapshots have come back four times to an earlier residual that is larger than `b`, each time in a later round and with no fault between.
 The tiers themselves still swing. Forty runs of five such models, eight at a time on four cores, were certified in 2 to 11 s. Before, none of the four that have several blocks was in 25 s.
 
-**What is left.** Some slow runs show no such cycle. With 1,152 cells cut off, drains ten times as strong, two blocks and `--status-share 0.5`, 3 of 26 runs were not certified in 25 s, and 3 of 28 on `6d137ec4`.
+**What that left.** Some slow runs show no such cycle. With 1,152 cells cut off, drains ten times as strong, two blocks and `--status-share 0.5`, 3 of 26 runs were not certified in 25 s, and 3 of 28 on `6d137ec4`.
 Of five that were left to run on crowded cores, three stepped down by the older rules and were certified after about a minute, one was certified after 134 s, and one not in 150 s. With a share of 0.02 or the default, none of over 40 runs took more than 15 s. The cause was not traced. The second test shows it now and then.
 
 **Cost.** Such a model is solved by Newton's steps, as it was in the end. A job that names `nonlinear-tiers` is judged as before.
@@ -27,3 +27,5 @@ The first test's limit had gone from 5 s to 60 s, which would have passed the 40
 **Other slow water tables** were left to run, on crowded cores. All ended. A window of the province's coast (seed 21, night 0, rows 21352 to 21400, columns 9100 to 9360, four blocks) stands still, steps down twice, and is certified by `gauss-seidel` after three minutes, as on `9350df9`.
 Four slow valleys with cells 1,500 m thick, over wells in tight rock, were certified in 8 to 58 s, and in 2 to 18 s on `9350df9`. On the one that was compared, that build's heads were up to 734 m lower ([N36](N36-a-cell-over-a-well-was-certified-dry.md)).
 With `--method nonlinear-tiers`, one of the four was given up after 65 s, and after 148 s on `9350df9`.
+
+**Fix.** The swing came of slopes that were softer than what a step would meet, and went with their cure. Such an island has one answer, so it gets no anchor and no survey. The second test is no longer an expected failure.

@@ -13,7 +13,7 @@ use freewheel_model::{Equation, Patch, kind::Rounded};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Demand, Equations, Norm, Quantity, Residual, Size, islands::IslandBudgets, norm::SumOfSquares, sums::raise,
+    Demand, Equations, Levels, Norm, Quantity, Residual, Size, islands::IslandBudgets, norm::SumOfSquares, sums::raise,
 };
 
 /// A flow is no doubt real if it is this many times what one rounding of its cell's head would move.
@@ -38,7 +38,7 @@ pub struct OuterFlows {
     #[serde(skip)]
     pub(crate) on_islands: Option<Demand>,
     #[serde(skip)]
-    pub(crate) has_an_island_astray: bool,
+    pub(crate) levels: Levels,
     #[serde(skip)]
     trickle: f64,
 }
@@ -80,7 +80,7 @@ impl FlowSums {
     /// Over a block's own rows, which have these heads.
     pub fn of(patch: &Patch, rhs: &[f64], heads: &[f64]) -> (Self, IslandBudgets) {
         let (mut islands, labels) =
-            (IslandBudgets::of(patch, rhs, heads), patch.remedy.as_ref().map_or(&[][..], |it| &it.islands));
+            (IslandBudgets::of(patch, rhs), patch.remedy.as_ref().map_or(&[][..], |it| &it.islands));
         let is_drained = |island| patch.remedy.as_ref().is_some_and(|it| it.drained.contains_key(&island));
         let (mut sums, mut even, mut rows) = (Self::default(), Vec::new(), patch.equations());
         for (point, (&rhs, &head)) in rhs.iter().zip(heads).enumerate() {
@@ -127,7 +127,7 @@ impl FlowSums {
             largest: self.largest,
             setting: Some(self.setting),
             on_islands: None,
-            has_an_island_astray: false,
+            levels: Levels::default(),
             trickle: 0.0,
         }
     }
@@ -178,9 +178,9 @@ impl Residual {
         self.outer_flows.is_some_and(|flows| flows.on_islands.is_some())
     }
 
-    /// Whether some [drained island](freewheel_model::DrainedPart) is away from its level, though its flows balance.
-    pub fn has_an_island_astray(&self) -> bool {
-        self.outer_flows.is_some_and(|flows| flows.has_an_island_astray)
+    /// What a fresh tally saw of the levels that no equation holds.
+    pub fn levels(&self) -> Levels {
+        self.outer_flows.map(|flows| flows.levels).unwrap_or_default()
     }
 
     /// Whether it is of an aquifer, some of whose heads are far beyond all of its levels.

@@ -2,10 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use freewheel_model::{BlockId, Hash, Neighbour, Patch, Slab};
+use freewheel_model::{BlockId, Hash, Neighbour, Patch, Slab, groundwater::Holding};
 
 use crate::{
-    Tally,
+    Levels, Tally,
     checksum::Checksum,
     enclosure::Fencing,
     flows::FlowSums,
@@ -35,6 +35,7 @@ pub struct Frozen {
     equations: Equations,
     values: Slab<f64>,
     hash: Hash,
+    holding: Holding,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -71,7 +72,12 @@ impl Frozen {
     pub fn new(equations: Equations, values: Slab<f64>) -> Self {
         assert_eq!(values.len(), equations.patch.own_rows());
         assert_eq!(equations.rhs.len(), equations.patch.stored_rows());
-        Self { hash: Hash::of(values.bytes()), equations, values }
+        Self { hash: Hash::of(values.bytes()), equations, values, holding: Holding::default() }
+    }
+
+    /// Says what its block has done about the levels that no equation holds. The tally passes that on, and no residual reads it.
+    pub fn with_holding(self, holding: Holding) -> Self {
+        Self { holding, ..self }
     }
 
     pub fn values(&self) -> &Slab<f64> {
@@ -120,7 +126,10 @@ impl Frozen {
         }
 
         let (outside, tailored) = (&outsides[0], tailoring.as_ref().map(|tailoring| tailoring.rhs(rhs, &outsides[1])));
-        tally.sums = Rows::new(patch, tailored.as_deref().unwrap_or(rhs), &self.values, outside).sums();
+        let rows = Rows::new(patch, tailored.as_deref().unwrap_or(rhs), &self.values, outside);
+        tally.sums = rows.sums(*is_water_balance);
+        let Holding { rows: ref held, astray_by, is_pending } = self.holding;
+        tally.sums.levels = Levels { astray_by, is_pending, held_norm: rows.norm_of(held), ..tally.sums.levels };
         if *is_water_balance {
             let (flows, islands) = FlowSums::of(patch, rhs, &self.values);
             (tally.flows, tally.islands) = (Some(flows), islands);

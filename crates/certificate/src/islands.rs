@@ -5,14 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use freewheel_model::{
-    DrainedPart, Patch,
-    groundwater::Flow,
-    kind::{Rounded, groundwater::Term},
-};
+use freewheel_model::{DrainedPart, Patch, groundwater::Flow, kind::Rounded};
 use serde::{Deserialize, Serialize};
 
-use crate::{Demand, Quantity, Size, flows::OPEN_BUDGET};
+use crate::{Demand, Levels, Quantity, Size, flows::OPEN_BUDGET};
 
 /// An island is at rest unless some flow is this many times its rounding.
 const REAL_FLOW: f64 = 1e3;
@@ -21,8 +17,9 @@ const REAL_FLOW: f64 = 1e3;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct IslandBudgets {
     budgets: BTreeMap<u32, Budget>,
-    /// Those that are drained have none. Each has what its sources give and take, and whether it is away from its level.
-    drained: BTreeMap<u32, (Flow, bool)>,
+    /// Those that are drained have none. Each has what its sources give and take.
+    drained: BTreeMap<u32, Flow>,
+    has_undrained: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -34,26 +31,19 @@ struct Budget {
 }
 
 impl IslandBudgets {
-    /// With no flows yet, but with all that there is to say of the block's drained islands at these heads.
-    pub fn of(patch: &Patch, rhs: &[f64], heads: &[f64]) -> Self {
-        let Some(remedy) = patch.remedy.as_ref().filter(|it| !it.drained.is_empty()) else { return Self::default() };
-        let (sources, mut rows) = (DrainedPart::sources(patch, rhs, &remedy.islands), patch.equations());
-        let mut drained = BTreeMap::new();
-        for (point, (island, &head)) in remedy.islands.iter().zip(heads).enumerate() {
-            let Some((part, &sources)) = remedy.drained.get(island).zip(sources.get(island)) else { continue };
-            let mut terms = rows.at(point).nonlinear.into_iter().flat_map(|(_, row)| Term::all(row));
-            let stays_dry = terms.any(
-                |term| matches!(term, Term::Cell(cell) if head.max(part.level) <= cell.bottom + DrainedPart::NEAR),
-            );
-            drained.entry(*island).or_insert((sources, false)).1 |=
-                !stays_dry && (head - part.level).abs() > DrainedPart::NEAR;
-        }
-        Self { drained, ..Self::default() }
+    /// With no flows yet, but with the sources of the block's drained islands.
+    pub fn of(patch: &Patch, rhs: &[f64]) -> Self {
+        let Some(remedy) = patch.remedy.as_ref().filter(|_| patch.terms.is_some()) else { return Self::default() };
+        let mut drained = DrainedPart::sources(patch, rhs, &remedy.islands);
+        let has_undrained = drained.len() > remedy.drained.len();
+        drained.retain(|island, _| remedy.drained.contains_key(island));
+        Self { drained, has_undrained, ..Self::default() }
     }
 
-    /// Whether one that is drained is away from its level, though its flows balance.
-    pub fn is_any_astray(&self) -> bool {
-        self.drained.values().any(|&(sources, is_away)| is_away && sources.balances())
+    /// Adds what the islands of a nonlinear aquifer say of its levels. Those of a linear one are pinned where they belong.
+    pub fn bearing_on(&self, levels: Levels) -> Levels {
+        let has_free_island = self.has_undrained || self.drained.values().any(|sources| sources.balances());
+        Levels { has_island: !self.drained.is_empty(), has_free_island, ..levels }
     }
 
     /// Adds a cell's outer flow, whose error must cover one rounding of its head.
@@ -65,11 +55,11 @@ impl IslandBudgets {
 
     pub fn merge(&mut self, other: &Self) {
         other.budgets.iter().for_each(|(&island, &budget)| self.budgets.entry(island).or_default().merge(budget));
-        for (&island, &(Flow { inflow, outflow }, is_away)) in &other.drained {
-            let (sum, is_any_away) = self.drained.entry(island).or_default();
+        for (&island, &Flow { inflow, outflow }) in &other.drained {
+            let sum = self.drained.entry(island).or_default();
             *sum = Flow { inflow: sum.inflow + inflow, outflow: sum.outflow + outflow };
-            *is_any_away |= is_away;
         }
+        self.has_undrained |= other.has_undrained;
     }
 
     /// Of the island that is furthest from closing its budget, if any fails to.

@@ -26,7 +26,7 @@ impl<'a> Rows<'a> {
         Self { patch, ids: &patch.ids, rhs, own, outside, underflow: underflow(own.iter().chain(outside)) }
     }
 
-    pub fn sums(&self) -> Sums {
+    pub fn sums(&self, is_water_balance: bool) -> Sums {
         let (mut sums, mut near, rows) = (Sums::default(), Vec::new(), 0..self.own.len());
         let mut batch = Batch::EMPTY;
         // Apart, so that the loop which a linear job's end waits for calls nothing for each row.
@@ -36,11 +36,14 @@ impl<'a> Rows<'a> {
                 batch.push(self.linear(row, cursor.row(row)), &mut sums);
             }
         } else {
-            let mut equations = self.patch.equations();
+            let (mut equations, mut room) = (self.patch.equations(), Vec::new());
             for row in rows {
                 let equation @ Equation { nonlinear, .. } = equations.at(row);
                 let found = self.any(row, equation, &mut near);
                 batch.push(found, &mut sums);
+                if is_water_balance {
+                    sums.levels.include(row, equation, self.rhs[row], &near, &mut room);
+                }
                 let Some((kind, it)) = nonlinear else { continue };
                 sums.failing_cells += u64::from(kind.falls_short(it, self.own[row]));
                 if self.rhs[row] == 0.0 && kind.is_at_rest(it, &near) {
@@ -50,6 +53,13 @@ impl<'a> Rows<'a> {
         }
         batch.empty_into(&mut sums);
         sums
+    }
+
+    /// The 2-norm of some rows' residuals.
+    pub fn norm_of(&self, rows: &[u32]) -> f64 {
+        let (mut equations, mut near) = (self.patch.equations(), Vec::new());
+        let residual = |&row: &u32| self.any(row as usize, equations.at(row as usize), &mut near).residual;
+        rows.iter().map(residual).fold(0.0, f64::hypot)
     }
 
     /// `near` is room to work in. A nonlinear row leaves its unknowns there.

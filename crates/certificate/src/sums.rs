@@ -40,6 +40,7 @@ pub(crate) struct Sums {
     pub rounding: SumOfSquares,
     /// The residuals of the rows that are [at rest](freewheel_model::kind::Kind::is_at_rest).
     pub trickle: SumOfSquares,
+    pub levels: crate::Levels,
     pub imbalance: f64,
     pub worst_row: u64,
     pub worst_residual: f64,
@@ -61,6 +62,7 @@ impl Default for Sums {
             residual: SumOfSquares::default(),
             rounding: SumOfSquares::default(),
             trickle: SumOfSquares::default(),
+            levels: crate::Levels::default(),
             imbalance: 0.0,
             worst_row: 0,
             worst_residual: 0.0,
@@ -134,6 +136,7 @@ impl Sums {
         self.residual.merge(other.residual);
         self.rounding.merge(other.rounding);
         self.trickle.merge(other.trickle);
+        self.levels.merge(other.levels);
         self.imbalance += other.imbalance;
         self.consider_worst(other.worst_row, other.worst_residual);
         raise(&mut self.largest_rhs, other.largest_rhs);

@@ -85,8 +85,7 @@ impl Tally {
         let hashes = [Hash::of_list(rows), Hash::of_list(rhs), Hash::of_list(self.frozen.values())];
         let mut flows = self.flows.map(FlowSums::norms);
         if let Some(flows) = &mut flows {
-            (flows.on_islands, flows.has_an_island_astray) =
-                (self.islands.unmet_demand(), self.islands.is_any_astray());
+            (flows.on_islands, flows.levels) = (self.islands.unmet_demand(), self.islands.bearing_on(self.sums.levels));
         }
         Ok(Residual::of(self.sums, flows, hashes))
     }

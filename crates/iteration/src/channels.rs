@@ -16,12 +16,12 @@ pub(crate) const LAST_CHANGE: Channel = Channel::Start(4);
 pub(crate) const ACCORD: Channel = Channel::Start(5);
 /// A unit's part of the coarser matrix, for the present slopes of a nonlinear system.
 pub(crate) const REVISION: Channel = Channel::Start(6);
-/// All that a block knows of the budgets of the islands that it shares with a neighbour.
-pub(crate) const BUDGETS: Channel = Channel::Start(10);
-/// The same before the first of Newton's steps.
-pub(crate) const FIRST_BUDGETS: Channel = Channel::Start(11);
-/// The drained islands that a block knows not to be at rest.
-pub(crate) const STIRRED: Channel = Channel::Start(12);
+/// In [a survey of levels](crate::levels): the heads on a neighbour's patch; the three messages of the flood; and the anchors there.
+pub(crate) const SURVEYED: Channel = Channel::Start(9);
+pub(crate) const FLOOD_OFFER: Channel = Channel::Start(10);
+pub(crate) const FLOOD_REPORT: Channel = Channel::Start(11);
+pub(crate) const FLOOD_END: Channel = Channel::Start(12);
+pub(crate) const ANCHORS: Channel = Channel::Start(13);
 
 /// A time step's right-hand side, on a neighbour's overlap.
 pub(crate) const RHS: Channel = Channel::Start(14);

@@ -11,7 +11,7 @@
 
 use std::sync::Arc;
 
-use freewheel_model::{Patch, Slab};
+use freewheel_model::{Patch, Slab, groundwater::Holding};
 
 use crate::{Readiness, Start, Step, Unit, Update, channels::RHS, spread::Spread};
 
@@ -113,7 +113,8 @@ impl Unit for Deferred {
         };
         if !spread.has_spoken() {
             spread.speak(patch, publish);
-            if self.announced.is_empty() {
+            // A survey will change the guess.
+            if self.announced.is_empty() && start.survey.is_none() {
                 self.unit.announce(start.guess.as_deref(), &mut self.announced);
                 publish.extend(self.announced.iter().cloned());
             }
@@ -132,5 +133,9 @@ impl Unit for Deferred {
             Some(Waiting { patch, .. }) => vec![0.0; patch.own_rows()],
             None => self.unit.values(),
         }
+    }
+
+    fn holding(&self) -> Holding {
+        if self.waiting.is_some() { Holding { is_pending: true, ..Holding::default() } } else { self.unit.holding() }
     }
 }

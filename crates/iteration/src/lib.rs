@@ -8,8 +8,8 @@ mod channels;
 mod deferred;
 mod guess;
 pub mod hierarchy;
-mod islands;
 mod krylov;
+mod levels;
 mod lockstep;
 mod method;
 mod nonlinear;
@@ -23,6 +23,7 @@ mod turns;
 mod unit;
 
 pub use deferred::{Deferred, Lacking};
+pub use levels::{Round, Survey};
 pub use method::{Method, Role};
 pub use tiers::PART;
 pub use turns::{Claim, next_turn};

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Unit, UnitId,
     hierarchy::{aggregated, algebraic, layered, network},
-    islands::Resting,
     krylov::{KrylovBlock, Summer},
+    levels::Levelled,
     lockstep::{LockstepBlock, LockstepUpper},
     nonlinear::Linearised,
     plain::{PlainBlock, Sweep},
@@ -134,19 +134,19 @@ impl Method {
 
     /// Makes a unit without doing any of its work. Blocks, and only blocks, come with a patch.
     pub fn unit(self, layout: Arc<Layout>, id: UnitId, patch: Option<Arc<Patch>>) -> Box<dyn Unit> {
-        let unit = self.solving_unit(layout, id, patch.clone());
         match patch {
-            Some(patch) => Resting::wrap(patch, unit),
-            None => unit,
+            Some(patch) if layout.is_water_balance() && layout.nonlinear.is_some() => {
+                let blocks = layout.blocks.len();
+                Box::new(Levelled::new(patch, blocks, move |it| self.solving_unit(Arc::clone(&layout), id, Some(it))))
+            }
+            patch => self.solving_unit(layout, id, patch),
         }
     }
 
     fn solving_unit(self, layout: Arc<Layout>, id: UnitId, patch: Option<Arc<Patch>>) -> Box<dyn Unit> {
         match patch {
             Some(patch) if self.linearises(&layout) => {
-                // Pinning the slopes keeps each pin where its step began.
-                let bare = move |slopes| self.bare_unit(Arc::clone(&layout), id, Some(slopes));
-                Box::new(Linearised::new(patch, move |slopes| Remedied::wrap(slopes, &bare)))
+                Box::new(Linearised::new(patch, move |slopes| self.bare_unit(Arc::clone(&layout), id, Some(slopes))))
             }
             Some(patch) if self.takes_remedy(&layout) => {
                 Remedied::wrap(patch, |patch| self.bare_unit(layout, id, Some(patch)))
@@ -200,9 +200,9 @@ impl Method {
     }
 
     /// Whether its blocks solve the scaled and pinned system, if there is a remedy. Gauss-Seidel does the same in any units,
-    /// and the last resort should rest on no guesswork. It keeps the levels of a layered model's islands in a way of its own.
+    /// and the last resort should rest on no guesswork. An aquifer's pins are none: they set its islands' levels.
     pub fn takes_remedy(self, layout: &Layout) -> bool {
-        self != Method::GaussSeidel && !self.linearises(layout)
+        layout.nonlinear.is_none() && (self != Method::GaussSeidel || layout.is_water_balance())
     }
 
     fn is_tiered(self) -> bool {

@@ -20,6 +20,9 @@ impl Remedied {
     /// Wraps the block that `make` builds, if the patch has a remedy.
     pub fn wrap(patch: Arc<Patch>, make: impl FnOnce(Arc<Patch>) -> Box<dyn Unit>) -> Box<dyn Unit> {
         let Some(remedy) = patch.remedy.clone().filter(|it| !it.does_nothing()) else { return make(patch) };
+        if remedy.row_scales.iter().chain(&*remedy.column_scales).all(|&scale| scale == 1.0) {
+            return make(Arc::new(Patch { remedy: None, ..patch.with_doubled_diagonals(&remedy.pins) }));
+        }
         let (mut values, mut scaled_size, mut given_size) = (Vec::with_capacity(patch.sparse().values.len()), 0.0, 0.0);
         for i in 0..patch.stored_rows() {
             let (row_scale, (columns, given)) = (remedy.row_scale(i), patch.row(i));
@@ -33,8 +36,7 @@ impl Remedied {
                 values.push(value);
             }
         }
-        let block =
-            make(Arc::new(Patch { remedy: None, terms: remedy.pinned_terms(&patch), ..patch.with_values(values) }));
+        let block = make(Arc::new(Patch { remedy: None, ..patch.with_values(values) }));
         Box::new(Self { block, remedy, residual_factor: given_size / scaled_size })
     }
 }

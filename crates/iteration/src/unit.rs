@@ -3,8 +3,10 @@
 use std::fmt;
 
 use bytes::Bytes;
-use freewheel_model::{BlockId, Slab};
+use freewheel_model::{BlockId, Slab, groundwater::Holding};
 use serde::{Deserialize, Serialize};
+
+use crate::Survey;
 
 /// Tier 0 holds the blocks, each under its own id. Higher tiers hold middle blocks and tops.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -97,6 +99,8 @@ pub struct Start {
     pub late: bool,
     /// How often the tiers halve their steps from the start, since they ran away in earlier runs.
     pub halvings: u8,
+    /// Present if the run is to put right the levels that no equation of an aquifer holds.
+    pub survey: Option<Survey>,
 }
 
 /// How much good a step would do now.
@@ -161,4 +165,9 @@ pub trait Unit: Send {
 
     /// A block's best values for its own rows, at any time after `begin`. Empty for other units.
     fn values(&mut self) -> Vec<f64>;
+
+    /// What those values owe to anything but the equations.
+    fn holding(&self) -> Holding {
+        Holding::default()
+    }
 }

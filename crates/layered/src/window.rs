@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use freewheel_model::{
-    BlockId, DrainedPart, Error, Grid, Layout, Patch, Remedy, Result, Slab, Stencil, Tile, TilePoints,
+    BlockId, DrainedPart, Error, Grid, InitialHeads, Layout, Patch, Remedy, Result, Slab, Stencil, Tile, TilePoints,
     groundwater::{Balance, Exchange, IslandMark, IslandSearch, LoosePiece},
     kind::{Folding, groundwater::Groundwater},
 };
@@ -82,10 +82,16 @@ impl<'a> Window<'a> {
     pub fn stored(&self, marks: &[IslandMark]) -> Result<Stored> {
         let (mut intake, mut sources) = (Intake::new(&self.points, self.grid.layers), Sources::default());
         let mut search = IslandSearch::new(self.own_tile.clone(), self.grid.layers);
+        let may_be_free = self.layout.nonlinear.is_some() && self.fields.initial_head.is_some();
+        let mut initial_heads = Vec::new();
         let (patch, rhs) = self.assemble_telling(|cell, point, stencil, balance| {
             let (mut rest, is_own) = (balance.unstressed(), point < intake.own_rows);
             if is_own {
-                search.meet(cell, stencil, balance, self.at(&self.fields.initial_head, cell));
+                search.meet(cell, stencil, balance, || self.level_on_an_island(cell));
+                if may_be_free {
+                    // That of a cell with storage is never asked for, and would take room.
+                    initial_heads.push(self.initial_head(cell).filter(|_| !balance.is_anchored()).unwrap_or(f64::NAN));
+                }
             }
             if self.duration.is_some() {
                 let reservoir = balance.reservoir();
@@ -103,31 +109,47 @@ impl<'a> Window<'a> {
             intake.record(cell, point as u32, self.role(cell, balance), rest, balance);
         })?;
         Ok(Stored {
-            rows: intake.stored_with(&Patch { remedy: self.remedy(&patch, marks), ..patch }),
+            rows: intake.stored_with(&Patch { remedy: self.remedy(&patch, marks, initial_heads), ..patch }),
             rhs: sources.stored_with(&rhs),
             loose_pieces: search.loose_pieces(),
         })
     }
 
-    /// All blocks have one or none has, since they tell each other where a guess puts the pins.
-    fn remedy(&self, patch: &Patch, marks: &[IslandMark]) -> Option<Remedy> {
-        marks.first()?;
+    /// A block that no island [meets](IslandMark::meets) has the same one with the marks as without.
+    fn remedy(&self, patch: &Patch, marks: &[IslandMark], mut initial_heads: Vec<f64>) -> Option<Remedy> {
+        if marks.is_empty() {
+            return Remedy { initial_heads: InitialHeads::new(initial_heads), ..Remedy::default() }.if_needed();
+        }
         let cells = || (0..).zip(self.points.stored_cells().map(Cell::from));
         let pins = BTreeMap::from_iter(marks.iter().filter_map(|mark| Some((mark.pin?, mark))));
         let here = Vec::from_iter(cells().filter_map(|(point, cell)| Some((point, cell, *pins.get(&cell)?))));
         let seeds = (1..).zip(marks).flat_map(|(island, mark)| mark.seeds.iter().map(move |&seed| (seed, island)));
         let seeds = BTreeMap::from_iter(seeds);
         let own_seeds = cells().take(patch.own_rows()).filter_map(|(point, cell)| Some((point, *seeds.get(&cell)?)));
-        let level = |cell| self.initial_head(cell).or(self.ground.at(cell).map(|it| it.top)).unwrap_or(0.0);
         let islands = flood(patch, own_seeds.collect());
-        Some(Remedy {
+        if self.layout.nonlinear.is_some() && !islands.is_empty() {
+            initial_heads.resize(islands.len(), f64::NAN);
+            for ((point, cell), _) in cells().zip(&islands).filter(|&(_, &island)| island > 0) {
+                initial_heads[point as usize] = self.level_on_an_island(cell);
+            }
+        }
+        let bottom = |cell| self.ground.at(cell).filter(|it| it.is_convertible).map_or(f64::MIN, |it| it.bottom);
+        let remedy = Remedy {
             pins: here.iter().map(|&(point, ..)| point).collect(),
-            levels: here.iter().map(|&(_, cell, _)| level(cell)).collect(),
+            levels: here.iter().map(|&(_, cell, _)| self.level_on_an_island(cell).max(bottom(cell))).collect(),
             parts: here.iter().map(|(.., mark)| mark.part(self.grid)).collect(),
             drained: DrainedPart::all(&islands, |island| marks[island as usize - 1].drained_level()),
             islands: islands.into(),
+            initial_heads: InitialHeads::new(initial_heads),
             ..Remedy::default()
-        })
+        };
+        remedy.if_needed()
+    }
+
+    /// A cell's initial head, or with none the top of its column.
+    fn level_on_an_island(&self, cell @ [row, column, layer]: Cell) -> f64 {
+        let top = || (0..=layer).find_map(|layer| Some(self.ground.at([row, column, layer])?.top));
+        self.initial_head(cell).or_else(top).expect("the cell is active")
     }
 
     pub(crate) fn initial_head(&self, cell: Cell) -> Option<f64> {
@@ -200,10 +222,11 @@ impl<'a> Window<'a> {
 /// Gives each own row the label of the seed that it is joined to, or 0. With no seeds there are no labels.
 fn flood(patch: &Patch, mut seeds: Vec<(u32, u32)>) -> Vec<u32> {
     let mut labels = vec![0; if seeds.is_empty() { 0 } else { patch.own_rows() }];
+    let mut rows = patch.cursor();
     while let Some((point, label)) = seeds.pop() {
         if let Some(own @ 0) = labels.get_mut(point as usize) {
             *own = label;
-            seeds.extend(patch.row(point as usize).0.iter().map(|&other| (other, label)));
+            seeds.extend(rows.row(point as usize).0.iter().map(|&other| (other, label)));
         }
     }
     labels

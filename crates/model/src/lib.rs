@@ -61,7 +61,7 @@ pub use patch::{
     Cursor, Entries, Equation, EquationCursor, Neighbour, Outline, Patch, Sparse, StencilColumn, StencilColumns,
     TilePoints,
 };
-pub use remedy::{ClosedPart, DrainedPart, Drift, Remedy};
+pub use remedy::{ClosedPart, DrainedPart, Drift, InitialHeads, Remedy};
 pub use slab::Slab;
 pub use storage::is_present;
 pub use stored_rhs::StoredRhs;

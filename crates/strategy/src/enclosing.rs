@@ -26,8 +26,12 @@ const UNLUCKY_DRAWS: u32 = 10;
 const SEEKING_FENCES: &str = "began to solve for a fence on each side of the answer, which bound its error";
 
 impl<V: Copy + PartialEq> Strategy<V> {
-    /// Part of the centre is no longer stored. It can be found again, so the job does not wait for it.
+    /// Part of the centre, or of the heads that are being surveyed, is no longer stored. It can be found again, so the job does not wait for it.
     pub fn abandon_centre(&mut self) -> Next {
+        if self.stage.aim.is_solution() {
+            self.findings.levelling = None;
+            return self.restart(false);
+        }
         self.news.push("went back to solving, since part of the answer whose error it was bounding was lost".into());
         self.findings.enclosing = None;
         self.reconsider()

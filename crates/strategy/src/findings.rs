@@ -3,6 +3,8 @@
 use freewheel_certificate::{Amplification, Clearance, Criterion, Enclosure, Residual, Tolerance};
 use serde::{Deserialize, Serialize};
 
+use crate::Levelling;
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Findings<V> {
     /// The vector that the user gave to start from.
@@ -15,6 +17,8 @@ pub struct Findings<V> {
     pub checkpoint: Option<Checkpoint<V>>,
     /// Present while the checkpoint's error is being bounded, by fences or by a tailored witness.
     pub enclosing: Option<Enclosing<V>>,
+    /// Present once an aquifer's free levels are being put right.
+    pub levelling: Option<Levelling<V>>,
     /// These two belong to the model, and serve every later job on it. Not every amplification needs a witness.
     pub amplification: Option<Amplification>,
     pub witness: Option<V>,
@@ -38,8 +42,8 @@ pub struct Enclosing<V> {
 
 impl<V> Default for Findings<V> {
     fn default() -> Self {
-        let (guess, start, best, checkpoint, enclosing, amplification, witness) = Default::default();
-        Self { guess, start, best, checkpoint, enclosing, amplification, witness }
+        let (guess, start, best, checkpoint, enclosing, levelling, amplification, witness) = Default::default();
+        Self { guess, start, best, checkpoint, enclosing, levelling, amplification, witness }
     }
 }
 

@@ -11,16 +11,12 @@ const NEARLY_SOLVED: f64 = 1e-6;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Inheritance {
-    /// Some vector left an island's budget open, so the steps after it may have moved that island's level.
-    pub may_have_drifted: bool,
     is_in_use: bool,
 }
 
 impl<V: Copy + PartialEq> Strategy<V> {
     pub(crate) fn hand_down_to_last_resort(&mut self) {
         if self.layout.nonlinear.is_some() && self.layout.is_water_balance() && self.stage.aim.is_solution() {
-            // It would keep each island where it found it.
-            self.findings.checkpoint.take_if(|_| self.chances.inheritance.may_have_drifted);
             self.chances.inheritance.is_in_use = self.findings.checkpoint.is_some();
         }
     }

@@ -1,37 +1,170 @@
-//! Keeping the level of a [drained island](freewheel_model::DrainedPart) whose flows balance.
+//! Putting right the levels that no equation of a nonlinear aquifer holds. docs/free-levels.md has the rule.
 //!
-//! Nothing in its equations holds it. The coarse cells of a grid may span both it and its neighbours, whose corrections then carry it
-//! anywhere. So once a grid's method is seen to have such an island away from its level, the job starts again by one that follows
-//! the cells' connections. On a night that lifts it to its drains, the grid's method carries on.
+//! Which water is free shows only in a solution. So a vector that would pass, and may have some, is stored, and the next run begins with
+//! a [`Survey`] of it, which sets the still water. That run's first snapshot mostly ends the job.
+//!
+//! Only a body of water whose wells balance takes more. It is moved to its initial head by an anchor. If that then carries water, the body
+//! cannot stand there, and the nearest level at which it can is found by bisection, one run a step.
 
-use freewheel_iteration::Method;
-use freewheel_model::Layout;
+use freewheel_certificate::Residual;
+use freewheel_iteration::{Round, Survey};
+use freewheel_model::Slab;
+use serde::{Deserialize, Serialize};
 
-use crate::{Aim, Next, Sighting, Strategy, ladder::Chances};
+use crate::{
+    Aim, Checkpoint, Next, Strategy, hopeless::has_met_the_floor, solving::from_scratch, strategy::SWITCHES_HAVE_TURNED,
+};
 
-fn may_lose_levels(method: Method) -> bool {
-    matches!(method, Method::NonlinearTiers | Method::GridTiers)
+/// Each stride of the bisection is this part of the last. With over a half, later strides can make up for a wrong one.
+const NARROWING: f64 = 0.55;
+const LAST_STRIDE: f64 = 1e-4;
+/// An anchor that still carries water after a stride so short is on a body that does not balance at all.
+const HOPELESS_STRIDE: f64 = 1e-6;
+const MOST_CALMINGS: u8 = 4;
+const MOST_SURVEYS: u8 = 200;
+/// The residuals of a body's cells may add up to a flow so many times their norm.
+const NOISE: f64 = 100.0;
+/// So many of Newton's steps that gain little are not left to go on, if the residual is mostly in rows that are held.
+const FUTILE_STEPS: u32 = 12;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Levelling<V> {
+    /// These three are those of the [`Survey`].
+    pub heads: V,
+    pub round: Round,
+    noise: f64,
+    search: Search,
+    /// How many the job has made, with this one, and how many of them were to calm the method.
+    surveys: u8,
+    calmings: u8,
 }
 
-/// The methods to start again by, best first. Even if the user chose another, since that would certify any level.
-pub(crate) fn levellers(layout: &Layout) -> Vec<Method> {
-    Method::ladder(layout).into_iter().filter(|&method| !may_lose_levels(method)).collect()
+/// How far the job has come in moving bodies of water to their levels.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Search {
+    Direct,
+    /// An anchor has carried water once. Two bodies may only have become one, so it tries again.
+    Refused,
+    Bisecting,
+    /// Each body is as near as it can be.
+    Done,
+    /// A bisection found no level at all.
+    Abandoned,
+}
+
+/// Why a vector is to be surveyed.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Cause {
+    /// It would pass.
+    Solved,
+    /// The method has done all that it can. What is left is water that an anchor carries, or that reaches a cell which was still.
+    HeldAmiss,
+    /// The method gains no more, as when it stirs a pond that nothing holds.
+    Restless,
+}
+
+impl<V> Levelling<V> {
+    /// What a block begins with, given its own rows of the heads and of any past.
+    pub fn survey(&self, heads: Slab<f64>, past: Option<Slab<f64>>) -> Survey {
+        let anchors_still_cells = self.calmings > 0 && self.round != Round::Release;
+        Survey { heads, past, round: self.round, noise: self.noise, anchors_still_cells }
+    }
+
+    fn next(&self, cause: Cause, astray_by: f64) -> (Round, Search) {
+        use {Cause::*, Round::*, Search::*};
+        match (cause, self.round, self.search) {
+            (Solved, Keep, search) => (Move(astray_by), search),
+            (Solved, Move(stride), Bisecting) if stride > LAST_STRIDE => (Move(NARROWING * stride), Bisecting),
+            (Solved, _, Bisecting) => (Keep, Done),
+            (Solved, _, search) => (Keep, search),
+            (HeldAmiss, Move(_), Direct) => (Release, Refused),
+            (HeldAmiss, Move(stride), _) if stride > HOPELESS_STRIDE => (Move(NARROWING * stride), Bisecting),
+            (HeldAmiss, Move(_), _) => (Release, Abandoned),
+            // A body that is let go may end anywhere.
+            (HeldAmiss, _, Done) => (Release, Refused),
+            (HeldAmiss, _, search) => (Release, search),
+            (Restless, _, search) => (Calm, search),
+        }
+    }
 }
 
 impl<V: Copy + PartialEq> Strategy<V> {
-    /// If so, the vector must not be certified whatever its residual.
-    pub fn has_lost_a_level(&self, sighting: &Sighting) -> bool {
-        may_lose_levels(self.stage.method) && self.stage.aim.is_solution() && sighting.residual.has_an_island_astray()
+    /// The survey that the present run begins with.
+    pub fn levelling(&self) -> Option<Levelling<V>> {
+        self.findings.levelling.filter(|_| self.stage.aim.is_solution())
     }
 
-    pub(crate) fn level(&mut self) -> Next {
-        let method = self.levellers.first().copied().unwrap_or(Method::GaussSeidel);
-        self.news.push(format!(
-            "nothing holds the level of some cells under their drains, so the job started again by {method}; \
-             a general head among them would spare it that"
-        ));
-        (self.findings.best, self.findings.checkpoint, self.findings.enclosing) = (None, None, None);
-        (self.stage.method, self.chances) = (method, Chances::default());
+    /// Whether a vector of the present run must not be certified, however small its residual.
+    pub fn is_unlevelled(&self, residual: &Residual) -> bool {
+        let levels = residual.levels();
+        match self.findings.levelling {
+            // A centre was judged before it became one.
+            _ if !self.stage.aim.is_solution() => false,
+            None => levels.may_be_free(),
+            Some(Levelling { round, search, .. }) => {
+                let has_searched = matches!(search, Search::Done | Search::Abandoned);
+                round != Round::Keep || levels.is_pending || levels.astray_by > 0.0 && !has_searched
+            }
+        }
+    }
+
+    pub(crate) fn cause_to_survey(&self, residual: &Residual, would_pass: bool) -> Option<Cause> {
+        match would_pass {
+            _ if residual.levels().is_pending => None,
+            true => self.is_unlevelled(residual).then_some(Cause::Solved),
+            false if self.is_held_amiss(residual) => Some(Cause::HeldAmiss),
+            false => self.is_restless(residual).then_some(Cause::Restless),
+        }
+    }
+
+    fn is_held_amiss(&self, residual: &Residual) -> bool {
+        let (held, free) = (residual.levels().held_norm, free_norm(residual));
+        // Until then, the anchor may only be taking up the residuals of the other cells.
+        let is_far_above = held >= free * (2.0 * (residual.rows as f64).sqrt()).max(4.0 * NOISE);
+        let has_converged = is_far_above || free <= 4.0 * residual.rounding_bound;
+        held > 3.0 * free && (has_converged || self.is_worried() || self.newton.futile_steps >= FUTILE_STEPS)
+    }
+
+    fn is_restless(&self, residual: &Residual) -> bool {
+        let is_stuck = self.findings.best.is_some_and(|best| residual.norm > best.norm / 2.0);
+        let is_near = residual.relative() < SWITCHES_HAVE_TURNED || self.is_worried() && !self.is_linearised();
+        let may_calm = self.findings.levelling.is_none_or(|it| match it.round {
+            Round::Calm | Round::Release => it.calmings < MOST_CALMINGS,
+            Round::Keep | Round::Move(_) => it.calmings == 0,
+        });
+        is_stuck && is_near && may_calm && residual.levels().may_be_free() && !has_met_the_floor(residual)
+    }
+
+    /// Begins a run with a survey of these heads.
+    pub(crate) fn survey(&mut self, cause: Cause, heads: V, residual: &Residual) -> Next {
+        let noise = match cause {
+            Cause::HeldAmiss => {
+                (NOISE * (free_norm(residual) + residual.rounding_bound)).min(residual.worst_residual.abs() / 2.0)
+            }
+            Cause::Solved | Cause::Restless => NOISE * (residual.norm + residual.rounding_bound),
+        };
+        let none = Levelling { heads, round: Round::Release, noise, search: Search::Direct, surveys: 0, calmings: 0 };
+        let last = self.findings.levelling.take().unwrap_or(none);
+        if last.surveys >= MOST_SURVEYS {
+            return self.condemn(|it| it.give_up("the water that nothing holds did not come to rest".into()));
+        }
+        let (surveys, calmings) = (last.surveys + 1, last.calmings + u8::from(cause == Cause::Restless));
+        let (round, search) = last.next(cause, residual.levels().astray_by);
+        self.findings.levelling = Some(match (cause, last.round) {
+            // Those need better heads than these, so the same is made again, with the still cells anchored.
+            (Cause::Restless, Round::Keep | Round::Move(_)) => Levelling { surveys, calmings, ..last },
+            _ => Levelling { heads, round, noise, search, surveys, calmings },
+        });
+        // The residual will rise if any water is moved, and that is no fault of the method's.
+        self.findings.checkpoint = Some(Checkpoint { vector: heads, residual_norm: from_scratch(residual) });
+        self.findings.best = None;
+        self.chances.renew();
         self.turn_to(Aim::Solution)
     }
+}
+
+/// The 2-norm of the residuals of the rows that are not held, as far as a difference of squares can tell it.
+fn free_norm(residual: &Residual) -> f64 {
+    residual.norm * (1.0 - (residual.levels().held_norm / residual.norm).powi(2)).max(1e-14).sqrt()
 }

@@ -11,6 +11,7 @@
 //! | Newton's method | a linearised run has gained enough | `newton` |
 //! | Doing without the guess | a nonlinear method has gone astray before it came near a solution | `guess` |
 //! | Starting the last resort afresh | the steps that failed before it may have spoilt an aquifer's vector | `inheritance` |
+//! | Levelling | an aquifer's heads would pass, but no equation may hold some of them | `levelling` |
 //! | Bounds on the error | a witness or a fence is needed, or has been found | `witness`, `enclosing`, `tailoring` |
 //!
 //! It gives up when the ladder runs out, or when one snapshot shows that no method can succeed (`hopeless`, `diagnosis`).
@@ -43,6 +44,7 @@ mod target;
 mod witness;
 
 pub use findings::{Checkpoint, Enclosing, Findings};
+pub use levelling::Levelling;
 pub use stage::{Aim, Live, Next, Purpose, Sighting, Stage, Subject, Worth};
 pub use strategy::Strategy;
 pub use target::Target;

@@ -2,15 +2,15 @@
 
 use freewheel_certificate::{Demand, Residual};
 
-use crate::{Checkpoint, Next, Purpose, Sighting, Strategy, Worth, hopeless, supervisor::is_swamped};
+use crate::{Checkpoint, Next, Purpose, Sighting, Strategy, Worth, hopeless, levelling::Cause, supervisor::is_swamped};
 
 /// The part that such a vector is to play.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Role {
     /// It has overflowed, or has run so far away that it rounds to a small residual. That would pass for the best.
     Mirage,
-    /// Its method has let an island [leave its level](crate::levelling).
-    Astray,
+    /// It is the checkpoint, and the next run is to [put its levels right](crate::levelling).
+    Unlevelled(Cause),
     Status,
     /// Later runs start from it.
     Checkpoint,
@@ -21,9 +21,9 @@ pub(crate) enum Role {
 impl Role {
     pub fn worth(self) -> Worth {
         match self {
-            Self::Mirage | Self::Astray => Worth::Nothing,
+            Self::Mirage => Worth::Nothing,
             Self::Status => Worth::Telling,
-            Self::Checkpoint | Self::Centre => Worth::Keeping,
+            Self::Unlevelled(_) | Self::Checkpoint | Self::Centre => Worth::Keeping,
         }
     }
 }
@@ -32,10 +32,10 @@ impl<V: Copy + PartialEq> Strategy<V> {
     pub(crate) fn role_of(&self, sighting @ Sighting { residual, .. }: &Sighting) -> Role {
         let has_run_away = is_swamped(residual) && self.findings.best.is_some() && !self.is_linearised();
         let meets_all = |demands: Vec<Demand>| demands.into_iter().all(|demand| residual.meets(demand));
-        if self.has_lost_a_level(sighting) {
-            Role::Astray
-        } else if !residual.is_finite() || has_run_away {
+        if !residual.is_finite() || has_run_away {
             Role::Mirage
+        } else if let Some(cause) = self.cause_to_survey(residual, meets_all(self.demands(residual))) {
+            Role::Unlevelled(cause)
         } else if self.demands_on_centre(residual).is_some_and(meets_all) {
             Role::Centre
         } else if self.is_checkpoint(sighting) {
@@ -58,12 +58,11 @@ impl<V: Copy + PartialEq> Strategy<V> {
 
     pub(crate) fn judge_solution(&mut self, sighting: &Sighting, stored: impl Fn() -> V) -> Next {
         let (residual, role) = (sighting.residual, self.role_of(sighting));
+        if let Role::Unlevelled(cause) = role {
+            return self.survey(cause, stored(), &residual);
+        }
         let (demands, norm) = (self.demands(&residual), self.gauged(&residual).norm);
         let verdict = self.supervise(&residual, &demands, self.fallback_norm(&residual));
-        self.chances.inheritance.may_have_drifted |= residual.has_an_open_island();
-        if role == Role::Astray {
-            return self.level();
-        }
         if role != Role::Mirage && self.findings.best.is_none_or(|best| norm < self.gauged(&best).norm) {
             self.findings.best = Some(residual);
         }

@@ -12,7 +12,6 @@ use crate::{
     guess::Suspicion,
     hopeless,
     ladder::Chances,
-    levelling::levellers,
     newton::Newton,
     pace::Pace,
     supervisor::{Patience, Supervisor, Verdict},
@@ -36,7 +35,6 @@ pub struct Strategy<V> {
 
     pub(crate) chances: Chances,
     pub(crate) suspicion: Suspicion,
-    pub(crate) levellers: Vec<Method>,
     pub(crate) newton: Newton,
     pub(crate) diagnosis: Diagnosis,
     pub(crate) shown_target: Option<Target>,
@@ -58,7 +56,6 @@ impl<V: Copy + PartialEq> Strategy<V> {
         let ladder = chosen.map_or_else(|| Method::ladder(&layout), |method| vec![method]);
         Self {
             supervisor: supervisor_of(stage, &ladder, &layout),
-            levellers: levellers(&layout),
             layout,
             matrix_hash,
             tolerance,
@@ -80,7 +77,6 @@ impl<V: Copy + PartialEq> Strategy<V> {
     /// Leaves off the ladder the methods that cannot be run here, other than the one in use.
     pub fn without(mut self, is_ruled_out: impl Fn(Method) -> bool) -> Self {
         self.ladder.retain(|&method| method == self.stage.method || !is_ruled_out(method));
-        self.levellers.retain(|&method| !is_ruled_out(method));
         Self { supervisor: supervisor_of(self.stage, &self.ladder, &self.layout), ..self }
     }
 

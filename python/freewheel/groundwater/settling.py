@@ -13,9 +13,8 @@ from ..cluster import Cluster
 from ..embedded import solve
 from ..errors import BadInput
 from ..files import temporary_files
-from ..records import Certificate, Result, Vector
+from ..records import Certificate, Vector
 from .aquifer import Aquifer, Mask
-from .islands import Islands
 from .stresses import Stresses
 from .tables import first_guess, save
 
@@ -65,26 +64,20 @@ class Solver:
     ) -> State:
         """The steady state, or with a `duration` one implicit time step, from the `past` heads or else from `start`."""
         with temporary_files() as files, _naming_cells(aquifer):
-
-            def solved(stresses: Stresses, guess: Vector, max_error: float | None = None) -> Result:
-                save(files.folder, aquifer, stresses, start, duration, past)
-                return (self.cluster.solve if self.cluster else solve)(
-                    files.folder,
-                    rtol=self.rtol,
-                    max_error=max_error,
-                    x0=guess,
-                    time_limit_s=self.time_limit_s,
-                    progress=self.progress,
-                )
-
-            islands, given = Islands(aquifer, stresses, duration is not None), first_guess(aquifer, stresses, start)
-            guess = islands.levelled(given, lambda held: solved(held, given).x)
-            result = solved(stresses, guess, self.max_error)
+            save(files.folder, aquifer, stresses, start, duration, past)
+            result = (self.cluster.solve if self.cluster else solve)(
+                files.folder,
+                rtol=self.rtol,
+                max_error=self.max_error,
+                x0=first_guess(aquifer, stresses, start),
+                time_limit_s=self.time_limit_s,
+                progress=self.progress,
+            )
             # No other cell's equation reads the unknown of a fixed one, so making that exact can only lower the residual.
-            # And an island that was left uneven by a rounding would not be at rest in the next step.
             heads = np.where(np.isnan(stresses.fixed_heads), result.x, stresses.fixed_heads)
-            heads = np.where(islands.are_fixed, given, heads)
             account = command.run("budget", aquifer=files.folder, heads=files.vector("heads", heads))
+        # The assembler has fixed these too.
+        heads[account["resting_cells"]] = np.where(np.isfinite(start), start, aquifer.top)[account["resting_cells"]]
         certificate, cells = result.certificate, np.arange(heads.size)
         residual = certificate.absolute_residual + certificate.rounding_bound
         return State(

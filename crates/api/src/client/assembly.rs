@@ -1,6 +1,9 @@
 //! Making a layered model's blocks from its Zarr store, wherever that can be read.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Mutex},
+};
 
 use bytes::Bytes;
 use freewheel_layered::{Aquifer, Intake, Reading, Stored, Stresses, Window};
@@ -74,19 +77,15 @@ pub(super) fn islands(pieces: LoosePieces) -> Vec<LoosePiece> {
     LoosePiece::islands(pieces.into_values().flatten().collect())
 }
 
-/// Which islands a load marks.
-#[derive(Clone, Copy)]
-pub(super) enum Marking {
-    All,
-    /// Earlier versions marked no drained ones, and their models are restored as they were.
-    Undrained,
-}
-
-impl Marking {
-    pub fn marks(self, islands: &[LoosePiece]) -> Vec<IslandMark> {
-        let is_marked = |island: &&LoosePiece| matches!(self, Self::All) || !island.is_drained();
-        islands.iter().filter(is_marked).filter_map(LoosePiece::mark).collect()
-    }
+/// The marks of some islands, and the blocks that must be made again with them.
+pub(super) fn marking(layout: &Layout, islands: &[LoosePiece]) -> (Vec<IslandMark>, BTreeSet<BlockId>) {
+    let marks = Vec::from_iter(islands.iter().filter_map(LoosePiece::mark));
+    let is_met = |&block: &BlockId| {
+        let stored = layout.tile(block).map(|(grid, own)| grid.around(own, layout.overlap));
+        stored.is_some_and(|tile| marks.iter().any(|mark| mark.meets(&tile)))
+    };
+    let blocks = layout.block_ids().filter(is_met).collect();
+    (marks, blocks)
 }
 
 /// What to tell the user if the equations leave some cells' level open.
@@ -102,7 +101,7 @@ pub(super) fn warn_of_islands(layout: &Layout, islands: &[LoosePiece]) -> Option
         format!("{} groups, of which the largest", islands.len())
     };
     Some(format!(
-        "nothing holds the level of the water in {cells} of the active cells, so they will stay near the guess or their \
+        "nothing holds the level of the water in {cells} of the active cells, so they will stay near their \
          initial_head, or there will be no solution if they get water. They lie in {groups} begins in layer {layer} at y[{row}], x[{column}]. \
          Give them a boundary, or make them inactive"
     ))

@@ -10,7 +10,7 @@ use serde_json::json;
 
 use super::{
     Call, Client, Progress, ReadBy,
-    assembly::{Marking, islands, warn_of_islands},
+    assembly::{islands, marking, warn_of_islands},
     derived::Label,
     homes::Homes,
     pinning::Sources,
@@ -130,11 +130,10 @@ impl Client {
         layout: Layout,
         recipe: &Recipe,
         sources: &Sources,
-        marking: Marking,
         progress: &Progress,
     ) -> Result<Model> {
         let begin = label.begin(layout);
-        self.until_uploaded(|| self.store_made_once(&begin, recipe, sources, marking, progress)).await
+        self.until_uploaded(|| self.store_made_once(&begin, recipe, sources, progress)).await
     }
 
     async fn store_made_once(
@@ -142,7 +141,6 @@ impl Client {
         begin: &BeginLoad,
         recipe: &Recipe,
         sources: &Sources,
-        marking: Marking,
         progress: &Progress,
     ) -> Result<Model> {
         let call = Call::post("/v1/loads", begin);
@@ -152,7 +150,8 @@ impl Client {
         let mut commission = Commission::new(&reservation, recipe, [loading.rows, loading.rhs]);
         let mut made = commission.fulfil(progress).await?;
         let islands = islands(std::mem::take(&mut commission.loose_pieces));
-        // No block can tell by itself which pins the system needs, so all are made again once that is known.
+        // No block can tell by itself which pins the system needs, so those that lack some are made again once that is known.
+        let (marks, marked_blocks) = marking(&reservation.layout, &islands);
         let marked = if let Recipe::Model { model, edits, step, .. } = recipe {
             let spared_pins = Reach::pins_to_spare(&commission.reaches);
             (!spared_pins.is_empty()).then(|| Recipe::Model {
@@ -162,12 +161,14 @@ impl Client {
                 spared_pins,
             })
         } else {
-            let marks = marking.marks(&islands);
             (!marks.is_empty()).then(|| Recipe::Layered(reservation.layout.clone(), marks))
         };
         if let Some(recipe) = &marked {
             commission.hold_to(sources).await?;
-            commission = Commission::new(&reservation, recipe, [loading.rows, loading.rhs]);
+            commission.recipe = recipe;
+            commission
+                .made
+                .retain(|block, _| !marked_blocks.contains(block) && !commission.reaches.contains_key(block));
             made = commission.fulfil(progress).await?;
         }
         let mut patience = None;

@@ -12,7 +12,6 @@ use serde_json::json;
 
 use super::{
     Call, Client, Progress,
-    assembly::Marking,
     commission::Commission,
     derived::{Label, is_of_another_load},
     pinning::Sources,
@@ -70,9 +69,8 @@ impl Client {
                     if self.has_model(&label.name).await? || self.has_edited_model(key, may_be_twin).await? => {}
                 outcome => return outcome,
             }
-            let made = self
-                .store_made(&label, edited_layout, &repumped, &Sources::default(), Marking::All, &Progress::default())
-                .await;
+            let made =
+                self.store_made(&label, edited_layout, &repumped, &Sources::default(), &Progress::default()).await;
             return self.submit_stored(&Submission { model: made?.id.to_string(), ..submission }).await;
         }
         let difference = if step.is_some() { Difference::Stepped } else { Difference::Edited };
@@ -90,8 +88,7 @@ impl Client {
             outcome => return outcome,
         };
         if must_be_made {
-            self.store_made(&label, edited_layout, &recipe, &Sources::default(), Marking::All, &Progress::default())
-                .await?;
+            self.store_made(&label, edited_layout, &recipe, &Sources::default(), &Progress::default()).await?;
         }
         on(name).await
     }

@@ -12,7 +12,7 @@ use serde_json::json;
 
 use super::{
     Client, Progress, ReadBy,
-    assembly::{Marking, origin, reopen_grid},
+    assembly::{origin, reopen_grid},
     derived::{Label, origin_to_assemble, origin_to_read_again},
     edited::Approval,
     pinning::Sources,
@@ -84,8 +84,7 @@ impl Client {
             outcome => return outcome,
         }
         let recipe = Recipe::Repumped(forced(model.id), edits.clone());
-        let made =
-            self.store_made(&label, (*layout).clone(), &recipe, &sources, Marking::All, &Progress::default()).await;
+        let made = self.store_made(&label, (*layout).clone(), &recipe, &sources, &Progress::default()).await;
         on(made?.id).await
     }
 

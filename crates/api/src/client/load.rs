@@ -9,7 +9,7 @@ use serde_json::json;
 
 use super::{
     Assembly, Call, Client, Cut, Layered, Patience, Progress, ReadBy, Transport,
-    assembly::{Marking, islands, warn_of_islands},
+    assembly::{islands, marking, warn_of_islands},
     derived::Label,
     pinning::Sources,
     upload::{Contents, Reservation},
@@ -44,21 +44,21 @@ impl Source {
 #[derive(Clone)]
 enum Sent {
     Matrix(Arc<Input>),
-    Layered(Arc<Assembly>, Marking),
+    Layered(Arc<Assembly>),
 }
 
 impl Sent {
     async fn rows(self, block: BlockId) -> Result<Bytes> {
         match self {
             Self::Matrix(input) => blocking(move || Ok(input.patch(block)?.encode())).await,
-            Self::Layered(assembly, _) => assembly.block(block).await.map(|[rows, _]| rows),
+            Self::Layered(assembly) => assembly.block(block).await.map(|[rows, _]| rows),
         }
     }
 
     async fn rhs(self, block: BlockId) -> Result<Bytes> {
         match self {
             Self::Matrix(input) => blocking(move || Ok(input.rhs(block).bytes().clone())).await,
-            Self::Layered(assembly, _) => assembly.block(block).await.map(|[_, rhs]| rhs),
+            Self::Layered(assembly) => assembly.block(block).await.map(|[_, rhs]| rhs),
         }
     }
 }
@@ -108,15 +108,7 @@ impl Client {
                 let layout = blocking(move || Ok(gallery.cut(&cutting)?)).await?;
                 self.store(BeginLoad { gallery: named, follows, ..label.begin(layout) }, None, progress).await
             }
-            Source::System(system) => {
-                let unmarked = system.unmarked().filter(|_| !is_new);
-                match (self.store_system(&label, system, cutting.clone(), progress).await, unmarked) {
-                    (Err(Error { kind: ErrorKind::Conflict, .. }), Some(as_it_was)) => {
-                        self.store_system(&label, as_it_was, cutting, progress).await
-                    }
-                    (outcome, _) => outcome,
-                }
-            }
+            Source::System(system) => self.store_system(&label, system, cutting, progress).await,
             Source::Layered(model) => {
                 let read_by = model.read_by;
                 if model.origin.step.is_none() && !model.summary.times.is_empty() {
@@ -164,31 +156,15 @@ impl Client {
         progress: &Progress,
     ) -> Result<Model> {
         layout.validate()?;
-        match self.store_marked(label, layout.clone(), read_by, Marking::All, progress).await {
-            Err(refusal) if refusal.kind == ErrorKind::Conflict && self.model(&label.name).await.is_ok() => {
-                self.store_marked(label, layout, read_by, Marking::Undrained, progress).await
-            }
-            outcome => outcome,
-        }
-    }
-
-    async fn store_marked(
-        &self,
-        label: &Label,
-        layout: Layout,
-        read_by: ReadBy,
-        marking: Marking,
-        progress: &Progress,
-    ) -> Result<Model> {
         let shared = Arc::new(layout.clone());
         match read_by {
             ReadBy::Workers => {
                 let sources = Sources::of_model(&layout);
-                self.store_made(label, layout, &Recipe::Layered(shared, Vec::new()), &sources, marking, progress).await
+                self.store_made(label, layout, &Recipe::Layered(shared, Vec::new()), &sources, progress).await
             }
             ReadBy::Client => {
                 let assembly = Assembly::open(self, shared, Vec::new()).await?;
-                self.store(label.begin(layout), Some(Sent::Layered(assembly, marking)), progress).await
+                self.store(label.begin(layout), Some(Sent::Layered(assembly)), progress).await
             }
         }
     }
@@ -224,13 +200,13 @@ impl Client {
             |source: Sent| reservation.parcel(loading.rows, Contents::Rows, move |it| source.clone().rows(it));
         let mut rows = rows_of(sent.clone());
         let (mut pinned, mut warning) = (rows.deliver(progress).await?, None);
-        if let &Sent::Layered(ref assembly, marking) = &sent {
+        if let Sent::Layered(assembly) = &sent {
             let islands = islands(assembly.take_loose_pieces());
             warning = warn_of_islands(&begin.layout, &islands);
-            let marks = marking.marks(&islands);
+            let (marks, marked_blocks) = marking(&begin.layout, &islands);
             if !marks.is_empty() {
-                sent = Sent::Layered(Assembly::open(self, reservation.layout.clone(), marks).await?, marking);
-                rows = rows_of(sent.clone());
+                sent = Sent::Layered(Assembly::open(self, reservation.layout.clone(), marks).await?);
+                rows = rows_of(sent.clone()).after(rows, &marked_blocks);
                 pinned = rows.deliver(progress).await?;
             }
         }
@@ -241,7 +217,7 @@ impl Client {
         });
         let finish = finish(&FinishLoad { rows: Some(pinned), rhs: Some(rhs.deliver(&Progress::default()).await?) });
 
-        if let Sent::Layered(assembly, _) = sent {
+        if let Sent::Layered(assembly) = sent {
             self.hold(&assembly.readings().await?, &Sources::of_model(&begin.layout), &begin.layout, ReadBy::Client)
                 .await?;
         }

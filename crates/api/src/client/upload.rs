@@ -80,6 +80,12 @@ impl Reservation {
 }
 
 impl Parcel<'_> {
+    /// Takes the place of one that has been delivered, and from which it differs only in these blocks.
+    pub fn after(self, mut earlier: Self, changed: &BTreeSet<BlockId>) -> Self {
+        earlier.sent.retain(|block, _| !changed.contains(block));
+        Self { sent: earlier.sent, ..self }
+    }
+
     /// Sends every block that the cluster does not have. Called again, it replaces those lost with their worker.
     pub async fn deliver(&mut self, progress: &Progress) -> Result<Pinned> {
         let mut patience = self.reservation.client.patience();

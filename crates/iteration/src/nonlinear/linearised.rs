@@ -2,8 +2,7 @@
 //!
 //! A run's guess is the step's *origin*. Each block sends its part to its neighbours, takes the slopes `J` and the
 //! residual `r` of its patch there, and has a new block of the linear method solve `J δ = r`. Its values are the origin
-//! plus `δ`. A successor finds the same origin in the same guess, and so the very same `J`. The blocks also take
-//! a [`Census`] of any islands, to know which of the drained ones to pin, and with no guess which start at their levels.
+//! plus `δ`. A successor finds the same origin in the same guess, and so the very same `J`.  
 //!
 //! The coordinator decides when a step has gone far enough, and starts the next run from a snapshot.
 
@@ -12,12 +11,7 @@ use std::sync::Arc;
 use freewheel_model::{Entries, Patch};
 
 use super::{first_values, linearise, relax};
-use crate::{
-    Readiness, Start, Step, Unit, Update,
-    channels::{FIRST_BUDGETS, SPREAD},
-    islands::{Census, Counted, Pins, pending_census},
-    spread::Spread,
-};
+use crate::{Readiness, Start, Step, Unit, Update, channels::SPREAD, spread::Spread};
 
 type MakeLinear = Box<dyn Fn(Arc<Patch>) -> Box<dyn Unit> + Send>;
 
@@ -30,8 +24,6 @@ pub(crate) struct Linearised {
 #[derive(Default)]
 struct Run {
     start: Start,
-    census: Census,
-    has_opened: bool,
     /// The origin on its way to and from the neighbours, and then a value for each point.
     spread: Spread,
     origin: Vec<f64>,
@@ -47,37 +39,8 @@ impl Linearised {
 
     fn open(&mut self, publish: &mut Vec<Update>) {
         let Self { patch, run, .. } = self;
-        if !std::mem::replace(&mut run.has_opened, true) {
-            run.spread.own = first_values(patch, &run.start);
-            if let Some(b) = &run.start.rhs {
-                let at_levels = run.start.guess.is_none().then(|| pending_census(patch, run.spread.own.clone()));
-                run.census.count(
-                    patch,
-                    b,
-                    at_levels.as_ref().unwrap_or(&run.spread.own),
-                    &Pins::default(),
-                    Counted::All,
-                );
-            }
-        }
-        run.census.pass_on(FIRST_BUDGETS, publish);
-        // The tiers have run away, as they do where a pond does not balance: its slopes are singular.
-        if run.start.halvings > 0 {
-            run.census.forget_levels_that_may_part();
-        }
-        if !run.spread.has_spoken()
-            && (run.start.guess.is_some() || run.census.bring_to_levels(patch, &mut run.spread.own))
-        {
-            run.spread.speak(patch, publish);
-        }
-    }
-
-    fn has_news(&self) -> bool {
-        !self.run.has_opened || self.run.census.has_news()
-    }
-
-    fn is_waiting(&self) -> bool {
-        !self.run.census.is_complete() || self.run.spread.is_waiting()
+        run.spread.own = first_values(patch, &run.start);
+        run.spread.speak(patch, publish);
     }
 
     fn wait(&mut self) {
@@ -93,13 +56,7 @@ impl Linearised {
     fn linearise(&mut self) {
         let Self { patch, make_linear, run } = self;
         run.origin = run.spread.on_every_point(patch);
-        let (mut slopes, residual) = linearise(patch, run.start.rhs.as_ref().expect("it has begun"), &run.origin);
-        // The slopes do not conserve water where it is thin, and with so little to hold it an island would rise by metres.
-        // A block that has only a copy of such a pin does not know of it, but then its own rows are not on that island.
-        for pin in run.census.pins_adrift(patch) {
-            let entries = slopes.starts[pin] as usize..slopes.starts[pin + 1] as usize;
-            entries.filter(|&at| slopes.columns[at] as usize == pin).for_each(|at| slopes.values[at] *= 2.0);
-        }
+        let (slopes, residual) = linearise(patch, run.start.rhs.as_ref().expect("it has begun"), &run.origin);
         let entries = Entries::sparse(slopes.starts, slopes.columns, slopes.values);
         let mut linear = make_linear(Arc::new(Patch { entries, terms: None, ..Patch::clone(patch) }));
         linear.begin(Start { rhs: Some(residual.into()), guess: None, ..run.start.clone() });
@@ -116,7 +73,6 @@ impl Unit for Linearised {
     fn receive(&mut self, update: Update) {
         let Self { patch, run, .. } = self;
         match &mut run.linear {
-            _ if update.channel == FIRST_BUDGETS => run.census.receive(update),
             Some(_) if update.channel == SPREAD => {}
             Some(linear) => linear.receive(update),
             None => run.spread.receive(patch, update),
@@ -127,7 +83,7 @@ impl Unit for Linearised {
         match &self.run.linear {
             Some(linear) => linear.readiness(),
             None if self.run.start.rhs.is_none() => Readiness::Blocked,
-            None if self.has_news() || !self.is_waiting() => Readiness::Urgent,
+            None if !self.run.spread.is_waiting() => Readiness::Urgent,
             None => Readiness::Stale,
         }
     }
@@ -135,9 +91,9 @@ impl Unit for Linearised {
     fn step(&mut self, publish: &mut Vec<Update>) -> Step {
         if let Some(linear) = &mut self.run.linear {
             return linear.step(publish);
-        } else if self.has_news() || !self.run.spread.has_spoken() {
+        } else if !self.run.spread.has_spoken() {
             self.open(publish);
-        } else if !self.is_waiting() {
+        } else if !self.run.spread.is_waiting() {
             self.linearise();
         } else {
             self.wait();
@@ -152,12 +108,7 @@ impl Unit for Linearised {
     fn values(&mut self) -> Vec<f64> {
         let Self { patch, run, .. } = self;
         let Some(linear) = &mut run.linear else {
-            return match (run.spread.has_spoken(), &run.start.guess) {
-                (true, _) if run.interim.is_empty() => run.spread.own.clone(),
-                (true, _) => run.interim.clone(),
-                (false, Some(guess)) => guess.to_vec(),
-                (false, None) => pending_census(patch, first_values(patch, &run.start)),
-            };
+            return if run.interim.is_empty() { first_values(patch, &run.start) } else { run.interim.clone() };
         };
         let mut values = linear.values();
         for (point, (value, &from)) in values.iter_mut().zip(&run.origin).enumerate() {

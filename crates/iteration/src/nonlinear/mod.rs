@@ -12,22 +12,16 @@ use freewheel_model::Patch;
 use freewheel_numerics::Csr;
 pub(crate) use linearised::Linearised;
 
-use crate::{
-    Start,
-    islands::{is_left_at_rest, lift_onto_supports},
-    patches::rows_of,
-};
+use crate::{Start, patches::rows_of};
 
-/// The guess for the own rows, or else where their kind or their island would have them start.
+/// The guess for the own rows, or else where their kind would have them start.
 pub(crate) fn first_values(patch: &Patch, start: &Start) -> Vec<f64> {
     if let Some(guess) = &start.guess {
-        let mut values = guess.to_vec();
-        start.rhs.iter().for_each(|b| lift_onto_supports(patch, b, &mut values));
-        return values;
+        return guess.to_vec();
     }
     let mut equations = patch.equations();
     let unguessed = |point| equations.at(point).nonlinear.map_or(0.0, |(kind, row)| kind.start(row));
-    at_their_levels(patch, (0..patch.own_rows()).map(unguessed).collect())
+    (0..patch.own_rows()).map(unguessed).collect()
 }
 
 /// The same, but such that no row starts under another and drags it down.
@@ -38,13 +32,7 @@ pub(crate) fn flooded_values(patch: &Patch, start: &Start) -> Vec<f64> {
     }
     let level = values.iter().copied().fold(f64::NEG_INFINITY, f64::max);
     let flooded = |point| patch.nonlinear_row(point).map_or(level, |(kind, row)| kind.start_under(row, level));
-    at_their_levels(patch, (0..patch.own_rows()).map(flooded).collect())
-}
-
-fn at_their_levels(patch: &Patch, mut values: Vec<f64>) -> Vec<f64> {
-    let Some(remedy) = &patch.remedy else { return values };
-    remedy.levels().filter(|&(pin, _)| pin < patch.own_rows()).for_each(|(pin, level)| values[pin] = level);
-    values
+    (0..patch.own_rows()).map(flooded).collect()
 }
 
 /// The slopes of the stored rows, less those that are zero, and the rows' residuals.
@@ -63,11 +51,7 @@ fn linearise(patch: &Patch, b: &[f64], x: &[f64]) -> (Csr, Vec<f64>) {
                 kind.slopes(row, &near, &mut slopes);
                 // The linear methods are promised finite entries and a diagonal, whatever a kind makes of a wild origin.
                 let are_sound = slopes[row.own] != 0.0 && slopes.iter().all(|slope| slope.is_finite());
-                let is_at_rest = is_left_at_rest(patch, *b, kind, row, &near);
-                (
-                    if are_sound { &slopes } else { entries },
-                    if is_at_rest { 0.0 } else { kind.value(row, &near).value() },
-                )
+                (if are_sound { &slopes[..] } else { entries }, kind.value(row, &near).value())
             }
         };
         all_slopes.push_wanted(columns.len(), columns.iter().zip(entries).map(|(&j, &slope)| (j, slope, slope != 0.0)));
@@ -86,9 +70,6 @@ pub(crate) fn relax(patch: &Patch, b: &[f64], x: &mut [f64], rows: impl Iterator
         near.clear();
         near.extend(columns.iter().map(|&j| x[j as usize]));
         let (value, residual) = if let Some((kind, row)) = patch.nonlinear_row(i) {
-            if is_left_at_rest(patch, b[i], kind, row, &near) {
-                continue;
-            }
             room.resize(near.len(), 0.0);
             kind.relax(row, b[i], &near, &mut room)
         } else {

@@ -23,9 +23,8 @@ use small_world::SmallWorld;
 
 use crate::{
     Channel, Payload, Readiness, Start, Step, Unit, Update,
-    channels::{ANSWER, BUDGETS, GUESS, QUESTION},
+    channels::{ANSWER, GUESS, QUESTION},
     guess::{guess_for, is_guess, take_guess},
-    islands::{Census, Counted, Pins, pending_census},
     nonlinear::{self, Continuation, frozen_slopes},
     patches::{neighbour_index, rows_of},
 };
@@ -68,16 +67,12 @@ struct Run {
     x: Vec<f64>,
     peers: Vec<Peer>,
     has_scaled: bool,
-    /// It has told its neighbours where it starts.
-    has_started: bool,
     has_published: bool,
     sweeps_on_this_ring: u32,
     sweeps_to_settle: u32,
     /// The squared residual that the last of those met.
     last_squared: f64,
     continuation: Continuation,
-    census: Census,
-    pins: Pins,
 }
 
 /// What a neighbour has said.
@@ -115,28 +110,16 @@ impl PlainBlock {
         }
         scale.iter_mut().zip(&run.start.rhs).for_each(|(scale, b)| scale.open(patch, b));
         run.x.resize(if small_world.is_some() { patch.own_rows() } else { patch.ids.len() }, 0.0);
-        if let (Sweep::GaussSeidel | Sweep::Continuation, Some(b)) = (self.sweep, &run.start.rhs) {
-            run.pins = Pins::new(patch, self.sweep == Sweep::GaussSeidel);
-            // Rows with drains are only relaxed as a stopgap, which has no way to hear the other blocks' budgets.
-            let counted = if self.sweep == Sweep::Continuation { Counted::All } else { Counted::Undrained };
-            run.census.count(patch, b, &run.x, &run.pins, counted);
-        }
     }
 
-    /// Whether it starts from something better than zeros even with no guess. Zeros around a full aquifer would drain it, and
-    /// cells that dry may stay so. Around a part of an island they would lower its level.
+    /// Whether it starts from something better than zeros even with no guess. Zeros around a full aquifer would drain it.
     fn has_a_start(&self) -> bool {
-        self.sweep == Sweep::Continuation || self.run.census.has_islands()
+        self.sweep == Sweep::Continuation
     }
 
-    /// Tells the neighbours where it starts, as soon as it knows.
+    /// Tells the neighbours where it starts.
     fn start(&mut self, publish: &mut Vec<Update>) {
         let (has_a_start, Self { patch, run, .. }) = (self.has_a_start(), self);
-        if run.has_started || run.start.guess.is_none() && !run.census.bring_to_levels(patch, &mut run.x) {
-            return;
-        }
-        run.has_started = true;
-        run.continuation.handle_move();
         let guess = if has_a_start { Some(&run.x[..]) } else { run.start.guess.as_deref() };
         for (i, neighbour) in patch.neighbours.iter().enumerate() {
             publish.push(Update::values(neighbour.block.into(), GUESS, guess_for(patch, i, guess)));
@@ -170,9 +153,8 @@ impl PlainBlock {
 
     /// Whether a neighbour's values are missing, where zeros in their place would spoil what is already known.
     fn lacks_a_guess(&self) -> bool {
-        let Run { start, peers, has_started, census, .. } = &self.run;
+        let Run { start, peers, .. } = &self.run;
         (start.guess.is_some() || start.late || self.has_a_start()) && peers.iter().any(|peer| !peer.has_guessed)
-            || census.has_islands() && !has_started
     }
 
     /// In a small world some neighbour always has news, and a sweep costs as much for one as for all. They cannot all be
@@ -195,32 +177,22 @@ impl PlainBlock {
         if self.lacks_a_guess() {
             let mut rows = self.patch.cursor();
             let interior = (0..own).filter(|&i| rows.row(i).0.iter().all(|&j| (j as usize) < own));
-            return gauss_seidel(&self.patch, &b, &mut self.run.x, self.run.pins.free(interior));
+            return gauss_seidel(&self.patch, &b, &mut self.run.x, interior);
         }
-        let (x, pins) = (&mut self.run.x, &self.run.pins);
+        let x = &mut self.run.x;
         if self.sweep == Sweep::Continuation {
-            return self.run.continuation.sweep(&self.patch, &b, x, pins);
+            return self.run.continuation.sweep(&self.patch, &b, x);
         } else if self.sweep == Sweep::FrozenSlopes {
             frozen_slopes::improve(&self.patch, &b, x);
         }
         if self.sweep != Sweep::Multigrid {
-            gauss_seidel(&self.patch, &b, x, pins.free((0..stored).rev()));
-            let residual_squared = gauss_seidel(&self.patch, &b, x, pins.free(0..own));
-            gauss_seidel(&self.patch, &b, x, pins.free(own..stored));
+            gauss_seidel(&self.patch, &b, x, (0..stored).rev());
+            let residual_squared = gauss_seidel(&self.patch, &b, x, 0..own);
+            gauss_seidel(&self.patch, &b, x, own..stored);
             return residual_squared;
         }
         let a = rows_of(&self.patch);
         self.cycle.get_or_insert_with(|| Cycle::new(a, self.patch.overlap())).improve(a, &b, x, own)
-    }
-
-    fn keep_levels(&mut self) {
-        let Run { x, census, pins, continuation, .. } = &mut self.run;
-        if continuation.adrift.is_none() {
-            continuation.adrift = census.rows_adrift(&self.patch);
-        }
-        if pins.regulate(census, x) {
-            continuation.handle_move();
-        }
     }
 
     fn relax_small_world(&mut self, b: &[f64]) -> f64 {
@@ -269,10 +241,6 @@ impl Unit for PlainBlock {
 
     fn receive(&mut self, update: Update) {
         let Self { patch, run, .. } = self;
-        if update.channel == BUDGETS {
-            run.sweeps_on_this_ring = 0;
-            return run.census.receive(update);
-        }
         let Payload::Values(values) = update.payload else { return };
         if let (Some(scale), Channel::Share, Some(from)) = (&mut self.scale, update.channel, update.peer.block()) {
             run.sweeps_on_this_ring = 0;
@@ -317,19 +285,11 @@ impl Unit for PlainBlock {
     fn step(&mut self, publish: &mut Vec<Update>) -> Step {
         if self.run.x.is_empty() {
             self.open();
-            self.keep_levels();
+            self.start(publish);
         }
-        self.run.census.pass_on(BUDGETS, publish);
-        self.start(publish);
-        if self.run.has_started {
-            self.answer(publish);
-        }
+        self.answer(publish);
         let residual_squared = self.relax();
-        self.keep_levels();
         self.run.sweeps_on_this_ring = self.run.sweeps_on_this_ring.saturating_add(1);
-        if !self.run.has_started {
-            return Step::Preparing;
-        }
         if self.run.sweeps_to_settle > 0 {
             let is_catching_up = residual_squared < CATCHING_UP * replace(&mut self.run.last_squared, residual_squared);
             self.run.sweeps_to_settle -= u32::from(!self.lacks_a_guess());
@@ -352,8 +312,7 @@ impl Unit for PlainBlock {
     fn values(&mut self) -> Vec<f64> {
         let known = self.run.x.get(..self.patch.own_rows());
         let values = known.map_or_else(|| self.first_values(), <[f64]>::to_vec);
-        let is_counting = self.sweep == Sweep::Continuation && self.run.start.guess.is_none() && !self.run.has_started;
-        self.unscaled(if is_counting { pending_census(&self.patch, values) } else { values })
+        self.unscaled(values)
     }
 }
 

@@ -300,7 +300,7 @@ impl Balance {
     }
 
     /// Whether the cell trades water both ways with something other than a free cell, and so holds its level.
-    pub(super) fn is_anchored(&self) -> bool {
+    pub fn is_anchored(&self) -> bool {
         self.terms.iter().any(|&(exchange, term)| match term {
             Term::Boundary { conductance, stage, floor, .. } => conductance > 0.0 && floor < stage,
             Term::Store { elastic, pores, .. } => elastic + pores > 0.0,
@@ -327,8 +327,9 @@ impl Balance {
         flows
     }
 
-    pub(super) fn top(&self) -> f64 {
-        self.cell.top
+    /// The head at which it is dry.
+    pub(super) fn bottom(&self) -> f64 {
+        self.cell.extent().bottom
     }
 
     #[inline(never)]

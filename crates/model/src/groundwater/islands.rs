@@ -21,13 +21,12 @@ pub struct LoosePiece {
     pub first_cell: [u32; 3],
     /// The least rectangle around it.
     around: Tile,
-    /// How firmly the best cell for a pin is tied to the others, in a number that is exact in JSON, and that cell.
+    /// The pin goes in the cell with the lowest initial head, and among such in the one that is tied most firmly to the others. This is
+    /// how firmly, in a number that is exact in JSON, and that cell.
     firmest: (u32, [u32; 3]),
-    /// That cell's initial head, or else its top.
-    #[serde(default)]
+    /// That cell's initial head, or its bottom if it is dry there.
     level: Height,
     /// The lowest head above which a drain or evapotranspiration takes water from it.
-    #[serde(default)]
     sill: Option<Height>,
     /// What its recharge and wells give and take, and whether any of the latter would fail as its cell dried.
     flows: Flow,
@@ -65,14 +64,18 @@ pub struct IslandMark {
     /// A cell of each piece into which the blocks cut it.
     pub seeds: Vec<[u32; 3]>,
     around: Tile,
-    #[serde(default)]
     drained_level: Option<Height>,
 }
 
 impl IslandMark {
-    /// Where it is to start, if it is drained. Then it has no pin.
+    /// Its level, if it is drained. Then it has no pin.
     pub fn drained_level(&self) -> Option<f64> {
         self.drained_level.map(Height::head)
+    }
+
+    /// Whether it may have cells there.
+    pub fn meets(&self, tile: &Tile) -> bool {
+        self.around.intersection(tile).area() > 0
     }
 
     pub fn part(&self, grid: Grid) -> ClosedPart {
@@ -108,14 +111,14 @@ impl IslandSearch {
         Self { tile, layers, labels, latest_label: 0, forest: Forest::new(0), pieces: Vec::new() }
     }
 
-    /// `balance` is the cell's finished equation, `stencil` its row, and `initial_head` NaN if it has none.
+    /// `balance` is the cell's finished equation, `stencil` its row, and `initial_head` gives that or what stands for it.
     #[inline]
     pub fn meet(
         &mut self,
         cell @ [row, column, layer]: [u32; 3],
         stencil: &Stencil,
         balance: &Balance,
-        initial_head: f64,
+        initial_head: impl FnOnce() -> f64,
     ) {
         if !balance.is_free() {
             return;
@@ -141,7 +144,7 @@ impl IslandSearch {
         if *is_anchored {
             return;
         }
-        piece.absorb(LoosePiece::of_cell(cell, balance, initial_head));
+        piece.absorb(LoosePiece::of_cell(cell, balance, initial_head()));
         let faces = [
             (north && row == rows.start, [0, row, layer], column),
             (south && row + 1 == rows.end, [0, row + 1, layer], column),
@@ -178,7 +181,7 @@ impl LoosePiece {
     fn of_cell(cell: [u32; 3], balance: &Balance, initial_head: f64) -> Self {
         // The logarithm keeps any units within single precision, and the bits of positive numbers are in order.
         let firmness = (libm::log2(balance.firmness(initial_head)) as f32 + 2048.0).max(0.0).to_bits();
-        let level = Height::of(if initial_head.is_finite() { initial_head } else { balance.top() });
+        let level = Height::of(initial_head.max(balance.bottom()));
         let sill = balance.sill().map(Height::of);
         let (flows, may_dry) = (balance.full_sources(), balance.withdrawals().next().is_some());
         Self { cells: 1, firmest: (firmness, cell), level, sill, flows, may_dry, ..Self::empty(cell) }
@@ -191,12 +194,12 @@ impl LoosePiece {
         // JSON has no infinity.
         let sum = |one: f64, other: f64| (one + other).min(f64::MAX);
         self.flows = Flow { inflow: sum(inflow, part.flows.inflow), outflow: sum(outflow, part.flows.outflow) };
-        if self.cells == 0 || part.firmest > self.firmest {
-            self.level = part.level;
+        if self.cells == 0 || (-part.level.head(), part.firmest) > (-self.level.head(), self.firmest) {
+            (self.level, self.firmest) = (part.level, part.firmest);
         }
         self.sill = self.sill.into_iter().chain(part.sill).reduce(Height::lower);
         (self.cells, self.first_cell) = (self.cells + part.cells, self.first_cell.min(part.first_cell));
-        (self.firmest, self.may_dry) = (self.firmest.max(part.firmest), self.may_dry || part.may_dry);
+        self.may_dry |= part.may_dry;
         self.seeds.extend(part.seeds);
         self.openings.extend(part.openings);
     }

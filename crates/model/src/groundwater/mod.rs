@@ -15,6 +15,7 @@ mod islands;
 mod outlets;
 mod reservoirs;
 mod stress;
+mod ties;
 mod unstructured;
 
 pub use balance::Balance;
@@ -24,6 +25,7 @@ pub use islands::{IslandMark, IslandSearch, LoosePiece};
 pub use outlets::{Outlets, Withdrawal};
 pub use reservoirs::Reservoirs;
 pub use stress::{Reservoir, Storage, Stress};
+pub use ties::{FREEBOARD, Holding, Ties};
 pub use unstructured::{Account, Connection, Unstructured};
 
 /// What is wrong with a cell. It completes a sentence that begins with the cell's name, which only its grid knows.

@@ -4,13 +4,13 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::Serialize;
 
-use super::{Balance, Budget, Cell, Direction, Face, Flaw, Formulation, Stress};
+use super::{Balance, Budget, Cell, Direction, Face, Flaw, Flow, Formulation, Stress};
 use crate::{
     Error, Result, System,
     error::{ensure, invalid},
     inspection::Forest,
     kind::{Terms, groundwater::Groundwater},
-    remedy::DrainedIslands,
+    remedy::{Held, Levels},
 };
 
 /// A face, as the first of its two cells sees it.
@@ -30,7 +30,7 @@ pub struct Unstructured {
     stresses: Vec<(usize, Stress)>,
     /// For each cell, the lowest level at which water can leave its [stack](mark_stacks).
     outlets: Vec<f64>,
-    drained: Option<Arc<DrainedIslands>>,
+    levels: Levels,
     /// The cells that are fixed only because nothing holds their level.
     at_rest: Vec<usize>,
 }
@@ -42,6 +42,8 @@ pub struct Account {
     pub dry_cells: Vec<usize>,
     /// The cells that are too dry to give all that is withdrawn from them.
     pub failing_cells: Vec<usize>,
+    /// The cells of the islands that are level and at rest, and are fixed at their initial heads.
+    pub resting_cells: Vec<usize>,
 }
 
 impl Unstructured {
@@ -82,7 +84,7 @@ impl Unstructured {
         connections.sort_by_key(|connection| connection.cells);
         let outlets = mark_stacks(&mut cells, &connections, &stresses);
         let mut aquifer =
-            Self { formulation, cells, connections, stresses, outlets, drained: None, at_rest: Vec::new() };
+            Self { formulation, cells, connections, stresses, outlets, levels: Levels::default(), at_rest: Vec::new() };
         aquifer.hold_what_is_adrift(initial_heads)?;
         Ok(aquifer)
     }
@@ -110,9 +112,11 @@ impl Unstructured {
         for entry in self.at_rest.iter().map(|&cell| starts[cell]).chain(like_resting).filter(|_| numbers.is_empty()) {
             values[entry] = values[entry].next_down();
         }
+        let mut levels = self.levels.clone();
+        levels.initial_heads.retain(|_| !numbers.is_empty());
         let system = System {
             is_aquifer: true,
-            drained: self.drained.clone(),
+            levels: Some(Arc::new(levels)),
             ..System::from_csr(&starts, &columns, &values, rhs)?
         };
         if numbers.is_empty() {
@@ -123,7 +127,7 @@ impl Unstructured {
 
     pub fn account(&self, heads: &[f64]) -> Result<Account> {
         ensure!(heads.len() == self.cells.len(), "there are {} heads for {} cells", heads.len(), self.cells.len());
-        let mut account = Account::default();
+        let mut account = Account { resting_cells: self.at_rest.clone(), ..Account::default() };
         self.for_each_cell(|index, balance, _| {
             let (Some(cell), head) = (self.cells[index], heads[index]) else { return };
             balance.gains(head).for_each(|(exchange, gain)| account.budget.include(exchange, gain));
@@ -133,41 +137,56 @@ impl Unstructured {
         Ok(account)
     }
 
-    /// Where nothing holds the level of a group of cells, the equations are singular. That is harmless only if the water
-    /// is at rest, and then its heads are fixed where they are. One that is drained may yet rise, so it is only told where to start.
+    /// Finds the *islands*: the groups of cells whose level nothing holds, or only drains and evapotranspiration.
     fn hold_what_is_adrift(&mut self, initial_heads: &[f64]) -> Result<()> {
         let count = self.cells.len();
-        let mut sills = Vec::new();
         // One more member stands for all that holds a level.
-        let (mut groups, mut is_stirred) = (Forest::new(count + 1), vec![false; count]);
+        let mut groups = Forest::new(count + 1);
         self.for_each_cell(|cell, balance, row| {
             row.iter().for_each(|&(other, _)| groups.join(cell, other));
             if balance.is_anchored() || !balance.is_free() {
                 groups.join(cell, count);
             }
-            let is_level = row.iter().all(|&(other, _)| initial_heads[other] == initial_heads[cell]);
-            is_stirred[cell] = balance.has_sources() || !is_level;
-            sills.extend(balance.sill().map(|sill| (cell, sill)));
         })?;
-        let held = groups.root(count);
-        let mut drained = BTreeMap::<usize, Drained>::new();
-        for (root, sill) in sills.into_iter().map(|(cell, sill)| (groups.root(cell), sill)).filter(|it| it.0 != held) {
-            let group = drained.entry(root).or_insert(Drained { sill, cells: Vec::new() });
-            group.sill = group.sill.min(sill);
+        let (held, mut islands) = (groups.root(count), BTreeMap::<usize, Island>::new());
+        self.levels = Levels { initial_heads: initial_heads.to_vec(), labels: vec![0; count], islands: Vec::new() };
+        if (0..count).any(|cell| groups.root(cell) != held) {
+            self.for_each_cell(|cell, balance, _| {
+                if groups.root(cell) != held {
+                    islands.entry(groups.root(cell)).or_default().include(cell, balance);
+                }
+            })?;
         }
-        for (cell, root) in (0..count).map(|cell| (cell, groups.root(cell))).filter(|it| it.1 != held) {
-            if let Some(group) = drained.get_mut(&root) {
-                group.cells.push(cell);
-                continue;
-            }
-            if is_stirred[cell] {
-                let advice = "give it a fixed or general head, a drain, or storage";
-                return Err(refuse(cell, format!("is joined to nothing that holds its level: {advice}")));
-            }
-            self.cells[cell].iter_mut().for_each(|it| it.fixed_head = Some(initial_heads[cell]));
-            self.at_rest.extend(self.cells[cell].is_some().then_some(cell));
+        islands.into_values().try_for_each(|island| self.hold(island))
+    }
+
+    fn hold(&mut self, Island { cells, sill, flows, may_dry }: Island) -> Result<()> {
+        let ground = |cell: usize| self.cells[cell].expect("an island's cells are active");
+        let initial = &mut self.levels.initial_heads;
+        for &cell in &cells {
+            initial[cell] = if initial[cell].is_finite() { initial[cell] } else { ground(cell).top };
         }
-        self.drained = Drained::islands(drained.into_values(), initial_heads).map(Arc::new);
+        let levels = cells.iter().map(|&cell| (cell, initial[cell].max(ground(cell).extent().bottom)));
+        let (pin, level) = levels.min_by(|one, other| one.1.total_cmp(&other.1)).expect("an island has a cell");
+        let held = match sill {
+            Some(sill) => Held::Drained { level: level.min(sill) },
+            // Its answer is known. With its heads fixed the equations are not singular, so their error can be bounded.
+            None if flows.inflow + flows.outflow == 0.0 && cells.iter().all(|&it| initial[it] == initial[pin]) => {
+                cells
+                    .iter()
+                    .for_each(|&it| self.cells[it].iter_mut().for_each(|it| it.fixed_head = Some(initial[pin])));
+                self.at_rest.extend(cells);
+                return Ok(());
+            }
+            None if flows.balances() => Held::pinned(pin, level, &cells),
+            None if may_dry && flows.outflow > flows.inflow => Held::Overdrawn,
+            None => {
+                let advice = "and its flows do not balance: give it a fixed or general head, a drain, or storage";
+                return Err(refuse(pin, format!("is joined to nothing that holds its level, {advice}")));
+            }
+        };
+        self.levels.islands.push(held);
+        cells.into_iter().for_each(|cell| self.levels.labels[cell] = self.levels.islands.len() as u32);
         Ok(())
     }
 
@@ -203,22 +222,23 @@ impl Unstructured {
     }
 }
 
-/// A group of cells whose only boundaries are drains and evapotranspiration.
-struct Drained {
+#[derive(Default)]
+struct Island {
     cells: Vec<usize>,
-    /// The lowest head above which one of those takes water.
-    sill: f64,
+    /// The lowest head above which a drain or evapotranspiration takes water from it.
+    sill: Option<f64>,
+    /// What its recharge and wells give and take, and whether any of the latter would fail as its cell dried.
+    flows: Flow,
+    may_dry: bool,
 }
 
-impl Drained {
-    fn islands(groups: impl Iterator<Item = Self>, initial_heads: &[f64]) -> Option<DrainedIslands> {
-        let (mut labels, mut levels) = (vec![0; initial_heads.len()], Vec::new());
-        for (island, Self { cells, sill }) in (1..).zip(groups) {
-            let mean = cells.iter().map(|&cell| initial_heads[cell]).sum::<f64>() / cells.len() as f64;
-            levels.push(if mean.is_finite() { mean.min(sill) } else { sill });
-            cells.into_iter().for_each(|cell| labels[cell] = island);
-        }
-        (!levels.is_empty()).then_some(DrainedIslands { labels, levels })
+impl Island {
+    fn include(&mut self, cell: usize, balance: &Balance) {
+        let Flow { inflow, outflow } = balance.full_sources();
+        self.cells.push(cell);
+        self.sill = self.sill.into_iter().chain(balance.sill()).reduce(f64::min);
+        self.flows = Flow { inflow: self.flows.inflow + inflow, outflow: self.flows.outflow + outflow };
+        self.may_dry |= balance.withdrawals().next().is_some();
     }
 }
 

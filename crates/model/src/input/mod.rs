@@ -63,8 +63,8 @@ impl Input {
         let is_of_a_grid = self.layout.symmetric && self.layout.any_grid().is_some();
         let terms = terms.map(|terms| if is_of_a_grid { terms.folded() } else { terms });
         let patch = Patch { terms, ..patch };
-        let remedy = match &self.system.drained {
-            Some(islands) => Some(islands.remedy(&patch)),
+        let remedy = match &self.system.levels {
+            Some(levels) => levels.remedy(&patch),
             None => self.prescription.remedy(&patch),
         };
         Ok(Patch { remedy, ..patch })

@@ -14,20 +14,15 @@ const LEAST_BITS: i32 = 32;
 /// For one block of a symmetric matrix, whose rows show how large its columns are. A nonlinear system's matrix is like
 /// its slopes, and serves as well.
 pub struct Trimmer {
-    /// The root mean square of each group's column norms, or infinity if it is not to be trimmed.
+    /// The root mean square of each group's column norms.
     stiffness: Vec<f64>,
 }
 
 impl Trimmer {
     /// Reads the whole block, which takes several times as long as trimming does.
     pub fn new(patch: &Patch) -> Self {
-        // To round up the head of a dry cell on its support would wet it, and spill water into an island that has no outlet.
-        let spared = patch.islands_if_supported();
         let of_group = |first: usize| {
             let end = patch.own_rows().min(first + GROUP);
-            if spared.get(first..end).is_some_and(|islands| islands.iter().any(|&island| island > 0)) {
-                return f64::INFINITY;
-            }
             (patch.squares(first..end) / (end - first) as f64).sqrt()
         };
         Self { stiffness: (0..patch.own_rows()).step_by(GROUP).map(of_group).collect() }

@@ -55,7 +55,9 @@ impl Patch {
     }
 
     fn check_remedy(&self) -> Result<()> {
-        let Some(Remedy { row_scales, column_scales, pins, levels, parts, islands, drained }) = &self.remedy else {
+        let Some(Remedy { row_scales, column_scales, pins, levels, parts, islands, drained, initial_heads }) =
+            &self.remedy
+        else {
             return Ok(());
         };
         ensure!(
@@ -65,6 +67,8 @@ impl Patch {
                 && pins.last().is_none_or(|&pin| (pin as usize) < self.stored_rows())
                 && [levels.len(), parts.len()].iter().all(|count| [0, pins.len()].contains(count))
                 && [0, self.own_rows()].contains(&islands.len())
+                && initial_heads.ends.len() == initial_heads.heads.len()
+                && ascends(&initial_heads.ends)
                 && drained.values().all(|part| part.level.is_finite())
                 && levels.iter().all(|level| level.is_finite()),
             "its remedy does not fit it"

@@ -5,7 +5,8 @@
 //! the two arrays of [`Stencils`], from which the `ids` follow, or else an empty one, `ids` and the three of [`Sparse`] rows,
 //! then each neighbour's imports and exports, the name of the kind (empty if linear), the two arrays of any [`Listed`]
 //! terms or else an empty one and the three of [`Folded`] terms, and any remedy's three arrays, with three more for its pins'
-//! levels and parts and its islands, and one more if any of those is drained. Equal patches have equal bytes.
+//! levels and parts and its islands, one more for those that are drained, and two for its initial heads. Each of those groups is
+//! left out if neither it nor a later one has anything. Equal patches have equal bytes.
 //!
 //! A stored patch may begin with an *annex*: one more array, of bytes that whoever made the patch wants kept as safely as
 //! its rows. It is no part of the equations, and neither the iteration nor the certificate reads it.
@@ -15,7 +16,8 @@ use bytes::Bytes;
 
 use super::stencils::{Stack, Stencils};
 use crate::{
-    BlockId, ClosedPart, DrainedPart, Entries, Error, Layout, Neighbour, Patch, Remedy, Result, Slab, Sparse,
+    BlockId, ClosedPart, DrainedPart, Entries, Error, InitialHeads, Layout, Neighbour, Patch, Remedy, Result, Slab,
+    Sparse,
     error::{ensure, invalid},
     kind::{self, Folded, Listed, Numbers, Terms},
 };
@@ -58,11 +60,13 @@ impl Patch {
         }
         let parts = self.remedy.as_ref().map_or_else(Vec::new, |remedy| ClosedPart::encode(&remedy.parts));
         let drained = self.remedy.as_ref().map_or_else(Vec::new, |remedy| DrainedPart::encode(&remedy.drained));
-        if let Some(Remedy { row_scales, column_scales, pins, levels, islands, .. }) = &self.remedy {
+        if let Some(Remedy { row_scales, column_scales, pins, levels, islands, initial_heads, .. }) = &self.remedy {
             arrays.extend([array(row_scales), array(column_scales), array(pins)]);
-            if !(parts.is_empty() && islands.is_empty()) {
+            let InitialHeads { ends, heads } = initial_heads;
+            if !(parts.is_empty() && islands.is_empty() && ends.is_empty()) {
                 arrays.extend([array(levels), array(&parts), array(islands)]);
-                arrays.extend((!drained.is_empty()).then(|| array(&drained)));
+                arrays.extend((!(drained.is_empty() && ends.is_empty())).then(|| array(&drained)));
+                arrays.extend([array(ends), array(heads)].into_iter().filter(|_| !ends.is_empty()));
             }
         }
 
@@ -144,15 +148,20 @@ impl Arrays {
     fn remedy(&mut self) -> Option<Remedy> {
         let (row_scales, column_scales, pins) = (self.next()?, self.next()?, self.next()?);
         let mut remedy = Remedy { row_scales, column_scales, pins, ..Remedy::default() };
-        if !self.0.is_empty() {
-            (remedy.levels, remedy.parts, remedy.islands) =
-                (self.next()?, ClosedPart::decode(&self.next()?)?, self.next()?);
-            (!(remedy.parts.is_empty() && remedy.islands.is_empty())).then_some(())?;
+        if self.0.is_empty() {
+            return Some(remedy);
         }
-        if !self.0.is_empty() {
-            remedy.drained = DrainedPart::decode(&self.next()?)?;
+        (remedy.levels, remedy.parts, remedy.islands) =
+            (self.next()?, ClosedPart::decode(&self.next()?)?, self.next()?);
+        if self.0.is_empty() {
+            return (!(remedy.parts.is_empty() && remedy.islands.is_empty())).then_some(remedy);
         }
-        Some(remedy)
+        remedy.drained = DrainedPart::decode(&self.next()?)?;
+        if self.0.is_empty() {
+            return (!remedy.drained.is_empty()).then_some(remedy);
+        }
+        remedy.initial_heads = InitialHeads { ends: self.next()?, heads: self.next()? };
+        (!remedy.initial_heads.is_empty()).then_some(remedy)
     }
 
     fn numbers(&mut self) -> Option<Result<Numbers>> {

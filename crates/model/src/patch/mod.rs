@@ -21,7 +21,10 @@ pub(crate) use ranged::Ranges;
 pub use stencil_columns::{StencilColumn, StencilColumns};
 pub use tiled::TilePoints;
 
-use crate::{BlockId, Remedy, Slab, kind::Terms};
+use crate::{
+    BlockId, Remedy, Slab,
+    kind::{Folding, Terms, groundwater::Term},
+};
 
 /// Rows of A exactly as they were given, with columns renumbered to the patch's own *points*.
 ///
@@ -46,7 +49,7 @@ pub struct Patch {
     /// Every block that owns one of the points, and on a grid every other tile as near, in order of id. The relation is
     /// mutual.
     pub neighbours: Vec<Neighbour>,
-    /// Present in all of a system's patches, or in none.
+    /// Present in all of a matrix's patches, or in none. An aquifer's has one only if it needs it.
     pub remedy: Option<Remedy>,
     /// The terms of each stored row, if the system is nonlinear.
     pub terms: Option<Terms>,
@@ -117,6 +120,38 @@ impl Patch {
         let folded = if let Entries::Stencils(stencils) = entries { stencils.with_values(&values) } else { None };
         let sparse = || Entries::sparse(starts.clone(), columns.clone(), values);
         Self { entries: folded.map_or_else(sparse, |stencils| Entries::Stencils(stencils.into())), ..self.clone() }
+    }
+
+    /// The same patch with some stored rows pinned. Nothing is expanded for it.
+    pub fn with_doubled_diagonals(&self, rows: &[u32]) -> Self {
+        let entries = match &self.entries {
+            Entries::Stencils(stencils) => Entries::Stencils(stencils.with_doubled_diagonals(rows).into()),
+            Entries::Sparse(Sparse { starts, columns, values }) => {
+                let mut values = values.to_vec();
+                for &row in rows {
+                    let entries = starts[row as usize] as usize..starts[row as usize + 1] as usize;
+                    entries.filter(|&at| columns[at] == row).for_each(|at| values[at] *= 2.0);
+                }
+                Entries::sparse(starts.clone(), columns.clone(), values)
+            }
+        };
+        Self { entries, ..self.clone() }
+    }
+
+    /// The same patch of a nonlinear aquifer, with a general head at the given stage in each of some stored rows, which come in order.
+    pub fn anchored(&self, anchors: &[(u32, f64)]) -> Self {
+        let kind = self.terms.as_ref().expect("the aquifer is nonlinear").kind;
+        let (mut equations, mut terms) = (self.equations(), Folding::new(kind, self.stored_rows()));
+        let mut anchors = anchors.iter().peekable();
+        for (point, conductance) in self.diagonals().enumerate() {
+            terms.push(|numbers| {
+                numbers.extend(equations.at(point).nonlinear.map_or(&[][..], |(_, row)| row.terms));
+                if let Some(&(_, stage)) = anchors.next_if(|it| it.0 as usize == point) {
+                    Term::Boundary { conductance, stage, floor: f64::NEG_INFINITY, label: 0.0 }.write(numbers);
+                }
+            });
+        }
+        Self { terms: Some(terms.finish()), ..self.clone() }
     }
 
     /// About the sum of the squares of some rows' entries.

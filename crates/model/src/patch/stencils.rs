@@ -166,6 +166,12 @@ impl Stencils {
         Self::fold(self.stacks.clone(), (0..self.rows).map(|point| cursor.stencil(point).1.map(&mut replace))).ok()
     }
 
+    pub(super) fn with_doubled_diagonals(&self, rows: &[u32]) -> Self {
+        let mut halves = self.halves.to_vec();
+        rows.iter().for_each(|&row| halves[row as usize][DIAGONAL] *= 2.0);
+        Self { stacks: self.stacks.clone(), halves: halves.into(), rows: self.rows, expansion: OnceLock::new() }
+    }
+
     /// About the sum of the squares of some rows' entries.
     pub(super) fn squares(&self, rows: Range<usize>) -> f64 {
         let add = |sums: Half, half: &Half| std::array::from_fn(|slot| sums[slot] + half[slot] * half[slot]);

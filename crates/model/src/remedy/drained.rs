@@ -1,41 +1,20 @@
 //! A *drained* island is one whose only boundaries are drains and evapotranspiration.
 //!
 //! While its flows balance those take nothing, so any level that is low enough solves its equations. Yet it cannot be pinned, since on a
-//! wetter night it must rise to them. So a load only marks it, and a run in which it balances starts it at its level. Methods that follow the cells' connections leave it
-//! there, or lower it until they take nothing.
+//! wetter night it must rise to them. So a load only marks it, and a job in which it balances ends with a survey of its levels.
 
 use std::collections::BTreeMap;
 
-use crate::{Patch, Remedy, groundwater::Flow, kind::groundwater::Term};
+use crate::{Patch, groundwater::Flow, kind::groundwater::Term};
 
 /// A drained island's own rows in one block.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct DrainedPart {
-    /// Where the whole island starts in a run that has no guess, if its flows balance.
+    /// The whole island's lowest initial head, or its lowest drain if that is lower.
     pub level: f64,
 }
 
-/// The drained islands of a whole system. They are numbered from 1.
-#[derive(Debug)]
-pub(crate) struct DrainedIslands {
-    /// For each row, its island or 0.
-    pub labels: Vec<u32>,
-    pub levels: Vec<f64>,
-}
-
-impl DrainedIslands {
-    pub fn remedy(&self, patch: &Patch) -> Remedy {
-        let labels = Vec::from_iter(patch.ids[..patch.own_rows()].iter().map(|&id| self.labels[id as usize]));
-        let drained = DrainedPart::all(&labels, |island| Some(self.levels[island as usize - 1]));
-        let islands = if drained.is_empty() { Vec::new() } else { labels };
-        Remedy { islands: islands.into(), drained, ..Remedy::default() }
-    }
-}
-
 impl DrainedPart {
-    /// A head is at a level if it is this near, in any usual unit of length.
-    pub const NEAR: f64 = 1e-3;
-
     /// A block's parts of those islands that have a `level`.
     pub fn all(labels: &[u32], level: impl Fn(u32) -> Option<f64>) -> BTreeMap<u32, Self> {
         let islands = labels.chunk_by(PartialEq::eq).map(|run| run[0]).filter(|&island| island > 0);
@@ -63,7 +42,7 @@ impl DrainedPart {
     }
 
     pub(crate) fn decode(numbers: &[u64]) -> Option<BTreeMap<u32, Self>> {
-        let (parts @ [_, ..], []) = numbers.as_chunks() else { return None };
+        let (parts, []) = numbers.as_chunks() else { return None };
         parts.is_sorted_by(|one, next| one[0] < next[0]).then_some(())?;
         let part = |&[island, level]: &[u64; 2]| Some((island.try_into().ok()?, Self { level: f64::from_bits(level) }));
         parts.iter().map(part).collect()

@@ -3,16 +3,17 @@
 //! Such a part is a Markov chain, and its stationary distribution may fall by a factor at every step upstream. A pin where that is
 //! next to nothing holds nothing: it leaves the matrix all but singular, or makes the unknowns downstream huge.
 
+use std::collections::BTreeSet;
+
+use super::stationary::{Link, busiest};
 use crate::matrix::Matrix;
 
 /// No one link counts for more than this logarithm, not even one that acts only one way.
 const STEEPEST_LINK: f64 = 40.0;
 /// A row passes on all that it gets. An estimate by which one link brings it this logarithm more is of no use.
 const WORST_EXCESS: f64 = 3.0;
-/// Each goes to and fro.
-const SWEEPS: usize = 50;
-/// A row that starts with this share leaves the others next to none.
-const LUMP: f64 = 1e30;
+/// A link that is under this part of its diagonal makes no short cut.
+const FAINT_LINK: f64 = 1e-4;
 
 /// Estimates the distribution by detailed balance, along a tree of the links. That is exact unless the drift goes round in circles.
 #[derive(Default)]
@@ -37,17 +38,17 @@ impl Drift {
         rows_sum_to_zero: bool,
     ) -> Option<usize> {
         // A wrong pin does less harm where the undetermined vector is level, and only a pin can keep that level.
-        self.busiest_row(rows, row, firmest, rows_sum_to_zero).ok().or(rows_sum_to_zero.then_some(firmest))
+        self.busiest_row(rows, row, firmest, rows_sum_to_zero).or(rows_sum_to_zero.then_some(firmest))
     }
 
-    /// The row through which most flows, in the part that has the row `first`. It is an `Err` if the estimate contradicts itself.
+    /// The row through which most flows, in the part that has the row `first`. It is `None` if the estimate contradicts itself.
     pub(super) fn busiest_row<Entries: Iterator<Item = (usize, f64)>>(
         &mut self,
         rows: usize,
         row: impl Fn(usize) -> Entries,
         first: usize,
         rows_sum_to_zero: bool,
-    ) -> Result<usize, usize> {
+    ) -> Option<usize> {
         let mut is_sound = true;
         let size = |i, j| row(i).find(|&(column, _)| column == j).map_or(0.0, |(_, value)| value.abs());
         let with_share = |i, share| Logarithms { share, flow: share + libm::log(size(i, i)) };
@@ -67,75 +68,42 @@ impl Drift {
             done += 1;
         }
         let busiest = reached.into_iter().max_by(|(_, one), (_, other)| one.flow.total_cmp(&other.flow));
-        let busiest = busiest.map_or(first, |(row, _)| row);
-        if is_sound { Ok(busiest) } else { Err(busiest) }
+        busiest.map(|(row, _)| row).filter(|_| is_sound)
     }
 }
 
-/// Where most flows after some sweeps of Gauss-Seidel, in the part that has the row `first`.
-///
-/// Rates that are merely uneven contradict the tree's estimate too, and sweeps need no detailed balance. But they carry the flow only so far,
-/// and a long current leaves it in some eddy on the way. So they start from the tree's `guess`, and evenly only if it comes to no rest from there.
-pub(super) fn busiest_after_sweeps(
-    matrix: &Matrix,
-    first: u32,
-    guess: u32,
-    rows_sum_to_zero: bool,
-    shares: &mut Vec<f64>,
-) -> Option<u32> {
-    shares.resize(matrix.rows(), 0.0);
-    let (mut members, mut done) = (vec![first], 0);
-    shares[first as usize] = 1.0;
-    let (mut radius, mut end_of_shell) = (0_usize, 1);
-    while let Some(&row) = members.get(done) {
-        let linked = matrix.row(row).filter(|&(_, value)| value != 0.0).map(|(column, _)| column);
-        members.extend(linked.filter(|&column| std::mem::replace(&mut shares[column as usize], 1.0) == 0.0));
-        done += 1;
-        if done == end_of_shell {
-            (radius, end_of_shell) = (radius + 1, members.len());
-        }
-    }
-    // No mesh has so many rows so near. A small world mixes fast, so a pin only slows its solve, and sweeps of it are dear.
-    (members.len() <= (2 * radius + 1).saturating_pow(3)).then_some(())?;
+/// Where most flows in the part that has the row `first`, if the tree's estimate is of no use. That is so wherever the rates are uneven.
+pub(super) fn busiest_by_aggregation(matrix: &Matrix, first: u32, rows_sum_to_zero: bool) -> Option<u32> {
+    // No mesh has so many rows so near. A small world mixes fast, so a pin only slows its solve.
+    let (near, radius) = reached(matrix, first, FAINT_LINK);
+    (near.len() <= (2 * radius + 1).saturating_pow(3)).then_some(())?;
+    let members = Vec::from_iter(reached(matrix, first, 0.0).0);
     // It is no chain if some link has the diagonal's sign.
     let sign = diagonal(matrix, first).signum();
     let is_a_rate = |row| matrix.row(row).all(|(column, value)| (value * sign > 0.0) == (column == row));
     members.iter().all(|&row| is_a_rate(row) && diagonal(matrix, row) != 0.0).then_some(())?;
-    let mut from = |start| sweep(matrix, &members, start, rows_sum_to_zero, shares);
-    from(Some(guess)).filter(|&row| from(Some(row)) == Some(row)).or_else(|| from(None))
+    let mut links = Vec::new();
+    for (own, &row) in (0..).zip(&members) {
+        for (column, value) in matrix.row(row).filter(|&(_, value)| value != 0.0) {
+            let other = members.binary_search(&column).ok()? as u32;
+            let (from, to) = if rows_sum_to_zero { (own, other) } else { (other, own) };
+            links.push(Link { from, to, rate: value.abs() });
+        }
+    }
+    Some(members[busiest(members.len(), links)])
 }
 
-/// The busiest of a chain's `members` after the sweeps. These start with nearly all in one row, or else evenly.
-fn sweep(
-    matrix: &Matrix,
-    members: &[u32],
-    start: Option<u32>,
-    rows_sum_to_zero: bool,
-    shares: &mut [f64],
-) -> Option<u32> {
-    members.iter().for_each(|&row| shares[row as usize] = if Some(row) == start { LUMP } else { 1.0 });
-    let diagonal = |row| diagonal(matrix, row);
-    let sweeps = || (0..SWEEPS).flat_map(|_| members.iter().chain(members.iter().rev()));
-    if rows_sum_to_zero {
-        // A row then says where its flow goes, and not whence it comes. So each in turn hands on all that it has.
-        let mut busiest = (0.0, members[0]);
-        for (turn, &row) in sweeps().enumerate() {
-            let (flow, diagonal) = (std::mem::take(&mut shares[row as usize]), diagonal(row));
-            let links = matrix.row(row).filter(|&(column, value)| column != row && value != 0.0);
-            links.for_each(|(column, value)| shares[column as usize] -= flow * value / diagonal);
-            if turn >= 2 * (SWEEPS - 1) * members.len() && flow > busiest.0 {
-                busiest = (flow, row);
-            }
-        }
-        return Some(busiest.1);
+/// The rows that links of more than this `part` of their diagonals lead to, and the most steps that any takes.
+fn reached(matrix: &Matrix, first: u32, part: f64) -> (BTreeSet<u32>, usize) {
+    let (mut members, mut shell, mut radius) = (BTreeSet::from([first]), vec![first], 0);
+    while !shell.is_empty() {
+        let links = shell.iter().flat_map(|&row| {
+            let least = part * diagonal(matrix, row).abs();
+            matrix.row(row).filter(move |&(_, value)| value.abs() > least)
+        });
+        (shell, radius) = (links.map(|(column, _)| column).filter(|&it| members.insert(it)).collect(), radius + 1);
     }
-    for &row in sweeps() {
-        let links = matrix.row(row).filter(|&(column, _)| column != row);
-        let inflow: f64 = links.map(|(column, value)| -value * shares[column as usize]).sum();
-        shares[row as usize] = inflow / diagonal(row);
-    }
-    let flows = members.iter().map(|&row| (shares[row as usize] * diagonal(row).abs(), row));
-    flows.max_by(|one, other| one.0.total_cmp(&other.0)).filter(|(flow, _)| flow.is_finite()).map(|(_, row)| row)
+    (members, radius)
 }
 
 fn diagonal(matrix: &Matrix, row: u32) -> f64 {

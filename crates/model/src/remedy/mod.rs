@@ -9,27 +9,26 @@
 
 mod drained;
 mod drift;
+mod initial;
 mod part;
 mod pins;
 mod sample;
 mod scales;
-mod supports;
+mod stationary;
+mod whole;
 
 use std::collections::BTreeMap;
 
-pub(crate) use drained::DrainedIslands;
 pub use drained::DrainedPart;
 pub use drift::Drift;
+pub use initial::InitialHeads;
 pub use part::ClosedPart;
 pub(crate) use sample::{is_advective, is_diffusive};
 pub(crate) use scales::Scales;
+pub(crate) use whole::{Held, Levels};
 
 use crate::{
     Patch, Slab,
-    kind::{
-        Folding, Terms,
-        groundwater::{Groundwater, Term},
-    },
     matrix::{Matrix, Survey},
 };
 
@@ -42,7 +41,7 @@ pub struct Remedy {
     pub column_scales: Slab<f64>,
     /// Stored rows whose diagonals may be doubled. If the system has solutions, that picks the one that is 0 there.
     pub pins: Slab<u32>,
-    /// Where each pin is held in a run that has no guess. If there are none, at 0.
+    /// Where each pin of an aquifer is held, unless in a time step. A matrix has none, and its pins are held at the guess.
     pub levels: Slab<f64>,
     /// The part that each pin holds. Earlier versions stored none.
     pub parts: Vec<ClosedPart>,
@@ -50,6 +49,8 @@ pub struct Remedy {
     pub islands: Slab<u32>,
     /// Those of them that are drained, by their numbers.
     pub drained: BTreeMap<u32, DrainedPart>,
+    /// Of a nonlinear aquifer. Formats before 5 stored none.
+    pub initial_heads: InitialHeads,
 }
 
 impl Remedy {
@@ -68,14 +69,26 @@ impl Remedy {
         self.column_scales.get(point).copied().unwrap_or(1.0)
     }
 
+    /// `None` if it says nothing at all.
+    pub fn if_needed(self) -> Option<Self> {
+        (self != Self::default()).then_some(self)
+    }
+
     /// A block may have such a one only because others have pins.
     pub fn does_nothing(&self) -> bool {
         self.row_scales.is_empty() && self.pins.is_empty()
     }
 
     /// The pins that have a level, each with that.
-    pub fn levels(&self) -> impl Iterator<Item = (usize, f64)> {
-        self.pins.iter().map(|&pin| pin as usize).zip(self.levels.iter().copied())
+    pub fn levels(&self) -> impl Iterator<Item = (u32, f64)> {
+        self.pins.iter().copied().zip(self.levels.iter().copied())
+    }
+
+    /// Of an own row. Where none is stored, the level of its pin or of its drained island stands in.
+    pub fn initial_head(&self, row: usize) -> Option<f64> {
+        let of_pin = || self.levels.get(self.pins.binary_search(&(row as u32)).ok()?).copied();
+        let of_island = || Some(self.drained.get(self.islands.get(row)?)?.level);
+        self.initial_heads.at(row).or_else(of_pin).or_else(of_island)
     }
 
     /// With only the pins whose places in the list pass this test.
@@ -87,22 +100,6 @@ impl Remedy {
             parts: kept.iter().filter_map(|&at| self.parts.get(at).cloned()).collect(),
             ..self.clone()
         }
-    }
-
-    /// A patch's terms with the pins in them. A cell that has terms makes no use of its diagonal, so it gets a general head.
-    pub fn pinned_terms(&self, patch: &Patch) -> Option<Terms> {
-        patch.terms.as_ref()?;
-        let (mut equations, mut terms) = (patch.equations(), Folding::new(&Groundwater, patch.stored_rows()));
-        for (point, conductance) in patch.diagonals().enumerate() {
-            terms.push(|numbers| {
-                let Some((_, row)) = equations.at(point).nonlinear else { return };
-                numbers.extend(row.terms);
-                if self.pins.binary_search(&(point as u32)).is_ok() {
-                    Term::Boundary { conductance, stage: 0.0, floor: f64::NEG_INFINITY, label: 0.0 }.write(numbers);
-                }
-            });
-        }
-        Some(terms.finish())
     }
 }
 

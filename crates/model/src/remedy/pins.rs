@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{ClosedPart, Drift, drift::busiest_after_sweeps};
+use super::{ClosedPart, Drift, drift::busiest_by_aggregation};
 use crate::{inspection::Forest, matrix::Matrix, mix};
 
 /// A row or a column whose sum is this part of its size leaks nothing but rounding.
@@ -68,16 +68,14 @@ pub(super) fn of(matrix: &Matrix) -> Pins {
     }
     parts.values_mut().for_each(|part| part.closed.abridge());
     let (mut drift, entries) = (Drift::default(), |row| matrix.row(row as u32).map(|(j, value)| (j as usize, value)));
-    let mut shares = Vec::new();
     let pinned = parts.into_iter().filter(|(_, part)| part.one_way == 0).filter_map(|(root, part)| {
         let (firmest, floats) = (part.firmest.1, part.closed.rows_sum_to_zero);
         let pin = if is_open[root] == [false; 2] {
             firmest
         } else {
             match drift.busiest_row(matrix.rows(), entries, firmest as usize, floats) {
-                Ok(pin) => pin as u32,
-                Err(guess) => busiest_after_sweeps(matrix, firmest, guess as u32, floats, &mut shares)
-                    .or(floats.then_some(firmest))?,
+                Some(pin) => pin as u32,
+                None => busiest_by_aggregation(matrix, firmest, floats).or(floats.then_some(firmest))?,
             }
         };
         Some((pin, part.closed))

@@ -166,7 +166,7 @@ impl System {
             terms: None,
             damping: None,
             is_aquifer: false,
-            drained: None,
+            levels: None,
             embedding: None,
         })
     }

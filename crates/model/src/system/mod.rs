@@ -11,7 +11,7 @@ use crate::{
     kind::{Nonlinear, Row, Terms},
     matrix::{Matrix, Survey},
     parallel::{self, CHUNK},
-    remedy::DrainedIslands,
+    remedy::Levels,
     storage::tabulate,
 };
 
@@ -28,17 +28,12 @@ pub struct System {
     /// See [`Layout::damping`](crate::Layout::damping).
     pub(crate) damping: Option<f64>,
     pub(crate) is_aquifer: bool,
-    pub(crate) drained: Option<Arc<DrainedIslands>>,
+    pub(crate) levels: Option<Arc<Levels>>,
     /// Present if the user gave each row's cell.
     pub(crate) embedding: Option<Arc<Embedding>>,
 }
 
 impl System {
-    /// As versions stored it that marked no [drained islands](crate::DrainedPart). `None` if it has none.
-    pub fn unmarked(&self) -> Option<Self> {
-        self.drained.as_ref().map(|_| Self { drained: None, ..self.clone() })
-    }
-
     /// Copies compressed sparse rows. A row's entries may come in any order, and repeated ones are summed.
     pub fn from_csr<S, C>(starts: &[S], columns: &[C], values: &[f64], rhs: Vec<f64>) -> Result<Self>
     where
@@ -107,7 +102,7 @@ impl System {
     pub(crate) fn new(matrix: Matrix, rhs: Vector, threads: usize) -> Result<Self> {
         rhs.check_len(matrix.rows() as u64).map_err(|error| error.within("b"))?;
         let survey = Survey::of(&matrix, threads)?;
-        Ok(Self { survey, matrix, rhs, terms: None, damping: None, is_aquifer: false, drained: None, embedding: None })
+        Ok(Self { survey, matrix, rhs, terms: None, damping: None, is_aquifer: false, levels: None, embedding: None })
     }
 
     pub fn unknowns(&self) -> u64 {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use freewheel_certificate::{Amplification, Certificate, Residual};
 use freewheel_iteration::Method;
 use freewheel_model::{BlockId, Forcing, Gallery, Hash, Layout, kind::groundwater::FaceRule};
-use freewheel_strategy::Findings;
+use freewheel_strategy::{Findings, Levelling};
 use serde::{Deserialize, Serialize};
 
 use super::Joining;
@@ -171,6 +171,9 @@ pub struct JobRecord {
     pub checkpoint: Option<Checkpoint>,
     /// While the checkpoint's error is being bounded, by fences or by a tailored witness.
     pub enclosing: Option<Enclosing>,
+    /// While the levels that no equation holds are being put right.
+    #[serde(default)]
+    pub levelling: Option<Levelling<Dataset>>,
     /// Under audit, the frozen vector of every report.
     pub audited: Vec<Dataset>,
     /// Where those lie that were stored before it moved, oldest first.
@@ -274,6 +277,7 @@ impl JobRecord {
             events: Vec::new(),
             checkpoint: None,
             enclosing: None,
+            levelling: None,
             audited: Vec::new(),
             former_models: Vec::new(),
             certificate: None,
@@ -357,12 +361,13 @@ impl JobRecord {
 
     pub(crate) fn end(&mut self, state: JobState, message: Option<String>) {
         (self.state, self.message, self.missing_blocks, self.enclosing) = (state, message, Vec::new(), None);
+        self.levelling = None;
         self.witness = self.witness.filter(|_| state == JobState::Converged);
     }
 
     /// What its strategy has found, as far as that is recorded here and with its model.
     pub(crate) fn findings(&self, model: &ModelRecord) -> Findings<Dataset> {
-        let Self { guess, start, checkpoint, enclosing, .. } = *self;
+        let Self { guess, start, checkpoint, enclosing, levelling, .. } = *self;
         let best = self.best.map(|best| best.residual);
         Findings {
             guess,
@@ -370,6 +375,7 @@ impl JobRecord {
             best,
             checkpoint,
             enclosing,
+            levelling,
             amplification: model.amplification,
             witness: model.witness,
         }
@@ -380,7 +386,7 @@ impl JobRecord {
         let guess = self.guess.filter(|_| !self.state.has_ended()).or(self.past());
         let stored = [self.checkpoint, self.enclosing.and_then(|enclosing| enclosing.origin)];
         let [checkpoint, origin] = stored.map(|stored| Some(stored?.vector));
-        [Some(self.rhs), guess, checkpoint, origin, self.result, self.witness]
+        [Some(self.rhs), guess, checkpoint, origin, self.levelling.map(|it| it.heads), self.result, self.witness]
             .into_iter()
             .flatten()
             .chain(self.audited.iter().copied())

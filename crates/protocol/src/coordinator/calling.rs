@@ -86,7 +86,11 @@ impl Run {
     /// What trimming may add to each row's residual. Its effect is known only on the 2-norm of a symmetric system.
     fn noise(&self, tolerance: Tolerance, limit: f64) -> f64 {
         let is_plain = self.order.aim == Aim::Solution && tolerance.norm == Norm::Two && tolerance.max_error.is_none();
-        let is_known = is_plain && self.layout.symmetric && !self.job.strategy.awaits_small_rows();
+        // To round up the head of a dry cell would wet it, and still water would be uneven.
+        let is_known = is_plain
+            && self.order.levelling.is_none()
+            && self.layout.symmetric
+            && !self.job.strategy.awaits_small_rows();
         if is_known { self.timing.noise(limit) / (self.layout.active() as f64).sqrt() } else { 0.0 }
     }
 }

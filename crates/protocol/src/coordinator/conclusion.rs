@@ -19,7 +19,8 @@ impl Coordinator {
     /// Does nothing until the snapshot has been tallied, and again nothing while its vector is being stored.
     pub(super) fn conclude(&mut self, now: Time, id: JobId, sites: &Sites) -> Option<()> {
         let sighting = self.runs.get(&id)?.snapshot.as_ref()?.tallied.as_ref()?.sighting;
-        let may_be_answer = sighting.is_of_solution && !self.runs.get(&id)?.job.strategy.has_lost_a_level(&sighting);
+        let may_be_answer =
+            sighting.is_of_solution && !self.runs.get(&id)?.job.strategy.is_unlevelled(&sighting.residual);
         match self.criterion(id)?.certify(sighting.residual).filter(|_| may_be_answer) {
             Some(certificate) => self.converge(now, id, sites, certificate),
             None => self.go_on(now, id, sites, &sighting),

@@ -50,10 +50,13 @@ impl Posed {
         Ok(Self { patch, start: Start { rhs: Some(rhs), guess, late, ..Start::default() }, aside })
     }
 
-    /// A pinned row is drawn to 0, and its closed part with it. This draws the block's own pins to the run's guess instead,
+    /// A pinned row is drawn to 0, and its closed part with it. This draws the block's own pins to these values instead,
     /// or with none to their own levels.
     pub fn pin_at(&mut self, guess: Option<&[f64]>) {
         let (Some(remedy), Some(rhs)) = (&self.patch.remedy, &mut self.start.rhs) else { return };
+        if remedy.pins.is_empty() {
+            return;
+        }
         let mut values = rhs.to_vec();
         for (at, row) in remedy.pins.iter().map(|&row| row as usize).enumerate() {
             let level = guess.map_or(remedy.levels.get(at), |guess| guess.get(row));

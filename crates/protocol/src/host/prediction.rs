@@ -3,7 +3,7 @@
 //! A block that solved the last step knows how its heads changed in it, and adds that change once more. Nothing is stored
 //! or sent for this. A block that has lost that memory starts from the last heads, which costs only a few sweeps.
 
-use freewheel_model::{Hash, Patch, Slab};
+use freewheel_model::{Hash, Slab};
 
 /// What a block remembers of the time step that it is solving, or has just solved.
 pub(super) struct LastStep {
@@ -14,12 +14,7 @@ pub(super) struct LastStep {
 
 impl LastStep {
     /// A guess for the step that goes on from the heads which this one found.
-    ///
-    /// An island stays at its guess, so one that has just been cut off would repeat its last change for ever.
-    pub fn predict(&self, heads: &[f64], patch: &Patch) -> Slab<f64> {
-        let islands = patch.remedy.as_ref().map_or(&[][..], |remedy| &remedy.islands);
-        let is_on_an_island = |row| islands.get(row).is_some_and(|&island: &u32| island != 0);
-        let predict = |(row, (&now, before))| if is_on_an_island(row) { now } else { now + (now - before) };
-        heads.iter().zip(self.past.iter().copied()).enumerate().map(predict).collect()
+    pub fn predict(&self, heads: &[f64]) -> Slab<f64> {
+        heads.iter().zip(&*self.past).map(|(now, before)| now + (now - before)).collect()
     }
 }

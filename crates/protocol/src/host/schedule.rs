@@ -109,13 +109,14 @@ impl Host {
                 |dataset, hash| Some((hash?, self.shelf.fetch(BlobName { dataset, block, hash: hash? }, out)?));
             let own_rhs = self.made.get(&(run.rhs, block)).and_then(|(name, _)| *name).map(|name| name.hash);
             let (rows, rhs) = (fetch(run.rows, duty.rows), fetch(run.rhs, duty.rhs.or(own_rhs)));
-            let past = run.past.map(|past| fetch(past, duty.past.map(|name| name.hash)));
+            let past = run.past.or(run.sent_past).map(|past| fetch(past, duty.past.map(|name| name.hash)));
             let guess = duty.guess.map(|name| self.shelf.fetch(name, out));
             let has_centre = run.aim.centre().is_some() || duty.centre.is_some();
             let centre = has_centre.then(|| self.shelf.fetch(duty.centre?, out));
             let blobs = || {
                 let (past, guess, centre) = (if_wanted(past)?, if_wanted(guess)?, if_wanted(centre)?);
-                Some(BlockBlobs { rows: rows?, rhs: rhs?, past, guess, centre, began_at_zero: run.guess.is_none() })
+                let (is_past_in_rhs, began_at_zero) = (run.sent_past.is_some(), run.guess.is_none());
+                Some(BlockBlobs { rows: rows?, rhs: rhs?, past, is_past_in_rhs, guess, centre, began_at_zero })
             };
             ready = ready.or(blobs().map(|blobs| (id, Some(blobs))));
         }
@@ -133,7 +134,8 @@ impl Host {
             self.shelf.patches.get(&BlobName { dataset: run.rows, block, hash: blobs.rows.0 })?.clone()
         };
         let patch = patch.or(shared).or_else(|| checked(id.block().zip(blobs.as_ref())?));
-        let (RunOrder { run, method, aim, halvings, .. }, layout, late) = (run, layout.clone(), resident.duty.late);
+        let (RunOrder { run, method, aim, levelling, halvings, .. }, layout, late) =
+            (run, layout.clone(), resident.duty.late);
         Some((
             id,
             Work::Begin(Box::new(Beginning {
@@ -141,6 +143,7 @@ impl Host {
                 id,
                 method,
                 aim,
+                levelling,
                 layout,
                 unit,
                 patch,

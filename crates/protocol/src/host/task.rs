@@ -13,7 +13,7 @@ use freewheel_model::{BlockId, Hash, Layout, Patch, Slab, StoredRhs, Trimmer, in
 use super::{held::Held, posed::Posed, prediction::LastStep};
 use crate::{
     BlobName, RunId, SnapshotNumber,
-    notice::{Aim, Make, Recipe, SnapshotOrder},
+    notice::{Aim, Levelling, Make, Recipe, SnapshotOrder},
 };
 
 /// A piece of pure computation.
@@ -53,6 +53,7 @@ pub(super) struct Beginning {
     pub id: UnitId,
     pub method: Method,
     pub aim: Aim,
+    pub levelling: Option<Levelling>,
     pub layout: Arc<Layout>,
     /// The unit as the last run left it, and its patch if that has been checked.
     pub unit: Option<Box<Deferred>>,
@@ -68,6 +69,7 @@ pub(super) struct BlockBlobs {
     pub rows: (Hash, Bytes),
     pub rhs: (Hash, Bytes),
     pub past: Option<(Hash, Bytes)>,
+    pub is_past_in_rhs: bool,
     pub guess: Option<Bytes>,
     pub centre: Option<Bytes>,
     /// Whether the run had no guess, though a successor may have a checkpoint for one.
@@ -173,9 +175,16 @@ fn generate(&Make { dataset, block, ref recipe, .. }: &Make, layout: &Layout) ->
 
 impl Beginning {
     fn begin(self) -> Result<Begun, String> {
-        let Self { run, id, method, aim, layout, unit, patch, blobs, last_step, late, halvings } = self;
-        let Some(BlockBlobs { rows: (patch_hash, rows), rhs: (rhs_hash, rhs), past, guess, centre, began_at_zero }) =
-            blobs
+        let Self { run, id, method, aim, levelling, layout, unit, patch, blobs, last_step, late, halvings } = self;
+        let Some(BlockBlobs {
+            rows: (patch_hash, rows),
+            rhs: (rhs_hash, rhs),
+            past,
+            is_past_in_rhs,
+            guess,
+            centre,
+            began_at_zero,
+        }) = blobs
         else {
             if !method.roles(&layout).iter().any(|role| role.unit == id) {
                 return Err(format!("the {method} method has no such unit"));
@@ -196,21 +205,28 @@ impl Beginning {
             Equations::new(&Territory::of(&layout, patch.block), patch.clone(), patch_hash, rhs, rhs_hash)
                 .balancing_water(layout.is_water_balance());
         let inputs = Inputs { rhs: rhs_hash, past: past.as_ref().map(|(hash, _)| *hash) };
-        let mut step = None;
-        if let Some((hash, heads)) = past {
+        let (mut step, before) = (None, past.as_ref().and_then(|(_, heads)| vector(heads.clone(), patch.own_rows())));
+        if let Some((hash, heads)) = past.filter(|_| !is_past_in_rhs) {
             step = Slab::from_bytes(heads.clone()).map(|past| LastStep { past, frozen: None });
             let prediction = last_step.zip(guess.as_ref()).filter(|_| may_predict);
-            guess = prediction.map(|(last, heads)| last.predict(heads, &patch)).or(guess);
+            guess = prediction.map(|(last, heads)| last.predict(heads)).or(guess);
             equations = equations.after(&rows, heads, hash).ok_or("the heads before this step do not fit its rows")?;
         }
-        let levels = centre.clone().or(guess.clone()).filter(|_| !began_at_zero);
+        let survey = levelling.zip(centre.clone()).map(|(levelling, heads)| levelling.survey(heads, before.clone()));
+        // A matrix has no initial heads, so its closed parts stay at the guess.
+        let levels = if layout.is_water_balance() {
+            before
+        } else {
+            centre.clone().or(guess.clone()).filter(|_| !began_at_zero)
+        };
         let mut posed = Posed::new(aim, &equations, guess, centre, late)?;
-        // All blocks have a remedy or none does, so they agree on whether to tell each other of their pins' levels.
-        let may_have_pins = aim == Aim::Solution && method.takes_remedy(&layout) && posed.patch.remedy.is_some();
-        if may_have_pins {
+        let is_pinned = aim == Aim::Solution && method.takes_remedy(&layout);
+        if is_pinned {
             posed.pin_at(levels.as_deref());
         }
-        posed.start.halvings = halvings;
+        // All blocks of a matrix have a remedy or none does, so they agree on whether to tell each other of their pins' levels.
+        let may_have_pins = is_pinned && !layout.is_water_balance() && posed.patch.remedy.is_some();
+        (posed.start.halvings, posed.start.survey) = (halvings, survey);
         let Posed { patch, start, aside } = posed;
 
         let tailoring = match (aim, aside.as_ref().and_then(Equations::centre)) {
@@ -231,7 +247,7 @@ impl Freezing {
         if order.noise > 0.0 {
             trimmer.get_or_init(|| Trimmer::new(&equations.patch)).trim(&mut values, order.noise);
         }
-        let frozen = Frozen::new(equations, values.into());
+        let frozen = Frozen::new(equations, values.into()).with_holding(unit.holding());
         Done::Froze(unit, frozen, order.number)
     }
 }

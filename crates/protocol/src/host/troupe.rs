@@ -131,7 +131,8 @@ impl Troupe {
         let wanted_guess = is_a_guess && (is_measured || !resident.has_begun(run.run));
         let frozen = snapshot.map(|order| order.number.into());
         let next_rhs = snapshot.and_then(|order| Some(order.sequel?.rhs));
-        [Some(run.rows), Some(run.rhs), run.past, run.centre(), frozen, next_rhs].contains(&Some(name.dataset))
+        [Some(run.rows), Some(run.rhs), run.past.or(run.sent_past), run.centre(), frozen, next_rhs]
+            .contains(&Some(name.dataset))
             || wanted_guess
     }
 }

@@ -106,7 +106,7 @@ impl Lead {
             let rhs = rhs.or_else(|| made(unit.block()?));
             let is_held = |&name: &_| self.census.holders(name).next().is_some();
             let levels = run.guess.and_then(blob).filter(|&name| late && Some(name) != guess).filter(is_held);
-            let (centre, past) = (run.centre().map_or(levels, blob), run.past.and_then(blob));
+            let (centre, past) = (run.centre().map_or(levels, blob), run.past.or(run.sent_past).and_then(blob));
             let next_rhs = snapshot.and_then(|snapshot| blob(snapshot.sequel?.rhs));
             let vectors = [past, guess, centre, next_rhs].map(|vector| (host, vector.filter(|_| running)));
             for (worker, name) in [(home, rows), (host, rows), (host, rhs)].into_iter().chain(vectors) {

@@ -103,17 +103,22 @@ pub(crate) struct RunOrder {
     pub rhs: DatasetId,
     /// In a time step, the heads before it.
     pub past: Option<DatasetId>,
+    /// The same in a step that has them in its right-hand side already. They only give the levels that no equation holds.
+    pub sent_past: Option<DatasetId>,
     pub guess: Option<DatasetId>,
     pub aim: Aim,
+    pub levelling: Option<Levelling>,
     /// How long the job had been running when this run began.
     pub began_s: f64,
 }
 
 pub(crate) type Aim = freewheel_strategy::Aim<Dataset>;
+pub(crate) type Levelling = freewheel_strategy::Levelling<Dataset>;
 
 impl RunOrder {
+    /// The vector that every block must have to begin: its aim's centre, or the heads to be surveyed.
     pub fn centre(&self) -> Option<DatasetId> {
-        self.aim.centre().map(|centre| centre.id)
+        self.aim.centre().or(self.levelling.map(|it| it.heads)).map(|centre| centre.id)
     }
 
     /// What a panic is held against, and what a death is.
@@ -128,7 +133,18 @@ impl RunOrder {
     /// The order for a sequel, if the snapshot passes.
     pub fn followed_by(self, Sequel { job, run, rhs }: Sequel, snapshot: SnapshotNumber) -> Self {
         let heads = Some(snapshot.into());
-        Self { job, submission: None, run, rhs, past: heads, guess: heads, began_s: 0.0, ..self }
+        Self {
+            job,
+            submission: None,
+            run,
+            rhs,
+            past: heads,
+            guess: heads,
+            sent_past: None,
+            levelling: None,
+            began_s: 0.0,
+            ..self
+        }
     }
 
     /// On one track a worker never goes back to a lower rank, since it has thrown away that run's letters.
@@ -301,7 +317,7 @@ pub(crate) struct Duty {
     pub next_rhs: Option<Hash>,
     pub past: Option<BlobName>,
     pub guess: Option<BlobName>,
-    /// Of the aim, if that has one. Otherwise the run's own guess, for a successor that starts from a checkpoint: it must pin
+    /// Of [the run](RunOrder::centre), if that has one. Otherwise the run's own guess, for a successor that starts from a checkpoint: it must pin
     /// closed parts at the levels that its neighbours have heard of.
     pub centre: Option<BlobName>,
     pub mirror: Option<WorkerId>,

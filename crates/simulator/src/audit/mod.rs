@@ -262,6 +262,7 @@ impl Auditor {
             needed.extend([job.rhs].iter().chain(&job.result).chain(&job.witness).chain(&job.audited));
             needed.extend(job.checkpoint.map(|checkpoint| checkpoint.vector));
             needed.extend(job.enclosing.and_then(|enclosing| enclosing.origin).map(|origin| origin.vector));
+            needed.extend(job.levelling.map(|levelling| levelling.heads));
             needed.extend(job.guess.filter(|_| !job.state.has_ended() || job.forcing.is_some()));
         }
         needed.iter().map(|dataset| dataset.id).collect()

@@ -14,14 +14,10 @@ mod step;
 use freewheel_model::Patch;
 use step::{Size, Step};
 
-use crate::islands::Pins;
-
 /// Inertia is measured against a row's diagonal entry in `A`.
 const FIRST_INERTIA: f64 = 1e-3;
 /// It keeps the derivatives from being singular where every switch is off.
 const LEAST_INERTIA: f64 = 1e-14;
-/// Nothing else holds the level of a drained island that balances, and with the least its rows' rounding would carry it off.
-const WHEN_ADRIFT: f64 = 1e-6;
 /// The inertia of a row that was to blame rises by this factor, and into this range.
 const SETBACK: f64 = 5.0;
 const AFTER_A_SETBACK: [f64; 2] = [1e-4, 1e3];
@@ -41,8 +37,6 @@ const ROWS_OF_A_SWEEP: usize = 10_000;
 pub(crate) struct Continuation {
     /// For each stored row.
     inertia: Vec<f64>,
-    /// The own rows of drained islands that balance, once those are known.
-    pub adrift: Option<Vec<usize>>,
     attempt: Option<Attempt>,
     since_leap: u32,
 }
@@ -61,14 +55,12 @@ struct Attempt {
 
 impl Continuation {
     /// Improves the stored rows of `x`, and returns the squared norm of the residual that is left on the own ones.
-    pub fn sweep(&mut self, patch: &Patch, b: &[f64], x: &mut [f64], pins: &Pins) -> f64 {
+    pub fn sweep(&mut self, patch: &Patch, b: &[f64], x: &mut [f64]) -> f64 {
         self.inertia.resize(patch.stored_rows(), FIRST_INERTIA);
         for _ in 0..(ROWS_OF_A_SWEEP / patch.stored_rows()).clamp(1, STEP_ITERATIONS as usize) {
-            let mut attempt = self.attempt.take().unwrap_or_else(|| self.begin(patch, b, x, pins));
-            let mut inertia =
-                if attempt.is_leap { vec![LEAST_INERTIA; self.inertia.len()] } else { self.inertia.clone() };
-            self.adrift.iter().flatten().for_each(|&row| inertia[row] = inertia[row].max(WHEN_ADRIFT));
-            if attempt.iterate(patch, b, &inertia, pins) {
+            let mut attempt = self.attempt.take().unwrap_or_else(|| self.begin(patch, b, x));
+            let inertia = if attempt.is_leap { vec![LEAST_INERTIA; self.inertia.len()] } else { self.inertia.clone() };
+            if attempt.iterate(patch, b, &inertia) {
                 x[..patch.stored_rows()].copy_from_slice(&attempt.trial[..patch.stored_rows()]);
                 self.handle_success(&attempt);
             } else if attempt.iterations < attempt.most_iterations() {
@@ -77,17 +69,12 @@ impl Continuation {
                 self.handle_failure(&attempt);
             }
         }
-        Step::new(patch, b, x, &self.inertia, &Pins::default()).size(x, patch.own_rows()).residual.powi(2)
+        Step::new(patch, b, x, &self.inertia).size(x, patch.own_rows()).residual.powi(2)
     }
 
-    /// An attempt that is under way began from the old values, and would bring them back.
-    pub fn handle_move(&mut self) {
-        self.attempt = None;
-    }
-
-    fn begin(&mut self, patch: &Patch, b: &[f64], x: &[f64], pins: &Pins) -> Attempt {
+    fn begin(&mut self, patch: &Patch, b: &[f64], x: &[f64]) -> Attempt {
         let (rows, is_leap) = (patch.stored_rows(), self.since_leap >= BETWEEN_LEAPS);
-        let first_residual = Step::new(patch, b, x, &self.inertia, pins).size(x, rows).residual;
+        let first_residual = Step::new(patch, b, x, &self.inertia).size(x, rows).residual;
         Attempt { is_leap, past: x.to_vec(), trial: x.to_vec(), first_residual, iterations: 0, unrest: vec![0.0; rows] }
     }
 
@@ -122,9 +109,9 @@ impl Attempt {
     }
 
     /// Makes one of Newton's iterations, and returns whether that has solved it.
-    fn iterate(&mut self, patch: &Patch, b: &[f64], inertia: &[f64], pins: &Pins) -> bool {
+    fn iterate(&mut self, patch: &Patch, b: &[f64], inertia: &[f64]) -> bool {
         let (rows, is_late) = (patch.stored_rows(), self.iterations + 2 >= STEP_ITERATIONS);
-        let (mut step, trial) = (Step::new(patch, b, &self.past, inertia, pins), &mut self.trial);
+        let (mut step, trial) = (Step::new(patch, b, &self.past, inertia), &mut self.trial);
         self.iterations += 1;
         if self.is_leap {
             step.search_along_newton(trial);

@@ -3,8 +3,6 @@
 use freewheel_model::{Patch, kind::Rounded};
 use freewheel_numerics::{ConjugateResiduals, Csr, algebraic::Multigrid};
 
-use crate::islands::{Pins, is_left_at_rest};
-
 /// Newton's correction is solved for until its residual has shrunk this much, or for so many cycles.
 const LINEAR_SOLVE: (f64, usize) = (1e-4, 20);
 /// A row is solved when this part of its residual is left.
@@ -19,8 +17,6 @@ pub(super) struct Step<'a> {
     b: &'a [f64],
     past: &'a [f64],
     inertia: &'a [f64],
-    /// The rows that they hold have no equation, and do not move.
-    pins: &'a Pins,
     /// The unknown of each entry of the row at hand.
     near: Vec<f64>,
 }
@@ -32,21 +28,14 @@ pub(super) struct Size {
 }
 
 impl<'a> Step<'a> {
-    pub fn new(patch: &'a Patch, b: &'a [f64], past: &'a [f64], inertia: &'a [f64], pins: &'a Pins) -> Self {
-        Self { patch, b, past, inertia, pins, near: Vec::new() }
+    pub fn new(patch: &'a Patch, b: &'a [f64], past: &'a [f64], inertia: &'a [f64]) -> Self {
+        Self { patch, b, past, inertia, near: Vec::new() }
     }
 
     pub fn residual(&mut self, row: usize, x: &[f64]) -> Rounded {
-        if self.pins.holds(row) {
-            return Rounded::exact(0.0);
-        }
         let entries = self.gather(row, x);
         let value = match self.patch.nonlinear_row(row) {
-            Some((kind, equation)) => {
-                let value = kind.value(equation, &self.near);
-                let is_at_rest = is_left_at_rest(self.patch, self.b[row], kind, equation, &self.near);
-                if is_at_rest { Rounded::within(0.0, value.error()) } else { value }
-            }
+            Some((kind, equation)) => kind.value(equation, &self.near),
             None => entries.iter().zip(&self.near).map(|(&entry, &x)| Rounded::exact(entry) * x).sum(),
         };
         Rounded::exact(self.b[row]) - value - self.mass(row) * (x[row] - self.past[row])
@@ -73,7 +62,6 @@ impl<'a> Step<'a> {
     /// Where a row goes that is sent `to`. Only a fall can take it past the root that is wanted.
     pub fn restrain(&self, row: usize, from: f64, to: f64) -> f64 {
         match self.patch.nonlinear_row(row) {
-            _ if self.pins.holds(row) => from,
             Some((kind, equation)) if to < from => kind.restrain(equation, from, to),
             _ => to,
         }
@@ -89,9 +77,8 @@ impl<'a> Step<'a> {
         for row in 0..rows {
             self.differentiate(row, x, &mut derivatives);
             let entries = self.patch.row(row).0.iter().zip(&derivatives);
-            let is_coupled = |column| column == row || !(self.pins.holds(row) || self.pins.holds(column));
             entries
-                .filter(|&(&column, &it)| (column as usize) < rows && it != 0.0 && is_coupled(column as usize))
+                .filter(|&(&column, &it)| (column as usize) < rows && it != 0.0)
                 .for_each(|(&column, it)| jacobian.push(column, it / unit));
             jacobian.end_row();
         }

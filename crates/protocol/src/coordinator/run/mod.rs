@@ -147,7 +147,10 @@ impl Coordinator {
     fn tend_run(&mut self, now: Time, id: JobId, sites: &Sites) {
         let Some(run) = self.runs.get_mut(&id) else { return };
         // A run that outranks ours was ordered by an earlier coordinator, and its workers will not go back.
-        if self.tracks[run.order.track].latest != run.order || run.has_lost_its_origin(sites) {
+        // Nor need the record have the survey that it ordered.
+        let is_outdated =
+            self.tracks[run.order.track].latest != run.order || run.order.levelling != run.job.strategy.levelling();
+        if is_outdated || run.has_lost_its_origin(sites) {
             self.steer(now, id, |strategy| strategy.restart(true));
         }
         self.follow_shedding(now, id, sites);

@@ -88,6 +88,10 @@ impl Coordinator {
         let job = self.job(id).expect("only a known job runs");
         let (model, rows, rhs) = (job.model, self.ledger.wanted.models[&job.model].rows.id, job.rhs.id);
         let (past, submission) = (job.past().map(|past| past.id), job.submission);
+        let is_sent_step = past.is_none()
+            && self.ledger.wanted.is_step_from_its_guess(job)
+            && self.ledger.wanted.layouts[&model].is_water_balance();
+        let (sent_past, levelling) = (job.guess.filter(|_| is_sent_step).map(|it| it.id), strategy.levelling());
         let Stage { aim, method, polishes, halvings } = strategy.stage();
         let matrix = |model, aim| (model, aim == Aim::WitnessByComparison);
         let fits = |last: &RunOrder| {
@@ -111,14 +115,17 @@ impl Coordinator {
             rows,
             rhs,
             past,
+            sent_past,
             guess,
             aim,
+            levelling,
             began_s,
         };
         self.tracks.foretold_as(&order).unwrap_or(order)
     }
 
     fn begin(&mut self, now: Time, order: RunOrder, layout: Arc<Layout>, job: JobSoFar) -> &mut Run {
+        order.levelling.inspect(|it| tracing::debug!(round = ?it.round, "surveying the levels"));
         let bias = self.tracks.bias_for(&order);
         let (progress, timing, vigil) =
             (Progress::of(order.run), Timing::new(now, bias, order.method, layout.blocks.len()), Vigil::new(now));

@@ -20,7 +20,7 @@ impl Coordinator {
         let before = *run.job.strategy.findings();
         let next = decide(&mut run.job.strategy);
         run.job.strategy.take_news().into_iter().for_each(|news| run.note(now, news));
-        let (model, Findings { start, checkpoint, enclosing, amplification, witness, .. }) =
+        let (model, Findings { start, checkpoint, enclosing, levelling, amplification, witness, .. }) =
             (run.order.model, *run.job.strategy.findings());
         if before.amplification.is_some() {
             // Other jobs' bounds may rest on the model's witness, so one that is found later stays with its job.
@@ -32,9 +32,11 @@ impl Coordinator {
             let model = Arc::make_mut(self.ledger.edit().models.get_mut(&model).expect("a job keeps its model"));
             (model.amplification, model.witness) = (amplification, witness);
         }
-        if (start, checkpoint, enclosing) != (before.start, before.checkpoint, before.enclosing) {
+        if (start, checkpoint, enclosing, levelling)
+            != (before.start, before.checkpoint, before.enclosing, before.levelling)
+        {
             let job = self.edit_running_job(now, id);
-            (job.start, job.checkpoint, job.enclosing) = (start, checkpoint, enclosing);
+            (job.start, job.checkpoint, job.enclosing, job.levelling) = (start, checkpoint, enclosing, levelling);
         }
         match next {
             Next::CarryOn => {}

@@ -15,8 +15,8 @@ const MOST_RELAXATIONS: u32 = 8;
 /// Restraining them all first would bring each row from memory twice.
 const RESTRAINED_AHEAD: usize = 512;
 
-/// So many bring a stack nearer to its balance than the next cycle's error.
-const HALVINGS: u32 = 24;
+/// So many bring a stack to its balance within rounding. A film that is left on it would run down the slope.
+const HALVINGS: u32 = 48;
 
 /// The frame, while single rows are solved in it.
 pub(super) struct Shifting<'a, 'b> {
@@ -71,7 +71,8 @@ impl Shifting<'_, '_> {
         let members = || stack.clone().filter_map(|slot| sites.at(slot));
         let mut gains =
             |rise| members().map(|site| equations.single(site).residual_after(x, &stack, rise)).sum::<f64>() > 0.0;
-        let reach = lowest.restrain(x[slot], f64::INFINITY) - x[slot];
+        // The first step of a dry cell may end at its bottom.
+        let reach = lowest.restrain(lowest.restrain(x[slot], f64::INFINITY), f64::INFINITY) - x[slot];
         let (mut low, mut high) = (-reach, reach);
         if !(reach.is_finite() && gains(low) && !gains(high)) {
             return;

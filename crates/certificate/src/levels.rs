@@ -1,0 +1,71 @@
+//! What a tally sees of the levels that no equation holds. docs/free-levels.md has the rule for them.
+//!
+//! Any level solves the equations there, so the residual says nothing of it. A tally shows only whether a vector may have such water,
+//! and the strategy then has it levelled before it may be certified.
+
+use freewheel_model::{
+    Equation,
+    groundwater::{FREEBOARD, Ties},
+    kind::groundwater::{Extent, Term},
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Levels {
+    /// Some cell has no source, and no face that is always open to a cell before it.
+    pub(crate) has_unfed_cell: bool,
+    /// At a face of some cell with no source, the water on one side is under the sill.
+    pub(crate) has_closed_face: bool,
+    pub(crate) has_island: bool,
+    /// Some island has no drain, or sources that balance.
+    pub(crate) has_free_island: bool,
+    /// The next three are from the blocks' [holdings](freewheel_model::groundwater::Holding).
+    pub astray_by: f64,
+    pub is_pending: bool,
+    /// The 2-norm of the residuals of the rows that are held.
+    pub held_norm: f64,
+}
+
+impl Levels {
+    /// False if every cell is sure to be reached by water that has to leave somewhere, as where it rains on all.
+    pub fn may_be_free(&self) -> bool {
+        self.has_unfed_cell && (self.has_closed_face || self.has_island) || self.has_free_island
+    }
+
+    /// Takes in an own row of an aquifer. If it has terms, `x` has the head of each entry.
+    #[inline(always)]
+    pub(crate) fn include(&mut self, point: usize, equation: Equation, rhs: f64, x: &[f64], room: &mut Vec<f64>) {
+        let is_fed = match equation.nonlinear {
+            None => equation.columns.iter().any(|&column| (column as usize) < point),
+            Some((_, row)) => rhs > 0.0 && Extent::of(row).is_none_or(|own| x[row.own] >= own.bottom),
+        };
+        if !(is_fed || self.has_unfed_cell && self.has_closed_face) {
+            self.examine(point, equation, rhs, x, room);
+        }
+    }
+
+    #[inline(never)]
+    fn examine(&mut self, point: usize, equation: Equation, rhs: f64, x: &[f64], sills: &mut Vec<f64>) {
+        let (ties, row) = (Ties::of(equation, rhs), equation.nonlinear.map(|(_, row)| row));
+        // The source of a cell that is dry, and has nothing beneath it, is too faint for the tolerance to see.
+        let is_dry_through = row.is_some_and(|row| {
+            x[row.own] < ties.bottom && Term::all(row).any(|term| matches!(term, Term::Support { .. }))
+        });
+        if ties.is_stirred && !is_dry_through {
+            return;
+        }
+        equation.sills(sills);
+        let is_open_to_earlier = |(&column, &sill)| (column as usize) < point && sill == f64::NEG_INFINITY;
+        self.has_unfed_cell |= is_dry_through || !equation.columns.iter().zip(&*sills).any(is_open_to_earlier);
+        let is_closed = |own: f64| x.iter().zip(&*sills).any(|(other, sill)| own.min(*other) <= sill + FREEBOARD);
+        self.has_closed_face |= row.is_some_and(|row| is_closed(x[row.own]));
+    }
+
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.has_unfed_cell |= other.has_unfed_cell;
+        self.has_closed_face |= other.has_closed_face;
+        self.astray_by = self.astray_by.max(other.astray_by);
+        self.is_pending |= other.is_pending;
+        self.held_norm = self.held_norm.hypot(other.held_norm);
+    }
+}

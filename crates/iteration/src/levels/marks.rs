@@ -1,0 +1,264 @@
+//! The three marks that tell what holds the water in each cell, given heads that solve the equations.
+//!
+//! Each is the least value that can travel to the cell from any other, so one [flood](super::flood) finds all three.
+
+use std::{cmp::Reverse, collections::BinaryHeap};
+
+use freewheel_model::{
+    Equation, Patch, Slab,
+    groundwater::{FREEBOARD, Ties},
+    kind::groundwater::{Beyond, Term},
+};
+
+use super::{Round, Survey};
+
+/// A face with this much water on both sides joins them, though nothing flows. A film that the tolerance leaves on a ridge is thinner.
+const SUBMERGED: f64 = 1e-2;
+/// A body of water that is this near to its level is at it.
+const NEAR: f64 = 1e-5;
+const UNMARKED: f64 = f64::INFINITY;
+const HELD: f64 = -1.0;
+
+#[derive(Clone, Copy)]
+enum Mark {
+    /// 0 if water from some source reaches the cell.
+    Reached,
+    /// Where the cell's water would come to rest from its initial head, with no sources.
+    Rest,
+    /// [`HELD`] if a boundary holds the body of water that the cell is in, and otherwise the number of that body's first pumped cell.
+    Body,
+}
+
+const MARKS: [Mark; 3] = [Mark::Reached, Mark::Rest, Mark::Body];
+
+pub(super) struct Marks {
+    survey: Survey,
+    rhs: Slab<f64>,
+    /// The surveyed head of every point.
+    heads: Vec<f64>,
+    /// For the own points, and for those beside them what this block offers.
+    marks: Vec<[f64; 3]>,
+    /// For each mark, the own points that have yet to pass it on, the least first (Barnes, Lehman and Mulla 2014).
+    queues: [BinaryHeap<Reverse<(i64, u32)>>; 3],
+}
+
+/// What the marks come to, for a block's own rows.
+#[derive(Default)]
+pub(super) struct Settings {
+    /// The head of each cell that no water reaches.
+    pub still: Vec<(u32, f64)>,
+    /// The least head of each nearly dry cell that some does. A mere trace would leave it anywhere under its bottom.
+    pub floors: Vec<(u32, f64)>,
+    /// For each row, the stage of its anchor. With none, that is infinite if the cell is still, and otherwise NaN.
+    pub stages: Vec<f64>,
+    pub astray_by: f64,
+}
+
+impl Marks {
+    pub fn new(patch: &Patch, survey: Survey, rhs: Slab<f64>, heads: Vec<f64>) -> Self {
+        let marks = vec![[UNMARKED; 3]; patch.within[1] as usize];
+        let (mut this, mut rows) = (Self { survey, rhs, heads, marks, queues: Default::default() }, patch.equations());
+        let mut x = Vec::new();
+        for point in 0..patch.own_rows() {
+            let own = this.own_marks(patch, point, rows.at(point), &mut x);
+            MARKS.into_iter().zip(own).for_each(|(mark, value)| this.lower(patch, mark, point as u32, value));
+        }
+        this
+    }
+
+    /// Takes a neighbour's [offer](Self::offer).
+    pub fn take(&mut self, patch: &Patch, points: &[u32], offer: &[f64]) {
+        for (&point, values) in points.iter().zip(offer.as_chunks::<3>().0) {
+            MARKS.into_iter().zip(values).for_each(|(mark, &value)| self.lower(patch, mark, point, value));
+        }
+    }
+
+    pub fn offer(&self, points: &[u32]) -> Slab<f64> {
+        points.iter().flat_map(|&point| self.marks[point as usize]).collect()
+    }
+
+    /// Carries every mark as far as it goes within the block.
+    pub fn spread(&mut self, patch: &Patch) {
+        let (mut rows, mut sills, mut x) = (patch.equations(), Vec::new(), Vec::new());
+        // A cell that moving water may come to must not be taken for still.
+        let freeboard = if let Round::Move(stride) = self.survey.round { -2.0 * stride } else { FREEBOARD };
+        for mark in MARKS {
+            // Most cells get the very value that is passed on, and need not queue for their turn.
+            let mut next = Vec::new();
+            while let Some((key, point)) = next.pop().or_else(|| Some(self.queues[mark as usize].pop()?.0)) {
+                let (value, head) = (self.marks[point as usize][mark as usize], self.heads[point as usize]);
+                if key != order(value) {
+                    continue;
+                }
+                let equation = rows.at(point as usize);
+                equation.sills(&mut sills);
+                for (entry, (&other, &sill)) in equation.columns.iter().zip(&sills).enumerate() {
+                    let (known, beyond) = (self.marks[other as usize][mark as usize], self.heads[other as usize]);
+                    let offered = match mark {
+                        _ if known <= value => continue,
+                        Mark::Rest => value.max(sill),
+                        Mark::Reached if head > sill + freeboard || head > sill && sill == bottom(equation) => value,
+                        Mark::Body if head.min(beyond) > sill + SUBMERGED => value,
+                        Mark::Body if self.flow_to(entry, equation, &mut x).abs() > self.survey.noise => value,
+                        Mark::Reached | Mark::Body => continue,
+                    };
+                    if order(offered) == key && (other as usize) < patch.own_rows() {
+                        self.marks[other as usize][mark as usize] = offered;
+                        next.push((key, other));
+                    } else {
+                        self.lower(patch, mark, other, offered);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Once the flood has ended.
+    pub fn settings(&self, patch: &Patch) -> Settings {
+        let mut settings = Settings { stages: vec![f64::NAN; patch.own_rows()], ..Settings::default() };
+        let (mut rows, mut x) = (patch.equations(), Vec::new());
+        for (point, &[reached, rest, body]) in self.marks[..patch.own_rows()].iter().enumerate() {
+            let head = self.heads[point];
+            if reached == UNMARKED && rest.is_finite() {
+                settings.still.push((point as u32, rest));
+                let is_anchored = self.survey.anchors_still_cells || is_pin(patch, point);
+                settings.stages[point] = if is_anchored { rest } else { f64::INFINITY };
+            } else if let Some((stage, astray_by)) = self.anchor(patch, point, body, rows.at(point), &mut x) {
+                (settings.stages[point], settings.astray_by) = (stage, settings.astray_by.max(astray_by));
+            } else if rest.is_finite() && head < rest + SUBMERGED {
+                settings.floors.push((point as u32, rest));
+            }
+        }
+        settings
+    }
+
+    /// The stage of a cell's anchor if it is to have one, and how far that is from its initial head.
+    fn anchor(
+        &self,
+        patch: &Patch,
+        point: usize,
+        body: f64,
+        equation: Equation,
+        x: &mut Vec<f64>,
+    ) -> Option<(f64, f64)> {
+        let (stride, carried) = match self.survey.round {
+            Round::Calm => return None,
+            Round::Move(stride)
+                if self.pumped(point, equation, x) > 0.0 && !Ties::of(equation, self.rhs[point]).is_held =>
+            {
+                (stride, self.carried(point, equation, x))
+            }
+            _ => (0.0, 0.0),
+        };
+        // An anchor that carries water has pushed its body against an outlet, which then seems to hold it.
+        (body == patch.ids[point] as f64 || carried != 0.0).then_some(())?;
+        let (head, least) = (self.heads[point], Ties::of(equation, self.rhs[point]).least_for_wells);
+        let full = equation.nonlinear.map_or(0.0, |(kind, row)| kind.start(row));
+        // An island that was stored without its initial heads has been put at its level by its pin.
+        let wanted = self
+            .initial_head(patch, point)
+            .unwrap_or(if is_on_an_island(patch, point) { head } else { full })
+            .max(least);
+        // With the water that it carried, the last stage follows from the head.
+        let last = head + carried / patch.diagonal(point);
+        let stage = if carried == 0.0 {
+            wanted.clamp(head - stride, head + stride)
+        } else {
+            (last - stride.copysign(carried)).max(least)
+        };
+        let astray_by =
+            Some((wanted - stage).abs()).filter(|&by| by > NEAR + self.survey.noise / patch.diagonal(point));
+        Some((stage, astray_by.unwrap_or(0.0)))
+    }
+
+    fn own_marks(&self, patch: &Patch, point: usize, equation: Equation, x: &mut Vec<f64>) -> [f64; 3] {
+        let (ties, noise) = (Ties::of(equation, self.rhs[point]), self.survey.noise);
+        let rest = self.initial_head(patch, point).map_or(UNMARKED, |head| head.max(ties.bottom)).min(ties.outlet);
+        let is_outlet =
+            |term| matches!(term, Term::Boundary { .. } | Term::Evapotranspiration { .. } | Term::Support { .. });
+        let (drained, pumped) = (self.loss(equation, is_outlet, x).abs(), self.pumped(point, equation, x));
+        let asked = terms(equation).map(|term| if let Term::Well { rate } = term { rate } else { 0.0 }).sum::<f64>();
+        let was_anchored = pumped > 0.0 || is_pin(patch, point);
+        let body = if ties.is_held || drained > noise || pumped > noise && asked - pumped > noise {
+            HELD
+        } else if was_anchored && self.survey.round == Round::Release && self.carried(point, equation, x) != 0.0 {
+            // It cannot stand where it was put, and must be left to find what holds it.
+            HELD
+        } else if pumped > noise || is_on_an_island(patch, point) && pumped > asked / 2.0 {
+            patch.ids[point] as f64
+        } else {
+            UNMARKED
+        };
+        [if ties.is_stirred { 0.0 } else { UNMARKED }, rest, body]
+    }
+
+    fn initial_head(&self, patch: &Patch, point: usize) -> Option<f64> {
+        match &self.survey.past {
+            Some(past) => Some(past[point]),
+            None => patch.remedy.as_ref()?.initial_head(point),
+        }
+    }
+
+    /// What the cell's wells take.
+    fn pumped(&self, point: usize, equation: Equation, x: &mut Vec<f64>) -> f64 {
+        self.loss(equation, |term| matches!(term, Term::Well { .. }), x) - self.rhs[point].min(0.0)
+    }
+
+    /// The water that an anchor must have given the cell, or 0 if that is only noise.
+    fn carried(&self, point: usize, equation: Equation, x: &mut Vec<f64>) -> f64 {
+        self.gather(equation, x);
+        let loss = match equation.nonlinear {
+            Some((kind, row)) => kind.value(row, x).value(),
+            None => equation.entries.iter().zip(&*x).map(|(entry, x)| entry * x).sum(),
+        };
+        Some(loss - self.rhs[point]).filter(|water| water.abs() > self.survey.noise).unwrap_or(0.0)
+    }
+
+    fn flow_to(&self, entry: usize, equation: Equation, x: &mut Vec<f64>) -> f64 {
+        self.loss(equation, |term| term.beyond() == Some(Beyond::Entry(entry)), x)
+    }
+
+    /// What the cell loses by some of its terms.
+    fn loss(&self, equation: Equation, counts: impl Fn(Term) -> bool, x: &mut Vec<f64>) -> f64 {
+        let Some((_, row)) = equation.nonlinear else { return 0.0 };
+        self.gather(equation, x);
+        Term::all(row).filter(|&term| counts(term)).map(|term| term.flow(row, x).out.value()).sum()
+    }
+
+    fn gather(&self, equation: Equation, x: &mut Vec<f64>) {
+        x.clear();
+        x.extend(equation.columns.iter().map(|&column| self.heads[column as usize]));
+    }
+
+    fn lower(&mut self, patch: &Patch, mark: Mark, point: u32, value: f64) {
+        let known = &mut self.marks[point as usize][mark as usize];
+        if value < *known {
+            *known = value;
+            if (point as usize) < patch.own_rows() {
+                self.queues[mark as usize].push(Reverse((order(value), point)));
+            }
+        }
+    }
+}
+
+/// An integer that sorts as the number does.
+fn order(value: f64) -> i64 {
+    let bits = value.to_bits() as i64;
+    if bits < 0 { bits ^ i64::MAX } else { bits }
+}
+
+fn terms(equation: Equation<'_>) -> impl Iterator<Item = Term> {
+    equation.nonlinear.into_iter().flat_map(|(_, row)| Term::all(row))
+}
+
+fn bottom(equation: Equation) -> f64 {
+    if let Some(Term::Cell(own)) = terms(equation).next() { own.bottom } else { f64::NEG_INFINITY }
+}
+
+fn is_on_an_island(patch: &Patch, point: usize) -> bool {
+    patch.remedy.as_ref().is_some_and(|remedy| remedy.islands.get(point).is_some_and(|&island| island > 0))
+}
+
+fn is_pin(patch: &Patch, point: usize) -> bool {
+    patch.remedy.as_ref().is_some_and(|remedy| remedy.pins.binary_search(&(point as u32)).is_ok())
+}

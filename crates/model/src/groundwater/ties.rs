@@ -1,0 +1,114 @@
+//! What a stored row says about the level of the water in its cell: what feeds it, what drains it, and what it must rise over.
+//!
+//! docs/free-levels.md has the rule that is made of these.
+
+use crate::{
+    Equation,
+    kind::groundwater::{Beyond, Extent, Fall, NEARLY_DRY, Term, Upper},
+};
+
+const BOTTOMLESS: f64 = f64::NEG_INFINITY;
+/// A linear row whose entries sum to no more than this part of their sizes has no boundary.
+const ROUNDING: f64 = 16.0 * f64::EPSILON;
+
+/// A cell's ties to everything but other free cells. None depends on any head.
+#[derive(Clone, Copy, Debug)]
+pub struct Ties {
+    /// Water is put into it, or is taken out whatever its head.
+    pub is_stirred: bool,
+    /// Something gives it water as it falls and takes water as it rises, as a general head or storage does.
+    pub is_held: bool,
+    /// The lowest head above which something takes water from it.
+    pub outlet: f64,
+    /// It is dry at this head.
+    pub bottom: f64,
+    /// The least head at which its wells take all that they ask.
+    pub least_for_wells: f64,
+}
+
+impl Ties {
+    pub fn of(Equation { entries, nonlinear, .. }: Equation, rhs: f64) -> Self {
+        let (mut source, mut has_boundary, mut stores, mut outlet) = (rhs, false, false, f64::INFINITY);
+        let extent = nonlinear.and_then(|(_, row)| Extent::of(row)).unwrap_or(Extent::new(BOTTOMLESS, 1.0));
+        if nonlinear.is_none() {
+            has_boundary = entries.iter().sum::<f64>() > ROUNDING * entries.iter().map(|it| it.abs()).sum::<f64>();
+        }
+        for term in nonlinear.into_iter().flat_map(|(_, row)| Term::all(row)) {
+            match term {
+                Term::Boundary { conductance: 0.0, .. }
+                | Term::Well { rate: 0.0 }
+                | Term::Evapotranspiration { rate: 0.0, .. }
+                | Term::Store { elastic: 0.0, pores: 0.0, .. } => {}
+                Term::Boundary { stage, floor, .. } if floor >= stage => outlet = outlet.min(stage),
+                // Under `PERCHED` a confined cell lifts water at any head, so nothing near it need be level.
+                Term::Boundary { .. } | Term::Fall { fall: Fall { upper: Upper::Confined { .. }, .. }, .. } => {
+                    has_boundary = true;
+                }
+                Term::Evapotranspiration { surface, depth, .. } => outlet = outlet.min(surface - depth),
+                Term::Well { .. } => outlet = outlet.min(extent.bottom),
+                Term::Store { extent, past, .. } => {
+                    (source, stores, outlet) = (source + past, true, outlet.min(extent.bottom));
+                }
+                _ => {
+                    if let Some((Beyond::Fixed(head), sill)) = term.sill(extent.bottom) {
+                        (has_boundary, outlet) = (has_boundary || head > sill, outlet.min(sill));
+                    }
+                }
+            }
+        }
+        Self {
+            is_stirred: has_boundary || source != 0.0,
+            is_held: has_boundary || stores,
+            outlet: if has_boundary || source < 0.0 { BOTTOMLESS } else { outlet },
+            bottom: extent.bottom,
+            least_for_wells: extent.bottom + NEARLY_DRY * extent.thickness,
+        }
+    }
+}
+
+impl Equation<'_> {
+    /// Sets each entry's *sill*: the level that water must stand above to pass between that cell and this one.
+    pub fn sills(&self, sills: &mut Vec<f64>) {
+        sills.clear();
+        sills.resize(self.entries.len(), f64::INFINITY);
+        if let Some((_, row)) = self.nonlinear {
+            let bottom = Extent::of(row).map_or(BOTTOMLESS, |own| own.bottom);
+            for face in Term::all(row).filter_map(|term| term.sill(bottom)) {
+                if let (Beyond::Entry(entry), sill) = face {
+                    sills[entry] = sills[entry].min(sill);
+                }
+            }
+        }
+        let unnamed =
+            sills.iter_mut().zip(self.entries).filter(|(sill, entry)| **sill == f64::INFINITY && **entry != 0.0);
+        unnamed.for_each(|(sill, _)| *sill = BOTTOMLESS);
+    }
+}
+
+impl Term {
+    /// Of a face, in a cell with this bottom.
+    fn sill(self, bottom: f64) -> Option<(Beyond, f64)> {
+        match self {
+            Self::Face { beyond, extent, .. } | Self::Upstream { beyond, extent, .. } => {
+                Some((beyond, bottom.max(extent.bottom)))
+            }
+            Self::Fall { beyond, fall, .. } => Some((beyond, fall.lip)),
+            _ => None,
+        }
+    }
+}
+
+/// Water climbs over a sill only if it stands this much higher, so that a lake whose stage is a ridge's very height stays
+/// behind it whatever the rounding. It is a length, and small in any usual unit.
+pub const FREEBOARD: f64 = 1e-5;
+
+/// What a block has done about the levels that no equation holds, in the values that it shows.
+#[derive(Clone, Debug, Default)]
+pub struct Holding {
+    /// The own rows whose residuals no method will lower: those that are anchored or set, and those beside one that is set.
+    pub rows: crate::Slab<u32>,
+    /// The furthest that it has anchored any body of water from its initial head, or 0.
+    pub astray_by: f64,
+    /// It has yet to finish its survey.
+    pub is_pending: bool,
+}
