@@ -2,7 +2,7 @@
 
 use freewheel_simulator::{
     Breach, Statistics, VARIED_EVERY, simulate, simulate_chain, simulate_crowd, simulate_failing_disks,
-    simulate_repair, simulate_restore, simulate_series, simulate_sickness, simulate_switches,
+    simulate_hollows, simulate_repair, simulate_restore, simulate_series, simulate_sickness, simulate_switches,
 };
 
 /// Runs them on two threads, and checks that they did not pass for want of these things to judge.
@@ -99,6 +99,11 @@ fn and_repair_does_not_wait_for_quiet() {
 fn and_so_do_nights_with_switches() {
     let having = ["jobs certified by nonlinear-tiers", "faults aimed at the host of an upper tier"];
     assert_clean(simulate_switches, (0..24).collect(), &having);
+}
+
+#[test]
+fn and_no_fault_moves_the_water_in_a_hollow() {
+    assert_clean(simulate_hollows, (0..24).collect(), &["jobs with hollows certified"]);
 }
 
 /// In the last four, jobs with little time to themselves were taken for stuck, one was charged for a pause, and two paused ones fought for a track.

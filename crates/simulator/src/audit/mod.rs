@@ -106,7 +106,7 @@ pub(crate) struct Auditor {
     /// What the users have asked for, by name or key, and when they first did.
     problems: BTreeMap<String, (Rc<Problem>, Duration)>,
     orders: BTreeMap<String, (Rc<Order>, Duration)>,
-    results: BTreeMap<JobId, Vec<f64>>,
+    pub(crate) results: BTreeMap<JobId, Vec<f64>>,
     certified_members: BTreeMap<(SeriesId, u32), JobId>,
     /// When each model was first committed with an amplification.
     amplified_at: BTreeMap<ModelId, Duration>,

@@ -13,7 +13,7 @@ use std::{
 use clap::Parser;
 use freewheel_simulator::{
     Statistics, VARIED_EVERY, print_trace, simulate, simulate_chain, simulate_crowd, simulate_failing_disks,
-    simulate_repair, simulate_restore, simulate_series, simulate_sickness, simulate_switches,
+    simulate_hollows, simulate_repair, simulate_restore, simulate_series, simulate_sickness, simulate_switches,
 };
 
 #[global_allocator]
@@ -84,6 +84,7 @@ fn main() -> ExitCode {
         series,
         sick,
         switches,
+        hollows,
         chain,
         crowd,
         failing,
@@ -102,6 +103,7 @@ fn main() -> ExitCode {
         (true, ..) => (simulate_series, "simulate --series"),
         (_, true, _) => (simulate_sickness, "simulate --sick"),
         (.., true) => (simulate_switches, "simulate --switches"),
+        _ if hollows => (simulate_hollows, "simulate --hollows"),
         _ if failing => (simulate_failing_disks, "simulate --failing"),
         _ if repair => (simulate_repair, "simulate --repair"),
         _ if restore => (simulate_restore, "simulate --restore"),

@@ -5,6 +5,7 @@ mod chain;
 mod crowd;
 mod failing;
 mod faults;
+mod hollows;
 mod repair;
 #[cfg(test)]
 mod scenes;
@@ -58,6 +59,14 @@ pub fn simulate_switches(seed: u64) -> Result<Statistics, Breach> {
     simulate_story(seed, async |simulation: &Simulation, _: &Client, mut dice: Dice| {
         let (last_fault, storm) = faults::storm(simulation, dice.fork());
         try_join(switches::work_through(simulation, last_fault, dice), storm).await.map(drop)
+    })
+}
+
+/// The seed's fleet solves an aquifer whose levels must be surveyed, again and again, in a storm.
+pub fn simulate_hollows(seed: u64) -> Result<Statistics, Breach> {
+    simulate_story(seed, async |simulation: &Simulation, _: &Client, mut dice: Dice| {
+        let (last_fault, storm) = faults::storm(simulation, dice.fork());
+        try_join(hollows::work_through(simulation, last_fault, dice), storm).await.map(drop)
     })
 }
 
