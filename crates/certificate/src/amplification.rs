@@ -129,6 +129,7 @@ impl Equations {
             rhs,
             rhs_hash: Self::diagonal_hash(),
             is_water_balance: false,
+            pins: Vec::new(),
             fencing: None,
             tailoring: None,
             ..*self

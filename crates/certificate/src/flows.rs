@@ -161,7 +161,11 @@ impl Residual {
         let limit = match self.may_have_run_away() {
             true => relative * turnover,
             false => {
-                is_stirred.then(|| grain.min(OPEN_BUDGET_AT_STIFF_BOUNDARIES * turnover).max(OPEN_BUDGET * turnover))?
+                // A dry cell that is set at its bottom draws nothing from its support to make up for its trickle.
+                let trickle = self.trickle(Norm::Two) * (self.rows as f64).sqrt();
+                is_stirred.then(|| {
+                    grain.min(OPEN_BUDGET_AT_STIFF_BOUNDARIES * turnover).max(OPEN_BUDGET * turnover) + trickle
+                })?
             }
         };
         let size = Size { computed: self.imbalance.abs(), rounding: 0.0 };

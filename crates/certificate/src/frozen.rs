@@ -23,6 +23,8 @@ pub struct Equations {
     pub rhs_hash: Hash,
     pub(crate) ownership: Ownership,
     pub(crate) is_water_balance: bool,
+    /// The own rows that are pins of a linear aquifer, each with its level.
+    pub(crate) pins: Vec<(usize, f64)>,
     /// Present if they are [shifted](Self::shifted).
     pub(crate) fencing: Option<Fencing>,
     /// Present if they are [tailored](Self::tailored).
@@ -45,7 +47,25 @@ pub struct BadBorder(pub BlockId);
 impl Equations {
     pub fn new(territory: &Territory, patch: Arc<Patch>, patch_hash: Hash, rhs: Slab<f64>, rhs_hash: Hash) -> Self {
         let ownership = Ownership::of(&patch, territory);
-        Self { patch, patch_hash, rhs, rhs_hash, ownership, is_water_balance: false, fencing: None, tailoring: None }
+        Self {
+            patch,
+            patch_hash,
+            rhs,
+            rhs_hash,
+            ownership,
+            is_water_balance: false,
+            pins: Vec::new(),
+            fencing: None,
+            tailoring: None,
+        }
+    }
+
+    /// Has each tally see whether the pins of a linear aquifer are at their levels, or in a time step at their `past` heads.
+    pub fn watching_pins(self, past: Option<&[f64]>) -> Self {
+        let pins =
+            self.patch.remedy.iter().flat_map(|remedy| remedy.levels()).map(|(row, level)| (row as usize, level));
+        let own = pins.filter(|&(row, _)| row < self.patch.own_rows());
+        Self { pins: own.map(|(row, level)| (row, past.map_or(level, |past| past[row]))).collect(), ..self }
     }
 
     /// The vector that they were shifted around, or tailored to.
@@ -130,6 +150,9 @@ impl Frozen {
         tally.sums = rows.sums(*is_water_balance);
         let Holding { rows: ref held, astray_by, is_pending } = self.holding;
         tally.sums.levels = Levels { astray_by, is_pending, held_norm: rows.norm_of(held), ..tally.sums.levels };
+        for &(row, level) in &self.equations.pins {
+            tally.sums.levels.include_pin(patch.diagonal(row), self.values[row] - level);
+        }
         if *is_water_balance {
             let (flows, islands) = FlowSums::of(patch, rhs, &self.values);
             (tally.flows, tally.islands) = (Some(flows), islands);

@@ -10,6 +10,9 @@ use freewheel_model::{
 };
 use serde::{Deserialize, Serialize};
 
+/// A pin that is this near to its level is at it.
+const NEAR: f64 = 1e-4;
+
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Levels {
     /// Some cell has no source, and no face that is always open to a cell before it.
@@ -24,6 +27,8 @@ pub struct Levels {
     pub is_pending: bool,
     /// The 2-norm of the residuals of the rows that are held.
     pub held_norm: f64,
+    /// The 2-norm of the water that the pins of a linear aquifer would carry, of those that are away from their levels.
+    pub pin_water: f64,
 }
 
 impl Levels {
@@ -61,7 +66,14 @@ impl Levels {
         self.has_closed_face |= row.is_some_and(|row| is_closed(x[row.own]));
     }
 
+    pub(crate) fn include_pin(&mut self, conductance: f64, height: f64) {
+        if height.abs() > NEAR {
+            self.pin_water = self.pin_water.hypot(conductance * height);
+        }
+    }
+
     pub(crate) fn merge(&mut self, other: Self) {
+        self.pin_water = self.pin_water.hypot(other.pin_water);
         self.has_unfed_cell |= other.has_unfed_cell;
         self.has_closed_face |= other.has_closed_face;
         self.astray_by = self.astray_by.max(other.astray_by);

@@ -6,7 +6,7 @@
 //! Only a body of water whose wells balance takes more. It is moved to its initial head by an anchor. If that then carries water, the body
 //! cannot stand there, and the nearest level at which it can is found by bisection, one run a step.
 
-use freewheel_certificate::Residual;
+use freewheel_certificate::{Norm, Residual};
 use freewheel_iteration::{Round, Survey};
 use freewheel_model::Slab;
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,8 @@ const NARROWING: f64 = 0.55;
 const LAST_STRIDE: f64 = 1e-4;
 /// An anchor that still carries water after a stride so short is on a body that does not balance at all.
 const HOPELESS_STRIDE: f64 = 1e-6;
-const MOST_CALMINGS: u8 = 4;
+/// For each method.
+const MOST_CALMINGS: usize = 4;
 const MOST_SURVEYS: u8 = 200;
 /// The residuals of a body's cells may add up to a flow so many times their norm.
 const NOISE: f64 = 100.0;
@@ -81,6 +82,7 @@ impl<V> Levelling<V> {
             (HeldAmiss, Move(_), Direct) => (Release, Refused),
             (HeldAmiss, Move(stride), _) if stride > HOPELESS_STRIDE => (Move(NARROWING * stride), Bisecting),
             (HeldAmiss, Move(_), _) => (Release, Abandoned),
+            (HeldAmiss, Calm | Keep, search @ (Direct | Refused)) if astray_by > 0.0 => (Move(astray_by), search),
             // A body that is let go may end anywhere.
             (HeldAmiss, _, Done) => (Release, Refused),
             (HeldAmiss, _, search) => (Release, search),
@@ -101,7 +103,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         match self.findings.levelling {
             // A centre was judged before it became one.
             _ if !self.stage.aim.is_solution() => false,
-            None => levels.may_be_free(),
+            None => levels.may_be_free() || is_on_its_way(residual),
             Some(Levelling { round, search, .. }) => {
                 let has_searched = matches!(search, Search::Done | Search::Abandoned);
                 round != Round::Keep || levels.is_pending || levels.astray_by > 0.0 && !has_searched
@@ -111,7 +113,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
 
     pub(crate) fn cause_to_survey(&self, residual: &Residual, would_pass: bool) -> Option<Cause> {
         match would_pass {
-            _ if residual.levels().is_pending => None,
+            _ if is_on_its_way(residual) => None,
             true => self.is_unlevelled(residual).then_some(Cause::Solved),
             false if self.is_held_amiss(residual) => Some(Cause::HeldAmiss),
             false => self.is_restless(residual).then_some(Cause::Restless),
@@ -128,12 +130,21 @@ impl<V: Copy + PartialEq> Strategy<V> {
 
     fn is_restless(&self, residual: &Residual) -> bool {
         let is_stuck = self.findings.best.is_some_and(|best| residual.norm > best.norm / 2.0);
-        let is_near = residual.relative() < SWITCHES_HAVE_TURNED || self.is_worried() && !self.is_linearised();
+        // Blocks that each have all of a pond in their patches may each be at rest, at levels of their own.
+        let is_near = self.least_norm(residual) < SWITCHES_HAVE_TURNED * residual.scale(Norm::Two)
+            || self.is_worried() && !self.is_linearised();
         let may_calm = self.findings.levelling.is_none_or(|it| match it.round {
-            Round::Calm | Round::Release => it.calmings < MOST_CALMINGS,
+            Round::Calm | Round::Release => {
+                usize::from(it.calmings) < MOST_CALMINGS * (self.ladder.len() - self.methods_left().len())
+            }
             Round::Keep | Round::Move(_) => it.calmings == 0,
         });
         is_stuck && is_near && may_calm && residual.levels().may_be_free() && !has_met_the_floor(residual)
+    }
+
+    /// The true norm, or the blocks' own if that is less. In a step of Newton's theirs is only of the slopes.
+    fn least_norm(&self, residual: &Residual) -> f64 {
+        if self.is_linearised() { residual.norm } else { residual.norm.min(self.live.residual) }
     }
 
     /// Begins a run with a survey of these heads.
@@ -142,7 +153,8 @@ impl<V: Copy + PartialEq> Strategy<V> {
             Cause::HeldAmiss => {
                 (NOISE * (free_norm(residual) + residual.rounding_bound)).min(residual.worst_residual.abs() / 2.0)
             }
-            Cause::Solved | Cause::Restless => NOISE * (residual.norm + residual.rounding_bound),
+            Cause::Restless => 3.0 * self.least_norm(residual) + NOISE * residual.rounding_bound,
+            Cause::Solved => NOISE * (residual.norm + residual.rounding_bound),
         };
         let none = Levelling { heads, round: Round::Release, noise, search: Search::Direct, surveys: 0, calmings: 0 };
         let last = self.findings.levelling.take().unwrap_or(none);
@@ -162,6 +174,12 @@ impl<V: Copy + PartialEq> Strategy<V> {
         self.chances.renew();
         self.turn_to(Aim::Solution)
     }
+}
+
+/// Whether some block has yet to do its part, as a successor may that still shows its guess.
+fn is_on_its_way(residual: &Residual) -> bool {
+    let levels = residual.levels();
+    levels.is_pending || levels.pin_water > NOISE * (residual.norm + residual.rounding_bound)
 }
 
 /// The 2-norm of the residuals of the rows that are not held, as far as a difference of squares can tell it.

@@ -142,7 +142,6 @@ impl Marks {
         x: &mut Vec<f64>,
     ) -> Option<(f64, f64)> {
         let (stride, carried) = match self.survey.round {
-            Round::Calm => return None,
             Round::Move(stride)
                 if self.pumped(point, equation, x) > 0.0 && !Ties::of(equation, self.rhs[point]).is_held =>
             {

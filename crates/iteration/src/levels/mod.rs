@@ -39,7 +39,7 @@ pub struct Survey {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Round {
-    /// Leaves them alone. The heads are no solution yet, and the run is only to be rid of the still cells.
+    /// As the next, but the heads are no solution yet. The run is only to rid the method of what nothing holds.
     Calm,
     /// Anchors each where it stands.
     Keep,

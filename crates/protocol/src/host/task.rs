@@ -212,6 +212,9 @@ impl Beginning {
             guess = prediction.map(|(last, heads)| last.predict(heads)).or(guess);
             equations = equations.after(&rows, heads, hash).ok_or("the heads before this step do not fit its rows")?;
         }
+        if layout.nonlinear.is_none() {
+            equations = equations.watching_pins(before.as_deref());
+        }
         let survey = levelling.zip(centre.clone()).map(|(levelling, heads)| levelling.survey(heads, before.clone()));
         // A matrix has no initial heads, so its closed parts stay at the guess.
         let levels = if layout.is_water_balance() {
