@@ -21,7 +21,7 @@ pub struct Levels {
     pub(crate) has_closed_face: bool,
     pub(crate) has_island: bool,
     /// Some island has no drain, or sources that balance.
-    pub(crate) has_free_island: bool,
+    pub has_free_island: bool,
     /// The next three are from the blocks' [holdings](freewheel_model::groundwater::Holding).
     pub astray_by: f64,
     pub is_pending: bool,

@@ -136,7 +136,12 @@ impl<'a> Window<'a> {
         let bottom = |cell| self.ground.at(cell).filter(|it| it.is_convertible).map_or(f64::MIN, |it| it.bottom);
         let remedy = Remedy {
             pins: here.iter().map(|&(point, ..)| point).collect(),
-            levels: here.iter().map(|&(_, cell, _)| self.level_on_an_island(cell).max(bottom(cell))).collect(),
+            levels: here
+                .iter()
+                .map(|&(_, cell, mark)| {
+                    mark.drained_level().unwrap_or_else(|| self.level_on_an_island(cell).max(bottom(cell)))
+                })
+                .collect(),
             parts: here.iter().map(|(.., mark)| mark.part(self.grid)).collect(),
             drained: DrainedPart::all(&islands, |island| marks[island as usize - 1].drained_level()),
             islands: islands.into(),

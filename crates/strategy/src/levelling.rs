@@ -139,7 +139,14 @@ impl<V: Copy + PartialEq> Strategy<V> {
             }
             Round::Keep | Round::Move(_) => it.calmings == 0,
         });
-        is_stuck && is_near && may_calm && residual.levels().may_be_free() && !has_met_the_floor(residual)
+        let is_adrift = self.findings.levelling.is_none()
+            && residual.levels().has_free_island
+            && residual.levels().held_norm == 0.0;
+        (is_stuck && is_near || is_adrift)
+            && may_calm
+            && !residual.may_have_run_away()
+            && residual.levels().may_be_free()
+            && !has_met_the_floor(residual)
     }
 
     /// The true norm, or the blocks' own if that is less. In a step of Newton's theirs is only of the slopes.

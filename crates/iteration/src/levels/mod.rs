@@ -90,7 +90,7 @@ impl Levelled {
 
     fn follow(&mut self, Surveyed { start, settings, anchors, held_rows, updates }: Surveyed) {
         let survey = start.survey.expect("the run has been surveyed");
-        let guess = Some(settings.imposed_on(start.guess.unwrap_or(survey.heads).to_vec()).into());
+        let guess = start.guess.map(|guess| settings.imposed_on(guess.to_vec()).into());
         let settings = if survey.round == Round::Release { Settings::default() } else { settings };
         self.held_rows = held_rows;
         self.begin_method(Start { guess, survey: None, ..start }, anchors, settings);

@@ -68,7 +68,7 @@ pub struct IslandMark {
 }
 
 impl IslandMark {
-    /// Its level, if it is drained. Then it has no pin.
+    /// Its level, if it is drained. Then it has a pin only if its flows balanced at the load.
     pub fn drained_level(&self) -> Option<f64> {
         self.drained_level.map(Height::head)
     }
@@ -217,7 +217,7 @@ impl LoosePiece {
             drained_level,
         };
         if let Some(sill) = self.sill {
-            return Some(mark(None, Some(self.level.lower(sill))));
+            return Some(mark(self.flows.balances().then_some(self.firmest.1), Some(self.level.lower(sill))));
         }
         let runs_dry = self.may_dry && self.flows.outflow > (1.0 + BALANCE) * self.flows.inflow;
         let pin = (!runs_dry).then_some(self.firmest.1);

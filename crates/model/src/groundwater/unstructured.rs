@@ -168,24 +168,18 @@ impl Unstructured {
         }
         let levels = cells.iter().map(|&cell| (cell, initial[cell].max(ground(cell).extent().bottom)));
         let (pin, level) = levels.min_by(|one, other| one.1.total_cmp(&other.1)).expect("an island has a cell");
-        let held = match sill {
-            Some(sill) => Held::Drained { level: level.min(sill) },
+        if sill.is_none() && flows.inflow + flows.outflow == 0.0 && cells.iter().all(|&it| initial[it] == initial[pin])
+        {
             // Its answer is known. With its heads fixed the equations are not singular, so their error can be bounded.
-            None if flows.inflow + flows.outflow == 0.0 && cells.iter().all(|&it| initial[it] == initial[pin]) => {
-                cells
-                    .iter()
-                    .for_each(|&it| self.cells[it].iter_mut().for_each(|it| it.fixed_head = Some(initial[pin])));
-                self.at_rest.extend(cells);
-                return Ok(());
-            }
-            None if flows.balances() => Held::pinned(pin, level, &cells),
-            None if may_dry && flows.outflow > flows.inflow => Held::Overdrawn,
-            None => {
-                let advice = "and its flows do not balance: give it a fixed or general head, a drain, or storage";
-                return Err(refuse(pin, format!("is joined to nothing that holds its level, {advice}")));
-            }
-        };
-        self.levels.islands.push(held);
+            cells.iter().for_each(|&it| self.cells[it].iter_mut().for_each(|it| it.fixed_head = Some(initial[pin])));
+            self.at_rest.extend(cells);
+            return Ok(());
+        } else if !(sill.is_some() || flows.balances() || may_dry && flows.outflow > flows.inflow) {
+            let advice = "and its flows do not balance: give it a fixed or general head, a drain, or storage";
+            return Err(refuse(pin, format!("is joined to nothing that holds its level, {advice}")));
+        }
+        let (level, pin) = (level.min(sill.unwrap_or(level)), flows.balances().then_some(pin));
+        self.levels.islands.push(Held::new(level, sill.is_some(), pin, &cells));
         cells.into_iter().for_each(|cell| self.levels.labels[cell] = self.levels.islands.len() as u32);
         Ok(())
     }

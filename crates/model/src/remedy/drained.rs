@@ -1,7 +1,7 @@
 //! A *drained* island is one whose only boundaries are drains and evapotranspiration.
 //!
-//! While its flows balance those take nothing, so any level that is low enough solves its equations. Yet it cannot be pinned, since on a
-//! wetter night it must rise to them. So a load only marks it, and a job in which it balances ends with a survey of its levels.
+//! While its flows balance those take nothing, so any level that is low enough solves its equations. But on a
+//! wetter night it must rise to them. So it has no budget of its own, and any pin is let go on such a night.
 
 use std::collections::BTreeMap;
 

@@ -14,26 +14,20 @@ pub(crate) struct Levels {
 
 /// How an island is held.
 #[derive(Clone, Debug)]
-pub(crate) enum Held {
-    Pinned {
-        row: u64,
-        level: f64,
-        part: ClosedPart,
-    },
-    Drained {
-        level: f64,
-    },
-    /// It falls until its wells fail.
-    Overdrawn,
+pub(crate) struct Held {
+    level: f64,
+    is_drained: bool,
+    /// It has one if its flows balance.
+    pin: Option<(u64, ClosedPart)>,
 }
 
 impl Held {
     /// The island's rows must come in order.
-    pub fn pinned(row: usize, level: f64, rows: &[usize]) -> Self {
+    pub fn new(level: f64, is_drained: bool, pin: Option<usize>, rows: &[usize]) -> Self {
         let mut part = ClosedPart { rows_sum_to_zero: true, runs: Vec::new() };
         rows.iter().for_each(|&row| part.include(row as u64));
         part.abridge();
-        Self::Pinned { row: row as u64, level, part }
+        Self { level, is_drained, pin: pin.map(|row| (row as u64, part)) }
     }
 }
 
@@ -41,12 +35,12 @@ impl Levels {
     pub fn remedy(&self, patch: &Patch) -> Option<Remedy> {
         let (own, stored) = (&patch.ids[..patch.own_rows()], &patch.ids[..patch.stored_rows()]);
         let held = |island: u32| self.islands.get((island as usize).checked_sub(1)?);
-        let pins = Vec::from_iter((0..).zip(stored).filter_map(|(point, id)| match held(self.labels[*id as usize])? {
-            Held::Pinned { row, level, part } if row == id => Some((point, *level, part)),
-            _ => None,
+        let pins = Vec::from_iter((0..).zip(stored).filter_map(|(point, id)| {
+            let Held { level, pin, .. } = held(self.labels[*id as usize])?;
+            pin.as_ref().filter(|(row, _)| row == id).map(|(_, part)| (point, *level, part))
         }));
         let labels = Vec::from_iter(own.iter().map(|&id| self.labels[id as usize]));
-        let drained = |island| if let Held::Drained { level } = held(island)? { Some(*level) } else { None };
+        let drained = |island| held(island).filter(|it| it.is_drained).map(|it| it.level);
         let remedy = Remedy {
             pins: pins.iter().map(|pin| pin.0).collect(),
             levels: pins.iter().map(|pin| pin.1).collect(),
