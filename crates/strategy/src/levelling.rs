@@ -7,7 +7,7 @@
 //! cannot stand there, and the nearest level at which it can is found by bisection, one run a step.
 
 use freewheel_certificate::{Norm, Residual};
-use freewheel_iteration::{Round, Survey};
+use freewheel_iteration::{Method, Round, Survey};
 use freewheel_model::Slab;
 use serde::{Deserialize, Serialize};
 
@@ -83,6 +83,8 @@ impl<V> Levelling<V> {
             (HeldAmiss, Move(stride), _) if stride > HOPELESS_STRIDE => (Move(NARROWING * stride), Bisecting),
             (HeldAmiss, Move(_), _) => (Release, Abandoned),
             (HeldAmiss, Calm | Keep, search @ (Direct | Refused)) if astray_by > 0.0 => (Move(astray_by), search),
+            // The pin of a still island is never let go. It carries the trickle from the dry cells, until those are set.
+            (HeldAmiss, Release, search) if self.surveys > 0 => (Calm, search),
             // A body that is let go may end anywhere.
             (HeldAmiss, _, Done) => (Release, Refused),
             (HeldAmiss, _, search) => (Release, search),
@@ -129,7 +131,9 @@ impl<V: Copy + PartialEq> Strategy<V> {
     }
 
     fn is_restless(&self, residual: &Residual) -> bool {
-        let is_stuck = self.findings.best.is_some_and(|best| residual.norm > best.norm / 2.0);
+        // A pond that drains over a ridge does so ever more slowly. Between two of their snapshots the tiers should gain digits.
+        let gain = if self.stage.method == Method::NonlinearTiers { 100.0 } else { 2.0 };
+        let is_stuck = self.findings.best.is_some_and(|best| residual.norm > best.norm / gain);
         // Blocks that each have all of a pond in their patches may each be at rest, at levels of their own.
         let is_near = self.least_norm(residual) < SWITCHES_HAVE_TURNED * residual.scale(Norm::Two)
             || self.is_worried() && !self.is_linearised();
