@@ -127,7 +127,11 @@ impl<V: Copy + PartialEq> Strategy<V> {
         // Until then, the anchor may only be taking up the residuals of the other cells.
         let is_far_above = held >= free * (2.0 * (residual.rows as f64).sqrt()).max(4.0 * NOISE);
         let has_converged = is_far_above || free <= 4.0 * residual.rounding_bound;
-        held > 3.0 * free && (has_converged || self.is_worried() || self.newton.futile_steps >= FUTILE_STEPS)
+        held > 3.0 * free
+            && (has_converged
+                || self.is_worried()
+                || self.pace.condemns(free)
+                || self.newton.futile_steps >= FUTILE_STEPS)
     }
 
     fn is_restless(&self, residual: &Residual) -> bool {
@@ -146,7 +150,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         let is_adrift = self.findings.levelling.is_none()
             && residual.levels().has_free_island
             && residual.levels().held_norm == 0.0;
-        (is_stuck && is_near || is_adrift)
+        (is_stuck && is_near || self.pace.condemns(residual.norm) || is_adrift)
             && may_calm
             && !residual.may_have_run_away()
             && residual.levels().may_be_free()
