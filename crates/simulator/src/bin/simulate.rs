@@ -52,6 +52,9 @@ struct Arguments {
     /// Has each seed's fleet accept a backup of the store, and work on with it.
     #[arg(long, conflicts_with_all = ["series", "sick", "switches", "chain", "crowd", "failing", "repair"])]
     restore: bool,
+    /// Gives each seed's fleet an aquifer with hollows, whose levels must be surveyed.
+    #[arg(long, conflicts_with_all = ["series", "sick", "switches", "chain", "crowd", "failing", "repair", "restore"])]
+    hollows: bool,
     /// Runs one seed, and prints what happens.
     #[arg(long, value_name = "SEED", conflicts_with = "seeds")]
     replay: Option<u64>,
