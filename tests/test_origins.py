@@ -70,6 +70,19 @@ def test_steps_go_on_after_their_start_has_been_deleted(cluster, basin, tmp_path
     np.testing.assert_allclose([it["observed"] for it in again.lines], [it["observed"] for it in calm], atol=1e-3)
 
 
+def test_steps_take_no_job_of_another_series_for_the_last(cluster, basin, tmp_path):
+    command = "series", basin, steps_file(tmp_path / "steps.json", [MONTH]), *LAST
+    first_night = night(cluster, basin, "--night", 1)
+    forecast = cluster.run(*command).json()
+    cluster.run("series", basin, what_if(tmp_path / "what-if.json")).json()
+    assert ids(cluster.run(*command)) == [forecast["id"]] and forecast["from_job"] == first_night
+
+    second_night = night(cluster, basin, "--night", 2)
+    newest = max(ids(cluster.run("series", basin, what_if(tmp_path / "what-if.json", -10))))
+    again = cluster.run(*command)
+    assert again.json()["from_job"] == second_night and f"--from-job {newest}" in again.stderr
+
+
 def test_steps_that_cannot_begin_without_their_start_delete_nothing_and_leave_nothing(cluster, basin, tmp_path):
     origin, file = night(cluster, basin), steps_file(tmp_path / "steps.json", [PUMPED] * 3)
     command = "series", basin, file, "--from-job", origin, "--out", tmp_path / "heads"

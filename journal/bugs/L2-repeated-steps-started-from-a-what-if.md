@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: an independent review at `c3f1440b`.
 
-Tests: `tests/test_origins.py::test_steps_from_the_last_job_go_on_from_it_until_they_have_ended_and_a_night_has_come`
+Tests: `tests/test_origins.py::test_steps_from_the_last_job_go_on_from_it_until_they_have_ended_and_a_night_has_come`, `tests/test_origins.py::test_steps_take_no_job_of_another_series_for_the_last`
 
 **How it showed.** `series STEPS --from-job last` was interrupted, a batch ended, and the same command wrote heads 14.5 m away over its first run's files.
 
@@ -21,8 +21,8 @@ Tests: `tests/test_origins.py::test_steps_from_the_last_job_go_on_from_it_until_
 | --- | --- |
 | Never | A forecast would give its first night's heads for ever |
 | Once they have ended | A repeat after a what-if would still write over the files |
-| `last` passes over all members of batches | It changes the documented answer for one who steps on from a scenario |
-| **Once they have ended, and a job that is no member is newer than their origin** | Chosen. If a newer job is passed over, a warning names both |
+| Once they have ended, and any job but a member is newer, and then from the newest of all | Built first, to keep the documented `last`. An independent test broke it: a first run still took a what-if for its past, and the start that a batch solves for itself counted as a night |
+| **Once they have ended, and a job that was submitted by itself is newer, and then from that** | Chosen. If a newer job is passed over, a warning names both |
 
 **Cost.** Steps from `last` list the jobs that are newer than their model, and share no job with a series that begins alike.
 A what-if by `submit --edits` cannot be told from a night, so steps that have ended do follow it.

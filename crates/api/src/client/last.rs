@@ -1,6 +1,6 @@
 //! Finding the job that `--from-job last` means.
 
-use super::Client;
+use super::{Client, trail::is_key_of_a_start};
 use crate::{
     Error, ErrorKind, Result,
     json::{Job, JobPage, MemberKey, SimulationState},
@@ -12,7 +12,7 @@ pub enum Among {
     All,
     /// Not the members of a running batch or simulation, which may delete them at any moment.
     Lasting,
-    /// Not the members of any.
+    /// Only those that were submitted by themselves: no member of any series, nor the start that one solved for itself.
     Single,
 }
 
@@ -25,8 +25,10 @@ impl Client {
             .iter()
             .filter_map(|other| (other.derivation.as_ref()?.stands_in_for()?.0 == model.id).then_some(other.id));
         let models = Vec::from_iter(stand_ins.chain([model.id]));
-        let counts =
-            |job: &Job| MemberKey::of(job).is_none_or(|it| among != Among::Single && !running.contains(&it.series));
+        let counts = |job: &Job| match (MemberKey::of(job), among) {
+            (member, Among::Single) => member.is_none() && !is_key_of_a_start(&job.key),
+            (member, _) => member.is_none_or(|it| !running.contains(&it.series)),
+        };
         loop {
             let page = self.jobs(JobPage { before, after: Some(model.id), ..JobPage::default() }).await?;
             let last = page.iter().rfind(|job| job.certified && models.contains(&job.model) && counts(job));

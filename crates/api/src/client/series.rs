@@ -186,10 +186,20 @@ impl Client {
 
     async fn find_origin(&self, run: &mut SeriesRun<'_>, model: &Model) -> Result<()> {
         if run.from_last && run.usual.from_job.is_none() {
-            run.usual.from_job = self.last_certified(&run.usual.model, Among::Lasting).await?;
-            if run.usual.from_job.is_none() {
-                run.warning = Some(format!("{} has no certified job yet, so there is none to start from", model.name));
-            }
+            let newest = self.last_certified(&run.usual.model, Among::Lasting).await?;
+            // To a scenario its start is a guess, but to a time step it is the past, which no what-if may stand for.
+            run.usual.from_job = match run.series.steps.is_empty() {
+                true => newest,
+                false => self.last_certified(&run.usual.model, Among::Single).await?,
+            };
+            run.warning = match newest {
+                None => Some(format!("{} has no certified job yet, so there is none to start from", model.name)),
+                Some(job) if newest > run.usual.from_job => Some(format!(
+                    "job {job} is the newest, but is another series', so these steps pass over it. To begin them from it, \
+                     give --from-job {job}"
+                )),
+                Some(_) => None,
+            };
         }
         run.origin = match run.usual.from_job {
             None => Some(self.run_once("", run.usual.clone()).await?),

@@ -69,6 +69,12 @@ impl Trail {
     }
 }
 
+/// Whether [`Client::run_once`] gave this key to a job that is no time step, as the start of a series is.
+pub(super) fn is_key_of_a_start(key: &str) -> bool {
+    let hash = key.strip_prefix("series-").and_then(|rest| rest.split('.').next());
+    hash.is_some_and(|hash| hash.len() == 32 && hash.bytes().all(|digit| digit.is_ascii_hexdigit()))
+}
+
 impl Client {
     /// `series` has so many members, and its jobs are newer than the job or model `after`.
     pub(super) async fn earlier_run(&self, series: &Trail, members: usize, after: u64) -> Result<Option<EarlierRun>> {

@@ -24,8 +24,14 @@ pub(super) fn routes() -> Routes {
 /// The wells that got less than they asked for. At most 100,000 are listed.
 #[utoipa::path(post, path = "/v1/jobs/{job}/shortfall", tag = "results", params(("job" = u64, Path)),
     responses((status = 200, body = Shortfall)))]
-async fn shortfall(Extension(client): Extension<Client>, Path(job): Path<u64>) -> Result<Json<Shortfall>> {
-    Ok(Json(client.reader(job, Which::default()).await?.shortfall(Shortfall::MOST_LISTED).await?))
+async fn shortfall(
+    State(gateway): Worker,
+    Extension(client): Extension<Client>,
+    Path(job): Path<u64>,
+) -> Result<Json<Shortfall>> {
+    let reader = client.reader(job, Which::default()).await?;
+    let _turn = gateway.surveys.acquire().await;
+    Ok(Json(reader.shortfall(Shortfall::MOST_LISTED).await?))
 }
 
 /// Those of one block.
