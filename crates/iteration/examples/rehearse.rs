@@ -1,6 +1,8 @@
 //! Solves a system in simulated time, and prints what it took.
 //!
 //! `cargo run --release -p freewheel-iteration --example rehearse -- basin:side=768 --blocks 36 --workers 9`
+//!
+//! With `basin:side=1732 --workers 6 --fan 8 2 --prices-ms 7.3 15 25`, 96 blocks have the four tiers and the timing of 8,000.
 
 #[path = "../tests/rehearsal/mod.rs"]
 mod rehearsal;
@@ -8,9 +10,9 @@ mod rehearsal;
 use std::{error::Error, path::Path};
 
 use clap::{Parser, ValueEnum};
-use freewheel_iteration::{Method, UnitId};
+use freewheel_iteration::{Fan, Method, UnitId};
 use freewheel_model::{Cutting, Gallery, Parts, SiteShare, System};
-use rehearsal::{Fleet, Outcome, Rehearsal, parts_of_store};
+use rehearsal::{Fleet, Member, Outcome, Prices, Rehearsal, Snapshot, Staging, parts_of_store, passing};
 
 #[derive(Parser)]
 struct Options {
@@ -44,6 +46,12 @@ struct Options {
     /// Time the middle blocks and tops even so.
     #[arg(long)]
     time_upper: bool,
+    /// Charge these for a step, on equal workers, with free set-up. The run then ends as a job does, by a snapshot.
+    #[arg(long, num_args = 3, value_names = ["BLOCK", "MIDDLE", "TOP"], conflicts_with_all = ["row_ns", "slowdown"])]
+    prices_ms: Option<Vec<f64>>,
+    /// The most children of one parent. Fewer make more tiers.
+    #[arg(long, num_args = 2, value_names = ["BLOCKS", "MIDDLES"], value_parser = clap::value_parser!(u16).range(2..))]
+    fan: Option<Vec<u16>>,
     #[arg(long, default_value_t = 1e-8)]
     tolerance: f64,
     /// The time limit, in simulated seconds.
@@ -97,7 +105,10 @@ fn main() -> Result<(), Box<dyn Error>> {
         times_upper: options.time_upper,
         row_s: options.row_ns.map(|ns| ns / 1e9),
     };
-    let mut rehearsal = Rehearsal::new(&parts, method, fleet);
+    let fan = options.fan.as_ref().map(|most| Fan { blocks: most[0].into(), middles: most[1].into() });
+    let prices = |ms: &Vec<f64>| Prices { sweep_s: ms[0] / 1e3, middle_s: ms[1] / 1e3, top_s: ms[2] / 1e3 };
+    let staging = Staging { fan: fan.unwrap_or_default(), prices: options.prices_ms.as_ref().map(prices) };
+    let mut rehearsal = Rehearsal::staged(&parts, method, fleet, staging);
     println!(
         "{method}: {} unknowns, {} blocks, {} units",
         parts.layout.active(),
@@ -172,18 +183,32 @@ impl Options {
                 break;
             }
         }
-        let Outcome { residual, seconds, set_up_s, sweeps, bytes, set_up_bytes } =
-            rehearsal.solve(self.tolerance, self.limit);
-        print!("{name}: {residual:.1e} in {seconds:.3} s (set-up {set_up_s:.3}), {sweeps:.1} sweeps, ");
-        print!("{} kB on a link (set-up {});", bytes / 1000, set_up_bytes / 1000);
+        if self.prices_ms.is_some() {
+            let snapshots = rehearsal.certify(self.tolerance, self.limit);
+            for Snapshot { seconds, sweeps, residual, estimate } in &snapshots {
+                let bias = residual / estimate;
+                println!(
+                    "  snapshot at {seconds:.3} s, {sweeps:.1} sweeps: {residual:.1e}, {bias:.2} times the estimate"
+                );
+            }
+            match passing(&snapshots, self.tolerance) {
+                Some((seconds, sweeps)) => print!("{name}: passes from {seconds:.3} s, {sweeps:.1} sweeps;"),
+                None => print!("{name}: does not pass;"),
+            }
+        } else {
+            let Outcome { residual, seconds, set_up_s, sweeps, bytes, set_up_bytes } =
+                rehearsal.solve(self.tolerance, self.limit);
+            print!("{name}: {residual:.1e} in {seconds:.3} s (set-up {set_up_s:.3}), {sweeps:.1} sweeps, ");
+            print!("{} kB on a link (set-up {});", bytes / 1000, set_up_bytes / 1000);
+        }
         for tier in 0.. {
             let members: Vec<_> = rehearsal.members.values().filter(|member| member.role.unit.tier == tier).collect();
             if members.is_empty() {
                 break;
             }
-            let busy_ms = members.iter().map(|member| 1e3 * member.busy_s).sum::<f64>() / members.len() as f64;
-            let sweeps = members.iter().map(|member| member.sweeps as usize).sum::<usize>() / members.len();
-            print!(" tier {tier} {busy_ms:.0} ms/{sweeps}");
+            let mean = |of: fn(&Member) -> f64| members.iter().map(|it| of(it)).sum::<f64>() / members.len() as f64;
+            let (sweeps, other_ms) = (mean(|it| it.sweeps.into()), 1e3 * mean(|it| it.preparing_s));
+            print!(" tier {tier} {other_ms:.0} + {sweeps:.0} x {:.2} ms", 1e3 * mean(|it| it.sweeping_s) / sweeps);
         }
         println!("{}", if rehearsal.members.values().any(|member| member.is_unsuited) { " UNSUITED" } else { "" });
     }

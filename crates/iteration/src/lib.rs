@@ -25,6 +25,7 @@ mod unit;
 pub use deferred::{Deferred, Lacking};
 pub use levels::{Round, Survey};
 pub use method::{Method, Role};
+pub use tiers::Fan;
 pub use tiers::PART;
 pub use turns::{Claim, next_turn};
 pub use unit::{Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update};

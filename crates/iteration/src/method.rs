@@ -14,7 +14,7 @@ use crate::{
     nonlinear::Linearised,
     plain::{PlainBlock, Sweep},
     remedied::Remedied,
-    tiers::{TieredBlock, Tree, UpperUnit},
+    tiers::{Fan, TieredBlock, Tree, UpperUnit},
 };
 
 /// Along a flow the algebraic hierarchy leaves a fifteenth of the rows to the top, and beyond this size it holds everybody
@@ -122,7 +122,11 @@ impl Method {
 
     /// Every unit of the method, in order of id.
     pub fn roles(self, layout: &Layout) -> Vec<Role> {
-        let tree = (self.is_tiered() || self == Method::Krylov).then(|| Tree::new(layout));
+        self.roles_under(Fan::default(), layout)
+    }
+
+    pub fn roles_under(self, fan: Fan, layout: &Layout) -> Vec<Role> {
+        let tree = (self.is_tiered() || self == Method::Krylov).then(|| Tree::new(layout, fan));
         let role = |id| {
             let (unit, block) = (UnitId::from(id), layout.block(id));
             let parent = tree.as_ref().and_then(|tree| tree.parent(unit));
@@ -134,29 +138,35 @@ impl Method {
 
     /// Makes a unit without doing any of its work. Blocks, and only blocks, come with a patch.
     pub fn unit(self, layout: Arc<Layout>, id: UnitId, patch: Option<Arc<Patch>>) -> Box<dyn Unit> {
+        self.unit_under(Fan::default(), layout, id, patch)
+    }
+
+    pub fn unit_under(self, fan: Fan, layout: Arc<Layout>, id: UnitId, patch: Option<Arc<Patch>>) -> Box<dyn Unit> {
         match patch {
             Some(patch) if layout.is_water_balance() && layout.nonlinear.is_some() => {
                 let blocks = layout.blocks.len();
-                Box::new(Levelled::new(patch, blocks, move |it| self.solving_unit(Arc::clone(&layout), id, Some(it))))
+                Box::new(Levelled::new(patch, blocks, move |it| {
+                    self.solving_unit(fan, Arc::clone(&layout), id, Some(it))
+                }))
             }
-            patch => self.solving_unit(layout, id, patch),
+            patch => self.solving_unit(fan, layout, id, patch),
         }
     }
 
-    fn solving_unit(self, layout: Arc<Layout>, id: UnitId, patch: Option<Arc<Patch>>) -> Box<dyn Unit> {
+    fn solving_unit(self, fan: Fan, layout: Arc<Layout>, id: UnitId, patch: Option<Arc<Patch>>) -> Box<dyn Unit> {
         match patch {
-            Some(patch) if self.linearises(&layout) => {
-                Box::new(Linearised::new(patch, move |slopes| self.bare_unit(Arc::clone(&layout), id, Some(slopes))))
-            }
+            Some(patch) if self.linearises(&layout) => Box::new(Linearised::new(patch, move |slopes| {
+                self.bare_unit(fan, Arc::clone(&layout), id, Some(slopes))
+            })),
             Some(patch) if self.takes_remedy(&layout) => {
-                Remedied::wrap(patch, |patch| self.bare_unit(layout, id, Some(patch)))
+                Remedied::wrap(patch, |patch| self.bare_unit(fan, layout, id, Some(patch)))
             }
-            patch => self.bare_unit(layout, id, patch),
+            patch => self.bare_unit(fan, layout, id, patch),
         }
     }
 
-    fn bare_unit(self, layout: Arc<Layout>, id: UnitId, patch: Option<Arc<Patch>>) -> Box<dyn Unit> {
-        let tree = || Tree::new(&layout);
+    fn bare_unit(self, fan: Fan, layout: Arc<Layout>, id: UnitId, patch: Option<Arc<Patch>>) -> Box<dyn Unit> {
+        let tree = || Tree::new(&layout, fan);
         let parent = || tree().parent(id).expect("a block has a parent");
         match (self, patch) {
             (Method::Plain, Some(patch)) if patch.terms.is_some() => {
@@ -174,13 +184,13 @@ impl Method {
                 Box::new(LockstepBlock::new(patch, preconditioner, parent()))
             }
             (Method::Lockstep, None) => {
-                Box::new(LockstepUpper::new(id, UpperUnit::new(&layout, id, false, false), &tree()))
+                Box::new(LockstepUpper::new(id, UpperUnit::new(&layout, tree(), id, false, false), &tree()))
             }
             (_, Some(patch)) => Box::new(self.tiered_block(&layout, patch, parent())),
             (_, None) => {
                 let is_nonlinear = layout.nonlinear.is_some() && !self.linearises(&layout);
                 let has_frames = matches!(self, Method::NonlinearTiers | Method::GridTiers);
-                Box::new(UpperUnit::new(&layout, id, is_nonlinear, has_frames))
+                Box::new(UpperUnit::new(&layout, tree(), id, is_nonlinear, has_frames))
             }
         }
     }

@@ -24,6 +24,7 @@ mod tree;
 mod upper;
 
 pub(crate) use block::TieredBlock;
+pub use tree::Fan;
 pub(crate) use tree::Tree;
 pub(crate) use upper::UpperUnit;
 

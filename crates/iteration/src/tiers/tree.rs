@@ -4,14 +4,32 @@ use freewheel_model::{BlockId, Layout};
 
 use crate::{Role, UnitId};
 
-/// The most blocks under one parent, which then holds some tens of thousands of coarse points.
-const BLOCKS_A_PARENT: usize = 64;
-/// The most middle blocks under one parent. Each passes up about a fifth of its points.
-const MIDDLES_A_PARENT: usize = 8;
 /// What a parent costs, as a part of what its children do. A cycle over 32 blocks of a grid takes about as long as one
 /// of their sweeps, and a parent makes three or four cycles a sweep.
 const COST_OVER_BLOCKS: f64 = 0.12;
 const COST_OVER_MIDDLES: f64 = 0.3;
+
+/// The most children of one parent. Jobs use the default. A rehearsal narrows it, to give a small model a tall tree.
+#[derive(Clone, Copy, Debug)]
+pub struct Fan {
+    pub blocks: usize,
+    /// At least 2.
+    pub middles: usize,
+}
+
+impl Default for Fan {
+    /// A parent of blocks then holds some tens of thousands of coarse points, and passes up about a fifth of them.
+    fn default() -> Self {
+        Self { blocks: 64, middles: 8 }
+    }
+}
+
+impl Fan {
+    /// The most blocks under a unit of a tier.
+    fn capacity(self, tier: usize) -> usize {
+        self.blocks * self.middles.pow(tier as u32 - 1)
+    }
+}
 
 pub(crate) struct Tree {
     /// For each tier above the blocks, its units. The last tier holds the tops.
@@ -26,24 +44,24 @@ struct Branch {
 }
 
 impl Tree {
-    pub(crate) fn new(layout: &Layout) -> Self {
+    pub(crate) fn new(layout: &Layout, fan: Fan) -> Self {
         let blocks: Vec<BlockId> = layout.block_ids().collect();
         let sites = || blocks.chunk_by(|&a, &b| layout.block(a).site == layout.block(b).site);
         let largest = sites().map(<[BlockId]>::len).max().unwrap_or(0);
-        let height = (1..).find(|&tier| capacity(tier) >= largest).expect("capacity grows without bound");
+        let height = (1..).find(|&tier| fan.capacity(tier) >= largest).expect("capacity grows without bound");
         let mut tree = Self { tiers: (0..height).map(|_| Vec::new()).collect(), parents: vec![Vec::new(); height] };
         for site in sites() {
-            tree.grow(layout, &mut site.to_vec(), height);
+            tree.grow(layout, fan, &mut site.to_vec(), height);
         }
         tree
     }
 
-    fn grow(&mut self, layout: &Layout, blocks: &mut [BlockId], tier: usize) -> UnitId {
+    fn grow(&mut self, layout: &Layout, fan: Fan, blocks: &mut [BlockId], tier: usize) -> UnitId {
         let mut children: Vec<UnitId> = if tier == 1 {
             blocks.iter().map(|&block| block.into()).collect()
         } else {
-            let groups = compact_groups(layout, blocks, blocks.len().div_ceil(capacity(tier - 1)));
-            groups.into_iter().map(|group| self.grow(layout, group, tier - 1)).collect()
+            let groups = compact_groups(layout, blocks, blocks.len().div_ceil(fan.capacity(tier - 1)));
+            groups.into_iter().map(|group| self.grow(layout, fan, group, tier - 1)).collect()
         };
         children.sort();
         let (branches, parents) = (&mut self.tiers[tier - 1], &mut self.parents[tier - 1]);
@@ -101,11 +119,6 @@ impl Tree {
     }
 }
 
-/// The most blocks under a unit of a tier.
-fn capacity(tier: usize) -> usize {
-    BLOCKS_A_PARENT * MIDDLES_A_PARENT.pow(tier as u32 - 1)
-}
-
 /// Cuts blocks into groups of even size with short borders: by recursive bisection of their tiles if they have any, and
 /// otherwise by id.
 fn compact_groups<'a>(layout: &Layout, blocks: &'a mut [BlockId], count: usize) -> Vec<&'a mut [BlockId]> {
@@ -135,7 +148,7 @@ mod tests {
     #[test]
     fn at_full_size_no_unit_hears_from_many_and_no_parent_is_at_another_site() {
         let layout = Gallery::basin(15_812, 1).layout(&SiteShare::equal(["a", "b", "c"]), Some(8000)).unwrap();
-        let (tree, mut blocks) = (Tree::new(&layout), 0);
+        let (tree, mut blocks) = (Tree::new(&layout, Fan::default()), 0);
         let roles = tree.roles(&layout);
         let site_of = |unit: UnitId| match unit.block() {
             Some(block) => layout.block(block).site,
@@ -143,7 +156,7 @@ mod tests {
         };
         for role in &roles {
             let children = tree.children(role.unit);
-            assert!(children.len() + tree.above(role.unit).len() <= BLOCKS_A_PARENT + 1);
+            assert!(children.len() + tree.above(role.unit).len() <= Fan::default().blocks + 1);
             assert!(children.iter().all(|&child| tree.parent(child) == Some(role.unit) && site_of(child) == role.site));
             // A compact group has a short border, and so passes few points up.
             let tiles: Vec<_> = children.iter().filter_map(|child| layout.block(child.block()?).tile.clone()).collect();

@@ -1,8 +1,7 @@
 //! What happens as simulated time passes: steps begin and end, and updates cross the links.
 
-use freewheel_iteration::{Claim, Payload, Readiness, UnitId, Update, next_turn};
+use freewheel_iteration::{Channel, Claim, Payload, Readiness, UnitId, Update, next_turn};
 use rayon::prelude::*;
-use rustix::time::{ClockId, clock_gettime};
 
 use super::{Member, Rehearsal, links::Edge};
 
@@ -51,12 +50,7 @@ impl Rehearsal {
             Event::Wake(worker) => self.work(worker),
             Event::Arrived(Edge { from, to, channel }, payload) => {
                 let member = self.members.get_mut(&to).unwrap();
-                let update = Update { peer: from, channel, payload };
-                if member.owed_since.is_some() {
-                    member.unread.push(update)
-                } else {
-                    member.unit.receive(update)
-                }
+                member.receive(Update { peer: from, channel, payload });
                 let worker = member.worker;
                 self.work(worker);
             }
@@ -72,7 +66,7 @@ impl Rehearsal {
 
     pub(super) fn send(&mut self, edge: Edge, payload: Payload) {
         let (from, to) = (self.members[&edge.from].role.site, self.members[&edge.to].role.site);
-        if from == to {
+        if from == to || self.staging.prices.is_some() && matches!(edge.channel, Channel::Setup(_)) {
             self.at(self.now + 0.0003, Event::Arrived(edge, payload));
         } else if self.links.between(from, to).offer(edge, payload) {
             self.at(self.now, Event::LinkFree(from, to));
@@ -81,7 +75,7 @@ impl Rehearsal {
 
     pub(super) fn make_steps(&mut self) {
         let mut owing: Vec<Member> = self.owing.drain(..).filter_map(|id| self.members.remove(&id)).collect();
-        owing.par_iter_mut().for_each(Member::make_step);
+        owing.par_iter_mut().for_each(|member| _ = member.make_step());
         self.members.extend(owing.into_iter().map(|member| (member.role.unit, member)));
     }
 
@@ -91,44 +85,38 @@ impl Rehearsal {
         if worker.is_busy {
             return;
         }
-        let readiness = |member: &Member| match member.unit.readiness() {
+        let readiness = |member: &mut Member| match member.readiness(self.ample) {
             _ if now < member.paused_until => Readiness::Blocked,
             Readiness::Urgent if worker.credit_s < 0.0 => Readiness::Fresh,
             Readiness::Stale if now < member.rests_until => Readiness::Blocked,
             readiness => readiness,
         };
-        let members = || worker.units.iter().map(|id| &self.members[id]);
-        let Some(best) = members().map(readiness).max().filter(|&best| best != Readiness::Blocked) else { return };
+        let all = Vec::from_iter(worker.units.iter().map(|id| (*id, readiness(self.members.get_mut(id).unwrap()))));
+        let Some(best) = all.iter().map(|it| it.1).max().filter(|&best| best != Readiness::Blocked) else { return };
         let claim = |member: &Member| Claim {
             rounds_waited: (worker.steps + 1 - member.turn) as f64 / worker.units.len() as f64,
             residual_squared: member.claim_squared.filter(|_| best == Readiness::Fresh),
         };
-        let claims =
-            members().filter(|member| readiness(member) == best).map(|member| (member.role.unit, claim(member)));
+        let claims = all.iter().filter(|it| it.1 == best).map(|&(id, _)| (id, claim(&self.members[&id])));
         let id = next_turn(&Vec::from_iter(claims)).expect("some unit is ready");
         worker.steps += 1;
         let member = self.members.get_mut(&id).unwrap();
         (member.owed_since, member.turn) = (Some(now), worker.steps);
-        let seconds = if let Some(row_s) = self.fleet.row_s.filter(|_| id.tier == 0 || !self.fleet.times_upper) {
+        let chance = self.events_made.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
+        let seconds = if let Some(prices) = self.staging.prices {
+            self.owing.push(id);
+            prices.of(member, chance as f64 / f64::from(u32::MAX))
+        } else if let Some(row_s) = self.fleet.row_s.filter(|_| id.tier == 0 || !self.fleet.times_upper) {
             self.owing.push(id);
             row_s * member.role.weight
         } else {
-            let started = processor_s();
-            member.make_step();
-            processor_s() - started
+            member.make_step()
         };
-        member.busy_s += seconds;
         worker.credit_s = (worker.credit_s + if id.tier == 0 { seconds } else { -seconds }).clamp(-0.05, 0.05);
-        let is_stalled = (self.events_made.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32).is_multiple_of(100);
+        let is_stalled = chance.is_multiple_of(100);
         let end = now + 20e-6 + seconds * worker.slowdown + if is_stalled { self.fleet.stall_s } else { 0.0 };
         (worker.is_busy, member.rests_until) = (true, end + REST_S);
         self.at(end, Event::Finished(id));
         self.at(end + REST_S, Event::Wake(index));
     }
-}
-
-/// This thread's own time, which a busy machine stretches far less than the clock's.
-fn processor_s() -> f64 {
-    let time = clock_gettime(ClockId::ThreadCPUTime);
-    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }

@@ -1,6 +1,6 @@
 //! Drives a method's units in simulated time: real numerics on modelled workers and links, with no protocol.
 //!
-//! It answers "how many sweeps, and what do delays and faults cost?" in a minute. Snapshots, storage and the time to
+//! It answers "how many sweeps, and what do delays and faults cost?" in a minute. Tallies, storage and the time to
 //! notice a fault are not in the model.
 
 #![allow(dead_code, unused_imports, reason = "the tests and the example each use a part")]
@@ -10,18 +10,22 @@ mod links;
 mod losses;
 mod member;
 mod outcome;
+mod snapshots;
+mod staging;
 mod stores;
 mod systems;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use events::Event;
-use freewheel_iteration::{Channel, Method, Payload, Start, Unit, UnitId};
+use freewheel_iteration::{Channel, Method, Payload, Role, Start, Unit, UnitId};
 use freewheel_model::{Layout, Parts, Patch, Slab};
 use links::{Edge, Links};
 pub use losses::survives_any_losses;
 pub use member::Member;
 pub use outcome::Outcome;
+pub use snapshots::{Snapshot, passing};
+pub use staging::{Prices, Staging};
 pub use stores::{Store, parts_of_store};
 pub use systems::{basin, block, line, transport};
 
@@ -65,6 +69,21 @@ struct Worker {
     credit_s: f64,
 }
 
+/// Gives each unit to the worker of its site that would finish first.
+fn by_weight(roles: &[Role], sites: usize, fleet: Fleet) -> Vec<Worker> {
+    let slowdown = |worker| if worker % fleet.workers_a_site % 4 == 3 { fleet.slowdown } else { 1.0 };
+    let mut loads = vec![0.0; sites * fleet.workers_a_site];
+    let mut workers = Vec::from_iter((0..loads.len()).map(|k| Worker { slowdown: slowdown(k), ..Worker::default() }));
+    for role in roles.iter().rev() {
+        let first = usize::from(role.site) * fleet.workers_a_site;
+        let finish = |&worker: &usize| (loads[worker] + role.weight) * slowdown(worker);
+        let worker = (first..first + fleet.workers_a_site).min_by(|a, b| finish(a).total_cmp(&finish(b))).unwrap();
+        loads[worker] += role.weight;
+        workers[worker].units.push(role.unit);
+    }
+    workers
+}
+
 pub struct Rehearsal {
     pub members: BTreeMap<UnitId, Member>,
     layout: Arc<Layout>,
@@ -72,7 +91,10 @@ pub struct Rehearsal {
     rhs: Vec<Slab<f64>>,
     method: Method,
     fleet: Fleet,
+    staging: Staging,
     workers: Vec<Worker>,
+    /// The squared residual and disturbance under which a block sits out.
+    ample: [f64; 2],
     links: Links,
     /// The newest value on each edge, for successors.
     newest: BTreeMap<Edge, Payload>,
@@ -87,8 +109,15 @@ pub struct Rehearsal {
 impl Rehearsal {
     /// Places the units and begins a run from zero.
     pub fn new(parts: &Parts, method: Method, fleet: Fleet) -> Self {
-        let slowdown = |worker| if worker % fleet.workers_a_site % 4 == 3 { fleet.slowdown } else { 1.0 };
-        let workers = 0..parts.layout.sites.len() * fleet.workers_a_site;
+        Self::staged(parts, method, fleet, Staging::default())
+    }
+
+    pub fn staged(parts: &Parts, method: Method, fleet: Fleet, staging: Staging) -> Self {
+        let roles = method.roles_under(staging.fan, &parts.layout);
+        let workers = match staging.prices {
+            Some(_) => staging::in_stretches(&roles, fleet.workers_a_site),
+            None => by_weight(&roles, parts.layout.sites.len(), fleet),
+        };
         let mut this = Self {
             members: BTreeMap::new(),
             layout: Arc::new(parts.layout.clone()),
@@ -96,7 +125,9 @@ impl Rehearsal {
             rhs: Vec::new(),
             method,
             fleet,
-            workers: workers.map(|worker| Worker { slowdown: slowdown(worker), ..Worker::default() }).collect(),
+            staging,
+            workers,
+            ample: [0.0; 2],
             links: Links::default(),
             newest: BTreeMap::new(),
             events: BTreeMap::new(),
@@ -104,13 +135,8 @@ impl Rehearsal {
             now: 0.0,
             owing: Vec::new(),
         };
-        let mut loads = vec![0.0; this.workers.len()];
-        for role in method.roles(&parts.layout).into_iter().rev() {
-            let first = usize::from(role.site) * fleet.workers_a_site;
-            let finish = |&worker: &usize| (loads[worker] + role.weight) * slowdown(worker);
-            let worker = (first..first + fleet.workers_a_site).min_by(|a, b| finish(a).total_cmp(&finish(b))).unwrap();
-            loads[worker] += role.weight;
-            this.workers[worker].units.push(role.unit);
+        for role in roles {
+            let worker = this.workers.iter().position(|worker| worker.units.contains(&role.unit)).unwrap();
             this.members.insert(role.unit, Member::new(role, this.unit(role.unit), worker));
         }
         this.begin(parts.rhs.clone(), |_| None);
@@ -118,13 +144,14 @@ impl Rehearsal {
     }
 
     fn unit(&self, id: UnitId) -> Box<dyn Unit> {
-        self.method.unit(Arc::clone(&self.layout), id, id.block().map(|block| Arc::clone(&self.patches[block.index()])))
+        let patch = id.block().map(|block| Arc::clone(&self.patches[block.index()]));
+        self.method.unit_under(self.staging.fan, Arc::clone(&self.layout), id, patch)
     }
 
     /// Begins another run at time zero, on the same units. `guess` is asked about each block's index.
     pub fn begin(&mut self, rhs: Vec<Slab<f64>>, guess: impl Fn(usize) -> Option<Slab<f64>>) {
         self.make_steps();
-        (self.now, self.links, self.rhs) = (0.0, Links::default(), rhs);
+        (self.now, self.links, self.rhs, self.ample) = (0.0, Links::default(), rhs, [0.0; 2]);
         self.events.clear();
         self.newest.retain(|edge, _| matches!(edge.channel, Channel::Setup(_)));
         for (id, Member { role, mut unit, worker, .. }) in std::mem::take(&mut self.members) {
@@ -133,10 +160,12 @@ impl Rehearsal {
             unit.begin(Start { rhs, guess: block.and_then(&guess), ..Start::default() });
             self.members.insert(id, Member::new(role, unit, worker));
         }
-        for worker in 0..self.workers.len() {
-            self.workers[worker].is_busy = false;
-            self.at(0.0, Event::Wake(worker));
-        }
+        self.workers.iter_mut().for_each(|worker| worker.is_busy = false);
+        self.wake_all();
+    }
+
+    fn wake_all(&mut self) {
+        (0..self.workers.len()).for_each(|worker| self.at(self.now, Event::Wake(worker)));
     }
 
     pub fn pause(&mut self, unit: UnitId, seconds: f64) {

@@ -25,6 +25,13 @@ pub struct Outcome {
     pub set_up_bytes: usize,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Measure {
+    Residual,
+    BetweenSites,
+    OuterFlows,
+}
+
 impl Rehearsal {
     /// Runs until the relative residual is under `tolerance`, or the run is `limit_s` old.
     pub fn solve(&mut self, tolerance: f64, limit_s: f64) -> Outcome {
@@ -43,10 +50,9 @@ impl Rehearsal {
                 }
             }
         }
-        let sweeps: f64 = self.blocks().map(|block| f64::from(block.sweeps)).sum();
         let (bytes, set_up_bytes) = self.links.most_bytes();
         let set_up_s = self.blocks().filter_map(|block| block.first_sweep_s).fold(0.0, f64::max);
-        let (seconds, sweeps) = (self.now, sweeps / self.patches.len() as f64);
+        let (seconds, sweeps) = (self.now, self.sweeps());
         Outcome { residual: self.residual(), seconds, set_up_s, sweeps, bytes, set_up_bytes }
     }
 
@@ -70,15 +76,21 @@ impl Rehearsal {
 
     /// The norm on each block's own rows, over that of the whole right-hand side.
     pub fn residuals_of_blocks(&mut self) -> Vec<f64> {
-        self.residuals_of_rows(false)
+        self.norms(Measure::Residual)
     }
 
     /// The same norm on all the rows that touch another site, where any step between two sites' values shows.
     pub fn residual_between_sites(&mut self) -> f64 {
-        self.residuals_of_rows(true).into_iter().fold(0.0, f64::hypot)
+        self.norms(Measure::BetweenSites).into_iter().fold(0.0, f64::hypot)
     }
 
-    fn residuals_of_rows(&mut self, only_between_sites: bool) -> Vec<f64> {
+    /// What a job's tolerance is relative to: `‖b‖₂`, or for a nonlinear model the norm of the flows in and out of it.
+    pub fn scale(&mut self) -> f64 {
+        self.norms(Measure::OuterFlows).into_iter().fold(0.0, f64::hypot) * self.load()
+    }
+
+    fn norms(&mut self, measure: Measure) -> Vec<f64> {
+        let (only_between_sites, is_outer) = (measure == Measure::BetweenSites, measure == Measure::OuterFlows);
         let (values, patches) = (self.values(), &self.patches);
         let sites = Vec::from_iter(self.blocks().map(|block| block.role.site));
         let squared = |((patch, own), b): ((&Arc<Patch>, &Slab<f64>), &Slab<f64>)| {
@@ -99,6 +111,8 @@ impl Rehearsal {
                 let Equation { columns, entries, nonlinear } = rows.at(i);
                 let near = columns.iter().map(|&j| x[j as usize]);
                 match nonlinear {
+                    Some((kind, row)) if is_outer => kind.outer_loss(row, &Vec::from_iter(near)).value(),
+                    None if is_outer => 0.0,
                     Some((kind, row)) => kind.value(row, &Vec::from_iter(near)).value(),
                     None => near.zip(entries).map(|(x, a)| a * x).sum(),
                 }
@@ -114,7 +128,11 @@ impl Rehearsal {
         self.members.values().take(self.patches.len())
     }
 
-    fn hint(&self) -> f64 {
+    pub(super) fn sweeps(&self) -> f64 {
+        self.blocks().map(|block| f64::from(block.sweeps)).sum::<f64>() / self.patches.len() as f64
+    }
+
+    pub(super) fn hint(&self) -> f64 {
         self.blocks().map(|block| block.hint).sum::<f64>().sqrt()
     }
 

@@ -75,8 +75,7 @@ enum Task {
 }
 
 impl UpperUnit {
-    pub(crate) fn new(layout: &Layout, id: UnitId, is_nonlinear: bool, has_frames: bool) -> Self {
-        let tree = Tree::new(layout);
+    pub(crate) fn new(layout: &Layout, tree: Tree, id: UnitId, is_nonlinear: bool, has_frames: bool) -> Self {
         let (children, parent) = (tree.children(id).len(), tree.parent(id));
         let mut contacts: Vec<_> =
             tree.children(id).iter().map(|&child| Contact::new(child, Channel::Share, Channel::Coarse)).collect();
