@@ -1,10 +1,10 @@
 # The bugs
 
-Independent reviews of `9350df9` looked for ways to lose data, give a wrong answer, crash, hang, get in, or break [a promise](../list-of-promises.md).
+Independent reviews of `9350df9` and `c3f1440b` looked for ways to lose data, give a wrong answer, crash, hang, get in, or break [a promise](../list-of-promises.md).
 Each bug that they found has a page [in this folder](.), named `ID-some-words.md`. It says whether the bug is fixed or open, who found it, which tests show it, how it showed,
 its cause, the fix and what that cost, and any attempt that failed.
 
-An open bug has a test that is expected to fail, with its ID in the reason, and a line in [the README's known issues](../../docs/known-issues.md).
+An open bug has a test that is expected to fail, with its ID in the reason, and a line in [the known issues](../../docs/known-issues.md).
 A bug with any part left is open.
 
 The line `Found by:` names the review, check or test that found the bug, or says that this is not recorded.
@@ -19,7 +19,9 @@ The letter of an ID says which review reported it. The list of promises has IDs 
 | G | Groundwater | W | [Promises that had been weakened](../list-of-promises.md#weakenings) |
 | H | Hangs and crashes | X | Object stores, and a restored etcd |
 | K | Failures that were already known | N | Bugs found since |
-| M | MODFLOW | | |
+| M | MODFLOW | L | Heavy, ordinary use |
+| F | A real fleet | Q | The roots of the wrong heads |
+| U | Other people's files and programs | V | A regional model, tried as a new user would |
 
 ## What the fixes cost the main job
 

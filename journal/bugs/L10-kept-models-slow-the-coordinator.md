@@ -1,0 +1,13 @@
+# L10 Every kept model slows the coordinator
+
+Status: open
+
+Found by: an independent review under heavy, ordinary use, at `c3f1440b`.
+
+Tests: `tests/test_kept_members.py::test_the_model_of_an_archived_member_leaves_the_working_set`
+
+**How it showed.** A batch of conductivities that keeps its results takes quadratic time: about 80 ms of processor a member at first, and 230 to 270 by the thousandth. With wells it stays level. No answer is wrong.
+
+**Cause.** Each such member or step is a model, and only jobs are archived. The coordinator's orders and every lead's plans go through all models each time.
+
+**Why it is not fixed.** The cure is for a member to own its rows as a dataset, which is archived with its job. That belongs with moving the loop of a series into the coordinator.

@@ -1,0 +1,25 @@
+"""What a batch keeps goes to the archive, and so slows nothing that follows."""
+
+import json
+
+import pytest
+
+from lab import wait_until
+from operated_cluster import OperatedCluster
+from test_edits import valley, write
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="L10: models are not archived")
+def test_the_model_of_an_archived_member_leaves_the_working_set(tmp_path):
+    with OperatedCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
+        cluster.run("load", write(valley(), tmp_path / "valley.zarr"), "--blocks", 1).json()
+        scenarios = [{"conductivity": [{"factor": 1 + at / 100}]} for at in range(1, 25)]
+        (plan := tmp_path / "plan.json").write_text(json.dumps({"scenarios": scenarios}))
+        members = cluster.run("series", "valley", plan).lines
+
+        def archived():
+            records = cluster.records()
+            return [member for member in members if f"catalog/archive/job/{member['id']:020}" in records]
+
+        member, *_ = wait_until(archived, "a member to be archived", 120)
+        assert f"catalog/model/{member['model']:020}" not in cluster.records()
