@@ -104,6 +104,13 @@ impl Frame {
         }
     }
 
+    /// Puts the ring where its detail and the present coarse values have it. A cycle moves it by the frame's own weights, which
+    /// differ from those that the detail was taken by once the links or the ground have changed.
+    pub fn place_ring(&mut self) {
+        self.ring.set(&self.coarse, &mut self.x, &mut self.r);
+        self.levels.follow_ring(&mut self.r);
+    }
+
     /// Takes the ring's present values for its detail, until the neighbours say otherwise.
     pub fn keep_ring(&mut self) {
         self.ring.keep(&self.coarse, &self.x);

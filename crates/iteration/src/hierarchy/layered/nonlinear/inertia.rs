@@ -21,6 +21,8 @@ const UPSET: f64 = 100.0;
 
 #[derive(Default)]
 pub(super) struct Inertia {
+    /// The sum of each coarse point's at set-up. A point that has since dried has none left, and needs inertia most.
+    links: Vec<f64>,
     sweeps: usize,
     /// For each coarse point: its inertia, its value when the spell began, and the sum of the sizes of the moves asked since.
     of_points: Vec<f64>,
@@ -31,6 +33,14 @@ pub(super) struct Inertia {
 }
 
 impl Inertia {
+    pub fn new(links: Vec<f64>) -> Self {
+        Self { links, ..Self::default() }
+    }
+
+    pub fn begin(&mut self) {
+        *self = Self::new(std::mem::take(&mut self.links));
+    }
+
     /// A sweep is about to move the `present` coarse values to those that are `wanted`.
     pub fn note_sweep(&mut self, present: &[f64], wanted: &[f64]) {
         if self.sweeps.is_multiple_of(SPELL) {
@@ -57,10 +67,12 @@ impl Inertia {
         }
     }
 
-    /// Adds it to the `ground` of points with these `links`.
-    pub fn added_to(&self, ground: &[f64], links: impl Iterator<Item = f64>) -> Vec<f64> {
+    pub fn added_to(&self, ground: &[f64]) -> Vec<f64> {
         let mut sum = ground.to_vec();
-        sum.iter_mut().zip(&self.of_points).zip(links).for_each(|((sum, inertia), links)| *sum += inertia * links);
+        sum.iter_mut()
+            .zip(&self.of_points)
+            .zip(&self.links)
+            .for_each(|((sum, inertia), links)| *sum += inertia * links);
         sum
     }
 }
