@@ -7,6 +7,7 @@ import pytest
 import xarray as xr
 from scipy.ndimage import gaussian_filter
 
+from open_bugs import Breach, promised
 from regions import FAMILIES
 from regions.balance import relative_residual
 from regions.store import write
@@ -83,3 +84,11 @@ def test_drains_do_not_turn_for_ever(tmp_path, land, seed):
     land(np.random.default_rng(seed)).to_zarr(tmp_path / "model.zarr", consolidated=False)
     job = freewheel("solve", tmp_path / "model.zarr", "--blocks", 4, "--time-limit", 60, "--json").json()
     assert_unaided(judge([job], []))
+
+
+@pytest.mark.xfail(raises=Breach, reason="N126: the coarse matrix ties it to the water above")
+def test_an_aquifer_that_is_drawn_down_under_dry_layers_takes_few_more_sweeps_than_another():
+    outcome = attempt(FAMILIES["deep"](41, 24), "cold", blocks=6, workers=2, time_limit=120)
+    assert outcome.verdict in ("unaided", "aided")
+    with promised():
+        assert outcome.sweeps <= 50

@@ -67,6 +67,10 @@ impl Inertia {
         }
     }
 
+    pub fn is_in_use(&self) -> bool {
+        self.of_points.iter().any(|&inertia| inertia >= LEAST_INERTIA)
+    }
+
     pub fn added_to(&self, ground: &[f64]) -> Vec<f64> {
         let mut sum = ground.to_vec();
         sum.iter_mut()

@@ -48,6 +48,10 @@ impl LocalSolves {
         self.region.rows().map(|row| x[row.slot()]).collect()
     }
 
+    pub fn is_on_hard_ground(&self) -> bool {
+        self.region.part_covered() > HARD_GROUND
+    }
+
     pub fn covers(&self, column: usize) -> bool {
         self.region.covers(column)
     }
@@ -66,8 +70,6 @@ impl LocalSolves {
 
     /// Takes the squared norms of the residual that a sweep has left, and of what news had added before it.
     pub fn note_sweep(&mut self, system: System, frame: &Amendment, residual_squared: f64, news_squared: f64) {
-        // Where much of the patch misleads the frame, it misleads the tier above too, and the news is no excuse.
-        let news_squared = if self.region.part_covered() > HARD_GROUND { 0.0 } else { news_squared };
         let setbacks = match self.progress.judge(residual_squared, news_squared) {
             Verdict::CarryOn => return,
             Verdict::Slow => None,
