@@ -2,6 +2,7 @@ import collections
 import json
 import os
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -49,6 +50,13 @@ def off_the_network():
 def interruptible():
     """A shell starts a background job with Ctrl-C ignored, and every process that a test starts would inherit that."""
     signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
+@pytest.fixture(scope="module", autouse=True)
+def without_etcds_logs(tmp_path_factory):
+    """Each member claims 128 MB, and the folders of a module's fixtures are otherwise kept to the end of the run."""
+    yield
+    subprocess.run(["find", tmp_path_factory.getbasetemp(), "-path", "*/member/wal/*", "-delete"], capture_output=True)
 
 
 @pytest.fixture(scope="session")
