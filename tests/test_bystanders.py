@@ -45,7 +45,7 @@ def test_workers_say_at_once_that_a_deleted_result_is_gone(tmp_path):
             {"dataset": vector[it]["dataset"], "block": 0, "hash": vector[it]["blocks"][0]}
             for it in ("rows", "rhs", "values")
         )
-        part = {"model": job["model"], "rows": rows, "rhs": rhs, "heads": heads}
+        part = {"model": job["model"], "rows": rows, "rhs": rhs, "heads": heads, "face_rule": job["face_rule"]}
         cluster.ask("POST", "/v1/budgets", part)
         cluster.call("DELETE", f"/v1/jobs/{job['id']}")
 
