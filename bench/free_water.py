@@ -167,15 +167,16 @@ class Outcome:
     missed: list[tuple[Run, str]]
 
 
-def trial(seed: int, time_limit_s: float, named_methods: bool = True) -> Outcome:
+def trial(seed: int, time_limit_s: float, most_runs: int = 12) -> Outcome:
+    """With fewer runs, it makes the plainest and a sample of the others."""
     model, found, missed = draw(seed), {}, []
     with tempfile.TemporaryDirectory() as name, warnings.catch_warnings(action="ignore"):
         model.to_zarr(Path(name) / "model.zarr", consolidated=False)
         layered.seal(Path(name) / "model.zarr")
-        for run in runs_for(seed, "time" in model.coords):
+        plainest, *others = runs_for(seed, "time" in model.coords)
+        for run in [plainest, *np.random.default_rng(seed).permutation(others)][:most_runs]:
             try:
-                if named_methods or not run.method:
-                    found[run] = run.heads(model, Path(name), time_limit_s)
+                found[run] = run.heads(model, Path(name), time_limit_s)
             except freewheel.NotCertified as error:
                 missed.append((run, str(error)))
     heads = list(found.values())

@@ -22,6 +22,8 @@ const LAST_STRIDE: f64 = 1e-4;
 const HOPELESS_STRIDE: f64 = 1e-6;
 /// For each method.
 const MOST_CALMINGS: usize = 4;
+/// A run with a smaller relative residual is left to finish, for as long as it gains.
+const NEARLY_SOLVED: f64 = 1e-6;
 const MOST_SURVEYS: u8 = 200;
 /// The residuals of a body's cells may add up to a flow so many times their norm.
 const NOISE: f64 = 100.0;
@@ -135,9 +137,11 @@ impl<V: Copy + PartialEq> Strategy<V> {
     }
 
     fn is_restless(&self, residual: &Residual) -> bool {
-        // A pond that drains over a ridge does so ever more slowly. Between two of their snapshots the tiers should gain digits.
-        let gain = if self.stage.method == Method::NonlinearTiers { 100.0 } else { 2.0 };
-        let is_stuck = self.findings.best.is_some_and(|best| residual.norm > best.norm / gain);
+        // A pond that drains over a ridge does so ever more slowly, and the tiers' snapshots are too far apart to wait for a second.
+        let may_be_draining = self.stage.method == Method::NonlinearTiers
+            && self.findings.levelling.is_none()
+            && residual.relative() > NEARLY_SOLVED;
+        let is_stuck = may_be_draining || self.findings.best.is_some_and(|best| residual.norm > best.norm / 2.0);
         // Blocks that each have all of a pond in their patches may each be at rest, at levels of their own.
         let is_near = self.least_norm(residual) < SWITCHES_HAVE_TURNED * residual.scale(Norm::Two)
             || self.is_worried() && !self.is_linearised();
