@@ -5,9 +5,10 @@ import pytest
 import xarray as xr
 
 import freewheel
-from free_water import trial
+from free_water import draw, trial
 from freewheel import layered, series
 from lab.build import ROOT
+from open_bugs import Breach, promised
 from operated_cluster import OperatedCluster
 from stored_cluster import SIZE, put_back
 from support import freewheel as command
@@ -161,3 +162,9 @@ def test_every_guess_and_cut_gives_a_random_aquifer_the_same_heads(seed):
     outcome = trial(seed, time_limit_s=120)
     assert max(outcome.spread, outcome.off_the_rule) < 1e-3
     assert len({run.method for run in outcome.certified}) > 3 and all(run.method for run, _ in outcome.missed)
+
+
+@pytest.mark.xfail(raises=Breach, strict=False, reason="N134: Newton's steps have no safeguard")
+def test_newtons_steps_settle_on_rainless_slopes_with_several_layers():
+    with promised(freewheel.NotCertified):
+        layered.solve(draw(9), method="tiers", time_limit_s=10)

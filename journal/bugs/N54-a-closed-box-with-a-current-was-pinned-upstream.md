@@ -44,7 +44,7 @@ Of 100 other channels and swirls, 4 are not certified in 6 s, and 4 were not on 
 A mesh of 45 by 45 rows whose columns sum to zero, with a link of about 1e-6 from every row to one hub, gets no sweeps and no pin. Of the eight worst of 14, run again in two blocks, six had unknowns over 1e4 for a few units, for one with the sweeps (`e6199b36`) and six on `9350df9`.
 One of them was given up for rounding in 2 runs of 6, for none with the sweeps, and 5 both at `a75dfef3` and on `9350df9`. No fix was tried, and this case has no test of its own.
 
-**Fix.** The sweeps are replaced by multilevel aggregation (`crates/model/src/remedy/stationary.rs`), which makes neighbours of the eddies. On 40 channels, 8 uneven meshes, 12 spirals and 12 spirals with a hub, its pin had at least a third of the true largest flow every time, by elimination without subtraction.
-An uneven mesh of 160,000 rows took 0.8 s. A link under 1e-4 of its diagonal no longer makes a mesh pass for a small world, which mends the hub: `tests/test_solver_object.py::test_so_is_a_spiral_with_a_faint_link_from_every_cell_to_one`.
+**Fix.** The sweeps are replaced by multilevel aggregation (`crates/model/src/remedy/stationary.rs`), which makes neighbours of the eddies. On 40 channels, 8 uneven meshes, 12 spirals and 12 spirals with a hub, it chose, when run by itself, a row with at least a third of the true largest flow every time, by elimination without subtraction.
+An uneven mesh of 160,000 rows took 0.8 s. The mesh with a hub is not mended: [N133](N133-a-hub-hides-where-a-closed-matrix-should-be-pinned.md).
 
-**A shift in place of the pin was tried, and is worse.** `A + 1e-10 diag(A)` solves all 40 channels. But of 40 transposes of five families, 21 were not certified in 4 s, against 1 with pins, and of the 40 others 5 had unknowns over 100, as with pins.
+**A shift in place of the pin was tried, and is worse.** `A + 1e-10 diag(A)` solves all 40 channels. But of 40 transposes of five families, 20 were not certified in 4 s, against 1 with pins, and of the 40 others 5 had unknowns over 100, as with pins.

@@ -12,8 +12,6 @@ use crate::matrix::Matrix;
 const STEEPEST_LINK: f64 = 40.0;
 /// A row passes on all that it gets. An estimate by which one link brings it this logarithm more is of no use.
 const WORST_EXCESS: f64 = 3.0;
-/// A link that is under this part of its diagonal makes no short cut.
-const FAINT_LINK: f64 = 1e-4;
 
 /// Estimates the distribution by detailed balance, along a tree of the links. That is exact unless the drift goes round in circles.
 #[derive(Default)]
@@ -75,9 +73,8 @@ impl Drift {
 /// Where most flows in the part that has the row `first`, if the tree's estimate is of no use. That is so wherever the rates are uneven.
 pub(super) fn busiest_by_aggregation(matrix: &Matrix, first: u32, rows_sum_to_zero: bool) -> Option<u32> {
     // No mesh has so many rows so near. A small world mixes fast, so a pin only slows its solve.
-    let (near, radius) = reached(matrix, first, FAINT_LINK);
-    (near.len() <= (2 * radius + 1).saturating_pow(3)).then_some(())?;
-    let members = Vec::from_iter(reached(matrix, first, 0.0).0);
+    let (members, radius) = reached(matrix, first);
+    (members.len() <= (2 * radius + 1).saturating_pow(3)).then_some(())?;
     // It is no chain if some link has the diagonal's sign.
     let sign = diagonal(matrix, first).signum();
     let is_a_rate = |row| matrix.row(row).all(|(column, value)| (value * sign > 0.0) == (column == row));
@@ -93,17 +90,14 @@ pub(super) fn busiest_by_aggregation(matrix: &Matrix, first: u32, rows_sum_to_ze
     Some(members[busiest(members.len(), links)])
 }
 
-/// The rows that links of more than this `part` of their diagonals lead to, and the most steps that any takes.
-fn reached(matrix: &Matrix, first: u32, part: f64) -> (BTreeSet<u32>, usize) {
+/// The rows that links lead to, in order, and the most steps that any takes.
+fn reached(matrix: &Matrix, first: u32) -> (Vec<u32>, usize) {
     let (mut members, mut shell, mut radius) = (BTreeSet::from([first]), vec![first], 0);
     while !shell.is_empty() {
-        let links = shell.iter().flat_map(|&row| {
-            let least = part * diagonal(matrix, row).abs();
-            matrix.row(row).filter(move |&(_, value)| value.abs() > least)
-        });
+        let links = shell.iter().flat_map(|&row| matrix.row(row)).filter(|&(_, value)| value != 0.0);
         (shell, radius) = (links.map(|(column, _)| column).filter(|&it| members.insert(it)).collect(), radius + 1);
     }
-    (members, radius)
+    (Vec::from_iter(members), radius)
 }
 
 fn diagonal(matrix: &Matrix, row: u32) -> f64 {
