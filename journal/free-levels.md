@@ -45,3 +45,35 @@ The fourth gained `tiers` 3 of 16 in the product and `nonlinear-tiers` none, and
 | A step ends at a dry cell's bottom | 7 |
 | A dry stack is balanced by 48 halvings, where 24 left films of 6e-7 m | 10 |
 | A run that gains no more is surveyed early, and its still cells are anchored | 14 |
+
+## The mark
+
+`bench/one-answer --runs 4 --time-limit 5`, on 500 aquifers, with a load of 110 to 215 on 32 cores. The full twelve runs for each were not made.
+**No two certified runs differed by over 5.1e-5 m in any cell**, nor did a steady one from the rule as NumPy computes it. But 73 aquifers had at most one run certified, and so no other to compare with.
+
+| Method | Certified | Not |
+| --- | --- | --- |
+| The default | 1,021 | 166, all out of time; 8 of them in one block |
+| `nonlinear-tiers` | 81 | 52; in 51 the tiles were too small for it |
+| `grid-tiers` | 63 | 80; 40 likewise |
+| `tiers` | 59 | 69 |
+| `plain` | 60 | 72 |
+| `krylov` | 60 | 80 |
+| `gauss-seidel` | 75 | 62 |
+
+So every method gives the same heads when it gives any. The misses are [N134](bugs/N134-rainless-slopes-in-tiny-blocks-are-slow.md). `simulate --hollows` kept both levels in 200 storms.
+
+## What it costs
+
+One run of each, in 16 blocks, on that machine:
+
+| Model | Sweeps | Surveys | Peak memory, MB | The same at `c3f1440b` |
+| --- | --- | --- | --- | --- |
+| The province at side 400 | 38 | 0 | 503 | |
+| A million cells, a fifth of them with no rain | 30 | 0 | 413 | 391 |
+| The same with an island | 35 | 1 | 510 | 521 |
+| 250,000 cells in one layer | 45 | 0 | 240 | |
+| The same with a hollow of 40,000 behind a ridge | 290 to 510 | 3 | 288 | |
+
+An island still costs 23% more memory, for 33%: by reading, every block holds its marks and their queues at once.
+**A large hollow is slow.** The method drains it over its ridge from above, ever more slowly, until a snapshot has it set, and status snapshots are far apart. Not tried: asking for one as soon as a spell gains less than a factor of four.

@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: the author of the fix of [M2](M2-closed-parts-got-any-level.md).
 
-Tests: `tests/test_islands.py::test_an_island_stays_at_its_guess_or_else_at_its_initial_head`, `tests/test_islands.py::test_so_does_one_that_stores_no_water_in_a_simulation`, `tests/test_islands.py::test_a_pin_takes_no_water_and_gives_way_to_a_lake`, `tests/test_islands.py::test_the_last_resort_leaves_an_island_at_its_initial_head_too`, `tests/test_islands.py::test_so_it_does_one_with_a_water_table`, `tests/test_islands.py::test_it_leaves_an_island_dry_that_begins_so`, `tests/test_islands.py::test_an_island_that_is_too_low_to_feed_its_well_is_not_certified_in_the_clouds`, `tests/test_islands.py::test_it_lets_an_island_that_a_later_night_overdraws_run_dry_and_holds_the_other`, `tests/test_islands.py::test_it_keeps_the_levels_of_many_small_islands_across_blocks`
+Tests: `tests/test_islands.py::test_an_island_stays_at_its_initial_head_whatever_the_guess`, `tests/test_islands.py::test_so_does_one_that_stores_no_water_in_a_simulation`, `tests/test_islands.py::test_a_pin_takes_no_water_and_gives_way_to_a_lake`, `tests/test_islands.py::test_the_last_resort_leaves_an_island_at_its_initial_head_too`, `tests/test_islands.py::test_so_it_does_one_with_a_water_table`, `tests/test_islands.py::test_it_leaves_an_island_dry_that_begins_so`, `tests/test_islands.py::test_an_island_that_is_too_low_to_feed_its_well_stands_just_high_enough`, `tests/test_islands.py::test_it_lets_an_island_that_a_later_night_overdraws_run_dry_and_holds_the_other`, `tests/test_islands.py::test_it_keeps_the_levels_of_many_small_islands_across_blocks`
 
 **How it showed.** While [M2](M2-closed-parts-got-any-level.md) was being fixed, steady stores with a balanced island whose initial heads were 20 m were certified at 0 m, at 1,649 m and once at -3.8e6 m.
 

@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: an independent review of the fix of [M2](M2-closed-parts-got-any-level.md), against MODFLOW.
 
-Tests: `tests/test_modflow_levels.py::test_an_outlet_that_takes_nothing_leaves_a_closed_part_at_its_level`, `tests/test_modflow_levels.py::test_the_drain_of_an_imported_island_takes_what_is_later_added`, `tests/test_modflow_levels.py::test_tables_keep_the_level_of_an_island_whose_drains_take_nothing`, `tests/test_islands.py::test_an_island_under_a_drain_that_takes_nothing_stays_at_its_initial_head`, `tests/test_islands.py::test_it_rises_to_its_drain_when_an_edit_brings_it_water`, `tests/test_islands.py::test_an_island_whose_drain_is_idle_on_a_later_night_stays_at_its_initial_head`, `tests/test_islands.py::test_it_stays_there_after_an_edit_that_balances_it_and_lifts_another`, `tests/test_islands.py::test_it_is_not_left_to_a_method_whose_coarse_cells_may_span_it_and_its_neighbours`, `tests/test_islands.py::test_nor_does_rounding_carry_it_off_in_the_last_resort`, `tests/test_islands.py::test_but_one_at_rest_does_not_cost_the_mainland_its_method`
+Tests: `tests/test_modflow_levels.py::test_an_outlet_that_takes_nothing_leaves_a_closed_part_at_its_level`, `tests/test_modflow_levels.py::test_the_drain_of_an_imported_island_takes_what_is_later_added`, `tests/test_modflow_levels.py::test_tables_keep_the_level_of_an_island_whose_drains_take_nothing`, `tests/test_islands.py::test_an_island_under_a_drain_that_takes_nothing_stays_at_its_initial_head`, `tests/test_islands.py::test_it_rises_to_its_drain_when_an_edit_brings_it_water`, `tests/test_islands.py::test_an_island_whose_drain_is_idle_on_a_later_night_stays_at_its_initial_head`, `tests/test_islands.py::test_it_stays_there_after_an_edit_that_balances_it_and_lifts_another`, `tests/test_islands.py::test_so_it_does_under_a_method_whose_coarse_cells_may_span_it_and_its_neighbours`, `tests/test_islands.py::test_nor_does_rounding_carry_it_off_in_the_last_resort`, `tests/test_islands.py::test_but_one_at_rest_does_not_cost_the_mainland_its_method`
 
 **How it showed.** Of 140 random models with closed parts whose flows balance, `import` and `simulate` certified 34, and `modflow.solve` 15, with a part up to 850 m from where MODFLOW 6.7 leaves it. Nearly all had a drain or evapotranspiration
 that the water did not reach. `freewheel modflow` was right in all, since it sees only what is switched on. 9350df9 does the same.

@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: an independent review of the fix of [N45](N45-an-idle-outlet-leaves-an-island-at-any-level.md).
 
-Tests: `tests/test_islands.py::test_one_that_is_partly_dry_stays_at_another_guess`, `tests/test_islands.py::test_so_it_does_if_its_wells_balance`, `tests/test_islands.py::test_the_dry_slope_above_it_is_no_reason_to_start_again_without_the_guess`, `tests/test_islands.py::test_one_that_is_partly_dry_is_certified_though_nothing_flows_anywhere`, `tests/test_islands.py::test_one_is_at_rest_too_if_the_guess_has_even_its_dry_cells_at_its_level`, `tests/test_islands.py::test_the_trickle_from_its_dry_cells_counts_once_against_a_tolerance_that_is_named`, `tests/test_islands.py::test_but_it_rises_if_rain_on_its_dry_slope_must_reach_its_well`
+Tests: `tests/test_islands.py::test_one_that_is_partly_dry_does_not_follow_another_guess`, `tests/test_islands.py::test_nor_does_it_if_its_wells_balance`, `tests/test_islands.py::test_a_guess_sets_no_level_under_the_standard_formulation_either`, `tests/test_islands.py::test_one_that_is_partly_dry_is_certified_though_nothing_flows_anywhere`, `tests/test_islands.py::test_one_is_at_rest_too_if_the_guess_has_even_its_dry_cells_at_its_level`, `tests/test_islands.py::test_the_trickle_from_its_dry_cells_counts_once_against_a_tolerance_that_is_named`, `tests/test_islands.py::test_rain_runs_down_its_dry_slope_to_a_well_that_stays_at_its_initial_head`
 
 **How it showed.** An independent review of [N45](N45-an-idle-outlet-leaves-an-island-at-any-level.md) took a drained island with no flows and an initial head of 14 m, on a slope that leaves most of it dry. Both parts were regressions on that model.
 
