@@ -72,7 +72,11 @@ impl Layered {
         (sites.is_none() || part.entries.iter().all(|entry| entry.2.is_finite())).then_some(())?;
         let linear = Self { frame, cells, rhs: Vec::new().into() };
         Some((
-            if let Some(sites) = sites { Box::new(Nonlinear::new(linear, sites, places)) } else { Box::new(linear) },
+            if let Some(sites) = sites {
+                Box::new(Nonlinear::new(linear, sites, places, &part.points))
+            } else {
+                Box::new(linear)
+            },
             part,
         ))
     }

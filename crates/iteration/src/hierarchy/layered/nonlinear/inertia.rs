@@ -22,6 +22,7 @@ const UPSET: f64 = 100.0;
 #[derive(Default)]
 pub(super) struct Inertia {
     /// The sum of each coarse point's at set-up. A point that has since dried has none left, and needs inertia most.
+    /// It is zero for the points of other blocks, since two that each tied a point to their own value would never agree.
     links: Vec<f64>,
     sweeps: usize,
     /// For each coarse point: its inertia, its value when the spell began, and the sum of the sizes of the moves asked since.
@@ -59,6 +60,8 @@ impl Inertia {
         if most > UPSET * before {
             self.of_points.fill(0.0);
         } else if most > UNDIMINISHED * before && furthest < FUTILE * most {
+            let of_own = self.asked.iter().zip(&self.links).filter(|&(_, &links)| links > 0.0);
+            let most = of_own.fold(0.0, |most, (&asked, _)| asked.max(most));
             let blamed = self.of_points.iter_mut().zip(&self.asked).filter(|&(_, &asked)| asked > BLAME * most);
             blamed.for_each(|(inertia, _)| *inertia = (FACTOR * *inertia).clamp(LEAST_INERTIA, MOST_INERTIA));
         } else if most > UNDIMINISHED * before {
