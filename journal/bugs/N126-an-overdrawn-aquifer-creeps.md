@@ -6,7 +6,7 @@ Found by: `bench/regional`.
 
 Tests: `tests/test_regional_models.py::test_an_aquifer_that_is_drawn_down_under_dry_layers_takes_few_more_sweeps_than_another`
 
-**How it shows.** Where wells draw a deep aquifer down by 50 m or more, and dry the layers above it, a job in several blocks takes 60 to 120 sweeps. The answer is right.
+**How it shows.** Where wells draw a deep aquifer down by 50 m or more, and dry the layers above it, a job in several blocks takes 60 to 150 sweeps or more. The answer is right.
 
 **Cause.** The whole aquifer sinks by a tenth of the way at each sweep, so the coarse matrix is too stiff for that error. We believe that this is because a dry cell is interpolated from cells of its own layer, which may be wet and held fast,
 while it really follows the aquifer beneath. We did not prove it.
