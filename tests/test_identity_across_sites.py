@@ -349,3 +349,21 @@ def test_whether_the_top_layer_seals_does_not_depend_on_whose_partial_copy_is_as
         cluster.run("seal", store, "--partial").json()
     for site in (0, 1):
         assert load(site, "whole")["matrix_hash"] == whole["matrix_hash"]
+
+
+def test_a_chunk_that_every_unsealed_copy_declares_left_out_is_not_taken_for_empty(cluster, monkeypatch):
+    monkeypatch.chdir(cluster.home)
+    away, model = Paved(cluster, "cut", seal=False).away, plain(48)
+    model["fixed_head"] = xr.where(model.x == model.x[20], 3.0, np.nan)
+    encoding = {"recharge": {"fill_value": 0.0, "chunks": (8, 8)}, "fixed_head": {"chunks": 48}}
+    store = write(model, "/proc/self/cwd/canal.zarr", encoding=encoding)
+    Path(store, "fixed_head/c/0").unlink()
+    shutil.copytree(store, cluster.copies(1) / "canal.zarr")
+    # Each also leaves out a corner that the other has.
+    corner = next(chunk for chunk in away if set(chunk) <= {0, 5})
+    for site, (row, column) in enumerate((corner, 5 - corner)):
+        cluster.go_to(site)
+        Path(store, f"recharge/c/{column}/{row}").unlink()
+        cluster.run("seal", store, "--partial").json()
+    line = cluster.run("load", store, "--blocks", 2, "--overlap", 2).lines[-1]
+    assert "every copy of the store is declared to leave out the file fixed_head/c/0" in refusal(line)

@@ -1,11 +1,13 @@
 """Attributes as xarray, rioxarray and NCO leave them, which do not always mean what they say."""
 
+import shutil
+
 import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
 
-from freewheel import BadInput, Solver, layered, solve
+from freewheel import BadInput, Solver, layered, series, solve
 from valley import STRESSES, WELL, through, true_head, true_heads, valley, write
 
 pytestmark = pytest.mark.filterwarnings("ignore::xarray.SerializationWarning", "ignore:the store is not sealed")
@@ -141,3 +143,27 @@ def test_a_vector_from_a_file_keeps_its_gaps(tmp_path):
                 with pytest.raises(BadInput, match="b has masked values"):
                     door(vector)
             assert solve(np.eye(2), [1, 2], x0=vector).x == pytest.approx([1, 2])
+
+
+def raining(units):
+    return valley().assign(recharge=valley().recharge.assign_attrs(units=units))
+
+
+@pytest.mark.parametrize("stated_by", ["k", "recharge"])
+def test_a_night_in_other_units_than_the_stored_model_is_refused(connected, tmp_path, stated_by):
+    model, name = valley(), f"metric-{stated_by}"
+    model[stated_by].attrs["units"] = "m/d"
+    layered.simulate(write(model, tmp_path / f"{name}.zarr"), connected)
+    units = ["mm/day", "m s-1", "metres per day", ""]
+    nights = [write(raining(it)[STRESSES], tmp_path / f"{at}.zarr") for at, it in enumerate(units)]
+    why = f'the stored model\'s {stated_by} is in "m/d", but recharge is in "'
+
+    for more in {}, {"conductivity": [{"factor": 2}]}:
+        members = {str(at): {"stresses": night, **more} for at, night in enumerate(nights)}
+        found = series.batch(name, members, observe=[WELL], cluster=connected)
+        assert all(why in it for it in found.message.values[:2])
+        assert found.observed.values[2:, 0] == pytest.approx(true_head(model, 2 if more else 1))
+
+    shutil.rmtree(tmp_path / f"{name}.zarr")
+    with pytest.raises(BadInput, match=why + "mm/day"):
+        layered.night(name, nights[0], connected)

@@ -143,3 +143,17 @@ def test_rain_returns_to_a_rewetted_cell_only_if_the_period_names_its_layer(tmp_
     mf6.ModflowGwfrcha(flow, recharge={0: 1e-3, 1: 1e-3}, irch=irch)
     simulation.write_simulation(silent=True)
     assert modflow.solve(tmp_path).heads.ravel() == pytest.approx([upper_head, 40.5])
+
+
+@pytest.mark.parametrize("own_equations", [False, True])
+def test_each_step_lists_the_wells_that_got_less_than_they_asked_for(tmp_path, own_equations):
+    """MODFLOW takes the dry cell's two wells out. In our own equations they share what reaches it."""
+    wells = [((0, 0, 2), -1000.0), ((1, 0, 1), -1.0), ((0, 0, 2), -3000.0)]
+    folder = section(tmp_path, [[20] * 3, [0] * 3], 30.0, npf=dict(icelltype=[[[0, 0, 1]], [[0] * 3]]), wel=wells)
+    (step,) = modflow.solve(folder, own_equations=own_equations).steps
+    got = step.budget["wells"].outflow - 1
+    assert got > 10 if own_equations else got == pytest.approx(0)
+    assert (step.shortfall.count, step.shortfall.total) == (2, pytest.approx(4000 - got))
+    for well, asked in zip(step.shortfall.wells, (3000, 1000), strict=True):
+        assert (well.layer, well.row, well.column, well.unknown, well.asked) == (0, 0, 2, 2, asked)
+        assert well.got == pytest.approx(got * asked / 4000)

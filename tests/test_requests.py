@@ -11,7 +11,6 @@ import xarray as xr
 import freewheel as package
 from freewheel import BadInput, layered, modflow, series
 from local_cluster import LocalCluster
-from open_bugs import Breach, promised
 from support import BAD_INPUT, freewheel
 from valley import SIDE, STRESSES, WELL, head_of, refusal, through, true_head, true_heads, valley, write
 
@@ -223,11 +222,45 @@ def test_a_batch_whose_file_is_just_within_the_limit_is_taken(cluster, saved):
     assert cluster.ask("GET", f"/v1/batches/{batch}/plan")["members"][-1]["edits"] == members[-1]["edits"]
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="N156: an inactive cell of an aquifer.npz is observed as 0")
 def test_an_inactive_cell_of_an_aquifer_from_tables_is_observed_as_nan(tmp_path):
     cells = [[cell != 2, 1, 0, 100, 1, 1, 1, 0, np.nan if cell else 5, 5] for cell in range(3)]
     np.savez(tmp_path / "aquifer.npz", cells=cells, faces=[[0, 1, 0, 10, 5, 5, 0]], wells=[[1, 1.0]])
     found = series.scenarios(tmp_path, {"a": []}, observe=[{"unknown": (0, 3)}])["a"].observed
     assert found[:2] == pytest.approx([5, 6])
-    with promised():
-        assert np.isnan(found[2])
+    assert np.isnan(found[2])
+
+
+@pytest.mark.parametrize("level", [0.0, 5.0])
+def test_and_so_it_is_at_every_door_and_in_a_time_step_whose_parent_is_deleted(cluster, tmp_path, level):
+    """A square of cells is fixed along one side. Those have the row of an inactive cell, but for `b` or for a factor."""
+    numbers, hole, name = np.arange(400).reshape(20, 20), 233, f"tables{level}"
+    cells = [[cell != hole, 1, 0, 100, 1, 1, 1, 0, np.nan if cell % 20 else level, level] for cell in numbers.flat]
+    faces = [[cell, cell + 1, 0, 10, 5, 5, 0] for cell in numbers[:, :-1].flat]
+    faces += [[cell, cell + 20, 1, 10, 5, 5, 0] for cell in numbers[:-1].flat]
+    np.savez(tmp_path / "aquifer.npz", cells=cells, faces=faces)
+    model = cluster.run("load", tmp_path, "--name", name, "--blocks", 4).json()["id"]
+    job, zones = cluster.run("submit", name, "--wait").json()["id"], [{"unknown": (0, 400)}]
+    options, heads = {"observe": zones, "cluster": cluster.python}, np.where(numbers.ravel() == hole, np.nan, level)
+    step = series.steps(name, 1.0, [1.0, 2.0], **options)[1]
+    for found in [
+        series.batch(name, {"a": {}}, **options).observed.values[0],
+        step.observed,
+        np.frombuffer(cluster.persist("POST", f"/v1/jobs/{job}/values", zones)[1]),
+        cluster.run("fetch", job, "--zone", "unknown=0:400").json()["values"],
+    ]:
+        np.testing.assert_allclose(np.array(found, float), heads, atol=1e-5)
+    for kind in ("batches", "jobs"):
+        for it in cluster.ask("GET", f"/v1/{kind}"):
+            if it["model"] == model:
+                cluster.ask("DELETE", f"/v1/{kind}/{it['id']}")
+    cluster.ask("DELETE", f"/v1/models/{model}")
+    np.testing.assert_allclose(cluster.python.fetch_zones(step.job, zones), heads, atol=1e-5)
+
+
+@pytest.mark.parametrize("more", [{}, {"drains": [[3, 9.0, 1.0]]}])
+def test_a_free_cell_whose_only_neighbour_is_fixed_at_zero_is_not_taken_for_inactive(tmp_path, more):
+    cells = [[cell != 2, 1, 0, 100, 1, 1, 1, 0, np.nan if cell else 0, 0] for cell in range(4)]
+    faces = [[0, cell, 0, 10, 5, 5, 0] for cell in (1, 3)]
+    np.savez(tmp_path / "aquifer.npz", cells=cells, faces=faces, wells=[[3, 1.0]], **more)
+    found = series.scenarios(tmp_path, {"a": []}, observe=[{"unknown": (0, 4)}])["a"].observed
+    np.testing.assert_allclose(found, [0, 0, np.nan, 1], atol=1e-6)

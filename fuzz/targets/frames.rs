@@ -173,7 +173,7 @@ impl Cluster {
                 let mut layout = basin.layout(&SiteShare::equal(SITES), Some(4)).expect("the basin can be cut");
                 layout.overlap = overlap;
                 let (name, layout) = ("basin".into(), Arc::new(layout));
-                Request::BeginLoad { name, layout, gallery: Some(basin), derivation: None, follows: None }
+                Request::BeginLoad { name, layout, gallery: Some(basin), derivation: None, units: None, follows: None }
             }
         };
         let id = RequestId(self.frames_sent.into());

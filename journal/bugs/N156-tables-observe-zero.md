@@ -1,14 +1,19 @@
-# N156 An inactive cell of an `aquifer.npz` is observed as 0
+# N156 An inactive cell of an `aquifer.npz` was observed as 0
 
-Status: open
+Status: fixed
 
 Found by: trying the siblings of V2.
 
-Tests: `tests/test_requests.py::test_an_inactive_cell_of_an_aquifer_from_tables_is_observed_as_nan`
-
-**How it shows.** `observe` or `fetch --zone` with the `unknown` of such a cell gives 0, as the vector has. `freewheel.groundwater` and `freewheel.modflow` give NaN.
+Tests: `tests/test_requests.py::test_an_inactive_cell_of_an_aquifer_from_tables_is_observed_as_nan`, `tests/test_requests.py::test_and_so_it_is_at_every_door_and_in_a_time_step_whose_parent_is_deleted`, `tests/test_requests.py::test_a_free_cell_whose_only_neighbour_is_fixed_at_zero_is_not_taken_for_inactive`
 
 **Cause.** The cell has the row `1 · x = 0`, so its block owns it like any other.
 
-**What a fix needs.** That row tells it in the loaded model, but a time step adds storage to it, and it then looks like a fixed head of 0.
-So the reader must ask the blocks of the loaded model, or a patch must list its inactive rows.
+**Fix.** The worker that finds an observed cell among a block's rows leaves out those of that form (`InactiveRows`). A time step adds storage to the row, so edited rows list them in their annex.
+In a nonlinear model a free cell could have that very row, beside a head fixed at 0. Its entry is one bit larger, as it already was in a linear one.
+
+| Other designs, neither built | Why not |
+| --- | --- |
+| Ask the loaded model's blocks about a step's cells | That model can be deleted while the step is kept |
+| List them in every block as it is loaded | Models that are already stored have no list |
+
+**Limit.** The rows of a time step that was stored under format 4 or earlier have no list, and no longer tell. Such a result still gives 0.

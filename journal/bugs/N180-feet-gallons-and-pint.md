@@ -11,4 +11,4 @@ So did wells in "gpm", "cfs", "L/s" or "acre-ft/d", recharge in "in/d" or "m/a",
 
 **Fix.** Units are compared by their sizes, with any factor. The table has the trade's own, and an array's own `units` count. See [N149](N149-stated-units-that-disagree-were-solved.md).
 
-**A limit.** A stored model does not record its units, so a night's are compared only with each other.
+A night's units are [N157](N157-a-night-in-other-units-was-solved.md).

@@ -12,4 +12,4 @@ The heads were certified 0.74 m out, with only the usual warning of an unsealed 
 **Cause.** A declaration was read only to excuse a copy that another site was compared with.
 
 **Fix.** A declared copy is refused unless some copy that is read has one of the chunks which it leaves out (`Inventory::check_completed`). All of them cannot be asked for, since with no seal
-the declaration also lists those that are empty everywhere. For the same reason a chunk that every unsealed copy leaves out is still taken for empty, with that warning, if others are accounted for.
+the declaration also lists those that are empty everywhere. A chunk that every copy lists is [N160](N160-a-chunk-that-every-copy-left-out.md).

@@ -104,6 +104,13 @@ class Shortfall:
     """The one that lacks most comes first."""
 
     @classmethod
+    def of_cells(cls, wells: list[tuple[int, float, float]]) -> Self:
+        """From each well's cell, what it asked for and what it got."""
+        listed = [ShortWell(cell, None, None, None, "wells", asked, got) for cell, asked, got in wells]
+        listed.sort(key=lambda it: (it.got - it.asked, it.unknown))
+        return cls(len(listed), sum((it.asked - it.got for it in listed), 0.0), tuple(listed))
+
+    @classmethod
     def from_json(cls, json: dict[str, Any] | None) -> Self:
         return cls(json["count"], json["total"], tuple(read(ShortWell, it) for it in json["wells"])) if json else cls()
 

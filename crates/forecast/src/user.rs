@@ -94,6 +94,7 @@ impl User {
 
     fn load(&mut self, gallery: &Gallery, layout: Layout) -> Result<ModelId, String> {
         let begin = Request::BeginLoad {
+            units: None,
             name: "basin".into(),
             layout: Arc::new(layout),
             gallery: Some(gallery.clone()),

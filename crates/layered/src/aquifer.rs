@@ -7,7 +7,7 @@ use std::{
 };
 
 use freewheel_model::{
-    BlockId, Census, Cutting, Error, Grid, Hash, Layout, Origin, Result, Slab, Tile,
+    BlockId, Census, Cutting, Error, Grid, Hash, Layout, Origin, Result, Slab, StatedUnits, Tile,
     groundwater::Formulation,
     has_lenses,
     kind::{Kind, Nonlinear, groundwater::Groundwater},
@@ -84,6 +84,7 @@ pub struct Summary {
     pub has_lenses: bool,
     /// What a model that is made from the store remembers of it.
     pub origin: Origin,
+    pub units: Box<StatedUnits>,
     /// If the store is not sealed: the variables that lack some chunks, which are taken to hold only the fill value.
     pub gaps: Vec<String>,
 }
@@ -91,7 +92,7 @@ pub struct Summary {
 impl Aquifer {
     pub fn open(path: &str) -> Result<Self> {
         let store = Store::open(path, None)?;
-        units::check(&store)?;
+        units::check(&store, &StatedUnits::default())?;
         Self::of(store)
     }
 
@@ -144,10 +145,10 @@ impl Aquifer {
     }
 
     /// A store of which only the recharge and the wells will be read, for the model with this origin.
-    pub(crate) fn open_stresses(path: &str, origin: &Origin) -> Result<Self> {
+    pub(crate) fn open_stresses(path: &str, origin: &Origin, units: &StatedUnits) -> Result<Self> {
         let store = Store::open(path, None)?;
         check_variables(&store)?;
-        units::check(&store)?;
+        units::check(&store, units)?;
         if let Some(variable) = store.variables().find(|it| is_stress(&it.name) && it.length("time").is_some()) {
             return Err(invalid!("{} varies along time, but must be that of one night", variable.name));
         }
@@ -196,7 +197,8 @@ impl Aquifer {
         // A flaw in the conductivities is left for the load to find, and to report with its place.
         let has_lenses = has_lenses(grid, |window| self.conductivities(window)).unwrap_or(false);
         let (rows_of_step, nonlinear) = (self.rows_of_step(), has_water_table || switches);
-        Ok(Summary { grid, times, rows_of_step, nonlinear, has_mask, has_lenses, origin, gaps })
+        let units = units::stated(&self.store, &StatedUnits::default())?.into();
+        Ok(Summary { grid, times, rows_of_step, nonlinear, has_mask, has_lenses, origin, units, gaps })
     }
 
     /// Those of a window's cells, in order of row number.

@@ -157,16 +157,21 @@ impl Inventory {
         counts.values().all(|&count| count == all) && absences.all(|it| it.left_out.is_empty())
     }
 
-    /// Refuses a partial copy that no other completes, since what it leaves out would be read as empty. Some of those chunks
-    /// may be empty in every copy.
+    /// Refuses a partial copy that no other completes, since what it leaves out would be read as empty. A chunk that no
+    /// copy has is known to be empty only if some copy lacks it without declaring that.
     pub fn check_completed(parts: &[(String, Self)]) -> Result<()> {
         let is_held =
             |(name, file)| parts.iter().any(|(_, it)| it.hashes.get(name).and_then(|it| *it.get(file)?).is_some());
+        let is_left_out_by_all = |&(name, file): &(&String, &String)| {
+            parts.iter().filter_map(|(_, it)| it.elsewhere.get(name)).all(|files| files.contains(file))
+        };
         for (_, part) in parts {
             let mut left_out =
                 part.elsewhere.iter().flat_map(|(name, files)| files.iter().map(move |file| (name, file)));
-            if let Some((name, _)) = left_out.clone().next().filter(|_| !left_out.any(is_held)) {
+            if let Some((name, _)) = left_out.clone().next().filter(|_| !left_out.clone().any(is_held)) {
                 return Err(partial::alone(name));
+            } else if let Some((name, file)) = left_out.find(is_left_out_by_all) {
+                return Err(partial::left_out_by_all(name, file));
             }
         }
         Ok(())

@@ -77,3 +77,10 @@ pub(crate) fn alone(variable: &str) -> Error {
          leaves out. Use a whole copy or, if this one is whole, delete its files named {LEFT_OUT_FILE}"
     )
 }
+
+pub(crate) fn left_out_by_all(variable: &str, file: &str) -> Error {
+    invalid!(
+        "every copy of the store is declared to leave out the file {variable}/{file}, and with no seal it is not known \
+         whether that chunk is empty. Run `freewheel seal` on the whole store, and make the partial copies from that"
+    )
+}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use freewheel_model::{Forcing, Hash, Layout, Origin, Result, Tile};
+use freewheel_model::{Forcing, Hash, Layout, Origin, Result, StatedUnits, Tile};
 
 use crate::{
     Aquifer, Reading,
@@ -21,9 +21,10 @@ pub struct Stresses {
 }
 
 impl Stresses {
-    pub fn open(layout: &Layout, forcing: &Forcing) -> Result<Self> {
+    /// `units` are the model's, which a night may not contradict.
+    pub fn open(layout: &Layout, forcing: &Forcing, units: &StatedUnits) -> Result<Self> {
         let (store, step) = match forcing {
-            Forcing::Stresses(path, _) => (Self::of_night(layout, path)?, 0),
+            Forcing::Stresses(path, _) => (Self::of_night(layout, path, units)?, 0),
             &Forcing::TimeStep(step) => (Self::of_step(layout, step)?, step),
         };
         Ok(Self { wells: store.wells(step)?, store, step })
@@ -43,11 +44,11 @@ impl Stresses {
     }
 
     /// The store may hold nothing else but coordinates. If it has the rest of a model, see [`Self::check_aquifer`].
-    fn of_night(layout: &Layout, path: &str) -> Result<Aquifer> {
+    fn of_night(layout: &Layout, path: &str, units: &StatedUnits) -> Result<Aquifer> {
         let origin = layout.origin.as_ref().filter(|origin| origin.step.is_none());
         let origin =
             origin.ok_or_else(|| invalid!("only a steady model from Zarr can take another night's stresses"))?;
-        let store = Aquifer::open_stresses(path, origin)?;
+        let store = Aquifer::open_stresses(path, origin, units)?;
         if let Some(name) = origin.variables.keys().find(|name| is_stress(name) && !store.has(name)) {
             return Err(invalid!("the model has {name}, but {path} has not; give all of its recharge and wells"));
         }

@@ -3,7 +3,7 @@
 //! Nothing is converted, since xarray keeps an attribute through the arithmetic that outdates it. A unit that is not
 //! stated, or not known here, is taken on trust.
 
-use freewheel_model::Result;
+use freewheel_model::{Result, StatedUnit, StatedUnits};
 use serde_json::Value;
 
 use crate::{
@@ -49,27 +49,38 @@ const VAGUE: [&str; 4] = ["in", "l", "a", "y"];
 const GEOGRAPHIC: [&str; 7] =
     ["latitude_longitude", "rotated_latitude", "geogcs[", "geogcrs[", "+proj=longlat", "epsg:4326", "+init=epsg:4326"];
 
-pub(crate) fn check(store: &Store) -> Result<()> {
+/// `of_model` are the units of the stored model, if this store is a night for one.
+pub(crate) fn check(store: &Store, of_model: &StatedUnits) -> Result<()> {
     if let Some(axis) = ["y", "x"].into_iter().find(|axis| is_angle(store, axis)) {
         return Err(invalid!(
             "by its attributes or its map projection {axis} is in degrees, which are no lengths; reproject the model, as \
              with `rio.reproject`, or correct the attribute units of {axis}"
         ));
     }
-    let is_read = |it: &&Variable| {
-        is_known(&it.name) || ["y", "x", "time"].iter().any(|axis| it.dimensions == [*axis] && it.name == *axis)
-    };
-    let is_timed = |it: &&Variable| {
-        ["k", "k_vertical", "recharge", "time"].contains(&it.name.as_str())
-            || ["_rate", "_conductance"].iter().any(|end| it.name.ends_with(end))
-    };
-    let timed = || store.variables().filter(is_read).filter(is_timed);
-    check_agree(store.variables().filter(is_read).filter(|it| it.name != "time"), "length", LENGTHS)?;
-    check_agree(timed(), "time", TIMES)?;
-    match Vec::from_iter(timed().filter(|it| unit_among(TIMES, it).is_some()))[..] {
+    stated(store, of_model)?;
+    match Vec::from_iter(store.variables().filter(is_timed).filter(|it| unit_among(TIMES, it).is_some()))[..] {
         [time] if time.name == "time" => check_is_no_duration(store, time),
         _ => Ok(()),
     }
+}
+
+/// The one unit of each kind that the store and the model state.
+pub(crate) fn stated(store: &Store, of_model: &StatedUnits) -> Result<StatedUnits> {
+    let measured = store.variables().filter(is_read).filter(|it| it.name != "time");
+    Ok(StatedUnits {
+        length: agreed(of_model.length.as_ref(), measured, "length", LENGTHS)?,
+        time: agreed(of_model.time.as_ref(), store.variables().filter(is_timed), "time", TIMES)?,
+    })
+}
+
+fn is_read(it: &&Variable) -> bool {
+    is_known(&it.name) || ["y", "x", "time"].iter().any(|axis| it.dimensions == [*axis] && it.name == *axis)
+}
+
+fn is_timed(it: &&Variable) -> bool {
+    let is_named_so = ["k", "k_vertical", "recharge", "time"].contains(&it.name.as_str())
+        || ["_rate", "_conductance"].iter().any(|end| it.name.ends_with(end));
+    is_named_so && is_read(it)
 }
 
 /// Until 2025.6 xarray saved durations as plain integers, in the largest unit up to days in which all are whole.
@@ -86,12 +97,22 @@ fn check_is_no_duration(store: &Store, time: &Variable) -> Result<()> {
     Ok(())
 }
 
-fn check_agree<'a>(variables: impl Iterator<Item = &'a Variable>, kind: &str, known: Units) -> Result<()> {
-    let mut stated = variables.filter_map(|variable| Some((variable, unit_among(known, variable)?)));
-    let Some((one, unit)) = stated.next() else { return Ok(()) };
+fn agreed<'a>(
+    of_model: Option<&StatedUnit>,
+    variables: impl Iterator<Item = &'a Variable>,
+    kind: &str,
+    known: Units,
+) -> Result<Option<StatedUnit>> {
+    let of_model = of_model.map(|it| StatedUnit { statement: format!("the stored model's {}", it.statement), ..*it });
+    let mut stated = of_model.into_iter().chain(variables.filter_map(|it| {
+        // It goes into the model's record, which must stay small.
+        let statement = format!("{} is in {:?}", it.name, String::from_iter(it.text("units").chars().take(80)));
+        Some(StatedUnit { size: unit_among(known, it).filter(|size| size.is_finite())?, statement })
+    }));
+    let Some(one) = stated.next() else { return Ok(None) };
     // A surveyor's foot is two millionths longer.
-    let Some((other, _)) = stated.find(|&(_, other)| (other / unit - 1.0).abs() > 1e-5) else { return Ok(()) };
-    let [one, other] = [one, other].map(|it| format!("{} is in {:?}", it.name, it.text("units")));
+    let Some(other) = stated.find(|other| (other.size / one.size - 1.0).abs() > 1e-5) else { return Ok(Some(one)) };
+    let [one, other] = [one.statement, other.statement];
     Err(invalid!(
         "{one}, but {other}, and a model must have one unit of {kind}; convert the values, and correct the attribute units"
     ))

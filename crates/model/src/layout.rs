@@ -170,6 +170,11 @@ impl Layout {
         self.active() < self.unknowns
     }
 
+    /// An aquifer on any grid has rows for its inactive cells, so only its blocks can tell.
+    pub fn may_have_inactive_cells(&self) -> bool {
+        self.is_aquifer || self.has_holes()
+    }
+
     pub fn block_ids(&self) -> impl Iterator<Item = BlockId> + use<> {
         (0..self.blocks.len() as u32).map(BlockId)
     }

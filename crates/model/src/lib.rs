@@ -41,6 +41,7 @@ mod slab;
 mod storage;
 mod stored_rhs;
 mod system;
+mod units;
 
 pub use draft::{Draft, FileSet, create_folder, sync_name};
 pub use edit::{
@@ -66,3 +67,4 @@ pub use slab::Slab;
 pub use storage::is_present;
 pub use stored_rhs::StoredRhs;
 pub use system::System;
+pub use units::{StatedUnit, StatedUnits};

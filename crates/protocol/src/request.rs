@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use freewheel_certificate::Tolerance;
 use freewheel_iteration::{Method, UnitId};
-use freewheel_model::{BlockId, Forcing, Gallery, Hash, Layout};
+use freewheel_model::{BlockId, Forcing, Gallery, Hash, Layout, StatedUnits};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -28,6 +28,7 @@ pub enum Request {
         layout: Arc<Layout>,
         gallery: Option<Gallery>,
         derivation: Option<Arc<Derivation>>,
+        units: Option<Arc<StatedUnits>>,
         /// The [version](crate::Catalog::version) that was read before the first try. Only a gallery model needs it,
         /// since no other is made by this request alone.
         follows: Option<u64>,

@@ -13,7 +13,7 @@ from ..cluster import Cluster
 from ..embedded import solve
 from ..errors import BadInput
 from ..files import temporary_files
-from ..records import Certificate, Vector
+from ..records import Certificate, Shortfall, Vector
 from .aquifer import Aquifer, Mask
 from .stresses import Stresses
 from .tables import first_guess, save
@@ -36,6 +36,8 @@ class State:
     """Where a head is not above the bottom of its cell."""
     failing: Mask = field(repr=False)
     """Where a cell is too dry to give all that is withdrawn from it. The budget has what it gave."""
+    shortfall: Shortfall = field(repr=False)
+    """The wells that got less than they asked for. Each one's `unknown` is its place in `heads.flat`."""
     budget: dict[str, Flow]
     """By kind of boundary."""
     residual: float
@@ -84,6 +86,7 @@ class Solver:
             heads=np.where(aquifer.active, heads, np.nan),
             dry=np.isin(cells, account["dry_cells"]),
             failing=np.isin(cells, account["failing_cells"]),
+            shortfall=Shortfall.of_cells([(it["unknown"], it["asked"], it["got"]) for it in account["short_wells"]]),
             budget={kind: Flow(**flow) for kind, flow in account["budget"].items()},
             residual=residual,
             relative_residual=residual / (certificate.outer_flows or 1.0),

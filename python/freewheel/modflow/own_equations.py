@@ -6,7 +6,7 @@ import os
 import re
 import struct
 import warnings
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any, BinaryIO
 
@@ -17,7 +17,7 @@ from ..cluster import Cluster
 from ..errors import BadInput
 from ..extras import needing
 from ..groundwater import Aquifer, Flow, Solver, State
-from ..records import Vector
+from ..records import ShortWell, Vector
 from . import objects, versions
 from .drying import DRY_HEAD
 from .grid import Grid
@@ -129,10 +129,20 @@ def solve(
             versions.warn_of_confined_cells(aquifer, state)
             heads, period_time, time = state.heads, period_time + duration, time + duration
             shaped: dict[str, Any] = vars(state) | {name: grid.shaped(getattr(state, name)) for name in BY_CELL}
+            wells = tuple(_placed(well, grid) for well in state.shortfall.wells)
+            shaped["shortfall"] = replace(state.shortfall, wells=wells)
             steps.append(Step(**shaped, period=period, step=step, period_time=period_time, time=time))
     if hds is not None:
         drafts.write(hds, lambda file: _write_heads(file, steps, grid))
     return Solution(steps, files.set_aside, given)
+
+
+def _placed(well: ShortWell, grid: Grid) -> ShortWell:
+    """With its cell numbered as in MODFLOW's arrays, and those of its layer, row and column that the grid has."""
+    place, layer = divmod(well.unknown, grid.shape[0])
+    row, column = divmod(place, grid.shape[2]) if grid.kind == "dis" else (None, None)
+    unknown = layer * (grid.start.size // grid.shape[0]) + place
+    return replace(well, unknown=unknown, row=row, column=column, layer=None if grid.kind == "disu" else layer)
 
 
 def _warn_of_failing_wells(aquifer: Aquifer, state: State) -> None:

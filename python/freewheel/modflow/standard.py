@@ -15,7 +15,7 @@ from ..errors import BadInput, NotCertified
 from ..groundwater import Aquifer, Solver, State, Stresses
 from ..groundwater.aquifer import Mask
 from ..groundwater.settling import check
-from ..records import Vector
+from ..records import Shortfall, Vector
 from .drying import is_dry, wet_part
 from .grid import Grid
 from .linearised import Equations, wet_thickness
@@ -63,7 +63,10 @@ class Follower:
             what = f"cells have gone dry ({aquifer.count(dried)}), and are taken out with their wells, as in MODFLOW"
             warnings.warn(f"{what}; which cells do depends on STRT and IMS, unless NEWTON is on", RuntimeWarning, 3)
         self.dry = dry
-        return replace(state, heads=np.where(dry, aquifer.bottom, state.heads), dry=dry, failing=np.zeros_like(dry))
+        wells = stresses.tables.get("wells", np.empty((0, 2)))
+        lost = [(int(cell), abs(rate), 0.0) for cell, rate in wells[dry[wells[:, 0].astype(int)]].tolist() if rate]
+        heads = np.where(dry, aquifer.bottom, state.heads)
+        return replace(state, heads=heads, dry=dry, failing=np.zeros_like(dry), shortfall=Shortfall.of_cells(lost))
 
     def _require_one_outcome(self, ending: Ending, dry: Mask) -> None:
         faces, near_dry = self._aquifer.faces, dry.copy()

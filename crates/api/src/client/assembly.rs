@@ -32,7 +32,9 @@ impl Assembly {
             let origin = origin(&layout)?;
             let aquifer = Aquifer::reopen(origin)?;
             let step = Forcing::TimeStep(origin.step.unwrap_or(0));
-            let past = past.map(|past| Stresses::open(&layout, &step).map(|stresses| (past, stresses))).transpose()?;
+            let past = past
+                .map(|past| Stresses::open(&layout, &step, &Default::default()).map(|stresses| (past, stresses)))
+                .transpose()?;
             Ok(Arc::new(Self { aquifer, layout, past, marks, loose_pieces: Mutex::default() }))
         })
         .await

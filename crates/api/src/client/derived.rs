@@ -4,7 +4,7 @@
 //! other data tomorrow, so the parent counts by its number and a store by its hash. The series that it is for counts too.
 //! So no two series share a model, and each deletes only those whose records say that they are its own.
 
-use freewheel_model::{Hash, Layout, Origin};
+use freewheel_model::{Hash, Layout, Origin, StatedUnits};
 use freewheel_protocol::{Derivation, Difference, ModelId};
 use serde_json::{Value, json};
 
@@ -18,12 +18,17 @@ use crate::{
 pub(super) struct Label {
     pub name: String,
     derivation: Option<Derivation>,
+    units: Option<StatedUnits>,
 }
 
 impl Label {
     /// Of a model that a user loads.
     pub fn given(name: &str) -> Self {
-        Self { name: name.into(), derivation: None }
+        Self { name: name.into(), derivation: None, units: None }
+    }
+
+    pub fn in_units(self, units: StatedUnits) -> Self {
+        Self { units: Some(units), ..self }
     }
 
     /// Of a model that this submission needs. `inputs` are all that it is made from, besides its parent.
@@ -33,11 +38,12 @@ impl Label {
         let hash = Hash::of(json!([derivation, with_every_limit(inputs)]).to_string().as_bytes());
         let step = if let Difference::Step(step) = difference { format!("@{step}") } else { String::new() };
         let name = format!("{}{step}+{hash:.16}", &parent.name[..parent.name.floor_char_boundary(150)]);
-        Self { name, derivation: Some(derivation) }
+        Self { name, derivation: Some(derivation), units: None }
     }
 
     pub fn begin(&self, layout: Layout) -> BeginLoad {
-        BeginLoad { name: self.name.clone(), layout, gallery: None, follows: None, derivation: self.derivation.clone() }
+        let (name, derivation, units) = (self.name.clone(), self.derivation.clone(), self.units.clone());
+        BeginLoad { name, layout, gallery: None, follows: None, derivation, units }
     }
 }
 

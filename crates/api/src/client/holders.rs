@@ -14,7 +14,7 @@ use freewheel_protocol::BlobName;
 use super::{Call, Client, detours::Way, escaped};
 use crate::{
     Error, ErrorKind, Result, blocking, hedge,
-    json::{Extent, GetBlock, GetIds, Hashed, Pinned, Place, Runs},
+    json::{Extent, GetBlock, GetIds, GetPositions, Hashed, Pinned, Place, Runs},
 };
 
 pub(super) struct Holders {
@@ -102,16 +102,24 @@ impl Holders {
     }
 
     /// Where these unknowns come among a block's own rows, if this dataset is a model's rows.
-    pub async fn positions(&self, block: BlockId, unknowns: &[u64]) -> Result<Vec<Option<u32>>> {
-        if let Some((grid, tile)) = self.full_tile(block) {
+    /// With `active_in`, which is that model, an inactive cell comes nowhere even if it has a row.
+    pub async fn positions(
+        &self,
+        block: BlockId,
+        unknowns: &[u64],
+        active_in: Option<u64>,
+    ) -> Result<Vec<Option<u32>>> {
+        let aquifer = active_in.filter(|_| self.layout.is_aquifer);
+        if let Some((grid, tile)) = self.full_tile(block).filter(|_| aquifer.is_none()) {
             let position = |(row, column, layer)| {
                 tile.contains(row, column).then(|| tile.index(row, column) as u32 * grid.layers + layer)
             };
             return Ok(unknowns.iter().map(|&unknown| position(grid.cell(unknown))).collect());
         }
         let (path, hash) = (self.path(block) + "/positions", self.pinned.blob(block).hash);
-        let call =
-            Call::new(Method::POST, path).query(Hashed { hash }).bulk(Slab::from(unknowns.to_vec()).bytes().clone());
+        let call = Call::new(Method::POST, path)
+            .query(GetPositions { hash, aquifer })
+            .bulk(Slab::from(unknowns.to_vec()).bytes().clone());
         let wanted = unknowns.len();
         let found = self.ask(block, &call, move |bytes| Slab::<u32>::from_bytes(bytes).filter(|it| it.len() == wanted));
         Ok(found.await?.iter().map(|&position| (position != u32::MAX).then_some(position)).collect())

@@ -110,7 +110,7 @@ impl Client {
             }
             Source::System(system) => self.store_system(&label, system, cutting, progress).await,
             Source::Layered(model) => {
-                let read_by = model.read_by;
+                let (read_by, label) = (model.read_by, label.in_units(*model.summary.units.clone()));
                 if model.origin.step.is_none() && !model.summary.times.is_empty() {
                     return Err(Error::invalid("this model has times, so give it to `freewheel simulate`"));
                 }

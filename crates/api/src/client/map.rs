@@ -38,6 +38,6 @@ impl Reader {
         let taken = |range: &Range<u32>| (range.start.next_multiple_of(stride)..range.end).step_by(stride as usize);
         let places: Vec<_> = taken(&tile.rows).flat_map(|row| taken(&tile.columns).map(move |at| (row, at))).collect();
         let cells = Vec::from_iter(places.iter().map(|&(row, column)| grid.top(row, column) + u64::from(layer)));
-        Ok(self.owned(block, &cells).await?.into_iter().map(|(at, value)| (places[at], value)).collect())
+        Ok(self.observed(block, &cells).await?.into_iter().map(|(at, value)| (places[at], value)).collect())
     }
 }

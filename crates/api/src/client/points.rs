@@ -27,10 +27,16 @@ impl Client {
         if reader.layout.is_cut_like(layout) { Ok(Some(reader)) } else { Err(foreign(job)) }
     }
 
-    /// For each value that these zones give, whether the model with these `rows` has its cell.
-    pub(crate) async fn are_active(&self, layout: &Arc<Layout>, rows: Pinned, zones: &[Zone]) -> Result<Vec<bool>> {
+    /// For each value that these zones give, whether this model, which has these `rows`, has its cell.
+    pub(crate) async fn are_active(
+        &self,
+        model: u64,
+        layout: &Arc<Layout>,
+        rows: Pinned,
+        zones: &[Zone],
+    ) -> Result<Vec<bool>> {
         let rows = &Holders::new(self, layout, rows)?;
-        let find = |block, unknowns: Vec<_>| async move { locate(layout, rows, block, &unknowns).await };
+        let find = |block, unknowns: Vec<_>| async move { locate(layout, rows, block, &unknowns, Some(model)).await };
         Ok(gather(layout, zones, find).await?.iter().map(Option::is_some).collect())
     }
 }
@@ -57,7 +63,7 @@ impl Reader {
         if zones.iter().any(Zone::names_cells) {
             self.check_axes("give an `unknown`").await?;
         }
-        gather(&self.layout, zones, |block, unknowns| async move { self.owned(block, &unknowns).await }).await
+        gather(&self.layout, zones, |block, unknowns| async move { self.observed(block, &unknowns).await }).await
     }
 
     /// The same for a binary answer, in which an inactive cell is NaN.
@@ -70,7 +76,7 @@ impl Reader {
         let foreign = || foreign(self.job.id);
         let overlap = outline.overlap.iter().map(|(owner, points)| async move {
             let ids: Vec<_> = points.iter().map(|&point| outline.ids[point as usize]).collect();
-            let found = self.owned(*owner, &ids).await?;
+            let found = self.owned(*owner, &ids, None).await?;
             if found.len() == ids.len() { Ok(found) } else { Err(foreign()) }
         });
         let overlap = try_join_all(overlap.collect::<Vec<_>>());
@@ -85,10 +91,14 @@ impl Reader {
         Ok(values)
     }
 
-    /// Those of these unknowns that the block owns: where each is in the list, and its value.
-    pub(super) async fn owned(&self, block: BlockId, unknowns: &[u64]) -> Result<Vec<(usize, f64)>> {
+    /// Those of these unknowns that are active cells of the block: where each is in the list, and its value.
+    pub(super) async fn observed(&self, block: BlockId, unknowns: &[u64]) -> Result<Vec<(usize, f64)>> {
+        self.owned(block, unknowns, Some(self.model)).await
+    }
+
+    async fn owned(&self, block: BlockId, unknowns: &[u64], active_in: Option<u64>) -> Result<Vec<(usize, f64)>> {
         let mut found = Vec::new();
-        for located in locate(&self.layout, &self.rows, block, unknowns).await?.chunks(MOST_PICKS) {
+        for located in locate(&self.layout, &self.rows, block, unknowns, active_in).await?.chunks(MOST_PICKS) {
             let (places, positions): (Vec<_>, Vec<_>) = located.iter().copied().unzip();
             found.extend(places.into_iter().zip(self.values.pick(block, positions.into()).await?.to_vec()));
         }
@@ -97,7 +107,13 @@ impl Reader {
 }
 
 /// Those of these unknowns that the block owns: where each is in the list, and where among the block's rows.
-async fn locate(layout: &Layout, rows: &Holders, block: BlockId, unknowns: &[u64]) -> Result<Vec<(usize, u32)>> {
+async fn locate(
+    layout: &Layout,
+    rows: &Holders,
+    block: BlockId,
+    unknowns: &[u64],
+    active_in: Option<u64>,
+) -> Result<Vec<(usize, u32)>> {
     let is_in_tile = |&at: &usize| {
         layout.tile(block).is_none_or(|(grid, tile)| {
             let (row, column, _) = grid.cell(unknowns[at]);
@@ -107,7 +123,7 @@ async fn locate(layout: &Layout, rows: &Holders, block: BlockId, unknowns: &[u64
     let mut found = Vec::new();
     for places in Vec::from_iter((0..unknowns.len()).filter(is_in_tile)).chunks(MOST_PICKS) {
         let asked = Vec::from_iter(places.iter().map(|&at| unknowns[at]));
-        let positions = places.iter().copied().zip(rows.positions(block, &asked).await?);
+        let positions = places.iter().copied().zip(rows.positions(block, &asked, active_in).await?);
         found.extend(positions.filter_map(|(at, position)| Some((at, position?))));
     }
     Ok(found)
@@ -155,7 +171,7 @@ async fn search<T: Clone, F: Future<Output = Result<Vec<(usize, T)>>>>(
     while let Some((first, found)) = searches.try_next().await? {
         found.into_iter().for_each(|(at, it)| all[order[first + at]] = Some(it));
     }
-    if all.iter().any(Option::is_none) && !layout.has_holes() {
+    if all.iter().any(Option::is_none) && !layout.may_have_inactive_cells() {
         return Err(Error::conflict("the model's blocks do not have all of those rows"));
     }
     Ok(all)

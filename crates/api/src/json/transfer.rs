@@ -6,7 +6,7 @@ use bytes::Bytes;
 use freewheel_certificate::{Tally, Territory};
 use freewheel_layered::Reading;
 use freewheel_model::{
-    BlockId, Edit, Forcing, Hash, Layout, Reach, TimeStep,
+    BlockId, Edit, Forcing, Hash, Layout, Reach, StatedUnits, TimeStep,
     groundwater::{IslandMark, LoosePiece},
     kind::groundwater::FaceRule,
 };
@@ -75,6 +75,10 @@ pub struct BeginLoad {
     /// If the model is made from another. The cluster fills it in.
     #[schema(value_type = Option<Object>)]
     pub derivation: Option<Derivation>,
+    /// Those that its store states, if it is layered. A derived model has its parent's.
+    #[serde(default)]
+    #[schema(value_type = Option<Object>)]
+    pub units: Option<StatedUnits>,
 }
 
 /// The datasets to which a model's blocks should be sent.
@@ -190,6 +194,15 @@ pub struct Holder {
     pub hash: Hash,
     pub machine: String,
     pub api: String,
+}
+
+#[derive(Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct GetPositions {
+    #[param(value_type = String)]
+    pub hash: Hash,
+    /// The aquifer from tables that these rows are of. Its inactive cells are then nowhere, though they have rows.
+    pub aquifer: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema, IntoParams)]

@@ -189,8 +189,10 @@ impl Gateway {
         let batch = self.batch(batch, &[keys::series, keys::plan]).await?;
         let model = self.numbered_model(batch.model()).or_else(|_| self.numbered_model(batch.spec.model)).await?;
         let layout = self.layout(model.id).await?;
-        if let (SeriesPlan::Batch(plan), true) = (SeriesPlan::of(&batch)?, layout.has_holes()) {
-            let active = client.are_active(&layout, self.pinned(model.rows, model.id).await?, &plan.keep_only).await?;
+        if let (SeriesPlan::Batch(plan), true) = (SeriesPlan::of(&batch)?, layout.may_have_inactive_cells()) {
+            let active = client
+                .are_active(model.id.0, &layout, self.pinned(model.rows, model.id).await?, &plan.keep_only)
+                .await?;
             values.iter_mut().zip(active).for_each(|(value, is_active)| *value = value.filter(|_| is_active));
         }
         Ok(())

@@ -10,9 +10,11 @@ use axum::{
 use bytes::Bytes;
 use freewheel_certificate::{Equations, Frozen};
 use freewheel_layered::Pulse;
-use freewheel_model::{BlockId, Hash, Outline, Patch, Slab, StoredRhs, inspection::BlockFindings};
+use freewheel_model::{
+    BlockId, Hash, Outline, Patch, Slab, StoredRhs, groundwater::InactiveRows, inspection::BlockFindings,
+};
 use freewheel_node::MAX_BLOB_BYTES;
-use freewheel_protocol::{BlobName, DatasetId};
+use freewheel_protocol::{BlobName, DatasetId, ModelId};
 use futures::TryStreamExt;
 use tokio::time::timeout;
 use utoipa_axum::routes;
@@ -20,7 +22,7 @@ use utoipa_axum::routes;
 use super::{Gateway, Routes, Worker};
 use crate::{
     Error, Result, blocking,
-    json::{Check, Checked, Extent, GetBlock, GetIds, Hashed, Place, Runs},
+    json::{Check, Checked, Extent, GetBlock, GetIds, GetPositions, Hashed, Place, Runs},
 };
 
 /// A client that stalls in mid-block must give up its turn.
@@ -123,19 +125,30 @@ pub(super) async fn row_ids(gateway: &Gateway, rows: BlobName, extent: Extent) -
 
 /// Where some row numbers, as little-endian uint64, come among a block's own rows: a uint32 each, all ones if nowhere.
 #[utoipa::path(post, path = "/v1/datasets/{dataset}/blocks/{block}/positions", tag = "transfer",
-    params(("dataset" = u64, Path), ("block" = u32, Path), Hashed),
+    params(("dataset" = u64, Path), ("block" = u32, Path), GetPositions),
     request_body(content = String, content_type = "application/octet-stream"),
     responses((status = 200, content_type = "application/octet-stream", body = String)))]
 async fn positions(
     State(gateway): Worker,
     Path(at): BlockPath,
-    Query(of): Query<Hashed>,
+    Query(of): Query<GetPositions>,
     body: Bytes,
 ) -> Result<Bytes> {
     let _turn = gateway.turns.acquire().await;
     let own = row_ids(&gateway, name(at, of.hash), Extent::Own).await?;
     let wanted = Slab::<u64>::from_bytes(body).ok_or(Error::invalid("the last row number is cut short"))?;
-    let position = |id| own.binary_search(id).map_or(u32::MAX, |position| position as u32);
+    let mut inactive = None;
+    if let Some(model) = of.aquifer {
+        let (model, rows) = (gateway.numbered_model(ModelId(model)).await?, name(at, of.hash));
+        if rows.block.0 >= model.blocks {
+            return Err(Error::invalid(format!("model {} has no block {}", model.id, rows.block)));
+        }
+        let rhs = gateway.pinned(model.rhs, model.id).await?.blob(rows.block);
+        let (rows, rhs) = tokio::try_join!(gateway.blob(rows), gateway.blob(rhs))?;
+        inactive = Some(blocking(move || Ok(InactiveRows::of(&rows, &rhs)?)).await?);
+    }
+    let is_active = |&position: &u32| !inactive.as_ref().is_some_and(|it| it.contains(position));
+    let position = |id| own.binary_search(id).ok().map(|at| at as u32).filter(is_active).unwrap_or(u32::MAX);
     Ok(wanted.iter().map(position).collect::<Slab<u32>>().bytes().clone())
 }
 

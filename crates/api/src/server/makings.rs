@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, sync::Arc};
 use axum::{Extension, Json, extract::State};
 use bytes::Bytes;
 use freewheel_layered::{Intake, Night, Stresses, memory_limit};
-use freewheel_model::{BlockId, Edit, Editor, Gallery, Hash, Layout, Outline, Patch, Reach, StoredRhs, TimeStep};
+use freewheel_model::{
+    BlockId, Edit, Editor, Gallery, Hash, Layout, Outline, Patch, Reach, StatedUnits, StoredRhs, TimeStep,
+    groundwater::InactiveRows,
+};
 use freewheel_node::containment::{Suspect, contain_future};
 use freewheel_protocol::{BlobName, DatasetId, ModelId, WorkerId, name_bytes};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
@@ -164,6 +167,7 @@ struct Edited {
     layout: Arc<Layout>,
     rows: Pinned,
     rhs: Pinned,
+    units: Option<Arc<StatedUnits>>,
     edits: Vec<Edit>,
     step: Option<TimeStep>,
 }
@@ -176,7 +180,7 @@ impl Edited {
             gateway.pinned(record.rows, record.id),
             gateway.pinned(record.rhs, record.id)
         )?;
-        Ok(Arc::new(Self { gateway: gateway.clone(), layout, rows, rhs, edits, step }))
+        Ok(Arc::new(Self { gateway: gateway.clone(), layout, rows, rhs, units: record.units.clone(), edits, step }))
     }
 
     fn editor(&self) -> Result<Editor<'_>> {
@@ -224,7 +228,8 @@ impl Edited {
     /// A block's stored rows, and an editor that knows all that they say of their fixed heads.
     fn open_rows(&self, rows: &Bytes) -> Result<(Patch, Editor<'_>)> {
         let patch = Patch::decode(rows.clone())?;
-        let fixed = Intake::of(rows).ok().and_then(|intake| intake.fixed_heads(&self.layout, &patch.ids));
+        let intake = self.layout.origin.as_ref().and_then(|_| Intake::of(rows).ok());
+        let fixed = intake.and_then(|intake| intake.fixed_heads(&self.layout, &patch.ids));
         Ok((patch, self.editor()?.with_fixed_heads(fixed)))
     }
 
@@ -235,8 +240,12 @@ impl Edited {
             let editor = editor.with_spared_pins(&spared_pins);
             let b = StoredRhs::decode(rhs.clone(), patch.stored_rows()).map(|rhs| rhs.values);
             editor.check_faces(&patch, b.as_deref().unwrap_or(&[]))?;
-            let edited = editor.rows(&patch)?;
-            Ok((vec![edited.map_or(rows, |patch| patch.encode()), rhs], editor.reach(&patch)))
+            let edited = match editor.rows(&patch)? {
+                Some(edited) if self.layout.is_aquifer => InactiveRows::of(&rows, &rhs)?.encode_with(&edited),
+                Some(edited) => edited.encode(),
+                None => rows,
+            };
+            Ok((vec![edited, rhs], editor.reach(&patch)))
         })
         .await
     }
@@ -298,8 +307,8 @@ struct Forcer {
 impl Forcer {
     async fn open(gateway: &Arc<Gateway>, forced: Forced, edits: Vec<Edit>) -> Result<Arc<Self>> {
         let edited = Edited::open(gateway, forced.model, edits, None).await?;
-        let layout = edited.layout.clone();
-        let stresses = blocking(move || Ok(Stresses::open(&layout, &forced.forcing)?));
+        let (layout, units) = (edited.layout.clone(), edited.units.clone().unwrap_or_default());
+        let stresses = blocking(move || Ok(Stresses::open(&layout, &forced.forcing, &units)?));
         let stresses = stresses.map_err(|error| gateway.locate_in(&edited.layout, error));
         Ok(Arc::new(Self { stresses: stresses.await?, edited }))
     }

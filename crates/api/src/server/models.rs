@@ -102,7 +102,7 @@ async fn inspect(Extension(client): Extension<Client>, Path(name): Path<String>)
 /// Opens a model for loading. Loading the same data under the same name restores lost blocks.
 #[utoipa::path(post, path = "/v1/loads", tag = "transfer", responses((status = 200, body = Loading)))]
 async fn begin_load(State(gateway): Worker, Json(load): Json<BeginLoad>) -> Result<Json<Loading>> {
-    let BeginLoad { name, layout, gallery, derivation, follows } = load;
+    let BeginLoad { name, layout, gallery, derivation, follows, units } = load;
     if !(1..=200).contains(&name.len()) || name.chars().all(|c| c.is_ascii_digit()) || name.contains(char::is_control) {
         return Err(Error::invalid("a model's name must be 1 to 200 printable characters, and not a number"));
     }
@@ -112,8 +112,12 @@ async fn begin_load(State(gateway): Worker, Json(load): Json<BeginLoad>) -> Resu
     }
     let gallery = gallery.map(|name| name.parse::<freewheel_model::Gallery>()).transpose()?;
     gallery.as_ref().map_or(Ok(()), |gallery| gallery.fits(&layout))?;
+    let units = match &derivation {
+        Some(derivation) => gateway.numbered_model(derivation.parent).await?.units.clone(),
+        None => units.map(Arc::new),
+    };
     let (layout, derivation) = (Arc::new(layout), derivation.map(Arc::new));
-    ask!(gateway, Request::BeginLoad { name, layout, gallery, derivation, follows },
+    ask!(gateway, Request::BeginLoad { name, layout, gallery, derivation, units, follows },
         Reply::Loading { model, rows, rhs } => Json(Loading { model: model.0, rows: rows.0, rhs: rhs.0 }))
 }
 

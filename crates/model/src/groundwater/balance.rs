@@ -289,9 +289,11 @@ impl Balance {
         self.sources.iter().copied().chain(by_terms)
     }
 
-    /// Whether anything is withdrawn from the cell that it cannot give in full at this head.
-    pub(super) fn falls_short(&self, head: f64) -> bool {
-        self.terms.iter().any(|&(_, term)| matches!(term, Term::Well { rate } if self.loss(term, head) < rate))
+    /// The withdrawals that the cell cannot give in full at this head: what each is for, asks and gets.
+    pub(super) fn shortfalls(&self, head: f64) -> impl Iterator<Item = (Exchange, f64, f64)> {
+        let all =
+            self.withdrawals().map(move |(exchange, rate)| (exchange, rate, self.loss(Term::Well { rate }, head)));
+        all.filter(|(_, asked, got)| got < asked)
     }
 
     pub(super) fn has_sources(&self) -> bool {

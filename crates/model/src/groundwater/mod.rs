@@ -11,6 +11,7 @@
 mod balance;
 mod budget;
 mod ground;
+mod inactive;
 mod islands;
 mod outlets;
 mod reservoirs;
@@ -21,6 +22,7 @@ mod unstructured;
 pub use balance::Balance;
 pub use budget::{Budget, Exchange, Flow};
 pub use ground::{Cell, Direction, Face, Formulation};
+pub use inactive::InactiveRows;
 pub use islands::{IslandMark, IslandSearch, LoosePiece};
 pub use outlets::{Outlets, Withdrawal};
 pub use reservoirs::Reservoirs;

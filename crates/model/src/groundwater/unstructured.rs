@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::Serialize;
 
-use super::{Balance, Budget, Cell, Direction, Face, Flaw, Flow, Formulation, Stress};
+use super::{Balance, Budget, Cell, Direction, Exchange, Face, Flaw, Flow, Formulation, Stress};
 use crate::{
     Error, Result, System,
     error::{ensure, invalid},
@@ -42,8 +42,17 @@ pub struct Account {
     pub dry_cells: Vec<usize>,
     /// The cells that are too dry to give all that is withdrawn from them.
     pub failing_cells: Vec<usize>,
+    /// The wells in those cells.
+    pub short_wells: Vec<ShortWell>,
     /// The cells of the islands that are level and at rest, and are fixed at their initial heads.
     pub resting_cells: Vec<usize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct ShortWell {
+    pub unknown: usize,
+    pub asked: f64,
+    pub got: f64,
 }
 
 impl Unstructured {
@@ -92,7 +101,7 @@ impl Unstructured {
     pub fn system(&self) -> Result<System> {
         let (mut starts, mut columns, mut values, mut rhs) = (vec![0], Vec::new(), Vec::<f64>::new(), Vec::new());
         let (mut term_starts, mut numbers) = (vec![0], Vec::new());
-        let (mut like_fixed_heads, mut like_resting) = (Vec::new(), Vec::new());
+        let (mut like_fixed_heads, mut like_resting, mut like_inactive) = (Vec::new(), Vec::new(), Vec::new());
         self.for_each_cell(|_, balance, row| {
             let start = values.len();
             columns.extend(row.iter().map(|&(column, _)| column));
@@ -102,7 +111,10 @@ impl Unstructured {
             let looks_at_rest = matches!(values[start..], [entry] if Balance::is_row_of_fixed_head(&[entry.next_up()]));
             like_resting.extend(looks_at_rest.then_some(start));
             starts.push(columns.len());
-            rhs.push(balance.write(&mut numbers));
+            let (terms_before, b) = (numbers.len(), balance.write(&mut numbers));
+            let looks_inactive = b == 0.0 && values[start..] == [1.0] && numbers.len() == terms_before;
+            like_inactive.extend((balance.is_free() && looks_inactive).then_some(start));
+            rhs.push(b);
             term_starts.push(numbers.len() as u64);
         })?;
         // Only by its row can a time step tell a fixed head, and only a linear system takes one.
@@ -111,6 +123,9 @@ impl Unstructured {
         }
         for entry in self.at_rest.iter().map(|&cell| starts[cell]).chain(like_resting).filter(|_| numbers.is_empty()) {
             values[entry] = values[entry].next_down();
+        }
+        for entry in like_inactive.into_iter().filter(|_| !numbers.is_empty()) {
+            values[entry] = values[entry].next_up();
         }
         let mut levels = self.levels.clone();
         levels.initial_heads.retain(|_| !numbers.is_empty());
@@ -132,7 +147,9 @@ impl Unstructured {
             let (Some(cell), head) = (self.cells[index], heads[index]) else { return };
             balance.gains(head).for_each(|(exchange, gain)| account.budget.include(exchange, gain));
             account.dry_cells.extend(cell.is_dry_at(head).then_some(index));
-            account.failing_cells.extend(balance.falls_short(head).then_some(index));
+            account.failing_cells.extend(balance.shortfalls(head).next().map(|_| index));
+            let wells = balance.shortfalls(head).filter(|&(exchange, ..)| exchange == Exchange::Wells);
+            account.short_wells.extend(wells.map(|(_, asked, got)| ShortWell { unknown: index, asked, got }));
         })?;
         Ok(account)
     }
@@ -206,7 +223,7 @@ impl Unstructured {
                 balance.meet(stress).map_err(|flaw| refuse(index, flaw))?;
             }
             let diagonal = balance.end().map_err(|flaw| refuse(index, flaw))?;
-            // The row `1 · x = 0` is left to inactive cells, so that an edit can tell them from fixed heads.
+            // The row `1 · x = 0` is left to inactive cells, so that they can be told from fixed heads.
             let is_fixed_at_zero = cell.is_some_and(|cell| cell.fixed_head == Some(0.0));
             let diagonal = if is_fixed_at_zero && diagonal == 1.0 { 2.0 } else { diagonal };
             row.insert(row.partition_point(|&(other, _)| other < index), (index, diagonal));

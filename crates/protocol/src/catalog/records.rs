@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freewheel_certificate::{Amplification, Certificate, Residual};
 use freewheel_iteration::Method;
-use freewheel_model::{BlockId, Forcing, Gallery, Hash, Layout, kind::groundwater::FaceRule};
+use freewheel_model::{BlockId, Forcing, Gallery, Hash, Layout, StatedUnits, kind::groundwater::FaceRule};
 use freewheel_strategy::{Findings, Levelling};
 use serde::{Deserialize, Serialize};
 
@@ -92,6 +92,9 @@ pub struct ModelRecord {
     /// Absent if a user loaded it.
     #[serde(default)]
     pub derivation: Option<Arc<Derivation>>,
+    /// Those that its store stated, if it is layered. Up to format 4 they were not recorded.
+    #[serde(default)]
+    pub units: Option<Arc<StatedUnits>>,
     /// That of the build which assembled it. Each job has [its own](JobRecord::face_rule).
     #[serde(default)]
     pub face_rule: FaceRule,

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use freewheel_model::{Gallery, Layout, kind::groundwater::FaceRule};
+use freewheel_model::{Gallery, Layout, StatedUnits, kind::groundwater::FaceRule};
 
 use super::{Coordinator, sites::Sites};
 use crate::{
@@ -50,6 +50,7 @@ pub(super) struct Load {
     pub layout: Arc<Layout>,
     pub gallery: Option<Gallery>,
     pub derivation: Option<Arc<Derivation>>,
+    pub units: Option<Arc<StatedUnits>>,
     pub rows: DatasetId,
     pub rhs: DatasetId,
     pub manifests: BTreeMap<DatasetId, Manifest>,
@@ -143,13 +144,14 @@ impl Coordinator {
         let [rows, rhs] =
             [load.rows, load.rhs].map(|dataset| self.receipts(sites, &load.layout, dataset, load.wait.since));
         let (rows, rhs) = (rows?, rhs?);
-        let Load { name, layout, gallery, derivation, rows: rows_id, rhs: rhs_id, wait, .. } =
+        let Load { name, layout, gallery, derivation, units, rows: rows_id, rhs: rhs_id, wait, .. } =
             self.drafts.loads.remove(&id)?;
         self.drafts.ended_loads.insert(id, (Ok(()), wait.asked_at));
         if !self.ledger.wanted.models.contains_key(&id) {
             let (rows, rhs) = (self.ledger.pin(rows_id, rows), self.ledger.pin(rhs_id, rhs));
             let (unknowns, nonzeros, blocks) = (layout.unknowns, layout.nonzeros, layout.blocks.len() as u32);
             let record = ModelRecord {
+                units,
                 id,
                 name,
                 unknowns,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freewheel_model::{Gallery, Layout};
+use freewheel_model::{Gallery, Layout, StatedUnits};
 
 use super::{
     Coordinator,
@@ -22,7 +22,7 @@ impl Coordinator {
         name: &str,
         layout: &Arc<Layout>,
         gallery: &Option<Gallery>,
-        derivation: &Option<Arc<Derivation>>,
+        (derivation, units): (&Option<Arc<Derivation>>, &Option<Arc<StatedUnits>>),
         sites: &Sites,
     ) -> Answer {
         check_name("a model's name", name)?;
@@ -72,8 +72,8 @@ impl Coordinator {
         let (name, layout, gallery, wait) =
             (name.into(), layout.clone(), gallery.clone(), Wait::new(now, self.ledger.take_number()));
         self.drafts.ended_loads.remove(&model);
-        let (derivation, manifests) = (derivation.clone(), Default::default());
-        self.drafts.loads.insert(model, Load { name, layout, gallery, derivation, rows, rhs, manifests, wait });
+        let (derivation, units, manifests) = (derivation.clone(), units.clone(), Default::default());
+        self.drafts.loads.insert(model, Load { name, layout, gallery, derivation, units, rows, rhs, manifests, wait });
         Ok(Some(Reply::Loading { model, rows, rhs }))
     }
 

@@ -81,6 +81,7 @@ impl Client {
         let follows = Some(self.simulation.world().store.version());
         loop {
             let begin = Request::BeginLoad {
+                units: None,
                 name: name.clone(),
                 layout: layout.clone(),
                 gallery: gallery.clone(),

@@ -1,0 +1,17 @@
+//! The units that a layered model's store states. Its record keeps them, so that a night in others can be refused.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StatedUnits {
+    pub length: Option<StatedUnit>,
+    pub time: Option<StatedUnit>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StatedUnit {
+    /// In metres, or in seconds.
+    pub size: f64,
+    /// Where it is stated, for a message: `k is in "m/d"`.
+    pub statement: String,
+}
