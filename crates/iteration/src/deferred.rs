@@ -101,6 +101,10 @@ impl Unit for Deferred {
         }
     }
 
+    fn discord(&self) -> f64 {
+        self.unit.discord()
+    }
+
     fn disturbance(&mut self) -> Option<f64> {
         if self.waiting.is_some() { None } else { self.unit.disturbance() }
     }

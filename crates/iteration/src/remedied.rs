@@ -57,6 +57,10 @@ impl Unit for Remedied {
         self.block.readiness()
     }
 
+    fn discord(&self) -> f64 {
+        self.block.discord() * self.residual_factor
+    }
+
     fn disturbance(&mut self) -> Option<f64> {
         Some(self.block.disturbance()? * self.residual_factor)
     }

@@ -147,6 +147,12 @@ pub trait Unit: Send {
 
     fn readiness(&self) -> Readiness;
 
+    /// About what the squared residual of a block's [values](Self::values) exceeds that of its latest sweep by. A sweep mends an
+    /// error in the coarse values, and reports what is left. But values are taken on the coarse values, which puts the error back.
+    fn discord(&self) -> f64 {
+        0.0
+    }
+
     /// About what a block's news has added to its squared residual since its last sweep, if it can tell in a few
     /// microseconds.
     fn disturbance(&mut self) -> Option<f64> {

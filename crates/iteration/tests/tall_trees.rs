@@ -28,3 +28,10 @@ fn each_tier_costs_few_sweeps() {
     let [two, three, four] = [2, 3, 4].map(|tiers| sweeps(&parts, tiers));
     assert!(two <= 14.0 && three <= 16.5 && four <= 19.0, "{two:.1}, {three:.1} and {four:.1} sweeps");
 }
+
+#[test]
+fn the_estimate_is_within_a_factor_of_three_under_four_tiers() {
+    let snapshots = snapshots(&basin(384, 96), 4);
+    let is_honest = |it: &Snapshot| (1.0 / 3.0..3.0).contains(&(it.residual / it.estimate));
+    assert!(passing(&snapshots, TOLERANCE).is_some() && snapshots.iter().all(is_honest), "{snapshots:?}");
+}

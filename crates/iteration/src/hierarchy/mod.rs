@@ -117,6 +117,11 @@ pub trait Hierarchy: Send {
         None
     }
 
+    /// Its [discord](crate::Unit::discord), just after it has relaxed on `u`.
+    fn discord(&self, _u: &[f64]) -> f64 {
+        0.0
+    }
+
     /// The detail on the ring of the patch's `neighbour`-th neighbour.
     fn export(&self, neighbour: usize) -> Vec<f64>;
 

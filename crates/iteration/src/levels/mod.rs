@@ -140,6 +140,10 @@ impl Unit for Levelled {
         }
     }
 
+    fn discord(&self) -> f64 {
+        self.inner.discord()
+    }
+
     fn disturbance(&mut self) -> Option<f64> {
         if self.surveying.is_some() { None } else { self.inner.disturbance() }
     }

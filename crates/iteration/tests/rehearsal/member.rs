@@ -18,7 +18,9 @@ pub struct Member {
     pub(super) paused_until: f64,
     pub(super) rests_until: f64,
     pub hint: f64,
-    /// The hint, if this is a block whose last step was a sweep.
+    /// The hint and the discord.
+    pub(super) estimate_squared: f64,
+    /// The same, if this is a block whose last step was a sweep.
     pub(super) claim_squared: Option<f64>,
     /// Which of its worker's steps was its last.
     pub(super) turn: u64,
@@ -46,6 +48,7 @@ impl Member {
             paused_until: 0.0,
             rests_until: 0.0,
             hint: f64::INFINITY,
+            estimate_squared: f64::INFINITY,
             claim_squared: None,
             turn: 0,
             first_sweep_s: None,
@@ -83,7 +86,8 @@ impl Member {
         self.claim_squared = None;
         if let Step::Swept { residual_squared } = step {
             (self.sweeps, self.hint) = (self.sweeps + 1, residual_squared);
-            self.claim_squared = self.role.unit.block().map(|_| residual_squared);
+            self.estimate_squared = residual_squared + self.unit.discord();
+            self.claim_squared = self.role.unit.block().map(|_| self.estimate_squared);
             self.first_sweep_s.get_or_insert(began);
         }
         took_s

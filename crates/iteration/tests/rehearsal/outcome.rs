@@ -132,7 +132,7 @@ impl Rehearsal {
         self.blocks().map(|block| f64::from(block.sweeps)).sum::<f64>() / self.patches.len() as f64
     }
 
-    pub(super) fn hint(&self) -> f64 {
+    fn hint(&self) -> f64 {
         self.blocks().map(|block| block.hint).sum::<f64>().sqrt()
     }
 

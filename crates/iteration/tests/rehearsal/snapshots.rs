@@ -10,7 +10,7 @@ const EARLY: f64 = 8.0;
 /// As under the protocol, a block sits out once its news is this many times smaller than its part of the tolerance...
 const AMPLE: f64 = 3.75;
 /// ...and its residual this many times smaller again.
-const BIAS: f64 = 2.0;
+const SCATTER: f64 = 1.5;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Snapshot {
@@ -29,11 +29,11 @@ impl Rehearsal {
         self.run_until(tolerance.sqrt() * self.load(), limit_s);
         let (scale, mut worth_a_look, mut snapshots) = (self.scale(), EARLY * tolerance, Vec::new());
         let ample = (tolerance * scale / AMPLE).powi(2) / self.patches.len() as f64;
-        self.ample = [ample / (BIAS * BIAS), ample];
+        self.ample = [ample / (SCATTER * SCATTER), ample];
         loop {
             self.run_until(worth_a_look * scale, limit_s);
             self.reach_accord(snapshots.len() as u64 + 1);
-            let (residual, estimate) = (self.residual() * self.load() / scale, self.hint() / scale);
+            let (residual, estimate) = (self.residual() * self.load() / scale, self.estimate() / scale);
             snapshots.push(Snapshot { seconds: self.now, sweeps: self.sweeps(), residual, estimate });
             if residual <= tolerance || self.now >= limit_s {
                 return snapshots;
@@ -42,8 +42,12 @@ impl Rehearsal {
         }
     }
 
-    fn run_until(&mut self, hint: f64, limit_s: f64) {
-        while !(self.hint() <= hint) && self.now < limit_s {
+    fn estimate(&self) -> f64 {
+        self.members.values().take(self.patches.len()).map(|block| block.estimate_squared).sum::<f64>().sqrt()
+    }
+
+    fn run_until(&mut self, estimate: f64, limit_s: f64) {
+        while !(self.estimate() <= estimate) && self.now < limit_s {
             self.run_for(TICK_S);
         }
     }

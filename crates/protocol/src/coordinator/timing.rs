@@ -5,6 +5,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use freewheel_iteration::Method;
+use freewheel_model::Layout;
 use freewheel_strategy::Purpose;
 
 use crate::{
@@ -38,8 +39,10 @@ const BIAS: std::ops::Range<f64> = 0.05..300.0;
 /// What to expect before any snapshot has shown it, with up to so many blocks. With more it has been larger, and a miss
 /// costs more digits' worth of time, so it grows with the root of their number.
 const USUAL_BIAS: f64 = 5.0;
-/// On a grid the estimates are truer, and scatter much less.
+/// In Newton's steps on a grid the estimates are truer, and scatter much less.
 const GRID_BIAS: f64 = 2.0;
+/// Where blocks tell their discord too, the estimate is low only while the upper tiers fall far behind.
+const BIAS_WITH_DISCORD: f64 = 1.5;
 const USUAL_BLOCKS: f64 = 100.0;
 /// A live residual that falls by less than this over its trend has levelled off.
 const LEVELLED: f64 = 0.7;
@@ -72,9 +75,13 @@ pub(super) struct Timing {
 }
 
 impl Timing {
-    pub fn new(now: Time, learnt_bias: Option<f64>, method: Method, blocks: usize) -> Self {
-        let usual = if method == Method::GridTiers { GRID_BIAS } else { USUAL_BIAS };
-        let bias = learnt_bias.unwrap_or(usual * (blocks as f64 / USUAL_BLOCKS).max(1.0).sqrt());
+    pub fn new(now: Time, learnt_bias: Option<f64>, method: Method, layout: &Layout) -> Self {
+        let (usual, least_learnt_bias) = match method {
+            Method::GridTiers if method.linearises(layout) => (GRID_BIAS, GRID_BIAS),
+            Method::GridTiers | Method::NonlinearTiers => (BIAS_WITH_DISCORD, BIAS_WITH_DISCORD),
+            _ => (USUAL_BIAS, if method.lets_blocks_rest() { GRID_BIAS } else { 0.0 }),
+        };
+        let bias = learnt_bias.unwrap_or(usual * (layout.blocks.len() as f64 / USUAL_BLOCKS).max(1.0).sqrt());
         let (estimates, least_estimate, predicted) = (VecDeque::new(), f64::INFINITY, f64::NAN);
         let (began, last_ended, last_checkpoint) = (now, now, now);
         Self {
@@ -83,7 +90,7 @@ impl Timing {
             bias,
             ample: Ample::default(),
             first_bias: bias,
-            least_learnt_bias: if method.lets_blocks_rest() { GRID_BIAS } else { 0.0 },
+            least_learnt_bias,
             predicted,
             began,
             earlier_s: 0.0,
@@ -102,7 +109,7 @@ impl Timing {
 
     /// To be called only with progress from every block.
     pub fn observe(&mut self, now: Time, progress: &Progress) {
-        let estimate = progress.residual_squared.sqrt();
+        let estimate = progress.estimate_squared().sqrt();
         if self.estimates.is_empty() {
             (self.began, self.last_ended) = (now, now);
         }

@@ -164,7 +164,7 @@ impl Resident {
     }
 
     pub fn has_done_its_part(&self, ample: Ample) -> bool {
-        self.has_just_swept && self.progress.residual_squared < ample.residual_squared * self.rows()
+        self.has_just_swept && self.progress.estimate_squared() < ample.residual_squared * self.rows()
     }
 
     pub fn need(&self, ample: Ample) -> Need {
@@ -182,7 +182,7 @@ impl Resident {
 
     /// On its host's `turn`-th step, which it shares among so many `units`.
     pub fn claim(&self, turn: u64, units: usize) -> Claim {
-        let residual_squared = self.has_just_swept.then_some(self.progress.residual_squared);
+        let residual_squared = self.has_just_swept.then_some(self.progress.estimate_squared());
         Claim { rounds_waited: (turn - self.turn) as f64 / units as f64, residual_squared }
     }
 
@@ -222,6 +222,7 @@ impl Resident {
                 (progress.blocks, progress.rhs_squared, progress.scale_squared) =
                     (1, self.rhs_squared, self.scale_squared);
                 (progress.residual_squared, progress.sweep_s) = (residual_squared, took.as_secs_f64());
+                progress.discord_squared = self.unit.as_ref().map_or(0.0, |unit| unit.discord());
                 progress.sweeps += 1;
             }
             Step::Unsuited => self.progress.unsuited = true,

@@ -96,7 +96,8 @@ impl Lead {
             let is_near_the_end = cast.is_some_and(|Cast { work, .. }| {
                 let progress = pulse.of(work.run.run).map(|it| it.progress).filter(|progress| progress.blocks > 0);
                 let nearly_done = NEARLY_DONE.powi(2) * work.ample.residual_squared * weight;
-                progress.is_some_and(|it| it.residual_squared <= nearly_done) || work.snapshot.is_some_and(|it| it.keep)
+                progress.is_some_and(|it| it.estimate_squared() <= nearly_done)
+                    || work.snapshot.is_some_and(|it| it.keep)
             });
             Sighting {
                 worker,

@@ -19,6 +19,9 @@ pub(crate) use territory::Territory;
 
 use super::{CoarsePart, CoarsePoint, Hierarchy, Progress, SetUp};
 
+/// About what part of an error in `u` shows as `u − û` after one cycle with the ring held (journal/tall-trees.md).
+const MENDED: f64 = 0.5;
+
 pub(crate) fn set_up(layout: Arc<Layout>, patch: Arc<Patch>) -> Box<dyn SetUp> {
     Box::new(LayeredSetUp { layout, patch, built: None })
 }
@@ -103,6 +106,10 @@ impl Hierarchy for Layered {
 
     fn disturbance(&self, from: &[f64], to: &[f64]) -> Option<f64> {
         Some(self.frame.disturbance(from, to))
+    }
+
+    fn discord(&self, u: &[f64]) -> f64 {
+        self.frame.disturbance(self.frame.coarse_values(), u) / MENDED.powi(2)
     }
 
     fn export(&self, neighbour: usize) -> Vec<f64> {

@@ -264,6 +264,11 @@ impl Unit for TieredBlock {
         }
     }
 
+    fn discord(&self) -> f64 {
+        let (Stage::Ready(hierarchy), Some(u)) = (&self.stage, &self.run.swept_on) else { return 0.0 };
+        hierarchy.discord(u)
+    }
+
     fn disturbance(&mut self) -> Option<f64> {
         let (Stage::Ready(hierarchy), (parent, neighbours)) = (&mut self.stage, self.circle.contacts.split_last()?)
         else {

@@ -74,7 +74,7 @@ impl Run {
     }
 
     pub fn activity(&self, now: Time) -> Activity {
-        let relative = (self.progress.residual_squared / self.progress.scale_squared).sqrt();
+        let relative = (self.progress.estimate_squared() / self.progress.scale_squared).sqrt();
         let estimated_relative_residual = Some(relative)
             .filter(|relative| self.all_have_swept() && relative.is_finite() && self.order.aim == Aim::Solution);
         Activity {

@@ -128,7 +128,7 @@ impl Coordinator {
         order.levelling.inspect(|it| tracing::debug!(round = ?it.round, "surveying the levels"));
         let bias = self.tracks.bias_for(&order);
         let (progress, timing, vigil) =
-            (Progress::of(order.run), Timing::new(now, bias, order.method, layout.blocks.len()), Vigil::new(now));
+            (Progress::of(order.run), Timing::new(now, bias, order.method, &layout), Vigil::new(now));
         tracing::debug!(target: "timeline", "ordered run {}", order.run);
         self.tracks.order(now, order);
         let (snapshot, starving_since, gaps) = (None, None, Some(Vec::new()));
