@@ -266,6 +266,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
             self.supervisor.hurry(Patience::if_unpromising(self.stage.method));
         }
         self.supervisor.is_a_long_shot = self.is_a_costly_lottery();
+        self.supervisor.may_rest_astray = self.must_make_headway();
         // A job that has come down the ladder must still end by itself.
         self.supervisor.is_sure_to_converge = self.ladder == [Method::GaussSeidel]
             && self.layout.nonlinear.is_none()

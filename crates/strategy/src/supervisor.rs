@@ -103,6 +103,8 @@ pub(crate) struct Supervisor {
     /// The method is proved to converge on this matrix. No stretch of snapshots tells a ragged crawl from a stall, so it has
     /// stalled only if its residual does not move at all, or is near the floor.
     pub is_sure_to_converge: bool,
+    /// The method can come to rest with its blocks at odds, where its live residual shows nothing amiss.
+    pub may_rest_astray: bool,
     /// See [`Layout::closed`](freewheel_model::Layout::closed).
     is_closed: bool,
     /// Gauss-Seidel sweeps may follow this method.
@@ -146,6 +148,7 @@ impl Supervisor {
             patience,
             is_a_long_shot: false,
             is_sure_to_converge: false,
+            may_rest_astray: false,
             is_closed,
             can_be_polished,
             anchor: None,
@@ -222,7 +225,10 @@ impl Supervisor {
         let stalled =
             if is_polishable && miss_of_worst_rows(demands) > 1.0 { Verdict::Rough } else { Verdict::Stalled(norm) };
         let may_crawl = self.is_sure_to_converge && hopeless::has_left_the_floor(residual);
-        if self.stands_still(here, residual.worst_row, may_crawl) {
+        // Otherwise a short patience needs no cutting.
+        let is_cut_short =
+            self.patience().rounds >= SHORT_PATIENCE || self.may_rest_astray && hopeless::has_left_the_floor(residual);
+        if self.stands_still(here, residual.worst_row, may_crawl) && is_cut_short {
             return if norm > RUINOUS_GROWTH * fallback_norm { Verdict::Diverged } else { stalled };
         }
         if self.anchor.is_none_or(|anchor| rounds < anchor.rounds) {
@@ -258,7 +264,7 @@ impl Supervisor {
         is_rough && rounds >= self.roughness.get_or_insert(Anchor { norm: miss, rounds }).rounds + ROUNDS_TO_STAY_ROUGH
     }
 
-    /// A front that is being swept downstream keeps its norm too, but not its place. A short patience needs no cutting.
+    /// A front that is being swept downstream keeps its norm too, but not its place.
     fn stands_still(&mut self, here: Anchor, worst_row: u64, may_crawl: bool) -> bool {
         let Patience { rounds, factor } = self.patience();
         let band = if may_crawl { MOTIONLESS } else { (1.0 - factor) * STANDSTILL / 2.0 };
@@ -267,6 +273,6 @@ impl Supervisor {
         let still = self.standstill.get_or_insert(Standstill { since: here, worst_row, snapshots: 0 });
         still.snapshots += 1;
         let lasted = here.rounds.saturating_sub(still.since.rounds) as f64;
-        rounds >= SHORT_PATIENCE && still.snapshots >= STILL_SNAPSHOTS && lasted >= STANDSTILL * rounds as f64
+        still.snapshots >= STILL_SNAPSHOTS && lasted >= STANDSTILL * rounds as f64
     }
 }

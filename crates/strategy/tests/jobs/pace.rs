@@ -119,3 +119,12 @@ fn a_nonlinear_run_that_gains_slowly_and_unevenly_is_left_alone_but_not_one_that
     assert_eq!((follow(&mut job, uneven, |_| false), job.snapshots), (None, 0));
     assert!(follow(&mut wetland(), crawl, |_| false).is_some_and(|lap| lap <= 25));
 }
+
+/// Each block may have solved its own patch, so that the live residual is tiny.
+#[test]
+fn three_snapshots_that_are_the_same_show_that_a_nonlinear_run_has_come_to_rest_astray() {
+    let mut job = wetland();
+    assert_ne!(job.runs([3e-2; 10]), Next::CarryOn);
+    assert_eq!(job.snapshots, 3);
+    assert_eq!(wetland().runs((0..10).map(|snapshot| 3e-2 * 0.7_f64.powi(snapshot))), Next::CarryOn);
+}
