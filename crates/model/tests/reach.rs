@@ -23,6 +23,16 @@ fn terms() -> impl Strategy<Value = Term> {
     ]
 }
 
+#[test]
+fn a_fall_that_is_written_upside_down_jumps_and_so_has_no_reach() {
+    let fall = Fall { conductance: 1.0, top: 0.0, lip: -3.0, upper: Upper::Confined { thickness_below: 2.0 } };
+    let mut numbers = Vec::new();
+    Term::Fall { beyond: Beyond::Entry(1), is_upper: true, fall }.write(&mut numbers);
+    let row = Row { entries: &[1.0, -1.0], own: 0, terms: &numbers };
+    assert_eq!([-3.0, -3.0 - 1e-9].map(|lower| Groundwater.value(row, &[-4.0, lower]).value()), [-1.0, 0.0]);
+    assert_eq!(Groundwater.reach(row, &[-4.0, -3.0]), 0.0);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(5000))]
 
@@ -42,9 +52,11 @@ proptest! {
             let [low, high] = [step, step + 1].map(|step| heads[1] + f64::from(step) / 50.1 * reach);
             prop_assert!(outflow([heads[0], high]) <= outflow([heads[0], low]) + 1e-12);
         }
-        let [own, other] = if is_upper { [heads[0], 0.0] } else { [0.0, heads[1]] };
-        let across_top = if is_upper { outflow([own, other - 1e-9]) } else { outflow([own - 1e-9, other]) };
-        prop_assert!((outflow([own, other]) - across_top).abs() < 1e-8);
+        for switch in [fall.top, fall.lip] {
+            let [own, other] = if is_upper { [heads[0], switch] } else { [switch, heads[1]] };
+            let across = if is_upper { outflow([own, other - 1e-9]) } else { outflow([own - 1e-9, other]) };
+            prop_assert!((outflow([own, other]) - across).abs() < 1e-8);
+        }
         let is_dry = if is_upper { dries && heads[0] < 0.0 } else { heads[0] < -2.0 };
         prop_assert!(!is_dry || outflow(heads) <= 0.0);
     }

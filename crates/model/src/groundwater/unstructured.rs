@@ -9,7 +9,10 @@ use crate::{
     Error, Result, System,
     error::{ensure, invalid},
     inspection::Forest,
-    kind::{Terms, groundwater::Groundwater},
+    kind::{
+        Terms,
+        groundwater::{Groundwater, NEARLY_DRY},
+    },
     remedy::{Held, Levels},
 };
 
@@ -80,6 +83,16 @@ impl Unstructured {
                     first,
                     "has a face with a size, a distance or a barrier that is not positive".into(),
                 ));
+            }
+            // A dry cell would give water up through such a face, and its support would supply that from nowhere.
+            if let (Some(upper), Some(lower)) = (cells[first], cells[second])
+                && (formulation, face.direction) == (Formulation::Perched, Direction::Below)
+                && lower.is_convertible
+                && upper.bottom - lower.bottom < NEARLY_DRY * lower.thickness()
+            {
+                let flaw =
+                    "has a face to a cell beneath it whose bottom is no lower than its own; name the upper cell first";
+                return Err(refuse(first, flaw.into()));
             }
         }
         if let Some((cell, stress)) = stresses.iter().find(|&&(cell, _)| cells.get(cell).is_none_or(Option::is_none)) {

@@ -54,6 +54,11 @@ impl Fall {
         }
     }
 
+    /// Whether the flow jumps at the lip, because the lower cell is nearly dry there. Only a row that is written by hand has such a fall.
+    pub(super) fn jumps(self) -> bool {
+        self.lower_cell().is_some_and(|cell| cell.holds(self.lip, f64::NEG_INFINITY..NEARLY_DRY))
+    }
+
     /// The heads of one of the two cells at which the flow may change its formula.
     #[inline(always)]
     pub(super) fn switches(self, is_upper: bool) -> [f64; 3] {
