@@ -10,4 +10,4 @@ Tests: `crates/iteration/tests/hard_ground.rs::thin_soil_on_tight_rock_dries_and
 
 **Cause.** Tiles under 16 cells wide were not cut along the lines of any coarse grid, which multigrid on the grid needs.
 
-**Fix.** A nonlinear layered model of 10,000 active cells or more is always cut along such lines, and gets the overlap to reach the next. Its smallest tiles are then uneven. A smaller model is cut as it was.
+**Fix.** A nonlinear layered model is always cut along such lines, and gets the overlap to reach the next. Its smallest tiles are then uneven. At first that held only from 10,000 cells on: see [N174](N174-a-small-model-in-a-few-blocks-failed.md).

@@ -376,9 +376,15 @@ impl Summary {
             Some(census) => Layout::of_census(census, cutting)?,
             None => Layout::of_grid(self.grid, &cutting.sites, cutting.blocks_for(self.grid.cells()))?,
         };
-        // Any method solves a smaller model in a moment. A larger one needs the nonlinear tiers, however finely it is cut.
-        let needs_coarse_lines = self.nonlinear && tiled.active() >= 10_000;
-        let tiled = if needs_coarse_lines { tiled.on_coarse_lines(census, cutting)? } else { tiled };
+        let tiled = match cutting.stored.as_deref() {
+            _ if !self.nonlinear => tiled,
+            // Its number of blocks does not tell whether a stored model's tiles were moved to coarse lines.
+            Some(stored) if (stored.grid, stored.active()) == (tiled.grid, tiled.active()) => {
+                Layout { sites: cutting.sites.iter().map(|site| site.name.clone()).collect(), ..stored.clone() }
+            }
+            // Hard ground needs the nonlinear tiers, however small the model and however finely it is cut.
+            _ => tiled.on_coarse_lines(census, cutting)?,
+        };
         let nonlinear = self.nonlinear.then(|| Nonlinear { kind: Groundwater.name().into(), margin: 0.0 });
         let overlap = cutting.overlap.unwrap_or(tiled.overlap);
         Ok(Layout { nonlinear, origin: Some(origin), overlap, has_lenses: self.has_lenses, ..tiled })

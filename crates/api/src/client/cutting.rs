@@ -120,7 +120,7 @@ fn reassign(mut shares: Vec<SiteShare>, sites: &[Site]) -> Result<Vec<SiteShare>
 
 fn as_before(layout: &Layout) -> Cutting {
     let (blocks, overlap) = (Some(layout.blocks.len() as u32), Some(layout.overlap));
-    Cutting { sites: layout.shares(), blocks, overlap, ..Cutting::default() }
+    Cutting { sites: layout.shares(), blocks, overlap, stored: Some(layout.clone().into()), ..Cutting::default() }
 }
 
 #[cfg(test)]

@@ -18,6 +18,8 @@ mod tiles;
 mod trimmed;
 mod weights;
 
+use std::sync::Arc;
+
 pub use census::{Census, Count};
 pub(crate) use groups::Groups;
 pub use overlap::DEFAULT_OVERLAP;
@@ -41,6 +43,8 @@ pub struct Cutting {
     /// How many workers will share the blocks. Used only to choose their number.
     pub workers: usize,
     pub threads: usize,
+    /// The layout of the model that is being loaded again.
+    pub stored: Option<Arc<Layout>>,
 }
 
 impl Default for Cutting {
@@ -53,6 +57,7 @@ impl Default for Cutting {
             overlap: None,
             workers: 1,
             threads: parallel::all_cores(),
+            stored: None,
         }
     }
 }
