@@ -104,6 +104,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [simulator.md](simulator.md) | The simulator, the model check and the deliberate bugs |
 | [wrong-answers-review.md](wrong-answers-review.md) | A hunt for wrong answers on the way in and on the way out: what was mended then, and what later |
 | [free-levels.md](free-levels.md) | Islands and hollows: a survey of the solution, in place of each method's own rules |
+| [review-of-one-answer.md](review-of-one-answer.md) | An independent review of the proof, the bounds and the changed tests, and ten other families |
 | [bugs/](bugs/README.md) | A page for each bug that the independent reviews found, fixed or open |
 | [test-suite.md](test-suite.md) | What makes the tests slow to build and run |
 | [bugs-found-by-the-simulator.md](bugs-found-by-the-simulator.md), [bugs-found-by-the-fault-runs.md](bugs-found-by-the-fault-runs.md) | What they caught |

@@ -198,11 +198,12 @@ def test_perched_water_falls_at_a_rate_that_the_head_below_does_not_change(build
 
 def test_a_dry_cell_is_marked_and_passes_its_recharge_down(build, tmp_path):
     dis, npf = strip(1, nlay=2, botm=[8.0, 0.0]), {"k": 1.0, "icelltype": [1, 0]}
+    simulation = build(dis=dis, npf=npf, rcha={"recharge": 0.1}, ghb=[((1, 0, 0), 2, 1)])
     with pytest.warns(RuntimeWarning, match="dry.*layer 1, row 1, column 1"):
-        found = heads(build(dis=dis, npf=npf, rcha={"recharge": 0.1}, ghb=[((1, 0, 0), 2, 1)]), hds=tmp_path / "h")
-    assert found == pytest.approx([8, 5])
+        assert heads(simulation, hds=tmp_path / "h") == pytest.approx([8, 5])
     with flopy.utils.HeadFile(tmp_path / "h") as file:
         assert file.get_data()[0, 0, 0] == -1e30
+    assert heads(simulation, own_equations=True) == pytest.approx([6, 5])
 
 
 def test_recharge_arrays_are_read_with_their_factor_and_layer(build):
@@ -335,6 +336,14 @@ def test_a_well_that_runs_dry_is_taken_out_with_the_cells_that_it_dries(build):
     simulation = build(dis=strip(9), npf={"k": 2.0, "icelltype": 1}, chd=[at(0, 10.0)], wel=[at(8, -50.0)])
     with pytest.warns(RuntimeWarning, match=r"gone dry \(7, .*column 3"):
         assert heads(simulation) == pytest.approx([10] * 2 + [0] * 7, abs=1e-6)
+
+
+def test_by_our_own_equations_it_takes_what_its_capped_face_passes(build):
+    simulation = build(dis=strip(9), npf={"k": 2.0, "icelltype": 1}, chd=[at(0, 10.0)], wel=[at(8, -50.0)])
+    with pytest.warns(RuntimeWarning, match=r"too dry.*\(1, .*column 9"):
+        found = np.array(heads(simulation, own_equations=True))
+    high, low = found[:7], found[1:8]
+    assert 2 * high * low / (high + low) * (high - low) == pytest.approx((6 - 4 * 2**0.5) * found[7] ** 2)
 
 
 def test_under_upstream_weighting_a_well_that_runs_dry_takes_what_its_neighbour_passes(build):

@@ -78,3 +78,5 @@ But an old model that would now seal cannot be restored by a load, nor its simul
 The rows of the province of side 160 have the hash that `9350df9` gives them. In the reference's province no more than 6% of the sample has that contrast, over 39 seeds at each of the sides 160, 400, 2,340 and 21,400, but 44% of one window has. Of 599 seeds at each of six sides from 8 to 48 none would seal; at 24 one has 32%.
 A fifth review gave the four sampled variables chunks of four sizes, and left each site only its own, with a seal and without, and with fill values of 0. Both sites made the rows of the whole copy. A load with the other site down was not held up.
 A sixth review checked the changed test of a top layer on confined rock. It has the same ground and tolerance, and its old form passes. The expected failure that is left is a new, harder case.
+
+**An independent attempt** ([the review](../review-of-one-answer.md)) checked karst, mines and dry gravel terraces by a water balance of its own, in which every dry cell seals. Every certified answer balanced.

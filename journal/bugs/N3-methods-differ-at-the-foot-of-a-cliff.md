@@ -34,3 +34,5 @@ That breaks a greater promise than it keeps, so the rule was measured in this wa
 Nor does it excuse a dry answer where a wetter one exists everywhere, and the review found one: [N36](N36-a-cell-over-a-well-was-certified-dry.md).
 
 An independent tester later saw `grid-tiers` itself, in one block and with no fault, certify heads up to 2.4 m apart from run to run on one slope: in 6 of 29 runs, and 10 of 29 at `dd2d9d99`. The cause was not traced.
+
+**An independent attempt** ([the review](../review-of-one-answer.md)) tried pits, fault blocks with barriers, and terraces, by two methods, several cuts and a guess. Heads that water reaches agreed to 1 mm.

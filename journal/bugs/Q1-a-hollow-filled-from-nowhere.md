@@ -13,3 +13,5 @@ Tests: `tests/test_levels.py::test_a_hollow_that_no_water_reaches_stands_at_its_
 **Fix.** A solution that may have such water is [surveyed](../free-levels.md) before it is certified, and the water is set where [the rule](../../docs/free-levels.md) puts it.
 
 **Cost.** One more short run, only where some column has no source and some face is dry. A nonlinear model stores its initial heads.
+
+**An independent attempt** ([the review](../review-of-one-answer.md)) tried 36 craters with idle drains, evapotranspiration, wells, walls and moats, in several units and datums, from random guesses. No level was wrong.

@@ -17,3 +17,5 @@ Tests: `crates/iteration/tests/hard_ground.rs::hundreds_of_islets_are_each_held_
 **Fix.** Such a point takes its boundaries alone. A slow block solves the true equations on its steep and its worst columns. A top has a second cycle, with points of its own, where links have changed. [The journal](../local-solves.md) has the trials.
 
 **What is left.** [N126](N126-an-overdrawn-aquifer-creeps.md).
+
+**An independent attempt** ([the review](../review-of-one-answer.md)) tried ten other families, among them atolls and polders, cold, from a guess and in time steps. At 20,000 cells none diverged or stepped down. Smaller ones did: N174.
