@@ -32,4 +32,12 @@ The growth of a worker's peak resident memory during `load --blocks 1` of about 
 One figure, 700, serves for all. It is nearly three times too high for the plainest model, whose block is then refused though it would just fit, and must be cut in two or three.
 An estimate for each kind of boundary was left out, because these forms of the rows are to be replaced.
 
+## Parsed requests
+
+A body's length says little of [what it takes once parsed](bugs/N196-json-swelled-when-it-was-parsed.md). A limit on each list would miss the next route, so the brackets are counted, at 2 kB each.
+With 180,000 edits in a body, and ten such at once, a worker of 1,000 MB peaked at 373 MB for batches, and at 651 MB for jobs, whose blocks it was making too.
+Such a job was not acknowledged in 40 s, since each edit visits every row of its block. So requests of up to 2,048 objects have a budget of their own, and do not wait behind it.
+
+Long lists of jobs take turns. Of 2,000 requests at once for a list of 1 MB, 1,997 had timed out in etcd.
+
 **Not covered.** Workers that share one limit each take their shares of the whole of it.

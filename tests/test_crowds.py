@@ -111,6 +111,18 @@ def test_several_requests_for_the_most_values_are_answered(cluster):
             assert status == 200 and np.array_equal(np.frombuffer(answer), np.tile(cluster.heads[: 1 << 20], 8))
 
 
+@pytest.mark.parametrize("count", [200_000, 2_000_000])
+def test_bodies_that_swell_when_they_are_parsed_are_refused_in_turn(cluster, begin, count):
+    members = "/v1/batches", json.dumps({"each": {"model": "basin"}, "members": [{}] * count})
+    zones = f"/v1/jobs/{cluster.job}/values", json.dumps([{}] * count)
+
+    def ask(request):
+        return begin("POST", *request, **{"Content-Type": "application/json"}).getresponse().status
+
+    with ThreadPoolExecutor(12) as pool:
+        assert set(pool.map(ask, [members, zones] * 6)) == {400}
+
+
 def test_a_block_that_no_worker_could_make_is_refused(cluster, tmp_path):
     store = write(plain(2000), tmp_path / "wide.zarr")
     assert "blocks" in cluster.run("load", store, "--blocks", 1).lines[-1]["error"]["message"]

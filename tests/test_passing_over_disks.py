@@ -487,6 +487,7 @@ def go_on_and_restore(cluster, deleted, sick, start):
     wait_until(lambda: worker.poll() or AWAITING in cluster.log(sick) or answer() == 200, "it to decide")
     if is_served := answer() == 200:
         assert_the_backup_does_no_harm(cluster, sick, held, [deleted, *(int(name.split("-")[0]) for name in newer)])
+    assert held <= files(cluster, sick)
     return is_served
 
 

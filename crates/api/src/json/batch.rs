@@ -194,7 +194,9 @@ impl BatchPlan {
         self.each.tolerance().map_err(Error::invalid)?;
         let zones = self.keep_only.iter().map(|zone| Ok(zone.within(layout)?.unknowns().take(1 << 16).count()));
         let kept = zones.sum::<Result<usize>>()?;
-        if json!(self.each) != json!(Submission { from_job: self.each.from_job, ..self.each.options_only() }) {
+        if self.members.len() > SeriesSpec::MOST_MEMBERS as usize {
+            Err(Error::invalid(format!("a series must have from 1 to {} members", SeriesSpec::MOST_MEMBERS)))
+        } else if json!(self.each) != json!(Submission { from_job: self.each.from_job, ..self.each.options_only() }) {
             Err(Error::invalid("all members of a batch share only a model, tolerances, options and `from_job`"))
         } else if self.members.iter().any(|member| member.duration.is_some()) {
             Err(Error::invalid("no member of a batch has a `duration`"))

@@ -58,6 +58,8 @@ pub(crate) struct Gateway {
     pub(super) makings: Turns,
     /// And for requests that visit every block of a result, each of which has many calls under way.
     pub(super) surveys: Turns,
+    /// And for long lists of jobs. A crowd's reads would pile up in etcd, and none would be answered in time.
+    pub(super) listings: Turns,
     pub(super) watches: super::watch::Watches,
     pub(super) drained: Notify,
     /// Models, by name and by number. A model may since have been deleted, but its number is never used again.
@@ -88,6 +90,7 @@ impl Gateway {
             selections: Turns::new(if freewheel_layered::memory_limit() < 4 << 30 { 1 } else { 2 }),
             makings: Turns::new(Self::MAKINGS),
             surveys: Turns::new(4),
+            listings: Turns::new(4),
             watches: Default::default(),
             drained: Notify::new(),
             models: Cache::new(256),

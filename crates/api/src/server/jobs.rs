@@ -10,12 +10,14 @@ use axum::{
 use freewheel_protocol::{
     Catalog, Guess, JobId, JobOptions, JobSpec, JobState, KeyDigest, ModelRecord, Refusal, Reply, Request, Rhs, keys,
 };
+use futures::FutureExt;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::{
     Gateway, Routes, Worker,
+    admission::Share,
     gateway::{PATIENCE, ask},
     guard::still_contained,
     watch,
@@ -25,6 +27,9 @@ use crate::{
     client::fresh_key,
     json::{BeginUpload, Job, JobPage, Model, Submission, Tombstone, Uploading},
 };
+
+/// So many archived records are read without a turn.
+const SHORT_LIST: usize = 50;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -90,6 +95,7 @@ async fn jobs(
     // Archived records never change, so reading them later can only leave out one that has just been deleted.
     let archived = Vec::from_iter(listed.iter().filter(|id| !jobs.contains_key(id)).map(|&&id| keys::archived_job(id)));
     if !archived.is_empty() {
+        let _turn = if archived.len() > SHORT_LIST { Some(gateway.listings.acquire().await) } else { None };
         jobs.extend(gateway.read_together(archived).await?.jobs);
     }
     Ok(Json(listed.iter().filter_map(|id| jobs.get(id)).map(|job| Job::from(&**job)).collect()))
@@ -103,9 +109,10 @@ async fn submit(
     Extension(client): Extension<Client>,
     Query(Watch { watch }): Query<Watch>,
     Query(Live { live }): Query<Live>,
+    share: Option<Extension<Share>>,
     Json(submission): Json<Submission>,
 ) -> Result<Response> {
-    let acknowledged = acknowledge(gateway.clone(), client, submission);
+    let acknowledged = acknowledge(gateway.clone(), client, submission).inspect(|_| drop(share));
     Ok(match watch {
         Some(true) => watch::events(gateway, still_contained(acknowledged), live == Some(true)),
         _ => Json(acknowledged.await?).into_response(),

@@ -1,10 +1,11 @@
-//! What clients may make a worker hold: connections, requests that are still arriving, and answers that are still leaving.
+//! What clients may make a worker hold: connections, requests that are arriving or parsed, and answers that are leaving.
 //!
 //! Each has a share of the worker's memory. A route sees only whole requests, and is done once its answer is made, so no
 //! turn at a route ever waits for a client's link. Calls between workers are bounded where they are made, and are not
 //! held up here.
 
 mod answers;
+mod parsed;
 mod seats;
 mod uploads;
 
@@ -20,6 +21,8 @@ use axum::{
 };
 use freewheel_node::MAX_BLOB_BYTES;
 use futures::StreamExt;
+use parsed::Parsed;
+pub(super) use parsed::Share;
 pub(super) use seats::Seat;
 use seats::Seats;
 use tower::ServiceExt;
@@ -34,6 +37,7 @@ const SMALL_BYTES: usize = 64 << 10;
 pub(super) struct Admission {
     seats: Seats,
     uploads: Uploads,
+    parsed: Parsed,
     pub answers: Arc<Answers>,
     most_block_bytes: usize,
 }
@@ -43,6 +47,7 @@ impl Admission {
         Self {
             seats: Seats::new(memory_bytes),
             uploads: Uploads::new(memory_bytes / 16),
+            parsed: Parsed::new(memory_bytes / 8, memory_bytes / 2),
             answers: Arc::new(Answers::new(memory_bytes / 8)),
             // A block is held twice while its chunks are joined.
             most_block_bytes: MAX_BLOB_BYTES.min(memory_bytes / 3),
@@ -61,14 +66,18 @@ impl Admission {
 
     async fn serve_client(&self, seat: &Seat, request: Request, router: Router) -> Result<Response> {
         self.seats.take(seat)?;
-        let (head, body) = request.into_parts();
+        let (mut head, body) = request.into_parts();
         let takes_a_block = head.method == Method::PUT || head.uri.path() == "/v1/checks";
         let (body, _held) = if head.uri.path() == Onward::PATH || body.is_end_stream() {
             (body, None)
         } else {
             let most_bytes = if takes_a_block { self.most_block_bytes } else { MAX_JSON_BYTES };
             let (bytes, held) = self.uploads.receive(body, most_bytes).await?;
-            (bytes.into(), Some(held))
+            let kind = head.headers.get(header::CONTENT_TYPE).and_then(|kind| kind.to_str().ok());
+            let is_json = kind.is_some_and(|kind| kind.to_ascii_lowercase().contains("json"));
+            let share = if is_json { self.parsed.make_room_for(&bytes).await? } else { Share::default() };
+            head.extensions.insert(share.clone());
+            (bytes.into(), Some((held, share)))
         };
         let Ok(response) = router.oneshot(Request::from_parts(head, body)).await;
 
