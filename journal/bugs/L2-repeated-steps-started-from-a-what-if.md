@@ -26,3 +26,7 @@ Tests: `tests/test_origins.py::test_steps_from_the_last_job_go_on_from_it_until_
 
 **Cost.** Steps from `last` list the jobs that are newer than their model, and share no job with a series that begins alike.
 A what-if by `submit --edits` cannot be told from a night, so steps that have ended do follow it.
+
+**Independent attempt.** Thirty steps were killed four times, with a what-if and a night that deleted their start after each, with and without `last` and `--discard`. They ended within 1e-12 m of a calm run. Two copies of the same steps ran at once, and both ended well.
+Steps that had ended did start again from a what-if, if that had solved its own start or a night had come before it. That has been mended.
+Of two copies of one batch with `--discard`, one printed every result and the other ended with "there is no job".

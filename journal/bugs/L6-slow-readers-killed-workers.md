@@ -10,3 +10,5 @@ Tests: `tests/test_crowds.py::test_work_goes_on_beside_waiting_clients_slow_read
 Two requests for 8 million values by zones did the same, since the search for them took some eighty bytes a value.
 
 **Fix.** Answers are held within a budget, ranges are sent in pieces, and zones are searched half a million values at a time. [The decision](../clients-and-memory.md) has the alternatives.
+
+**Independent attempt.** Workers of 1,000 MB got 500 unread requests at once for each of heads, maps, budgets, verifications, inspections and checkups, and 50 to 500 for jobs with edits, stresses or conductivities and for gallery models. None passed its memory. Long lists in a body did: [N196](N196-json-swelled-when-it-was-parsed.md).

@@ -29,3 +29,5 @@ Tombstones of deletions alone were not enough for the third. A script that delet
 N106's guard stays for the rest, where the worker itself was paused. A bare start that names a model by a name which has passed on is taken as new work on the new model: it undoes nothing.
 
 **Cost.** One read of etcd before a gallery load, a start or a cancel, and none on a job's path. A script that reuses a name or runs a cancelled plan again within six hours must add the version or the number.
+
+**Independent attempt.** Starts and cancels of a simulation were sent late, with and without a version, by name and by number, after another plan had begun. Starts and a load came after a restart of every worker, and a submission after its model's name had passed on. All were refused. The command loaded and deleted one name three times over.

@@ -14,3 +14,5 @@ Tests: `tests/test_requests.py::test_a_transient_model_takes_no_job_that_would_a
 The model of a later step that `--send` made is whole, and its name says which step it is, so it still takes jobs.
 
 Three siblings are refused too: `storage` beside `scenarios`, a `conductivity` with neither factor nor field, and `--zone row=1,row=2`. Each was passed over in silence.
+
+**Independent attempt.** A transient model was given stresses, a right-hand side, a guess, edits, a conductivity, scenarios, steps and a batch, and through the API most of those beside a `time_step`. Each was refused with its reason. Step 0 had the right head, also from a later step's result.

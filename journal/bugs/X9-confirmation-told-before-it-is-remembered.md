@@ -154,3 +154,6 @@ Its disk is the same as if nothing had been confirmed and the other machine were
 
 An independent tester attacked the confirmation after a machine's return and the keys `departure` and `site/`, and found nothing in 32 runs on real processes, five of them upgrades with well disks. The four tests of that mend passed in each of 15 runs on starved cores.
 The changed test of the return is as strict as before: it fails on `a0f5a2d9`, and its earlier form, with a job in between, still passes (3 of 3).
+
+**Independent attempt.** A cluster that `c3f1440b` had filled, with archived, audited and bounded results, simulations and batches, was upgraded and filled further. It was then given a backup from before or after the upgrade, with no `lineage.json` left on any disk.
+It worked on through a full restart and a rolling one. No file went, and no job's number came twice. With the true etcd back, every result was the same to the bit, also after `delete --unclaimed`. Deleting everything left no file.
