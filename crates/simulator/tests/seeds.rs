@@ -19,6 +19,8 @@ fn assert_clean(simulate: fn(u64) -> Result<Statistics, Breach>, seeds: Vec<u64>
     });
     let mut total = Statistics::default();
     halves.into_iter().flatten().for_each(|statistics| total.include(statistics));
+    // These seeds end within the usual limit, so one that needs longer shows that the system has slowed.
+    assert!(!total.counts.contains_key("crowds given longer"), "a crowd has outlasted the usual limit");
     having.iter().for_each(|&what| assert!(total.counts.contains_key(what), "no {what} in any run"));
 }
 

@@ -86,7 +86,9 @@ pub fn simulate_crowd(seed: u64) -> Result<Statistics, Breach> {
         Err(breach) if breach.evidence.starts_with(OVERDUE) => {
             let in_peace = tell(2 * Limits::USUAL.story, false)?.simulated;
             tracing::info!("RETRIAL with a limit from the {in_peace:.0?} that it takes in peace");
-            tell(in_peace.mul_f64(Limits::OVER_PEACE).max(Limits::USUAL.story), true)
+            let mut statistics = tell(in_peace.mul_f64(Limits::OVER_PEACE).max(Limits::USUAL.story), true)?;
+            statistics.counts.insert("crowds given longer".into(), 1);
+            Ok(statistics)
         }
         verdict => verdict,
     }
