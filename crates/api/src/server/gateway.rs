@@ -90,7 +90,7 @@ impl Gateway {
             selections: Turns::new(if freewheel_layered::memory_limit() < 4 << 30 { 1 } else { 2 }),
             makings: Turns::new(Self::MAKINGS),
             surveys: Turns::new(4),
-            listings: Turns::new(4),
+            listings: Turns::new(16),
             watches: Default::default(),
             drained: Notify::new(),
             models: Cache::new(256),

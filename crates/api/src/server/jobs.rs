@@ -28,7 +28,7 @@ use crate::{
     json::{BeginUpload, Job, JobPage, Model, Submission, Tombstone, Uploading},
 };
 
-/// So many archived records are read without a turn.
+/// So many jobs are listed without a turn.
 const SHORT_LIST: usize = 50;
 
 pub(super) fn routes() -> Routes {
@@ -78,6 +78,8 @@ async fn jobs(
         return Err(Error::invalid(format!("the limit is {limit}, but must be from 1 to {}", JobPage::MOST)));
     }
     let is_unended_only = page.unended == Some(true);
+    let may_be_long = limit > SHORT_LIST && key.is_none() && !is_unended_only;
+    let _turn = if may_be_long { Some(gateway.listings.acquire().await) } else { None };
     // Nothing in the archive is unended.
     let index = (!is_unended_only).then(|| keys::ARCHIVE_INDEX.into());
     let Catalog { mut jobs, archive, .. } =
@@ -95,7 +97,6 @@ async fn jobs(
     // Archived records never change, so reading them later can only leave out one that has just been deleted.
     let archived = Vec::from_iter(listed.iter().filter(|id| !jobs.contains_key(id)).map(|&&id| keys::archived_job(id)));
     if !archived.is_empty() {
-        let _turn = if archived.len() > SHORT_LIST { Some(gateway.listings.acquire().await) } else { None };
         jobs.extend(gateway.read_together(archived).await?.jobs);
     }
     Ok(Json(listed.iter().filter_map(|id| jobs.get(id)).map(|job| Job::from(&**job)).collect()))
