@@ -166,6 +166,16 @@ No certificate was wrong, and nothing was lost. Of the 91 forgeries, 88 were cau
 **At `f5de47ae`**, the same day, by a ninth reviewer: all 21 runs of the unchanged check, with seeds 27012400 to 27012420, five at a time under a load of about 50 to 140. They had 289 faults, 1,567 jobs and 12,407 requests,
 and recomputed 1,371 results, 315 snapshots, 310 bounds and 364 budgets. **All were clean: 83 promises held, none broke, and none went unexercised.** All 91 forgeries were caught.
 
+**At `6685592d`**, on 8 January 2027, by a reviewer who wrote none of the changes since `c3f1440b`: all 21 runs, with seeds 27108100 to 27108120, five at a time under a load of 90 to 300. They had 298 faults, 1,604 jobs and 13,831 requests,
+and recomputed 1,395 results, 287 snapshots, 436 bounds and 351 budgets. **All were clean: 83 promises held, none broke, and none went unexercised.** All 91 forgeries were caught.
+A trial before it, of `reuse` 27108000 and `calm` 27108001 at `4d6042c4`, was clean too. The check was adapted to three deliberate changes:
+
+| Adaptation | Verdict |
+| --- | --- |
+| A start or a cancel of a series reads the catalog's version once, and sends it with every repeat ([N107](bugs/N107-a-request-by-name-that-the-network-held-up.md)). The reviewer made this one | The judge is untouched, and takes any 428 for a breach of A1. The bare form of these requests is not exercised |
+| A7 wants NaN in a zone's inactive cells ([V2](bugs/V2-a-batch-observed-zero.md)). The author of that change made this one, and the next | As strict: NaN exactly there, by the judge's own mask, and the same bits elsewhere |
+| `shortfall` is among the fields that a command adds to a job's record | As strict: it is no part of the record. The check does not judge it |
+
 The list is kept as it was drawn up. A second reading of the documents at `9350df9` found these promises too, which it lacks, and which bind all the same:
 
 | Where | Promise |
@@ -377,3 +387,26 @@ A destroyed site counts what it has lost for good as short of copies. It must co
 That replaced a demand for none, which [O13](bugs/O13-monitors-say-what-is-not-so.md) made impossible. An independent review read it, and the other changes to `bench` from `6d137ec4` to `a28f14ba`. No limit, seed or fault was lost.
 But the storm waited for the list of losses, which could give the cluster 2 s of calm before a gust. It now asks on the side, and does not wait for the last answer either. Another review found that as strict as the storm that never asked: the same draws, and no pause.
 A second review read that change: the seed's draws, the faults and the judgement of repair are as they were.
+
+## Changes to the cluster's tests for format 5
+
+An independent review read the changes from `c3f1440b` to `80b18ac0` in the cluster's tests and the simulator. `bench/faults` and `bench/promises` are unchanged, `bench/sabotage` has only gained bugs, and no seed was dropped.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `test_late_requests`, `test_tidying`, `test_repeats`, `test_room`, `test_failing_reads`, `test_bystanders` | A request gives a version, a number or a face rule | As strict. The late requests are still bare |
+| `test_upgrading`, `test_edits` | A job names its time step, or is on a step that was sent | As strict |
+| `test_tidying`, a series beside a simulation | It asserts the refusal | As strict: no such series can start, and the batch's twin holds the rule |
+| `test_zarr`, `bench/fleet` | NaN where inactive | As strict. A NaN in an active cell would spoil the fleet's residual |
+| `test_identity_across_sites`, `test_zarr` | Partial copies declare themselves | Stricter: two expected failures must pass |
+| `test_backups` | The reserved numbers are read from their record | As strict |
+| `test_witnessing_machines` | Files outlast `forget`, and a drain hands them over | Stricter |
+| `test_passing_over_disks` | Two expected failures asked for no stale answer. They ask for no lost file and no repeated number | Another promise, since the first [cannot be kept](bugs/X9-confirmation-told-before-it-is-remembered.md). They asserted nothing if the backup was not served. **Mended:** the files must stay then too. If the deletion waits, there is still nothing to assert |
+| `test_repeats`, an overtaken result | An expected failure wanted it gone in 3 s | Another promise: ten minutes, of which a scene holds both ends |
+| `test_upgrading`, a key of format 3 with edits | Its repeat is refused with the job's number, where it gave the job | **Weaker**, as the product is. Nothing is lost or solved twice |
+| The scene of X7 | Blobs are planted by upload | As strict: it fails with the rule taken out |
+| The scene of F1 | The limit of 1 s became that of a site with no visitors, under 1.3 s | Up to 0.3 s looser. It fails with the fix taken out, at 4.95 s |
+| The scene of polishing | It searches further seeds for a polished job | As strict: the twelve trials stay, and each job must be certified |
+| The limits of [N66](bugs/N66-two-crowded-stories-outlast-their-limits.md) | Slow work is held to its time in peace | **Weaker:** any crowd could have taken up to 1,000 s. **Mended:** the suite's lists of seeds are held to 400 s again. A job that takes 48 to 60 s in peace may still take a quarter more |
+| The simulator's operator | It deletes unclaimed files, and never helps a drain | **Weaker** on tidiness, as the product is by design. It acts only if all the garbage is in a doubt that the disks could not dispel, but takes the doubt's count of workers on trust. Stricter on drains |
+| The simulator's auditor | No needed dataset may be recorded as deleted | Stricter. Only the new story of a restore excuses a checkpoint |
