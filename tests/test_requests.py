@@ -264,3 +264,38 @@ def test_a_free_cell_whose_only_neighbour_is_fixed_at_zero_is_not_taken_for_inac
     np.savez(tmp_path / "aquifer.npz", cells=cells, faces=faces, wells=[[3, 1.0]], **more)
     found = series.scenarios(tmp_path, {"a": []}, observe=[{"unknown": (0, 4)}])["a"].observed
     np.testing.assert_allclose(found, [0, 0, np.nan, 1], atol=1e-6)
+
+
+@pytest.mark.filterwarnings("ignore:.*ran dry")
+def test_an_edits_well_in_a_cell_that_does_not_exist_is_listed_as_getting_nothing(cluster, state, saved, tmp_path):
+    here, lost = cluster.python, HOLE | {"add": -100}
+    well = HOLE | {"unknown": 2 * SIDE + 9, "boundary": "edits", "asked": 100, "got": 0}
+    listed, wall = {"count": 1, "total": 100, "wells": [well]}, {"column": (5, 7), "scale_couplings": 0.5}
+    for edits in [lost], [PUMP, {"unknown": well["unknown"], "set": 50}, {"scale": 2}], [wall, lost]:
+        run = cluster.run("submit", "holed", "--edits", saved(edits), "--wait")
+        job = run.json()
+        assert job["shortfall"] == listed and "row=2,column=9,layer=0 got 0.0 of 100.0" in run.stderr
+        assert cluster.run("shortfall", job["id"]).json() == listed
+        assert cluster.ask("POST", f"/v1/jobs/{job['id']}/shortfall") == listed
+    steps = series.steps("holed", 1.0, [1.0, 1.0], [[lost], [PUMP]], cluster=here)
+    assert [step.shortfall.total for step in steps] == [100, 0]
+    members = {
+        "alone": {"edits": [lost]},
+        "by night": {"edits": [lost], "stresses": write(valley()[STRESSES], tmp_path / "night.zarr")},
+        "in gravel": {"edits": [lost], "conductivity": [{"factor": 2}]},
+        "an area": {"edits": [lost | {"row": (2, 4)}]},
+        "turned off": {"edits": [lost, {"column": 9, "set": 0}]},
+    }
+    found = series.batch("holed", members, observe=[WELL], cluster=here)
+    assert found.shortfall.values.tolist() == [100, 100, 100, 0, 0]
+    assert found.observed.values[:2, 0] == pytest.approx(state.window().values[0, 6, 8])
+
+
+def test_so_is_one_that_lies_in_no_block_beside_one_that_runs_dry(tmp_path):
+    store = write(
+        valley(rate=0.0).assign(active=valley().x < 900, convertible=True), tmp_path / "coast.zarr", seal=True
+    )
+    edits = [{"row": 5, "column": 11, "add": -100}, {"row": 2, "column": 3, "add": -1e5}]
+    with pytest.warns(RuntimeWarning, match="2 wells"):
+        dry, at_sea = series.scenarios(store, {"a": edits})["a"].shortfall.wells
+    assert 0 < dry.got < dry.asked and (at_sea.row, at_sea.column, at_sea.asked, at_sea.got) == (5, 11, 100, 0)

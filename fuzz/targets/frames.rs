@@ -155,7 +155,7 @@ impl Cluster {
                     audit: false, priority: Default::default(), keep_last: None,
                 };
                 Request::Submit(JobSpec {
-                    replaces: None,
+                    replaces: None, inactive_wells: None,
                     key: "job".into(),
                     model: model.id,
                     rhs: Rhs::Model,

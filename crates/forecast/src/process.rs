@@ -45,7 +45,7 @@ pub struct Process {
 
 pub enum Arrival {
     /// An input, and what it costs to receive.
-    Input(Input, f64),
+    Input(Box<Input>, f64),
     Blob(BlobName, Bytes),
 }
 
@@ -123,7 +123,7 @@ impl Process {
         while let Some(entry) = self.arrivals.first_entry().filter(|entry| entry.key().0 <= now) {
             match entry.remove() {
                 Arrival::Input(input, cost_s) => {
-                    self.worker.handle(now, input);
+                    self.worker.handle(now, *input);
                     charged_s += cost_s;
                 }
                 Arrival::Blob(name, bytes) => self.save(now, name, bytes, tariff),
@@ -177,7 +177,7 @@ impl Process {
             }
             Output::Load(name) => {
                 let found = self.blobs.get(&name).map_or(Input::Lost(name), |bytes| Input::Loaded(name, bytes.clone()));
-                self.deliver(now, Arrival::Input(found, 0.0));
+                self.deliver(now, Arrival::Input(found.into(), 0.0));
             }
             Output::Copy { name, to } => {
                 let copy = |bytes: &Bytes| (now, Departure::Blob { to: index_of(to), name, bytes: bytes.clone() });
@@ -195,7 +195,7 @@ impl Process {
         if self.blobs.insert(name, bytes).is_none() {
             self.disk_free_at = self.disk_free_at.max(now) + self.elapsed(tariff.store_s());
             let synced_at = self.disk_free_at + Duration::from_secs_f64(SYNC_S);
-            self.deliver(synced_at, Arrival::Input(Input::Saved(name), 0.0));
+            self.deliver(synced_at, Arrival::Input(Input::Saved(name).into(), 0.0));
         }
     }
 

@@ -57,6 +57,7 @@ pub fn forecast(scenario: &Scenario, mut report: impl FnMut(Value)) -> Result<()
             options,
             member: None,
             replaces: None,
+            inactive_wells: None,
         })?;
         figures["night"] = night.into();
         user.say("a job has ended");

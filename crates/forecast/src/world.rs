@@ -56,7 +56,7 @@ impl World {
     pub fn ask(&mut self, request: Request, patience: Duration) -> RequestId {
         self.requests_made += 1;
         let id = RequestId(self.requests_made);
-        self.deliver(1, self.now + NEAR_DELAY, Arrival::Input(Input::Request { id, request, patience }, 0.0));
+        self.deliver(1, self.now + NEAR_DELAY, Arrival::Input(Input::Request { id, request, patience }.into(), 0.0));
         id
     }
 
@@ -82,13 +82,13 @@ impl World {
         match departure {
             Departure::Frame { to, frame, bytes } => {
                 let (arrives, cost_s) = (self.travel(from, to, when, bytes), frame_s(&bytes));
-                self.deliver(to, arrives, Arrival::Input(Input::Frame { from: id_of(from), frame }, cost_s));
+                self.deliver(to, arrives, Arrival::Input(Input::Frame { from: id_of(from), frame }.into(), cost_s));
             }
             Departure::Blob { to, name, bytes } => self.deliver(to, when + NEAR_DELAY, Arrival::Blob(name, bytes)),
             Departure::Transaction(id, transaction) => {
                 let outcome = Input::Transacted(id, Some(self.store.transact(transaction)));
                 let took = Duration::from_secs_f64(self.fleet.transaction_ms / 1e3).max(NEAR_DELAY);
-                self.deliver(from, when + took, Arrival::Input(outcome, 0.0));
+                self.deliver(from, when + took, Arrival::Input(outcome.into(), 0.0));
             }
             Departure::Reply(id, reply) => drop(self.replies.insert(id, (when + NEAR_DELAY, *reply))),
         }

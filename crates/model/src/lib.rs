@@ -45,7 +45,8 @@ mod units;
 
 pub use draft::{Draft, FileSet, create_folder, sync_name};
 pub use edit::{
-    Bounds, Capacity, Change, Changes, Edit, Editor, Reach, Span, Supply, TimeStep, Zone, limit, whole_number,
+    Bounds, Capacity, Change, Changes, Edit, Editor, InactiveWells, Reach, Span, Supply, TimeStep, Zone, limit,
+    whole_number,
 };
 pub use error::{Error, Result};
 pub use fixed_point::Links;

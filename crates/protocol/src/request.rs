@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use freewheel_certificate::Tolerance;
 use freewheel_iteration::{Method, UnitId};
-use freewheel_model::{BlockId, Forcing, Gallery, Hash, Layout, StatedUnits};
+use freewheel_model::{BlockId, Forcing, Gallery, Hash, InactiveWells, Layout, StatedUnits};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -131,6 +131,7 @@ pub struct JobSpec {
     pub member: Option<Membership>,
     /// The [deleted job](crate::Catalog::deleted_job) that its key had when it was first tried.
     pub replaces: Option<JobId>,
+    pub inactive_wells: Option<Arc<InactiveWells>>,
 }
 
 // For the options that are off by default, see `Submission` in crates/api/src/json/submission.rs.

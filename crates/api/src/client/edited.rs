@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use freewheel_model::{Edit, Editor, Hash, Layout};
+use freewheel_model::{Edit, Editor, Hash, InactiveWells, Layout, Span, Zone};
 use freewheel_protocol::Difference;
 use futures::future;
 use serde_json::json;
@@ -37,6 +37,9 @@ impl Client {
             return Err(Error::invalid(
                 "a job with edits or stresses takes no uploaded vectors; start it from another job",
             ));
+        }
+        if !submission.edits.is_empty() {
+            submission.inactive_wells = self.inactive_wells(original.id, &submission.edits).await?.map(Arc::new);
         }
         if let Some(forcing) = submission.forcing()? {
             return self.submit_forced(original, forcing, submission).await;
@@ -91,6 +94,22 @@ impl Client {
             self.store_made(&label, edited_layout, &recipe, &Sources::default(), &Progress::default()).await?;
         }
         on(name).await
+    }
+
+    async fn inactive_wells(&self, model: u64, edits: &[Edit]) -> Result<Option<InactiveWells>> {
+        let layout = self.layout(model).await?;
+        // Edits that do not fit are refused later, with the reason that tells most.
+        let Ok(editor) = Editor::new(&layout, edits, None) else { return Ok(None) };
+        let wells = editor.wells_to_check();
+        let Some(grid) = layout.grid.filter(|_| !wells.is_empty()) else { return Ok(None) };
+        let zones = Vec::from_iter(wells.iter().map(|&unknown| {
+            let [row, column, layer] = <[u32; 3]>::from(grid.cell(unknown)).map(|at| Some(Span::One(at.into())));
+            Zone { row, column, layer, unknown: None }
+        }));
+        let rows = self.ask(Call::get(format!("/v1/models/{model}/rows"))).await?;
+        let active = self.are_active(model, &layout, rows, &zones).await?;
+        Ok(editor
+            .inactive_wells(wells.into_iter().zip(active).filter_map(|(it, is_active)| (!is_active).then_some(it))))
     }
 
     async fn submit_with(&self, submission: Submission, layout: &Arc<Layout>, rhs: Option<&Recipe>) -> Result<Job> {

@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use freewheel_model::{BlockId, Hash, Layout, Slab, VectorWriter, kind::groundwater::FaceRule};
+use freewheel_model::{BlockId, Hash, InactiveWells, Layout, Slab, VectorWriter, kind::groundwater::FaceRule};
 use futures::{StreamExt, stream};
 
 use super::{Call, Client, Progress, blocks_at_once, holders::Holders};
@@ -27,6 +27,7 @@ pub struct Reader {
     pub(super) rhs: Holders,
     /// In a time step, the heads before it.
     pub(super) past: Option<Holders>,
+    pub(super) inactive_wells: Option<InactiveWells>,
 }
 
 /// Takes positions within the range that is being read, and their values.
@@ -34,7 +35,7 @@ type Sink = Arc<dyn Fn(&[u64], &[f64]) -> Result<()> + Send + Sync>;
 
 impl Client {
     pub async fn reader(&self, job: u64, which: Which) -> Result<Reader> {
-        let StoredVector { job, model, certified, face_rule, hash, values, rows, rhs, past } =
+        let StoredVector { job, model, certified, face_rule, hash, values, rows, rhs, past, inactive_wells } =
             self.ask(Call::get(format!("/v1/jobs/{job}/vector")).query(which)).await?;
         let certificate = job.report.filter(|_| job.certified).map(|report| report.residual.vector_hash);
         if Hash::of_list(&values.blocks) != hash || (certified && certificate != Some(hash)) {
@@ -55,6 +56,7 @@ impl Client {
             rows,
             rhs: Holders::new(self, &layout, rhs)?,
             past,
+            inactive_wells,
             layout,
         })
     }

@@ -21,7 +21,7 @@ const WELLS_AT_ONCE: usize = 50_000;
 impl Client {
     /// The wells of a job's result that got less than they asked for, if there are any.
     pub async fn shortfall_of(&self, job: &Job) -> Result<Option<Shortfall>> {
-        if !job.certified || job.failing_cells() == Some(0) {
+        if !job.certified || job.failing_cells() == Some(0) && job.inactive_wells.is_none() {
             return Ok(None);
         }
         let shortfall = self.reader(job.id, Which::default()).await?.shortfall(Shortfall::MOST_LISTED).await?;
@@ -77,9 +77,11 @@ impl Reader {
             let call = Call::post("/v1/shortfalls", &BlockShortfall { model: self.model, rows, heads, most }).slow();
             self.rows.ask_home_first(block, &call, |bytes| parse(&bytes).ok()).await
         };
-        let can_dry = self.layout.is_water_balance() && self.layout.nonlinear.is_some();
+        let can_dry =
+            self.layout.is_water_balance() && self.layout.nonlinear.is_some() && self.job.failing_cells() != Some(0);
         let parts: Vec<_> = self.layout.block_ids().filter(|_| can_dry).map(part).collect();
-        let (mut parts, mut all) = (stream::iter(parts).buffered(PARTS_AT_ONCE), Shortfall::default());
+        let inactive = self.inactive_wells.as_ref().map(|wells| Shortfall::of_inactive(wells, self.layout.grid));
+        let (mut parts, mut all) = (stream::iter(parts).buffered(PARTS_AT_ONCE), inactive.unwrap_or_default());
         while let Some(part) = parts.try_next().await? {
             all.merge(part);
             if all.wells.len() / 2 > most {

@@ -25,6 +25,9 @@ pub struct Job {
     /// The hash of that recharge and those wells.
     #[schema(value_type = Option<String>)]
     pub stresses_hash: Option<Hash>,
+    /// How many wells its edits put in inactive cells, if any. Its `shortfall` lists them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub inactive_wells: Option<u64>,
     /// Which of a transient model's time steps it is, if not the one that was loaded.
     pub time_step: Option<u32>,
     /// In such a step: the `vector_hash` of the certified heads that it goes on from, once there are any.
@@ -199,6 +202,7 @@ impl From<&JobRecord> for Job {
             model: record.model.0,
             from_job: record.from_job.map(|job| job.0),
             stresses: if let Some(Forcing::Stresses(store, _)) = &record.forcing { Some(store.clone()) } else { None },
+            inactive_wells: record.inactive_wells.as_ref().map(|wells| wells.count),
             stresses_hash: if let Some(Forcing::Stresses(_, Some(hash))) = &record.forcing {
                 Some(**hash)
             } else {

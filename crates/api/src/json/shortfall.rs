@@ -1,6 +1,6 @@
-//! The wells that got less than they asked for, because their cells ran dry.
+//! The wells that got less than they asked for, because their cells ran dry or are inactive.
 
-use freewheel_model::groundwater::Exchange;
+use freewheel_model::{Grid, InactiveWells, groundwater::Exchange};
 use freewheel_protocol::BlobName;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -48,6 +48,11 @@ impl Shortfall {
         Self { count: wells.len() as u64, total: wells.iter().fold(0.0, |sum, it| sum + it.lack()), wells }
     }
 
+    pub(crate) fn of_inactive(&InactiveWells { count, total, ref listed }: &InactiveWells, grid: Option<Grid>) -> Self {
+        let well = |&(unknown, asked)| ShortWell::new(grid, unknown, Exchange::Edits, asked, 0.0);
+        Self { count, total, wells: listed.iter().map(well).collect() }
+    }
+
     pub(crate) fn merge(&mut self, other: Self) {
         self.count += other.count;
         self.total += other.total;
@@ -63,6 +68,11 @@ impl Shortfall {
 }
 
 impl ShortWell {
+    pub(crate) fn new(grid: Option<Grid>, unknown: u64, boundary: Exchange, asked: f64, got: f64) -> Self {
+        let [row, column, layer] = grid.map_or([None; 3], |grid| <[u32; 3]>::from(grid.cell(unknown)).map(Some));
+        Self { unknown, row, column, layer, boundary, asked, got }
+    }
+
     pub fn lack(&self) -> f64 {
         self.asked - self.got
     }

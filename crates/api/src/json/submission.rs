@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use freewheel_certificate::{Norm, Tolerance};
 use freewheel_iteration::Method;
-use freewheel_model::{Edit, Forcing, Gallery, Hash, Layout, Span, TimeStep, limit, whole_number};
+use freewheel_model::{Edit, Forcing, Gallery, Hash, InactiveWells, Layout, Span, TimeStep, limit, whole_number};
 use freewheel_protocol::{Membership, Priority, SeriesId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -56,6 +56,10 @@ pub struct Submission {
     #[serde(default)]
     #[schema(value_type = Vec<Object>, example = json!([{"row": 40, "column": 7, "layer": 3, "add": -500}]))]
     pub edits: Vec<Edit>,
+    /// The wells that those put in inactive cells. The cluster fills it in.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub inactive_wells: Option<std::sync::Arc<InactiveWells>>,
     /// For a steady model from Zarr: multiply its conductivities, by zone or by a field. See docs/series.md.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<Object>, example = json!([{"layer": 2, "factor": 0.5}, {"field": "/data/draw-7.zarr"}]))]

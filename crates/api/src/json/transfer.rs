@@ -6,7 +6,7 @@ use bytes::Bytes;
 use freewheel_certificate::{Tally, Territory};
 use freewheel_layered::Reading;
 use freewheel_model::{
-    BlockId, Edit, Forcing, Hash, Layout, Reach, StatedUnits, TimeStep,
+    BlockId, Edit, Forcing, Hash, InactiveWells, Layout, Reach, StatedUnits, TimeStep,
     groundwater::{IslandMark, LoosePiece},
     kind::groundwater::FaceRule,
 };
@@ -59,6 +59,10 @@ pub struct StoredVector {
     pub rhs: Pinned,
     /// In a time step: the heads before it. `rhs` then lacks the water that was in storage.
     pub past: Option<Pinned>,
+    /// The wells that the job's edits put in inactive cells, of which no block knows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub inactive_wells: Option<InactiveWells>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

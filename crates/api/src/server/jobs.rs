@@ -7,6 +7,7 @@ use axum::{
     extract::{Path, Query, State},
     response::{IntoResponse, Response},
 };
+use freewheel_model::InactiveWells;
 use freewheel_protocol::{
     Catalog, Guess, JobId, JobOptions, JobSpec, JobState, KeyDigest, ModelRecord, Refusal, Reply, Request, Rhs, keys,
 };
@@ -186,7 +187,13 @@ async fn spec(gateway: &Gateway, mut submission: Submission, model: &ModelRecord
     let tolerance = submission.tolerance().map_err(Error::invalid)?;
     let gallery = submission.take_gallery(&model.into())?;
     let forcing = submission.forcing()?;
-    let Submission { key, rhs, from_job, x0, time_limit_s, method, audit, member, .. } = submission;
+    let Submission { key, rhs, from_job, x0, time_limit_s, method, audit, member, inactive_wells, .. } = submission;
+    if inactive_wells
+        .as_ref()
+        .is_some_and(|it| it.listed.len() as u64 > it.count.min(InactiveWells::MOST_LISTED as u64))
+    {
+        return Err(Error::invalid("inactive_wells lists too many; leave it to the cluster"));
+    }
     if let Some(limit) = time_limit_s.filter(|limit| !(*limit > 0.0 && *limit < 1e9)) {
         return Err(Error::invalid(format!("the time limit is {limit}, but must be a positive number of seconds")));
     }
@@ -206,7 +213,7 @@ async fn spec(gateway: &Gateway, mut submission: Submission, model: &ModelRecord
     let options =
         JobOptions { tolerance, time_limit_s, status_share, method, audit, priority, keep_last: submission.keep_last };
     let (key, replaces) = (checked_key(key.unwrap_or_default())?, submission.replaces.map(JobId));
-    Ok(JobSpec { key, model: model.id, rhs, guess, options, member, replaces })
+    Ok(JobSpec { key, model: model.id, rhs, guess, options, member, replaces, inactive_wells })
 }
 
 fn checked_key(key: String) -> Result<String> {

@@ -58,9 +58,7 @@ async fn block_shortfall(State(gateway): Worker, Json(of): Json<BlockShortfall>)
     let ids = gateway.outline(of.rows).await?.ids;
     let well = |Withdrawal { point, boundary, asked, got }| {
         let unknown = *ids.get(point as usize).ok_or_else(misfit)?;
-        let cell = layout.grid.map(|grid| <[u32; 3]>::from(grid.cell(unknown)));
-        let [row, column, layer] = cell.map_or([None; 3], |cell| cell.map(Some));
-        Ok(ShortWell { unknown, row, column, layer, boundary, asked, got })
+        Ok(ShortWell::new(layout.grid, unknown, boundary, asked, got))
     };
     Ok(Json(Shortfall::of(short.into_iter().map(well).collect::<Result<_>>()?).listing(of.most)))
 }

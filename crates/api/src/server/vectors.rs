@@ -53,8 +53,9 @@ async fn vector(State(gateway): Worker, Path(id): Path<u64>, Query(which): Query
     let (values, rows, rhs, past, _) =
         tokio::try_join!(gateway.pinned(chosen, model), rows, gateway.pinned(rhs, model), past, gateway.layout(model))?;
     let face_rule = job.face_rule(SnapshotNumber(chosen.id.0));
+    let inactive_wells = job.inactive_wells.as_deref().cloned();
     let (job, certified) = (Job::from(&*job), certificate.is_some());
-    Ok(Json(StoredVector { job, model: model.0, certified, face_rule, hash, values, rows, rhs, past }))
+    Ok(Json(StoredVector { job, model: model.0, certified, face_rule, hash, values, rows, rhs, past, inactive_wells }))
 }
 
 fn choose(job: &JobRecord, which: Which) -> Result<Dataset> {

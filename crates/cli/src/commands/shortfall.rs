@@ -46,15 +46,17 @@ pub async fn find(client: &Client, name: &str, job: &Job) -> Result<Option<json:
 /// they cannot be, so it may be told only how many cells have failed.
 pub async fn find_if_quick(client: &Client, job: &Job) -> Option<json::Shortfall> {
     const MOST_CELLS: u64 = 1_000_000;
-    let (id, cells) = (job.id, job.failing_cells().filter(|&cells| cells > 0)?);
-    if job.report?.residual.unknowns <= MOST_CELLS
+    let (id, failing) = (job.id, job.failing_cells()?);
+    let cells = Some(failing + job.inactive_wells.unwrap_or(0)).filter(|&cells| cells > 0)?;
+    if (failing == 0 || job.report?.residual.unknowns <= MOST_CELLS)
         && let Ok(found) = find(client, &format!("job {id}"), job).await
     {
         return found;
     }
     let cells = display::many(cells, "cell");
+    let or_inactive = if job.inactive_wells.is_some() { " or are inactive" } else { "" };
     warn_once(format!(
-        "job {id}: {cells} ran dry, and gave less than was asked for; `freewheel shortfall {id}` lists the wells"
+        "job {id}: {cells} ran dry{or_inactive}, and gave less than was asked for; `freewheel shortfall {id}` lists the wells"
     ));
     None
 }

@@ -6,6 +6,7 @@ mod faces;
 mod reach;
 mod step;
 mod supply;
+mod wells;
 mod written;
 mod zone;
 
@@ -15,6 +16,7 @@ pub use reach::Reach;
 use serde::{Deserialize, Serialize};
 pub use step::{Capacity, TimeStep};
 pub use supply::Supply;
+pub use wells::InactiveWells;
 pub use written::{limit, whole_number};
 pub use zone::{Bounds, Span, Zone};
 

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freewheel_certificate::{Amplification, Certificate, Residual};
 use freewheel_iteration::Method;
-use freewheel_model::{BlockId, Forcing, Gallery, Hash, Layout, StatedUnits, kind::groundwater::FaceRule};
+use freewheel_model::{
+    BlockId, Forcing, Gallery, Hash, InactiveWells, Layout, StatedUnits, kind::groundwater::FaceRule,
+};
 use freewheel_strategy::{Findings, Levelling};
 use serde::{Deserialize, Serialize};
 
@@ -137,6 +139,9 @@ pub struct JobRecord {
     pub rhs_gallery: Option<Gallery>,
     /// What the right-hand side was made from, if it came from Zarr and is not the model's own.
     pub forcing: Option<Forcing>,
+    /// Those of the edits that made the right-hand side.
+    #[serde(default)]
+    pub inactive_wells: Option<Arc<InactiveWells>>,
     /// In a time step this is also its [past](Self::past).
     pub guess: Option<Dataset>,
     /// The job whose result was asked for as the guess. That job may since have been deleted.
@@ -261,6 +266,7 @@ impl JobRecord {
             member: spec.member,
             rhs,
             rhs_gallery: None,
+            inactive_wells: spec.inactive_wells.clone(),
             forcing: if let crate::Rhs::Forced(_, forcing) = &spec.rhs { Some(forcing.clone()) } else { None },
             guess: None,
             from_job: if let Guess::Result { job, .. } = spec.guess { Some(job) } else { None },

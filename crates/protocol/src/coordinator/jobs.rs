@@ -72,7 +72,7 @@ impl Coordinator {
 
     /// Whether a submission asks for just what this job does. It is taken apart so that no new input can be left out.
     fn is_repeat(&self, spec: &JobSpec, model: &ModelRecord, job: &JobRecord) -> bool {
-        let JobSpec { key: _, model: _, rhs, guess, options, member, replaces: _ } = spec;
+        let JobSpec { key: _, model: _, rhs, guess, options, member, replaces: _, inactive_wells: _ } = spec;
         let same_rhs = match rhs {
             Rhs::Model => model.rhs.hash == job.rhs.hash,
             Rhs::Gallery(gallery) => job.rhs_gallery.as_ref() == Some(gallery),

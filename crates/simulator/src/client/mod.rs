@@ -168,6 +168,7 @@ impl Client {
             options: *options,
             member: *member,
             replaces: None,
+            inactive_wells: None,
         };
         let upload = async |vector: &[f64], is_rhs| {
             let dataset = match self.ask(Request::BeginUpload { key: key.clone(), model }).await? {

@@ -35,7 +35,16 @@ async fn leave_one_machine(simulation: &Simulation) {
 
 fn submission(model: ModelId, order: &Order) -> Request {
     let (key, options) = (order.key.clone(), order.options);
-    Request::Submit(JobSpec { key, model, rhs: Rhs::Model, guess: Guess::Zero, options, member: None, replaces: None })
+    Request::Submit(JobSpec {
+        key,
+        model,
+        rhs: Rhs::Model,
+        guess: Guess::Zero,
+        options,
+        member: None,
+        replaces: None,
+        inactive_wells: None,
+    })
 }
 
 #[test]
