@@ -2,7 +2,7 @@
 
 The claim is that an aquifer has one solution, whatever the method, guess, cut or fault, and that the default method finds it. The reviewer wrote none of the code.
 
-**The proof and both bounds hold, with one unstated assumption, which is now enforced.** No valid model got a wrong answer. Three bugs were fixed, and two failures to certify stay open.
+**The proof and both bounds hold, with one unstated assumption, which is now enforced.** No valid model got a wrong answer. Three bugs were fixed, and three that give no wrong answer stay open.
 
 ## The proof and the bounds
 
@@ -24,6 +24,9 @@ The machine was very busy, so the sweeps are a little high, and no times are giv
 
 | Trial | Outcome |
 | --- | --- |
+| 96 of 20,000 cells: in two cuts, from a guess, and in three time steps | 95 needed no restart in any job, and their steady heads agree to 1 mm. The median is about 25 sweeps, and a tenth take over 50. The other is [N177](bugs/N177-the-default-method-is-slow-on-some-thin-beds.md), open |
+| Among those, 24 that were run twice | At first 23 ran out of 15 s at the lowest priority, some in up to 39 blocks. Three differed between runs, before still water had its rule. The second run had that rule, 40 s and up to 16 blocks |
+| 10 of 200,000 cells | 9 took 24 to 63 sweeps. The other is N177 |
 | 40 of 2,500 cells, in 1 to 4 blocks | 7 stepped down: [N174](bugs/N174-a-small-model-in-a-few-blocks-failed.md). 2 are beyond the default tolerance: [N176](bugs/N176-a-high-model-with-only-rain-is-not-certified.md), open |
 | The same by `tiers` | 13 failed: [N175](bugs/N175-newtons-steps-fail-on-deep-dry-ground.md), open. The others agree with the default to 1 mm |
 | 36 craters of still water, three ways each | No wrong level. Four jobs ran out of 6 s. A pair of balanced wells in an overfull hollow takes over 1,200 sweeps |

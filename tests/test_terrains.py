@@ -59,3 +59,11 @@ def test_a_high_hillslope_with_only_rain_and_drains_is_certified_by_default(tmp_
     [outcome] = outcomes(235, 2500, ["cold"], tmp_path)
     with promised():
         assert is_right(outcome)
+
+
+@pytest.mark.xfail(raises=Breach, reason="N177: the default method stands still on some stacks of thin beds")
+def test_a_hard_stack_of_thin_beds_needs_no_restart(tmp_path):
+    """The time limit only bounds the wait for the failure."""
+    [outcome] = attempt(107, 20_000, ["cold"], 8, tmp_path)["outcomes"].values()
+    with promised():
+        assert outcome["verdict"] == "unaided"

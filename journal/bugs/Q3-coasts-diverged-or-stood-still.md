@@ -18,4 +18,4 @@ Tests: `crates/iteration/tests/hard_ground.rs::hundreds_of_islets_are_each_held_
 
 **What is left.** [N126](N126-an-overdrawn-aquifer-creeps.md).
 
-**An independent attempt** ([the review](../review-of-one-answer.md)) tried ten other families, among them atolls and polders, cold, from a guess and in time steps. At 20,000 cells none diverged or stepped down. Smaller ones did: N174.
+**An independent attempt** ([the review](../review-of-one-answer.md)) tried ten other families, among them atolls and polders, cold, from a guess and in time steps. At 20,000 cells 95 of 96 needed no restart. See N177 for the other, and N174 for smaller ones.
