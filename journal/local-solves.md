@@ -69,7 +69,23 @@ digits in 60 sweeps on one of four models, and lost on another. Wider regions co
 
 Extrapolating the share's residual too was no better.
 
+## The mark
+
+It is 99.5% certified with no restart or step down, in a median of 30 sweeps and a 99th percentile of 80, over 1,000 models of 20,000 to a million cells. **Only the median is shown to be met.**
+These are `bench/regional`, on seeds that nothing was tuned on. The families are those that we tuned on. Every certified answer passed the water balance.
+
+| Seeds, cells | Models | Beyond rounding | Unaided | Restarted or stepped down | Not certified | Median | 99th percentile |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| From 20000; 20,000 to 50,000 | 1,000 | 31 | 960, or 99.1% | 3 | 6 | 23 | 168 |
+| From 30000; the whole range, for as long as there was time | 165 | 7 | 157, or 99.4% | 0 | 1 | 24 | 145 |
+
+The first row is from before inertia was kept to a point's owner. Eight of its nine misses were hills near the floor of float64. Seven of those were the equilibrated residual's (N172), and were unaided once that was mended;
+seed 20657 still is not. The ninth, and the miss of the second row, were deltas that converged too slowly.
+
 ## Left undone
 
+- The cost. A block whose whole patch is steep takes 40 to 90 µs a cell for a solve. At 24 million cells in the lab, a delta, a deep basin and mountains were not certified within 45 s.
+  Looser local and linear solves saved 15% at most. The rows are evaluated one at a time, and not in batches.
 - Of 16 rainless basins of about 1,500 cells, with ponds that nothing holds, 10 did not end in 100 sweeps when cut into four blocks. Stiffer slopes in dry cells did not help.
-- A block on hard ground keeps about 150 bytes more for each row of its region, and needs as much again while it solves.
+- A block on hard ground keeps about 165 bytes more for each row of its region, and needs about 200 more while it solves. Admission does not count that.
+  On one valley of 60,000 cells the peak was 1,149 bytes a cell with local solves, and 1,123 without.
