@@ -80,7 +80,7 @@ These are `bench/regional`, on seeds that nothing was tuned on. The families are
 | From 30000; the whole range, for as long as there was time | 165 | 7 | 157, or 99.4% | 0 | 1 | 24 | 145 |
 
 The first row is from before inertia was kept to a point's owner. Eight of its nine misses were hills near the floor of float64. Seven of those were the equilibrated residual's (N172), and were unaided once that was mended;
-seed 20657 still is not. The ninth, and the miss of the second row, were deltas that converged too slowly.
+seed 20657 still is not. The ninth was a delta that stalled, and took 115 sweeps unaided on the later build. The miss of the second row was a delta at 3e-8 when its 200 s ran out.
 
 ## Left undone
 
