@@ -49,6 +49,11 @@ It did nothing with two tiers (12.0 to 12.1), nor for the province at side 700 (
 The discord travels beside the residual. Snapshots are timed by their sum, and a job shows that as its estimate. The strategy judges a method's pace by the
 residual alone, since its limits were tuned on that. Newton's steps and the algebraic tiers tell no discord.
 
+| Four tiers and full-width tiles, with the discord | Sweeps | The aim | Truth over estimate |
+| --- | --- | --- | --- |
+| Basin, seeds 101 to 110 | 17.1 (16.2 to 17.9) | 18 | 1.1 to 2.1, in 20 snapshots |
+| Province, seeds 101 to 109 | 28.7 (26.8 to 30.2) | 25, **missed** | 0.9 to 2.5, in 22 |
+
 ### Real processes, and a margin that had to stay
 
 `bench/nightly`, with six workers on three cores of a crowded machine, so its seconds say nothing. Each figure is the truth over what the coordinator predicted for a finishing snapshot.
@@ -62,6 +67,33 @@ residual alone, since its limits were tuned on that. Newton's steps and the alge
 The expected bias falls from 2 for `grid-tiers` and 5 for `nonlinear-tiers` to 1.5. We first took away its growth with the root of the number of blocks too, and the last
 row was run so. Two of its four first snapshots missed, so the growth is back. **The estimate is not within a factor of three there.** A likely cause is upper units that
 wait for a processor: rehearsed with upper steps of 50 ms in a round of 130, the truth is up to 104 times the residual alone, and 4.2 times the sum. Nothing was run at full size.
+
+## What did not pay: opening the drains
+
+A cold block starts its drains at 1e-4 of their conductance, and multiplies that by 22 after each of its sweeps. [The patch](opening-drains.patch) does so in the block's own evaluations
+alone, and not for a guess, a successor or a time step. **It meets the province's aim, but harms other ground, so it is not in the product.**
+We guessed that soft drains flood a model that has no other outlet. So we also tried starting no drain under a tenth of its cell's weakest link, or under three times that link.
+The harm to `globe` and `hills` stayed, and most of the province's gain went.
+
+| Sweeps, a figure for each seed | Without | Opened | From a tenth of a link | From three links |
+| --- | --- | --- | --- | --- |
+| Province, side 2340, four tiers | 27.9, 29.1, 29.2 | **24.0, 23.0, 23.9** | | |
+| Province, side 700, two tiers | 27.2, 27.1 | 22.3, 22.0 | 26.0, 25.9 | 26.8, 26.6 |
+| `coast` | 32, 30 | 26, 22 | 31, 22 | 32, 26 |
+| `valleys` | 35, 30, 20 | 38, 22, 24 | 35, 21, 19 | 34, 22, 20 |
+| `globe` | 20, 30, 24 | **34, 44, 34** | 32, 45, 36 | 35, 51, 39 |
+| `hills` | 29, 31 | **41, 39** | 39, 39 | 41, 40 |
+| `deep` | 27, 31 | 23, 31 | | |
+| `delta` | 33, 33 | 34, 33 | | |
+| `mountains` | 20, 23 | 23, 23 | | |
+
+The families are those of `bench/regional`, at seeds 7001 to 7003 and a size of 100,000 cells, rehearsed in 12 blocks. Left out are a `coast` of 65 and 63 sweeps, a `hills` whose rounding
+exceeds the tolerance, and three models on which a rehearsal was cut off after 20 s. With the drains opened, one province's estimate was 3.5 to 4.1 times too low.
+
+The cause of the harm is not known. On the first `globe` the residual hardly falls from sweep 8 to sweep 24, long after the drains are fully open, and then falls by eight digits in ten sweeps.
+The next thing to look at is what a block keeps from those first sweeps: its relapses, and its coarser levels.
+
+A frame that removes its own slow mode, which took one of the study's six provinces from 30 crossings to 20, was not built.
 
 ## Where the upper tiers' time goes
 
