@@ -291,6 +291,14 @@ def test_an_edits_well_in_a_cell_that_does_not_exist_is_listed_as_getting_nothin
     assert found.observed.values[:2, 0] == pytest.approx(state.window().values[0, 6, 8])
 
 
+def test_a_key_is_refused_with_another_well_in_a_cell_that_does_not_exist(cluster, state, saved):
+    def submit(rate):
+        return cluster.run("submit", "holed", "--edits", saved([HOLE | {"add": rate}]), "--key", "lost", "--wait")
+
+    assert submit(-100).json()["id"] == submit(-100).json()["id"]
+    assert "asks for something else" in submit(-900).json(2)["error"]["message"]
+
+
 def test_so_is_one_that_lies_in_no_block_beside_one_that_runs_dry(tmp_path):
     store = write(
         valley(rate=0.0).assign(active=valley().x < 900, convertible=True), tmp_path / "coast.zarr", seal=True

@@ -72,7 +72,7 @@ impl Coordinator {
 
     /// Whether a submission asks for just what this job does. It is taken apart so that no new input can be left out.
     fn is_repeat(&self, spec: &JobSpec, model: &ModelRecord, job: &JobRecord) -> bool {
-        let JobSpec { key: _, model: _, rhs, guess, options, member, replaces: _, inactive_wells: _ } = spec;
+        let JobSpec { key: _, model: _, rhs, guess, options, member, replaces: _, inactive_wells } = spec;
         let same_rhs = match rhs {
             Rhs::Model => model.rhs.hash == job.rhs.hash,
             Rhs::Gallery(gallery) => job.rhs_gallery.as_ref() == Some(gallery),
@@ -85,8 +85,11 @@ impl Coordinator {
             Guess::Predecessor => job.is_time_step(),
             Guess::Uploaded(upload) => its_guess == Some(upload.pinned().hash),
         };
+        // They change no equation, but are a part of the answer. A record of format 4 does not list them.
+        let same_wells = inactive_wells.as_ref().zip(job.inactive_wells.as_ref()).is_none_or(|(new, its)| new == its);
         same_rhs
             && same_guess
+            && same_wells
             && (*options, *member) == (job.options, job.member)
             && rhs.is_of_a_time_step() == job.is_time_step()
             && (job.model == model.id || self.stands_for(model.id, job.model))
