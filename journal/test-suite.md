@@ -28,3 +28,18 @@ On 24 shared cores the 348 took 4.9 minutes, four at a time. Of that, 3.4 were o
   with that for the workspace and its tests.
 
 Not tried: a lower level of optimisation for the tests, since then they would not test the program that is shipped.
+
+## From 22 minutes to 10, on 32 cores
+
+The tests on processes came to 6,700 s in all on a crowded machine, but used well under a core each. Six ran at a time, in the order of how many tests a file had, after the lints and Rust's tests.
+Now twelve do, the longest files first, and `.ci/stages` overlaps the stages. The changes were not timed one by one. One cold run, beside other builds, with 2,100 such tests:
+
+| Stage | Seconds | Ended at |
+| --- | --- | --- |
+| Python's packages; then the tools | 122; 84 | 207 |
+| Compiling | 245 | 246 |
+| Lints, in a build folder of their own | 171 | 294 |
+| Rust's tests | 303 | 549 |
+| Tests on processes | 380 | 626 |
+
+One file, `test_passing_over_disks.py`, takes 303 s, so more processes would gain little until it is split.

@@ -76,6 +76,19 @@ At `cd028ee2`, on seed 27010506, in the same way:
 The loads are again about a tenth slower. The province's next night was faster on this seed, which does not show that the cost on the last has gone. The other ranges overlap.
 The last rule of [N36](N36-a-cell-over-a-well-was-certified-dry.md) came after this, and started one province of 30 again at a window of its coast.
 
+At `67acd9d7`, with the capped face, the local solves and the second tolerance, in turns with `c3f1440b` on seeds 27108021 to 27108023. Each figure is one run, with the older build's in brackets:
+
+| Seconds | 27108021 | 27108022 | 27108023 |
+| --- | --- | --- | --- |
+| Basin | 2.44 (2.74) | 2.97 (2.67) | 2.56 (2.53) |
+| Province | 7.30 (none) | 8.22 (10.03) | 6.71 (7.83) |
+| Its next night, from no guess | 7.18 (none) | 9.23 (9.38) | 8.63 (8.00) |
+| Its next night, from those heads | 4.35 (none) | 5.20 (5.10) | 5.86 (11.94) |
+| Its load | 5.71 (none) | 5.76 (6.54) | 5.33 (6.00) |
+
+The older build's first province gave no figures, and its message was not kept. An earlier comparison, of `5eaa2fd5` on seeds 27108001 to 27108003, gave 7.9, 8.5 and 7.9 s against about 9.2, 7.9 and 6.6, and warm nights of 5.2, 5.7 and 6.2 s against 14.3, 12.1 and 4.3.
+So a cold night is within the noise of what it was, and a warm one is no longer started again. [The families](../../docs/results.md#24-million-cells) ran at `6c3df5b8`, on seed 27108011.
+
 ## Tests that failed by chance
 
 The process tests were run over and over on 32 cores under a load of 100 to 200. That found [N73](N73-an-island-drifts-by-centimetres.md) and a hole in [H3](H3-admitted-at-a-tenth.md), and these faults of the tests themselves:

@@ -237,3 +237,10 @@ fn a_block_whose_only_copy_is_on_a_disk_that_hangs_is_made_again() {
 fn a_crowd_on_two_slow_machines_ends_within_its_story() {
     simulate_crowd(96658840).unwrap_or_else(|breach| panic!("{breach}"));
 }
+
+#[test]
+// N210: one file of a coordinator that held office for a tenth of a second is kept.
+#[should_panic(expected = "still has")]
+fn nothing_is_left_of_a_coordinator_that_died_as_it_began() {
+    simulate(2710801249).unwrap_or_else(|breach| panic!("{breach}"));
+}
