@@ -176,6 +176,11 @@ A trial before it, of `reuse` 27108000 and `calm` 27108001 at `4d6042c4`, was cl
 | A7 wants NaN in a zone's inactive cells ([V2](bugs/V2-a-batch-observed-zero.md)). The author of that change made this one, and the next | As strict: NaN exactly there, by the judge's own mask, and the same bits elsewhere |
 | `shortfall` is among the fields that a command adds to a job's record | As strict: it is no part of the record. The check does not judge it |
 
+**At `67acd9d7`**, the same day, by a reviewer who wrote none of it, with the same adaptations: all 21 runs, once, with seeds 27108200 to 27108220, on 20 cores. They had 304 faults, 1,896 jobs and 14,465 requests,
+and recomputed 1,728 results, 387 snapshots, 703 bounds and 426 budgets. **All were clean: 83 promises held, none broke, and none went unexercised.**
+Of the 91 forgeries, 90 were caught, so the check exited 2. That of S11 was missed again: in `storm` 27108205 it put back job 1137, which had been alone on its model. The same forged record breaks S13, and in the next run's record the forgery breaks both.
+The mend of [N158's keys](bugs/N158-a-well-in-an-inactive-cell-was-passed-over.md) came after this run.
+
 The list is kept as it was drawn up. A second reading of the documents at `9350df9` found these promises too, which it lacks, and which bind all the same:
 
 | Where | Promise |

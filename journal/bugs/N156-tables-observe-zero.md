@@ -17,3 +17,5 @@ In a nonlinear model a free cell could have that very row, beside a head fixed a
 | List them in every block as it is loaded | Models that are already stored have no list |
 
 **Limit.** The rows of a time step that was stored under format 4 or earlier have no list, and no longer tell. Such a result still gives 0.
+
+**An independent attempt** at `67acd9d7` observed 24 random aquifers, linear and not, with a third of their cells inactive, conductances of 1 and boundaries at 0, in 1 to 5 blocks: by zone, in a batch, and eight in time steps. NaN was in the inactive cells and no others. An edit or a well in such a cell was refused.

@@ -17,3 +17,6 @@ Tests: `tests/test_inherited_attributes.py::test_a_night_in_other_units_than_the
 | Open the model's store for each night | It may be gone or written over, and the night would wait for it |
 
 **Limit.** A record of format 4 or earlier has no units, so its model takes any night until it is loaded again.
+
+**An independent attempt** at `67acd9d7` sent 20 nights, with units on `recharge`, `well_rate` or `well_x`. The four that agreed were solved, and 15 of the other 16 were refused. `mmday-1`, in one word, is not known, and so was taken on trust.
+A model that `c3f1440b` had stored refused `mm/d` once it was loaded again.

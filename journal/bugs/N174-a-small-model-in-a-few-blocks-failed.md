@@ -13,3 +13,5 @@ Tests: `tests/test_terrains.py::test_a_small_model_in_a_few_blocks_does_not_step
 **The fix.** Every nonlinear layered model is cut on coarse lines. Of the 38 that were run again, none stepped down.
 
 A new cut would have made loading an earlier build's model again a conflict. So a nonlinear model that is loaded again keeps the tiles that it has.
+
+**An independent attempt** at `67acd9d7` loaded water tables of 144 cells again, asking for 1 to 36 blocks: six of its own, and ten that `c3f1440b` had stored, which it then solved. All were taken. A store rewritten with as many active cells in other places was refused.
