@@ -42,4 +42,4 @@ Now twelve do, the longest files first, and `.ci/stages` overlaps the stages. Th
 | Rust's tests | 303 | 549 |
 | Tests on processes | 380 | 626 |
 
-One file, `test_passing_over_disks.py`, takes 303 s, so more processes would gain little until it is split.
+On a quiet machine it all took 523 s. One file, `test_passing_over_disks.py`, takes 303 s, so more processes would gain little until it is split.

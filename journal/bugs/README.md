@@ -87,7 +87,7 @@ At `67acd9d7`, with the capped face, the local solves and the second tolerance, 
 | Its load | 5.71 (none) | 5.76 (6.54) | 5.33 (6.00) |
 
 The older build's first province gave no figures, and its message was not kept. An earlier comparison, of `5eaa2fd5` on seeds 27108001 to 27108003, gave 7.9, 8.5 and 7.9 s against about 9.2, 7.9 and 6.6, and warm nights of 5.2, 5.7 and 6.2 s against 14.3, 12.1 and 4.3.
-So a cold night is within the noise of what it was, and a warm one is no longer started again. [The families](../../docs/results.md#24-million-cells) ran at `6c3df5b8`, on seed 27108011.
+So a cold night is within the noise of what it was, and a warm one is no longer started again. [The families](../../docs/results.md#24-million-cells) ran at `6c3df5b8`, on seed 27108011. The three slow ones ran again at `f5dfb99d`, in 47, 65 and 26 sweeps: their time goes to the cost of a sweep.
 
 ## Tests that failed by chance
 
