@@ -37,7 +37,6 @@ mod parallel;
 mod partition;
 mod patch;
 mod remedy;
-mod slab;
 mod storage;
 mod stored_rhs;
 mod system;
@@ -51,6 +50,7 @@ pub use edit::{
 pub use error::{Error, Result};
 pub use fixed_point::Links;
 pub use formats::{Columns, Vector, VectorWriter};
+pub use freewheel_numerics::Slab;
 pub use gallery::{Climate, Flow, Gallery, Province, Web};
 pub use grid::{Grid, Stencil, Tile};
 pub use hash::{Hash, mix};
@@ -64,7 +64,6 @@ pub use patch::{
     TilePoints,
 };
 pub use remedy::{ClosedPart, DrainedPart, Drift, InitialHeads, Remedy};
-pub use slab::Slab;
 pub use storage::is_present;
 pub use stored_rhs::StoredRhs;
 pub use system::System;

@@ -173,7 +173,7 @@ async fn check(State(gateway): Worker, body: Body) -> Result<Vec<u8>> {
         tokio::try_join!(gateway.blob(check.rows), gateway.blob(check.rhs), gateway.blob(check.values))?;
     let past = if let Some(past) = check.past { Some((gateway.blob(past).await?, past.hash)) } else { None };
     blocking(move || {
-        let patch = Arc::new(check.face_rule.impose(Patch::decode(rows.clone())?));
+        let patch = Arc::new(Patch::decode(rows.clone())?.under_rule(check.face_rule));
         let misfit = || Error::invalid(format!("a vector does not fit the rows of block {}", check.rows.block));
         let rhs = StoredRhs::decode(rhs, patch.stored_rows()).ok_or_else(misfit)?.values;
         let values = Slab::<f64>::from_bytes(values).filter(|it| it.len() == patch.own_rows()).ok_or_else(misfit)?;

@@ -9,24 +9,21 @@
 //! withdrawn from a cell falls to nothing as it dries. The cell is wet again as soon as its head rises.
 
 mod balance;
-mod budget;
-mod ground;
 mod inactive;
 mod islands;
 mod outlets;
 mod reservoirs;
-mod stress;
 mod ties;
 mod unstructured;
 
 pub use balance::Balance;
-pub use budget::{Budget, Exchange, Flow};
-pub use ground::{Cell, Direction, Face, Formulation};
+pub use freewheel_groundwater::{
+    Budget, Cell, Direction, Exchange, Face, Flow, Formulation, Reservoir, Storage, Stress, tile,
+};
 pub use inactive::InactiveRows;
 pub use islands::{IslandMark, IslandSearch, LoosePiece};
 pub use outlets::{Outlets, Withdrawal};
 pub use reservoirs::Reservoirs;
-pub use stress::{Reservoir, Storage, Stress};
 pub use ties::{FREEBOARD, Holding, Ties};
 pub use unstructured::{Account, Connection, Unstructured};
 

@@ -50,7 +50,7 @@ impl Ties {
                     (source, stores, outlet) = (source + past, true, outlet.min(extent.bottom));
                 }
                 _ => {
-                    if let Some((Beyond::Fixed(head), sill)) = term.sill(extent.bottom) {
+                    if let Some((Beyond::Fixed(head), sill)) = sill_of(term, extent.bottom) {
                         (has_boundary, outlet) = (has_boundary || head > sill, outlet.min(sill));
                     }
                 }
@@ -73,7 +73,7 @@ impl Equation<'_> {
         sills.resize(self.entries.len(), f64::INFINITY);
         if let Some((_, row)) = self.nonlinear {
             let bottom = Extent::of(row).map_or(BOTTOMLESS, |own| own.bottom);
-            for face in Term::all(row).filter_map(|term| term.sill(bottom)) {
+            for face in Term::all(row).filter_map(|term| sill_of(term, bottom)) {
                 if let (Beyond::Entry(entry), sill) = face {
                     sills[entry] = sills[entry].min(sill);
                 }
@@ -85,16 +85,14 @@ impl Equation<'_> {
     }
 }
 
-impl Term {
-    /// Of a face, in a cell with this bottom.
-    fn sill(self, bottom: f64) -> Option<(Beyond, f64)> {
-        match self {
-            Self::Face { beyond, extent, .. } | Self::Upstream { beyond, extent, .. } => {
-                Some((beyond, bottom.max(extent.bottom)))
-            }
-            Self::Fall { beyond, fall, .. } => Some((beyond, fall.lip)),
-            _ => None,
+/// Of a face, in a cell with this bottom.
+fn sill_of(term: Term, bottom: f64) -> Option<(Beyond, f64)> {
+    match term {
+        Term::Face { beyond, extent, .. } | Term::Upstream { beyond, extent, .. } => {
+            Some((beyond, bottom.max(extent.bottom)))
         }
+        Term::Fall { beyond, fall, .. } => Some((beyond, fall.lip)),
+        _ => None,
     }
 }
 

@@ -1,6 +1,7 @@
 //! The stored rows of one block: its own, and those that overlap from its neighbours.
 
 mod check;
+mod conversion;
 mod embedded;
 mod entries;
 mod equations;
@@ -23,7 +24,10 @@ pub use tiled::TilePoints;
 
 use crate::{
     BlockId, Remedy, Slab,
-    kind::{Folding, Terms, groundwater::Term},
+    kind::{
+        Folding, Terms,
+        groundwater::{FaceRule, Term},
+    },
 };
 
 /// Rows of A exactly as they were given, with columns renumbered to the patch's own *points*.
@@ -152,6 +156,14 @@ impl Patch {
             });
         }
         Self { terms: Some(terms.finish()), ..self.clone() }
+    }
+
+    /// Has it evaluated by this rule, if it is of groundwater.
+    pub fn under_rule(mut self, rule: FaceRule) -> Self {
+        if let Some(terms) = self.terms.as_mut().filter(|terms| terms.kind.name() == rule.kind().name()) {
+            terms.kind = rule.kind();
+        }
+        self
     }
 
     /// About the sum of the squares of some rows' entries.

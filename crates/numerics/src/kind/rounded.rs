@@ -137,7 +137,7 @@ impl<T: Into<Self>> Div<T> for Rounded {
 
 /// A sum in the making. Its bound holds for the terms in any order.
 #[derive(Default)]
-pub(super) struct Summing {
+pub struct Summing {
     sum: Rounded,
     magnitude: f64,
     count: f64,

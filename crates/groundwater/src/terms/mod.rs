@@ -1,5 +1,5 @@
 //! Groundwater with a water table, and with drains and rivers that switch off, as in MODFLOW 6 (Langevin and others
-//! 2017). `fᵢ` is the net flow out of cell `i`, and `b` holds wells and recharge. [`crate::groundwater`] makes the rows.
+//! 2017). `fᵢ` is the net flow out of cell `i`, and `b` holds wells and recharge.
 //!
 //! A cell with [`Term`]s loses what they say, and `−Aᵢⱼ (hᵢ − hⱼ)` to each neighbour that none of them names. Its
 //! diagonal entry is not used. The slopes are Newton's for the switches and Picard's for the water table, which keeps
@@ -20,7 +20,7 @@ pub use fall::{Fall, Upper};
 pub use term::{Beyond, Extent, Term};
 pub use uncapped::FaceRule;
 
-use super::{Batch, Kind, Lanes, Rounded, Row, rounded::Summing};
+use freewheel_numerics::kind::{Batch, Kind, Lanes, Rounded, Row, Summing, relax_by_slope};
 
 pub struct Groundwater;
 
@@ -391,7 +391,7 @@ impl Kind for Groundwater {
 
     fn relax(&self, row: Row, rhs: f64, x: &[f64], room: &mut [f64]) -> (f64, f64) {
         let strained = wells::is_strained(row, x[row.own]).then(|| wells::relax(row, rhs, x, room));
-        strained.flatten().unwrap_or_else(|| super::relax_by_slope(self, row, rhs, x, room))
+        strained.flatten().unwrap_or_else(|| relax_by_slope(self, row, rhs, x, room))
     }
 
     fn is_loose(&self, row: Row, head: f64) -> bool {

@@ -7,7 +7,6 @@ use super::{
     Beyond, Extent, Groundwater, Kind, LEAST_WET, Rounded, Row, SEALED, Term, own_extent, plain_entries, plain_flow,
     resistance,
 };
-use crate::Patch;
 
 /// Which equations a groundwater model's stored numbers stand for. A record that names none means the older.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,14 +25,6 @@ impl FaceRule {
             Self::Uncapped => &Uncapped,
             Self::Capped => &Groundwater,
         }
-    }
-
-    /// Has a patch evaluated by this rule, if it is of groundwater.
-    pub fn impose(self, mut patch: Patch) -> Patch {
-        if let Some(terms) = patch.terms.as_mut().filter(|terms| terms.kind.name() == Groundwater.name()) {
-            terms.kind = self.kind();
-        }
-        patch
     }
 }
 

@@ -1,9 +1,10 @@
 //! What gives water to a cell or takes it away, other than its neighbours.
 
-use super::Exchange;
-use crate::kind::{
-    Row,
-    groundwater::{Extent, Term},
+use freewheel_numerics::kind::Row;
+
+use crate::{
+    Exchange,
+    terms::{Extent, Term},
 };
 
 /// The part of a cell's thickness over which evapotranspiration with no extinction depth sets in.
@@ -105,7 +106,7 @@ impl Stress {
     /// With an extinction depth of 0 the whole rate would switch on at once, and a cell that gets less than that would have no head.
     /// So it rises from nothing at the surface over a sliver of the cell's `thickness`.
     #[inline]
-    pub(super) fn continuous(self, thickness: f64) -> Self {
+    pub fn continuous(self, thickness: f64) -> Self {
         let Self::Evapotranspiration { rate, surface, depth: 0.0 } = self else { return self };
         let depth = SUDDEN * thickness;
         Self::Evapotranspiration { rate, surface: surface + depth, depth }

@@ -8,7 +8,7 @@ use std::ops::Range;
 use multiversion::multiversion;
 
 use super::{Beyond, Extent, Flow, Rounded, Term, leeway::overlap, weaker_link};
-use crate::kind::{Batch, LANES, Lanes};
+use freewheel_numerics::kind::{Batch, LANES, Lanes};
 
 type Numbers<'a> = [&'a Lanes; Term::WIDTH];
 
@@ -37,7 +37,7 @@ impl Flows {
     }
 }
 
-/// See [`Kind::linearise`](crate::kind::Kind::linearise).
+/// See [`Kind::linearise`](freewheel_numerics::kind::Kind::linearise).
 #[multiversion(targets("x86_64+avx2"))]
 pub(super) fn linearise(rows: Batch, x: &[Lanes], slopes: &mut [Lanes]) -> Lanes {
     let (head, extents) = (x[rows.own], own_extents(rows));
@@ -106,7 +106,7 @@ fn cap([_, a, b, c, d, e, f, wall]: Numbers, extents: &[Lanes; 2], [head, other]
     }
 }
 
-/// See [`Kind::leeway`](crate::kind::Kind::leeway).
+/// See [`Kind::leeway`](freewheel_numerics::kind::Kind::leeway).
 #[multiversion(targets("x86_64+avx2"))]
 pub(super) fn leeways(rows: Batch, head: Lanes) -> Range<Lanes> {
     let (extents, mut all) = (own_extents(rows), [f64::NEG_INFINITY; LANES]..[f64::INFINITY; LANES]);

@@ -1,6 +1,6 @@
 //! The ground: cells, the faces between them, and how much water a face lets through.
 
-use crate::kind::groundwater::{Extent, LEAST_WET};
+use crate::terms::{Extent, LEAST_WET};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Cell {
@@ -85,7 +85,7 @@ impl Cell {
         self.is_convertible && head <= self.bottom + LEAST_WET * self.thickness()
     }
 
-    pub(super) fn extent(&self) -> Extent {
+    pub fn extent(&self) -> Extent {
         Extent {
             bottom: if self.is_convertible { self.bottom } else { f64::NEG_INFINITY },
             thickness: self.thickness(),
@@ -133,7 +133,7 @@ impl Face {
     }
 
     /// Those of this cell's half, the neighbour's half and the barrier, for a unit of wet thickness.
-    pub(super) fn resistances(&self, own: &Cell, other: &Cell) -> [f64; 3] {
+    pub fn resistances(&self, own: &Cell, other: &Cell) -> [f64; 3] {
         let (axis, [near, far]) = (self.axis(), self.distances);
         [near / own.k[axis], far / other.k[axis], self.wall].map(|resistance| resistance / self.size)
     }

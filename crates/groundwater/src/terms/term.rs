@@ -1,7 +1,7 @@
 //! The terms of a cell's water balance, and how they are stored as numbers.
 
 use super::{Fall, Upper};
-use crate::kind::{Row, index_below};
+use freewheel_numerics::kind::{Row, index_below};
 
 /// Where a cell lies. A confined cell, which is always wet through, has its bottom at −∞.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -16,8 +16,8 @@ pub struct Batch<'a> {
     pub entries: &'a [Lanes],
     pub own: usize,
     /// Where each of the terms' numbers is in `known`.
-    pub(super) codes: &'a [u32],
-    pub(super) known: &'a [Lanes],
+    pub codes: &'a [u32],
+    pub known: &'a [Lanes],
 }
 
 impl<'a> Batch<'a> {
@@ -45,7 +45,7 @@ impl<'a> Batch<'a> {
     }
 
     /// What [`Kind::linearise_batch`] does unless a kind has a quicker way.
-    pub(super) fn linearise_singly(self, kind: &(impl Kind + ?Sized), x: &[Lanes], slopes: &mut [Lanes]) -> Lanes {
+    pub fn linearise_singly(self, kind: &(impl Kind + ?Sized), x: &[Lanes], slopes: &mut [Lanes]) -> Lanes {
         let mut values = [0.0; LANES];
         self.for_each_row(|lane, row| {
             let of_row = &mut [0.0; Self::MOST_ENTRIES][..x.len()];
@@ -56,7 +56,7 @@ impl<'a> Batch<'a> {
     }
 
     /// The same for [`Kind::leeways`].
-    pub(super) fn leeways_singly(self, kind: &(impl Kind + ?Sized), own: &Lanes) -> Range<Lanes> {
+    pub fn leeways_singly(self, kind: &(impl Kind + ?Sized), own: &Lanes) -> Range<Lanes> {
         let mut all = *own..*own;
         self.for_each_row(|lane, row| {
             Range { start: all.start[lane], end: all.end[lane] } = kind.leeway(row, own[lane])

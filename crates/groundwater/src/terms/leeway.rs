@@ -8,7 +8,7 @@ use super::{Extent, NEARLY_DRY, SEALED, Term};
 const DRIFT: f64 = 0.1;
 
 impl Term {
-    /// See [`Kind::leeway`](crate::kind::Kind::leeway). `own` is the cell's extent, if it has one.
+    /// See [`Kind::leeway`](freewheel_numerics::kind::Kind::leeway). `own` is the cell's extent, if it has one.
     #[inline(always)]
     pub(super) fn leeway(self, own: Option<Extent>, head: f64) -> Range<f64> {
         let levels = |extent: Extent, parts: [f64; 2]| {

@@ -1,0 +1,13 @@
+//! The laws of groundwater flow, as in MODFLOW 6 (Langevin and others 2017), and the [`Tile`] in which a block of a layered
+//! aquifer is stored. Nothing here knows of files, blocks or methods.
+
+mod budget;
+mod ground;
+mod stress;
+pub mod terms;
+pub mod tile;
+
+pub use budget::{Budget, Exchange, Flow};
+pub use ground::{Cell, Direction, Face, Formulation};
+pub use stress::{Reservoir, Storage, Stress};
+pub use tile::Tile;

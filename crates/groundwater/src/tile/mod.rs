@@ -1,0 +1,179 @@
+//! A block of a layered aquifer: named arrays over its window, which holds its own cells, its overlap and a halo.
+//!
+//! A *column* is a place with an active cell. Columns are numbered row by row, and the cell in a layer of one is
+//! `layer * columns + column`. So each layer is one run of every array, and kernels take their lanes across places.
+//!
+//! A cell's equation is `losses(h) + withdrawals(h) = b`. The tile has what the losses need. The right-hand side `b` and the
+//! [`Withdrawals`] are the *forcing*, which changes from job to job. [`Rows`] is the plain reading of all this, one cell at
+//! a time, and says what each array means in [terms](crate::terms).
+
+mod columns;
+mod lists;
+mod rows;
+
+use std::ops::Range;
+
+pub use columns::{Columns, NO_COLUMN};
+use freewheel_numerics::Slab;
+pub use lists::*;
+pub use rows::{Equation, Rows};
+
+use crate::terms::Extent;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Tile {
+    pub columns: Columns,
+    /// Down to the deepest with an active cell.
+    pub layers: usize,
+    /// Each cell's [`Role`].
+    pub roles: Slab<u8>,
+    /// Each cell's conductance to the next along x, to the next along y, and to the nearest active cell beneath, with both wet
+    /// through. It is 0 unless both heads are free, and one of the two has an equation here.
+    pub east: Slab<f64>,
+    pub south: Slab<f64>,
+    pub below: Slab<f64>,
+    /// One for each layer with a convertible cell, from the top down.
+    pub tables: Vec<WaterTable>,
+    /// Whether a side of a convertible cell is as wet as the cell with the higher head. If not, the wet parts conduct in series.
+    pub is_upstream: bool,
+    pub held: HeldCells,
+    /// The boundaries of [linear](Role::Linear) cells. Each loses `conductance · h`, and `conductance · stage` is in `b`.
+    pub leaks: Boundaries,
+    /// Those of other cells. Each loses `conductance · (max(h, floor) − stage)`.
+    pub boundaries: Boundaries,
+    pub evapotranspiration: Evapotranspirations,
+    pub supports: Supports,
+    pub fixed_faces: FixedFaces,
+    /// Present in a time step.
+    pub storage: Option<Stores>,
+    /// Only for a grid that came as a matrix: whether its rows and `b` have the opposite sign, as MODFLOW's do.
+    pub is_negated: bool,
+    /// Only for such a grid, if it has numbers of its own: each cell's point.
+    pub points: Option<Slab<u32>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Role {
+    Inactive,
+    /// It is active, and its equation is in another tile only.
+    Halo,
+    /// Its head is given. It is among the [held](Tile::held) cells, and its neighbours have it as a boundary.
+    Fixed,
+    /// It is joined to nothing, and is held likewise.
+    Isolated,
+    /// It is confined, and all its flows are linear.
+    Linear,
+    /// It is confined, but has a boundary that switches or a convertible cell beside it.
+    Confined,
+    Convertible,
+}
+
+/// Where the cells of one layer lie, by column. A side follows the water table if either of its cells has a finite bottom.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct WaterTable {
+    pub layer: usize,
+    /// −∞ unless the cell is convertible.
+    pub bottom: Slab<f64>,
+    /// This and the next two are positive, and are 1 where they do not matter.
+    pub thickness: Slab<f64>,
+    /// The resistance from the middle of a cell to a side, along x and along y, for a unit of wet thickness.
+    pub half_x: Slab<f64>,
+    pub half_y: Slab<f64>,
+    /// Likewise that of a barrier in the side to the east, and to the south. Each is empty if it would be all 0.
+    pub wall_east: Slab<f64>,
+    pub wall_south: Slab<f64>,
+    /// The specific yield times the area, over the time step. It is empty in a steady model.
+    pub pores: Slab<f64>,
+}
+
+/// What each cell stores in one time step, for each unit of its duration.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Stores {
+    /// The volume that it takes in for each unit by which its head rises, while it is wet through.
+    pub elastic: Slab<f64>,
+    /// A confined cell loses `elastic · (h − datum)`, and a convertible one what it holds less `datum`. A linear cell's is 0.
+    pub datum: Slab<f64>,
+}
+
+impl Role {
+    const ALL: [Self; 7] =
+        [Self::Inactive, Self::Halo, Self::Fixed, Self::Isolated, Self::Linear, Self::Confined, Self::Convertible];
+
+    /// Whether the cell's equation is a balance of flows.
+    #[inline(always)]
+    pub fn is_free(self) -> bool {
+        self as u8 >= Self::Linear as u8
+    }
+
+    #[inline(always)]
+    pub fn has_terms(self) -> bool {
+        self as u8 >= Self::Confined as u8
+    }
+}
+
+impl WaterTable {
+    #[inline(always)]
+    pub fn extent(&self, column: usize) -> Extent {
+        Extent::new(self.bottom[column], self.thickness[column])
+    }
+}
+
+impl Tile {
+    /// The length of an array over cells.
+    pub fn cells(&self) -> usize {
+        self.layers * self.columns.len()
+    }
+
+    /// The cells of one layer.
+    #[inline]
+    pub fn layer(&self, layer: usize) -> Range<usize> {
+        layer * self.columns.len()..(layer + 1) * self.columns.len()
+    }
+
+    #[inline(always)]
+    pub fn role(&self, cell: usize) -> Role {
+        Role::ALL[usize::from(self.roles[cell])]
+    }
+
+    pub fn table(&self, layer: usize) -> Option<&WaterTable> {
+        self.tables.iter().find(|table| table.layer == layer)
+    }
+
+    /// Calls `visit` with each active cell and its *point*: its place in the block's vectors, such as `b`, where the own
+    /// cells come first and the halo last. The cells come in order.
+    #[inline(always)]
+    pub fn for_each_point(&self, mut visit: impl FnMut(usize, usize)) {
+        let (roles, mut next) = (&*self.roles, self.columns.first_points.to_vec());
+        if let Some(points) = &self.points {
+            let active = points.iter().enumerate().filter(|&(cell, _)| roles[cell] != Role::Inactive as u8);
+            return active.for_each(|(cell, &point)| visit(cell, point as usize));
+        }
+        for layer in 0..self.layers {
+            for ((cell, &role), point) in self.layer(layer).zip(&roles[self.layer(layer)]).zip(&mut next) {
+                if role != Role::Inactive as u8 {
+                    visit(cell, *point as usize);
+                    *point += 1;
+                }
+            }
+        }
+    }
+
+    /// A vector by points as an array over cells, with 0 where it has no value.
+    pub fn by_cell(&self, by_point: &[f64]) -> Vec<f64> {
+        let mut values = vec![0.0; self.cells()];
+        self.for_each_point(|cell, point| values[cell] = by_point.get(point).copied().unwrap_or(0.0));
+        values
+    }
+
+    /// The first so many points' values, from an array over cells.
+    pub fn by_point(&self, by_cell: &[f64], points: usize) -> Vec<f64> {
+        let mut values = vec![0.0; points];
+        self.for_each_point(|cell, point| {
+            if let Some(value) = values.get_mut(point) {
+                *value = by_cell[cell];
+            }
+        });
+        values
+    }
+}
