@@ -3,6 +3,8 @@
 
 mod budget;
 mod ground;
+pub mod laws;
+pub mod scan;
 mod stress;
 pub mod terms;
 pub mod tile;

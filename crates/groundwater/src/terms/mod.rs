@@ -22,25 +22,15 @@ pub use uncapped::FaceRule;
 
 use freewheel_numerics::kind::{Batch, Kind, Lanes, Rounded, Row, Summing, relax_by_slope};
 
+pub use crate::laws::{LEAST_WET, NEARLY_DRY};
+use crate::laws::{SEALED, SEEPAGE, STEEP};
+
 pub struct Groundwater;
 
-/// With water in no more than this part of its thickness, a cell counts as dry.
-pub const LEAST_WET: f64 = 1e-6;
-/// A millionth of dry gravel may carry more than all the tight rock near it. So a dry cell seals: it keeps only enough not to divide by zero.
-const SEALED: f64 = 1e-14;
-/// A well's rate falls from all to nothing over this lowest part of its cell.
-pub const NEARLY_DRY: f64 = 1e-3;
 /// An island's gains and losses balance if they differ by no more than this part of them, which is under the usual tolerance.
 pub const BALANCE: f64 = 1e-9;
 /// Slopes say little of a cell that is much wetter or drier, so a step changes a wet thickness by this factor at most.
 const STRIDE: f64 = 8.0;
-/// Picard's steps swing where the head drops by more across a face than the water is deep. So Newton's slope is added to
-/// the diagonal, where it exceeds this part of the conductance. Adding it everywhere would hold back the smooth errors.
-const STEEP: f64 = 0.25;
-/// The slope of a boundary that is switched off, as a part of its conductance. With none, the slopes could be singular.
-/// With 1e-10 they nearly were, from a guess below every boundary, and no method could take the first step.
-/// For a drain it is a part of the cell's weakest link if that is less, or idle drains would outweigh the rock between them.
-const SEEPAGE: f64 = 1e-6;
 
 impl Term {
     /// The head at which a store holds what it did in the past, if there is just one.

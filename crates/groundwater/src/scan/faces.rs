@@ -1,0 +1,146 @@
+//! The sides of the cells in a layer with a water table.
+
+use multiversion::multiversion;
+
+use super::{Line, Run, cut};
+use crate::{
+    laws::{self, Extent, Flow, Side, either},
+    tile::WaterTable,
+};
+
+#[derive(Clone, Copy)]
+pub(super) struct Sides<'a> {
+    pub table: &'a WaterTable,
+    pub is_upstream: bool,
+}
+
+/// Room for the rates of a run of faces, and for their steepness at either end.
+#[derive(Default)]
+pub(super) struct Faces([Vec<f64>; 3]);
+
+/// The cells on one side of a run of faces: heads, wet parts, 1 over those, bottoms, thicknesses and halves.
+type Bank<'a> = [&'a [f64]; 6];
+
+impl Faces {
+    /// The line begins at the tile's column `first`.
+    pub fn along_x(&mut self, sides: Sides, full: &[f64], line: &mut Line, first: usize) {
+        let Some(n) = line.heads.len().checked_sub(1) else { return };
+        let (mut east, Sides { table, .. }) = (std::mem::take(&mut line.east), sides);
+        let banks = [0, 1].map(|k| bank(line, k, table, &table.half_x, first));
+        self.take(sides, &full[..n], table.wall_east.get(first..).unwrap_or(&[]), banks, &mut east[..n]);
+        line.east = east;
+        self.give(line, 0, 0);
+        self.give(line, 1, 1);
+    }
+
+    pub fn along_y(&mut self, sides: Sides, full: &[f64], runs: &[Run], lines: [&mut Line; 2], firsts: [usize; 2]) {
+        let ([before, line], Sides { table, .. }) = (lines, sides);
+        let mut conductances = std::mem::take(&mut before.south);
+        for &Run { north, south, length } in runs {
+            let banks = [
+                bank(before, north, table, &table.half_y, firsts[0]),
+                bank(line, south, table, &table.half_y, firsts[1]),
+            ];
+            let walls = table.wall_south.get(firsts[0] + north..).unwrap_or(&[]);
+            self.take(sides, &full[north..][..length], walls, banks, &mut conductances[north..][..length]);
+            self.give(before, north, 0);
+            self.give(line, south, 1);
+        }
+        before.south = conductances;
+    }
+
+    fn take(&mut self, sides: Sides, full: &[f64], walls: &[f64], banks: [Bank; 2], conductances: &mut [f64]) {
+        self.0.iter_mut().for_each(|room| room.resize(full.len(), 0.0));
+        let [rates, first, second] = &mut self.0;
+        if sides.is_upstream {
+            in_lanes::<UPSTREAM>(rates, conductances, first, second, full, banks);
+            return;
+        }
+        // Most runs have no face to cap, and pay only for the test.
+        if in_lanes::<UNCAPPED>(rates, conductances, first, second, full, banks) {
+            in_lanes::<CAPPED>(rates, conductances, first, second, full, banks);
+        }
+        for (k, &wall) in walls.iter().take(full.len()).enumerate().filter(|&(_, &wall)| wall != 0.0) {
+            let (halves, sides) = at(&banks, k);
+            let flow = or_linear(laws::standard(halves, wall, sides), full[k], sides);
+            (rates[k], conductances[k], [first[k], second[k]]) = (flow.rate, flow.conductance, flow.steepness);
+        }
+    }
+
+    /// Adds the faces to the cells at their first or their second `end`, which begin at this place in a line.
+    fn give(&self, line: &mut Line, from: usize, end: usize) {
+        #[multiversion(targets("x86_64+avx2"))]
+        fn add(losses: &mut [f64], ground: &mut [f64], rates: &[f64], steepness: &[f64], sign: f64) {
+            for ((loss, ground), (rate, steepness)) in losses.iter_mut().zip(ground).zip(rates.iter().zip(steepness)) {
+                (*loss, *ground) = (*loss + sign * rate, *ground + steepness);
+            }
+        }
+        add(&mut line.losses[from..], &mut line.ground[from..], &self.0[0], &self.0[1 + end], [1.0, -1.0][end]);
+    }
+}
+
+/// From a place in a line that begins at the tile's column `first`.
+fn bank<'a>(line: &'a Line, from: usize, table: &'a WaterTable, halves: &'a [f64], first: usize) -> Bank<'a> {
+    let [bottom, thickness, halves] = [&table.bottom, &table.thickness, halves].map(|it| &it[first + from..]);
+    [&line.heads[from..], &line.wet[from..], &line.per_wet[from..], bottom, thickness, halves]
+}
+
+const UPSTREAM: u8 = 0;
+const UNCAPPED: u8 = 1;
+const CAPPED: u8 = 2;
+
+/// Takes faces as if they had no barriers. Returns whether any may be capped, and was not.
+#[multiversion(targets("x86_64+avx2"))]
+fn in_lanes<const LAW: u8>(
+    rates: &mut [f64],
+    conductances: &mut [f64],
+    first: &mut [f64],
+    second: &mut [f64],
+    full: &[f64],
+    banks: [Bank; 2],
+) -> bool {
+    let n = full.len();
+    let (rates, conductances, first, second) =
+        (&mut rates[..n], &mut conductances[..n], &mut first[..n], &mut second[..n]);
+    let (banks, mut to_cap) = ([cut(banks[0], n), cut(banks[1], n)], 0);
+    for k in 0..n {
+        let (halves, sides) = at(&banks, k);
+        let flow = match LAW {
+            UPSTREAM => laws::upstream(full[k], sides),
+            UNCAPPED => laws::uncapped(halves, 0.0, sides),
+            _ => laws::standard(halves, 0.0, sides),
+        };
+        to_cap += u64::from((LAW == UNCAPPED) & laws::may_be_capped(sides) & (full[k] > 0.0));
+        let flow = or_linear(flow, full[k], sides);
+        (rates[k], conductances[k], first[k], second[k]) =
+            (flow.rate, flow.conductance, flow.steepness[0], flow.steepness[1]);
+    }
+    to_cap > 0
+}
+
+#[inline(always)]
+fn at([first, second]: &[Bank; 2], k: usize) -> ([f64; 2], [Side; 2]) {
+    #[inline(always)]
+    fn side([heads, wet, per_wet, bottom, thickness, _]: &Bank, k: usize) -> Side {
+        Side {
+            head: heads[k],
+            extent: Extent { bottom: bottom[k], thickness: thickness[k] },
+            wet: wet[k],
+            per_wet: per_wet[k],
+        }
+    }
+    ([first[5][k], second[5][k]], [side(first, k), side(second, k)])
+}
+
+/// A face follows no water table if it is closed, or lies between confined cells.
+#[inline(always)]
+fn or_linear(flow: Flow, full: f64, [first, second]: [Side; 2]) -> Flow {
+    let thins = (full > 0.0) & (laws::greater(first.extent.bottom, second.extent.bottom) > f64::NEG_INFINITY);
+    let linear = laws::linear(full, [first.head, second.head]);
+    Flow {
+        rate: either(thins, flow.rate, linear.rate),
+        conductance: either(thins, flow.conductance, full),
+        steepness: [either(thins, flow.steepness[0], 0.0), either(thins, flow.steepness[1], 0.0)],
+        ..flow
+    }
+}

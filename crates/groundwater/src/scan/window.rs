@@ -1,0 +1,78 @@
+//! The part of a tile that a pass covers, and what every pass over it would otherwise work out again.
+
+use std::ops::Range;
+
+use crate::{
+    Tile,
+    tile::{NO_COLUMN, Role},
+};
+
+/// A rectangle of places. Faces that lead out of it count as closed, so the balances on its edges are not the true ones.
+pub struct Window {
+    /// In the whole grid.
+    pub rows: Range<u32>,
+    /// The layers that have a water table, or any cell with terms.
+    pub switching: Vec<usize>,
+    columns: Vec<Range<usize>>,
+    runs: Vec<Vec<Run>>,
+    /// That of the cell of each of the tile's boundaries.
+    pub(super) weakest_links: Vec<f32>,
+}
+
+/// Columns side by side in one row, each of which has its neighbour in the row before. Places count from the start of their rows.
+#[derive(Clone, Copy)]
+pub(super) struct Run {
+    pub north: usize,
+    pub south: usize,
+    pub length: usize,
+}
+
+impl Window {
+    /// `beside` is that of the tile's [columns](crate::tile::Columns::beside).
+    pub fn new(tile: &Tile, beside: &[[u32; 4]], rows: Range<u32>, across: Range<u32>) -> Self {
+        let within = |row: u32| {
+            let all = tile.columns.of_row(row);
+            let first_from = |x: u32| all.start + tile.columns.x[all.clone()].partition_point(|&other| other < x);
+            first_from(across.start)..first_from(across.end)
+        };
+        let columns = Vec::from_iter(rows.clone().map(within));
+        let mut runs = vec![Vec::<Run>::new(); columns.len()];
+        for (runs, [before, columns]) in runs.iter_mut().skip(1).zip(columns.array_windows()) {
+            for (south, &[north, ..]) in beside[columns.clone()].iter().enumerate().filter(|it| it.1[0] != NO_COLUMN) {
+                let north = north as usize - before.start;
+                match runs.last_mut() {
+                    Some(run) if (run.north + run.length, run.south + run.length) == (north, south) => run.length += 1,
+                    _ => runs.push(Run { north, south, length: 1 }),
+                }
+            }
+        }
+        let has_terms = |layer: usize| tile.roles[tile.layer(layer)].iter().max() >= Some(&(Role::Confined as u8));
+        let switching = (0..tile.layers).filter(|&layer| tile.table(layer).is_some() || has_terms(layer)).collect();
+        Self { rows, switching, columns, runs, weakest_links: weakest_links(tile, beside) }
+    }
+
+    /// Those in one row of the whole grid.
+    #[inline]
+    pub fn columns(&self, row: u32) -> Range<usize> {
+        self.columns.get(row.wrapping_sub(self.rows.start) as usize).cloned().unwrap_or(0..0)
+    }
+
+    pub(super) fn runs_into(&self, row: u32) -> &[Run] {
+        self.runs.get(row.wrapping_sub(self.rows.start) as usize).map_or(&[], Vec::as_slice)
+    }
+}
+
+fn weakest_links(tile: &Tile, beside: &[[u32; 4]]) -> Vec<f32> {
+    let (count, roles, east, south, below) = (beside.len(), &*tile.roles, &*tile.east, &*tile.south, &*tile.below);
+    let weakest = |&cell: &u32| {
+        let (cell, column) = (cell as usize, cell as usize % count);
+        let of =
+            |other: u32, faces: &[f64]| if other == NO_COLUMN { 0.0 } else { faces[cell - column + other as usize] };
+        let above = (column..cell).step_by(count).rfind(|&other| roles[other] != Role::Inactive as u8);
+        let [north, west, ..] = beside[column];
+        let links =
+            [of(north, south), of(west, east), above.map_or(0.0, |it| below[it]), below[cell], east[cell], south[cell]];
+        links.into_iter().filter(|&link| link > 0.0).fold(f64::INFINITY, f64::min) as f32
+    };
+    tile.boundaries.cell.iter().map(weakest).collect()
+}
