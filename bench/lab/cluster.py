@@ -46,6 +46,7 @@ class Cluster:
         command += ["--data", machine.data, "--etcd", self.etcd.urls(machine.site), "--credentials", self.credentials]
         command += ["--s3-endpoint", self._s3_endpoints[machine.site]] if self._s3_endpoints else []
         command += self._worker_options
+        command += ["--threads", str(machine.threads_wanted)] if machine.threads_wanted > 1 else []
         machine.start(machine.with_fallible_disk(command) if self._fallible_disks else command)
 
     def wait_for_workers(self, seconds=60):

@@ -22,17 +22,29 @@ class Fleet:
     link: Link | None = Link()
     """None joins the sites as fast as the machines within one."""
     slow_quarter: bool = True
+    threads: int = 1
+    """Of each worker, which gets as many cores."""
 
     @staticmethod
-    def riverbend(workers=24, mbit=200):
-        return Fleet(workers, Link(mbit=mbit))
+    def riverbend(workers=24, mbit=200, threads=1):
+        return Fleet(workers, Link(mbit=mbit), threads=threads)
 
     @staticmethod
-    def ideal(workers=24):
-        return Fleet(workers, link=None, slow_quarter=False)
+    def ideal(workers=24, threads=1):
+        return Fleet(workers, link=None, slow_quarter=False, threads=threads)
 
     def site_of(self, worker):
         return worker * SITES // self.workers
 
     def is_slow(self, worker):
-        return self.slow_quarter and worker % 8 in (2, 5)
+        return self.slow_down(worker) > 1
+
+    def slow_down(self, worker: int) -> float:
+        """A quarter of the cores are slow. Where a site has too few machines for a quarter of those, one is partly slow."""
+        if not self.slow_quarter:
+            return 1
+        mates = [other for other in range(self.workers) if self.site_of(other) == self.site_of(worker)]
+        if self.threads == 1 or len(mates) >= 4:
+            return SLOW_DOWN if worker % 8 in (2, 5) else 1
+        slow_part = len(mates) / 4 if worker == mates[-1] else 0
+        return 1 / (1 - slow_part + slow_part / SLOW_DOWN)

@@ -42,7 +42,7 @@ class Lab:
         resource.setrlimit(resource.RLIMIT_NOFILE, resource.getrlimit(resource.RLIMIT_NOFILE)[1:] * 2)
         for part in ("data", "logs"):
             (self.folder / part).mkdir()
-        core_of, self.spare_cores = deal_cores(self.fleet)
+        cores_of, self.spare_cores = deal_cores(self.fleet)
         self._lead_cores = [self.spare_cores.pop() for _ in range(cores_for_leads(self.fleet.workers))]
         if reason := why_no_namespaces():
             self._fall_short(f"plain loopback, with no delay, rate limit or partitions ({reason})")
@@ -52,13 +52,14 @@ class Lab:
             self._fall_short("no worker is slowed (the cpu controller of cgroups is not ours to use)")
         # Wiring a machine is mostly waiting for the kernel.
         with ThreadPoolExecutor(16) as threads:
-            self.workers = list(threads.map(self._add_worker, *zip(*sorted(core_of.items()))))
+            self.workers = list(threads.map(self._add_worker, *zip(*sorted(cores_of.items()))))
         self.machines = list(self.workers)
 
-    def _add_worker(self, number, core):
-        worker = self._machine(number, f"worker{number}", self.fleet.site_of(number), [core])
+    def _add_worker(self, number, cores):
+        worker = self._machine(number, f"worker{number}", self.fleet.site_of(number), cores)
+        worker.threads_wanted = self.fleet.threads
         if self.can_throttle and self.fleet.is_slow(number):
-            worker.throttle()
+            worker.throttle(self.fleet.slow_down(number))
         return worker
 
     def ease_throng(self, computing_thread, leads):

@@ -19,6 +19,8 @@ class Machine:
         self.data, self.log = folder / "data" / name, folder / "logs" / f"{name}.log"
         self.command, self.process = None, None
         self.paused, self.slow_down = False, 1
+        self.threads_wanted = 1
+        """How many cores it stands for, which may be more than it has."""
         self._host, self._cgroup, self._network, self._janitor = host, cgroup, network, janitor
         self._peak_bytes, self._ailment = 0, folder / f"{name}.ailment"
         self.data.mkdir(mode=0o700)
@@ -84,7 +86,7 @@ class Machine:
         """Makes the machine so many times slower than a fast one. 1 is full speed."""
         if not self._cgroup:
             raise Unavailable(f"{self} has no control group: only root can throttle")
-        self._cgroup.slow_down(slow_down)
+        self._cgroup.slow_down(slow_down, cores=self.threads_wanted)
         self.slow_down = slow_down
 
     def go_first(self):

@@ -4,6 +4,7 @@ A slow worker gets 1 ms in every 5, as the lockstep rivals' slow ranks do. That 
 shares its core with five others, so it also gets a fifth of their weight.
 """
 
+import itertools
 import os
 import time
 from pathlib import Path
@@ -27,14 +28,14 @@ class Cgroup:
         self.path = path
         path.mkdir(exist_ok=True)
 
-    def slow_down(self, factor, share=1):
-        """`share` is how much of a core it would have at full speed."""
+    def slow_down(self, factor, share=1, cores=1):
+        """`share` is how much of each of its `cores` it would have at full speed."""
         period, limited = round(QUOTA_MICROSECONDS * factor / share), factor > 1
         if self.path.parent == V1:
-            quota = QUOTA_MICROSECONDS if limited else -1
+            quota = QUOTA_MICROSECONDS * cores if limited else -1
             settings = {"cpu.cfs_period_us": period, "cpu.cfs_quota_us": quota, "cpu.shares": round(1024 / factor)}
         else:
-            quota = QUOTA_MICROSECONDS if limited else "max"
+            quota = QUOTA_MICROSECONDS * cores if limited else "max"
             settings = {"cpu.max": f"{quota} {period}", "cpu.weight": max(1, round(100 / factor))}
         for name, value in settings.items():
             (self.path / name).write_text(str(value))
@@ -59,16 +60,17 @@ def cores_for_leads(workers):
 
 
 def deal_cores(fleet):
-    """A core for each worker, and the cores left for the emulator, etcd and clients."""
+    """The cores of each worker, and the cores left for the emulator, etcd and clients."""
     cores = _idlest_first(os.sched_getaffinity(0))
-    crowded = fleet.workers > len(cores)
+    crowded = fleet.workers * fleet.threads > len(cores)
     leads = cores_for_leads(fleet.workers)
     spare = max(len(cores) // 16, bool(leads)) + leads
-    taken = cores[: len(cores) - spare] if crowded else cores[: fleet.workers]
+    taken = cores[: len(cores) - spare] if crowded else cores[: fleet.workers * fleet.threads]
     # Dealing the fast workers first and then the slow ones gives every shared core the same mix.
     order = sorted(range(fleet.workers), key=fleet.is_slow) if crowded else range(fleet.workers)
-    core_of = {worker: taken[turn % len(taken)] for turn, worker in enumerate(order)}
-    return core_of, cores[len(taken) :] or cores
+    dealt = itertools.cycle(taken)
+    cores_of = {worker: sorted(set(itertools.islice(dealt, fleet.threads))) for worker in order}
+    return cores_of, cores[len(taken) :] or cores
 
 
 def _idlest_first(cores):

@@ -58,7 +58,7 @@ impl Cluster {
                 api: String::new(),
                 speed: 1.0,
                 copies: 2,
-                shares_memory: false,
+                threads: 1,
                 checkpoint_interval: 20 * TICK,
                 scrub_interval: 100 * TICK,
                 recent_jobs: Config::RECENT_JOBS, one_job_at_a_time: false, folder: Default::default(), nonce: index.into(),
@@ -92,7 +92,6 @@ impl Cluster {
     fn carry_out(&mut self, index: usize, output: Output) {
         let index_of = |worker: WorkerId| usize::from(worker.0.port());
         match output {
-            Output::Hand { .. } => unreachable!("these workers share no memory"),
             Output::Send { to, frame } => {
                 let frame = self.tamper(frame.into()).into();
                 self.inputs.push_back((index_of(to), Input::Frame { from: id(index), frame }));

@@ -12,7 +12,7 @@ use freewheel_model::{Gallery, System, Vector};
 const GRID: &str = "basin:side=24";
 const GRAPH: &str = "mesh:side=16";
 
-/// Three workers that hold a gallery model in four blocks, sent as a user's own system would be.
+/// A worker of three threads that holds a gallery model in four blocks, sent as a user's own system would be.
 async fn loaded(name: &str) -> (Client, System) {
     let system = name.parse::<Gallery>().unwrap().system(1).unwrap();
     let client = Client::embedded(freewheel_node::start_embedded(3).unwrap());

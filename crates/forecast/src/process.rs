@@ -74,7 +74,7 @@ impl Process {
             api: String::new(),
             speed: share,
             copies: 2,
-            shares_memory: false,
+            threads: 1,
             checkpoint_interval: Duration::from_secs(60),
             scrub_interval: Duration::from_secs(86_400),
             recent_jobs: Config::RECENT_JOBS,
@@ -138,7 +138,6 @@ impl Process {
         let mut task = None;
         for output in outputs {
             match output {
-                Output::Hand { .. } => unreachable!("these workers share no memory"),
                 Output::Send { to, frame } => {
                     let bytes = tariff.frame_bytes(&frame, fleet.site_of(index_of(to)) != self.site);
                     charged_s += frame_s(&bytes);
@@ -159,7 +158,7 @@ impl Process {
     }
 
     fn compute(&mut self, task: Task, tariff: &Tariff) {
-        let (began, unit) = (ThreadTime::now(), self.worker.unit_computing());
+        let (began, unit) = (ThreadTime::now(), task.0.unit);
         let (computed, effort) = task.run_metered();
         let price_s = tariff.task_s(unit, effort, began.elapsed().as_secs_f64());
         let spread = 1.0 + TASK_SPREAD * (2.0 * self.dice.f64() - 1.0);

@@ -66,8 +66,11 @@ impl Checkup {
             tokio::task::spawn_blocking(move || (examine_disk(&folder), turn).0).await?
         };
         let hung = || io::Error::other(format!("it has not answered for {} s", PATIENCE.as_secs()));
-        let (disk, speed) =
-            tokio::join!(timeout_at(deadline, disk), by(deadline, tokio::task::spawn_blocking(present_speed)));
+        let threads = worker.threads();
+        let (disk, speed) = tokio::join!(
+            timeout_at(deadline, disk),
+            by(deadline, tokio::task::spawn_blocking(move || present_speed(threads)))
+        );
         let (disk, speed) = (disk.unwrap_or_else(|_| Err(hung())), speed.unwrap_or(0.0));
         let (mut etcd, mut out_of_reach) = (Vec::new(), Vec::new());
         for (peer, call) in calls {

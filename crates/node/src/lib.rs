@@ -1,6 +1,6 @@
 //! The runtime: it gives a [`Worker`](freewheel_protocol::Worker) threads, a clock, sockets, a disk and etcd.
 //!
-//! [`start`] runs a worker of a cluster, and [`start_embedded`] runs several in this process with none of those
+//! [`start`] runs a worker of a cluster, and [`start_embedded`] runs one in this process with none of those
 //! services. Either way, all that the rest of the program sees of a worker is its [`Handle`].
 
 mod checkup;

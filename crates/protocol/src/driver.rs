@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlobName, Bundle, Computed, Culprit, Lineage, Refusal, Reply, Request, RequestId, Room, Task, TransactionId,
+    BlobName, Computed, Culprit, Lineage, Refusal, Reply, Request, RequestId, Room, Task, TransactionId,
     UnreadableEntry, WorkerId, keys,
 };
 
@@ -18,12 +18,12 @@ pub struct Config {
     pub machine: String,
     /// Where clients reach this worker.
     pub api: String,
-    /// How fast it computes, in any unit that the whole cluster shares.
+    /// How fast each of its threads computes while all do, in any unit that the whole cluster shares.
     pub speed: f64,
+    /// How many tasks it runs at once.
+    pub threads: usize,
     /// On how many machines data must be before it counts as stored: 2 in a cluster, 1 in a single process.
     pub copies: usize,
-    /// Whether all workers are in one process, so that letters go by [`Output::Hand`] and not in frames.
-    pub shares_memory: bool,
     /// The least time between checkpoints of the jobs that this worker coordinates.
     pub checkpoint_interval: Duration,
     /// How long it takes over reading and checking all of its blobs, which it does over and over.
@@ -70,8 +70,6 @@ pub enum Input {
         from: WorkerId,
         frame: Bytes,
     },
-    /// What other workers have [handed](Output::Hand) to this one.
-    Handed(Bundle),
     /// The connection to a peer broke or was refused. Only a hint, which saves waiting for a timeout.
     Disconnected(WorkerId),
     Computed(Computed),
@@ -104,6 +102,8 @@ pub enum Input {
     },
     /// A new measurement of [`Config::speed`].
     Speed(f64),
+    /// A new [`Config::threads`], as when another worker has started on the same cores.
+    Threads(usize),
     /// Best given just before each poll. A worker that is never given any is taken to be well.
     Vitals(Vitals),
     /// What it may use from now on.
@@ -123,7 +123,7 @@ pub enum Input {
 pub struct Vitals {
     /// For how long it has had something to compute or to pass on, since it started.
     pub busy_s: f64,
-    /// What its processor got done in that time. A second at its [`Config::speed`] adds that speed.
+    /// What a thread of its got done in that time, on average. A second at its [`Config::speed`] adds that speed.
     pub work: f64,
     /// The longest that a read or a write has been kept waiting since the last vitals, or is being kept.
     pub disk_wait_s: f64,
@@ -135,12 +135,8 @@ pub enum Output {
         to: WorkerId,
         frame: Bytes,
     },
-    /// Must arrive, but may be [merged](Bundle::merge) with others on the way.
-    Hand {
-        to: WorkerId,
-        bundle: Bundle,
-    },
-    /// Run this off the protocol's thread, and answer [`Input::Computed`]. One is outstanding at a time.
+    /// Run this on a thread of its own, and answer [`Input::Computed`]. At most [`Config::threads`] are outstanding, and
+    /// so many more [express](crate::express_threads) ones.
     Compute(Task),
     /// Write and sync, and at the same time offer the bytes to `mirror`. Harmless if either has them already.
     Save {

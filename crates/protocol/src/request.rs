@@ -303,6 +303,7 @@ pub struct SiteView {
     /// It has been out of reach for so long that its jobs are paused, and its models may be loaded elsewhere.
     pub absent: bool,
     pub workers: u32,
+    pub threads: u32,
     pub machines: u32,
     /// The sum of its workers' speeds.
     pub speed: f64,
@@ -343,7 +344,9 @@ pub struct WorkerView {
     pub api: String,
     pub alive: bool,
     pub draining: bool,
+    /// Of all its threads together.
     pub speed: f64,
+    pub threads: u32,
     pub units: Vec<UnitId>,
     /// Steps of its blocks since it started.
     pub sweeps: u64,

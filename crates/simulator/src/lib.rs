@@ -21,8 +21,8 @@ pub use client::{Client, Order, Problem, Source};
 pub use dice::Dice;
 pub use simulation::{Ending, Simulation, Statistics};
 pub use story::{
-    VARIED_EVERY, simulate, simulate_chain, simulate_crowd, simulate_failing_disks, simulate_hollows, simulate_repair,
-    simulate_restore, simulate_series, simulate_sickness, simulate_switches,
+    FIRST_THREADED_SEED, VARIED_EVERY, simulate, simulate_chain, simulate_crowd, simulate_failing_disks,
+    simulate_hollows, simulate_repair, simulate_restore, simulate_series, simulate_sickness, simulate_switches,
 };
 pub use trace::print_trace;
 pub use world::{Fleet, Node};

@@ -1,8 +1,9 @@
 //! A slice of the search that `simulate` makes.
 
 use freewheel_simulator::{
-    Breach, Statistics, VARIED_EVERY, simulate, simulate_chain, simulate_crowd, simulate_failing_disks,
-    simulate_hollows, simulate_repair, simulate_restore, simulate_series, simulate_sickness, simulate_switches,
+    Breach, FIRST_THREADED_SEED, Statistics, VARIED_EVERY, simulate, simulate_chain, simulate_crowd,
+    simulate_failing_disks, simulate_hollows, simulate_repair, simulate_restore, simulate_series, simulate_sickness,
+    simulate_switches,
 };
 
 /// Runs them on two threads, and checks that they did not pass for want of these things to judge.
@@ -29,6 +30,14 @@ fn the_first_seeds_keep_every_promise() {
     let having = ["reports recomputed", "jobs paused", "workers drained", "jobs certified by tiers"];
     let aims = ["faults aimed at the host of an upper tier", "faults before a running job's first report"];
     assert_clean(simulate, (0..160).collect(), &[&having[..], &aims, &["faults: Destroy", "faults: Rot"]].concat());
+}
+
+#[test]
+fn and_so_do_workers_of_several_threads() {
+    let seeds = |count| Vec::from_iter((FIRST_THREADED_SEED..).take(count));
+    assert_clean(simulate, seeds(40), &["reports recomputed", "workers drained", "jobs certified by tiers"]);
+    assert_clean(simulate_chain, seeds(10), &["steps acknowledged ahead of their past"]);
+    assert_clean(simulate_sickness, seeds(10), &[]);
 }
 
 #[test]

@@ -34,7 +34,7 @@ impl Client {
         Cut { blocks, overlap }: Cut,
     ) -> Result<(Cutting, bool)> {
         let (sites, workers) = match &self.shared.transport {
-            Transport::Embedded(workers) => (Cutting::default().sites, workers.len()),
+            Transport::Embedded { threads, .. } => (Cutting::default().sites, *threads),
             Transport::Tls { .. } => match self.model(name).await {
                 Ok(model) => {
                     let layout = self.layout(model.id).await?;
@@ -62,7 +62,7 @@ impl Client {
         }
     }
 
-    /// The sites that can keep two copies, each with a share that matches its speed, and how many workers they have.
+    /// The sites that can keep two copies, each with a share that matches its speed, and how many threads they have.
     /// A small model gets one site: the coordinator's, if it can, where its snapshots need no crossing either.
     ///
     /// A share is for good, so a site that has just fallen silent is waited for: it may only be changing its lead.
@@ -84,7 +84,7 @@ impl Client {
                 sites.truncate(1);
             }
             if !sites.is_empty() {
-                let workers = sites.iter().map(|site| site.workers as usize).sum();
+                let workers = sites.iter().map(|site| site.threads as usize).sum();
                 let speeds = sites.into_iter().map(|site| (site.name, site.speed));
                 return Ok((SiteShare::by_speed(speeds.collect()), workers));
             }

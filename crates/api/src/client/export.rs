@@ -266,10 +266,17 @@ impl Reader {
     }
 
     /// To be called at the worker that was given these chunks. Those that are not begun by `until` are left.
-    pub(crate) async fn write_chunks(&self, writer: Writer, groups: Vec<Vec<Tile>>, until: Instant) -> Result<Written> {
+    pub(crate) async fn write_chunks(
+        &self,
+        writer: Writer,
+        groups: Vec<Vec<Tile>>,
+        until: Instant,
+        threads: usize,
+    ) -> Result<Written> {
         let writer = Arc::new(writer);
         let groups = Vec::from_iter(groups.into_iter().map(|group| self.write_group(writer.clone(), group, until)));
-        let (mut groups, mut written) = (stream::iter(groups).buffer_unordered(GROUPS_AT_ONCE), Written::default());
+        let (mut groups, mut written) =
+            (stream::iter(groups).buffer_unordered(GROUPS_AT_ONCE + (threads - 1) * 3 / 2), Written::default());
         while let Some(part) = groups.try_next().await? {
             written.merge(part);
         }

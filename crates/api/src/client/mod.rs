@@ -115,12 +115,10 @@ impl Client {
         Self::over(Transport::tls(access), endpoints.iter().map(url).collect())
     }
 
-    /// A client of workers in this process, which stop when it and its clones are dropped.
-    pub fn embedded(workers: Vec<Handle>) -> Self {
-        let endpoints: Vec<_> = workers.iter().map(|worker| worker.config().api.clone()).collect();
-        let routers =
-            endpoints.iter().cloned().zip(workers.into_iter().map(|worker| router(Gateway::new(worker, None))));
-        Self::over(Transport::Embedded(routers.collect()), endpoints)
+    /// A client of a worker in this process, which stops when it and its clones are dropped.
+    pub fn embedded(worker: Handle) -> Self {
+        let (endpoint, threads) = (worker.config().api.clone(), worker.threads());
+        Self::over(Transport::Embedded { router: router(Gateway::new(worker, None)), threads }, vec![endpoint])
     }
 
     fn over(transport: Transport, endpoints: Vec<String>) -> Self {
@@ -142,7 +140,7 @@ impl Client {
     }
 
     fn is_embedded(&self) -> bool {
-        matches!(self.shared.transport, Transport::Embedded(_))
+        matches!(self.shared.transport, Transport::Embedded { .. })
     }
 
     pub fn endpoints(&self) -> &[String] {

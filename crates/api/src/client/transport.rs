@@ -1,6 +1,6 @@
 //! One request to one worker: over TLS, or by a function call if the worker is in this process.
 
-use std::{collections::BTreeMap, error::Error as _, future::Ready, time::Duration};
+use std::{error::Error as _, future::Ready, time::Duration};
 
 use async_stream::try_stream;
 use axum::{
@@ -45,7 +45,7 @@ pub(crate) const FROM_A_WORKER: &str = "freewheel-worker";
 
 pub(super) enum Transport {
     Tls { pool: Box<legacy::Client<HttpsConnector<HttpConnector>, Body>>, authorization: String, is_a_workers: bool },
-    Embedded(BTreeMap<String, Router>),
+    Embedded { router: Router, threads: usize },
 }
 
 impl Transport {
@@ -196,9 +196,9 @@ impl Client {
                 let response = pool.request(request.body(body).map_err(malformed)?).await;
                 Ok(response.map_err(|error| unreachable(next, &error))?.map(Body::new))
             }
-            Transport::Embedded(routers) => {
+            Transport::Embedded { router, .. } => {
                 let request = request.uri(path).extension(self.clone()).body(body).map_err(malformed)?;
-                let Ok(response) = routers.get(api).ok_or_else(|| silent(api))?.clone().oneshot(request).await;
+                let Ok(response) = router.clone().oneshot(request).await;
                 Ok(response)
             }
         }

@@ -32,6 +32,9 @@ pub struct Site {
     /// It has been out of reach for so long that its jobs are paused, and its models may be loaded elsewhere.
     pub absent: bool,
     pub workers: u32,
+    /// The sum of its workers' threads.
+    #[serde(default)]
+    pub threads: u32,
     pub machines: u32,
     /// The sum of its workers' speeds.
     pub speed: f64,
@@ -52,8 +55,11 @@ pub struct Worker {
     pub api: String,
     pub alive: bool,
     pub draining: bool,
-    /// Its speed as it measured it. Only ratios between workers mean anything.
+    /// Its speed as it measured it, over all its threads. Only ratios between workers mean anything.
     pub speed: f64,
+    /// How many threads it computes on.
+    #[serde(default)]
+    pub threads: u32,
     /// The blocks that it iterates on.
     pub blocks: Vec<u32>,
     /// How many middle blocks and tops it runs.
@@ -188,9 +194,21 @@ impl From<Registration> for Enrolled {
 
 impl From<SiteView> for Site {
     fn from(view: SiteView) -> Self {
-        let SiteView { name, lead, reachable, absent, workers, machines, speed, short_of_copies, .. } = view;
+        let SiteView { name, lead, reachable, absent, workers, threads, machines, speed, short_of_copies, .. } = view;
         let (lead, memory_bytes, free_disk_bytes) = (lead.to_string(), view.memory_bytes, view.free_disk_bytes);
-        Self { name, lead, reachable, absent, workers, machines, speed, short_of_copies, memory_bytes, free_disk_bytes }
+        Self {
+            name,
+            lead,
+            reachable,
+            absent,
+            workers,
+            threads,
+            machines,
+            speed,
+            short_of_copies,
+            memory_bytes,
+            free_disk_bytes,
+        }
     }
 }
 
@@ -207,6 +225,7 @@ impl From<WorkerView> for Worker {
             alive,
             draining,
             speed,
+            threads: view.threads,
             blocks,
             upper_units,
             sweeps,

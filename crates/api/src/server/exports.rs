@@ -66,7 +66,7 @@ async fn carry_out(gateway: Arc<Gateway>, client: Client, order: ExportOrder) ->
             let vector = reader.hash();
             let writer = blocking(move || Ok(export.writer(nonce, state, vector)?)).await?;
             let _turn = gateway.windows.acquire().await;
-            reader.write_chunks(writer, groups, Instant::now() + SHIFT).await
+            reader.write_chunks(writer, groups, Instant::now() + SHIFT, gateway.handle.threads()).await
         }
         ExportPart::Record { state, vector, record } => {
             blocking(move || Ok(export.record(nonce, state, vector, record).map(|()| nothing)?)).await

@@ -77,29 +77,33 @@ pub(crate) struct Gateway {
 }
 
 impl Gateway {
-    pub(super) const MAKINGS: usize = 4;
+    /// How many blocks may be on their way from a recipe to the disk: one for each thread, and some that are being saved.
+    pub(super) fn most_makings(handle: &Handle) -> usize {
+        3 + handle.config().threads * 3 / 2
+    }
 
     pub(crate) fn new(handle: Handle, client: Option<Client>) -> Arc<Self> {
+        let threads = handle.config().threads;
         Arc::new(Self {
-            handle,
             client,
             colleagues: Cache::new(4096),
-            turns: Semaphore::new(4),
-            loads: Semaphore::new(4),
+            turns: Semaphore::new(3 + threads),
+            loads: Semaphore::new(3 + threads),
             windows: Turns::new(2),
             selections: Turns::new(if freewheel_layered::memory_limit() < 4 << 30 { 1 } else { 2 }),
-            makings: Turns::new(Self::MAKINGS),
+            makings: Turns::new(Self::most_makings(&handle)),
             surveys: Turns::new(4),
             listings: Turns::new(16),
             watches: Default::default(),
             drained: Notify::new(),
             models: Cache::new(256),
             offered_layouts: Cache::new(8),
-            outlines: Cache::new(16),
-            intakes: Cache::new(64),
+            outlines: Cache::new(16 * threads),
+            intakes: Cache::new(64 * threads),
             layouts: Cache::new(8),
             manifests: Cache::new(32),
             numbered_alike: Cache::new(64),
+            handle,
         })
     }
 

@@ -12,7 +12,7 @@ use freewheel_model::{
 use freewheel_node::containment::{Suspect, contain_future};
 use freewheel_protocol::{BlobName, DatasetId, ModelId, WorkerId, name_bytes};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Semaphore};
 use utoipa_axum::routes;
 
 use super::{Gateway, Routes, Worker};
@@ -83,11 +83,11 @@ async fn follow(gateway: Arc<Gateway>, client: Client, recipe: Recipe, batch: Ba
             layout.validate()?;
             let make = async {
                 let assembly = Assembly::open(&client, layout.clone(), marks).await?;
-                // One at a time, while those before are being saved. A worker has one core, and fresh memory is dear.
-                let turn = Mutex::new(());
+                // One for each thread, while those before are being saved. Fresh memory is dear.
+                let turns = Semaphore::new(gateway.handle.threads());
                 let in_turn = async |block| {
                     check_room(&layout, block)?;
-                    let _turn = turn.lock().await;
+                    let _turn = turns.acquire().await;
                     assembly.clone().block(block).await.map(Vec::from)
                 };
                 let made = batch.each(&layout, &in_turn).await?;
@@ -136,19 +136,20 @@ impl Batch<'_> {
         layout: &Layout,
         make: impl Fn(BlockId) -> F,
     ) -> Result<Made> {
+        let most = Gateway::most_makings(&self.gateway.handle);
         let one = async |(block, mirror): (BlockId, _)| {
             if block.index() >= layout.blocks.len() {
                 return Err(Error::invalid(format!("the model has no block {block}")));
             }
             self.gateway.check_site(layout, block)?;
             // The turns share half of the memory.
-            let turns = bytes_to_make(layout, block).div_ceil((memory_limit() / (2 * Gateway::MAKINGS as u64)).max(1));
-            let _turns = self.gateway.makings.acquire_many(turns.clamp(1, Gateway::MAKINGS as u64) as u32).await;
+            let turns = bytes_to_make(layout, block).div_ceil((memory_limit() / (2 * most as u64)).max(1));
+            let _turns = self.gateway.makings.acquire_many(turns.clamp(1, most as u64) as u32).await;
             let made = self.datasets.iter().zip(make(block).await?);
             try_join_all(Vec::from_iter(made.map(|(&dataset, bytes)| self.save(dataset, block, bytes, mirror)))).await
         };
         let blocks: Vec<_> = self.blocks.iter().copied().map(one).collect();
-        let hashes = stream::iter(blocks).buffered(Gateway::MAKINGS).try_collect().await?;
+        let hashes = stream::iter(blocks).buffered(most).try_collect().await?;
         Ok(Made { hashes, loose_pieces: LoosePieces::new(), reaches: BTreeMap::new(), readings: Vec::new() })
     }
 

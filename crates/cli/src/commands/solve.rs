@@ -1,4 +1,4 @@
-//! Solving on one machine: a cluster's load, submit and fetch, on workers that are threads of this process.
+//! Solving on one machine: a cluster's load, submit and fetch, on a worker within this process.
 
 use std::{mem::ManuallyDrop, path::PathBuf, time::Instant};
 
@@ -34,9 +34,9 @@ pub struct Solve {
     input: InputOptions,
     #[command(flatten)]
     job: JobOptions,
-    /// How many workers [default: one a core, or fewer for a small system]
-    #[arg(long, value_name = "N")]
-    workers: Option<usize>,
+    /// How many threads to compute on [default: one a core, or fewer for a small system]
+    #[arg(long, visible_alias = "workers", value_name = "N")]
+    threads: Option<usize>,
     /// Where to write the result, if it is certified
     #[arg(long, value_name = "X.NPY")]
     out: Option<PathBuf>,
@@ -58,7 +58,7 @@ impl Solve {
         freewheel_node::try_huge_pages();
         let steps = Steps::new("reading");
         if let Some((source, columns)) = self.input.open_with_columns().await? {
-            let (client, cut) = (embedded(&source, self.input.cut(), self.workers)?, self.input.cut());
+            let (client, cut) = (embedded(&source, self.input.cut(), self.threads)?, self.input.cut());
             let x0 = open_vector(self.job.x0, columns.rows).await?;
             client.load(MODEL, source, cut, &steps.begin("cutting")).await?;
             drop(steps);
@@ -71,7 +71,7 @@ impl Solve {
         let vectors = Vectors { rhs: open_vector(rhs, unknowns).await?, x0: open_vector(self.job.x0, unknowns).await? };
         let read_s = started.elapsed().as_secs_f64();
 
-        let client = embedded(&source, cut, self.workers)?;
+        let client = embedded(&source, cut, self.threads)?;
         let solve = async {
             let model = client.load(MODEL, source, cut, &steps.begin("cutting")).await?;
             drop(steps);
@@ -108,11 +108,11 @@ impl Solve {
     }
 }
 
-/// Workers that are threads of this process. It ends with its command, which is quicker than stopping each of them.
-pub fn embedded(source: &Source, cut: Cut, workers: Option<usize>) -> Result<ManuallyDrop<Client>> {
+/// A worker within this process. That ends with its command, which is quicker than stopping the worker.
+pub fn embedded(source: &Source, cut: Cut, threads: Option<usize>) -> Result<ManuallyDrop<Client>> {
     let blocks = cut.blocks.unwrap_or_else(|| default_blocks(source.unknowns(), cores()));
-    let workers = freewheel_node::start_embedded(workers.unwrap_or(cores().min(blocks as usize)))?;
-    Ok(ManuallyDrop::new(Client::embedded(workers)))
+    let worker = freewheel_node::start_embedded(threads.unwrap_or(cores().min(blocks as usize)))?;
+    Ok(ManuallyDrop::new(Client::embedded(worker)))
 }
 
 /// The four times add up to `wall_s`.

@@ -28,11 +28,11 @@ use crate::{
     logs,
 };
 
-/// Run one worker: one for each core that is to be used
+/// Run one worker: one for each machine, which uses all the cores that it is given
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
-  freewheel worker --cluster /etc/freewheel/cluster.toml --slot 3
+  freewheel worker --cluster /etc/freewheel/cluster.toml
   freewheel worker --site north --data /var/lib/freewheel/0 --credentials /etc/freewheel \\
       --listen 10.1.0.5:7700 --api-listen 10.1.0.5:7701 \\
       --etcd 10.1.0.2:2379,10.2.0.2:2379,10.3.0.2:2379
@@ -46,6 +46,9 @@ pub struct Worker {
     /// Which of its machine's workers this is, counting from 0. It picks the ports and the folder
     #[arg(long, value_name = "N", default_value = "0", conflicts_with = "data")]
     slot: u16,
+    /// How many threads to compute on [default: its cores and its quota, shared with other workers on the same cores]
+    #[arg(long, env = "FREEWHEEL_THREADS", value_name = "N")]
+    threads: Option<usize>,
     /// Workers that can fail together share this name [default: found by address, or without a file the host's name]
     #[arg(long, env = "FREEWHEEL_MACHINE")]
     machine: Option<String>,
@@ -172,6 +175,7 @@ impl Worker {
             etcd,
             prefix,
             copies: COPIES,
+            threads: self.threads,
             checkpoint_interval,
             scrub_interval,
             one_job_at_a_time: self.one_job_at_a_time,

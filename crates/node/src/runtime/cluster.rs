@@ -7,13 +7,13 @@ use tokio::sync::oneshot;
 
 use super::{
     Handle, allowance, belonging,
-    compute::ComputeThread,
-    driver::{Inbox, launch},
+    cores::{Cores, MOST_THREADS},
+    driver::{Inbox, Instruments, launch},
     handle::ProtocolThread,
     memory_limit,
     room::Surveyor,
     scheduling,
-    services::{Network, Services, Store},
+    services::{Services, Store},
     speed::Speedometer,
 };
 use crate::{
@@ -42,6 +42,8 @@ pub struct NodeOptions {
     /// Put before every key, so that clusters can share an etcd.
     pub prefix: String,
     pub copies: usize,
+    /// How many threads to compute on, if not as many as it has cores.
+    pub threads: Option<usize>,
     pub checkpoint_interval: Duration,
     pub scrub_interval: Duration,
     // Off by default: see `Worker::one_job_at_a_time` in crates/cli/src/commands/worker.rs.
@@ -60,6 +62,8 @@ impl NodeOptions {
             "the names of a site and a machine must have 1 to 255 characters, and no slash"
         } else if self.etcd.is_empty() {
             "a worker needs the address of at least one member of etcd"
+        } else if self.threads.is_some_and(|threads| !(1..=MOST_THREADS).contains(&threads)) {
+            &format!("a worker can have 1 to {MOST_THREADS} threads")
         } else if self.copies == 0 {
             "at least one copy of the data must be kept"
         } else {
@@ -73,15 +77,20 @@ impl NodeOptions {
 pub async fn start(options: NodeOptions) -> Result<Handle> {
     options.check()?;
     allowance::keep_within(options.memory_bytes);
-    let thread = ProtocolThread::spawn()?;
+    let cores = Cores::claim(options.threads);
+    let thread = ProtocolThread::spawn(cores.most)?;
     let (measured, speedometer) = oneshot::channel();
-    let compute = ComputeThread::spawn(move || {
+    let calibrate = move || {
         scheduling::give_way();
-        measured.send(Speedometer::calibrate()).ok();
-    })?;
+        // It begins again when another worker comes to share its cores.
+        let attempt = |threads| Some((threads, Speedometer::calibrate(threads, || cores.threads() < threads)?));
+        let found = std::iter::repeat_with(|| attempt(cores.threads())).find_map(|found| found);
+        found.map(|(threads, speedometer)| measured.send((threads, speedometer, cores)).ok())
+    };
+    std::thread::Builder::new().name("compute".into()).spawn(calibrate).trying_to("start a thread")?;
     let opened = thread.runtime.spawn(open_services(options.clone()));
     let (id, folder, services, inbox) = opened.await.trying_to("start the worker")??;
-    let speedometer = speedometer.await.trying_to("measure this machine's speed")?;
+    let (threads, speedometer, cores) = speedometer.await.trying_to("measure this machine's speed")?;
 
     let Recalled { of_tasks, has_just_crashed } = recall_crashes(&options.folder, memory_limit(options.memory_bytes));
     let worker = inbox.senders.completions.clone();
@@ -93,12 +102,12 @@ pub async fn start(options: NodeOptions) -> Result<Handle> {
     let NodeOptions { site, machine, api, copies, checkpoint_interval, scrub_interval, .. } = options;
     let (speed, nonce) = (speedometer.speed(), u64::from_le_bytes(random().0.as_chunks().0[0]));
     let config = Config {
-        shares_memory: false,
         id,
         site,
         machine,
         api,
         speed,
+        threads,
         copies,
         checkpoint_interval,
         scrub_interval,
@@ -109,8 +118,8 @@ pub async fn start(options: NodeOptions) -> Result<Handle> {
         nonce,
         started_at: std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
     };
-    tracing::info!(%id, config.site, config.machine, config.speed, "the worker has started");
-    Ok(launch(thread, config, services, inbox, compute, Some((speedometer, surveyor))))
+    tracing::info!(%id, config.site, config.machine, config.speed, threads, "the worker has started");
+    launch(thread, config, services, inbox, Some(Instruments { speedometer, surveyor, cores }))
 }
 
 async fn open_services(options: NodeOptions) -> Result<(WorkerId, FolderRecord, Services, Inbox)> {
@@ -128,10 +137,5 @@ async fn open_services(options: NodeOptions) -> Result<(WorkerId, FolderRecord, 
     let shelf = Arc::new(off_thread(move || Shelf::on_disk(folder.adopt(identity)?, completions)).await?);
     let transport = Transport::new(id, &site, identity, &credentials, shelf.clone(), inbox.senders.frames.clone());
     transport.listen(socket, &credentials).trying_to(format_args!("listen on {listen}"))?;
-    Ok((
-        id,
-        record,
-        Services { shelf, network: Network::Sockets(transport), store: Store::Etcd(Arc::new(etcd)) },
-        inbox,
-    ))
+    Ok((id, record, Services { shelf, transport: Some(transport), store: Store::Etcd(Arc::new(etcd)) }, inbox))
 }

@@ -1,16 +1,22 @@
-//! The one thread on which a worker's numerics run, so that no sweep ever delays a heartbeat.
+//! The threads on which a worker's numerics run, so that no sweep ever delays a heartbeat.
+//!
+//! A thread that has finished a task hands it in itself, and is given the next on the spot. Others are woken only if there
+//! is more than one to begin.
 
 use std::{
-    sync::{Arc, Mutex, mpsc},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
     thread,
     time::{Duration, Instant},
 };
 
+use crossbeam_channel::{Receiver, Sender, unbounded};
 use freewheel_numerics::headroom::{self, HasRoom};
-use freewheel_protocol::{Computed, Input, Task};
-use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+use freewheel_protocol::{Computed, Input, Task, express_threads};
 
-use super::{allowance, speed};
+use super::{allowance, scheduling, speed};
 use crate::{
     Result,
     containment::{Suspect, contain},
@@ -21,101 +27,158 @@ use crate::{
 const RATE_INTERVAL: Duration = Duration::from_millis(250);
 
 enum Work {
-    Task(Task, Suspect, HasRoom),
+    Task(Task),
     Probe,
 }
 
 pub enum Finished {
-    Task(Computed),
-    /// The task was given up for want of memory, and this is what to tell the worker.
-    Outgrown(Box<Input>),
-    /// The share of a processor that the probe was given.
+    /// If the task was given up for want of memory, it comes with what to tell the worker first.
+    Task(Computed, Option<Box<Input>>),
+    /// The share of a processor that each of the probe's threads was given.
     Probe(f64),
 }
 
-/// The thread ends once this is dropped and its task is done.
-pub struct ComputeThread {
-    work: mpsc::Sender<Work>,
-    finished: UnboundedReceiver<Finished>,
-    /// When the outstanding task was handed over, and how long all earlier ones took.
-    busy_since: Option<Instant>,
-    busy_before: Duration,
-    rate: Arc<Mutex<f64>>,
+/// Of a thread in the pool.
+pub struct Place {
+    pub is_express: bool,
+    pub is_alone: bool,
 }
 
-impl ComputeThread {
-    /// `prepare` runs first, on the new thread.
-    pub fn spawn(prepare: impl FnOnce() + Send + 'static) -> Result<Self> {
-        let ((work, to_do), (report, finished)) = (mpsc::channel(), unbounded_channel());
-        let rate = Arc::new(Mutex::new(speed::rate()));
-        let (latest_rate, mut rated_at) = (rate.clone(), Instant::now());
-        let thread = thread::Builder::new().name("compute".into()).spawn(move || {
-            prepare();
-            let mut next = None;
-            while let Some(work) = next.take().or_else(|| to_do.recv().ok()) {
-                let finished = match work {
-                    Work::Task(task, suspect, has_room) => {
-                        Some(match contain(suspect, || headroom::within(has_room, || task.run())) {
-                            Ok(Some(computed)) => Finished::Task(computed),
-                            Ok(None) => Finished::Outgrown(allowance::outgrown().into()),
-                            Err(defect) => Finished::Task(Computed::panicked(defect.0)),
-                        })
-                    }
-                    Work::Probe => speed::probe(|| {
-                        next = to_do.try_recv().ok();
-                        next.is_some()
-                    })
-                    .map(Finished::Probe),
-                };
-                finished.map(|finished| report.send(finished).ok());
-                if rated_at.elapsed() >= RATE_INTERVAL {
-                    (*latest_rate.lock().unwrap(), rated_at) = (speed::rate(), Instant::now());
-                }
-            }
-        });
-        thread.trying_to("start a thread")?;
-        Ok(Self { work, finished, busy_since: None, busy_before: Duration::ZERO, rate })
+/// Takes what a thread has finished, and may give it another task.
+pub type HandIn = Arc<dyn Fn(Finished, Place) -> Option<Task> + Send + Sync>;
+
+/// The threads end once this is dropped and their tasks are done.
+pub struct ComputePool {
+    /// The ordinary one, and the express one.
+    lanes: [Lane; 2],
+    hand_in: HandIn,
+    gauges: Arc<Gauges>,
+    outstanding: usize,
+    busy: Busy,
+    busy_until: Instant,
+}
+
+struct Lane {
+    work: Sender<Work>,
+    to_do: Receiver<Work>,
+    threads: usize,
+}
+
+struct Gauges {
+    /// The bits of the latest [`speed::rate`].
+    rate: AtomicU64,
+    /// Since the latest probe was ordered.
+    tasks_begun: AtomicU64,
+    threads: Arc<AtomicUsize>,
+}
+
+/// Totals since the start.
+#[derive(Clone, Copy, Default)]
+pub struct Busy {
+    /// For how long any thread has had a task.
+    pub any: Duration,
+    /// The sum of that over the threads.
+    pub all: Duration,
+}
+
+impl ComputePool {
+    /// It has no thread until it is [resized](Self::resize), and keeps their number in `threads`.
+    pub fn new(hand_in: HandIn, threads: Arc<AtomicUsize>) -> Self {
+        Self {
+            lanes: [(); 2].map(|()| unbounded()).map(|(work, to_do)| Lane { work, to_do, threads: 0 }),
+            hand_in,
+            gauges: Arc::new(Gauges { rate: speed::rate().to_bits().into(), tasks_begun: 0.into(), threads }),
+            outstanding: 0,
+            busy: Busy::default(),
+            busy_until: Instant::now(),
+        }
     }
 
-    /// Only a unit's task can be given up, since only a set-up can be ordered anew.
-    pub fn run(&mut self, task: Task, suspect: Suspect, is_a_units: bool) {
-        let has_room: HasRoom = if is_a_units { allowance::has_room } else { |_| true };
-        self.busy_since = Some(Instant::now());
-        self.work.send(Work::Task(task, suspect, has_room)).ok();
+    /// Threads that are no longer needed stay, and sleep.
+    pub fn resize(&mut self, threads: usize) -> Result<()> {
+        for (lane, (wanted, is_express)) in
+            self.lanes.iter_mut().zip([(threads, false), (express_threads(threads), true)])
+        {
+            while lane.threads < wanted {
+                let (to_do, hand_in, gauges) = (lane.to_do.clone(), self.hand_in.clone(), self.gauges.clone());
+                let thread = thread::Builder::new().name(if is_express { "express" } else { "compute" }.into());
+                thread.spawn(move || serve(&to_do, is_express, &hand_in, &gauges)).trying_to("start a thread")?;
+                lane.threads += 1;
+            }
+        }
+        self.gauges.threads.store(threads, Relaxed);
+        Ok(())
+    }
+
+    pub fn threads(&self) -> usize {
+        self.gauges.threads.load(Relaxed)
+    }
+
+    /// To be called for every task, whether it is then [queued](Self::queue) or given straight to a thread.
+    pub fn note_begun(&mut self) {
+        (self.busy, self.busy_until) = (self.busy(), Instant::now());
+        self.outstanding += 1;
+        self.gauges.tasks_begun.fetch_add(1, Relaxed);
+    }
+
+    pub fn note_finished(&mut self) {
+        (self.busy, self.busy_until) = (self.busy(), Instant::now());
+        self.outstanding -= 1;
+    }
+
+    pub fn queue(&self, task: Task) {
+        self.lanes[usize::from(task.0.is_express)].work.send(Work::Task(task)).ok();
     }
 
     /// A probe gives way to a task at once, and then reports nothing.
     pub fn probe(&self) {
-        self.work.send(Work::Probe).ok();
+        self.gauges.tasks_begun.store(0, Relaxed);
+        self.lanes[0].work.send(Work::Probe).ok();
     }
 
     pub fn is_busy(&self) -> bool {
-        self.busy_since.is_some()
+        self.outstanding > 0
     }
 
-    /// For how long it has had a task, in all.
-    pub fn busy_time(&self) -> Duration {
-        self.busy_before + self.busy_since.map(|since| since.elapsed()).unwrap_or_default()
+    pub fn busy(&self) -> Busy {
+        let (lately, threads) = (self.busy_until.elapsed(), self.outstanding.min(self.threads()) as u32);
+        Busy { any: self.busy.any + lately * threads.min(1), all: self.busy.all + lately * threads }
     }
 
     /// The processor's [rate](speed::rate), when it last computed.
     pub fn rate(&self) -> f64 {
-        *self.rate.lock().unwrap()
+        f64::from_bits(self.gauges.rate.load(Relaxed))
     }
+}
 
-    pub async fn finished(&mut self) -> Finished {
-        let finished = self.finished.recv().await.expect("the compute thread outlives its owner");
-        self.note(finished)
+fn serve(to_do: &Receiver<Work>, is_express: bool, hand_in: &HandIn, gauges: &Gauges) {
+    if is_express {
+        scheduling::wake_promptly()
+    } else {
+        scheduling::give_way()
     }
-
-    pub fn try_finished(&mut self) -> Option<Finished> {
-        self.finished.try_recv().ok().map(|finished| self.note(finished))
-    }
-
-    fn note(&mut self, finished: Finished) -> Finished {
-        if !matches!(finished, Finished::Probe(_)) {
-            (self.busy_before, self.busy_since) = (self.busy_time(), None);
+    let (mut next, mut rated_at) = (None, Instant::now());
+    while let Some(work) = next.take().map(Work::Task).or_else(|| to_do.recv().ok()) {
+        let threads = gauges.threads.load(Relaxed);
+        let finished = match work {
+            Work::Task(task) => Some(run(task)),
+            Work::Probe => speed::probe(threads, || gauges.tasks_begun.load(Relaxed) > 0).map(Finished::Probe),
+        };
+        next = finished.and_then(|finished| hand_in(finished, Place { is_express, is_alone: threads == 1 }));
+        if rated_at.elapsed() >= RATE_INTERVAL {
+            gauges.rate.store(speed::rate().to_bits(), Relaxed);
+            rated_at = Instant::now();
         }
-        finished
+    }
+}
+
+fn run(task: Task) -> Finished {
+    let ticket = task.0;
+    // Only a unit's task can be given up, since only a set-up can be ordered anew.
+    let has_room: HasRoom = if ticket.unit.is_some() { allowance::has_room } else { |_| true };
+    match contain(Suspect::Task(ticket.suspect), || headroom::within(has_room, || task.run())) {
+        Ok(Some(computed)) => Finished::Task(computed, None),
+        Ok(None) => Finished::Task(Computed::abandoned(ticket), Some(allowance::outgrown().into())),
+        Err(defect) => Finished::Task(Computed::panicked(ticket, defect.0), None),
     }
 }

@@ -1,35 +1,46 @@
 //! The loop that feeds a [`Worker`] its inputs and carries out its outputs. It never waits for any of them.
+//!
+//! The worker is under a lock. The protocol's thread takes it for all that concerns peers, clients and the disk, but not while it
+//! reads, encrypts or writes. A computing thread takes it between two tasks, and so does not wait for that thread.
 
 use std::{
     collections::HashMap,
-    sync::Arc,
+    sync::{Arc, Mutex, Weak},
     time::{Duration, Instant},
 };
 
 use freewheel_protocol::{
-    Computed, Config, Input, Lineage, Output, Refusal, Reply, Request, RequestId, RunningSeries, Worker,
+    Config, Input, Lineage, Output, Refusal, Reply, Request, RequestId, RunningSeries, Task, Worker,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::{
     allowance::{self, Lookout},
-    compute::{ComputeThread, Finished},
+    compute::{ComputePool, Finished, Place},
+    cores::Cores,
     handle::{Handle, ProtocolThread, Running},
-    pigeonhole::Pigeonhole,
     room::Surveyor,
     services::Services,
     speed::Speedometer,
     vitals::Gauge,
 };
-use crate::{Error, containment::Suspect};
+use crate::{Error, Result};
 
 /// Frames waiting for the worker. When full, sockets are left unread, and channels drop frames.
 const WAITING_FRAMES: usize = 512;
 const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
 
 pub enum Command {
-    Request { request: Box<Request>, patience: Duration, reply: oneshot::Sender<Result<Reply, Refusal>> },
+    Request {
+        request: Box<Request>,
+        patience: Duration,
+        reply: oneshot::Sender<Result<Reply, Refusal>>,
+    },
     RunningSeries(oneshot::Sender<Vec<RunningSeries>>),
+    /// From a computing thread that has left it to the protocol's.
+    Collect(Finished),
+    /// A computing thread has left something to do.
+    Look,
     Drain,
     Fail(Error),
 }
@@ -51,122 +62,179 @@ pub struct Inbox {
 pub struct Senders {
     pub frames: mpsc::Sender<Input>,
     pub completions: mpsc::UnboundedSender<Input>,
-    pub pigeonhole: Arc<Pigeonhole>,
 }
 
 impl Inbox {
     pub fn new() -> Self {
         let (frames, completions) = (mpsc::channel(WAITING_FRAMES), mpsc::unbounded_channel());
-        let senders = Senders { frames: frames.0, completions: completions.0, pigeonhole: Arc::default() };
+        let senders = Senders { frames: frames.0, completions: completions.0 };
         Self { frames: frames.1, completions: completions.1, senders }
     }
 }
 
-/// Sets a worker going on `thread`. Without instruments, its speed is taken never to change, and its room to have no limit.
+pub struct Instruments {
+    pub speedometer: Speedometer,
+    pub surveyor: Surveyor,
+    pub cores: Cores,
+}
+
+/// Sets a worker going on `thread`. Without instruments, its speed and its threads are taken never to change, and its room
+/// to have no limit.
 pub fn launch(
     thread: ProtocolThread,
     config: Config,
     services: Services,
     inbox: Inbox,
-    compute: ComputeThread,
-    instruments: Option<(Speedometer, Surveyor)>,
-) -> Handle {
-    let (speedometer, surveyor) = instruments.unzip();
-    let services = Arc::new(services);
+    instruments: Option<Instruments>,
+) -> Result<Handle> {
+    let (services, threads) = (Arc::new(services), Arc::default());
     let (commands, life) = (mpsc::unbounded_channel(), watch::channel(Life::Working));
-    let driver = Driver {
-        worker: Worker::new(config.clone(), services.shelf.holdings(), Lineage::clone(&services.shelf.lineage())),
-        started: Instant::now(),
-        services: services.clone(),
-        inbox,
-        commands: commands.1,
-        own_commands: commands.0.clone(),
-        compute,
-        speedometer,
-        surveyor,
-        replies: HashMap::new(),
-        requests_made: 0,
-        life: life.0,
-    };
-    thread.runtime.spawn(driver.run());
+    let driver = Arc::new_cyclic(|driver: &Weak<Mutex<Driver>>| {
+        let (driver, runtime, mail) = (driver.clone(), thread.runtime.clone(), commands.0.clone());
+        let hand_in = move |finished, Place { is_express, is_alone }| {
+            // A lone thread may be one of dozens on its core. It gives way to them, so it must not be caught with the lock.
+            if is_alone || !matches!(finished, Finished::Task(_, None)) {
+                return mail.send(Command::Collect(finished)).ok().and(None);
+            }
+            let _sockets = runtime.enter();
+            driver.upgrade()?.lock().ok()?.hand_in(finished, is_express)
+        };
+        Mutex::new(Driver {
+            worker: Worker::new(config.clone(), services.shelf.holdings(), Lineage::clone(&services.shelf.lineage())),
+            started: Instant::now(),
+            services: services.clone(),
+            completions: inbox.senders.completions.clone(),
+            commands: commands.0.clone(),
+            compute: ComputePool::new(Arc::new(hand_in), Arc::clone(&threads)),
+            instruments,
+            left: Vec::new(),
+            alarm: None,
+            replies: HashMap::new(),
+            requests_made: 0,
+            life: life.0,
+        })
+    });
+    driver.lock().unwrap().compute.resize(config.threads)?;
+    thread.runtime.spawn(drive(driver, inbox, commands.1));
     thread.runtime.spawn(services.shelf.clone().keep_history());
     let (probe, alarm) = (services.shelf.clone().probe(), commands.0.clone());
     thread.runtime.spawn(async move { probe.await.map_err(|error| alarm.send(Command::Fail(error)).is_ok()) });
-    Handle(Arc::new(Running { config, services, commands: commands.0, life: life.1, thread, witnessed: 0.into() }))
+    Ok(Handle(Arc::new(Running {
+        config,
+        services,
+        commands: commands.0,
+        life: life.1,
+        thread,
+        witnessed: 0.into(),
+        threads,
+    })))
 }
 
 struct Driver {
     worker: Worker,
     started: Instant,
     services: Arc<Services>,
-    inbox: Inbox,
-    commands: mpsc::UnboundedReceiver<Command>,
-    own_commands: mpsc::UnboundedSender<Command>,
-    compute: ComputeThread,
-    speedometer: Option<Speedometer>,
-    surveyor: Option<Surveyor>,
+    completions: mpsc::UnboundedSender<Input>,
+    commands: mpsc::UnboundedSender<Command>,
+    compute: ComputePool,
+    instruments: Option<Instruments>,
+    /// Outputs that a computing thread has left for the protocol's.
+    left: Vec<Output>,
+    /// When the protocol's thread will wake by itself, unless it has been called already.
+    alarm: Option<Instant>,
     replies: HashMap<RequestId, oneshot::Sender<Result<Reply, Refusal>>>,
     requests_made: u64,
     life: watch::Sender<Life>,
 }
 
+async fn drive(driver: Arc<Mutex<Driver>>, mut inbox: Inbox, mut commands: mpsc::UnboundedReceiver<Command>) {
+    let (mut gauge, mut lookout) = (Gauge::new(), Lookout::new());
+    let (mut input, mut command) = (None, None);
+    loop {
+        let wake = {
+            let driver = &mut *driver.lock().unwrap();
+            // Before any input, or a blob that the worker has deleted could still pass for saved.
+            std::mem::take(&mut driver.left).into_iter().for_each(|output| driver.carry_out(output));
+            input.take().into_iter().for_each(|input| driver.handle(input));
+            command.take().into_iter().for_each(|command| driver.obey(command));
+            for _ in 0..inbox.frames.len() {
+                inbox.frames.try_recv().into_iter().for_each(|input| driver.handle(input));
+            }
+            while let Ok(input) = inbox.completions.try_recv() {
+                driver.handle(input);
+            }
+            while let Ok(command) = commands.try_recv() {
+                driver.obey(command);
+            }
+            if driver.has_failed() {
+                return;
+            }
+            driver.poll(&mut gauge, &mut lookout)
+        };
+        if wake > Instant::now() {
+            tokio::select! {
+                Some(frame) = inbox.frames.recv() => input = Some(frame),
+                Some(completion) = inbox.completions.recv() => input = Some(completion),
+                Some(given) = commands.recv() => command = Some(given),
+                () = tokio::time::sleep_until(wake.into()) => {}
+            }
+        }
+        // Lets every socket be read first, so that after a pause the worker hears its peers before it judges them.
+        tokio::task::yield_now().await;
+    }
+}
+
 impl Driver {
-    async fn run(mut self) {
-        let mut gauge = self.speedometer.as_ref().map(|_| Gauge::new(&self.compute));
-        let mut lookout = Lookout::new();
-        while !matches!(*self.life.borrow(), Life::Failed(_)) {
-            lookout.poll(&self.worker).into_iter().for_each(|input| self.handle(input));
-            if let Some(vitals) = gauge.as_mut().and_then(|gauge| gauge.poll(&self.compute, &self.services.shelf)) {
-                self.handle(Input::Vitals(vitals));
+    /// Returns when to do so again.
+    fn poll(&mut self, gauge: &mut Gauge, lookout: &mut Lookout) -> Instant {
+        lookout.poll(&self.worker).into_iter().for_each(|input| self.handle(input));
+        if let Some(Instruments { cores, .. }) = &mut self.instruments {
+            let threads = cores.poll().filter(|&threads| threads != self.compute.threads());
+            if let Some(threads) = threads.filter(|&threads| self.compute.resize(threads).is_ok()) {
+                tracing::info!(threads, "the number of workers on its cores has changed");
+                self.handle(Input::Threads(threads));
             }
-            let outputs = self.worker.poll(self.started.elapsed());
-            allowance::plan_for(self.worker.load_bytes());
-            for output in outputs {
-                self.carry_out(output);
-            }
-            self.speedometer.iter_mut().for_each(|meter| meter.poll(&self.compute));
-            self.surveyor.iter_mut().for_each(|surveyor| surveyor.poll(|| self.worker.load()));
-            self.wait().await;
-            // Lets every socket be read first, so that after a pause the worker hears its peers before it judges them.
-            tokio::task::yield_now().await;
-            self.take_all_that_is_ready();
+            gauge.poll(&self.compute, &self.services.shelf).into_iter().for_each(|it| self.handle(Input::Vitals(it)));
         }
+        let outputs = self.worker.poll(self.started.elapsed());
+        allowance::plan_for(self.worker.load_bytes());
+        outputs.into_iter().for_each(|output| self.carry_out(output));
+        let mut wake = self.next_wake();
+        if let Some(Instruments { speedometer, surveyor, .. }) = &mut self.instruments {
+            speedometer.poll(&self.compute);
+            surveyor.poll(|| self.worker.load());
+            wake = wake.min(speedometer.next_wake());
+        }
+        *self.alarm.insert(wake)
     }
 
-    async fn wait(&mut self) {
-        let wake = self.started + self.worker.next_wake().min(self.started.elapsed() + LONGEST_SLEEP);
-        let wake = self.speedometer.as_ref().map_or(wake, |meter| meter.next_wake().min(wake));
-        if wake <= Instant::now() {
-            return;
-        }
-        tokio::select! {
-            Some(input) = self.inbox.frames.recv() => self.handle(input),
-            Some(input) = self.inbox.completions.recv() => self.handle(input),
-            // Letters can do nothing for a worker that is computing, so they do not interrupt it.
-            () = self.inbox.senders.pigeonhole.filled(), if !self.compute.is_busy() => {}
-            Some(command) = self.commands.recv() => self.obey(command),
-            finished = self.compute.finished() => self.collect(finished),
-            () = tokio::time::sleep_until(wake.into()) => {}
-        }
+    fn next_wake(&self) -> Instant {
+        self.started + self.worker.next_wake().min(self.started.elapsed() + LONGEST_SLEEP)
     }
 
-    fn take_all_that_is_ready(&mut self) {
-        for _ in 0..self.inbox.frames.len() {
-            let Ok(input) = self.inbox.frames.try_recv() else { break };
-            self.handle(input);
+    fn has_failed(&self) -> bool {
+        matches!(*self.life.borrow(), Life::Failed(_))
+    }
+
+    /// On a computing thread. Returns its next task, if there is one.
+    fn hand_in(&mut self, finished: Finished, is_express: bool) -> Option<Task> {
+        self.collect(finished);
+        let mut next = None;
+        for output in self.worker.poll_tasks(self.started.elapsed()) {
+            match output {
+                Output::Compute(task) if next.is_none() && task.0.is_express == is_express && !self.has_failed() => {
+                    self.compute.note_begun();
+                    next = Some(task);
+                }
+                Output::Compute(_) | Output::Send { .. } => self.carry_out(output),
+                _ => self.left.push(output),
+            }
         }
-        if let Some(bundle) = self.inbox.senders.pigeonhole.take() {
-            self.handle(Input::Handed(bundle));
+        let wake = self.next_wake();
+        if self.alarm.take_if(|alarm| wake < *alarm || !self.left.is_empty()).is_some() {
+            self.commands.send(Command::Look).ok();
         }
-        while let Ok(input) = self.inbox.completions.try_recv() {
-            self.handle(input);
-        }
-        while let Ok(command) = self.commands.try_recv() {
-            self.obey(command);
-        }
-        while let Some(finished) = self.compute.try_finished() {
-            self.collect(finished);
-        }
+        next
     }
 
     fn handle(&mut self, input: Input) {
@@ -177,19 +245,18 @@ impl Driver {
     }
 
     fn collect(&mut self, finished: Finished) {
-        match (finished, &mut self.speedometer) {
-            (Finished::Task(computed), _) => self.handle(Input::Computed(computed)),
-            (Finished::Outgrown(news), _) => {
-                self.handle(*news);
-                self.handle(Input::Computed(Computed::abandoned()));
+        match finished {
+            Finished::Task(computed, news) => {
+                self.compute.note_finished();
+                news.into_iter().for_each(|news| self.handle(*news));
+                self.handle(Input::Computed(computed));
             }
-            (Finished::Probe(share), Some(meter)) => {
-                if let Some(speed) = meter.observe(share) {
+            Finished::Probe(share) => {
+                if let Some(speed) = self.instruments.as_mut().and_then(|it| it.speedometer.observe(share)) {
                     tracing::debug!(speed, "measured a new speed");
                     self.handle(Input::Speed(speed));
                 }
             }
-            (Finished::Probe(_), None) => {}
         }
     }
 
@@ -202,6 +269,8 @@ impl Driver {
                 self.handle(Input::Request { id, request: *request, patience });
             }
             Command::RunningSeries(reply) => drop(reply.send(self.worker.running_series())),
+            Command::Collect(finished) => self.collect(finished),
+            Command::Look => {}
             Command::Drain => self.handle(Input::Drain),
             Command::Fail(error) => drop(self.life.send_replace(Life::Failed(error))),
         }
@@ -209,29 +278,28 @@ impl Driver {
 
     fn carry_out(&mut self, output: Output) {
         // What follows a failure may rest on a store that has just been found false.
-        if matches!(*self.life.borrow(), Life::Failed(_)) {
+        if self.has_failed() {
             return;
         }
         let services = self.services.clone();
         match output {
-            Output::Send { to, frame } => services.network.send(to, frame),
-            Output::Hand { to, bundle } => services.network.hand(to, bundle),
+            Output::Send { to, frame } => services.transport.iter().for_each(|it| it.send(to, frame.clone())),
             Output::Compute(task) => {
-                let suspect = self.worker.culprit_computing().map_or(Suspect::Nobody, Suspect::Task);
-                self.compute.run(task, suspect, self.worker.unit_computing().is_some());
+                self.compute.note_begun();
+                self.compute.queue(task);
             }
             // The shelf itself tells the worker how these end.
             Output::Save { name, bytes, mirror } => detach(async move { services.save(name, bytes, mirror).await }),
             Output::Load(name) => detach(async move { services.shelf.load_for_worker(name).await }),
             Output::Check(name) => detach(async move { services.shelf.check(name).await }),
             Output::Recheck(name) => detach(async move { services.shelf.recheck(name).await }),
-            Output::Copy { name, to } => detach(async move { services.network.offer(to, name, None).await }),
+            Output::Copy { name, to } => detach(async move { services.offer(to, name, None).await }),
             Output::Delete(name) => detach(services.shelf.delete(name)),
             Output::Remember(lineage) => {
                 services.shelf.remember(lineage).unwrap_or_else(|error| self.obey(Command::Fail(error)));
             }
             Output::Transact(id, transaction) => {
-                let (completions, commands) = (self.inbox.senders.completions.clone(), self.own_commands.clone());
+                let (completions, commands) = (self.completions.clone(), self.commands.clone());
                 detach(async move {
                     match services.store.transact(transaction).await {
                         Ok(outcome) => completions.send(Input::Transacted(id, outcome)).ok(),
@@ -244,8 +312,6 @@ impl Driver {
                     client.send(reply).ok();
                 }
             }
-            // A release that comes with the news of a false store is worth nothing.
-            Output::Drained if matches!(*self.life.borrow(), Life::Failed(_)) => {}
             Output::Drained => drop(self.life.send_replace(Life::Drained)),
             Output::StoreRolledBack => self.obey(Command::Fail(Error::StoreRolledBack)),
             Output::StoreUnreadable(entry) => self.obey(Command::Fail(Error::StoreUnreadable(entry))),

@@ -1,7 +1,10 @@
 //! What the rest of the program holds of a running worker.
 
 use std::{
-    sync::{Arc, atomic::AtomicU64},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
     thread,
     time::Duration,
 };
@@ -45,12 +48,18 @@ pub(super) struct Running {
     pub thread: ProtocolThread,
     /// How many of the store's confirmations clients may be told of.
     pub witnessed: AtomicU64,
+    pub threads: Arc<AtomicUsize>,
 }
 
 impl Handle {
-    /// The worker's settings. The speed in them is the one that was measured at the start.
+    /// The worker's settings. The speed and the threads in them are those of the start.
     pub fn config(&self) -> &Config {
         &self.0.config
+    }
+
+    /// How many threads it computes on just now.
+    pub fn threads(&self) -> usize {
+        self.0.threads.load(Relaxed)
     }
 
     /// The identity that its cluster has in etcd.
@@ -148,7 +157,7 @@ impl Handle {
         self.with_services(|services| async move {
             let bytes = storage::verified(name, services.shelf.pack(bytes).await).await?;
             let (sender, offered) = (services.clone(), Some(bytes.clone()));
-            let offer = mirror.map(|to| tokio::spawn(async move { sender.network.offer(to, name, offered).await }));
+            let offer = mirror.map(|to| tokio::spawn(async move { sender.offer(to, name, offered).await }));
             services.shelf.save(name, bytes).await?;
             if let Some(offer) = offer {
                 timeout(MIRROR_PATIENCE, offer).await.ok();
@@ -168,7 +177,7 @@ impl Handle {
         if from == self.config().id {
             return self.load(name).await;
         }
-        self.with_services(|services| async move { services.network.fetch(from, name).await }).await
+        self.with_services(|services| async move { services.fetch(from, name).await }).await
     }
 
     /// Hands over all work and data. Succeeds only once its lead has seen all that it holds on two other machines.
@@ -214,9 +223,13 @@ pub(super) struct ProtocolThread {
 }
 
 impl ProtocolThread {
-    pub fn spawn() -> Result<Self> {
+    /// For a worker of so many threads at most.
+    pub fn spawn(threads: usize) -> Result<Self> {
         let mut builder = tokio::runtime::Builder::new_current_thread();
-        builder.enable_all().max_blocking_threads(storage::DISK_THREADS + SPARE_THREADS).thread_name("disk");
+        builder
+            .enable_all()
+            .max_blocking_threads(storage::DISK_THREADS + SPARE_THREADS.max(threads))
+            .thread_name("disk");
         let runtime = builder.build().trying_to("start a worker's runtime")?;
         let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
         let thread = thread::Builder::new().name("protocol".into()).spawn(move || {

@@ -1,4 +1,4 @@
-//! A running worker: a thread for the protocol and all sockets, a thread for numerics, and a few for the disk while it
+//! A running worker: a thread for the protocol and all sockets, a pool for numerics, and a few for the disk while it
 //! is in use.
 
 mod allowance;
@@ -6,6 +6,7 @@ mod belonging;
 mod cluster;
 mod commons;
 mod compute;
+mod cores;
 mod driver;
 mod embedded;
 mod enrolment;
@@ -14,7 +15,6 @@ mod handle;
 mod huge_pages;
 mod limits;
 mod memory;
-mod pigeonhole;
 mod room;
 mod scheduling;
 mod services;

@@ -4,14 +4,14 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use freewheel_model::Packed;
-use freewheel_protocol::{BlobName, Bundle, MemoryStore, Outcome, Refusal, Transaction, WorkerId};
+use freewheel_protocol::{BlobName, MemoryStore, Outcome, Refusal, Transaction, WorkerId};
 
-use super::embedded::Household;
 use crate::{Result, etcd::Etcd, storage::Shelf, transport::Transport};
 
 pub struct Services {
     pub shelf: Arc<Shelf>,
-    pub network: Network,
+    /// A worker that is embedded has no peers.
+    pub transport: Option<Arc<Transport>>,
     pub store: Store,
 }
 
@@ -21,46 +21,21 @@ impl Services {
         let blob = self.shelf.pack(bytes).await;
         let offer = async {
             if let Some(mirror) = mirror {
-                self.network.offer(mirror, name, Some(blob.clone())).await;
+                self.offer(mirror, name, Some(blob.clone())).await;
             }
         };
         tokio::join!(self.shelf.save(name, blob.clone()), offer).0
     }
-}
-
-pub enum Network {
-    Sockets(Arc<Transport>),
-    Channels { me: WorkerId, household: Arc<Household> },
-}
-
-impl Network {
-    pub fn send(&self, to: WorkerId, frame: Bytes) {
-        match self {
-            Self::Sockets(transport) => transport.send(to, frame),
-            Self::Channels { me, household } => household.send(*me, to, frame),
-        }
-    }
-
-    pub fn hand(&self, to: WorkerId, bundle: Bundle) {
-        match self {
-            Self::Sockets(_) => unreachable!("only workers that share memory hand letters over"),
-            Self::Channels { household, .. } => household.hand(to, bundle),
-        }
-    }
 
     /// Best effort. Without `bytes`, the blob is taken from the shelf.
     pub async fn offer(&self, to: WorkerId, name: BlobName, bytes: Option<Packed>) {
-        match self {
-            Self::Sockets(transport) => transport.offer(to, name, bytes).await,
-            Self::Channels { me, household } => drop(household.copy(*me, to, name, bytes).await),
+        if let Some(transport) = &self.transport {
+            transport.offer(to, name, bytes).await;
         }
     }
 
     pub async fn fetch(&self, from: WorkerId, name: BlobName) -> Result<Bytes, Refusal> {
-        match self {
-            Self::Sockets(transport) => transport.fetch(from, name).await,
-            Self::Channels { household, .. } => household.shelf(from)?.load(name).await,
-        }
+        self.transport.as_ref().ok_or(Refusal::Unavailable)?.fetch(from, name).await
     }
 }
 

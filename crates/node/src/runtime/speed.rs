@@ -1,15 +1,18 @@
-//! How fast this worker could compute: the processor's rate, times the share of the processor that it is given.
+//! How fast a thread of this worker could compute: the processor's rate, times the share of a processor that it is given
+//! while all the others compute too.
 //!
 //! The rate is measured once. The share changes with quotas and with neighbours, and is probed now and then while the
 //! worker is idle. How fast it is at work, its lead sees from its [vitals](super::vitals).
 
 use std::{
     hint::black_box,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    thread,
     time::{Duration, Instant},
 };
 
 use super::{
-    compute::ComputeThread,
+    compute::ComputePool,
     scheduling::{process_cpu_time, thread_cpu_time},
 };
 
@@ -41,15 +44,10 @@ pub struct Speedometer {
 }
 
 impl Speedometer {
-    /// Keeps this thread busy for a fifth of a second.
-    pub fn calibrate() -> Self {
-        let (kernel, stopwatch) = (Kernel::new(), Stopwatch::start());
-        // The best pass is one that nothing interrupted, and so equal machines agree on it.
-        let mut best = Duration::MAX;
-        while stopwatch.wall.elapsed() < CALIBRATION {
-            best = best.min(kernel.timed_pass());
-        }
-        Self::new(Kernel::rate(best), stopwatch.share())
+    /// Keeps so many threads busy for a fifth of a second, unless it is interrupted.
+    pub fn calibrate(threads: usize, interrupted: impl Fn() -> bool) -> Option<Self> {
+        let (rate, share) = measure(threads, |watch| interrupted() || watch.wall.elapsed() >= CALIBRATION);
+        (!interrupted()).then(|| Self::new(rate, share))
     }
 
     fn new(rate: f64, share: f64) -> Self {
@@ -62,7 +60,7 @@ impl Speedometer {
     }
 
     /// Starts a probe if one is due. Call it after handing out work, and by [`Self::next_wake`].
-    pub fn poll(&mut self, compute: &ComputeThread) {
+    pub fn poll(&mut self, compute: &ComputePool) {
         let now = Instant::now();
         if compute.is_busy() && self.next_probe < now + REST / 2 {
             self.next_probe = in_about(REST);
@@ -100,20 +98,36 @@ fn in_about(gap: Duration) -> Instant {
     Instant::now() + gap.mul_f64(0.5 + f64::from(crate::credentials::random().0[0]) / 256.0)
 }
 
-/// Keeps this thread busy for a moment and returns the share of a processor that it got, unless it is interrupted.
-pub fn probe(mut interrupted: impl FnMut() -> bool) -> Option<f64> {
-    let (kernel, stopwatch) = (Kernel::new(), Stopwatch::start());
-    while stopwatch.wall.elapsed() < PROBE {
-        if interrupted() {
-            return None;
-        }
-        kernel.timed_pass();
-    }
-    Some(stopwatch.share())
+/// Keeps so many threads busy for a moment and returns the share of a processor that each got, unless it is interrupted.
+pub fn probe(threads: usize, interrupted: impl Fn() -> bool) -> Option<f64> {
+    let (_, share) = measure(threads, |watch| interrupted() || watch.wall.elapsed() >= PROBE);
+    (!interrupted()).then_some(share)
 }
 
-/// How fast this process can compute just now. It keeps this thread busy for a while, and for longer if the answer is poor.
-pub fn present_speed() -> f64 {
+/// The rate and the share of so many threads, this one among them.
+fn measure(threads: usize, is_over: impl Fn(&Stopwatch) -> bool) -> (f64, f64) {
+    let (kernel, has_ended) = (Kernel::new(), AtomicBool::new(false));
+    thread::scope(|scope| {
+        let help = || {
+            while !has_ended.load(Relaxed) {
+                kernel.timed_pass();
+            }
+        };
+        let helpers = (1..threads).filter(|_| thread::Builder::new().spawn_scoped(scope, help).is_ok()).count();
+        // The best pass is one that nothing interrupted, and so equal machines agree on it.
+        let (stopwatch, mut best) = (Stopwatch::start(1 + helpers), Duration::MAX);
+        while !is_over(&stopwatch) {
+            best = best.min(kernel.timed_pass());
+        }
+        let share = stopwatch.share();
+        has_ended.store(true, Relaxed);
+        (Kernel::rate(best), share)
+    })
+}
+
+/// How fast each of so many threads can compute just now. It keeps them busy for a while, and for longer if the answer is poor.
+pub fn present_speed(threads: usize) -> f64 {
+    let steady_share = || measure(threads, |watch| is_long_enough(watch.wall.elapsed(), watch.cpu_time())).1;
     let (began, mut share) = (Instant::now(), steady_share());
     while share * NOTABLE_RATIO < 1.0 && began.elapsed() < EXAMINATION {
         // All workers are examined at once.
@@ -121,14 +135,6 @@ pub fn present_speed() -> f64 {
         share = share.max(steady_share());
     }
     rate() * share
-}
-
-fn steady_share() -> f64 {
-    let (kernel, stopwatch) = (Kernel::new(), Stopwatch::start());
-    while !is_long_enough(stopwatch.wall.elapsed(), stopwatch.cpu_time()) {
-        kernel.timed_pass();
-    }
-    stopwatch.share()
 }
 
 /// In a short probe a single turn more may double a small share, so it goes on until it has had several.
@@ -178,16 +184,17 @@ impl Kernel {
 struct Stopwatch {
     wall: Instant,
     cpu: Duration,
+    threads: u32,
 }
 
 impl Stopwatch {
-    fn start() -> Self {
-        Self { wall: Instant::now(), cpu: process_cpu_time() }
+    fn start(threads: usize) -> Self {
+        Self { wall: Instant::now(), cpu: process_cpu_time(), threads: threads as u32 }
     }
 
-    /// The time is the whole process's, so that a worker does not look slow for storing a model meanwhile.
+    /// For each thread. The time is the whole process's, so that a worker does not look slow for storing a model meanwhile.
     fn cpu_time(&self) -> Duration {
-        process_cpu_time().saturating_sub(self.cpu)
+        process_cpu_time().saturating_sub(self.cpu) / self.threads
     }
 
     fn share(&self) -> f64 {

@@ -206,7 +206,7 @@ impl Sites {
     pub fn views(&self, is_missed: impl Fn(DatasetId) -> bool) -> Vec<SiteView> {
         let view = |(name, site): (&String, &Site)| {
             let state = site.state.clone().unwrap_or_default();
-            let SiteState { workers, machines, speed, .. } = *state;
+            let SiteState { workers, threads, machines, speed, .. } = *state;
             let Storage { missing, lost, .. } = &state.storage;
             let missing = missing.iter().flat_map(|(&dataset, blocks)| blocks.iter().map(move |&it| (dataset, it)));
             let without_a_copy = missing.filter(|blob| !lost.contains(blob) || is_missed(blob.0)).count();
@@ -221,6 +221,7 @@ impl Sites {
                 reachable,
                 absent: site.is_absent,
                 workers,
+                threads,
                 machines,
                 speed,
                 short_of_copies,

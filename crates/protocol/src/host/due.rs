@@ -44,7 +44,7 @@ impl Troupe {
     pub(super) fn dues(&self, now: Time) -> impl Iterator<Item = Due<'_>> {
         let (work, called_at) = (&self.work, self.iterate_called_at());
         let sitting_out = self.sweep().mul_f64(ROUNDS_SAT_OUT * self.share.stretch()).min(LONGEST_NEGLECT);
-        let begun = self.residents.values().filter(|resident| resident.has_begun(work.run.run));
+        let begun = self.residents.values().filter(|resident| resident.is_free(work.run.run));
         begun.filter_map(move |resident| {
             let after = |wait: Duration| match resident.stepped_at + wait {
                 worthwhile_at if worthwhile_at <= now => (now, Rank::Fresh),

@@ -22,7 +22,7 @@ impl Task {
     /// Runs it, and says what it was.
     pub fn run_metered(self) -> (Computed, Effort) {
         let computed = self.run();
-        let effort = match &*computed.0 {
+        let effort = match &*computed.1 {
             Done::Made(..) => Effort::Make,
             Done::Stepped(_, Step::Swept { .. }, _) => Effort::Sweep,
             Done::Stepped(.., updates) if updates.iter().any(|update| update.channel.is_live()) => Effort::Sweep,

@@ -1,4 +1,4 @@
-//! Sharing one processor among the jobs that run at the same time, by start-time fair queueing (Goyal, Vin and Cheng, 1996).
+//! Sharing a worker among the jobs that run at the same time, by start-time fair queueing (Goyal, Vin and Cheng, 1996).
 //!
 //! Each job has a virtual clock, which its tasks advance by their length divided by the job's weight. The job whose clock
 //! is furthest behind goes next. One that has had nothing to do, say while it waited for the slow link, saves up no claim.

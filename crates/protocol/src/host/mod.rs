@@ -1,7 +1,8 @@
 //! The role that every worker has: running the units and keeping the blobs that its lead gives it.
 //!
 //! A host waits for nobody. If its lead falls silent, it carries on with its last briefing. Its life is one loop: choose a
-//! [`task`] by the [`schedule`], have the driver run it, take in the [`outcome`], and do its [`reporting`].
+//! [`task`] by the [`schedule`] for each of its [`threads`], have the driver run it, take in the [`outcome`], and do its
+//! [`reporting`].
 //! Its units of each job are a [`troupe`], and the troupes take turns by [`fair_share`].
 
 mod cut;
@@ -25,23 +26,25 @@ mod shedding;
 mod shelf;
 mod stake;
 mod task;
+mod threads;
 mod troupe;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 pub use effort::Effort;
-use freewheel_iteration::UnitId;
 use freewheel_model::BlockId;
 
 use scrub::Scrub;
 use shelf::Shelf;
-pub use task::{Computed, Task};
+pub use task::{Computed, Task, Ticket};
+use threads::Computing;
+pub use threads::express_threads;
 use troupe::Troupe;
 
 use crate::{
-    BlobName, Config, Culprit, DatasetId, Input, JobId, Joining, Lesson, Lineage, ModelId, Output, Room, Time, TrackId,
-    Vitals, WorkerId,
+    BlobName, Config, DatasetId, Input, JobId, Joining, Lesson, Lineage, ModelId, Output, Room, Time, TrackId, Vitals,
+    WorkerId,
     defect::Defects,
     notice::{Briefing, Holdings},
     post::{Mailboxes, Post},
@@ -55,6 +58,7 @@ pub(crate) struct Host {
     api: String,
     folder_replaced_at: u64,
     speed: f64,
+    threads: usize,
     room: Room,
     /// What it has learnt by [`shedding`], the latest first, with the newest job that it then had, and when it last ran one as old.
     lessons: Vec<(Lesson, JobId, Time)>,
@@ -72,7 +76,8 @@ pub(crate) struct Host {
     made: BTreeMap<(DatasetId, BlockId), (Option<BlobName>, Time)>,
     /// Blobs to be saved at the next poll, each perhaps with a mirror to copy it to.
     unsaved: Vec<(BlobName, Bytes, Option<WorkerId>)>,
-    computing: Option<Computing>,
+    computing: Vec<Computing>,
+    tasks_begun: u64,
     /// It does no more for a culprit that has a verdict here.
     defects: Defects,
     /// The [virtual clock](fair_share) of the troupe that last went in its turn.
@@ -87,16 +92,6 @@ pub(crate) struct Host {
     reported_to: Option<Holder>,
     changed: bool,
     wake: Option<Time>,
-}
-
-struct Computing {
-    since: Time,
-    /// The track that it is for, if any.
-    track: Option<TrackId>,
-    /// Cleared if the unit is taken away meanwhile.
-    unit: Option<UnitId>,
-    culprit: Culprit,
-    culprit_of_a_death: Culprit,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -114,6 +109,7 @@ impl Host {
             api: config.api.clone(),
             folder_replaced_at: config.folder.replaced_at,
             speed: config.speed,
+            threads: config.threads,
             room: Room::default(),
             lessons: Vec::new(),
             making_at: None,
@@ -126,7 +122,8 @@ impl Host {
             scrub: Scrub::new(config.scrub_interval),
             made: BTreeMap::new(),
             unsaved: Vec::new(),
-            computing: None,
+            computing: Vec::new(),
+            tasks_begun: 0,
             defects: Defects::default(),
             level: 0.0,
             vitals: Default::default(),
@@ -159,14 +156,6 @@ impl Host {
         !self.briefing.makes.is_empty()
     }
 
-    pub fn unit_computing(&self) -> Option<UnitId> {
-        self.computing.as_ref()?.unit
-    }
-
-    pub fn culprit_computing(&self) -> Option<Culprit> {
-        Some(self.computing.as_ref()?.culprit_of_a_death)
-    }
-
     pub fn next_wake(&self) -> Option<Time> {
         self.wake
     }
@@ -193,6 +182,10 @@ impl Host {
             }
             Input::DiskFailed => self.shelf.handle_disk_failure(now),
             Input::Speed(speed) => self.speed = speed,
+            Input::Threads(threads) => {
+                self.threads = threads;
+                self.troupes.values_mut().for_each(|troupe| troupe.threads = threads);
+            }
             Input::Room(room) => self.room = room,
             Input::Drain if self.drain == Drain::No => self.drain = Drain::Asked,
             _ => return,
@@ -208,11 +201,7 @@ impl Host {
             return;
         }
         for (&track, assignment) in &briefing.tracks {
-            let troupe = self.troupes.entry(track).or_insert_with(|| Troupe::new(assignment.work));
-            if let Some(computing) = self.computing.as_mut().filter(|computing| computing.track == Some(track)) {
-                let is_new = assignment.work.run.setup != troupe.work.run.setup;
-                computing.unit.take_if(|unit| is_new || !assignment.duties.contains_key(unit));
-            }
+            let troupe = self.troupes.entry(track).or_insert_with(|| Troupe::new(assignment.work, self.threads));
             troupe.follow(assignment, mailboxes.of(track));
         }
         self.made.retain(|(dataset, _), _| !briefing.live.omits(dataset.0));
@@ -245,22 +234,13 @@ impl Host {
             self.reported_to = lead;
             lead.into_iter().for_each(|lead| self.report(now, beat, lead, post));
         }
-        self.wake = None;
-        if self.computing.is_none() {
-            match self.choose(now, &post.library, mailboxes, out) {
-                Some((owner, work)) => {
-                    let (track, unit) = owner.unzip();
-                    let [culprit, culprit_of_a_death] = match &work {
-                        task::Work::Make(make, _) => [make.dataset.into(); 2],
-                        task::Work::Check(name, ..) => [name.dataset.into(); 2],
-                        _ => self.troupes[&track.expect("other work is a unit's")].work.run.culprits(),
-                    };
-                    self.computing = Some(Computing { since: now, track, unit, culprit, culprit_of_a_death });
-                    out.push(Output::Compute(Task(Box::new(work))));
-                }
-                None => self.wake = self.running().map(|troupe| troupe.next_look(now)).min(),
-            }
-        }
+        self.hand_out(now, &post.library, mailboxes, out);
+    }
+
+    /// The part of a poll that cannot wait when a task has ended. It asks for the rest at once, if there is any.
+    pub fn poll_tasks(&mut self, now: Time, post: &Post, mailboxes: &mut Mailboxes, out: &mut Outputs) {
+        self.hand_out(now, &post.library, mailboxes, out);
+        self.wake = self.changed.then_some(now).or(self.wake);
     }
 
     fn tend_storage(&mut self, now: Time, out: &mut Outputs) {

@@ -5,9 +5,10 @@ use std::time::Duration;
 use freewheel_iteration::UnitId;
 
 use super::{
-    Computing, Host,
+    Host,
     held::Held,
     task::{Computed, Done},
+    threads::Computing,
     troupe::Troupe,
 };
 use crate::{
@@ -16,23 +17,27 @@ use crate::{
     post::{Mailbox, Mailboxes},
 };
 
-/// How long upper tiers may run ahead of the blocks that share their worker.
+/// How long upper tiers may run ahead of the blocks that share their worker, for each of its threads.
 const MOST_CREDIT_S: f64 = 0.05;
 
 impl Host {
-    pub fn handle_computed(&mut self, now: Time, Computed(done): Computed, mailboxes: &mut Mailboxes) {
-        let Computing { since, track, unit, culprit, .. } = self.computing.take().expect("a task was outstanding");
+    pub fn handle_computed(&mut self, now: Time, Computed(ticket, done): Computed, mailboxes: &mut Mailboxes) {
+        let at = self.computing.iter().position(|task| task.ticket.number == ticket.number);
+        let task = self.computing.swap_remove(at.expect("the task was outstanding"));
+        let (Computing { since, track, culprit, .. }, unit) = (task, ticket.unit.filter(|_| !self.is_orphan(&task)));
         let (took, index) = (now.saturating_sub(since), unit.map(|unit| unit.index));
         tracing::debug!(target: "timeline", seconds = took.as_secs_f64(), unit = index, "{}", done.describe(unit));
         self.steps += u64::from(matches!(*done, Done::Stepped(..)) && unit.is_some_and(|unit| unit.block().is_some()));
+        let share_s = took.as_secs_f64() / self.threads as f64;
         for (&id, troupe) in &mut self.troupes {
             match track {
-                Some(track) if track != id => troupe.share.handle_other_task(took.as_secs_f64()),
-                Some(_) => troupe.share.handle_own_task(now, took.as_secs_f64(), self.level, troupe.work.priority),
+                Some(track) if track != id => troupe.share.handle_other_task(share_s),
+                Some(_) => troupe.share.handle_own_task(now, share_s, self.level, troupe.work.priority),
                 None => {}
             }
             if track.is_none_or(|track| track == id) {
                 troupe.account(now, &done, unit, took);
+                unit.and_then(|unit| troupe.residents.get_mut(&unit)).into_iter().for_each(|it| it.task = None);
             }
         }
         match *done {
@@ -111,10 +116,11 @@ impl Troupe {
             Done::Stepped(..) | Done::Made(..) => self.credit_s -= seconds,
             Done::Froze(..) | Done::Held(..) | Done::Tallied(..) => {
                 self.effort.detection_s += seconds;
-                self.effort.snapshot_s += seconds;
+                self.effort.snapshot_s += seconds / self.threads.min(self.residents.len()).max(1) as f64;
             }
             Done::Begun(_) | Done::Checked(..) | Done::Gauged(..) | Done::Failed(_) | Done::Abandoned => {}
         }
-        self.credit_s = self.credit_s.clamp(-MOST_CREDIT_S, MOST_CREDIT_S);
+        let most_s = MOST_CREDIT_S * self.threads as f64;
+        self.credit_s = self.credit_s.clamp(-most_s, most_s);
     }
 }

@@ -1,6 +1,6 @@
 //! What a host tells its lead: who it is, what it holds, its part of a snapshot, and on each heartbeat its progress.
 
-use std::{sync::Arc, time::Duration};
+use std::{num::NonZero, sync::Arc, time::Duration};
 
 use super::{Drain, Host, resident::Resident, troupe::Troupe};
 use crate::{
@@ -30,6 +30,7 @@ impl Host {
             joining: self.joining,
             api: self.api.clone(),
             speed: self.speed,
+            threads: u16::try_from(self.threads).ok().and_then(NonZero::new).unwrap_or(NonZero::<u16>::MIN),
             room: self.room(),
             shed: self.shed_setups(),
             draining: self.drain != Drain::No,

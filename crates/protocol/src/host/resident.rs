@@ -34,6 +34,10 @@ pub(super) struct Resident {
     setup: SetupId,
     /// Absent before the first run, and while a task has it.
     pub unit: Option<Box<Deferred>>,
+    /// The number of its task, while it has one.
+    pub task: Option<u64>,
+    /// The latest snapshot for which it has done its part, if it is above the blocks.
+    accorded: Option<SnapshotNumber>,
     pub equations: Option<Equations>,
     inputs: Option<Inputs>,
     pub last_step: Option<LastStep>,
@@ -81,6 +85,8 @@ impl Resident {
             track,
             setup,
             unit: None,
+            task: None,
+            accorded: None,
             equations: None,
             inputs: None,
             last_step: None,
@@ -119,12 +125,17 @@ impl Resident {
         self.progress.run == run && self.inputs.is_none_or(are_pinned)
     }
 
+    /// Whether it has begun this run, and may be given a task.
+    pub fn is_free(&self, run: RunId) -> bool {
+        self.task.is_none() && self.has_begun(run)
+    }
+
     pub fn handle_begun(&mut self, begun: Begun, mailbox: &mut Mailbox) {
         (self.unit, self.equations, self.rhs_squared) = (Some(begun.unit), begun.equations, begun.rhs_squared);
         (self.inputs, self.aside, self.progress) = (begun.inputs, begun.aside, Progress::of(begun.run));
         self.progress.mutuality = self.equations.as_ref().map(|it| Mutuality::of(&it.patch)).unwrap_or_default();
         (self.scale_squared, self.gauged_at_squared) = (begun.rhs_squared, begun.rhs_squared);
-        (self.last_step, self.has_just_swept) = (begun.step, false);
+        (self.last_step, self.has_just_swept, self.accorded) = (begun.step, false, None);
         self.rounds = Rounds::default();
         self.said_once.clear();
         mailbox.mark_unread(self.id);
@@ -149,7 +160,10 @@ impl Resident {
 
     /// Whether it is ready to be frozen.
     pub fn seek_accord(&mut self, snapshot: SnapshotNumber) -> bool {
-        self.unit.as_mut().is_some_and(|unit| unit.seek_accord(snapshot.0))
+        let Some(unit) = &mut self.unit else { return self.accorded == Some(snapshot) };
+        let is_ready = unit.seek_accord(snapshot.0);
+        self.accorded = (is_ready && self.id.block().is_none()).then_some(snapshot);
+        is_ready
     }
 
     /// Whether it has been sitting out since before this time, with news that may matter. What is only interpolated from

@@ -1,7 +1,7 @@
-//! Choosing the next task. A worker computes one thing at a time: snapshots first, then whatever others wait for. Among
+//! Choosing the next task. Snapshots go first, then whatever others wait for. Among
 //! jobs it goes by [fair shares](super::fair_share), so that one job's waits are another's time to compute.
 
-use freewheel_iteration::{UnitId, next_turn};
+use freewheel_iteration::{Readiness, UnitId, next_turn};
 
 use super::{
     Host,
@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// The work, and the unit that it is for.
-type Choice = (Option<(TrackId, UnitId)>, Work);
+pub(super) type Choice = (Option<(TrackId, UnitId)>, Work);
 
 impl Host {
     pub(super) fn choose(
@@ -29,16 +29,12 @@ impl Host {
         out: &mut Outputs,
     ) -> Option<Choice> {
         self.troupes.values_mut().for_each(|troupe| troupe.share.forgive_if_starved(now));
-        let is_blameless = |run: RunOrder| run.culprits().into_iter().all(|it| self.defects.verdict(it).is_none());
-        let sound = self.running().filter(|it| !it.is_shed() && is_blameless(it.work.run));
-        let mut queue = Vec::from_iter(sound.map(|it| (it.share.clock(self.level), it.work.run.track)));
-        queue.sort_by(|one, other| one.0.total_cmp(&other.0));
+        let queue = self.queue();
         let Some(&(earliest, _)) = queue.first() else {
             return self.make(now, library).or_else(|| self.check(library)).map(|work| (None, work));
         };
         self.level = earliest;
-        let may_jump = |troupe: &Troupe| troupe.share.may_go_out_of_turn(earliest, troupe.work.priority);
-        let jumpers = Vec::from_iter(queue.iter().map(|it| it.1).filter(|track| may_jump(&self.troupes[track])));
+        let jumpers = self.jumpers(&queue);
 
         if let Some(choice) = jumpers.iter().find_map(|&track| self.duty(track, now, library, mailboxes, out)) {
             return Some(choice);
@@ -65,6 +61,29 @@ impl Host {
             }
         }
         self.make(now, library).map(|work| (None, work))
+    }
+
+    /// A step of a middle block or a top that should not wait for a thread.
+    pub(super) fn choose_express(&mut self, now: Time, mailboxes: &mut Mailboxes) -> Option<Choice> {
+        self.jumpers(&self.queue()).into_iter().find_map(|track| {
+            let (unit, work) = self.troupes.get_mut(&track)?.step_express(now, mailboxes.of(track))?;
+            Some((Some((track, unit)), work))
+        })
+    }
+
+    /// The tracks that can go on, each with its clock, the earliest first.
+    fn queue(&self) -> Vec<(f64, TrackId)> {
+        let is_blameless = |run: RunOrder| run.culprits().into_iter().all(|it| self.defects.verdict(it).is_none());
+        let sound = self.running().filter(|it| !it.is_shed() && is_blameless(it.work.run));
+        let mut queue = Vec::from_iter(sound.map(|it| (it.share.clock(self.level), it.work.run.track)));
+        queue.sort_by(|one, other| one.0.total_cmp(&other.0));
+        queue
+    }
+
+    /// Those of them that may go out of turn.
+    fn jumpers(&self, queue: &[(f64, TrackId)]) -> Vec<TrackId> {
+        let may_jump = |troupe: &Troupe| troupe.share.may_go_out_of_turn(queue[0].0, troupe.work.priority);
+        queue.iter().map(|it| it.1).filter(|track| may_jump(&self.troupes[track])).collect()
     }
 
     /// What a track has to do before any step: its part of a snapshot, or the beginning of a run.
@@ -99,7 +118,7 @@ impl Host {
         let Troupe { work, residents, .. } = self.troupes.get(&track)?;
         let run = work.run;
         let (layout, mut ready) = (library.layouts.get(&run.model)?, None);
-        for resident in residents.values().filter(|resident| !resident.has_begun(run.run)) {
+        for resident in residents.values().filter(|resident| resident.task.is_none() && !resident.has_begun(run.run)) {
             let (id, duty) = (resident.id, resident.duty);
             let Some(block) = id.block() else {
                 ready.get_or_insert((id, None));
@@ -161,15 +180,17 @@ impl Host {
             Some((None, _)) => false,
             None => true,
         };
-        let mut due = self.briefing.makes.iter().filter(is_due).filter(|it| self.defects.verdict(it.dataset).is_none());
+        let unbegun = self.briefing.makes.iter().filter(|it| !self.is_computing(it.dataset, it.block));
+        let mut due = unbegun.filter(is_due).filter(|it| self.defects.verdict(it.dataset).is_none());
         due.find_map(|make| Some(Work::Make(make.clone(), library.layouts.get(&make.model)?.clone())))
     }
 
     /// Checks that stored rows are well formed as soon as they are loaded, and not when a job is waiting.
     fn check(&self, library: &Library) -> Option<Work> {
         let warm = self.warm().filter(|warm| self.defects.verdict(warm.datasets.rows).is_none())?;
-        let (name, rows) = self.shelf.unchecked(warm.datasets.rows)?;
-        Some(Work::Check(name, rows, library.layouts.get(&warm.model)?.clone()))
+        let mut unchecked = self.shelf.unchecked(warm.datasets.rows);
+        let (&name, rows) = unchecked.find(|(name, _)| !self.is_computing(name.dataset, name.block))?;
+        Some(Work::Check(name, rows.clone(), library.layouts.get(&warm.model)?.clone()))
     }
 }
 
@@ -187,7 +208,7 @@ impl Troupe {
         let heard_at = self.snapshot_heard.get_or_insert((number, now)).1;
         let (is_overdue, ample) = (now >= heard_at + order.patience, self.work.ample);
         let mut unfrozen = None;
-        for resident in self.residents.values_mut().filter(|it| self.ahead.is_none() && it.has_begun(run.run)) {
+        for resident in self.residents.values_mut().filter(|it| self.ahead.is_none() && it.is_free(run.run)) {
             if resident.cut.as_ref().is_none_or(|cut| cut.snapshot < number) {
                 resident.read_letters(mailbox, ample);
                 let is_ready = subject != Subject::Iterate
@@ -215,7 +236,7 @@ impl Troupe {
             };
             return Some((resident.id, work));
         }
-        self.residents.values_mut().find_map(|resident| {
+        self.residents.values_mut().filter(|resident| resident.task.is_none()).find_map(|resident| {
             let cut = resident.cut.as_mut().filter(|cut| cut.snapshot == number && !cut.attempted)?;
             let borders = cut.borders(resident.id, mailbox)?;
             cut.attempted = true;
@@ -237,8 +258,25 @@ impl Troupe {
             (due.resident.id, claim)
         };
         let claims = Vec::from_iter(due.iter().filter(|due| due.rank == first).map(claim));
-        let resident = self.residents.get_mut(&next_turn(&claims)?)?;
-        if first != Rank::Stale && !resident.has_done_its_part(self.work.ample) {
+        self.give_turn(now, next_turn(&claims)?, first)
+    }
+
+    /// Of the upper units that others wait for, the one that has waited longest.
+    fn step_express(&mut self, now: Time, mailbox: &mut Mailbox) -> Option<(UnitId, Work)> {
+        let called = self.work.snapshot.filter(|order| order.subject == Subject::Iterate && self.ahead.is_none());
+        let upper = self.residents.values_mut().rev().take_while(|resident| resident.id.block().is_none());
+        let urgent = upper.filter(|it| self.credit_s >= 0.0 && it.is_free(self.work.run.run)).filter_map(|resident| {
+            resident.read_letters(mailbox, self.work.ample);
+            called.inspect(|order| _ = resident.seek_accord(order.number));
+            (resident.readiness() == Readiness::Urgent).then_some((resident.turn, resident.id))
+        });
+        let (_, unit) = urgent.min()?;
+        self.give_turn(now, unit, Rank::Urgent)
+    }
+
+    fn give_turn(&mut self, now: Time, unit: UnitId, rank: Rank) -> Option<(UnitId, Work)> {
+        let (resident, turn) = (self.residents.get_mut(&unit)?, self.turns + 1);
+        if rank != Rank::Stale && !resident.has_done_its_part(self.work.ample) {
             self.idling.handle_news(now);
         }
         (resident.stepped_at, resident.turn, self.turns) = (now, turn, turn);

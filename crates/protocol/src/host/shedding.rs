@@ -24,7 +24,7 @@ const MAKING_LINGERS: Duration = Duration::from_secs(1);
 impl Host {
     pub fn handle_outgrown(&mut self, now: Time, at_bytes: u64, is_for_a_request: bool, mailboxes: &mut Mailboxes) {
         // A task whose unit has been taken away gives its memory back as it ends, and that is nobody's fault.
-        if self.computing.as_ref().is_some_and(|it| it.track.is_some() && it.unit.is_none()) {
+        if self.computing.iter().any(|task| self.is_orphan(task)) {
             return;
         }
         if let Some(warm) = self.warm() {
@@ -41,7 +41,6 @@ impl Host {
             troupe.shed(is_too_large, mailboxes.of(troupe.work.run.track));
         }
         let Some(job) = holding.iter().map(|troupe| troupe.work.run.job).max() else { return };
-        self.computing.iter_mut().for_each(|computing| computing.unit = None);
         if is_to_blame {
             self.lessons.retain(|(lesson, ..)| lesson.most.mix != mix);
             self.lessons.truncate(MOST_LESSONS - 1);
@@ -56,9 +55,9 @@ impl Host {
         self.changed = true;
     }
 
-    /// Whether [`Self::handle_outgrown`] would free anything, at once or when the present task ends.
+    /// Whether [`Self::handle_outgrown`] would free anything, at once or when the present tasks end.
     pub fn has_something_to_shed(&self, mailboxes: &Mailboxes) -> bool {
-        self.computing.is_some() || self.warm().is_some() || self.troupes.values().any(|it| it.holds_any(mailboxes))
+        !self.computing.is_empty() || self.warm().is_some() || self.troupes.values().any(|it| it.holds_any(mailboxes))
     }
 
     /// What it should read ahead, unless there was no room for that.

@@ -190,11 +190,9 @@ impl Shelf {
         self.patches.retain(|name, _| self.in_memory.contains_key(name));
     }
 
-    /// A blob of these rows that is in memory and has not been checked.
-    pub fn unchecked(&self, rows: DatasetId) -> Option<(BlobName, Bytes)> {
-        let mut blobs =
-            self.in_memory.iter().filter(|(name, _)| name.dataset == rows && !self.patches.contains_key(name));
-        blobs.next().map(|(&name, bytes)| (name, bytes.clone()))
+    /// The blobs of these rows that are in memory and have not been checked.
+    pub fn unchecked(&self, rows: DatasetId) -> impl Iterator<Item = (&BlobName, &Bytes)> {
+        self.in_memory.iter().filter(move |(name, _)| name.dataset == rows && !self.patches.contains_key(name))
     }
 
     pub fn offer(&mut self, now: Time, copies: &[(BlobName, WorkerId)], out: &mut Outputs) {

@@ -24,7 +24,7 @@ impl Host {
             return WHILE_IDLE;
         }
         let (mut sweep, mut age_s) = (Duration::ZERO, 0.0_f64);
-        let mut task = self.computing.as_ref().map_or(Duration::ZERO, |task| now.saturating_sub(task.since));
+        let mut task = self.computing.iter().map(|task| now.saturating_sub(task.since)).max().unwrap_or_default();
         for troupe in self.running() {
             (sweep, task) = (sweep + troupe.sweep(), task.max(troupe.longest_task));
             age_s = age_s.max(troupe.work.run.began_s + troupe.effort.age_s);

@@ -12,15 +12,26 @@ use freewheel_model::{BlockId, Hash, Layout, Patch, Slab, StoredRhs, Trimmer, in
 
 use super::{held::Held, posed::Posed, prediction::LastStep};
 use crate::{
-    BlobName, RunId, SnapshotNumber,
+    BlobName, Culprit, RunId, SnapshotNumber,
     notice::{Aim, Levelling, Make, Recipe, SnapshotOrder},
 };
 
 /// A piece of pure computation.
-pub struct Task(pub(super) Box<Work>);
+pub struct Task(pub Ticket, pub(super) Box<Work>);
 
 /// What a [`Task`] found.
-pub struct Computed(pub(super) Box<Done>);
+pub struct Computed(pub Ticket, pub(super) Box<Done>);
+
+/// What its driver may know of a [`Task`].
+#[derive(Clone, Copy)]
+pub struct Ticket {
+    pub(super) number: u64,
+    pub unit: Option<UnitId>,
+    /// Who is to blame if it crashes the process.
+    pub suspect: Culprit,
+    /// It comes on top of [`Config::threads`](crate::Config::threads), and should take a processor from one of those.
+    pub is_express: bool,
+}
 
 pub(super) enum Work {
     Make(Make, Arc<Layout>),
@@ -102,43 +113,46 @@ pub(super) struct Begun {
 
 impl Task {
     pub fn run(self) -> Computed {
-        Computed(Box::new(match *self.0 {
-            Work::Make(make, layout) => {
-                let made = generate(&make, &layout);
-                Done::Made(make, made)
-            }
-            Work::Check(name, rows, layout) => Done::Checked(name, open(rows, name.block.into(), &layout).ok()),
-            Work::Begin(beginning) => {
-                let id = beginning.id;
-                let failed = |reason| Done::Failed(format!("{id} cannot start: {reason}"));
-                beginning.begin().map_or_else(failed, |begun| Done::Begun(begun.into()))
-            }
-            Work::Step(mut unit) => {
-                let mut updates = Vec::new();
-                let step = unit.step(&mut updates);
-                Done::Stepped(unit, step, updates)
-            }
-            Work::GaugeFlows(mut unit, equations) => {
-                let flows_squared = equations.outer_flows_squared(&unit.values());
-                Done::Gauged(unit, flows_squared)
-            }
-            Work::Freeze(freezing) => freezing.freeze(),
-            Work::FreezeGuess(guess, equations, snapshot) => Done::Held(Held::guess(equations, guess), snapshot),
-            Work::Weigh(equations, snapshot) => Done::Held(Held::matrix(equations), snapshot),
-            Work::Tally(frozen, borders, snapshot) => Done::Tallied(Box::new(frozen.tally(&borders)), snapshot),
-        }))
+        Computed(
+            self.0,
+            Box::new(match *self.1 {
+                Work::Make(make, layout) => {
+                    let made = generate(&make, &layout);
+                    Done::Made(make, made)
+                }
+                Work::Check(name, rows, layout) => Done::Checked(name, open(rows, name.block.into(), &layout).ok()),
+                Work::Begin(beginning) => {
+                    let id = beginning.id;
+                    let failed = |reason| Done::Failed(format!("{id} cannot start: {reason}"));
+                    beginning.begin().map_or_else(failed, |begun| Done::Begun(begun.into()))
+                }
+                Work::Step(mut unit) => {
+                    let mut updates = Vec::new();
+                    let step = unit.step(&mut updates);
+                    Done::Stepped(unit, step, updates)
+                }
+                Work::GaugeFlows(mut unit, equations) => {
+                    let flows_squared = equations.outer_flows_squared(&unit.values());
+                    Done::Gauged(unit, flows_squared)
+                }
+                Work::Freeze(freezing) => freezing.freeze(),
+                Work::FreezeGuess(guess, equations, snapshot) => Done::Held(Held::guess(equations, guess), snapshot),
+                Work::Weigh(equations, snapshot) => Done::Held(Held::matrix(equations), snapshot),
+                Work::Tally(frozen, borders, snapshot) => Done::Tallied(Box::new(frozen.tally(&borders)), snapshot),
+            }),
+        )
     }
 }
 
 impl Computed {
     /// Stands for a task that panicked. A task owns all that it changes, so nothing half done outlives it.
-    pub fn panicked(why: String) -> Self {
-        Self(Box::new(Done::Failed(why)))
+    pub fn panicked(ticket: Ticket, why: String) -> Self {
+        Self(ticket, Box::new(Done::Failed(why)))
     }
 
     /// Stands for a unit's task that was given up for want of memory, after [`Input::Outgrown`](crate::Input::Outgrown).
-    pub fn abandoned() -> Self {
-        Self(Box::new(Done::Abandoned))
+    pub fn abandoned(ticket: Ticket) -> Self {
+        Self(ticket, Box::new(Done::Abandoned))
     }
 }
 

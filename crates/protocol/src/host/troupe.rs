@@ -20,6 +20,8 @@ pub(super) struct Troupe {
     pub work: Work,
     pub ahead: Option<Ahead>,
     pub residents: BTreeMap<UnitId, Resident>,
+    /// Its host's.
+    pub threads: usize,
     /// The latest set-up that it [dropped](super::shedding), and whether that was too large by itself.
     pub shed: Option<(SetupId, bool)>,
     pub share: Share,
@@ -39,11 +41,12 @@ pub(super) struct Troupe {
 }
 
 impl Troupe {
-    pub fn new(work: Work) -> Self {
+    pub fn new(work: Work, threads: usize) -> Self {
         Self {
             work,
             ahead: None,
             residents: BTreeMap::new(),
+            threads,
             shed: None,
             share: Share::default(),
             credit_s: 0.0,
@@ -81,9 +84,10 @@ impl Troupe {
         }
     }
 
-    /// How long it takes to sweep each of its blocks once, when it has the processor to itself.
+    /// How long it takes to sweep each of its blocks once, when it has the worker to itself.
     pub fn sweep(&self) -> Duration {
-        Duration::from_secs_f64(self.residents.values().map(|resident| resident.progress.sweep_s).sum())
+        let each_s = self.residents.values().map(|resident| resident.progress.sweep_s);
+        Duration::from_secs_f64(each_s.clone().fold(each_s.sum::<f64>() / self.threads as f64, f64::max))
     }
 
     /// Whether its blocks have lately frozen for a snapshot that should end the job. More sweeps would most likely be wasted.

@@ -105,7 +105,7 @@ impl Lead {
                 at: pulse.at,
                 vitals: pulse.vitals,
                 claimed_speed: profile.speed,
-                overload: weight / profile.speed / fair_sweep,
+                overload: weight / profile.whole_speed() / fair_sweep,
                 stake_s: (weight > 0.0).then_some(pulse.stake_s),
                 is_near_the_end,
             }

@@ -50,7 +50,7 @@ pub(super) struct Sighting {
     /// On the worker's own clock.
     pub at: Time,
     pub vitals: Vitals,
-    /// Its speed as it measured it when idle.
+    /// A thread's speed as it measured it when idle.
     pub claimed_speed: f64,
     /// How many times longer than an even share its units would take at that speed.
     pub overload: f64,

@@ -118,11 +118,12 @@ fn holders(census: &Census, rows: DatasetId) -> impl Fn(UnitId) -> Vec<WorkerId>
 }
 
 pub(super) fn candidates<'a>(members: &'a Members, lead: WorkerId) -> Vec<Candidate<'a>> {
-    // How much of its time the lead has for units and copies: with a few workers most, and with hundreds none.
+    // How much of one thread's time the lead has for units and copies: with a few workers most, and with hundreds none.
     let spare = 0.8 / (1.0 + (members.alive.len() as f64 / 50.0).powi(2));
     let candidate = |(id, profile): (WorkerId, &'a Profile)| {
-        let speed = if id == lead { spare * profile.speed } else { profile.speed };
-        Candidate { id, machine: &profile.machine, speed, can_store: profile.trouble.is_none() }
+        let threads = f64::from(profile.threads.get());
+        let speed = profile.speed * if id == lead { threads - 1.0 + spare } else { threads };
+        Candidate { id, machine: &profile.machine, speed, threads, can_store: profile.trouble.is_none() }
     };
     members.fit().map(candidate).collect()
 }

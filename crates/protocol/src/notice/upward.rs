@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    num::NonZero,
     ops::Range,
     sync::Arc,
 };
@@ -26,7 +27,9 @@ pub(crate) struct Profile {
     pub machine: String,
     pub joining: Option<Joining>,
     pub api: String,
+    /// Of each of its threads.
     pub speed: f64,
+    pub threads: NonZero<u16>,
     pub room: Room,
     /// The set-ups that it has dropped for want of memory, and whether each was too large by itself.
     pub shed: BTreeMap<SetupId, bool>,
@@ -47,6 +50,10 @@ pub(crate) struct Profile {
 }
 
 impl Profile {
+    pub fn whole_speed(&self) -> f64 {
+        self.speed * f64::from(self.threads.get())
+    }
+
     pub fn units(&self, track: TrackId) -> impl Iterator<Item = UnitId> {
         self.tracks.get(&track).into_iter().flat_map(|hosting| &hosting.units).map(|&(unit, _)| unit)
     }
@@ -269,6 +276,7 @@ impl Tallied {
 pub(crate) struct SiteState {
     pub term: Term,
     pub workers: u32,
+    pub threads: u32,
     pub machines: u32,
     pub speed: f64,
     /// The highest-ranking run of each track that anyone at the site has seen.

@@ -3,7 +3,6 @@
 //! There is one rule. A message goes into a [`Slot`], where it replaces any older one, and the newest message of each
 //! slot arrives sooner or later. No queue can therefore grow beyond one message a slot, however fast its producer.
 
-mod bundle;
 mod detour;
 mod letter;
 mod link;
@@ -14,7 +13,6 @@ mod suspicion;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub use bundle::Bundle;
 use bytes::Bytes;
 pub(crate) use detour::Relays;
 use detour::Search;
@@ -41,8 +39,6 @@ pub(crate) struct Post {
     me: WorkerId,
     incarnation: Incarnation,
     peers: BTreeMap<WorkerId, Peer>,
-    /// Letters for each peer, if the workers share memory.
-    bundles: Option<BTreeMap<WorkerId, Bundle>>,
     /// Links that may have something to send now.
     stirred: BTreeSet<WorkerId>,
     /// When the first of those that wait for their pace may go on.
@@ -78,13 +74,11 @@ pub(crate) struct News {
 }
 
 impl Post {
-    pub fn new(me: WorkerId, incarnation: Incarnation, shares_memory: bool) -> Self {
-        let bundles = shares_memory.then(BTreeMap::new);
+    pub fn new(me: WorkerId, incarnation: Incarnation) -> Self {
         Self {
             me,
             incarnation,
             peers: Default::default(),
-            bundles,
             stirred: Default::default(),
             next_wake: Default::default(),
             suspicion: Default::default(),
@@ -118,9 +112,6 @@ impl Post {
     }
 
     pub fn send_letter(&mut self, now: Time, to: WorkerId, letter: Letter) {
-        if let Some(bundles) = &mut self.bundles {
-            return bundles.entry(to).or_default().put(letter);
-        }
         self.peers.entry(to).or_default().link.put_letter(now, letter);
         self.stirred.insert(to);
     }
@@ -241,7 +232,6 @@ impl Post {
             self.stirred.extend(self.peers.iter_mut().filter_map(|(&id, peer)| owing(peer).then_some(id)));
             self.knock(now, out);
         }
-        out.extend(self.bundles.iter_mut().flat_map(std::mem::take).map(|(to, bundle)| Output::Hand { to, bundle }));
         self.next_wake = None;
         let sender = Sender { incarnation: self.incarnation, office: self.office };
         for to in std::mem::take(&mut self.stirred) {

@@ -13,7 +13,6 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use beat::BUSY_BEAT;
 pub(crate) use directory::{Directory, Holder};
 use errands::Asked;
-use freewheel_iteration::UnitId;
 pub(crate) use outputs::Outputs;
 use registering::Registering;
 use seat::Seat;
@@ -102,6 +101,16 @@ impl Worker {
         }
     }
 
+    /// Takes the place of a poll if the only input since the last was [`Input::Computed`]. It only hands out tasks and
+    /// posts their letters, so it is quick, and judges nobody by what may not have been read yet.
+    pub fn poll_tasks(&mut self, now: Time) -> Vec<Output> {
+        let Stage::Running(running) = &mut self.0 else { return Vec::new() };
+        running.host.poll_tasks(now, &running.post, &mut running.mailboxes, &mut running.out);
+        running.dispatch_letters(now);
+        running.post.flush(now, false, running.is_busy(), &mut running.out.list);
+        std::mem::take(&mut running.out.list)
+    }
+
     pub fn next_wake(&self) -> Time {
         match &self.0 {
             Stage::Registering(start) => start.next_attempt,
@@ -137,20 +146,6 @@ impl Worker {
     pub fn has_something_to_shed(&self) -> bool {
         matches!(&self.0, Stage::Running(running) if running.host.has_something_to_shed(&running.mailboxes))
     }
-
-    /// The unit that the outstanding [`Output::Compute`] is for.
-    pub fn unit_computing(&self) -> Option<UnitId> {
-        match &self.0 {
-            Stage::Registering(_) => None,
-            Stage::Running(running) => running.host.unit_computing(),
-        }
-    }
-
-    /// Who is to blame if the outstanding [`Output::Compute`] crashes the process.
-    pub fn culprit_computing(&self) -> Option<crate::Culprit> {
-        let Stage::Running(running) = &self.0 else { return None };
-        running.host.culprit_computing()
-    }
 }
 
 impl Running {
@@ -159,7 +154,7 @@ impl Running {
         let ask = |(id, deadline, request): (_, Time, _)| (id, Asked::new(now, request, deadline.saturating_sub(now)));
         Self {
             incarnation,
-            post: Post::new(config.id, incarnation, config.shares_memory),
+            post: Post::new(config.id, incarnation),
             mailboxes: Mailboxes::default(),
             out: std::mem::take(&mut start.out),
             host: std::mem::replace(&mut start.host, Host::new(&config, Vec::new(), Lineage::default())),
@@ -198,7 +193,6 @@ impl Running {
                 }
                 return;
             }
-            Input::Handed(bundle) => return bundle.into_letters().for_each(|it| self.mailboxes.receive(it)),
             Input::Computed(computed) => return self.host.handle_computed(now, computed, &mut self.mailboxes),
             Input::Vitals(vitals) => return self.host.handle_vitals(now, vitals),
             Input::Outgrown { at_bytes, is_for_a_request } => {

@@ -22,7 +22,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Simulates clusters under faults, and checks Freewheel's promises. Exits with 1 if any is broken.
 #[derive(Parser)]
 struct Arguments {
-    /// The seeds to run, as A..B.
+    /// The seeds to run, as A..B. From 1000000000 on, workers have several threads.
     #[arg(long, default_value = "0..1000", value_parser = parse_range)]
     seeds: Range<u64>,
     /// Runs only every tenth of them: those with nonlinear systems, every kind of tolerance, and restored backups.

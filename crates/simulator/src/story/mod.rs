@@ -120,13 +120,20 @@ pub fn simulate_restore(seed: u64) -> Result<Statistics, Breach> {
     simulate_story(seed, backup::go_on_from_a_backup)
 }
 
+/// From this seed on, workers have several threads.
+pub const FIRST_THREADED_SEED: u64 = 1_000_000_000;
+
 fn simulate_story(
     seed: u64,
     story: impl AsyncFnOnce(&Simulation, &Client, Dice) -> Result<(), Breach> + UnwindSafe + 'static,
 ) -> Result<Statistics, Breach> {
     let run = move || {
         let mut dice = Dice::new(seed);
-        let fleet = Fleet { is_varied: seed.is_multiple_of(VARIED_EVERY), ..Fleet::draw(&mut dice) };
+        let mut fleet = Fleet { is_varied: seed.is_multiple_of(VARIED_EVERY), ..Fleet::draw(&mut dice) };
+        if seed >= FIRST_THREADED_SEED {
+            fleet.threads = dice.pick(&[&[2][..], &[4], &[3, 1, 2], &[1, 8]]);
+            fleet.blocks = fleet.blocks.max(dice.pick(&[1, 4, 8]));
+        }
         tracing::info!("{fleet:?}");
         let (world_dice, mut story_dice) = (dice.fork(), dice.fork());
         let mut ending = Simulation::run(&fleet, world_dice, async move |simulation| {

@@ -10,6 +10,8 @@ use crate::Dice;
 pub struct Fleet {
     /// For each machine of each site, how many workers it has and how many times slower than usual they are.
     pub sites: Vec<Vec<(usize, f64)>>,
+    /// How many threads its workers have, by turns.
+    pub threads: &'static [usize],
     /// Its models have this many blocks a site, and a few more.
     pub blocks: usize,
     /// Whether its users bring nonlinear systems and every kind of tolerance, and its operator a backup.
@@ -42,6 +44,7 @@ impl Fleet {
         };
         Self {
             sites: (0..sites).map(|_| site()).collect(),
+            threads: &[1],
             blocks,
             is_varied: false,
             far_delay: dice.seconds(0.002, 0.08),

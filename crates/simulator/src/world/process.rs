@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use freewheel_protocol::{Config, Input, JobRecord, Output, Refusal, Reply, Request, RequestId, Vitals, Worker};
+use freewheel_protocol::{
+    Config, Input, JobRecord, Output, Refusal, Reply, Request, RequestId, Vitals, Worker, express_threads,
+};
 use futures::channel::oneshot;
 
 use super::{Fleet, Happening, Life, Node, Sighting, World};
@@ -22,7 +24,12 @@ pub(super) struct Process {
     /// The version of the catalog that was its first news.
     pub first_news: Option<u64>,
     draining_since: Option<Duration>,
+    /// When the last of its tasks ends, and how many ordinary and express ones are outstanding.
     task_ends: Option<Duration>,
+    tasks: [usize; 2],
+    threads: usize,
+    /// It has had an input since it was last polled.
+    is_stirred: bool,
     longest_rest: Duration,
     /// As they were last given, and when that was.
     vitals: (Vitals, Duration),
@@ -54,6 +61,7 @@ impl World {
             return;
         }
         let (now, life, rate) = (self.now, self.next_serial(), self.dice.between(0.999, 1.001));
+        let threads = self.fleet.threads[usize::from(node.0) % self.fleet.threads.len()];
         let config = Config {
             id: node.id(),
             site: Fleet::site_name(self[node].site),
@@ -61,7 +69,7 @@ impl World {
             api: String::new(),
             speed: self[node].slowdown.recip(),
             copies: 2,
-            shares_memory: false,
+            threads,
             checkpoint_interval: self.fleet.checkpoint_interval,
             scrub_interval: SCRUB_INTERVAL,
             // Stories have few jobs, and some must reach the archive.
@@ -93,6 +101,9 @@ impl World {
             first_news: None,
             draining_since,
             task_ends,
+            tasks: [0; 2],
+            is_stirred: false,
+            threads,
             longest_rest,
             vitals: (Vitals::default(), now),
         });
@@ -216,8 +227,21 @@ impl World {
             },
         };
         let process = self[node].process.as_mut().expect("it is running");
-        process.worker.handle(process.clock.read(now), input);
-        self.wake(node, self.reaction(node));
+        let (time, life, mut hands_in) = (process.clock.read(now), process.life, false);
+        if let Input::Computed(computed) = &input {
+            process.tasks[usize::from(computed.0.is_express)] -= 1;
+            // As in the runtime, where the thread of a task that has ended takes the next itself.
+            hands_in = process.threads > 1 && !process.is_stirred;
+        }
+        process.worker.handle(time, input);
+        if !hands_in {
+            process.is_stirred = true;
+            return self.wake(node, self.reaction(node));
+        }
+        let (outputs, sleep) = (process.worker.poll_tasks(time), process.worker.next_wake().saturating_sub(time));
+        self.take_vitals(node);
+        self.wake(node, sleep + self.reaction(node));
+        outputs.into_iter().for_each(|output| self.carry_out(node, life, output));
     }
 
     fn wake(&mut self, node: Node, after: Duration) {
@@ -235,7 +259,7 @@ impl World {
         process.worker.handle(time, Input::Vitals(vitals));
         let outputs = process.worker.poll(time);
         let sleep = process.worker.next_wake().saturating_sub(time);
-        process.wake_at = None;
+        (process.wake_at, process.is_stirred) = (None, false);
         self.wake(node, sleep + reaction);
         for output in outputs {
             self.carry_out(node, life, output);
@@ -263,12 +287,14 @@ impl World {
         let (now, slot) = (self.now, &mut self.slots[usize::from(node.0)]);
         let Some(process) = &mut slot.process else { return };
         match output {
-            Output::Hand { .. } => unreachable!("these workers share no memory"),
             Output::Send { to, frame } => self.send_frame(node, Node::of(to), frame),
             Output::Compute(task) => {
                 let took = self.fleet.task.mul_f64(slot.slowdown * slot.throttle * self.dice.between(0.7, 1.3));
-                let rest = now.checked_sub(process.task_ends.replace(now + took).unwrap_or(now));
-                process.longest_rest = process.longest_rest.max(rest.expect("one task is outstanding at a time"));
+                let rest = now.saturating_sub(process.task_ends.unwrap_or(now));
+                (process.longest_rest, process.task_ends) =
+                    (process.longest_rest.max(rest), process.task_ends.max(Some(now + took)));
+                process.tasks[usize::from(task.0.is_express)] += 1;
+                assert!(process.tasks[0] <= process.threads && process.tasks[1] <= express_threads(process.threads));
                 self.tasks += 1;
                 self.schedule(took, node, Some(life), Happening::Input(Input::Computed(task.run())));
             }

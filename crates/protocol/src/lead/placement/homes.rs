@@ -10,7 +10,7 @@ use super::{
 use crate::WorkerId;
 
 impl Placement {
-    /// Every block waits for its upper units. So each gets a brisk worker with little else to do, near its children.
+    /// Every block waits for its upper units. So each gets a thread of a brisk worker with little else to do, near its children.
     pub(super) fn house_upper_units(&mut self, loads: &mut Loads) {
         let upper_units = self.units.iter().rev().take_while(|(unit, _)| unit.block().is_none());
         let homeless = upper_units.filter(|(_, place)| place.home.is_none()).map(|(&unit, _)| unit);
@@ -30,7 +30,9 @@ impl Placement {
         let along: Vec<_> = loads.iter().map(|load| middle(load.speed)).collect();
 
         let brisk = || (0..loads.len()).filter(|&index| loads[index].is_brisk);
-        let upper_units = |index: usize| loads[index].units.iter().filter(|unit| unit.block().is_none()).count();
+        let upper_units = |index: usize| {
+            loads[index].units.iter().filter(|unit| unit.block().is_none()).count() / loads[index].threads as usize
+        };
         let fewest = brisk().map(upper_units).min();
         let free = brisk().filter(|&index| Some(upper_units(index)) == fewest);
         // A top is near nobody in particular, and takes the very best.

@@ -15,13 +15,17 @@ use crate::{WorkerId, lead::members::SLUGGISH};
 const WARINESS: f64 = 0.7;
 /// The share of a site's speed that it can do without.
 const DISPENSABLE: f64 = 0.1;
+/// Of workers that all have threads to spare, the one with the most counts as quicker by up to this part.
+const ELBOW_ROOM: f64 = 0.01;
 
 /// A worker that may be given units.
 #[derive(Clone, Copy)]
 pub struct Candidate<'a> {
     pub id: WorkerId,
     pub machine: &'a str,
+    /// Of all its threads together.
     pub speed: f64,
+    pub threads: f64,
     /// Its disk has given no trouble.
     pub can_store: bool,
 }
@@ -37,10 +41,13 @@ pub(super) struct Load {
     /// Equal for the workers of one machine.
     pub machine: usize,
     pub speed: f64,
+    pub threads: f64,
     pub is_brisk: bool,
     pub can_store: bool,
     pub units: Vec<UnitId>,
     weight: f64,
+    /// The weight of a usual block.
+    grain: f64,
 }
 
 pub(super) struct Shares {
@@ -51,9 +58,16 @@ pub(super) struct Shares {
 }
 
 impl Load {
-    /// How long it would take over a sweep with this much more to do.
+    /// How long it would take over a sweep with this much more to do. Threads share the blocks, but not one block.
     pub fn sweep_with(&self, weight: f64) -> f64 {
-        (self.weight + weight) / self.speed
+        let all = self.weight + weight;
+        all.max(ELBOW_ROOM * all + (1.0 - ELBOW_ROOM) * all.min(self.grain) * self.threads) / self.speed
+    }
+
+    /// How much more it could do in a sweep of this length.
+    pub fn room(&self, sweep: f64) -> f64 {
+        let all = sweep * self.speed;
+        (if all >= self.grain * self.threads { all } else { all / self.threads } - self.weight).max(0.0)
     }
 
     pub fn add(&mut self, unit: UnitId, weight: f64) {
@@ -68,17 +82,17 @@ impl Load {
 }
 
 impl Loads {
-    pub fn new(candidates: &[Candidate]) -> Self {
+    pub fn new(candidates: &[Candidate], grain: f64) -> Self {
         let mut sorted = candidates.to_vec();
-        sorted.sort_by(|a, b| a.speed.total_cmp(&b.speed));
-        let brisk_speed = sorted.get(sorted.len() * 3 / 4).map_or(0.0, |candidate| candidate.speed);
+        sorted.sort_by(|a, b| (a.speed / a.threads).total_cmp(&(b.speed / b.threads)));
+        let brisk_speed = sorted.get(sorted.len() * 3 / 4).map_or(0.0, |it| it.speed / it.threads);
         sorted.sort_by_key(|candidate| (candidate.machine, candidate.id));
         let mut loads = Vec::new();
         for (machine, mates) in sorted.chunk_by(|a, b| a.machine == b.machine).enumerate() {
-            loads.extend(mates.iter().map(|&Candidate { id, speed, can_store, .. }| {
-                let is_brisk = speed >= SLUGGISH * brisk_speed;
+            loads.extend(mates.iter().map(|&Candidate { id, speed, threads, can_store, .. }| {
+                let is_brisk = speed / threads >= SLUGGISH * brisk_speed;
                 let speed = if is_brisk { speed } else { WARINESS * speed };
-                Load { id, machine, speed, is_brisk, can_store, units: Vec::new(), weight: 0.0 }
+                Load { id, machine, speed, threads, is_brisk, can_store, units: Vec::new(), weight: 0.0, grain }
             }));
         }
         Self { index: loads.iter().enumerate().map(|(index, load)| (load.id, index)).collect(), loads }

@@ -19,7 +19,7 @@ impl Placement {
         host_of: impl Fn(UnitId) -> Option<WorkerId>,
         holders: impl Fn(UnitId) -> Vec<WorkerId>,
     ) -> bool {
-        let (mut loads, mut has_moved) = (Loads::new(candidates).bearing(self.units.iter()), false);
+        let (mut loads, mut has_moved) = (Loads::new(candidates, self.grain).bearing(self.units.iter()), false);
         for (&unit, place) in &self.units {
             host_of(unit).into_iter().for_each(|host| free.charge(host, place.bytes));
         }

@@ -30,6 +30,8 @@ pub(super) struct Placement {
     pub units: BTreeMap<UnitId, Place>,
     /// This site's blocks, in an order in which any run is a compact region.
     line: Vec<UnitId>,
+    /// Their mean weight.
+    grain: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -68,7 +70,8 @@ impl Placement {
             along.extend(siblings[0].parent.zip(middle));
         }
         units.iter_mut().for_each(|(unit, place)| place.along = along.get(unit).copied().unwrap_or_default());
-        Self { method, roles: roles.into(), units, line }
+        let grain = line.iter().map(|block| units[block].weight).sum::<f64>() / line.len().max(1) as f64;
+        Self { method, roles: roles.into(), units, line, grain }
     }
 
     /// Puts its blocks where another placement of the same model has them, and their rows.
@@ -84,7 +87,7 @@ impl Placement {
 
     /// Gives a home and a mirror to every unit that lacks one. `holders` are the workers that have a block's rows.
     pub fn settle(&mut self, candidates: &[Candidate], holders: impl Fn(UnitId) -> Vec<WorkerId>) {
-        let mut loads = Loads::new(candidates);
+        let mut loads = Loads::new(candidates, self.grain);
         for (&unit, place) in &mut self.units {
             match place.home.and_then(|home| loads.find(home)) {
                 Some(home) => loads[home].add(unit, place.weight),
@@ -109,7 +112,7 @@ impl Placement {
     /// How long the slowest worker would take over a sweep, if the blocks were dealt out afresh.
     pub fn even_sweep(&self, candidates: &[Candidate]) -> f64 {
         let upper_units = self.units.iter().rev().take_while(|(unit, _)| unit.block().is_none());
-        let loads = Loads::new(candidates).bearing(upper_units);
+        let loads = Loads::new(candidates, self.grain).bearing(upper_units);
         let weight = self.line.iter().map(|block| self.units[block].weight).sum();
         loads.share_out(self.line.len(), weight).sweep
     }

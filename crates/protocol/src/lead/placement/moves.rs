@@ -30,7 +30,7 @@ impl Placement {
         candidates: &[Candidate],
         holders: impl Fn(UnitId) -> Vec<WorkerId>,
     ) -> bool {
-        let mut loads = Loads::new(candidates).bearing(self.units.iter());
+        let mut loads = Loads::new(candidates, self.grain).bearing(self.units.iter());
         let sluggish = loads.iter().filter(|load| !load.is_brisk && stragglers.contains(&load.id));
         let upper_units: Vec<_> = sluggish.flat_map(|load| &load.units).filter(|it| it.tier > 0).copied().collect();
         upper_units.iter().for_each(|&unit| self.house_upper_unit(unit, &mut loads));

@@ -13,7 +13,7 @@ pub(super) fn cut(weights: &[f64], loads: &Loads) -> Vec<Range<usize>> {
     let mut before = vec![0.0];
     weights.iter().for_each(|weight| before.push(before[before.len() - 1] + weight));
     let all = before[weights.len()];
-    let room = |worker: usize, sweep: f64| ((sweep - loads[worker].sweep_with(0.0)) * loads[worker].speed).max(0.0);
+    let room = |worker: usize, sweep: f64| loads[worker].room(sweep);
     // For each worker, the earliest block from which it and those after it could take all the rest.
     let earliest_starts = |sweep: f64| {
         let mut starts = vec![weights.len(); loads.len() + 1];

@@ -22,6 +22,7 @@ fn candidates<'a>(machines: &'a [String], speeds: &[f64]) -> Vec<Candidate<'a>> 
         id: worker(number),
         machine,
         speed: speeds[number],
+        threads: 1.0,
         can_store: true,
     };
     machines.iter().enumerate().map(candidate).filter(|candidate| candidate.speed > 0.0).collect()
