@@ -70,7 +70,11 @@ impl Payload {
     pub const GROUP: usize = 64;
 
     pub(crate) fn encode(message: &impl Serialize) -> Self {
-        Self::Bytes(postcard::to_stdvec(message).expect("a message can be written to memory").into())
+        Self::Bytes(Self::encoded(message))
+    }
+
+    pub(crate) fn encoded(message: &impl Serialize) -> Bytes {
+        postcard::to_stdvec(message).expect("a message can be written to memory").into()
     }
 }
 

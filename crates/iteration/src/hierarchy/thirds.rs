@@ -45,8 +45,10 @@ impl<'a> Thirds<'a> {
 
     /// It is finite and not negative, whatever was sent.
     pub fn ground(&self) -> impl Iterator<Item = f64> {
-        let decode = |code: u64| f64::from_bits(code.min(f64::MAX.to_bits() >> DROPPED_BITS) << DROPPED_BITS);
-        self.coded_ground.iter().map(move |code| decode((code + 0.5) as u64))
+        // Adding 2⁵² rounds a code to a whole number, and leaves that in the lowest bits.
+        let (most, whole) = ((f64::MAX.to_bits() >> DROPPED_BITS) as f64, (1_u64 << 52) as f64);
+        let decode = move |code: f64| f64::from_bits((code.min(most) + whole).to_bits() << DROPPED_BITS);
+        self.coded_ground.iter().map(move |&code| decode(if code > 0.0 { code } else { 0.0 }))
     }
 }
 

@@ -59,6 +59,8 @@ pub(super) struct Heard {
     predecessors_change: f64,
     /// Whether `values` came after they were last [used](Contact::take).
     pub is_fresh: bool,
+    /// How often it has spoken since then.
+    pub unused: u32,
     /// Empty if it has no guess.
     pub guess: Option<Slab<f64>>,
     pub standing: Option<Standing>,
@@ -89,7 +91,7 @@ impl Contact {
     }
 
     pub fn take(&mut self) -> Option<Slab<f64>> {
-        self.run.is_fresh = false;
+        (self.run.is_fresh, self.run.unused) = (false, 0);
         self.run.values.clone()
     }
 
@@ -99,7 +101,7 @@ impl Contact {
     }
 
     /// Offers its unread revision, if any, to `adopt`. If that takes it, the share that came with it is heard.
-    pub fn read_revision(&mut self, adopt: impl FnOnce(Entries) -> bool) {
+    pub fn read_revision(&mut self, adopt: impl FnOnce(Option<Entries>) -> bool) {
         let share = self.length.and_then(|length| self.run.revisions_in.read(self.unit, length, adopt));
         share.into_iter().for_each(|share| self.run.hear(share));
     }
@@ -129,6 +131,7 @@ impl Heard {
     fn hear(&mut self, values: Slab<f64>) {
         self.former = self.values.replace(values).filter(|_| self.standing == Some(Standing::UnderWay));
         (self.is_fresh, self.has_answered, self.is_in_round) = (true, true, true);
+        self.unused = self.unused.saturating_add(1);
     }
 }
 
@@ -175,7 +178,9 @@ impl Circle {
     }
 
     pub fn begin(&mut self, start: &Start, is_cold: bool) {
-        self.contacts.iter_mut().for_each(|contact| contact.run = Heard::default());
+        for Contact { run, .. } in &mut self.contacts {
+            *run = Heard { revisions_in: run.revisions_in.kept(), ..Heard::default() };
+        }
         self.revision.take().into_iter().for_each(|revision| self.revise(revision));
         (self.standing, self.announced, self.is_cold) = (Standing::Waiting, None, is_cold);
         self.brake.iter_mut().for_each(|brake| *brake = Brake::new(start.halvings));
@@ -198,7 +203,7 @@ impl Circle {
         let is_revised = self.hears_revisions && *inbound == Channel::Share;
         let values = match (update.channel, update.payload) {
             (REVISION, Payload::Bytes(message)) if is_revised => return run.revisions_in.receive_revision(message),
-            (Channel::Share, Payload::Values(marked)) if is_revised => run.revisions_in.receive_share(&marked),
+            (Channel::Share, Payload::Values(marked)) if is_revised => run.revisions_in.receive_share(marked),
             (_, Payload::Values(values)) => Some(values),
             (_, Payload::Bytes(_)) => None,
         };

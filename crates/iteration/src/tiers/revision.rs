@@ -3,6 +3,8 @@
 //! At the answer any matrix would do. Far from it, a large residual that meets a softer matrix than its own overshoots
 //! many times. Shares and revised matrices travel on different channels, and on a slow link either may be far behind the
 //! other. So a *revision* carries a share of its own, and every later share is marked with that revision's checksum.
+//!
+//! The receiver keeps the links from run to run, and begins with those of set-up, so a run's first share seldom has to wait.
 
 use std::hash::{DefaultHasher, Hasher};
 
@@ -12,6 +14,9 @@ use serde::Serialize;
 
 use super::sketch::SketchedMatrix;
 use crate::{Payload, UnitId, hierarchy::Entries};
+
+/// In place of a checksum, for the links of set-up.
+const SET_UP: u32 = 0;
 
 /// A unit's revised part of the coarser matrix, ready to be sent.
 #[derive(Clone)]
@@ -39,11 +44,30 @@ impl Revision {
         let (matrix, mut hasher) =
             (postcard::to_stdvec(matrix).expect("it can be written to memory"), DefaultHasher::new());
         hasher.write(&matrix);
-        Self { checksum: hasher.finish() as u32, matrix: matrix.into() }
+        Self { checksum: (hasher.finish() as u32).max(SET_UP + 1), matrix: matrix.into() }
+    }
+
+    /// The receiver has those links already. It must still be told, since it may have had others from a predecessor.
+    pub fn of_set_up() -> Self {
+        Self { checksum: SET_UP, matrix: Bytes::new() }
+    }
+
+    /// The revision of set-up, if this has the links that an encoded `part` ends with.
+    pub fn unless_in(self, part: &[u8]) -> Self {
+        if part.ends_with(&self.matrix) { Self::of_set_up() } else { self }
     }
 }
 
 impl Revisions {
+    /// The receiver's, for another run.
+    pub fn kept(&self) -> Self {
+        Self { checksum: self.checksum, ..Self::default() }
+    }
+
+    fn in_force(&self) -> u32 {
+        self.checksum.unwrap_or(SET_UP)
+    }
+
     pub fn revise(&mut self, revision: Revision) {
         (self.checksum, self.unsent) = (Some(revision.checksum), Some(revision));
     }
@@ -57,14 +81,17 @@ impl Revisions {
         let Some(checksum) = self.checksum else { return (None, share) };
         let revision = self.unsent.take().map(|revision| Payload::encode(&(checksum, share.bytes(), revision.matrix)));
         // The mark has a group to itself, so that a link rounds neither it nor the share by the other's scale.
-        let mut marked = vec![0.0; Payload::GROUP];
+        let mut marked = Vec::with_capacity(Payload::GROUP + share.len());
+        marked.resize(Payload::GROUP, 0.0);
         marked[0] = checksum.into();
         marked.extend_from_slice(&share);
         (revision, marked.into())
     }
 
     pub fn receive_revision(&mut self, message: Bytes) {
-        self.unread = Some(message);
+        let is_new =
+            postcard::take_from_bytes(&message).is_ok_and(|(checksum, _): (u32, _)| checksum != self.in_force());
+        self.unread = is_new.then_some(message);
     }
 
     pub fn has_unread(&self) -> bool {
@@ -72,19 +99,25 @@ impl Revisions {
     }
 
     /// Returns the share in a message, unless it must wait for its revision.
-    pub fn receive_share(&mut self, marked: &[f64]) -> Option<Slab<f64>> {
-        let (mark, share) = marked.split_at_checked(Payload::GROUP)?;
-        self.early = Some((mark[0].round() as u32, share.to_vec().into()));
+    pub fn receive_share(&mut self, mut marked: Slab<f64>) -> Option<Slab<f64>> {
+        let mark = (marked.len() >= Payload::GROUP).then(|| marked.split_to(Payload::GROUP))?;
+        self.early = Some((mark[0].round() as u32, marked));
         self.take_early()
     }
 
-    /// Offers any new matrix to `adopt`. If that takes it, returns the newest share to go with it.
-    pub fn read(&mut self, sender: UnitId, length: usize, adopt: impl FnOnce(Entries) -> bool) -> Option<Slab<f64>> {
+    /// Offers any new matrix to `adopt`, or `None` for that of set-up. If that takes it, returns the newest share to go with it.
+    pub fn read(
+        &mut self,
+        sender: UnitId,
+        length: usize,
+        adopt: impl FnOnce(Option<Entries>) -> bool,
+    ) -> Option<Slab<f64>> {
         let (checksum, share, matrix): (u32, Bytes, Bytes) = postcard::from_bytes(&self.unread.take()?).ok()?;
-        let share = Slab::from_bytes(share).filter(|share| share.len() == length && self.checksum != Some(checksum))?;
+        let share = Slab::from_bytes(share).filter(|share| share.len() == length)?;
         let entries = match sender.block() {
-            Some(_) => postcard::from_bytes(&matrix).ok()?,
-            None => postcard::from_bytes::<SketchedMatrix>(&matrix).ok()?.entries(),
+            _ if checksum == SET_UP => None,
+            Some(_) => Some(postcard::from_bytes(&matrix).ok()?),
+            None => Some(postcard::from_bytes::<SketchedMatrix>(&matrix).ok()?.entries()),
         };
         adopt(entries).then_some(())?;
         self.checksum = Some(checksum);
@@ -92,6 +125,7 @@ impl Revisions {
     }
 
     fn take_early(&mut self) -> Option<Slab<f64>> {
-        self.early.take_if(|(mark, _)| Some(*mark) == self.checksum).map(|(_, share)| share)
+        let in_force = self.in_force();
+        self.early.take_if(|(mark, _)| *mark == in_force).map(|(_, share)| share)
     }
 }

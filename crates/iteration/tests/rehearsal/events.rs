@@ -108,7 +108,7 @@ impl Rehearsal {
             prices.of(member, chance as f64 / f64::from(u32::MAX))
         } else if let Some(row_s) = self.fleet.row_s.filter(|_| id.tier == 0 || !self.fleet.times_upper) {
             self.owing.push(id);
-            row_s * member.role.weight
+            row_s * member.role.weight * if id.tier == 0 { 1.0 } else { 0.5 }
         } else {
             member.make_step()
         };

@@ -13,7 +13,7 @@ pub struct Staging {
     pub prices: Option<Prices>,
 }
 
-/// What a step takes, give or take a fifth.
+/// What a sweep or a cycle takes, give or take a fifth. A cycle is two steps.
 #[derive(Clone, Copy, Debug)]
 pub struct Prices {
     pub sweep_s: f64,
@@ -29,8 +29,8 @@ impl Prices {
         let mean_s = match unit.tier {
             0 if !member.is_answered || member.unit.readiness() == Readiness::Urgent => 0.0,
             0 => self.sweep_s,
-            2.. if parent.is_none() => self.top_s,
-            _ => self.middle_s,
+            2.. if parent.is_none() => self.top_s / 2.0,
+            _ => self.middle_s / 2.0,
         };
         mean_s * (0.8 + 0.4 * chance)
     }

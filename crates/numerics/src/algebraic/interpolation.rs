@@ -115,13 +115,12 @@ impl Interpolation {
         fine
     }
 
-    /// `fine = P coarse`, in single precision.
-    pub(super) fn prolong(&self, coarse: &[f32], fine: &mut [f32]) {
-        let (mask, coarse) = ((1 << self.column_bits) - 1, &coarse[..self.padded_width()]);
-        for (row, fine) in self.rows.iter().zip(fine) {
-            let term = |k: usize| (row[k] & !mask) as f32 * coarse[(row[k] & mask) as usize];
-            *fine = ((term(0) + term(1)) + (term(2) + term(3))) * WEIGHT_UNIT as f32;
-        }
+    /// Row `i` of `P coarse`, in single precision.
+    #[inline(always)]
+    pub(super) fn prolonged(&self, i: usize, coarse: &[f32]) -> f32 {
+        let (mask, row) = ((1 << self.column_bits) - 1, self.rows[i]);
+        let term = |k: usize| (row[k] & !mask) as f32 * coarse[(row[k] & mask) as usize];
+        ((term(0) + term(1)) + (term(2) + term(3))) * WEIGHT_UNIT as f32
     }
 
     /// The coarse points that some rows interpolate from, in order.

@@ -10,11 +10,12 @@ pub struct Level {
     pub transfer: Transfer,
     smoother: Smoother,
     sweeps: u32,
+    /// The points that are not coarse. The others are only copied from level to level.
+    fine: Vec<u32>,
     /// What each row of the transfer is scaled by, once any [ground](Self::set_ground) has been added.
     scales: Vec<f32>,
     /// The residual, padded as the interpolation of the level above needs.
     pub residual: Vec<f64>,
-    steps: Vec<f32>,
     /// The correction, in the units that [`Level::correct`] was given.
     correction: Vec<f32>,
 }
@@ -22,11 +23,18 @@ pub struct Level {
 impl Level {
     /// Columns of `a` past its last row are ignored.
     pub fn new(a: CsrView, transfer: Transfer, sweeps: u32) -> Self {
-        let smoother = Smoother::new(a, transfer.interpolation.points(), transfer.restriction.is_none());
-        let residual = vec![0.0; Interpolation::padded(smoother.height())];
-        let (steps, mut correction) = (smoother.vector(), smoother.vector());
+        Self::holding(a, transfer, sweeps, |_| false)
+    }
+
+    /// Coarse points that are held keep the correction that the level below gives them.
+    pub fn holding(a: CsrView, transfer: Transfer, sweeps: u32, is_held: impl Fn(usize) -> bool) -> Self {
+        let points = transfer.interpolation.points();
+        let smoother = Smoother::new(a, points, is_held, transfer.restriction.is_none());
+        let mut coarse = points.iter().peekable();
+        let fine = (0..a.height() as u32).filter(|i| coarse.next_if_eq(&i).is_none()).collect();
+        let (residual, mut correction) = (vec![0.0; Interpolation::padded(a.height())], smoother.vector());
         correction.resize(correction.len().max(residual.len()), 0.0);
-        Self { transfer, smoother, sweeps, scales: Vec::new(), residual, steps, correction }
+        Self { transfer, smoother, sweeps, fine, scales: Vec::new(), residual, correction }
     }
 
     pub fn height(&self) -> usize {
@@ -38,24 +46,22 @@ impl Level {
     ///
     /// A fine point that has ground follows its coarse points only as far as its links outweigh that, so its weights are scaled
     /// down. What the ground then draws from it is lumped onto those points. The links stay as they are.
-    pub fn set_ground(levels: &mut [Level], ground: Vec<f64>) -> Vec<f64> {
-        levels.iter_mut().fold(ground, |ground, level| {
-            level.scales = level.smoother.set_ground(&ground);
-            level.transfer.interpolation.points().iter().for_each(|&i| level.scales[i as usize] = 1.0);
-            let mut below = vec![0.0; level.transfer.interpolation.padded_width()];
-            level.restrict_scaled(&ground, &mut below);
-            below.truncate(level.transfer.interpolation.width());
-            below
-        })
-    }
-
-    fn restrict_scaled(&self, fine: &[f64], below: &mut [f64]) {
-        let (restriction, fine) = (self.transfer.restriction(), fine.iter().copied());
-        if self.scales.is_empty() {
-            restriction.restrict(fine.enumerate(), below);
-        } else {
-            restriction.restrict(fine.zip(&self.scales).map(|(r, &scale)| r * f64::from(scale)).enumerate(), below);
-        }
+    ///
+    /// It uses the levels' residuals as scratch, so a cycle that was half done must begin again.
+    pub fn set_ground(levels: &mut [Level], ground: &[f64]) -> Vec<f64> {
+        let (Some(last), Some(finest)) =
+            (levels.last().map(|it| it.transfer.interpolation.width()), levels.first_mut())
+        else {
+            return ground.to_vec();
+        };
+        finest.residual[..ground.len()].copy_from_slice(ground);
+        let mut coarse = vec![0.0; Interpolation::padded(last)];
+        Self::descend(levels, &mut coarse, |level| {
+            level.scales.resize(level.residual.len(), 1.0);
+            level.smoother.set_ground(&level.residual, &mut level.scales);
+        });
+        coarse.truncate(last);
+        coarse
     }
 
     /// Smooths the correction `coarse` up through `levels`, which hold their residuals, and adds the result to `x`.
@@ -70,22 +76,35 @@ impl Level {
         coarse.resize(Interpolation::padded(coarse.len()), 0.0);
         let mut below = &coarse[..];
         for level in levels.iter_mut().rev() {
-            level.transfer.interpolation.prolong(below, &mut level.correction);
-            level.correction.iter_mut().zip(&level.scales).for_each(|(z, scale)| *z *= scale);
-            level.smoother.divide(&level.residual, 1.0 / unit, &mut level.steps);
-            (0..level.sweeps).for_each(|_| level.smoother.sweep(&level.steps, &mut level.correction));
+            let Level { transfer: Transfer { interpolation, .. }, fine, scales, correction, .. } = level;
+            interpolation.points().iter().zip(below).for_each(|(&i, &z)| correction[i as usize] = z);
+            for i in fine.iter().map(|&i| i as usize) {
+                correction[i] = interpolation.prolonged(i, below) * scales.get(i).unwrap_or(&1.0);
+            }
+            level.smoother.smooth(&level.residual, 1.0 / unit, level.sweeps, correction);
             below = &level.correction;
         }
         x.iter_mut().zip(below).for_each(|(x, &z)| *x += unit * f64::from(z));
     }
 
-    /// Restricts the first `rows` of the finest level's residual to all the other levels, and on to `coarse`.
-    pub fn restrict(mut levels: &mut [Level], mut rows: usize, coarse: &mut [f64]) {
+    /// Restricts the finest level's residual to all the other levels, and on to `coarse`.
+    pub fn restrict(levels: &mut [Level], coarse: &mut [f64]) {
+        Self::descend(levels, coarse, |_| {});
+    }
+
+    fn descend(mut levels: &mut [Level], coarse: &mut [f64], prepare: impl Fn(&mut Level)) {
         while let Some((level, rest)) = levels.split_first_mut() {
+            prepare(level);
             let below = rest.first_mut().map_or(&mut *coarse, |below| &mut below.residual);
-            below.fill(0.0);
-            level.restrict_scaled(&level.residual[..rows], below);
-            (rows, levels) = (level.transfer.interpolation.width(), rest);
+            let Level { transfer, fine, scales, residual, .. } = &*level;
+            let (points, scale) = (transfer.interpolation.points(), |i| f64::from(*scales.get(i).unwrap_or(&1.0_f32)));
+            below.iter_mut().zip(points).for_each(|(below, &i)| *below = residual[i as usize]);
+            transfer
+                .restriction()
+                .restrict(fine.iter().map(|&i| i as usize).map(|i| (i, residual[i] * scale(i))), below);
+            // What is not finite would otherwise stay there for good.
+            below[points.len()..].fill(0.0);
+            levels = rest;
         }
     }
 

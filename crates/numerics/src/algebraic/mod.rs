@@ -4,10 +4,12 @@
 //! agreed between blocks. Everything here is deterministic, bit for bit, on every processor.
 
 mod accumulator;
+mod balance;
 mod coarsen;
 mod dense;
 mod dominance;
 mod flows;
+mod gather;
 mod interpolation;
 mod level;
 mod multigrid;
@@ -18,6 +20,7 @@ mod transfer;
 mod weights;
 
 pub(crate) use accumulator::Accumulator;
+pub use balance::Balance;
 pub use coarsen::{coarsen, keep_in_view};
 pub use dominance::dominating_scales;
 pub use flows::Flows;

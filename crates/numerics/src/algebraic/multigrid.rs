@@ -50,14 +50,14 @@ impl Multigrid {
 
     /// Makes it a hierarchy of the matrix that it was built from, with `ground` added to a diagonal that is positive.
     pub fn set_ground(&mut self, ground: Vec<f64>) {
-        self.bottom = Dense::new(self.bottom_matrix.view(), &Level::set_ground(&mut self.levels, ground));
+        self.bottom = Dense::new(self.bottom_matrix.view(), &Level::set_ground(&mut self.levels, &ground));
     }
 
     /// One cycle on `A z = r`, from zero: adds `z` to `x`. It is linear in `r` to single precision, but not symmetric.
     pub fn correct(&mut self, r: &[f64], x: &mut [f64]) {
         let finest = self.levels.first_mut().map_or(&mut self.bottom_residual, |level| &mut level.residual);
         finest.iter_mut().zip(r).zip(&self.signs).for_each(|((signed, r), &sign)| *signed = f64::from(sign) * r);
-        Level::restrict(&mut self.levels, self.signs.len(), &mut self.bottom_residual);
+        Level::restrict(&mut self.levels, &mut self.bottom_residual);
         Level::correct(&mut self.levels, &self.bottom.solve(&self.bottom_residual), &mut x[..self.signs.len()]);
     }
 

@@ -7,6 +7,7 @@
 
 use multiversion::multiversion;
 
+use super::gather::{Gather, WIDTH, gathering};
 use crate::{CsrView, headroom};
 
 const LANES: usize = 16;
@@ -25,22 +26,26 @@ const LENGTHS: usize = 64;
 pub struct Smoother {
     /// The fine rows, and then the coarse ones.
     passes: [Pass; 2],
-    inverse_diagonal: Vec<f64>,
+    height: usize,
     column_mask: i32,
     is_symmetric: bool,
-    /// The inverse diagonal and the slices' scales as they were built, once any ground has been added.
-    ungrounded: Option<(Vec<f64>, Vec<[f32; LANES]>)>,
 }
 
+#[derive(Default)]
 struct Pass {
     slices: Vec<Slice>,
     words: Vec<[i32; LANES]>,
+    /// Of each slice's diagonals.
+    inverses: Vec<[f64; LANES]>,
+    /// Those and the slices' scales as they were built, once any ground has been added.
+    ungrounded: Vec<([f64; LANES], [f32; LANES])>,
 }
 
-/// `z[row] = r[row] / diagonal + scale · Σ word · z[column]`, for each lane.
+/// `z[row] = step + scale · Σ word · z[column]`, for each lane, where the step is the residual over the diagonal.
 struct Slice {
     rows: [u32; LANES],
     scales: [f32; LANES],
+    steps: [f32; LANES],
     length: u32,
 }
 
@@ -48,6 +53,7 @@ struct Slice {
 #[derive(Clone, Copy)]
 struct PackedRow {
     row: u32,
+    inverse: f64,
     scale: f32,
     start: u32,
     length: u32,
@@ -56,8 +62,8 @@ struct PackedRow {
 
 impl Smoother {
     /// Columns past the last row are ignored. The `coarse_points` are relaxed last: the level below has just given them
-    /// better values than their neighbours have.
-    pub fn new(a: CsrView, coarse_points: &[u32], is_symmetric: bool) -> Self {
+    /// better values than their neighbours have. Those of them that are held are not relaxed at all.
+    pub fn new(a: CsrView, coarse_points: &[u32], is_held: impl Fn(usize) -> bool, is_symmetric: bool) -> Self {
         let height = a.height();
         let column_bits = (height + 1).next_power_of_two().ilog2();
         assert!(column_bits <= 28, "a level of {height} points leaves no room for weights");
@@ -65,10 +71,10 @@ impl Smoother {
             passes: [height - coarse_points.len(), coarse_points.len()].map(|rows| Pass {
                 slices: Vec::with_capacity(rows / LANES + height / WINDOW + 1),
                 words: Vec::with_capacity(a.nonzeros() / LANES * rows / height.max(1) * 5 / 4),
+                ..Pass::default()
             }),
-            inverse_diagonal: Vec::with_capacity(height),
+            height,
             is_symmetric,
-            ungrounded: None,
             column_mask: (1 << column_bits) - 1,
         };
         // Each point's colour as a bit, or 0 if it has none yet.
@@ -82,16 +88,20 @@ impl Smoother {
             rows.clear();
             let mut end = 0;
             for i in window {
-                let (scale, length) = smoother.pack(a, i, &mut words[end..]);
+                let is_coarse = coarse_points.next_if_eq(&&(i as u32)).is_some();
+                if is_coarse && is_held(i) {
+                    continue;
+                }
+                let (inverse, scale, length) = smoother.pack(a, i, &mut words[end..]);
                 let column = |word: &i32| (word & smoother.column_mask) as usize;
                 let taken = words[end..end + length].iter().fold(0, |taken, word| taken | colours[column(word)]);
-                let lowest = if coarse_points.next_if_eq(&&(i as u32)).is_some() { COLOURS / 2 } else { 0 };
+                let lowest = if is_coarse { COLOURS / 2 } else { 0 };
                 let colour = lowest + (taken >> lowest).trailing_ones() as usize % (COLOURS / 2);
                 colours[i] = 1 << colour;
                 // Lengths rise in one colour and fall in the next, so that a slice of two colours wastes little.
                 let rank = length.min(LENGTHS - 1) ^ (colour % 2 * (LENGTHS - 1));
                 let key = (colour * LENGTHS + rank) as u16;
-                rows.push(PackedRow { row: i as u32, scale, start: end as u32, length: length as u32, key });
+                rows.push(PackedRow { row: i as u32, inverse, scale, start: end as u32, length: length as u32, key });
                 end += length;
             }
             counting_sort(&rows, &mut sorted);
@@ -104,9 +114,9 @@ impl Smoother {
         smoother
     }
 
-    /// Writes a row's words, and notes its diagonal. Returns its scale and length.
+    /// Writes a row's words. Returns the inverse of its diagonal, its scale and its length.
     #[inline]
-    fn pack(&mut self, a: CsrView, i: usize, words: &mut [i32]) -> (f32, usize) {
+    fn pack(&self, a: CsrView, i: usize, words: &mut [i32]) -> (f64, f32, usize) {
         let height = a.height();
         let is_coupling = |j: usize| (j != i) & (j < height);
         let (mut sum, mut diagonal, mut largest) = (0.0, 0.0, f64::MIN_POSITIVE.sqrt());
@@ -131,33 +141,45 @@ impl Smoother {
         // A hub has many small entries that matter together: it must not lose its diagonal with them.
         let diagonal = if lumped > 0.5 * diagonal { lumped } else { diagonal };
         let inverse = if diagonal.is_normal() { 1.0 / diagonal } else { 0.0 };
-        self.inverse_diagonal.push(inverse);
-        ((-inverse / to_word) as f32, length)
+        (inverse, (-inverse / to_word) as f32, length)
     }
 
     pub fn height(&self) -> usize {
-        self.inverse_diagonal.len()
+        self.height
     }
 
-    /// Adds `ground` to the diagonal that it was built with. Returns each row's built diagonal as a part of its new one.
-    pub(super) fn set_ground(&mut self, ground: &[f64]) -> Vec<f32> {
-        let Self { passes, inverse_diagonal, ungrounded, .. } = self;
-        let (inverses, scales) = ungrounded.get_or_insert_with(|| {
-            (inverse_diagonal.clone(), passes.iter().flat_map(|pass| &pass.slices).map(|slice| slice.scales).collect())
-        });
-        let mut parts = Vec::with_capacity(inverses.len());
-        for ((inverse, &built), &ground) in inverse_diagonal.iter_mut().zip(&*inverses).zip(ground) {
-            // The one point that is left of an island was built with no diagonal, or with rounding of either sign.
-            let has_only_ground = built <= 0.0 && ground > f64::MIN_POSITIVE;
-            let part = if has_only_ground { 0.0 } else { 1.0 / (1.0 + (ground * built).max(0.0)) };
-            *inverse = if has_only_ground { 1.0 / ground } else { part * built };
-            parts.push(part as f32);
+    /// Adds `ground` to the diagonal that it was built with, and sets each fine row's built diagonal as a part of its new one.
+    /// Both vectors need one spare place.
+    pub(super) fn set_ground(&mut self, ground: &[f64], parts: &mut [f32]) {
+        assert!(ground.len() > self.height);
+        for (pass, is_fine) in self.passes.iter_mut().zip([true, false]) {
+            let Pass { slices, inverses, ungrounded, .. } = pass;
+            if ungrounded.is_empty() {
+                ungrounded.extend(inverses.iter().zip(&*slices).map(|(inverses, slice)| (*inverses, slice.scales)));
+            }
+            gathering(
+                #[inline(always)]
+                |gather| {
+                    for ((slice, inverses), (built, scales)) in slices.iter_mut().zip(inverses).zip(&*ungrounded) {
+                        // SAFETY: no row is past the height.
+                        let (ground, mut part) = (unsafe { slice.fetch(gather, ground) }, [0.0; LANES]);
+                        for lane in 0..LANES {
+                            let (ground, built) = (ground[lane], built[lane]);
+                            // The one point that is left of an island was built with no diagonal, or with rounding of either sign.
+                            let has_only_ground = (built <= 0.0) & (ground > f64::MIN_POSITIVE);
+                            let added = if ground * built > 0.0 { ground * built } else { 0.0 };
+                            let share = 1.0 / if has_only_ground { ground } else { 1.0 + added };
+                            inverses[lane] = if has_only_ground { share } else { share * built };
+                            part[lane] = if has_only_ground { 0.0 } else { share as f32 };
+                            slice.scales[lane] = scales[lane] * part[lane];
+                        }
+                        if is_fine {
+                            slice.rows.iter().zip(part).for_each(|(&row, part)| parts[row as usize] = part);
+                        }
+                    }
+                },
+            );
         }
-        for (slice, built) in passes.iter_mut().flat_map(|pass| &mut pass.slices).zip(&*scales) {
-            slice.scales =
-                std::array::from_fn(|lane| built[lane] * parts.get(slice.rows[lane] as usize).unwrap_or(&0.0));
-        }
-        parts
     }
 
     /// A vector of zeros, long enough for any column that a word could name. Its tail is never touched.
@@ -165,21 +187,88 @@ impl Smoother {
         vec![0.0; self.column_mask as usize + 1]
     }
 
-    /// The largest change that one relaxation would make from zero.
+    /// The largest change that one relaxation would make from zero. `r` needs one spare place, which must be finite.
     pub(super) fn largest_step(&self, r: &[f64]) -> f64 {
-        largest_product(r, &self.inverse_diagonal)
+        assert!(r.len() > self.height);
+        gathering(
+            #[inline(always)]
+            |gather| {
+                let mut largest = [0.0; LANES];
+                for pass in &self.passes {
+                    for (slice, inverses) in pass.slices.iter().zip(&pass.inverses) {
+                        // SAFETY: no row is past the height.
+                        let r = unsafe { slice.fetch(gather, r) };
+                        for lane in 0..LANES {
+                            let step = (r[lane] * inverses[lane]).abs();
+                            largest[lane] = if step > largest[lane] { step } else { largest[lane] };
+                        }
+                    }
+                }
+                largest.into_iter().fold(0.0, f64::max)
+            },
+        )
     }
 
-    /// `steps = scale · r / diagonal`.
-    pub(super) fn divide(&self, r: &[f64], scale: f64, steps: &mut [f32]) {
-        for ((step, r), inverse) in steps.iter_mut().zip(r).zip(&self.inverse_diagonal) {
-            *step = (r * inverse * scale) as f32;
+    /// Makes so many sweeps on `A z = scale · r`. `r` is as above, and `z` is a [`Smoother::vector`].
+    pub(super) fn smooth(&mut self, r: &[f64], scale: f64, sweeps: u32, z: &mut [f32]) {
+        assert!(r.len() > self.height);
+        let mask = self.column_mask;
+        // Cut to the mask, the vector needs no further checks of bounds.
+        let z = &mut z[..=mask as usize];
+        gathering(
+            #[inline(always)]
+            |gather| {
+                for sweep in 0..sweeps {
+                    for pass in &mut self.passes {
+                        let mut words = &pass.words[..];
+                        for (slice, inverses) in pass.slices.iter_mut().zip(&pass.inverses) {
+                            if sweep == 0 {
+                                // SAFETY: no row is past the height.
+                                let r = unsafe { slice.fetch(gather, r) };
+                                for lane in 0..LANES {
+                                    slice.steps[lane] = (r[lane] * inverses[lane] * scale) as f32;
+                                }
+                            }
+                            let words = words.split_off(..slice.length as usize).expect("a slice has its words");
+                            slice.relax(gather, words, mask as u32, z);
+                        }
+                    }
+                }
+            },
+        );
+    }
+}
+
+impl Slice {
+    /// # Safety
+    /// Its rows must lie within the vector.
+    #[inline(always)]
+    unsafe fn fetch(&self, gather: Gather, from: &[f64]) -> [f64; LANES] {
+        let [low, high] = bytemuck::cast(self.rows);
+        // SAFETY: the caller vouches for the rows.
+        bytemuck::cast(unsafe { [gather.doubles(from, low), gather.doubles(from, high)] })
+    }
+
+    #[inline(always)]
+    fn relax(&self, gather: Gather, words: &[[i32; LANES]], mask: u32, z: &mut [f32]) {
+        assert!((mask as usize) < z.len() && mask <= i32::MAX as u32);
+        let mut sums = [0.0f32; LANES];
+        for step in words {
+            let mut columns = [0; LANES];
+            for lane in 0..LANES {
+                columns[lane] = step[lane] as u32 & mask;
+            }
+            let [low, high]: [[u32; WIDTH]; 2] = bytemuck::cast(columns);
+            // SAFETY: no column exceeds the mask.
+            let values: [f32; LANES] = bytemuck::cast(unsafe { [gather.singles(z, low), gather.singles(z, high)] });
+            for lane in 0..LANES {
+                sums[lane] += step[lane] as f32 * values[lane];
+            }
         }
-    }
-
-    /// One sweep on `A z = r`, given [`Smoother::divide`]'s steps.
-    pub(super) fn sweep(&self, steps: &[f32], z: &mut [f32]) {
-        self.passes.iter().for_each(|pass| sweep(&pass.slices, &pass.words, self.column_mask as u32, steps, z));
+        sums.iter_mut().zip(&self.steps).zip(&self.scales).for_each(|((sum, step), scale)| *sum = step + scale * *sum);
+        for lane in 0..LANES {
+            z[(self.rows[lane] & mask) as usize] = sums[lane];
+        }
     }
 }
 
@@ -187,32 +276,17 @@ impl Pass {
     /// Spare lanes and words point at `z[spare]`, which is always 0.
     fn push_slice(&mut self, rows: &[PackedRow], words: &[i32], spare: usize) {
         let length = rows.iter().map(|row| row.length).max().unwrap_or(0);
-        let mut slice = Slice { rows: [spare as u32; LANES], scales: [0.0; LANES], length };
+        let mut slice = Slice { rows: [spare as u32; LANES], scales: [0.0; LANES], steps: [0.0; LANES], length };
+        let mut inverses = [0.0; LANES];
         let first = self.words.len();
         self.words.resize(first + length as usize, [spare as i32; LANES]);
         for (lane, row) in rows.iter().enumerate() {
-            (slice.rows[lane], slice.scales[lane]) = (row.row, row.scale);
+            (slice.rows[lane], slice.scales[lane], inverses[lane]) = (row.row, row.scale, row.inverse);
             let words = &words[row.start as usize..][..row.length as usize];
             self.words[first..].iter_mut().zip(words).for_each(|(step, &word)| step[lane] = word);
         }
         self.slices.push(slice);
-    }
-}
-
-#[multiversion(targets("x86_64+avx2"))]
-fn sweep(slices: &[Slice], mut words: &[[i32; LANES]], mask: u32, steps: &[f32], z: &mut [f32]) {
-    // Cut to the mask, the vectors need no further checks of bounds.
-    let (steps, z) = (&steps[..=mask as usize], &mut z[..=mask as usize]);
-    for slice in slices {
-        let mut sums = [0.0f32; LANES];
-        for step in words.split_off(..slice.length as usize).expect("a slice has its words") {
-            for lane in 0..LANES {
-                sums[lane] += step[lane] as f32 * z[(step[lane] as u32 & mask) as usize];
-            }
-        }
-        for ((&row, scale), sum) in slice.rows.iter().zip(slice.scales).zip(sums) {
-            z[(row & mask) as usize] = steps[(row & mask) as usize] + scale * sum;
-        }
+        self.inverses.push(inverses);
     }
 }
 

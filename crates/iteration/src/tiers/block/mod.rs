@@ -8,6 +8,7 @@ mod interim;
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use exchanges::Exchanges;
 use freewheel_model::{Neighbour, Patch, Slab};
 use interim::Interim;
@@ -33,6 +34,8 @@ pub(crate) struct TieredBlock {
     stage: Stage,
     /// For each of the block's coarse points, the own row that it is, if any. Known once the parent has been told.
     coarse_rows: Option<Vec<Option<usize>>>,
+    /// What the parent was told then.
+    part: Bytes,
     /// The patch's neighbours in their order, and then the parent.
     circle: Circle,
     run: Run,
@@ -80,6 +83,7 @@ impl TieredBlock {
             patch,
             stage,
             coarse_rows: None,
+            part: Bytes::new(),
             circle: Circle::new(contacts, is_symmetric, false),
             run: Run::default(),
         }
@@ -145,12 +149,14 @@ impl TieredBlock {
         self.coarse_rows = Some(part.points.iter().map(|point| own_ids.binary_search(&point.id).ok()).collect());
         let parent = &mut self.circle.contacts[self.patch.neighbours.len()];
         parent.expect(part.points.len());
-        publish.push(Update { peer: parent.unit, channel: PART, payload: Payload::encode(part) });
+        self.part = Payload::encoded(part);
+        publish.push(Update { peer: parent.unit, channel: PART, payload: Payload::Bytes(self.part.clone()) });
     }
 
     fn start(&mut self) {
         let (is_warm, splits_guess) = (self.is_warm(), self.splits_guess());
-        let Self { patch, stage: Stage::Ready(hierarchy), coarse_rows: Some(coarse_rows), circle, run } = self else {
+        let Self { patch, stage: Stage::Ready(hierarchy), coarse_rows: Some(coarse_rows), part, circle, run } = self
+        else {
             unreachable!("a set-up says its coarse part before it is done")
         };
         let (parent, neighbours) = circle.contacts.split_last_mut().expect("a block has a parent");
@@ -173,7 +179,7 @@ impl TieredBlock {
         if let Some(u) = parent.run.values.as_ref().filter(|_| run.start.late) {
             hierarchy.start_from_coarse(u);
         }
-        report(hierarchy.as_mut(), circle);
+        report(hierarchy.as_mut(), part, circle);
         if is_warm {
             let neighbours = circle.contacts[..patch.neighbours.len()].iter_mut();
             neighbours.enumerate().for_each(|(i, neighbour)| neighbour.say(hierarchy.export(i)));
@@ -182,7 +188,9 @@ impl TieredBlock {
     }
 
     fn sweep(&mut self) -> Step {
-        let Self { stage: Stage::Ready(hierarchy), circle, run, .. } = self else { unreachable!("it has started") };
+        let Self { stage: Stage::Ready(hierarchy), part, circle, run, .. } = self else {
+            unreachable!("it has started")
+        };
         let is_news = circle.contacts.last().is_some_and(|parent| parent.run.is_fresh);
         let (parent, neighbours) = circle.contacts.split_last_mut().expect("a block has a parent");
         for (i, neighbour) in neighbours.iter_mut().enumerate().filter(|(_, neighbour)| neighbour.run.is_fresh) {
@@ -190,7 +198,7 @@ impl TieredBlock {
         }
         let residual_squared = hierarchy.relax(run.swept_on.insert(parent.take().expect("the parent has spoken")));
         neighbours.iter_mut().enumerate().for_each(|(i, neighbour)| neighbour.say(hierarchy.export(i)));
-        report(hierarchy.as_mut(), circle);
+        report(hierarchy.as_mut(), part, circle);
         run.interim = None;
         run.sweeps_on_this_u = if is_news { 1 } else { run.sweeps_on_this_u.saturating_add(1) };
         circle.note_sweep(residual_squared, true);
@@ -213,10 +221,10 @@ impl TieredBlock {
 }
 
 /// Leaves the share for the parent, and with it any revision of the block's part of the coarse matrix.
-fn report(hierarchy: &mut dyn Hierarchy, circle: &mut Circle) {
+fn report(hierarchy: &mut dyn Hierarchy, part: &[u8], circle: &mut Circle) {
     let share = hierarchy.share();
     match hierarchy.revision() {
-        Some(Revised::Links(entries)) => circle.revise(Revision::new(&entries)),
+        Some(Revised::Links(entries)) => circle.revise(Revision::new(&entries).unless_in(part)),
         Some(Revised::Ground) => circle.note_switches(),
         None => {}
     }

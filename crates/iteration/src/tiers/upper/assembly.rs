@@ -15,10 +15,7 @@ use super::{condensation::Condensation, parts::Parts, solver::Solver, summit::Su
 use crate::{
     Channel, Payload, UnitId, Update,
     hierarchy::{CoarsePart, CoarsePoint, layered::Territory, network},
-    tiers::{
-        CLAIMS, PART, Tree,
-        sketch::{Sketch, SketchedMatrix},
-    },
+    tiers::{CLAIMS, PART, Tree, sketch::Sketch},
 };
 
 pub(super) struct Assembly {
@@ -58,8 +55,7 @@ enum Stage {
 
 pub(super) enum Built {
     Nothing,
-    /// With its sketch.
-    Solver(Box<Solver>, SketchedMatrix),
+    Solver(Box<Solver>),
     Summit(Box<Summit>),
 }
 
@@ -216,6 +212,6 @@ impl Assembly {
         if is_top {
             self.stage = Stage::Summing(expanded);
         }
-        Built::Solver(solver.into(), sketch.matrix)
+        Built::Solver(solver.into())
     }
 }

@@ -5,8 +5,6 @@
 
 use freewheel_numerics::{Csr, algebraic::Multigrid};
 
-use super::balance::Balance;
-
 pub(super) struct Interior {
     /// The kept points that no other unit uses.
     points: Vec<usize>,
@@ -15,13 +13,18 @@ pub(super) struct Interior {
 
 impl Interior {
     /// `pinned` is in order.
-    pub fn new(sketch: &Csr, pinned: &[u32]) -> Self {
-        let points = Vec::from_iter((0..sketch.height()).filter(|&i| pinned.binary_search(&(i as u32)).is_err()));
-        let mut place = vec![None; sketch.height()];
-        points.iter().zip(0_u32..).for_each(|(&i, k)| place[i] = Some(k));
-        let (place, rows) = (&place, points.iter().zip(0_u32..));
-        let entries = rows.flat_map(|(&i, k)| sketch.entries(i).filter_map(move |(j, a)| Some((k, place[j]?, a))));
-        Self { multigrid: Multigrid::new(Csr::from_triplets(points.len(), points.len(), entries).view()), points }
+    pub fn new(sketch: &Csr, pinned: &[u32], is_symmetric: bool) -> Self {
+        let mut pinned = pinned.iter().peekable();
+        let points = Vec::from_iter((0..sketch.height()).filter(|&i| pinned.next_if_eq(&&(i as u32)).is_none()));
+        let mut place = vec![u32::MAX; sketch.height()];
+        points.iter().zip(0..).for_each(|(&i, k)| place[i] = k);
+        let mut within = Csr::with_capacity(points.len(), points.len(), sketch.values.len());
+        for &i in &points {
+            let entries = sketch.entries(i).map(|(j, value)| (place[j], value, place[j] != u32::MAX));
+            within.push_wanted(sketch.row(i).0.len(), entries);
+            within.end_row();
+        }
+        Self { multigrid: Multigrid::knowing(within.view(), is_symmetric), points }
     }
 
     /// It has a value for each of the sketch's points.
@@ -29,12 +32,11 @@ impl Interior {
         self.multigrid.set_ground(self.points.iter().map(|&i| ground[i]).collect());
     }
 
-    /// Brings the parent's `answer` to an older share up to date with this one. It is unchanged if it already fits.
-    pub fn improve(&mut self, sketch: &Balance, share: &[f64], answer: &[f64]) -> Vec<f64> {
-        let residual = Vec::from_iter(self.points.iter().map(|&i| share[i] - sketch.outflow(i, answer)));
-        let (mut correction, mut solution) = (vec![0.0; residual.len()], answer.to_vec());
+    /// Adds a cycle's correction to `u`, given its residual at each of the sketch's points.
+    pub fn improve(&mut self, residual: &[f64], u: &mut [f64]) {
+        let residual = Vec::from_iter(self.points.iter().map(|&i| residual[i]));
+        let mut correction = vec![0.0; residual.len()];
         self.multigrid.correct(&residual, &mut correction);
-        self.points.iter().zip(correction).for_each(|(&i, correction)| solution[i] += correction);
-        solution
+        self.points.iter().zip(correction).for_each(|(&i, correction)| u[i] += correction);
     }
 }

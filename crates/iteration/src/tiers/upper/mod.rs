@@ -6,7 +6,6 @@
 
 mod accord;
 mod assembly;
-mod balance;
 mod condensation;
 mod dead_band;
 mod interior;
@@ -33,6 +32,11 @@ use crate::{Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update, chan
 
 /// A cycle is urgent once this part of the children have news.
 const URGENT_NEWS: f64 = 0.1;
+/// But the middle blocks over blocks are so many that they would take a fifth of the fleet. One of them is urgent so many
+/// times while each of its children speaks once...
+const CYCLES_A_ROUND: f64 = 4.0;
+/// ...and once for so many of its parent's answers.
+const ANSWERS_A_CYCLE: f64 = 4.0;
 
 pub(crate) struct UpperUnit {
     assembly: Option<Assembly>,
@@ -118,7 +122,7 @@ impl UpperUnit {
             Task::Accord
         } else if self.circle.has_news() {
             Task::Flush
-        } else if self.can_revise() {
+        } else if self.can_revise() && !self.is_midway() {
             Task::Revise
         } else if self.can_descend() {
             Task::Cycle
@@ -131,13 +135,13 @@ impl UpperUnit {
         let (children, others) = self.circle.contacts.split_at_mut(self.children);
         match self.assembly.as_mut().map_or(Built::Nothing, |assembly| assembly.advance(publish)) {
             Built::Nothing => {}
-            Built::Solver(solver, sketch) => {
+            Built::Solver(solver) => {
                 children.iter_mut().enumerate().for_each(|(k, child)| child.expect(solver.children.share_length(k)));
                 if !self.is_top {
                     others[0].expect(solver.condensation.kept().len());
                 }
                 if solver.children.is_nonlinear() {
-                    self.circle.revise(Revision::new(&sketch));
+                    self.circle.revise(Revision::of_set_up());
                 }
                 self.solver = Some(solver);
             }
@@ -191,7 +195,18 @@ impl UpperUnit {
         self.assembly.is_none() && self.circle.contacts[self.children..].iter().all(Contact::has_spoken)
     }
 
+    /// Whether the second half of a cycle is to be the next step.
+    fn is_midway(&self) -> bool {
+        self.run.descent.is_some() && self.halves_cycles()
+    }
+
+    /// Each half is a step, so that the share need not wait for the second, which uses the latest answer from above.
+    fn halves_cycles(&self) -> bool {
+        self.run.has_cycled && !self.circle.is_settling()
+    }
+
     fn cycle(&mut self) -> Step {
+        let (is_midway, halves_cycles) = (self.is_midway(), self.halves_cycles());
         let (can_ascend, is_settling) = (self.can_ascend(), self.circle.is_settling());
         let (children, others) = self.circle.contacts.split_at_mut(self.children);
         let solver = self.solver.as_mut().expect("the unit is set up");
@@ -201,7 +216,7 @@ impl UpperUnit {
         if is_first && is_news {
             solver.u = solver.children.mean_values(&Vec::from_iter(shares(children)));
         }
-        if self.run.descent.is_none() || is_settling || is_news {
+        if self.run.descent.is_none() || !is_midway && (is_settling || is_news) {
             let is_worth_telling = self.run.turnover.hear(children.iter().map(|child| child.run.is_fresh))
                 || others.iter().any(|other| other.run.revisions_out.has_unsent());
             let (share, residual_squared) = solver.descend(children.iter_mut().filter_map(Contact::take));
@@ -210,6 +225,9 @@ impl UpperUnit {
                 self.run.accord.share = Some(share.clone());
             }
             self.run.descent = Some((share, residual_squared));
+            if halves_cycles {
+                return Step::Preparing;
+            }
         }
         let Some((share, mut residual_squared)) = self.run.descent.take_if(|_| can_ascend) else {
             return Step::Preparing;
@@ -241,17 +259,27 @@ impl UpperUnit {
         if self.circle.is_under_way() { Step::Swept { residual_squared } } else { Step::Preparing }
     }
 
+    fn is_urged(&self, news: usize, is_answered: bool) -> bool {
+        let (children, others) = self.circle.contacts.split_at(self.children);
+        let news = news as f64 / children.len() as f64;
+        if self.is_top || children[0].unit.tier > 0 {
+            return news >= URGENT_NEWS || is_answered && !self.is_top;
+        }
+        let answers = if is_answered { others[0].run.unused } else { 0 };
+        news * CYCLES_A_ROUND + f64::from(answers) / ANSWERS_A_CYCLE >= 1.0
+    }
+
     fn cycle_readiness(&self) -> Readiness {
         let (children, others) = self.circle.contacts.split_at(self.children);
         let news = children.iter().filter(|child| child.run.is_fresh).count();
         let is_answered = self.can_ascend() && others.iter().any(|other| other.run.is_fresh);
-        if !self.run.has_cycled && (self.run.descent.is_none() || self.can_ascend()) {
+        if self.is_midway() || !self.run.has_cycled && (self.run.descent.is_none() || self.can_ascend()) {
             Readiness::Urgent
         } else if self.circle.is_settling() && self.can_ascend() {
             // Units that were lost together settle at their own paces, and not all at that of the slowest.
             let is_asked = children.iter().any(|child| child.is_waiting() && child.run.is_fresh);
             if is_asked || self.circle.sweep_would_count() { Readiness::Urgent } else { Readiness::Stale }
-        } else if news as f64 >= URGENT_NEWS * children.len() as f64 || is_answered && !self.is_top {
+        } else if self.is_urged(news, is_answered) {
             Readiness::Urgent
         } else if news > 0 || is_answered {
             Readiness::Fresh

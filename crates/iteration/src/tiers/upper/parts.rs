@@ -1,11 +1,9 @@
 //! The sum of several units' parts of a coarse problem: of their shares, and for a nonlinear system of their matrices too.
 
-use std::ops::Deref;
-
 use freewheel_model::Slab;
-use freewheel_numerics::Csr;
+use freewheel_numerics::{Csr, algebraic::Balance};
 
-use super::union::Union;
+use super::union::{Union, summed};
 use crate::hierarchy::{CoarsePart, Entries, Thirds};
 
 pub(super) struct Parts {
@@ -20,12 +18,11 @@ pub(super) struct Parts {
 struct Part {
     /// As last revised, in this run or an earlier one.
     entries: Entries,
-    /// Whether they are no longer those of set-up.
-    is_revised: bool,
-    /// The sum of each row of those.
-    leaks: Vec<f64>,
+    /// Those of set-up, while they are not in force.
+    original: Option<Entries>,
+    balance: Balance,
     /// The latest share, in [`Thirds`], and what it comes to. Few units have news for any one cycle.
-    share: Vec<f64>,
+    share: Slab<f64>,
     joined: Vec<f64>,
     ground: Vec<f64>,
 }
@@ -46,19 +43,26 @@ impl Parts {
     }
 
     /// Takes the `k`-th unit's revision unless it is malformed, and returns whether it did.
-    pub fn revise(&mut self, k: usize, entries: Entries) -> bool {
+    /// `None` stands for the links of set-up.
+    pub fn revise(&mut self, k: usize, entries: Option<Entries>) -> bool {
         let points = self.union.len_of(k);
         let is_sound = |&(i, j, value): &(u32, u32, f64)| (i.max(j) as usize) < points && value.is_finite();
-        let Some(part) = self.nonlinear.get_mut(k).filter(|_| entries.iter().all(is_sound)) else { return false };
-        if entries != part.entries {
-            (*part, self.has_new_links) = (Part { is_revised: true, ..Part::new(entries, points) }, true);
-        }
+        let Some(part) = self.nonlinear.get_mut(k).filter(|_| entries.iter().flatten().all(is_sound)) else {
+            return false;
+        };
+        let former = std::mem::take(&mut part.entries);
+        let original = part.original.take().unwrap_or(former);
+        *part = match entries {
+            Some(entries) => Part { original: Some(original), ..Part::new(entries, points) },
+            None => Part::new(original, points),
+        };
+        self.has_new_links = true;
         true
     }
 
     /// Whether each point is used by a unit that has revised its part since set-up.
     pub fn revised_points(&self) -> Vec<bool> {
-        let marks = self.nonlinear.iter().map(|part| vec![f64::from(part.is_revised); part.leaks.len()]);
+        let marks = self.nonlinear.iter().map(|part| vec![f64::from(part.original.is_some()); part.ground.len()]);
         self.union.sum(marks).into_iter().map(|sum| sum > 0.0).collect()
     }
 
@@ -76,12 +80,14 @@ impl Parts {
     }
 
     /// The sum of a share from each unit, in order.
-    pub fn sum<V: Deref<Target = [f64]>>(&mut self, shares: impl IntoIterator<Item = V>) -> Vec<f64> {
+    pub fn sum(&mut self, shares: impl IntoIterator<Item = Slab<f64>>) -> Vec<f64> {
         if !self.is_nonlinear() {
             return self.union.sum(shares);
         }
-        for (part, share) in self.nonlinear.iter_mut().zip(shares).filter(|(part, share)| part.share != **share) {
-            self.has_new_ground |= part.join(&share);
+        // A share that is still held cannot have lent its address to another.
+        let shares = self.nonlinear.iter_mut().zip(shares);
+        for (part, share) in shares.filter(|(part, share)| !std::ptr::eq(&*part.share, &**share)) {
+            self.has_new_ground |= part.join(share);
         }
         self.union.sum(self.nonlinear.iter().map(|part| &part.joined[..]))
     }
@@ -94,21 +100,23 @@ impl Parts {
 
 impl Part {
     fn new(entries: Entries, points: usize) -> Self {
-        let mut leaks = vec![0.0; points];
-        entries.iter().for_each(|&(i, _, value)| leaks[i as usize] += value);
-        Self { entries, is_revised: false, leaks, share: Vec::new(), joined: Vec::new(), ground: vec![0.0; points] }
+        let balance = Balance::new(summed(points, entries.iter().copied()).view());
+        let (joined, ground) = (vec![0.0; points], vec![0.0; points]);
+        Self { entries, original: None, balance, share: Slab::default(), joined, ground }
     }
 
-    /// Forms `ρ + C û`, and returns whether the ground has changed. Like a [`Balance`](super::balance::Balance), this rounds
-    /// in proportion to the flows and not to the heads.
-    fn join(&mut self, share: &[f64]) -> bool {
-        let thirds @ Thirds { residual, values: u, .. } = Thirds::read(share, self.leaks.len());
-        let former_ground = std::mem::replace(&mut self.ground, thirds.ground().collect());
-        self.joined = (0..u.len()).map(|i| residual[i] + (self.leaks[i] + self.ground[i]) * u[i]).collect();
-        for &(i, j, value) in &self.entries {
-            self.joined[i as usize] += value * (u[j as usize] - u[i as usize]);
+    /// Forms `ρ + C û`, and returns whether the ground has changed.
+    fn join(&mut self, share: Slab<f64>) -> bool {
+        let thirds = Thirds::read(&share, self.ground.len());
+        let mut has_changed = false;
+        for (old, new) in self.ground.iter_mut().zip(thirds.ground()) {
+            has_changed |= std::mem::replace(old, new) != new;
         }
-        share.clone_into(&mut self.share);
-        self.ground != former_ground
+        if has_changed {
+            self.balance.set_ground(&self.ground);
+        }
+        self.balance.add_to(thirds.residual, thirds.values, &mut self.joined);
+        self.share = share;
+        has_changed
     }
 }

@@ -23,7 +23,7 @@ impl UpperUnit {
             || self.summit.is_some() && (self.revised_sketch.is_some() || have_news(others))
     }
 
-    /// Also cycles if it can, or a stream of revisions would leave the children with no answer.
+    /// Also begins a cycle if it can, or a stream of revisions would leave the children with no answer.
     pub(super) fn revise(&mut self) -> Step {
         self.revise_solver();
         self.revise_summit();
@@ -37,14 +37,15 @@ impl UpperUnit {
         }
         if let Some(sketch) = solver.follow_links() {
             self.circle.revise(Revision::new(&sketch));
-            (self.revised_sketch, self.run.descent) = (self.is_top.then(|| sketch.entries()), None);
+            self.revised_sketch = self.is_top.then(|| sketch.entries());
         }
+        self.run.descent = None;
     }
 
     fn revise_summit(&mut self) {
         let Some(summit) = &mut self.summit else { return };
         if let Some(own) = self.revised_sketch.take() {
-            summit.tops.revise(summit.own, own);
+            summit.tops.revise(summit.own, Some(own));
         }
         for top in &mut self.circle.contacts[self.children..] {
             let place = top.unit.index as usize;

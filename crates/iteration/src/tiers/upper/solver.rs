@@ -6,9 +6,9 @@
 //! cancel against the parent's matrix, which is why a sketch need not be exact.
 
 use freewheel_model::Slab;
-use freewheel_numerics::{Csr, algebraic::thinned};
+use freewheel_numerics::algebraic::{Balance, thinned};
 
-use super::{balance::Balance, condensation::Condensation, dead_band::DeadBand, interior::Interior, parts::Parts};
+use super::{condensation::Condensation, dead_band::DeadBand, interior::Interior, parts::Parts, union::summed};
 use crate::{
     hierarchy::{Entries, Thirds},
     tiers::sketch::SketchedMatrix,
@@ -86,7 +86,7 @@ impl Solver {
         let b = self.children.sum(shares);
         if let Some(ground) = self.children.take_ground() {
             self.second_cycle.iter_mut().for_each(|cycle| cycle.set_ground(&ground));
-            (self.ground, self.has_switched) = (self.condensation.set_ground(ground), true);
+            (self.ground, self.has_switched) = (self.condensation.set_ground(&ground), true);
             self.sketch.set_ground(&self.ground);
             self.interior.iter_mut().for_each(|interior| interior.set_ground(&self.ground));
         }
@@ -107,48 +107,67 @@ impl Solver {
         let (residual, residual_squared) = self.condensation.descend(&b, &self.u);
         self.b = b;
         let kept = self.condensation.at_kept(&self.u);
-        let share = match &mut self.dead_band {
-            _ if self.children.is_nonlinear() => Thirds::write(&residual, &kept, &self.ground).into(),
-            Some(band) => band.pass(join(&self.sketch, &residual, &kept), &kept),
-            None => join(&self.sketch, &residual, &kept),
-        };
+        let mut share = self.share(&residual, &kept);
+        if let Some(band) = &mut self.dead_band {
+            share = band.pass(share, &kept);
+        }
         (share, residual_squared)
     }
 
     /// Ends a middle block's cycle, given its share and its parent's latest answer.
     pub fn ascend_within(&mut self, share: &Slab<f64>, answer: &[f64]) {
-        let thirds = self.children.is_nonlinear().then(|| Thirds::read(share, answer.len()));
-        let share = thirds.map_or_else(|| share.clone(), |it| join(&self.sketch, it.residual, it.values));
-        let interior = self.interior.as_mut().expect("a middle block has an interior");
-        let solution = interior.improve(&self.sketch, &share, answer);
+        let mut residual = vec![0.0; answer.len()];
+        if self.children.is_nonlinear() {
+            let thirds = Thirds::read(share, answer.len());
+            self.sketch.residual(thirds.residual, &difference(answer, thirds.values), &mut residual);
+        } else {
+            self.sketch.residual(share, answer, &mut residual);
+        }
+        // The answer was to an older share. It stays as it is if it fits this one too.
+        let mut solution = answer.to_vec();
+        self.interior.as_mut().expect("a middle block has an interior").improve(&residual, &mut solution);
         self.ascend(&solution);
     }
 
     pub fn ascend(&mut self, solution: &[f64]) {
         self.condensation.ascend(solution, &mut self.u);
         if let Some(cycle) = &mut self.second_cycle {
-            self.u = cycle.improve(&self.condensation.a, &self.b, &self.u);
+            let mut residual = vec![0.0; self.u.len()];
+            self.condensation.a.residual(&self.b, &self.u, &mut residual);
+            cycle.improve(&residual, &mut self.u);
         }
     }
 
     /// What `u` would be after a whole cycle on this answer from above. Any cycle that was half done must begin again.
-    pub fn follow_aside(&mut self, shares: impl IntoIterator<Item = Slab<f64>>, solution: &[f64]) -> Vec<f64> {
-        let (b, mut u) = (self.sum(shares), self.u.clone());
-        let (residual, _) = self.condensation.descend(&b, &u);
-        let share = join(&self.sketch, &residual, &self.condensation.at_kept(&u));
-        let improved = self.interior.as_mut().map(|interior| interior.improve(&self.sketch, &share, solution));
-        self.condensation.ascend(improved.as_deref().unwrap_or(solution), &mut u);
-        self.second_cycle.as_mut().map(|cycle| cycle.improve(&self.condensation.a, &b, &u)).unwrap_or(u)
+    pub fn follow_aside(&mut self, shares: impl IntoIterator<Item = Slab<f64>>, answer: &[f64]) -> Vec<f64> {
+        let live = self.u.clone();
+        self.b = self.sum(shares).into();
+        let ((residual, _), kept) = (self.condensation.descend(&self.b, &live), self.condensation.at_kept(&live));
+        match self.interior {
+            Some(_) => self.ascend_within(&self.share(&residual, &kept), answer),
+            None => self.ascend(answer),
+        }
+        std::mem::replace(&mut self.u, live)
+    }
+
+    fn share(&self, residual: &[f64], kept: &[f64]) -> Slab<f64> {
+        if self.children.is_nonlinear() {
+            return Thirds::write(residual, kept, &self.ground).into();
+        }
+        let mut share = vec![0.0; kept.len()];
+        self.sketch.add_to(residual, kept, &mut share);
+        share.into()
     }
 }
 
 fn sketch_and_interior(sketch: &Entries, condensation: &Condensation, is_top: bool) -> (Balance, Option<Interior>) {
     let kept = condensation.kept().len();
-    let sketch = Csr::from_triplets(kept, kept, sketch.iter().copied());
-    let interior = (!is_top).then(|| Interior::new(&sketch, condensation.pinned_among_kept()));
-    (Balance::new(sketch), interior)
+    let sketch = summed(kept, sketch.iter().copied());
+    let interior =
+        (!is_top).then(|| Interior::new(&sketch, condensation.pinned_among_kept(), condensation.is_symmetric));
+    (Balance::new(sketch.view()), interior)
 }
 
-fn join(sketch: &Balance, residual: &[f64], kept: &[f64]) -> Slab<f64> {
-    residual.iter().enumerate().map(|(i, r)| r + sketch.outflow(i, kept)).collect()
+fn difference(a: &[f64], b: &[f64]) -> Vec<f64> {
+    a.iter().zip(b).map(|(a, b)| a - b).collect()
 }

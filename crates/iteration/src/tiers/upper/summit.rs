@@ -2,12 +2,13 @@
 //!
 //! All of them sum the same numbers in the same order, or they would end at slightly different answers.
 
-use std::ops::Deref;
-
 use freewheel_model::Slab;
-use freewheel_numerics::{Csr, algebraic::Multigrid};
+use freewheel_numerics::{
+    Csr,
+    algebraic::{Balance, Multigrid},
+};
 
-use super::{balance::Balance, parts::Parts, union::Union};
+use super::{condensation::squared_norm, parts::Parts, union::Union};
 use crate::hierarchy::CoarsePart;
 
 /// The mean of the tops' values has a kink at their borders, which these smooth away.
@@ -39,7 +40,7 @@ impl Summit {
     }
 
     /// The sum of a share from each top, in order. The system follows the links and the ground that they were taken on.
-    fn sum<V: Deref<Target = [f64]>>(&mut self, shares: impl IntoIterator<Item = V>) -> Vec<f64> {
+    fn sum(&mut self, shares: impl IntoIterator<Item = Slab<f64>>) -> Vec<f64> {
         let b = self.tops.sum(shares);
         if let Some(a) = self.tops.take_matrix() {
             self.system = System::new(a);
@@ -71,7 +72,8 @@ impl Summit {
     pub fn settle<'a>(&mut self, own: &'a [f64], others: impl Iterator<Item = &'a [f64]>) -> Vec<f64> {
         let offers = in_order(self.own, own, others).into_iter().enumerate();
         let (shares, values): (Vec<_>, Vec<_>) = offers.map(|(k, it)| it.split_at(self.tops.share_length(k))).unzip();
-        let (b, mut u) = (self.sum(shares), self.tops.union.mean(values.into_iter()));
+        let (b, mut u) =
+            (self.sum(shares.into_iter().map(|share| share.to_vec().into())), self.tops.union.mean(values.into_iter()));
         for _ in 0..CYCLES_TO_SETTLE {
             self.system.cycle(&b, &mut u);
         }
@@ -92,7 +94,7 @@ impl Summit {
 
 impl System {
     fn new(a: Csr) -> Self {
-        Self { multigrid: Multigrid::new(a.view()), a: Balance::new(a) }
+        Self { multigrid: Multigrid::new(a.view()), a: Balance::new(a.view()) }
     }
 
     /// Returns the squared residual that it started from.
@@ -100,7 +102,7 @@ impl System {
         let mut residual = vec![0.0; u.len()];
         self.a.residual(b, u, &mut residual);
         self.multigrid.correct(&residual, u);
-        residual.iter().map(|r| r * r).sum()
+        squared_norm(&residual)
     }
 }
 

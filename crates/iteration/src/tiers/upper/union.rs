@@ -30,49 +30,13 @@ impl Union {
     /// The sum of the parts' matrices. An entry is shared evenly with its mirror image where both of its points are
     /// `mirrored`.
     pub fn matrix<'a>(&self, parts: impl Iterator<Item = &'a Entries> + Clone, mirrored: impl Fn(u32) -> bool) -> Csr {
-        let each_entry = |visit: &mut dyn FnMut(u32, u32, f64)| {
-            for (entries, places) in parts.clone().zip(&self.places) {
-                for &(i, j, value) in entries {
-                    let (i, j) = (places[i as usize], places[j as usize]);
-                    if mirrored(i) && mirrored(j) {
-                        visit(i, j, value / 2.0);
-                        visit(j, i, value / 2.0);
-                    } else {
-                        visit(i, j, value);
-                    }
-                }
-            }
-        };
-        // A counting sort by row.
-        let size = self.points.len();
-        let mut ends = vec![0_u32; size + 1];
-        each_entry(&mut |i, _, _| ends[i as usize + 1] += 1);
-        (0..size).for_each(|i| ends[i + 1] += ends[i]);
-        let mut a = Csr { width: size, starts: vec![0], columns: vec![0; ends[size] as usize], values: Vec::new() };
-        a.values = vec![0.0; a.columns.len()];
-        each_entry(&mut |i, j, value| {
-            let end = &mut ends[i as usize];
-            (a.columns[*end as usize], a.values[*end as usize]) = (j, value);
-            *end += 1;
+        let placed = parts.zip(&self.places).flat_map(|(entries, places)| {
+            entries.iter().map(|&(i, j, value)| (places[i as usize], places[j as usize], value))
         });
-        // Repeats are summed in place.
-        let (mut place_of, mut read, mut write) = (vec![usize::MAX; size], 0, 0);
-        for &end in &ends[..size] {
-            let start = write;
-            for entry in std::mem::replace(&mut read, end as usize)..end as usize {
-                let (j, value) = (a.columns[entry], a.values[entry]);
-                if (start..write).contains(&place_of[j as usize]) {
-                    a.values[place_of[j as usize]] += value;
-                } else {
-                    (a.columns[write], a.values[write], place_of[j as usize]) = (j, value, write);
-                    write += 1;
-                }
-            }
-            a.starts.push(write as u32);
-        }
-        a.columns.truncate(write);
-        a.values.truncate(write);
-        a
+        let is_shared = |&(i, j, _): &(u32, u32, f64)| mirrored(i) && mirrored(j);
+        let images = Vec::from_iter(placed.clone().filter(is_shared).map(|(i, j, value)| (j, i, value / 2.0)));
+        let halved = placed.map(|it @ (i, j, value)| (i, j, if is_shared(&it) { value / 2.0 } else { value }));
+        summed(self.points.len(), halved.chain(images.iter().copied()))
     }
 
     pub fn len_of(&self, part: usize) -> usize {
@@ -98,4 +62,37 @@ impl Union {
     pub fn select(&self, part: usize, vector: &[f64]) -> Vec<f64> {
         self.places[part].iter().map(|&place| vector[place as usize]).collect()
     }
+}
+
+/// The square matrix with these entries, of which repeats are summed in the order given.
+pub(super) fn summed(size: usize, entries: impl Iterator<Item = (u32, u32, f64)> + Clone) -> Csr {
+    // A counting sort by row.
+    let mut ends = vec![0_u32; size + 1];
+    entries.clone().for_each(|(i, _, _)| ends[i as usize + 1] += 1);
+    (0..size).for_each(|i| ends[i + 1] += ends[i]);
+    let mut a = Csr { width: size, starts: vec![0], columns: vec![0; ends[size] as usize], values: Vec::new() };
+    a.values = vec![0.0; a.columns.len()];
+    entries.for_each(|(i, j, value)| {
+        let end = &mut ends[i as usize];
+        (a.columns[*end as usize], a.values[*end as usize]) = (j, value);
+        *end += 1;
+    });
+    // Repeats are summed in place.
+    let (mut place_of, mut read, mut write) = (vec![usize::MAX; size], 0, 0);
+    for &end in &ends[..size] {
+        let start = write;
+        for entry in std::mem::replace(&mut read, end as usize)..end as usize {
+            let (j, value) = (a.columns[entry], a.values[entry]);
+            if (start..write).contains(&place_of[j as usize]) {
+                a.values[place_of[j as usize]] += value;
+            } else {
+                (a.columns[write], a.values[write], place_of[j as usize]) = (j, value, write);
+                write += 1;
+            }
+        }
+        a.starts.push(write as u32);
+    }
+    a.columns.truncate(write);
+    a.values.truncate(write);
+    a
 }

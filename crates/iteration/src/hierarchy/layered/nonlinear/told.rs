@@ -6,6 +6,8 @@
 
 use freewheel_numerics::grid::CoarseMatrix;
 
+use crate::hierarchy::Entries;
+
 /// A point's sideways links may grow by this factor.
 const MOST_GROWTH: f64 = 1.25;
 /// All its links together may shrink to this part, and so may the sideways ones alone at this part of the points.
@@ -23,6 +25,22 @@ impl Told {
     pub fn new(matrix: &CoarseMatrix, points: usize) -> Self {
         let [sideways, upright] = matrix.sideways_and_upright(points);
         Self { ground: matrix.ground(points), sideways, upright }
+    }
+
+    /// The matrix as the tier above should hold it. What the switches add to its ground travels with each share, and is left out.
+    pub fn entries(&self, matrix: &CoarseMatrix) -> Entries {
+        let (mut entries, mut diagonals) = (matrix.entries(self.ground.len()), self.ground.clone());
+        entries.retain(|&(i, j, _)| i != j);
+        entries.iter().for_each(|&(i, _, value)| diagonals[i as usize] -= value);
+        entries.extend((0..).zip(diagonals).map(|(i, diagonal)| (i, i, diagonal)));
+        entries
+    }
+
+    /// For a revision, which may take ground away but adds none.
+    pub fn followed_by(&self, matrix: &CoarseMatrix) -> Self {
+        let mut new = Self::new(matrix, self.ground.len());
+        new.ground.iter_mut().zip(&self.ground).for_each(|(new, old)| *new = new.min(*old));
+        new
     }
 
     /// The sum of each point's.
