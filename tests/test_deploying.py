@@ -138,14 +138,14 @@ def test_workers_under_slurm_outlive_a_task_and_their_results_outlive_the_alloca
     def alive():
         return [worker for worker in run("workers")["workers"] if worker["alive"] and not worker["draining"]]
 
-    def allocate():
-        command = ["sbatch", "--nodelist", "node[1-3]", "--ntasks-per-node", "2", ROOT / "deploy/workers.sbatch", file]
+    def allocate(shape, workers):
+        command = ["sbatch", "--nodelist", "node[1-3]", shape, ROOT / "deploy/workers.sbatch", file]
         subprocess.run(command, env=environment, cwd=tmp_path, check=True)
-        wait_until(lambda: len(alive()) == 6, "six workers")
+        wait_until(lambda: len(alive()) == workers, f"{workers} workers")
 
     run("authority")
     with running([program("freewheel"), "etcd", "--cluster", file], env=environment, stderr=subprocess.DEVNULL):
-        allocate()
+        allocate("--ntasks-per-node=2", 6)
         run("load", "basin:side=60", "--blocks", 12)
         tasks = subprocess.check_output(
             ["scontrol", "listpids", "--all"], env=environment | {"SLURMD_NODENAME": "node2"}, text=True
@@ -157,6 +157,6 @@ def test_workers_under_slurm_outlive_a_task_and_their_results_outlive_the_alloca
         job = run("submit", "basin", "--wait")
 
         cancel_all()
-        allocate()
+        allocate("--cpus-per-task=2", 3)
         run("fetch", job["id"], "--out", tmp_path / "x.npy")
     assert Basin(60).relative_residual(np.load(tmp_path / "x.npy")) <= 1e-8

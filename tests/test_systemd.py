@@ -16,7 +16,7 @@ from lab import Fleet, Lab, wait_until
 from lab.build import ROOT, program, tool
 from support import freewheel
 
-WORKERS = "freewheel-worker@0 freewheel-worker@1"
+WORKERS = "freewheel-worker"
 DATA = "/var/lib/data"
 """Stands for /data, which could be made only in the computer's own root."""
 
@@ -73,12 +73,12 @@ def computers(tmp_path_factory):
 
 
 def install(computer, folder):
-    """Runs the lines of docs/operating.md, with two workers for thirty-two."""
+    """Runs the lines of docs/operating.md."""
     bundle = subprocess.run(["tar", "-chC", folder, "."], capture_output=True, check=True).stdout
     computer.run("mkdir /tmp/files; cd /tmp/files; tar -x; cp -r freewheel /etc; cp etcd /usr/local/bin", bundle)
     lines = re.search(r"With systemd:\n\n```sh\n(.*?)```", (ROOT / "docs/operating.md").read_text(), re.S)[1]
-    computer.run(f"sed -i s,/data,{DATA},g /tmp/files/deploy/freewheel-worker@.service")
-    computer.run("cd /tmp/files\n" + lines.replace("{0..31}", "{0..1}").replace("/data", DATA))
+    computer.run(f"sed -i s,/data,{DATA},g /tmp/files/deploy/freewheel-worker.service")
+    computer.run("cd /tmp/files\n" + lines.replace("/data", DATA))
 
 
 def set_up(computers, tmp_path):
@@ -111,29 +111,29 @@ def test_under_systemd_workers_solve_come_back_from_a_kill_and_drain_when_stoppe
     def wait_for_workers(count):
         wait_until(lambda: sum(it["alive"] for it in run("workers")["workers"]) == count, f"{count} workers")
 
-    wait_for_workers(6)
+    wait_for_workers(3)
     assert first.run("ps -o user:20= -C freewheel,etcd | sort -u").strip() == "freewheel"
     run("load", "basin:side=60", "--blocks", 12)
     job = run("submit", "basin", "--wait")
 
-    second.run("systemctl kill --signal=KILL freewheel-worker@0 freewheel-etcd")
-    wait_until(lambda: second.show("freewheel-worker@0", "NRestarts") == "1", "the worker to be restarted")
+    second.run("systemctl kill --signal=KILL freewheel-worker freewheel-etcd")
+    wait_until(lambda: second.show("freewheel-worker", "NRestarts") == "1", "the worker to be restarted")
     wait_until(lambda: second.show("freewheel-etcd", "NRestarts") == "1", "etcd to be restarted")
-    wait_for_workers(6)
+    wait_for_workers(3)
 
     third.run(f"systemctl stop {WORKERS}")
-    assert [third.show(unit, "Result") for unit in WORKERS.split()] == ["success"] * 2
+    assert third.show(WORKERS, "Result") == "success"
     journal = third.run("journalctl -o cat -t freewheel").splitlines()
-    assert len([json.loads(line) for line in journal if "draining, on SIGTERM" in line]) == 2
+    assert len([json.loads(line) for line in journal if "draining, on SIGTERM" in line]) == 1
 
     # Had the third not handed over its data, some block would now have no copy left.
     second.run(f"systemctl kill --signal=STOP {WORKERS}")
     run("fetch", job["id"], "--out", tmp_path / "x.npy")
     assert Basin(60).relative_residual(np.load(tmp_path / "x.npy")) <= 1e-8
 
-    third.run("echo 'misspelt = 1' >>/etc/freewheel/cluster.toml; systemctl start freewheel-worker@0")
-    wait_until(lambda: third.show("freewheel-worker@0", "ActiveState") == "failed", "wrong settings to stop a worker")
-    assert third.show("freewheel-worker@0", "NRestarts") == "0"
+    third.run("echo 'misspelt = 1' >>/etc/freewheel/cluster.toml; systemctl start freewheel-worker")
+    wait_until(lambda: third.show("freewheel-worker", "ActiveState") == "failed", "wrong settings to stop a worker")
+    assert third.show("freewheel-worker", "NRestarts") == "0"
 
 
 def test_under_systemd_workers_write_heads_as_zarr(computers, tmp_path):
@@ -144,7 +144,7 @@ def test_under_systemd_workers_write_heads_as_zarr(computers, tmp_path):
             return freewheel(*arguments, "--json", FREEWHEEL_CLUSTER=str(file))
 
     def wait_for_workers():
-        wait_until(lambda: sum(it["alive"] for it in run("workers").json()["workers"]) == 6, "6 workers")
+        wait_until(lambda: sum(it["alive"] for it in run("workers").json()["workers"]) == 3, "3 workers")
 
     wait_for_workers()
     run("load", "basin:side=24").json()
@@ -171,7 +171,7 @@ def test_under_systemd_workers_write_heads_as_zarr(computers, tmp_path):
         assert refused.status != 0 and cure in refused.stdout, refused
     lines = re.search(r"```ini\n(.*?)```", (ROOT / "docs/operating.md").read_text(), re.S)[1]
     for computer in computers:
-        computer.run("cd /etc/systemd/system; mkdir freewheel-worker@.service.d; cat >$_/override.conf", lines.encode())
+        computer.run("cd /etc/systemd/system; mkdir freewheel-worker.service.d; cat >$_/override.conf", lines.encode())
         computer.run(f"systemctl daemon-reload; systemctl restart {WORKERS}")
         wait_for_workers()
     for folder in ("/srv/results", "/home/ada/models"):

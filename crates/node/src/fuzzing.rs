@@ -36,8 +36,10 @@ pub fn connection(bytes: &[u8]) -> usize {
     });
     let (worker, frames) = mpsc::channel(bytes.len() + 1);
     let shelf = Arc::new(Shelf::in_memory(mpsc::unbounded_channel().0));
-    let transport = Transport::new(WorkerId(([0; 4], 0).into()), "", CLUSTER, &CREDENTIALS, shelf.clone(), worker);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().expect("a runtime can start");
+    let carriers = crate::transport::Carriers { runtime: runtime.handle().clone(), width: 1 };
+    let transport =
+        Transport::new(WorkerId(([0; 4], 0).into()), "", CLUSTER, &CREDENTIALS, shelf.clone(), worker, carriers);
     runtime.block_on(transport.serve_unencrypted(tokio::io::join(bytes, tokio::io::sink()))).ok();
     frames.len() + shelf.holdings().len()
 }

@@ -4,7 +4,8 @@ use std::{
     fs,
     mem::ManuallyDrop,
     net::{SocketAddr, ToSocketAddrs},
-    path::PathBuf,
+    num::NonZero,
+    path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
@@ -43,9 +44,10 @@ pub struct Worker {
     /// The file that describes the sites
     #[arg(long, env = "FREEWHEEL_CLUSTER", value_name = "FILE", required_unless_present = "data")]
     cluster: Option<PathBuf>,
-    /// Which of its machine's workers this is, counting from 0. It picks the ports and the folder
-    #[arg(long, value_name = "N", default_value = "0", conflicts_with = "data")]
-    slot: u16,
+    /// For several workers on a machine: which this is, counting from 0. It picks the ports and the folder.
+    /// Without it the worker has slot 0, and takes over the folders of the other slots that are not running
+    #[arg(long, value_name = "N", conflicts_with = "data")]
+    slot: Option<u16>,
     /// How many threads to compute on [default: its cores and its quota, shared with other workers on the same cores]
     #[arg(long, env = "FREEWHEEL_THREADS", value_name = "N")]
     threads: Option<usize>,
@@ -93,6 +95,9 @@ struct ByHand {
     /// A folder for this worker alone, on a local disk
     #[arg(long, value_name = "DIR", requires_all = ["site", "etcd", "credentials"])]
     data: Option<PathBuf>,
+    /// The folders of earlier workers of this machine. Their data moves into --data, and they leave the cluster
+    #[arg(long, value_name = "DIR", num_args = 1.., requires = "data")]
+    take_over: Vec<PathBuf>,
     /// Workers at one site share a fast network
     #[arg(long, env = "FREEWHEEL_SITE")]
     site: Option<String>,
@@ -124,6 +129,13 @@ fn address(text: &str) -> std::result::Result<SocketAddr, String> {
     found.next().ok_or_else(|| "that name has no address".into())
 }
 
+/// The folders beside that of slot 0 that are named as other slots' are.
+fn other_slots(first: &Path) -> Vec<PathBuf> {
+    let entries = first.parent().and_then(|machine| fs::read_dir(machine).ok()).into_iter().flatten().flatten();
+    let slots = entries.filter_map(|entry| entry.file_name().to_str()?.parse::<NonZero<u16>>().ok());
+    slots.map(|slot| first.with_file_name(slot.to_string())).collect()
+}
+
 impl Worker {
     fn whereabouts(&self) -> Result<Whereabouts> {
         let ByHand {
@@ -131,7 +143,7 @@ impl Worker {
         } = &self.by_hand
         else {
             let file = self.cluster.as_deref().expect("one or the other is required");
-            return ClusterFile::read(file)?.whereabouts(self.machine.as_deref(), self.slot);
+            return ClusterFile::read(file)?.whereabouts(self.machine.as_deref(), self.slot.unwrap_or(0));
         };
         let host_name =
             || fs::read_to_string("/proc/sys/kernel/hostname").trying_to("read the host's name; give --machine");
@@ -155,6 +167,8 @@ impl Worker {
         if let Some(url) = self.s3_endpoint.clone().or(s3_endpoint) {
             freewheel_layered::use_s3_endpoint(url);
         }
+        let is_alone = self.by_hand.data.is_none() && self.slot.is_none();
+        let take_over = if is_alone { other_slots(&data) } else { self.by_hand.take_over.clone() };
         let Self { prefix, checkpoint_interval, scrub_interval, by_hand: ByHand { advertise, .. }, .. } = self;
         let private = [credentials.clone(), data.clone()];
         let credentials = Credentials::load(&credentials)?;
@@ -171,6 +185,7 @@ impl Worker {
             machine,
             api: format!("https://{api}"),
             folder: data,
+            take_over,
             credentials,
             etcd,
             prefix,

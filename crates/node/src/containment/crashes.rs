@@ -24,7 +24,7 @@ use freewheel_protocol::{Culprit, MOST_DEATHS, name_bytes};
 use super::{Defect, SUSPECT, Suspect};
 use crate::credentials::random;
 
-const FILE: &str = "crashes";
+pub const FILE: &str = "crashes";
 const MOST_KEPT: usize = 64;
 /// Long enough for its job or series to have ended. The same request may work later, once its store has been mended.
 const REMEMBERED_S: u64 = 600;

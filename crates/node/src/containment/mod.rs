@@ -19,7 +19,8 @@ use std::{
 };
 
 pub(crate) use crashes::{
-    Recalled, has_pledges, is_huge_for_a_request, note_failed_allocation, note_large_allocation, recall_crashes,
+    FILE as CRASHES, Recalled, has_pledges, is_huge_for_a_request, note_failed_allocation, note_large_allocation,
+    recall_crashes,
 };
 use freewheel_model::Hash;
 use freewheel_protocol::Culprit;

@@ -12,9 +12,11 @@ use crate::{
 };
 
 pub async fn check(folder: &Folder, site: &str, etcd: &Etcd) -> Result<()> {
-    if folder.has_current_label() {
-        return Ok(());
-    }
+    if folder.has_current_label() { Ok(()) } else { check_contents(folder, site, etcd).await }
+}
+
+/// The same whatever its label says.
+pub async fn check_contents(folder: &Folder, site: &str, etcd: &Etcd) -> Result<()> {
     let (lineage, blobs) = (folder.lineage()?, blobs_in(folder.path())?);
     let newest = blobs.iter().map(|blob| blob.dataset).max();
     if lineage.is_ahead_of(&read(etcd, keys::LINEAGE.into()).await?, newest) {
@@ -65,10 +67,14 @@ pub async fn record_of(folder: &Folder, worker: WorkerId, etcd: &Etcd) -> Result
     Ok(FolderRecord { id: Some(folder.id()), ..former.unwrap_or_default() })
 }
 
-async fn read(etcd: &Etcd, prefix: String) -> Result<Outcome> {
-    let read = Transaction { reads: vec![prefix], ..Transaction::default() };
+pub async fn read(etcd: &Etcd, prefix: String) -> Result<Outcome> {
+    persist(etcd, &Transaction { reads: vec![prefix], ..Transaction::default() }).await
+}
+
+/// For a transaction that may be repeated.
+pub async fn persist(etcd: &Etcd, transaction: &Transaction) -> Result<Outcome> {
     loop {
-        match etcd.transact(&read).await? {
+        match etcd.transact(transaction).await? {
             Some(outcome) => return Ok(outcome),
             None => tokio::time::sleep(JOIN_GAP).await,
         }

@@ -10,6 +10,7 @@ use super::{
     cores::{Cores, MOST_THREADS},
     driver::{Inbox, Instruments, launch},
     handle::ProtocolThread,
+    inheritance::Inheritance,
     memory_limit,
     room::Surveyor,
     scheduling,
@@ -23,8 +24,11 @@ use crate::{
     error::Context,
     etcd::Etcd,
     storage::{Folder, Shelf, off_thread},
-    transport::{self, Transport},
+    transport::{self, Carriers, Transport},
 };
+
+/// Each has up to 160 MB of blobs on their way.
+const MEMORY_PER_CARRIER: u64 = 1 << 30;
 
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
@@ -36,6 +40,8 @@ pub struct NodeOptions {
     pub machine: String,
     pub api: String,
     pub folder: PathBuf,
+    /// The folders of the machine's earlier workers. What they hold moves into this one's, unless they are in use.
+    pub take_over: Vec<PathBuf>,
     pub credentials: Credentials,
     /// The client addresses of etcd's members, the nearest first.
     pub etcd: Vec<SocketAddr>,
@@ -78,7 +84,9 @@ pub async fn start(options: NodeOptions) -> Result<Handle> {
     options.check()?;
     allowance::keep_within(options.memory_bytes);
     let cores = Cores::claim(options.threads);
-    let thread = ProtocolThread::spawn(cores.most)?;
+    let mut thread = ProtocolThread::spawn(cores.most)?;
+    let width = cores.most.min((memory_limit(options.memory_bytes) / MEMORY_PER_CARRIER) as usize).max(1);
+    let carriers = Carriers { runtime: thread.add_carriers(width)?, width };
     let (measured, speedometer) = oneshot::channel();
     let calibrate = move || {
         scheduling::give_way();
@@ -88,7 +96,7 @@ pub async fn start(options: NodeOptions) -> Result<Handle> {
         found.map(|(threads, speedometer)| measured.send((threads, speedometer, cores)).ok())
     };
     std::thread::Builder::new().name("compute".into()).spawn(calibrate).trying_to("start a thread")?;
-    let opened = thread.runtime.spawn(open_services(options.clone()));
+    let opened = thread.runtime.spawn(open_services(options.clone(), carriers));
     let (id, folder, services, inbox) = opened.await.trying_to("start the worker")??;
     let (threads, speedometer, cores) = speedometer.await.trying_to("measure this machine's speed")?;
 
@@ -122,20 +130,27 @@ pub async fn start(options: NodeOptions) -> Result<Handle> {
     launch(thread, config, services, inbox, Some(Instruments { speedometer, surveyor, cores }))
 }
 
-async fn open_services(options: NodeOptions) -> Result<(WorkerId, FolderRecord, Services, Inbox)> {
-    let NodeOptions { listen, advertise, site, folder, credentials, etcd, prefix, .. } = options;
+async fn open_services(options: NodeOptions, carriers: Carriers) -> Result<(WorkerId, FolderRecord, Services, Inbox)> {
+    let NodeOptions { listen, advertise, site, folder, credentials, etcd, prefix, .. } = options.clone();
     let folder = Folder::open(&folder, credentials.authority(), &site)?;
     // Bound now to fail early, but refusing connections until the worker can answer them.
     let socket = transport::bind(listen).trying_to(format_args!("listen on {listen}"))?;
     let id = WorkerId(advertise.unwrap_or(socket.local_addr().trying_to("find the worker's own address")?));
 
-    let etcd = Etcd::join(&credentials, &etcd, &prefix, folder.store_identity()).await?;
+    let etcd = Arc::new(Etcd::join(&credentials, &etcd, &prefix, folder.store_identity()).await?);
     belonging::check(&folder, &site, &etcd).await?;
-    let record = belonging::record_of(&folder, id, &etcd).await?;
+    let mut record = belonging::record_of(&folder, id, &etcd).await?;
     let (inbox, identity) = (Inbox::new(), etcd.identity());
     let completions = inbox.senders.completions.clone();
-    let shelf = Arc::new(off_thread(move || Shelf::on_disk(folder.adopt(identity)?, completions)).await?);
-    let transport = Transport::new(id, &site, identity, &credentials, shelf.clone(), inbox.senders.frames.clone());
+    let folder = Arc::new(off_thread(move || folder.adopt(identity)).await?);
+    let inheritance = Inheritance::accept(folder.clone(), id, &options, &etcd).await?;
+    record.replaced_at = record.replaced_at.max(inheritance.replaced_at());
+    let folder = Arc::into_inner(folder).expect("it has been given back");
+    let shelf = Arc::new(off_thread(move || Shelf::on_disk(folder, completions)).await?);
+    let transport =
+        Transport::new(id, &site, identity, &credentials, shelf.clone(), inbox.senders.frames.clone(), carriers);
     transport.listen(socket, &credentials).trying_to(format_args!("listen on {listen}"))?;
-    Ok((id, record, Services { shelf, transport: Some(transport), store: Store::Etcd(Arc::new(etcd)) }, inbox))
+    let (etcd, store) = (etcd.clone(), Store::Etcd(etcd));
+    tokio::spawn(async move { inheritance.settle(id, record, &etcd).await.map_err(|error| tracing::warn!("{error}")) });
+    Ok((id, record, Services { shelf, transport: Some(transport), store }, inbox))
 }

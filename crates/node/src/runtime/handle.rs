@@ -216,10 +216,11 @@ impl Handle {
     }
 }
 
-/// The thread on which the protocol and all sockets run. Dropping it ends every task there.
+/// The thread on which the protocol and its sockets run. Dropping it ends every task there.
 pub(super) struct ProtocolThread {
     pub runtime: tokio::runtime::Handle,
     running: Option<(oneshot::Sender<()>, thread::JoinHandle<()>)>,
+    carriers: Option<tokio::runtime::Runtime>,
 }
 
 impl ProtocolThread {
@@ -236,12 +237,24 @@ impl ProtocolThread {
             scheduling::wake_promptly();
             runtime.block_on(stopped).ok();
         });
-        Ok(Self { runtime: handle, running: Some((stop, thread.trying_to("start a thread")?)) })
+        Ok(Self { runtime: handle, running: Some((stop, thread.trying_to("start a thread")?)), carriers: None })
+    }
+
+    /// Where blobs are to be encrypted, sent and received, so many at once. If that is one, it is this thread.
+    pub fn add_carriers(&mut self, width: usize) -> Result<tokio::runtime::Handle> {
+        if width == 1 {
+            return Ok(self.runtime.clone());
+        }
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder.enable_all().worker_threads(width.div_ceil(2)).thread_name("blobs");
+        builder.max_blocking_threads(storage::DISK_THREADS + SPARE_THREADS.max(width));
+        Ok(self.carriers.insert(builder.build().trying_to("start a worker's runtime")?).handle().clone())
     }
 }
 
 impl Drop for ProtocolThread {
     fn drop(&mut self) {
+        self.carriers.take().into_iter().for_each(tokio::runtime::Runtime::shutdown_background);
         if let Some((stop, thread)) = self.running.take() {
             drop(stop);
             thread.join().ok();

@@ -13,6 +13,7 @@ mod enrolment;
 mod growth;
 mod handle;
 mod huge_pages;
+mod inheritance;
 mod limits;
 mod memory;
 mod room;

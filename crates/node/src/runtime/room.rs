@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{Result, error::Context};
 
-const NOTE: &str = "growth.json";
+pub const NOTE: &str = "growth.json";
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(15);
 const SURVEY_INTERVAL: Duration = Duration::from_secs(2);
 /// Free space changes all the time, and each change that is told makes the lead plan again.

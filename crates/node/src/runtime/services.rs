@@ -30,12 +30,13 @@ impl Services {
     /// Best effort. Without `bytes`, the blob is taken from the shelf.
     pub async fn offer(&self, to: WorkerId, name: BlobName, bytes: Option<Packed>) {
         if let Some(transport) = &self.transport {
-            transport.offer(to, name, bytes).await;
+            transport.carry(async move |transport| transport.offer(to, name, bytes).await).await;
         }
     }
 
     pub async fn fetch(&self, from: WorkerId, name: BlobName) -> Result<Bytes, Refusal> {
-        self.transport.as_ref().ok_or(Refusal::Unavailable)?.fetch(from, name).await
+        let transport = self.transport.as_ref().ok_or(Refusal::Unavailable)?;
+        transport.carry(async move |transport| transport.fetch(from, name).await).await.ok_or(Refusal::Unavailable)?
     }
 }
 

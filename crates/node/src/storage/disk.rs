@@ -22,7 +22,7 @@ use super::{
 use crate::{Result, error::Context};
 
 /// Ends the name of a file that is to replace another.
-const DRAFT: &str = "part";
+pub(super) const DRAFT: &str = "part";
 
 pub struct Disk {
     pub(super) blobs: PathBuf,
@@ -130,9 +130,13 @@ impl Disk {
         fs::remove_file(self.path(name)).ok();
     }
 
-    pub(super) fn path(&self, BlobName { dataset, block, hash }: BlobName) -> PathBuf {
-        self.blobs.join(format!("{dataset}-{}-{hash}", block.0))
+    pub(super) fn path(&self, name: BlobName) -> PathBuf {
+        self.blobs.join(file_name(name))
     }
+}
+
+pub(super) fn file_name(BlobName { dataset, block, hash }: BlobName) -> String {
+    format!("{dataset}-{}-{hash}", block.0)
 }
 
 /// The names in a data folder, whatever their files hold.

@@ -16,7 +16,7 @@ use freewheel_model::Hash;
 use freewheel_protocol::Lineage;
 use serde::{Deserialize, Serialize};
 
-use super::{blobs_in, label::Label, spare::Spare};
+use super::{blobs_in, disk::file_name, label::Label, spare::Spare};
 use crate::{
     Error, Result,
     credentials::random,
@@ -109,6 +109,26 @@ impl Folder {
 
     pub fn id(&self) -> Hash {
         self.id
+    }
+
+    /// Whether the roster can know it by its [id](Self::id). One of the oldest format has none.
+    pub fn has_lasting_id(&self) -> bool {
+        self.label.as_ref().is_some_and(|label| label.folder.is_some())
+    }
+
+    /// Removes what a worker keeps here, and the folder if that is all. The label goes after all that it describes.
+    pub fn dissolve(self, notes: &[&str]) -> Result<()> {
+        let blobs = blobs_in(&self.path)?.into_iter().map(|name| Path::new(BLOBS).join(file_name(name)));
+        for file in blobs.chain(notes.iter().chain(&[SPARE, LINEAGE, LABEL]).map(PathBuf::from)) {
+            match fs::remove_file(self.path.join(file)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                removed => removed.trying_to(format_args!("empty {}", self.path.display()))?,
+            }
+        }
+        let folder = &self.path;
+        _ = fs::remove_dir(folder.join(BLOBS)).and_then(|()| fs::remove_file(folder.join(LOCK)));
+        _ = fs::remove_dir(folder);
+        Ok(())
     }
 
     /// `None` if the folder is new.

@@ -9,6 +9,7 @@ mod direct;
 mod disk;
 mod folder;
 mod history;
+mod inheriting;
 mod label;
 mod parcel;
 mod queue;

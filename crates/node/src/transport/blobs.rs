@@ -29,7 +29,7 @@ use crate::storage::{MAX_BLOB_BYTES, off_thread, unpacked, verified};
 const TRANSFERS_PER_PEER: usize = 4;
 /// Further offers are dropped, and the protocol repeats them.
 const MAX_OFFERS: usize = 4096;
-/// The memory for blobs on their way in. A larger blob has it all to itself.
+/// The memory for blobs on their way in. A larger blob counts as this much.
 const ARRIVING_BYTES: usize = 96 << 20;
 /// The memory for offers that wait their turn. They keep their bytes if they can, since this worker's disk may be sick.
 const QUEUED_BYTES: usize = 64 << 20;
@@ -66,6 +66,7 @@ pub struct Transfers {
     /// Apart, so that a result which a job waits for does not queue behind the repair of rows.
     fresh: Turns,
     shelved: Turns,
+    width: usize,
 }
 
 /// The connections for blobs to one peer.
@@ -75,16 +76,18 @@ struct Lane {
 }
 
 impl Transfers {
-    pub fn new() -> Self {
-        let (arriving, departing) = (Semaphore::new(ARRIVING_BYTES), Semaphore::new(MAX_DEPARTURES));
+    pub fn new(width: usize) -> Self {
+        let (arriving, departing) =
+            (Semaphore::new(width * ARRIVING_BYTES), Semaphore::new(MAX_DEPARTURES.max(2 * width)));
         Self {
             lanes: Mutex::default(),
             offers: Mutex::default(),
             arriving,
-            queued: Semaphore::new(QUEUED_BYTES),
+            queued: Semaphore::new(width * QUEUED_BYTES),
             departing,
-            fresh: Turns::new(),
-            shelved: Turns::new(),
+            fresh: Turns::new(width),
+            shelved: Turns::new(width),
+            width,
         }
     }
 
@@ -95,7 +98,8 @@ impl Transfers {
             idle.retain(|(since, _)| since.elapsed() < IDLE_TIMEOUT);
             !idle.is_empty() || Arc::strong_count(lane) > 1
         });
-        let new = || Arc::new(Lane { slots: Semaphore::new(TRANSFERS_PER_PEER), idle: Mutex::default() });
+        let new =
+            || Arc::new(Lane { slots: Semaphore::new(TRANSFERS_PER_PEER.max(self.width)), idle: Mutex::default() });
         lanes.entry(to).or_insert_with(new).clone()
     }
 }

@@ -54,7 +54,9 @@ impl Transport {
             }
         })?;
         let seat = seats.try_acquire_owned().map_err(io::Error::other)?;
-        tokio::spawn(async move {
+        let here = tokio::runtime::Handle::current();
+        let runtime = if matches!(hello.purpose, Purpose::Blobs) { self.carriers.clone() } else { here };
+        runtime.spawn(async move {
             let ended = self.serve(&hello, stream).await;
             tracing::debug!("the connection from {} has ended: {ended:?}", hello.from);
             drop(seat);

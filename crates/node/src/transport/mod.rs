@@ -41,6 +41,21 @@ pub struct Transport {
     worker: mpsc::Sender<Input>,
     outboxes: Mutex<HashMap<WorkerId, Arc<frames::Outbox>>>,
     transfers: blobs::Transfers,
+    carriers: tokio::runtime::Handle,
+}
+
+/// The threads that carry blobs.
+pub struct Carriers {
+    pub runtime: tokio::runtime::Handle,
+    /// The limits on transfers and on their memory are so many times those of a worker with one core.
+    pub width: usize,
+}
+
+#[cfg(test)]
+impl Carriers {
+    pub fn here() -> Self {
+        Self { runtime: tokio::runtime::Handle::current(), width: 1 }
+    }
 }
 
 impl Transport {
@@ -51,9 +66,19 @@ impl Transport {
         credentials: &Credentials,
         shelf: Arc<Shelf>,
         worker: mpsc::Sender<Input>,
+        Carriers { runtime: carriers, width }: Carriers,
     ) -> Arc<Self> {
-        let (connector, outboxes, transfers) = (credentials.client().into(), Mutex::default(), blobs::Transfers::new());
-        Arc::new(Self { me, site: site.into(), cluster, connector, shelf, worker, outboxes, transfers })
+        let (connector, outboxes, transfers) =
+            (credentials.client().into(), Mutex::default(), blobs::Transfers::new(width));
+        Arc::new(Self { me, site: site.into(), cluster, connector, shelf, worker, outboxes, transfers, carriers })
+    }
+
+    /// Has the carriers do something. `None` if the worker is stopping.
+    pub async fn carry<F>(self: &Arc<Self>, work: impl FnOnce(Arc<Self>) -> F) -> Option<F::Output>
+    where
+        F: Future<Output: Send + 'static> + Send + 'static,
+    {
+        self.carriers.spawn(work(self.clone())).await.ok()
     }
 
     /// Does not wait for the answer to its hello, which would cost a round trip.

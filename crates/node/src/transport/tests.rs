@@ -56,7 +56,8 @@ impl Peer {
     fn of(credentials: &Credentials, cluster: Hash, address: WorkerId) -> Self {
         let (socket, (worker, frames)) = (bind(address.0).unwrap(), mpsc::channel(8));
         let (id, shelf) = (WorkerId(socket.local_addr().unwrap()), Shelf::in_memory(mpsc::unbounded_channel().0));
-        let transport = Transport::new(id, "north", cluster, credentials, shelf.into(), worker);
+        let transport =
+            Transport::new(id, "north", cluster, credentials, shelf.into(), worker, super::Carriers::here());
         transport.listen(socket, credentials).unwrap();
         Self { id, transport, frames }
     }
@@ -197,7 +198,8 @@ async fn a_copy_for_an_address_that_has_passed_to_another_site_is_declined() {
     let (receiver, (name, bytes)) = (Peer::new(), blob(0, 1000));
     for (site, is_kept) in [("south", false), ("north", true)] {
         let (id, shelf) = (WorkerId(([127, 0, 0, 1], 1).into()), Shelf::in_memory(mpsc::unbounded_channel().0));
-        let sender = Transport::new(id, site, CLUSTER, &OURS.0, shelf.into(), mpsc::channel(1).0);
+        let sender =
+            Transport::new(id, site, CLUSTER, &OURS.0, shelf.into(), mpsc::channel(1).0, super::Carriers::here());
         sender.offer(receiver.id, name, Some(bytes.clone().into())).await;
         assert_eq!(receiver.transport.shelf.holds(&name), is_kept);
     }

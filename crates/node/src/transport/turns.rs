@@ -1,4 +1,4 @@
-//! Sending a worker's large blobs one after another, and not all at once.
+//! Sending a worker's large blobs one after another for each of its cores, and not all at once.
 //!
 //! At a job's end every worker copies each of its blocks to a different peer. Sent together, that is over a hundred
 //! streams from each machine. They arrive no sooner, and they overflow the queues that tallies and heartbeats share.
@@ -17,8 +17,8 @@ const LONGEST_WAIT: Duration = Duration::from_secs(5);
 pub struct Turns(Semaphore);
 
 impl Turns {
-    pub fn new() -> Self {
-        Self(Semaphore::new(1))
+    pub fn new(at_once: usize) -> Self {
+        Self(Semaphore::new(at_once))
     }
 
     /// Runs the sending of so many bytes, once it is their turn.
@@ -45,7 +45,7 @@ mod tests {
     #[tokio::test]
     async fn large_blobs_take_turns_and_small_ones_do_not() {
         for (bytes, most) in [(1 << 30, 1), (1 << 10, 2)] {
-            let (turns, under_way) = (Turns::new(), Cell::new(0));
+            let (turns, under_way) = (Turns::new(1), Cell::new(0));
             let send = || {
                 turns.take(bytes, async {
                     under_way.set(under_way.get() + 1);
@@ -60,7 +60,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_stalled_blob_gives_up_its_turn() {
-        let turns = Turns::new();
+        let turns = Turns::new(1);
         tokio::select! {
             biased;
             () = turns.take(LEAST_BYTES, pending()) => unreachable!("it never ends"),
