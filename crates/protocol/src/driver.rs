@@ -156,6 +156,8 @@ pub enum Output {
         to: WorkerId,
     },
     Delete(BlobName),
+    /// Best effort. What is made comes back as [`Input::Saved`].
+    Commission(Commission),
     /// Keep this on the disk for the next start, unless a longer one is there, and answer [`Input::Remembered`]. If the
     /// write fails, say [`Input::SaveFailed`] and go on trying.
     Remember(Arc<Lineage>),
@@ -166,6 +168,15 @@ pub enum Output {
     StoreRolledBack,
     /// Nobody of this build can coordinate. End the worker, so that the operator hears why.
     StoreUnreadable(UnreadableEntry),
+}
+
+/// Blocks of a dataset to make and save, from a recipe that only [its sender](Request::Anticipate) and the driver understand.
+#[derive(Debug)]
+pub struct Commission {
+    pub recipe: Bytes,
+    pub dataset: crate::DatasetId,
+    /// Each with its mirror.
+    pub blocks: Vec<(freewheel_model::BlockId, Option<WorkerId>)>,
 }
 
 /// An atomic, linearizable step of the store that holds what must be agreed.

@@ -29,6 +29,7 @@ mod room;
 mod worker;
 
 pub use catalog::*;
+pub use coordinator::MOST_RECIPE_BYTES;
 pub use defect::{Culprit, MOST_DEATHS};
 pub use driver::*;
 pub use host::{Computed, Effort, Task, Ticket, express_threads};

@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use freewheel_certificate::Tolerance;
 use freewheel_iteration::{Method, UnitId};
 use freewheel_model::{BlockId, Forcing, Gallery, Hash, InactiveWells, Layout, StatedUnits};
@@ -51,6 +52,15 @@ pub enum Request {
         key: String,
         model: ModelId,
     },
+    /// Begins the run of a job that is about to be submitted with this key's reserved right-hand side, which the workers
+    /// [make](crate::Commission) from the recipe meanwhile: [`Reply::Done`]. It is only a hint, and nothing is promised.
+    Anticipate {
+        /// Without its right-hand side.
+        spec: JobSpec,
+        recipe: Bytes,
+    },
+    /// Says that the job with this key is no longer to be anticipated: [`Reply::Done`].
+    Withdraw(String),
     /// Waits until the job is acknowledged: [`Reply::Job`].
     Submit(JobSpec),
     /// Waits for a committed record of a later version, or one that has ended: [`Reply::Job`].
@@ -114,7 +124,13 @@ impl Request {
     pub fn is_of_the_catalog(&self) -> bool {
         !matches!(
             self,
-            Self::Witness(_) | Self::Cluster | Self::Losses { .. } | Self::Workers { .. } | Self::Locate { .. }
+            Self::Witness(_)
+                | Self::Anticipate { .. }
+                | Self::Withdraw(_)
+                | Self::Cluster
+                | Self::Losses { .. }
+                | Self::Workers { .. }
+                | Self::Locate { .. }
         )
     }
 }

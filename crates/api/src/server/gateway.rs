@@ -2,7 +2,7 @@
 //!
 //! A trip between sites takes as long as a sweep or two, so nothing immutable is read twice.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use freewheel_layered::Intake;
@@ -39,6 +39,10 @@ pub(super) fn number_in(name: &str) -> Option<ModelId> {
     name.parse().ok().filter(|_| name.bytes().all(|digit| digit.is_ascii_digit())).map(ModelId)
 }
 
+fn find_model<'a>(models: &'a BTreeMap<ModelId, Arc<ModelRecord>>, name: &str) -> Option<&'a Arc<ModelRecord>> {
+    models.values().rfind(|model| model.name == name).or_else(|| models.get(&number_in(name)?))
+}
+
 pub(crate) struct Gateway {
     pub(super) handle: Handle,
     /// The worker's own. One that is embedded has no paths that could be cut.
@@ -61,6 +65,7 @@ pub(crate) struct Gateway {
     /// And for long lists of jobs. A crowd's reads would pile up in etcd, and none would be answered in time.
     pub(super) listings: Turns,
     pub(super) watches: super::watch::Watches,
+    pub(super) head_start: super::anticipation::HeadStart,
     pub(super) drained: Notify,
     /// Models, by name and by number. A model may since have been deleted, but its number is never used again.
     pub(super) models: Cache<String, Arc<ModelRecord>>,
@@ -95,6 +100,7 @@ impl Gateway {
             surveys: Turns::new(4),
             listings: Turns::new(16),
             watches: Default::default(),
+            head_start: Default::default(),
             drained: Notify::new(),
             models: Cache::new(256),
             offered_layouts: Cache::new(8),
@@ -164,13 +170,25 @@ impl Gateway {
     /// Reads the newest model with this name, or else this number.
     pub(super) async fn model(&self, name: &str) -> Result<Arc<ModelRecord>> {
         let models = self.read(keys::MODELS).await?.models;
-        let named = models.values().rfind(|model| model.name == name);
-        let Some(model) = named.or_else(|| models.get(&number_in(name)?)) else {
+        let Some(model) = find_model(&models, name) else {
             self.models.remove(name);
             return Err(Error::not_found(format!("there is no model {name:?}; load it first")));
         };
         models.values().filter(|twin| twin.name == model.name).for_each(|twin| self.remember(twin));
         Ok(model.clone())
+    }
+
+    /// What a name has lately meant, with no trip between sites. The coordinator refuses a model that is gone.
+    pub(super) async fn recent_model(&self, name: &str) -> Option<Arc<ModelRecord>> {
+        if let Some(model) = self.models.get(name) {
+            return Some(model);
+        }
+        find_model(&self.read_nearby(vec![keys::MODELS.into()]).await?.models, name).cloned()
+    }
+
+    /// Whether the homes of blocks are served, and so take [commissions](super::anticipation).
+    pub(super) fn is_served(&self) -> bool {
+        self.client.is_some()
     }
 
     /// A model for the sake of its name and its data, which never change. It may since have been deleted.

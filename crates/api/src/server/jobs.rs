@@ -1,6 +1,6 @@
 //! Routes that submit, report on and end jobs.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, pin::pin, sync::Arc};
 
 use axum::{
     Extension, Json,
@@ -8,6 +8,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use freewheel_model::InactiveWells;
+use freewheel_node::containment::Suspect;
 use freewheel_protocol::{
     Catalog, Guess, JobId, JobOptions, JobSpec, JobState, KeyDigest, ModelRecord, Refusal, Reply, Request, Rhs, keys,
 };
@@ -19,6 +20,7 @@ use utoipa_axum::routes;
 use super::{
     Gateway, Routes, Worker,
     admission::Share,
+    anticipation::anticipate,
     gateway::{PATIENCE, ask},
     guard::still_contained,
     watch,
@@ -26,7 +28,7 @@ use super::{
 use crate::{
     Client, Error, Result,
     client::fresh_key,
-    json::{BeginUpload, Job, JobPage, Model, Submission, Tombstone, Uploading},
+    json::{BeginUpload, Forced, Job, JobPage, Model, Recipe, Submission, Tombstone, Uploading},
 };
 
 /// So many jobs are listed without a turn.
@@ -137,6 +139,9 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
     }
     let awaits_forcing = submission.forcing()?.is_some() && submission.rhs.is_none();
     let has_edits = !submission.edits.is_empty() || submission.step.is_some();
+    if awaits_forcing && submission.stresses.is_some() && !is_member {
+        return tokio::try_join!(submit_night(&gateway, &client, submission), is_not_late).map(|(job, ())| job);
+    }
     if has_edits || awaits_forcing {
         let (model, ()) = tokio::try_join!(gateway.model_to_submit_on(&submission.model), is_not_late)?;
         let (model, layout) = (Model::from(&*model), gateway.layout(model.id).await?);
@@ -148,7 +153,7 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
     }
     let has_uploads = submission.rhs.is_some() || submission.x0.is_some();
     // Usually the name still means what it did, and the only trips between sites are the commit's own.
-    if let Some(model) = gateway.models.get(&submission.model)
+    if let Some(model) = gateway.recent_model(&submission.model).await
         && let Ok(spec) = spec(&gateway, submission.clone(), &model).await
         && gateway.check_start(&client, submission.from_job, &model).await.is_ok()
     {
@@ -176,6 +181,36 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
         (answer, _) => drop(answer?),
     }
     ask!(gateway, Request::Submit(spec), Reply::Job(job) => Job::from(&*job))
+}
+
+/// It is begun on the model that the name has lately meant, while the name is read afresh.
+async fn submit_night(gateway: &Arc<Gateway>, client: &Client, submission: Submission) -> Result<Job> {
+    let on = async |model: Arc<ModelRecord>| {
+        Model::from(&*model).check_time(&*gateway.layout(model.id).await?, submission.time_step)?;
+        let spec = spec(gateway, Submission { stresses: None, ..submission.clone() }, &model).await.ok();
+        let _anticipation = spec.zip(submission.forcing()?).filter(|_| gateway.is_served()).map(|(spec, forcing)| {
+            let recipe = Recipe::Forced(Forced { model: model.id.0, forcing }, submission.edits.clone());
+            anticipate(gateway, spec, &recipe, Suspect::asker())
+        });
+        client.submit_edited(&Model::from(&*model), submission.clone()).await
+    };
+    let mut read = pin!(gateway.model_to_submit_on(&submission.model));
+    let Some(recent) = gateway.recent_model(&submission.model).await else { return on(read.await?).await };
+    let mut attempt = Box::pin(on(recent.clone()));
+    let (outcome, model) = tokio::select! {
+        outcome = &mut attempt => (Some(outcome), read.await),
+        model = &mut read => (None, model),
+    };
+    match (outcome, model) {
+        (Some(Ok(job)), _) if job.state != JobState::Paused => Ok(job),
+        (_, Err(error)) => Err(error),
+        (_, Ok(model)) if model.id != recent.id => {
+            drop(attempt);
+            on(model).await
+        }
+        (Some(outcome), _) => outcome,
+        (None, _) => attempt.await,
+    }
 }
 
 async fn spec(gateway: &Gateway, mut submission: Submission, model: &ModelRecord) -> Result<JobSpec> {

@@ -26,6 +26,7 @@ use tower::{BoxError, ServiceExt};
 use super::{
     Gateway,
     admission::{Admission, Seat},
+    anticipation::take_commissions,
     feeder::feed_series,
     guard, page,
     pauses::{Arrival, Pauses},
@@ -72,6 +73,7 @@ impl Server {
         tokio::select! {
             () = self.accept(listener) => {}
             () = feed_series(self.gateway.clone(), self.client.clone()) => {}
+            () = take_commissions(self.gateway.clone(), self.client.clone()) => {}
             () = self.gateway.handle.stay_on_the_roster() => {}
             // The pause lets the answer out.
             () = self.gateway.drained.notified() => sleep(Duration::from_millis(200)).await,

@@ -38,12 +38,20 @@ pub(super) fn routes() -> Routes {
 async fn make(
     State(gateway): Worker,
     Extension(client): Extension<Client>,
-    Json(Making { recipe, datasets, blocks, asker }): Json<Making>,
+    Json(making): Json<Making>,
 ) -> Result<Json<Made>> {
+    match gateway.head_start.take(&making).await {
+        Some(made) => made.map(Json),
+        None => carry_out(gateway, client, making).await.map(Json),
+    }
+}
+
+pub(super) async fn carry_out(gateway: Arc<Gateway>, client: Client, making: Making) -> Result<Made> {
+    let Making { recipe, datasets, blocks, asker } = making;
     // Another try has other datasets and perhaps other blocks, so its crashes are counted by its recipe and its asker.
     let suspect = Suspect::request(&[serde_json::json!(recipe).to_string().as_bytes(), &asker.to_le_bytes()]);
     let batch = Batch { gateway: &gateway, datasets, blocks };
-    contain_future(suspect, follow(gateway.clone(), client, recipe, batch)).await?.map(Json)
+    contain_future(suspect, follow(gateway.clone(), client, recipe, batch)).await?
 }
 
 async fn follow(gateway: Arc<Gateway>, client: Client, recipe: Recipe, batch: Batch<'_>) -> Result<Made> {

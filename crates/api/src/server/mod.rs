@@ -1,6 +1,7 @@
 //! The routes that every worker serves. Any worker can answer for the whole cluster.
 
 mod admission;
+mod anticipation;
 mod batches;
 mod blocks;
 mod cluster;

@@ -10,7 +10,7 @@ use std::{
 };
 
 use freewheel_protocol::{
-    Config, Input, Lineage, Output, Refusal, Reply, Request, RequestId, RunningSeries, Task, Worker,
+    Commission, Config, Input, Lineage, Output, Refusal, Reply, Request, RequestId, RunningSeries, Task, Worker,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -28,6 +28,7 @@ use crate::{Error, Result};
 
 /// Frames waiting for the worker. When full, sockets are left unread, and channels drop frames.
 const WAITING_FRAMES: usize = 512;
+const WAITING_COMMISSIONS: usize = 4;
 const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
 
 pub enum Command {
@@ -89,6 +90,7 @@ pub fn launch(
 ) -> Result<Handle> {
     let (services, threads) = (Arc::new(services), Arc::default());
     let (commands, life) = (mpsc::unbounded_channel(), watch::channel(Life::Working));
+    let commissions = mpsc::channel(WAITING_COMMISSIONS);
     let driver = Arc::new_cyclic(|driver: &Weak<Mutex<Driver>>| {
         let (driver, runtime, mail) = (driver.clone(), thread.runtime.clone(), commands.0.clone());
         let hand_in = move |finished, Place { is_express, is_alone }| {
@@ -112,6 +114,7 @@ pub fn launch(
             replies: HashMap::new(),
             requests_made: 0,
             life: life.0,
+            commissions: commissions.0,
         })
     });
     driver.lock().unwrap().compute.resize(config.threads)?;
@@ -126,6 +129,7 @@ pub fn launch(
         life: life.1,
         thread,
         witnessed: 0.into(),
+        commissions: commissions.1.into(),
         threads,
     })))
 }
@@ -145,6 +149,7 @@ struct Driver {
     replies: HashMap<RequestId, oneshot::Sender<Result<Reply, Refusal>>>,
     requests_made: u64,
     life: watch::Sender<Life>,
+    commissions: mpsc::Sender<Commission>,
 }
 
 async fn drive(driver: Arc<Mutex<Driver>>, mut inbox: Inbox, mut commands: mpsc::UnboundedReceiver<Command>) {
@@ -295,6 +300,7 @@ impl Driver {
             Output::Recheck(name) => detach(async move { services.shelf.recheck(name).await }),
             Output::Copy { name, to } => detach(async move { services.offer(to, name, None).await }),
             Output::Delete(name) => detach(services.shelf.delete(name)),
+            Output::Commission(commission) => drop(self.commissions.try_send(commission)),
             Output::Remember(lineage) => {
                 services.shelf.remember(lineage).unwrap_or_else(|error| self.obey(Command::Fail(error)));
             }

@@ -12,11 +12,11 @@ use std::{
 use bytes::Bytes;
 use freewheel_model::Hash;
 use freewheel_protocol::{
-    BlobName, Catalog, Config, Outcome, Refusal, Registration, Reply, Request, RunningSeries, Transaction, WorkerId,
-    keys,
+    BlobName, Catalog, Commission, Config, Outcome, Refusal, Registration, Reply, Request, RunningSeries, Transaction,
+    WorkerId, keys,
 };
 use tokio::{
-    sync::{mpsc, oneshot, watch},
+    sync::{Mutex, mpsc, oneshot, watch},
     time::{Instant, timeout, timeout_at},
 };
 
@@ -49,6 +49,7 @@ pub(super) struct Running {
     /// How many of the store's confirmations clients may be told of.
     pub witnessed: AtomicU64,
     pub threads: Arc<AtomicUsize>,
+    pub commissions: Mutex<mpsc::Receiver<Commission>>,
 }
 
 impl Handle {
@@ -87,6 +88,11 @@ impl Handle {
         let (reply, replied) = oneshot::channel();
         self.0.commands.send(Command::Request { request: request.into(), patience, reply }).ok();
         replied.await.unwrap_or(Err(Refusal::Unavailable))
+    }
+
+    /// Waits for the next blocks that this worker is to make ahead of their job. `None` once it has stopped.
+    pub async fn next_commission(&self) -> Option<Commission> {
+        self.0.commissions.lock().await.recv().await
     }
 
     /// If this worker is the coordinator, the series that are running. No other worker is asked.

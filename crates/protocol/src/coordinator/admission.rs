@@ -16,7 +16,8 @@ use crate::{
 };
 
 impl Coordinator {
-    pub(super) fn draft_job(&mut self, now: Time, spec: &JobSpec, sites: &Sites) -> Result<(), Refusal> {
+    pub(super) fn draft_job(&mut self, now: Time, spec: &JobSpec, sites: &Sites) -> Result<JobId, Refusal> {
+        let anticipated = self.drafts.take_anticipated(&spec.key);
         check_name("a job's key", &spec.key)?;
         let model = self.model(spec.model)?;
         check_options(spec.options)?;
@@ -61,12 +62,16 @@ impl Coordinator {
         };
 
         let id = JobId(self.ledger.take_number());
-        let record = JobRecord { rhs_gallery, guess, ..JobRecord::queued(id, spec, rhs, method) };
+        let mut record = JobRecord { rhs_gallery, guess, ..JobRecord::queued(id, spec, rhs, method) };
+        anticipated.iter().for_each(|anticipated| record.succeed(anticipated));
+        let id = record.id;
         let mut needs = vec![model.rows.id, rhs.id];
         needs.extend(guess.map(|guess| guess.id).filter(|guess| manifests.contains_key(guess)));
         manifests.extend(of_result);
-        self.drafts.jobs.insert(id, JobDraft { record, manifests, needs, wait: Wait::new(now, id.0) });
-        Ok(())
+        self.drafts
+            .jobs
+            .insert(id, JobDraft { record, manifests, needs, wait: Wait::new(now, id.0), anticipation: None });
+        Ok(id)
     }
 
     /// The manifests of the vectors that came with a submission, which must be in the datasets that its key has reserved.

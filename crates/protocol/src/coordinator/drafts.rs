@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use freewheel_model::{Gallery, Layout, StatedUnits, kind::groundwater::FaceRule};
 
-use super::{Coordinator, sites::Sites};
+use super::{Coordinator, anticipation::Anticipation, sites::Sites};
 use crate::{
     DatasetId, Derivation, JobId, JobRecord, KeyDigest, Manifest, Member, ModelId, ModelRecord, Refusal, Time,
     name_blocks,
@@ -71,6 +71,8 @@ pub(super) struct JobDraft {
     /// What must be stored before it is acknowledged.
     pub needs: Vec<DatasetId>,
     pub wait: Wait,
+    /// If it has not been submitted yet.
+    pub anticipation: Option<Anticipation>,
 }
 
 pub(super) struct Wait {
@@ -119,6 +121,7 @@ impl Coordinator {
         self.drafts.loads.retain(|_, load| now < load.wait.asked_at + UPLOAD_LIFETIME);
         self.drafts.ended_loads.retain(|_, (_, asked_at)| now < *asked_at + UPLOAD_LIFETIME);
         self.drafts.uploads.retain(|_, uploads| now < uploads.asked_at + UPLOAD_LIFETIME);
+        self.drafts.end_anticipations(now);
         // One that waits for an absent site would keep its key from a twin.
         let layouts = &self.ledger.wanted.layouts;
         let is_stranded =
@@ -173,7 +176,7 @@ impl Coordinator {
     }
 
     fn admit_job(&mut self, id: JobId, sites: &Sites) -> Option<()> {
-        let draft = self.drafts.jobs.get(&id)?;
+        let draft = self.drafts.jobs.get(&id).filter(|draft| draft.anticipation.is_none())?;
         if draft.record.member.is_some_and(|member| !self.is_vacant(member)) {
             self.drafts.give_up(|draft| draft.record.id == id);
             return None;

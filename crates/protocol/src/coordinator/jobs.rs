@@ -50,7 +50,7 @@ impl Coordinator {
         if self.job_with_key(&spec.key).is_none_or(|job| self.drafts.jobs.contains_key(&job.id)) {
             sites.check_presence(&self.ledger.wanted.layouts[&model.id])?;
         }
-        let Some(job) = self.job_with_key(&spec.key) else { return self.draft_job(now, spec, sites).map(|()| None) };
+        let Some(job) = self.job_with_key(&spec.key) else { return self.draft_job(now, spec, sites).map(|_| None) };
         let (id, verdict) = (job.id, self.is_repeat(spec, &model, job).then_some(()).ok_or_else(|| key_is_taken(job)));
         if verdict.is_ok() && self.is_moved_by(job, spec, sites) {
             return self.draft_move(now, id, spec, sites);
@@ -177,12 +177,15 @@ impl Coordinator {
         self.ledger.wanted.jobs.values().map(|job| &**job).chain(self.drafts.jobs.values().map(|draft| &draft.record))
     }
 
-    fn has_key_at_hand(&mut self, key: &str) -> bool {
+    pub(super) fn has_key_at_hand(&mut self, key: &str) -> bool {
         self.ledger.wanted.archive.with_key(key).is_none_or(|id| self.ledger.has_at_hand(id))
     }
 
-    fn job_with_key(&self, key: &str) -> Option<&JobRecord> {
-        self.jobs().chain(self.ledger.recalled.values().map(|job| &**job)).find(|job| job.key == key)
+    /// One that is only anticipated does not count.
+    pub(super) fn job_with_key(&self, key: &str) -> Option<&JobRecord> {
+        let is_submitted = |id| self.drafts.jobs.get(&id).is_none_or(|draft| draft.anticipation.is_none());
+        let mut jobs = self.jobs().chain(self.ledger.recalled.values().map(|job| &**job));
+        jobs.find(|job| job.key == key && is_submitted(job.id))
     }
 
     pub(super) fn agreed_job(&self, id: JobId, is_ready: impl Fn(&JobRecord) -> bool) -> Option<Reply> {

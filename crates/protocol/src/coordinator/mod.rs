@@ -7,6 +7,7 @@
 //! leads what is running, and carries on.
 
 mod admission;
+mod anticipation;
 mod archiving;
 mod batches;
 mod calling;
@@ -36,6 +37,7 @@ mod vigil;
 
 use std::{collections::BTreeMap, time::Duration};
 
+pub use anticipation::MOST_RECIPE_BYTES;
 use archiving::Archiving;
 use drafts::Drafts;
 use expiry::Expiry;

@@ -131,6 +131,7 @@ impl Coordinator {
     }
 
     pub(super) fn delete_model(&mut self, id: ModelId) -> Answer {
+        self.drafts.give_up(|draft| draft.anticipation.is_some() && draft.record.model == id);
         let archived = self.ledger.wanted.archive.jobs().map(|job| (job.id, job.model));
         if let Some((job, _)) = self.jobs().map(|job| (job.id, job.model)).chain(archived).find(|it| it.1 == id) {
             return Err(Refusal::Conflict(format!("job {job} uses this model; delete its jobs first")));

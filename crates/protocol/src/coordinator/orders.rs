@@ -27,6 +27,9 @@ impl Coordinator {
             }),
             models: layouts.iter().map(|(&model, (order, _))| (model, *order)).collect(),
             datasets,
+            recipes: (self.drafts.jobs.values())
+                .filter_map(|draft| Some((draft.record.rhs.id, draft.anticipation.as_ref()?.recipe.clone())))
+                .collect(),
             filing: self.archiving.filing.clone(),
             doubted: self.ledger.numbering.doubts().iter().map(|doubt| doubt.version).collect(),
             archive_edition: archive.edition,

@@ -67,6 +67,8 @@ impl Coordinator {
                     | Request::Cluster
                     | Request::Losses { .. }
                     | Request::BeginUpload { .. }
+                    | Request::Anticipate { .. }
+                    | Request::Withdraw(_)
             );
             match waiting.reply.take() {
                 Some(reply) if is_current || (is_timeless && reply.is_ok()) => {
@@ -118,6 +120,14 @@ impl Coordinator {
             Request::DeleteModel(model) => self.delete_model(*model),
             Request::HoldName { request, number } => self.hold_name(*request, *number),
             Request::BeginUpload { key, model } => self.begin_upload(now, key, *model, sites),
+            Request::Anticipate { spec, recipe } => {
+                self.anticipate(now, spec, recipe, sites);
+                Ok(Some(Reply::Done))
+            }
+            Request::Withdraw(key) => {
+                self.drafts.take_anticipated(key);
+                Ok(Some(Reply::Done))
+            }
             Request::Submit(spec) => self.submit(now, spec, sites),
             Request::Watch { job, after_version } => self.watch(*job, *after_version),
             Request::Cancel(job) => self.cancel(*job),

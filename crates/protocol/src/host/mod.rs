@@ -5,6 +5,7 @@
 //! [`reporting`].
 //! Its units of each job are a [`troupe`], and the troupes take turns by [`fair_share`].
 
+mod commission;
 mod cut;
 mod doubts;
 mod due;
@@ -29,7 +30,10 @@ mod task;
 mod threads;
 mod troupe;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 pub use effort::Effort;
@@ -74,6 +78,7 @@ pub(crate) struct Host {
     scrub: Scrub,
     /// What came of each recipe, and when.
     made: BTreeMap<(DatasetId, BlockId), (Option<BlobName>, Time)>,
+    commissioned: BTreeSet<DatasetId>,
     /// Blobs to be saved at the next poll, each perhaps with a mirror to copy it to.
     unsaved: Vec<(BlobName, Bytes, Option<WorkerId>)>,
     computing: Vec<Computing>,
@@ -121,6 +126,7 @@ impl Host {
             holdings: Holdings::default(),
             scrub: Scrub::new(config.scrub_interval),
             made: BTreeMap::new(),
+            commissioned: BTreeSet::new(),
             unsaved: Vec::new(),
             computing: Vec::new(),
             tasks_begun: 0,
@@ -166,7 +172,10 @@ impl Host {
             self.note_surprise(name, matches!(input, Input::Saved(_)));
         }
         match input {
-            Input::Saved(name) => self.shelf.handle_saved(name),
+            Input::Saved(name) => {
+                self.note_commissioned(now, name);
+                self.shelf.handle_saved(name);
+            }
             Input::SaveFailed { reason } => self.shelf.handle_failure(now, reason),
             Input::Loaded(name, bytes) => self.shelf.handle_loaded(name, bytes),
             Input::Lost(name) => self.unsaved.extend(self.shelf.handle_lost(name).map(|bytes| (name, bytes, None))),
@@ -227,6 +236,7 @@ impl Host {
         if has_changed | beat | (lead != self.reported_to) {
             self.troupes.values_mut().for_each(|troupe| troupe.age(now));
             self.age_lessons(now);
+            self.commission(out);
             self.tend_storage(now, out);
             if has_changed {
                 self.take_inventory();

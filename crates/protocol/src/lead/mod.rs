@@ -57,6 +57,7 @@ pub(crate) use quarantine::Ailment;
 use quarantine::Quarantine;
 use release::Handover;
 use way_out::WayOut;
+pub(crate) use witnesses::have_all_witnessed;
 
 use crate::{
     BlobName, Config, DatasetId, ModelId, RunId, Term, Time, TrackId, WorkerId,
@@ -215,7 +216,7 @@ impl Lead {
             self.keep_watch(now, beat, directory, post);
         }
         if let Some(coordinator) = directory.coordinator {
-            self.report_witnesses(coordinator.worker, directory.has_one_site(), post);
+            self.report_witnesses(coordinator.worker, directory, post);
         }
         if self.reduce(post) {
             (self.plan_is_stale, self.next_plan) = (true, now);

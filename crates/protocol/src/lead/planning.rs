@@ -50,7 +50,8 @@ impl Lead {
             let (incarnation, live) = (member.incarnation, orders.live.clone());
             post.tell(worker, Notice::Routes(routes.clone()));
             let (term, review) = (self.term, review.clone());
-            let briefing = Briefing { term, incarnation, live, review, released, ..own };
+            let briefing =
+                Briefing { term, incarnation, live, review, released, recipes: orders.recipes.clone(), ..own };
             post.tell(worker, Notice::Briefing(Arc::new(briefing)));
         }
     }

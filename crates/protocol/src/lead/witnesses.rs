@@ -13,8 +13,9 @@ use std::{
 use super::Lead;
 use crate::{
     WorkerId,
-    notice::{Notice, SiteWitnessed, Veterans, Witnessed},
+    notice::{Notice, SiteSynced, SiteWitnessed, Veterans, Witnessed},
     post::Post,
+    worker::Directory,
 };
 
 /// A disk that has lately kept its worker waiting for so long is not waited for.
@@ -22,8 +23,20 @@ const SLOW_DISK_S: f64 = 1.0;
 /// A machine is a witness although so many of its workers are not. So more must have started for it to count as present.
 const SPARED_WORKERS: usize = 1;
 
+/// Whether every site has said that it has so many confirmations. To do without a site is for the coordinator to decide.
+pub(crate) fn have_all_witnessed(count: u64, directory: &Directory, post: &Post) -> bool {
+    let leads = BTreeSet::from_iter(directory.leads.values().map(|lead| lead.worker));
+    let has_witnessed = |&lead: &WorkerId| {
+        let report = post.heard(lead).and_then(|heard| heard.site_synced.as_ref());
+        report.is_some_and(|it| it.count >= count && it.sites.iter().eq(directory.leads.keys()))
+    };
+    // An address may have passed to the lead of another site.
+    !leads.is_empty() && leads.len() == directory.leads.len() && leads.iter().all(has_witnessed)
+}
+
 impl Lead {
-    pub(super) fn report_witnesses(&mut self, coordinator: WorkerId, is_only_site: bool, post: &mut Post) {
+    pub(super) fn report_witnesses(&mut self, coordinator: WorkerId, directory: &Directory, post: &mut Post) {
+        let is_only_site = directory.has_one_site();
         let Some(heard) = self.witnesses(post).map(|it| it.heard).max() else { return };
         let vouches = heard > 0 || (self.would_know_a_backup(is_only_site, post) && !self.attendance.is_a_bystander());
         let synced = if self.mustering.is_empty() { self.synced_enough(heard, is_only_site, post) } else { 0 };
@@ -33,6 +46,9 @@ impl Lead {
             coordinator,
             Notice::SiteWitnessed(SiteWitnessed { synced, heard, vouches, grown_at, roster, workers, veterans }),
         );
+        let count = if synced == SiteWitnessed::PASSED_OVER { 0 } else { synced };
+        let report = SiteSynced { count, sites: directory.leads.keys().cloned().collect() };
+        directory.leads.values().for_each(|lead| post.tell(lead.worker, Notice::SiteSynced(report.clone())));
     }
 
     fn would_know_a_backup(&self, is_only_site: bool, post: &Post) -> bool {

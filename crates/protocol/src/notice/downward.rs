@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use freewheel_iteration::{Method, UnitId};
 use freewheel_model::{BlockId, Gallery, Hash};
 pub(crate) use freewheel_strategy::Subject;
@@ -23,6 +24,8 @@ pub(crate) struct Orders {
     pub live: Arc<Live>,
     pub models: BTreeMap<ModelId, ModelOrder>,
     pub datasets: BTreeMap<DatasetId, DatasetOrder>,
+    /// Of the right-hand sides of jobs that are [anticipated](crate::Request::Anticipate).
+    pub recipes: BTreeMap<DatasetId, Bytes>,
     /// Those of them whose manifests are to be stored as blobs, so that they can be archived.
     pub filing: BTreeSet<DatasetId>,
     /// That of the [`Archive`](super::Archive) which has the live datasets that these orders leave out.
@@ -261,6 +264,8 @@ pub(crate) struct Briefing {
     /// The [footprint](crate::footprint) of all its units, while any job runs or it is to keep blocks warm. Otherwise 0.
     pub load_bytes: u64,
     pub makes: Vec<Make>,
+    /// See [`Orders::recipes`].
+    pub recipes: BTreeMap<DatasetId, Bytes>,
     pub copies: Vec<(BlobName, WorkerId)>,
     /// Manifests to store as blobs.
     pub filings: Vec<(DatasetId, Manifest)>,

@@ -81,6 +81,7 @@ notices! {
     Tallied tallied: Arc<[Tallied]>,
     Witnessed witnessed: Witnessed,
     SiteWitnessed site_witnessed: SiteWitnessed,
+    SiteSynced site_synced: SiteSynced,
     SiteState site_state: Arc<SiteState>,
     SitePulse site_pulse: Arc<[Progress]>,
 }

@@ -99,6 +99,15 @@ pub(crate) struct SiteWitnessed {
     pub veterans: BTreeMap<u64, Veterans>,
 }
 
+/// What every lead tells every other, so that a client's own lead can tell when a confirmation has been witnessed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SiteSynced {
+    /// See [`SiteWitnessed::synced`]. It is 0 for a site that is passed over, which only the coordinator may do.
+    pub count: u64,
+    /// All the sites that it knows of.
+    pub sites: Vec<String>,
+}
+
 impl SiteWitnessed {
     /// In place of what it has synced: its disks are sick, and it would not vouch after a restart.
     pub const PASSED_OVER: u64 = u64::MAX;

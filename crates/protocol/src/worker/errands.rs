@@ -8,6 +8,7 @@ use std::time::Duration;
 use super::Running;
 use crate::{
     Output, Refusal, Reply, Request, Time, WorkerId,
+    lead::have_all_witnessed,
     post::{Errand, Message},
 };
 
@@ -44,6 +45,10 @@ impl Running {
     }
 
     pub(super) fn pass_on(&mut self, now: Time, errand: Errand) {
+        let is_for_witnesses = matches!(errand.request, Some(Request::Witness(_))) && errand.site == self.config.site;
+        if is_for_witnesses && self.lead.is_some() && self.awaiting_witnesses.len() < MOST_HELD {
+            self.awaiting_witnesses.insert((errand.asker, errand.id), (now + REPEAT, errand.clone()));
+        }
         match self.next_stop(&errand) {
             Some(stop) if stop == self.config.id => self.deal_with(now, errand),
             Some(stop) if errand.hops < MOST_HOPS => {
@@ -101,6 +106,19 @@ impl Running {
             let kept = self.unanswered.len();
             self.pass_on(now, errand);
             self.unanswered[kept..].iter_mut().for_each(|again| again.0 = expires);
+        }
+    }
+
+    /// The other leads' word gets here a crossing sooner than the coordinator's answer, which is asked for all the same.
+    pub(super) fn answer_for_witnesses(&mut self, now: Time) {
+        self.awaiting_witnesses.retain(|_, (expires, _)| now < *expires);
+        let is_witnessed = |errand: &Errand| match errand.request {
+            Some(Request::Witness(count)) => have_all_witnessed(count, &self.directory, &self.post),
+            _ => false,
+        };
+        let witnessed = self.awaiting_witnesses.extract_if(.., |_, (_, errand)| is_witnessed(errand));
+        for (_, (_, errand)) in Vec::from_iter(witnessed) {
+            self.pass_on(now, errand.answered(Ok(Reply::Done)));
         }
     }
 

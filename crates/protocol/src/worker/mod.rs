@@ -18,7 +18,7 @@ use registering::Registering;
 use seat::Seat;
 
 use crate::{
-    BlobName, Config, Incarnation, Input, Lineage, Output, RequestId, Time, TrackId, TransactionId,
+    BlobName, Config, Incarnation, Input, Lineage, Output, RequestId, Time, TrackId, TransactionId, WorkerId,
     coordinator::Coordinator,
     host::Host,
     keys,
@@ -61,6 +61,7 @@ struct Running {
 
     asked: BTreeMap<RequestId, Asked>,
     unanswered: Vec<(Time, Errand)>,
+    awaiting_witnesses: BTreeMap<(WorkerId, RequestId), (Time, Errand)>,
     beat: Duration,
     last_beat: Time,
     letters_due: Option<Time>,
@@ -170,6 +171,7 @@ impl Running {
             routes: Arc::default(),
             asked: start.asked.drain(..).map(ask).collect(),
             unanswered: Vec::new(),
+            awaiting_witnesses: BTreeMap::new(),
             beat: BUSY_BEAT,
             last_beat: now,
             letters_due: None,
@@ -246,6 +248,7 @@ impl Running {
         }
         self.retry_unanswered(now);
         self.run_errands(now);
+        self.answer_for_witnesses(now);
         if let Some(coordinator) = &mut self.coordinator {
             for errand in coordinator.poll(now, &self.directory, &mut self.post, &mut self.out) {
                 self.pass_on(now, errand);

@@ -177,6 +177,7 @@ impl Client {
             };
             Ok(Upload { dataset, manifest: self.upload(problem, dataset, problem.vector_blobs(vector, is_rhs)).await? })
         };
+        self.anticipate(&spec, order);
         match &order.rhs {
             Source::File(vector) => spec.rhs = Rhs::Uploaded(upload(vector, true).await?),
             Source::Night(night) => {
@@ -194,6 +195,28 @@ impl Client {
             _ => {}
         }
         Ok(spec)
+    }
+
+    /// Most right-hand sides that are sent stand for nights, whose recipes go ahead of them. Some of those make another vector.
+    fn anticipate(&self, spec: &JobSpec, order: &Order) {
+        let Source::File(rhs) = &order.rhs else { return };
+        let guess = match order.guess {
+            Source::Default => Guess::Zero,
+            Source::ResultOf(job) => Guess::Result { job, manifest: None },
+            _ => return,
+        };
+        let recipe = Hash::of(Slab::from(rhs.clone()).bytes()).0;
+        let made = match recipe[0] % 8 {
+            0 | 1 => return,
+            2 => rhs.iter().map(|b| 2.0 * b).collect(),
+            _ => rhs.clone(),
+        };
+        let mut world = self.simulation.world();
+        let nodes = Vec::from_iter(world.nodes());
+        let (node, recipe) =
+            (nodes[usize::from(recipe[1]) % nodes.len()], Bytes::from(format!("{recipe:?} {}", spec.model)));
+        world.recipes.insert(recipe.clone(), order.problem.vector_blobs(&made, true));
+        drop(world.call(node, Request::Anticipate { spec: JobSpec { guess, ..spec.clone() }, recipe }, PATIENCE));
     }
 
     /// Sends, once, each block that the cluster lacks. Whether all arrived shows in the answer to the next request.

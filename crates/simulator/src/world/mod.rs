@@ -59,6 +59,8 @@ pub(crate) struct World {
     pub calm_from: Duration,
     pub longest_fault: Duration,
     pub tasks: u64,
+    /// What each recipe that has been sent makes, block by block.
+    pub recipes: BTreeMap<Bytes, Vec<Bytes>>,
     pub sightings: Vec<Sighting>,
     pub story_can_go_on: bool,
     agenda: Agenda<Event>,
@@ -143,6 +145,7 @@ impl World {
             calm_from,
             longest_fault: Duration::ZERO,
             tasks,
+            recipes: BTreeMap::new(),
             sightings,
             story_can_go_on,
             agenda,

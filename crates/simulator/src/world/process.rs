@@ -305,6 +305,13 @@ impl World {
             Output::Check(name) => self.schedule(self.fleet.sync / 4, node, Some(life), Happening::Check(name)),
             Output::Recheck(name) => self.schedule(self.fleet.sync / 4, node, Some(life), Happening::Recheck(name)),
             Output::Copy { name, to } => self.copy(node, name, Node::of(to)),
+            Output::Commission(freewheel_protocol::Commission { recipe, dataset, blocks }) => {
+                for (block, mirror) in blocks {
+                    let bytes = self.recipes[&recipe][block.index()].clone();
+                    let name = freewheel_protocol::BlobName { dataset, block, hash: freewheel_model::Hash::of(&bytes) };
+                    self.upload(node, name, bytes, mirror.map(Node::of));
+                }
+            }
             Output::Delete(name) => self.delete(node, name),
             Output::Remember(lineage) if lineage.has_forked_from(&slot.disk.lineage) => {
                 self.carry_out(node, life, Output::StoreRolledBack);

@@ -1,0 +1,66 @@
+//! A night's head start: its blocks are made and begin to sweep while it is still being checked and submitted.
+//!
+//! The recipe goes out with the coordinator's orders, on links that are open. The submission then takes its usual course,
+//! and each home answers it with what it has made already.
+
+use std::{
+    future::pending,
+    sync::{Arc, Mutex},
+};
+
+use freewheel_layered::{Occupation, Pulse};
+use freewheel_protocol::{Commission, JobSpec, MOST_RECIPE_BYTES, Request};
+use serde_json::{Value, json};
+use tokio::{sync::oneshot, task::JoinHandle};
+
+use super::{Gateway, makings};
+use crate::{
+    Client, Error, Result,
+    advancing::while_advancing,
+    json::{Made, Making, Recipe},
+};
+
+/// This worker's latest commission, until a client asks for the same.
+#[derive(Default)]
+pub(super) struct HeadStart(Mutex<Option<(Value, JoinHandle<Result<Made>>)>>);
+
+impl HeadStart {
+    /// It is given out once, since a client that asks again has found some block lost.
+    pub async fn take(&self, making: &Making) -> Option<Result<Made>> {
+        let (_, task) = self.0.lock().expect("no holder panics").take_if(|(it, _)| *it == likeness(making))?;
+        // The task gives itself up if it stands still.
+        let _awaiting = Pulse::occupy(Occupation::Awaiting);
+        Some(task.await.unwrap_or_else(|error| Err(Error::unavailable(error))))
+    }
+}
+
+/// The lead finds another mirror by itself, if it has changed its mind.
+fn likeness(Making { recipe, datasets, blocks, asker }: &Making) -> Value {
+    json!([recipe, datasets, Vec::from_iter(blocks.iter().map(|(block, _)| block)), asker])
+}
+
+/// Has a job anticipated, until the answer is dropped.
+pub(super) fn anticipate(gateway: &Arc<Gateway>, spec: JobSpec, recipe: &Recipe, asker: u64) -> oneshot::Sender<()> {
+    let (gateway, (guard, dropped)) = (gateway.clone(), oneshot::channel());
+    let recipe = json!([recipe, asker]).to_string();
+    if recipe.len() <= MOST_RECIPE_BYTES {
+        tokio::spawn(async move {
+            let key = spec.key.clone();
+            gateway.request(Request::Anticipate { spec, recipe: recipe.into() }).await.ok();
+            dropped.await.ok();
+            gateway.request(Request::Withdraw(key)).await.ok();
+        });
+    }
+    guard
+}
+
+pub(super) async fn take_commissions(gateway: Arc<Gateway>, client: Client) {
+    while let Some(Commission { recipe, dataset, blocks }) = gateway.handle.next_commission().await {
+        let Ok((recipe, asker)) = serde_json::from_slice(&recipe) else { continue };
+        let making = Making { recipe, datasets: vec![dataset.0], blocks, asker };
+        let (likeness, work) = (likeness(&making), makings::carry_out(gateway.clone(), client.clone(), making));
+        let task = tokio::spawn(async { while_advancing(work).await? });
+        *gateway.head_start.0.lock().expect("no holder panics") = Some((likeness, task));
+    }
+    pending().await
+}
