@@ -54,6 +54,23 @@ pub enum Source {
     Predecessor,
 }
 
+impl Order {
+    /// Without its vectors.
+    fn plain_spec(&self, model: ModelId) -> JobSpec {
+        let (key, options, member) = (self.key.clone(), self.options, self.member);
+        JobSpec {
+            key,
+            model,
+            rhs: Rhs::Model,
+            guess: Guess::Zero,
+            options,
+            member,
+            replaces: None,
+            inactive_wells: None,
+        }
+    }
+}
+
 impl Client {
     pub fn new(simulation: &Simulation, dice: Dice) -> Self {
         Self { simulation: simulation.clone(), dice: dice.into(), silent: Cell::default() }
@@ -159,17 +176,7 @@ impl Client {
 
     /// Uploads whatever vectors the order has.
     async fn specify(&self, model: ModelId, order: &Order, manifest: Option<Manifest>) -> Result<JobSpec, Breach> {
-        let Order { key, problem, options, member, .. } = order;
-        let mut spec = JobSpec {
-            key: key.clone(),
-            model,
-            rhs: Rhs::Model,
-            guess: Guess::Zero,
-            options: *options,
-            member: *member,
-            replaces: None,
-            inactive_wells: None,
-        };
+        let (Order { key, problem, member, .. }, mut spec) = (order, order.plain_spec(model));
         let upload = async |vector: &[f64], is_rhs| {
             let dataset = match self.ask(Request::BeginUpload { key: key.clone(), model }).await? {
                 Ok(Reply::Uploads { rhs, guess }) => [guess, rhs][usize::from(is_rhs)],
@@ -177,7 +184,7 @@ impl Client {
             };
             Ok(Upload { dataset, manifest: self.upload(problem, dataset, problem.vector_blobs(vector, is_rhs)).await? })
         };
-        self.anticipate(&spec, order);
+        self.anticipate(model, order);
         match &order.rhs {
             Source::File(vector) => spec.rhs = Rhs::Uploaded(upload(vector, true).await?),
             Source::Night(night) => {
@@ -198,25 +205,28 @@ impl Client {
     }
 
     /// Most right-hand sides that are sent stand for nights, whose recipes go ahead of them. Some of those make another vector.
-    fn anticipate(&self, spec: &JobSpec, order: &Order) {
+    fn anticipate(&self, model: ModelId, order: &Order) {
         let Source::File(rhs) = &order.rhs else { return };
+        let [how, whom, ..] = Hash::of(Slab::from(rhs.clone()).bytes()).0.map(usize::from);
+        let made = match how % 8 {
+            0 | 1 => return,
+            2 => rhs.iter().map(|b| 2.0 * b).collect(),
+            _ => rhs.clone(),
+        };
+        let nodes = Vec::from_iter(self.simulation.world().nodes());
+        self.anticipate_at(nodes[whom % nodes.len()], model, order, &made);
+    }
+
+    pub(crate) fn anticipate_at(&self, node: Node, model: ModelId, order: &Order, rhs: &[f64]) {
         let guess = match order.guess {
             Source::Default => Guess::Zero,
             Source::ResultOf(job) => Guess::Result { job, manifest: None },
             _ => return,
         };
-        let recipe = Hash::of(Slab::from(rhs.clone()).bytes()).0;
-        let made = match recipe[0] % 8 {
-            0 | 1 => return,
-            2 => rhs.iter().map(|b| 2.0 * b).collect(),
-            _ => rhs.clone(),
-        };
-        let mut world = self.simulation.world();
-        let nodes = Vec::from_iter(world.nodes());
-        let (node, recipe) =
-            (nodes[usize::from(recipe[1]) % nodes.len()], Bytes::from(format!("{recipe:?} {}", spec.model)));
-        world.recipes.insert(recipe.clone(), order.problem.vector_blobs(&made, true));
-        drop(world.call(node, Request::Anticipate { spec: JobSpec { guess, ..spec.clone() }, recipe }, PATIENCE));
+        let (blobs, spec) = (order.problem.vector_blobs(rhs, true), JobSpec { guess, ..order.plain_spec(model) });
+        let (recipe, mut world) = (Bytes::from(Hash::of(&blobs.concat()).to_string()), self.simulation.world());
+        world.recipes.insert(recipe.clone(), blobs);
+        drop(world.call(node, Request::Anticipate { spec, recipe }, PATIENCE));
     }
 
     /// Sends, once, each block that the cluster lacks. Whether all arrived shows in the answer to the next request.
