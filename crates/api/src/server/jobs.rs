@@ -202,7 +202,7 @@ async fn submit_night(gateway: &Arc<Gateway>, client: &Client, submission: Submi
         model = &mut read => (None, model),
     };
     match (outcome, model) {
-        (Some(Ok(job)), _) if job.state != JobState::Paused => Ok(job),
+        (Some(Ok(job)), _) if job.state != JobState::Paused.into() => Ok(job),
         (_, Err(error)) => Err(error),
         (_, Ok(model)) if model.id != recent.id => {
             drop(attempt);
