@@ -4,13 +4,15 @@ import { scientific, show, svg } from "./dom.js";
 
 const [HEIGHT, LEFT, RIGHT, TOP, BOTTOM] = [260, 48, 24, 12, 26];
 
-/** The point at which the trend of the later half meets the tolerance, if it is falling. */
+/** The point at which the trend of the later half meets the tolerance. It is unknown unless both halves of that fall at about the same rate. */
 export function forecast(points, tolerance) {
-  const recent = points.slice(Math.floor(points.length / 2) - (points.length === 2)).filter(([, residual]) => residual > 0);
-  if (recent.length < 2) return null;
-  const [[then, before], [now, latest]] = [recent[0], recent.at(-1)];
-  const rate = Math.log(before / latest) / (now - then);
-  return rate > 0 && Number.isFinite(rate) ? [now + Math.max(0, Math.log(latest / tolerance)) / rate, tolerance] : null;
+  const recent = points.slice(Math.max(0, Math.min(Math.floor(points.length / 2), points.length - 3))).filter(([, residual]) => residual > 0);
+  if (recent.length < 3) return null;
+  const rateOf = ([then, before], [now, latest]) => Math.log(before / latest) / (now - then);
+  const [first, middle, last] = [recent[0], recent[Math.floor(recent.length / 2)], recent.at(-1)];
+  const [rate, change] = [rateOf(first, last), rateOf(middle, last) / rateOf(first, middle)];
+  const isSteady = rate > 0 && Number.isFinite(rate) && change >= 0.5 && change <= 2;
+  return isSteady ? [last[0] + Math.max(0, Math.log(last[1] / tolerance)) / rate, tolerance] : null;
 }
 
 function roundStep(least) {

@@ -103,7 +103,7 @@ export class JobView {
       figure("time", duration(now)),
       figure("sweeps", (live ?? job).sweeps?.toFixed(0)),
       live && figure("estimated residual", live.estimated_relative_residual?.toExponential(1)),
-      isMoving && figure("estimated finish", finish && (finish[0] > now ? `in ${duration(finish[0] - now)}` : "any moment")));
+      isMoving && figure("estimated finish", !finish ? "unknown" : finish[0] > now ? `in ${duration(finish[0] - now)}` : "any moment"));
 
     drawChart(byId("chart"), { reports, estimates, tolerance, finish, now, events: job.events, certified: job.certified });
     this.blocks?.draw(job);

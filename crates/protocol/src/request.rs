@@ -56,7 +56,7 @@ pub enum Request {
     /// [make](crate::Commission) from the recipe meanwhile: [`Reply::Done`]. It is only a hint, and nothing is promised.
     Anticipate {
         /// Without its right-hand side.
-        spec: JobSpec,
+        spec: Box<JobSpec>,
         recipe: Bytes,
     },
     /// Says that the job with this key is no longer to be anticipated: [`Reply::Done`].

@@ -46,7 +46,7 @@ pub(super) fn anticipate(gateway: &Arc<Gateway>, spec: JobSpec, recipe: &Recipe,
     if recipe.len() <= MOST_RECIPE_BYTES {
         tokio::spawn(async move {
             let key = spec.key.clone();
-            gateway.request(Request::Anticipate { spec, recipe: recipe.into() }).await.ok();
+            gateway.request(Request::Anticipate { spec: spec.into(), recipe: recipe.into() }).await.ok();
             dropped.await.ok();
             gateway.request(Request::Withdraw(key)).await.ok();
         });

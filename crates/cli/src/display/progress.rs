@@ -115,13 +115,6 @@ impl Descent {
         self.bar.suspend(|| writeln!(std::io::stderr(), "{} {text}", style("•").for_stderr().yellow()).ok());
     }
 
-    /// How long the trend needs to meet the tolerance, if it is falling.
-    fn seconds_left(&self, tolerance: f64) -> Option<f64> {
-        let ((then, before), (now, latest)) = (self.trend.first()?, self.trend.last()?);
-        let rate = (before / latest).ln() / (now - then);
-        Some((latest / tolerance).ln() / rate).filter(|left| rate > 0.0 && (0.0..f64::INFINITY).contains(left))
-    }
-
     fn draw(&self) {
         let Some(job) = &self.job else { return };
         let reported = job.report.map(|report| report.residual.relative_residual);
@@ -138,13 +131,14 @@ impl Descent {
         let dim = |text: String| style(text).for_stderr().dim().to_string();
         let sweeps = self.estimate.map(|estimate| estimate.sweeps).or(job.report.map(|report| report.sweeps));
         let running_s = self.estimate.map_or(job.elapsed_s, |estimate| estimate.elapsed_s);
+        let time_left = seconds_left(&self.trend, tolerance).map(|left| format!("≈ {} left", seconds(left.ceil())));
         let parts = [
             estimated.map(|residual| format!("≈ {residual:.1e}")),
             reported.map(|residual| format!("snapshot {residual:.1e}")),
             Some(dim(format!("→ {tolerance:.0e}"))),
             sweeps.map(|sweeps| dim(format!("{sweeps:.0} sweeps"))),
             Some(dim(format!("{:.1} s", self.bar.elapsed().as_secs_f64().max(running_s)))),
-            self.seconds_left(tolerance).map(|left| dim(format!("≈ {} left", seconds(left.ceil())))),
+            estimated.map(|_| dim(time_left.unwrap_or_else(|| "time left unknown".into()))),
         ];
         let events = job.events[job.events.len().saturating_sub(Self::EVENTS_SHOWN)..].iter();
         let events = events.map(|event| dim(format!("\n  at {}: {}", seconds(event.elapsed_s), event.text)));
@@ -155,5 +149,31 @@ impl Descent {
 impl Drop for Descent {
     fn drop(&mut self) {
         self.bar.finish_and_clear();
+    }
+}
+
+/// How long a trend needs to meet the tolerance. That is unknown unless both its halves fall at about the same rate, and
+/// once it has met the tolerance without ending the job.
+fn seconds_left(trend: &[(f64, f64)], tolerance: f64) -> Option<f64> {
+    const STEADY: std::ops::RangeInclusive<f64> = 0.5..=2.0;
+    let rate = |(then, before): (f64, f64), (now, latest): (f64, f64)| (before / latest).ln() / (now - then);
+    let (first, middle, last) = (*trend.first()?, trend[trend.len() / 2], *trend.last()?);
+    let is_steady = rate(first, last) > 0.0 && STEADY.contains(&(rate(middle, last) / rate(first, middle)));
+    Some((last.1 / tolerance).ln() / rate(first, last)).filter(|left| is_steady && (0.0..f64::INFINITY).contains(left))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::seconds_left;
+
+    #[test]
+    fn only_a_steady_fall_foretells_the_end() {
+        let left =
+            |residuals: [f64; 3]| seconds_left(&Vec::from_iter([2.0, 3.0, 4.0].into_iter().zip(residuals)), 1e-8);
+        assert!(left([1e-2, 1e-3, 1e-4]).is_some_and(|left| (left - 4.0).abs() < 1e-9));
+        for unsteady in [[1e-1, 1e-5, 5e-6], [1e-2, 1e-2, 1e-4], [1e-4, 1e-3, 1e-2], [1e-7, 1e-8, 1e-9]] {
+            assert_eq!(left(unsteady), None, "{unsteady:?}");
+        }
+        assert_eq!(seconds_left(&[(1.0, 1e-2), (2.0, 1e-3)], 1e-8), None);
     }
 }

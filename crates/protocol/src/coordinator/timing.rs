@@ -25,6 +25,8 @@ const LEAST_INTERVAL_S: f64 = 0.1;
 /// snapshot comes after this long, or as soon after as a larger share allows.
 const FIRST_REPORT_S: f64 = 30.0;
 const FIRST_REPORT_SHARE: f64 = 0.04;
+/// A run that is on its way to end within this long needs no report before its last, whose commit one could hold up.
+const BRIEF_S: f64 = 10.0;
 /// A snapshot that fails costs several crossings of the slow link; waiting for this factor costs much less.
 const MARGIN: f64 = 2.5;
 /// Blocks that have done their part leave room for those that have not: they are this much better than they need be.
@@ -163,7 +165,8 @@ impl Timing {
         // Storing costs about as much again as tallying, so only one in a few is kept.
         let keep =
             (now - self.last_checkpoint).as_secs_f64() >= checkpoint_interval.as_secs_f64().max(3.0 * interval_s);
-        (due || alarming).then_some(if keep && !alarming { Purpose::Checkpoint } else { Purpose::Status })
+        let is_brief = age_s < BRIEF_S && status_share.is_none() && !keep && would_pass(BRIEF_S - age_s);
+        (due && !is_brief || alarming).then_some(if keep && !alarming { Purpose::Checkpoint } else { Purpose::Status })
     }
 
     /// Works out when a block has done its part towards a norm of `limit`: were all as good, a snapshot would be due.
