@@ -2,7 +2,7 @@
 //!
 //! That takes a client a dozen crossings. So it says first what it is about to submit, and the orders carry its recipe to
 //! the workers, whose blocks begin with what they make. Such a draft is never admitted. The submission takes its place, and
-//! its run too if it asks for the same. A block whose vector is then pinned otherwise begins again, and every tally is
+//! its run too if it asks for the same. The run begins again if some block is then pinned otherwise, and every tally is
 //! held against the pinned hashes, so a wrong anticipation costs only time.
 
 use std::time::Duration;

@@ -3,16 +3,19 @@
 use std::collections::BTreeMap;
 
 use freewheel_certificate::Tally;
-use freewheel_iteration::{Payload, UnitId};
+use freewheel_iteration::{Payload, Readiness, UnitId};
 use freewheel_model::{BlockId, Hash, Slab, inspection::Islands};
 
 use super::{
     held::Held,
     resident::Resident,
     shelf::{RETRY, Shelf},
+    task::Work,
+    troupe::Troupe,
 };
 use crate::{
     BlobName, SnapshotNumber, Time, WorkerId,
+    notice::Subject,
     post::{Lane, Mailbox},
     worker::Outputs,
 };
@@ -24,6 +27,25 @@ pub(super) struct Cut {
     /// A tally has been tried. It fails only on a malformed border, and then the snapshot is never completed.
     pub attempted: bool,
     saved: Option<(Time, Option<WorkerId>)>,
+}
+
+impl Troupe {
+    /// A step of a middle block that has yet to hand the accord down, once blocks here have begun to freeze. Their freezes
+    /// and tallies would otherwise go first, for so long that its own blocks, on other workers, would give up waiting.
+    pub(super) fn pass_accord_on(&mut self, now: Time, mailbox: &mut Mailbox) -> Option<(UnitId, Work)> {
+        let order = self.work.snapshot.filter(|order| order.subject == Subject::Iterate && self.ahead.is_none())?;
+        self.snapshot_heard.filter(|&(heard, at)| heard == order.number && now < at + order.patience)?;
+        self.residents.values().find(|it| it.cut.as_ref().is_some_and(|cut| cut.snapshot == order.number))?;
+        let upper = self.residents.values_mut().rev().take_while(|it| it.id.block().is_none());
+        upper.filter(|it| it.has_begun(self.work.run.run)).find_map(|resident| {
+            resident.read_letters(mailbox, self.work.ample);
+            if resident.seek_accord(order.number) || resident.readiness() != Readiness::Urgent {
+                return None;
+            }
+            resident.stepped_at = now;
+            Some((resident.id, resident.take_turn()?))
+        })
+    }
 }
 
 impl Resident {

@@ -131,8 +131,11 @@ impl Resident {
     }
 
     pub fn handle_begun(&mut self, begun: Begun, mailbox: &mut Mailbox) {
+        // The other units cannot take back what they made of its first vectors.
+        let is_again = self.progress.run == begun.run;
         (self.unit, self.equations, self.rhs_squared) = (Some(begun.unit), begun.equations, begun.rhs_squared);
         (self.inputs, self.aside, self.progress) = (begun.inputs, begun.aside, Progress::of(begun.run));
+        self.progress.is_abandoned = is_again;
         self.progress.mutuality = self.equations.as_ref().map(|it| Mutuality::of(&it.patch)).unwrap_or_default();
         (self.scale_squared, self.gauged_at_squared) = (begun.rhs_squared, begun.rhs_squared);
         (self.last_step, self.has_just_swept, self.accorded) = (begun.step, false, None);

@@ -104,7 +104,9 @@ impl Host {
                 return Some(choice);
             }
         }
-        let snapshot = self.troupes.get_mut(&track)?.snapshot(now, mailboxes.of(track), &mut self.shelf, out);
+        let (troupe, mailbox) = (self.troupes.get_mut(&track)?, mailboxes.of(track));
+        let snapshot =
+            troupe.pass_accord_on(now, mailbox).or_else(|| troupe.snapshot(now, mailbox, &mut self.shelf, out));
         snapshot.or_else(|| self.begin(track, library, out)).map(|(unit, work)| (Some((track, unit)), work))
     }
 

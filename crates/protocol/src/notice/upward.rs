@@ -221,7 +221,7 @@ pub(crate) struct Progress {
     pub detection_s: f64,
     /// Some unit cannot be set up on this system.
     pub unsuited: bool,
-    /// Some unit has gone on to a later run, and cannot come back.
+    /// Some unit has gone on to a later run and cannot come back, or began this one with other vectors than were then pinned.
     pub is_abandoned: bool,
     /// Of the blocks that have begun the run.
     pub mutuality: Mutuality,

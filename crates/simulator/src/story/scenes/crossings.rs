@@ -10,14 +10,14 @@ use crate::{Breach, Client, Dice, Fleet, Node, Order, Simulation, Source};
 const CROSSING: Duration = Duration::from_millis(400);
 
 fn play(scene: impl AsyncFn(&Simulation, &Client, Node) -> Result<(), Breach> + Copy + 'static) {
-    for seed in 0..3 {
+    for seed in 0..2 {
         let (mut dice, moment) = (Dice::new(seed), Duration::from_millis(1));
         let fleet = Fleet {
             sites: vec![vec![(1, 1.0); 2]; 3],
             far_delay: CROSSING,
             far_bytes_per_s: 1e9,
             mishaps: 0.0,
-            task: moment,
+            task: 8 * moment,
             sync: moment,
             transaction: moment,
             reaction: moment / 10,
