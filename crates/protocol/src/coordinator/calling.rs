@@ -18,10 +18,11 @@ const ACCORD_S: f64 = 0.3;
 
 impl Coordinator {
     pub(super) fn call_snapshot(&mut self, now: Time, id: JobId, sites: &Sites) -> Option<()> {
-        let criterion = self.criterion(id)?;
+        let (criterion, options, is_draft) =
+            (self.criterion(id)?, self.job(id)?.options, self.drafts.jobs.contains_key(&id));
         let run =
             self.runs.get_mut(&id).filter(|run| run.all_have_swept() && sites.unreachable(&run.layout).is_none())?;
-        let (options, subject) = (self.ledger.wanted.jobs[&run.order.job].options, run.job.strategy.subject());
+        let subject = run.job.strategy.subject();
         let round_trip = sites.longest_round_trip(&run.layout);
         // From the call until the blocks have frozen.
         let lead_s = round_trip.as_secs_f64() + run.progress.sweep_s / 2.0;
@@ -39,7 +40,7 @@ impl Coordinator {
             (_, None | Some(Purpose::Status)) if run.job.strategy.wants_checkpoint() => Purpose::Checkpoint,
             (_, due) => due?,
         };
-        if !run.has_room_for(purpose, criterion) {
+        if !run.has_room_for(purpose, criterion) || is_draft && purpose != Purpose::Finish {
             return None;
         }
 

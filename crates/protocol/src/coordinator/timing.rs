@@ -43,11 +43,14 @@ const BIAS: std::ops::Range<f64> = 0.05..300.0;
 const USUAL_BIAS: f64 = 5.0;
 /// In Newton's steps on a grid the estimates are truer, and scatter much less.
 const GRID_BIAS: f64 = 2.0;
-/// Where blocks tell their discord too, the estimate is low only while the upper tiers fall far behind.
+/// Where blocks tell their discord too, the estimate is low only while the upper tiers fall far behind. It grows only
+/// with the fourth root, to what 8,000 blocks have shown.
 const BIAS_WITH_DISCORD: f64 = 1.5;
 const USUAL_BLOCKS: f64 = 100.0;
 /// A live residual that falls by less than this over its trend has levelled off.
 const LEVELLED: f64 = 0.7;
+/// For so many trends, that is taken for a pause.
+const PAUSE: f64 = 2.5;
 /// A snapshot that fails by this factor was not merely early.
 const WIDE_MISS: f64 = 100.0;
 /// A live residual that has grown by this factor is worth a look.
@@ -57,6 +60,8 @@ pub(super) struct Timing {
     /// Recent live residual norms.
     estimates: VecDeque<(Time, f64)>,
     least_estimate: f64,
+    /// When the estimate last fell markedly, and to what. Only kept for a method that gains a digit in a few sweeps.
+    last_fall: Option<(Time, f64)>,
     /// The true residual of the latest snapshot, over what was predicted for it.
     bias: f64,
     pub ample: Ample,
@@ -83,12 +88,15 @@ impl Timing {
             Method::GridTiers | Method::NonlinearTiers => (BIAS_WITH_DISCORD, BIAS_WITH_DISCORD),
             _ => (USUAL_BIAS, if method.lets_blocks_rest() { GRID_BIAS } else { 0.0 }),
         };
-        let bias = learnt_bias.unwrap_or(usual * (layout.blocks.len() as f64 / USUAL_BLOCKS).max(1.0).sqrt());
+        let has_discord = matches!(method, Method::GridTiers | Method::NonlinearTiers) && !method.linearises(layout);
+        let growth = (layout.blocks.len() as f64 / USUAL_BLOCKS).max(1.0).powf(if has_discord { 0.25 } else { 0.5 });
+        let bias = learnt_bias.unwrap_or(usual * growth);
         let (estimates, least_estimate, predicted) = (VecDeque::new(), f64::INFINITY, f64::NAN);
         let (began, last_ended, last_checkpoint) = (now, now, now);
         Self {
             estimates,
             least_estimate,
+            last_fall: has_discord.then_some((now, f64::INFINITY)),
             bias,
             ample: Ample::default(),
             first_bias: bias,
@@ -122,6 +130,7 @@ impl Timing {
             self.estimates.pop_front();
         }
         self.least_estimate = self.least_estimate.min(estimate);
+        self.last_fall = self.last_fall.map(|last| if estimate < LEVELLED * last.1 { (now, estimate) } else { last });
     }
 
     /// `limit` is the norm that would pass, and `lead_s` the time from a block's estimate to its hearing of a snapshot.
@@ -148,7 +157,11 @@ impl Timing {
         let idle_s = (now - self.last_ended).as_secs_f64();
 
         // An estimate that has met its own floor will never fall by the bias, whatever the true residual does.
-        let has_levelled = estimate <= limit && self.predict(now, trend_s(progress)) > LEVELLED * estimate;
+        // But one that has only paused, since some worker was kept waiting, is about to fall again.
+        let has_only_paused =
+            self.last_fall.is_some_and(|(at, _)| (now - at).as_secs_f64() < PAUSE * trend_s(progress));
+        let has_levelled =
+            estimate <= limit && !has_only_paused && self.predict(now, trend_s(progress)) > LEVELLED * estimate;
         let would_pass = |after_s| has_levelled || self.predict(now, after_s) * self.bias * MARGIN <= limit;
         let backoff_s = (0.02 * (f64::from(self.failed_finishes).exp2() - 2.0)).min(interval_s);
         // Blocks that outrun a flooded link solve their own rows exactly, and then their estimates say nothing.

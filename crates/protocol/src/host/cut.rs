@@ -37,7 +37,7 @@ impl Troupe {
         self.snapshot_heard.filter(|&(heard, at)| heard == order.number && now < at + order.patience)?;
         self.residents.values().find(|it| it.cut.as_ref().is_some_and(|cut| cut.snapshot == order.number))?;
         let upper = self.residents.values_mut().rev().take_while(|it| it.id.block().is_none());
-        upper.filter(|it| it.has_begun(self.work.run.run)).find_map(|resident| {
+        upper.filter(|it| it.is_free(self.work.run.run)).find_map(|resident| {
             resident.read_letters(mailbox, self.work.ample);
             if resident.seek_accord(order.number) || resident.readiness() != Readiness::Urgent {
                 return None;

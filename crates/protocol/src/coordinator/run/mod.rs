@@ -165,6 +165,9 @@ impl Coordinator {
         if self.ledger.wanted.jobs.contains_key(&id) && self.runs.contains_key(&id) {
             self.tend_snapshot(now, id, sites);
             self.keep_record(now, id, sites);
+        } else if self.drafts.jobs.get(&id).is_some_and(|draft| draft.record.member.is_none()) {
+            // Its tally is read once the job is admitted, and so has its vectors pinned.
+            self.call_snapshot(now, id, sites);
         }
     }
 
