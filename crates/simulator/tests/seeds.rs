@@ -248,8 +248,6 @@ fn a_crowd_on_two_slow_machines_ends_within_its_story() {
 }
 
 #[test]
-// N210: one file of a coordinator that held office for a tenth of a second is kept.
-#[should_panic(expected = "still has")]
 fn nothing_is_left_of_a_coordinator_that_died_as_it_began() {
     simulate(2710801249).unwrap_or_else(|breach| panic!("{breach}"));
 }

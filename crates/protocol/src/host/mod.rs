@@ -145,6 +145,12 @@ impl Host {
         &self.shelf.lineage
     }
 
+    /// A reply to one of its clients has told of this history.
+    pub fn note_reply(&mut self, lineage: Arc<Lineage>, out: &mut Outputs) {
+        self.shelf.note_reply(&lineage);
+        out.push(Output::Remember(lineage));
+    }
+
     /// The highest number of any dataset on its disk, readable or not.
     pub fn newest_dataset(&self) -> Option<DatasetId> {
         self.shelf.on_disk().last().max(self.shelf.doubts.unreadable.last()).map(|name| name.dataset)

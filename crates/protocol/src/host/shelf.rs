@@ -34,6 +34,8 @@ pub(super) struct Shelf {
     /// How many the disk first had, and how many there were by the first orders since the start.
     remembers_since: Option<u64>,
     first_heard: Option<u64>,
+    /// The same by the first reply to a client, which may come long before any orders.
+    first_replied: u64,
     /// The datasets that a review has found neither live nor deleted.
     unclaimed: BTreeSet<DatasetId>,
     /// It has been asked about a window of the archive while it could delete nothing.
@@ -55,6 +57,7 @@ impl Shelf {
             is_new: holdings.is_empty() && lineage.confirmations() == 0,
             remembers_since,
             first_heard: None,
+            first_replied: u64::MAX,
             unclaimed: BTreeSet::new(),
             on_disk: holdings.into_iter().collect(),
             witnessed: lineage.confirmations(),
@@ -71,8 +74,13 @@ impl Shelf {
         }
     }
 
+    pub fn note_reply(&mut self, lineage: &Lineage) {
+        self.first_replied = self.first_replied.min(lineage.confirmations());
+    }
+
     pub fn witness(&self) -> Witnessed {
-        let (first_heard, heard) = self.first_heard.map_or((0, 0), |first| (first, self.lineage.confirmations()));
+        let first_heard = self.first_heard.map(|first| first.min(self.first_replied));
+        let (first_heard, heard) = first_heard.map_or((0, 0), |first| (first, self.lineage.confirmations()));
         // A disk that was emptied learns the version of a backup before any coordinator has trusted that.
         let first_known = self.remembers_since.map_or(first_heard, |since| first_heard.min(since + 1));
         Witnessed { synced: self.witnessed, heard, is_new: self.is_new, first_heard, first_known }
@@ -246,5 +254,23 @@ impl Shelf {
             self.doubts.forget(name);
             out.push(Output::Delete(name));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_worker_has_known_the_store_since_its_first_reply_if_that_came_before_its_orders() {
+        let (mut shelf, mut lineage) = (Shelf::new(Vec::new(), Lineage::default(), None), Lineage::default());
+        lineage.add_confirmation(1);
+        shelf.note_reply(&lineage);
+        assert_eq!(shelf.witness().heard, 0, "only orders make it vouch");
+        (0..2).for_each(|_| lineage.add_confirmation(2));
+        let live = Live { horizon: 10, lineage: lineage.into(), ..Live::default() };
+        shelf.discard_dead(&live, &Review::default(), &mut Outputs::default());
+        let Witnessed { first_heard, first_known, heard, .. } = shelf.witness();
+        assert_eq!((first_heard, first_known, heard), (1, 1, 3));
     }
 }

@@ -126,7 +126,7 @@ impl Running {
         if let Some(reply) = errand.reply.filter(|_| errand.incarnation == self.incarnation)
             && self.asked.remove(&errand.id).is_some()
         {
-            errand.lineage.into_iter().for_each(|lineage| self.out.push(Output::Remember(lineage)));
+            errand.lineage.into_iter().for_each(|lineage| self.host.note_reply(lineage, &mut self.out));
             self.out.push(Output::Reply(errand.id, reply));
         }
     }
