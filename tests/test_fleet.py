@@ -24,7 +24,7 @@ def fleet(tmp_path_factory):
     freewheel("authority", folder / "credentials", "--host", ",".join(MACHINES))
 
     def step(*arguments, me=MACHINES[0], given=None):
-        command = [sys.executable, ROOT / "bench/fleet", *arguments, "--sites", SITES, "--me", me, "--workers", 1]
+        command = [sys.executable, ROOT / "bench/fleet", *arguments, "--sites", SITES, "--me", me]
         command += ["--credentials", folder / "credentials", "--data", folder / me, "--logs", folder / me / "logs"]
         command += ["--side", SIDE, "--seed", SEED, "--no-throttle", "--settle", 0]
         return subprocess.run(

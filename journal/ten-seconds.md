@@ -1,0 +1,36 @@
+# Two billion cells in ten seconds: the runs, and what each found
+
+At `c3f1440b` the province took 56.6 s and 143 sweeps on 54 machines of 8 cores, and its next night 98 s. Each question below was written before its run.
+
+## 1. Do the sweeps still grow with size?
+
+Sketches are now thinned on a budget, the estimate counts the discord, and faces are capped. All of that was measured in simulated time or at 24 million cells.
+**Question:** how many sweeps does `dea0063c` take at 2 billion cells, cold and warm? Does it start again needlessly, and what do set-up, the upper tiers and the snapshot take?
+The fault needs 8,000 full-sized blocks under four tiers, which need a terabyte. At an eighth of the size there are three tiers, and it did not show. So this takes the whole fleet, once.
+
+Side 21,400 and seed 27108501 give 2,075,365,230 active cells. Each machine had eight workers of one thread, two of them five times slower. The answers were not recomputed.
+
+| | Cold | Warm |
+| --- | --- | --- |
+| Seconds; sweeps | 51.3; 56 | 30.9; 40 |
+| Until the run is ordered | 0.3 | 3.1, making the night's right-hand side |
+| From then until the first sweep | 13.3 | 3.3 |
+| From the call to the answer | 5.2 | 5.2 |
+| Truth over estimate | 4.7 | 3.9 |
+
+So the sweeps fell from 143, neither night started again, and the first snapshot passed. But a sweep took 0.6 s on these 324 quick cores, and the seconds hardly moved.
+Ten seconds allow about 1,100 ns of a core for each cell, in all. The cold job spent:
+
+| ns a cell | |
+| --- | --- |
+| 3,700 | Blocks' sweeps, at 66 each. Sweeps 5 to 30 gained only 2.5 digits, while switches turned. After that, four gained 1.5 |
+| 980 | Blocks' set-up: 6 s on the median worker, and 12 on the worst |
+| 900 | Middle blocks, which stepped 22 times for each sweep of a block |
+| 204, 121, 73, 52 | The tally; gauging the outer flows twice; freezing; beginning |
+
+A top's step took 33 ms, but several took 0.7 to 1.3 s, to rebuild, even on the warm night. Six workers of one machine were set aside for a slow disk while all stored.
+
+## 2. What limits a fleet of whole machines, on tiles?
+
+A worker is now a machine, a block is stored as a tile, and the upper tiers cycle less. **Question:** does one protocol thread keep up with eight that compute, while every fourth machine is
+five times slower, and which of the costs above is then the largest? The lab cannot say: its rounds are too short for four tiers, its memory is not first touched at these machines' price, and its network is loopback.
