@@ -17,7 +17,7 @@ mod network;
 #[cfg(test)]
 mod tests;
 
-pub use frame::{Amendment, CoarseMatrix, Frame, Shape};
+pub use frame::{Amendment, CoarseMatrix, Frame, Shape, Slopes, Take};
 pub use network::{Cell, Place, Plan, ReadColumn};
 
 /// Compiles functions once for each width of vector, and chooses at run time. Nothing in them fuses a product with a
@@ -40,3 +40,15 @@ macro_rules! unrolled {
     };
 }
 use unrolled;
+
+/// The body once for each of some numbers, which are then constants. Wide columns would take too long to compile so.
+macro_rules! written_out {
+    ([$($each:expr),*], |$k:pat_param| $body:expr) => {
+        if N <= 16 {
+            $({ let $k = $each; $body; })*
+        } else {
+            for $k in std::hint::black_box([$($each),*]) { $body; }
+        }
+    };
+}
+use written_out;

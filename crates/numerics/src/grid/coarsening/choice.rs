@@ -3,22 +3,30 @@
 //! Columns on the lines come first, and then those inside the squares. Each is pulled towards the coarse columns that it
 //! may use: directly, through neighbours that already have weights, or through one that has none, as two conductances in
 //! series.
+//!
+//! Most columns are *regular*: one on a line follows just the two corners at its ends, and one in the middle of a square
+//! whose four sides are regular follows just its four corners. Their sums are written out, with no search.
 
-use super::{Interpolation, weights::Weights};
+use super::{
+    Interpolation,
+    weights::{Parent, Weights},
+};
 use crate::grid::{
     Shape,
-    network::{Column, Network, Place, Plan, streamed},
-    vectorised,
+    network::{Column, Layers, Network, Place, Plan, Sparse, Stencils, compass::*},
+    vectorised, written_out,
 };
 
 /// The next level's columns, and how this level's follow them.
 pub(crate) struct Coarsening<const N: usize> {
     pub p: Interpolation<N>,
     /// One less the sum of each cell's weights.
-    pub deficits: Vec<Column<N>>,
+    pub deficits: Sparse<N>,
     pub plan: Plan,
     /// For each coarse column, its number on the fine level.
     pub kept: Vec<u32>,
+    /// Of each fine column, and of the void.
+    pub(super) status: Vec<Status>,
 }
 
 /// Which columns stay, besides those at the squares' corners.
@@ -31,111 +39,212 @@ pub(crate) enum Keep<'a> {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Status {
+pub(super) enum Status {
     Undecided,
+    /// Its parents come row by row.
+    Regular,
     Fine,
     Coarse,
 }
 
+/// The sides of a square, as seen from its middle, and the corners at their ends.
+pub(super) const SIDES: [(usize, [usize; 2]); 4] = [(NORTH, [0, 1]), (WEST, [0, 2]), (EAST, [1, 3]), (SOUTH, [2, 3])];
+pub(super) const CORNERS: [usize; 4] = [NORTH_WEST, NORTH_EAST, SOUTH_WEST, SOUTH_EAST];
+
 struct Chooser<'a, const N: usize> {
     a: &'a Network<N>,
-    present: &'a [Column<N>],
+    present: &'a [Layers],
     /// The spacing of the coarser level.
     side: u32,
     status: Vec<Status>,
     /// Its parents are still numbered as fine columns.
     p: Interpolation<N>,
-    deficits: Vec<Column<N>>,
-    weights: Weights<N>,
+    deficits: Sparse<N>,
+    /// Room for any number of parents.
+    parents: Vec<Parent<N>>,
+}
+
+/// `present` are the cells that are linked to any other.
+pub(crate) fn coarsen<const N: usize>(a: &Network<N>, present: &[Layers], shape: &Shape, keep: Keep) -> Coarsening<N> {
+    let (side, Keep::AtLeast(marked) | Keep::Only(marked)) = (2 * a.plan.spacing, keep);
+    let status = |(&[row, column], &is_marked): (&Place, &bool)| match is_marked | ((row | column) & (side - 1) == 0) {
+        true => Status::Coarse,
+        false => Status::Undecided,
+    };
+    let mut chooser = Chooser {
+        status: a.plan.places.iter().zip(marked).map(status).chain([Status::Undecided]).collect(),
+        p: Interpolation::for_columns(a.len()),
+        deficits: Sparse::zero(a.len()),
+        parents: Vec::new(),
+        a,
+        present,
+        side,
+    };
+    let decide_all = if a.is_finest() { decide_all::<N, FOUR> } else { decide_all::<N, EIGHT> };
+    decide_all(&mut chooser, matches!(keep, Keep::AtLeast(_)));
+    chooser.finish(shape)
 }
 
 vectorised! {
-    /// `present` is 1 for each cell that is linked to any other.
-    pub(crate) fn coarsen<const N: usize>(
-        a: &Network<N>,
-        present: &[Column<N>],
-        shape: &Shape,
-        keep: Keep,
-    ) -> Coarsening<N> {
-        let (places, side) = (&a.plan.places, 2 * a.plan.spacing);
-        let lines_through = |place: Place| place.iter().filter(|&&at| at & (side - 1) == 0).count();
-        let (Keep::AtLeast(marked) | Keep::Only(marked)) = keep;
-        let status = |(&place, &is_marked): (&Place, &bool)| match is_marked || lines_through(place) == 2 {
-            true => Status::Coarse,
-            false => Status::Undecided,
-        };
-        let mut chooser = Chooser {
-            status: places.iter().zip(marked).map(status).collect(),
-            p: Interpolation::for_columns(a.len()),
-            deficits: vec![Column::ZERO; a.len()],
-            weights: Weights::new(),
-            a,
-            present,
-            side,
-        };
-        for lines in [1, 0] {
-            for band in &a.plan.bands {
-                for i in band.all() {
-                    if lines_through(places[i]) == lines && chooser.status[i] == Status::Undecided {
-                        let is_on_ring = band.ring().contains(&i);
-                        chooser.decide(i, is_on_ring, matches!(keep, Keep::AtLeast(_)) && !is_on_ring);
+    fn decide_all<const N: usize, const D: usize>(chooser: &mut Chooser<N>, may_stay: bool) {
+        let (plan, a, within) = (&chooser.a.plan, chooser.a.stencils::<D>(), chooser.side - 1);
+        // The last side of a square is two bands after its first.
+        for (front, is_on_line) in (0..plan.bands.len() + 2).flat_map(|front| [(front, true), (front, false)]) {
+            let Some(band) = plan.bands.get(front.wrapping_sub(if is_on_line { 0 } else { 2 })) else { continue };
+            for i in band.all() {
+                let [row, column] = plan.places[i];
+                if is_on_line {
+                    a.stream(i);
+                }
+                if ((row & within == 0) | (column & within == 0)) != is_on_line {
+                    continue;
+                }
+                let is_on_ring = i >= band.ring().start;
+                if chooser.status[i] == Status::Coarse {
+                    chooser.keep(i);
+                } else if is_on_ring
+                    || a.has_listed_links(i)
+                    || !match is_on_line {
+                        true => chooser.decide_on_side(a, i, row & within == 0, may_stay),
+                        false => chooser.decide_in_middle(a, i, may_stay),
                     }
+                {
+                    decide(chooser, i, is_on_ring, may_stay && !is_on_ring);
                 }
             }
         }
-        chooser.finish(shape)
     }
-}
 
-impl<const N: usize> Chooser<'_, N> {
-    #[inline(always)]
-    fn decide(&mut self, i: usize, is_on_ring: bool, may_stay: bool) {
+    /// For any column.
+    #[inline(never)]
+    fn decide<const N: usize>(chooser: &mut Chooser<N>, i: usize, is_on_ring: bool, may_stay: bool) {
         // The column's own side of a square if it is on a line, and otherwise its square.
-        let (a, within) = (self.a, self.side - 1);
+        let (a, within) = (chooser.a, chooser.side - 1);
         let [(top, height), (left, width)] =
-            a.plan.places[i].map(|at| (at & !within, if at & within == 0 { 0 } else { self.side }));
+            a.plan.places[i].map(|at| (at & !within, if at & within == 0 { 0 } else { chooser.side }));
         let is_usable = |j: usize| {
             let [row, column] = a.plan.places[j];
             (row.wrapping_sub(top) <= height) & (column.wrapping_sub(left) <= width)
         };
+        let [ground, below] = if is_on_ring { [Column::ZERO; 2] } else { [a.ground[i], a.below[i]] };
+        let mut weights = Weights::new(std::mem::take(&mut chooser.parents), ground, below);
         if is_on_ring {
-            self.gather_along_ring(i, is_usable);
+            // It follows only its neighbours there, and each layer by itself, much as when its detail is taken.
+            for (k, conductance) in a.links(i).filter(|&(k, _)| chooser.status[k] == Status::Coarse && is_usable(k)) {
+                weights.pull(k, conductance);
+            }
         } else {
-            self.gather(i, is_usable);
+            chooser.gather(i, &mut weights, is_usable);
         }
-        let Self { weights, present, p, deficits, status, .. } = self;
-        weights.solve(*streamed(&present[i]), present);
-        if may_stay && (weights.is_adrift(present[i]) || weights.drags(&a.below)) {
-            status[i] = Status::Coarse;
-        } else {
-            p.set_row(i, weights.parents.iter().map(|parent| (parent.column, parent.weight)));
-            (deficits[i], status[i]) = (weights.deficit, Status::Fine);
-        }
+        chooser.settle(i, &mut weights, may_stay, Status::Fine);
+        chooser.parents = weights.parents;
+        chooser.parents.clear();
+    }
+}
+
+/// A neighbour without weights stands in for the coarse columns beside it only as far as it is tied to them, by `onward` in all.
+/// Plain collapsing of the stencil would interpolate across a thin oblique barrier. This is the part of those ties that pulls.
+#[inline(always)]
+fn standing_in<const N: usize>(conductance: Column<N>, onward: Column<N>) -> Column<N> {
+    conductance / onward.max((conductance + onward) * 0.5).nonzero()
+}
+
+impl<const N: usize> Chooser<'_, N> {
+    #[inline(always)]
+    fn keep(&mut self, i: usize) {
+        self.p.set_row(i, [(i, self.present[i].ones())].into_iter());
+        self.status[i] = Status::Coarse;
     }
 
     #[inline(always)]
-    fn gather(&mut self, i: usize, is_usable: impl Fn(usize) -> bool) {
-        let Self { a, status, p, deficits, weights, .. } = self;
+    fn settle<P>(&mut self, i: usize, weights: &mut Weights<N, P>, may_stay: bool, status: Status)
+    where
+        P: AsRef<[Parent<N>]> + AsMut<[Parent<N>]>,
+    {
+        weights.solve(self.present[i], self.present);
+        if may_stay && (weights.is_adrift(self.present[i]) || weights.drags(&self.a.below)) {
+            self.keep(i);
+        } else {
+            self.p.set_row(i, weights.parents.as_ref().iter().map(|parent| (parent.column, parent.weight)));
+            self.deficits.set(i, weights.deficit);
+            self.status[i] = status;
+        }
+    }
+
+    /// Returns false, having done nothing, unless the column is regular.
+    #[inline(always)]
+    fn decide_on_side<const D: usize>(&mut self, a: Stencils<N, D>, i: usize, is_level: bool, may_stay: bool) -> bool {
+        let ends = if is_level { [WEST, EAST] } else { [NORTH, SOUTH] };
+        let [first, last] = [a.beside(i)[ends[0]] as usize, a.beside(i)[ends[1]] as usize];
+        if first.max(last) == self.a.len() {
+            return false;
+        }
+        let (mut to_first, mut to_last) = (a.towards(i, ends[0]), a.towards(i, ends[1]));
+        // On the finest level no neighbour of a neighbour is on the same line.
+        if D == EIGHT {
+            // For each flank: the way across, and the slanting ways back and on.
+            let flanks = match is_level {
+                true => [[NORTH, NORTH_WEST, NORTH_EAST], [SOUTH, SOUTH_WEST, SOUTH_EAST]],
+                false => [[WEST, NORTH_WEST, SOUTH_WEST], [EAST, NORTH_EAST, SOUTH_EAST]],
+            };
+            written_out!([flanks[0], flanks[1]], |[across, back, on]| {
+                let [before, after] = [a.towards(first, on), a.towards(last, back)];
+                let part = standing_in(a.towards(i, across), before + after);
+                let [off_first, off_last] = [a.towards(first, across), a.towards(last, across)];
+                to_first += part * before + standing_in(a.towards(i, back), off_first) * off_first;
+                to_last += part * after + standing_in(a.towards(i, on), off_last) * off_last;
+            });
+        }
+        let parents = [Parent::new(first, to_first), Parent::new(last, to_last)];
+        let mut weights = Weights::new(parents, a.ground[i], a.below[i]);
+        weights.link(a.sideways(i));
+        self.settle(i, &mut weights, may_stay, Status::Regular);
+        true
+    }
+
+    /// The same for one in the middle of a square.
+    #[inline(always)]
+    fn decide_in_middle<const D: usize>(&mut self, a: Stencils<N, D>, i: usize, may_stay: bool) -> bool {
+        if a.beside(i)[..FOUR].iter().any(|&k| self.status[k as usize] != Status::Regular) {
+            return false;
+        }
+        let mut weights = Weights::new([Parent::new(0, Column([-0.0; N])); 4], a.ground[i], a.below[i]);
+        if D == EIGHT {
+            written_out!([0, 1, 2, 3], |k| weights.parents[k].pull = a.towards(i, CORNERS[k]));
+        }
+        written_out!([SIDES[0], SIDES[1], SIDES[2], SIDES[3]], |(direction, ends)| {
+            let (k, conductance) = (a.beside(i)[direction] as usize, a.towards(i, direction));
+            let (parents, theirs) = self.p.rows().entries(k);
+            for end in 0..2 {
+                weights.parents[ends[end]].column = parents[end] as usize;
+                weights.parents[ends[end]].pull += conductance * theirs[end];
+            }
+            weights.ground(conductance * self.deficits.get(k));
+        });
+        weights.link(a.sideways(i));
+        self.settle(i, &mut weights, may_stay, Status::Regular);
+        true
+    }
+
+    #[inline(always)]
+    fn gather(&self, i: usize, weights: &mut Weights<N, Vec<Parent<N>>>, is_usable: impl Fn(usize) -> bool) {
+        let Self { a, status, p, deficits, .. } = self;
         let is_parent = |j: usize| status[j] == Status::Coarse && is_usable(j);
-        weights.begin(*streamed(&a.ground[i]), *streamed(&a.below[i]));
         for (k, conductance) in a.links(i) {
             weights.link(conductance);
             if is_parent(k) {
                 weights.pull(k, conductance);
-            } else if status[k] == Status::Fine && is_usable(k) {
+            } else if status[k] != Status::Undecided && is_usable(k) {
                 for (parent, weight) in p.row(k) {
                     weights.pull(parent, conductance * weight);
                 }
-                weights.ground(conductance * deficits[k]);
-            } else if a.plan.spacing > 1 {
-                // A neighbour without weights stands in for the coarse columns beside it only as far as it is tied to
-                // them. Plain collapsing of the stencil would interpolate across a thin oblique barrier. On the finest
-                // level no neighbour of a neighbour is on the same line.
+                weights.ground(conductance * deficits.get(k));
+            } else if !a.is_finest() {
                 let mut onward = Column::ZERO;
                 for (_, conductance) in a.links(k).filter(|&(j, _)| is_parent(j)) {
                     onward += conductance;
                 }
-                let part = conductance / onward.max((conductance + onward) * 0.5).nonzero();
+                let part = standing_in(conductance, onward);
                 for (j, conductance) in a.links(k).filter(|&(j, _)| is_parent(j)) {
                     weights.pull(j, part * conductance);
                 }
@@ -143,24 +252,15 @@ impl<const N: usize> Chooser<'_, N> {
         }
     }
 
-    /// A column on the ring follows only its neighbours there, and each layer by itself, much as when its detail is taken.
-    fn gather_along_ring(&mut self, i: usize, is_usable: impl Fn(usize) -> bool) {
-        self.weights.begin(Column::ZERO, Column::ZERO);
-        for (k, conductance) in self.a.links(i).filter(|&(k, _)| self.status[k] == Status::Coarse && is_usable(k)) {
-            self.weights.pull(k, conductance);
-        }
-    }
-
     fn finish(self, shape: &Shape) -> Coarsening<N> {
-        let Self { a, present, side, status, mut p, deficits, .. } = self;
+        let Self { a, side, status, mut p, deficits, .. } = self;
         let unordered = Vec::from_iter((0..a.len()).filter(|&i| status[i] == Status::Coarse));
         let (plan, numbers) = Plan::ordered(shape, &Vec::from_iter(unordered.iter().map(|&i| a.plan.places[i])), side);
         let (mut kept, mut renumbered) = (vec![0; unordered.len()], vec![0; a.len()]);
         for (i, number) in unordered.into_iter().zip(numbers) {
             (kept[number as usize], renumbered[i]) = (i as u32, number);
-            p.set_row(i, [(i, present[i])].into_iter());
         }
         p.renumber(&renumbered);
-        Coarsening { p, deficits, plan, kept }
+        Coarsening { p, deficits, plan, kept, status }
     }
 }

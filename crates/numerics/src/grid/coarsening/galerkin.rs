@@ -4,172 +4,280 @@
 //! stiffens the network.
 
 use super::{
-    Coarsening,
+    Coarsening, Rim,
+    choice::{CORNERS, SIDES, Status},
     element::{Element, room_for},
 };
 use crate::grid::{
     Shape,
-    network::{Column, Network, streamed},
-    vectorised,
+    network::{Column, Layers, Network, Stencils, compass::*},
+    vectorised, written_out,
 };
 
 const NONE: u32 = u32::MAX;
 
-/// The coarse conductances, as they are summed.
-struct Sums<'a, const N: usize> {
-    coarsening: &'a Coarsening<N>,
-    present: &'a [Column<N>],
-    below: Vec<Column<N>>,
-    ground: Vec<Column<N>>,
+/// Whatever the elements are added to.
+pub(super) trait Sum<const N: usize> {
+    fn add_upright(&mut self, i: usize, ground: Column<N>, below: Column<N>);
+    fn add_link(&mut self, first: u32, second: u32, conductance: Column<N>);
+}
+
+/// A whole level, as it is summed.
+struct Whole<const N: usize> {
+    a: Network<N>,
+    /// The edges that will be listed.
     edges: Vec<Column<N>>,
     ends: Vec<[u32; 2]>,
-    /// The edges from each column to later ones form a list: its latest, and the one before each.
+    /// Those from each column to later ones form a list: its latest, and the one before each.
     latest: Vec<u32>,
     earlier: Vec<u32>,
-    /// Room for an element of any size.
+}
+
+/// What the elements are made from, and room for one of any size.
+struct Elements<'a, const N: usize> {
+    coarsening: &'a Coarsening<N>,
+    present: &'a [Layers],
     room: Vec<Column<N>>,
+    parents: Vec<u32>,
+    /// The links that the next column adds.
+    links: Vec<(usize, Column<N>)>,
+}
+
+/// `present` are the coarse cells that exist.
+pub(crate) fn coarser<const N: usize>(a: &Network<N>, coarsening: &Coarsening<N>, present: &[Layers]) -> Network<N> {
+    let (zero, latest) = (Network::zero(coarsening.plan.clone()), vec![NONE; present.len()]);
+    let mut whole = Whole { a: zero, edges: Vec::new(), ends: Vec::new(), latest, earlier: Vec::new() };
+    let add_all = if a.is_finest() { add_all::<N, FOUR> } else { add_all::<N, EIGHT> };
+    add_all(&mut whole, &mut Elements::new(coarsening, present), a);
+    trim(&mut whole, present);
+    whole.a
+}
+
+/// The part of the next level's conductances on a tile's border that comes from the tile. `finer` is the same for this level,
+/// unless it is the finest, where the tile's part is its own cells and the faces after them.
+pub(crate) fn on_border<const N: usize>(
+    a: &Network<N>,
+    finer: Option<&Rim<N>>,
+    coarsening: &Coarsening<N>,
+    present: &[Layers],
+    shape: &Shape,
+) -> Rim<N> {
+    let (mut rim, mut elements) = (Rim::new(&coarsening.plan, shape), Elements::new(coarsening, present));
+    let places = &a.plan.places;
+    for i in (0..a.len()).filter(|&i| shape.is_near_border(places[i], coarsening.plan.spacing)) {
+        let upright = match finer {
+            Some(finer) => {
+                elements.take_links(i, finer.links_in_tile(a, shape, i));
+                finer.upright_in_tile(a, i)
+            }
+            None => {
+                elements.take_links(i, a.links(i).filter(|&(j, _)| shape.owns(places[i].min(places[j]))));
+                if shape.owns(places[i]) { [a.ground[i], a.below[i]] } else { [Column::ZERO; 2] }
+            }
+        };
+        let reaches_rim = |j: usize| coarsening.p.row(j).any(|(parent, _)| rim.holds(parent));
+        if reaches_rim(i) || elements.links.iter().any(|&(j, _)| reaches_rim(j)) {
+            add_any_column(&mut rim, &mut elements, i, upright);
+        }
+    }
+    rim.trim(present);
+    rim
 }
 
 vectorised! {
-    /// `present` is 1 for each coarse cell that exists.
-    pub(crate) fn coarser<const N: usize>(
-        a: &Network<N>,
-        coarsening: &Coarsening<N>,
-        present: &[Column<N>],
-    ) -> Network<N> {
-        let mut sums = Sums::new(coarsening, present, 9 * present.len() / 2);
-        for i in 0..a.len() {
-            let upright = [&a.ground[i], &a.below[i]].map(|conductance| *streamed(conductance));
-            // Nearly every column has one, two or four parents. With that number known, its element stays in registers.
-            match coarsening.p.parents_of(i) {
-                1 if N <= 16 => sums.add_column(i, 1, upright, a.links(i), &mut [Column::ZERO; room_for(1)]),
-                2 if N <= 16 => sums.add_column(i, 2, upright, a.links(i), &mut [Column::ZERO; room_for(2)]),
-                4 if N <= 16 => sums.add_column(i, 4, upright, a.links(i), &mut [Column::ZERO; room_for(4)]),
-                _ => sums.add_any_column(i, upright, a.links(i)),
+    fn add_all<const N: usize, const D: usize>(whole: &mut Whole<N>, elements: &mut Elements<N>, a: &Network<N>) {
+        let (stencils, status, within) = (a.stencils::<D>(), &elements.coarsening.status[..], 2 * a.plan.spacing - 1);
+        for (i, &[row, column]) in a.plan.places.iter().enumerate() {
+            stencils.stream(i);
+            elements.coarsening.p.rows().stream(i);
+            let is_regular = |direction: usize| status[stencils.beside(i)[direction] as usize] == Status::Regular;
+            let (is_level, is_upright) = (row & within == 0, column & within == 0);
+            let is_among_regulars = (0..D).all(is_regular) && !stencils.has_listed_links(i);
+            let flanks = if is_level { [NORTH, SOUTH] } else { [WEST, EAST] };
+            match status[i] {
+                Status::Regular if !is_level && !is_upright => elements.add_middle(whole, stencils, i),
+                Status::Regular if flanks.into_iter().all(is_regular) => elements.add_side(whole, stencils, i, is_level),
+                Status::Coarse if is_level && is_upright && is_among_regulars => elements.add_corner(whole, stencils, i),
+                status => {
+                    // A regular square's middle has added the slanting links between its sides.
+                    let axis = usize::from(!is_level);
+                    let is_left = |&(j, _): &(usize, Column<N>)| {
+                        let towards = a.plan.places[j][axis].cmp(&a.plan.places[i][axis]);
+                        status != Status::Regular || towards.is_eq() || !is_regular(flanks[usize::from(towards.is_gt())])
+                    };
+                    elements.take_links(i, a.links(i).filter(is_left));
+                    add_any_column(whole, elements, i, [a.ground[i], a.below[i]]);
+                }
             }
         }
-        sums.finish()
     }
 
-    /// The part of the next level's conductances on a tile's border that comes from the tile. The rest of the result means
-    /// nothing. `on_border` is the same for this level, unless it is the finest, where the tile's part is its own cells and
-    /// the faces after them.
-    pub(crate) fn on_border<const N: usize>(
-        a: &Network<N>,
-        on_border: Option<&Network<N>>,
-        coarsening: &Coarsening<N>,
-        present: &[Column<N>],
-        shape: &Shape,
-    ) -> Network<N> {
-        let (mut sums, places, mut links) = (Sums::new(coarsening, present, 0), &a.plan.places, Vec::new());
-        for i in (0..a.len()).filter(|&i| shape.is_near_border(places[i], coarsening.plan.spacing)) {
-            links.clear();
-            let upright = match on_border {
-                Some(on_border) => {
-                    links.extend(a.links_in_tile(on_border, shape, i));
-                    let a = if shape.is_on_border(places[i]) { on_border } else { a };
-                    [a.ground[i], a.below[i]]
-                }
-                None => {
-                    links.extend(a.links(i).filter(|&(j, _)| shape.owns(places[i].min(places[j]))));
-                    [a.ground[i], a.below[i]].map(|conductance| conductance * f32::from(shape.owns(places[i])))
-                }
-            };
-            sums.add_any_column(i, upright, links.iter().copied());
+    /// Adds a fine column's conductances to ground and below, and the links that have been taken for it.
+    #[inline(never)]
+    fn add_any_column<const N: usize, S: Sum<N>>(sum: &mut S, elements: &mut Elements<N>, i: usize, upright: [Column<N>; 2]) {
+        let Elements { coarsening: Coarsening { p, deficits, .. }, present, room, parents, links } = elements;
+        let (own, weights) = p.rows().entries(i);
+        // A link's other end may have parents that this column has not.
+        own.clone_into(parents);
+        for &parent in links.iter().flat_map(|&(j, _)| p.rows().entries(j).0) {
+            if !parents.contains(&parent) {
+                parents.push(parent);
+            }
         }
-        sums.finish()
+        room.clear();
+        room.resize(room_for(parents.len()), Column::ZERO);
+        let mut element = Element::new(parents.len(), room);
+        element.add_upright(weights, |k| present[own[k] as usize].ones(), deficits.get(i), upright[0], upright[1]);
+        for &(j, conductance) in &*links {
+            let (their_parents, their_weights) = p.rows().entries(j);
+            for (k, parent) in parents.iter().enumerate() {
+                let (ours, theirs) = (weights.get(k).unwrap_or(&Column::ZERO), their_parents.iter().position(|it| it == parent));
+                element.differences[k] = *ours - *theirs.map_or(&Column::ZERO, |at| &their_weights[at]);
+            }
+            element.add_link(deficits.get(i) - deficits.get(j), conductance);
+        }
+        for (k, &a) in parents.iter().enumerate() {
+            sum.add_upright(a as usize, element.ground[k], element.below[k]);
+            for (l, &b) in parents[..k].iter().enumerate() {
+                // Two parents that no link joins must not become neighbours.
+                if k < own.len() || element.pair(k, l) != Column::ZERO {
+                    sum.add_link(a.min(b), a.max(b), element.pair(k, l));
+                }
+            }
+        }
+    }
+
+    fn trim<const N: usize>(whole: &mut Whole<N>, present: &[Layers]) {
+        let Whole { a, edges, ends, .. } = whole;
+        for (i, &layers) in present.iter().enumerate() {
+            [a.ground[i], a.below[i]] = trimmed_upright([a.ground[i], a.below[i]], layers);
+            written_out!([EAST, SOUTH, SOUTH_EAST, SOUTH_WEST], |way| {
+                let other = present.get(a.beside(i)[way] as usize).copied().unwrap_or_default();
+                a.edges[4 * i + way / 2] = trimmed(a.edges[4 * i + way / 2], [layers, other]);
+            });
+        }
+        for (edge, ends) in edges.iter_mut().zip(&*ends) {
+            *edge = trimmed(*edge, ends.map(|end| present[end as usize]));
+        }
+        a.list(ends, edges);
     }
 }
 
-impl<'a, const N: usize> Sums<'a, N> {
-    fn new(coarsening: &'a Coarsening<N>, present: &'a [Column<N>], edges: usize) -> Self {
-        Self {
-            coarsening,
-            present,
-            below: vec![Column::ZERO; present.len()],
-            ground: vec![Column::ZERO; present.len()],
-            edges: Vec::with_capacity(edges),
-            ends: Vec::with_capacity(edges),
-            latest: vec![NONE; present.len()],
-            earlier: Vec::with_capacity(edges),
-            room: Vec::new(),
+/// A conductance where it is positive, and both its ends are present.
+#[inline(always)]
+pub(super) fn trimmed<const N: usize>(conductance: Column<N>, ends: [Layers; 2]) -> Column<N> {
+    conductance.max(Column::ZERO) * Layers(ends[0].0 & ends[1].0).ones()
+}
+
+#[inline(always)]
+pub(super) fn trimmed_upright<const N: usize>([ground, below]: [Column<N>; 2], present: Layers) -> [Column<N>; 2] {
+    [trimmed(ground, [present; 2]), trimmed(below, [present, Layers(present.0 >> 1)])]
+}
+
+impl<'a, const N: usize> Elements<'a, N> {
+    fn new(coarsening: &'a Coarsening<N>, present: &'a [Layers]) -> Self {
+        Self { coarsening, present, room: Vec::new(), parents: Vec::new(), links: Vec::new() }
+    }
+
+    /// A link is added by the end with more parents, which usually include the other end's.
+    #[inline(always)]
+    fn take_links(&mut self, i: usize, links: impl Iterator<Item = (usize, Column<N>)>) {
+        let p = self.coarsening.p.rows();
+        self.links.clear();
+        for link @ (j, _) in links {
+            if (p.parents_of(j), j) < (p.parents_of(i), i) {
+                self.links.push(link);
+            }
         }
     }
 
+    /// Starts on the element of a column with `P` parents, and returns those and their weights.
     #[inline(always)]
-    fn add_any_column(&mut self, i: usize, upright: [Column<N>; 2], links: impl Iterator<Item = (usize, Column<N>)>) {
-        let (count, mut room) = (self.coarsening.p.parents_of(i), std::mem::take(&mut self.room));
-        room.clear();
-        room.resize(room_for(count), Column::ZERO);
-        self.add_column(i, count, upright, links, &mut room);
-        self.room = room;
-    }
-
-    /// Adds a fine column that has `count` parents: its conductances to ground and below, and those of its `links` that are
-    /// its to add. A link is taken from the end with more parents, which usually include the other end's.
-    #[inline(always)]
-    fn add_column(
-        &mut self,
+    fn begin<const D: usize, const P: usize>(
+        &self,
+        element: &mut Element<N>,
+        a: Stencils<N, D>,
         i: usize,
-        count: usize,
-        [ground, below]: [Column<N>; 2],
-        links: impl Iterator<Item = (usize, Column<N>)>,
-        room: &mut [Column<N>],
-    ) {
-        let Coarsening { p, deficits, .. } = self.coarsening;
-        let ((parents, weights), deficit) = (p.entries(i), *streamed(&deficits[i]));
-        let (parents, weights) = (&parents[..count], &weights[..count]);
-        let mut element = Element::new(count, room);
-        element.add_upright(weights, |k| self.present[parents[k] as usize], deficit, ground, below);
-        for (j, conductance) in links {
-            if (p.parents_of(j), j) > (count, i) {
-                continue;
-            }
-            let (their_parents, their_weights) = p.entries(j);
-            let (mut common, of_deficits) = (0, deficit - deficits[j]);
-            for k in 0..count {
-                let theirs = their_parents.iter().position(|&parent| parent == parents[k]);
-                element.differences[k] = theirs.map_or(weights[k], |at| weights[k] - their_weights[at]);
-                common += usize::from(theirs.is_some());
-            }
-            if common == their_parents.len() {
-                element.add_link(of_deficits, conductance);
-            } else {
-                self.add_link_with_strangers(i, j, conductance);
-            }
-        }
-        self.add(parents, &element);
+    ) -> ([usize; P], [Column<N>; P]) {
+        let (parents, weights) = self.coarsening.p.rows().entries(i);
+        let (parents, weights) =
+            (std::array::from_fn(|k| parents[k] as usize), weights.as_array().expect("it is regular"));
+        let present = parents.map(|parent| self.present[parent]);
+        element.add_upright(weights, |k| present[k].ones(), self.coarsening.deficits.get(i), a.ground[i], a.below[i]);
+        (parents, *weights)
     }
 
-    /// Adds a link whose second end has parents that the first has not.
-    #[inline(never)]
-    fn add_link_with_strangers(&mut self, i: usize, j: usize, conductance: Column<N>) {
-        let Coarsening { p, deficits, .. } = self.coarsening;
-        let (own, theirs) = (p.entries(i).0, p.entries(j).0);
-        let parents = Vec::from_iter(own.iter().chain(theirs.iter().filter(|it| !own.contains(it))).copied());
-        let mut room = vec![Column::ZERO; room_for(parents.len())];
-        let mut element = Element::new(parents.len(), &mut room);
-        for (difference, &parent) in element.differences.iter_mut().zip(&parents) {
-            let weight = |end| p.row(end).find(|&(it, _)| it == parent as usize).map_or(Column::ZERO, |it| it.1);
-            *difference = weight(i) - weight(j);
+    /// A corner whose neighbours add all its links.
+    #[inline(always)]
+    fn add_corner<const D: usize>(&self, whole: &mut Whole<N>, a: Stencils<N, D>, i: usize) {
+        whole.add_upright(self.coarsening.p.rows().entries(i).0[0] as usize, a.ground[i], a.below[i]);
+    }
+
+    /// A side between two regular squares, with its links to its ends.
+    #[inline(always)]
+    fn add_side<const D: usize>(&self, whole: &mut Whole<N>, a: Stencils<N, D>, i: usize, is_level: bool) {
+        let (mut room, ends) = ([Column::ZERO; room_for(2)], if is_level { [WEST, EAST] } else { [NORTH, SOUTH] });
+        let mut element = Element::new(2, &mut room);
+        let (parents, weights) = self.begin::<D, 2>(&mut element, a, i);
+        written_out!([0, 1], |end| {
+            element.differences.copy_from_slice(&weights);
+            element.differences[end] -= self.present[parents[end]].ones();
+            element.add_link(self.coarsening.deficits.get(i), a.towards(i, ends[end]));
+        });
+        written_out!([0, 1], |k| whole.add_upright(parents[k], element.ground[k], element.below[k]));
+        whole.a.edges[4 * parents[0] + ends[1] / 2] += element.pair(1, 0);
+    }
+
+    /// The middle of a regular square, with every link inside the square.
+    #[inline(always)]
+    fn add_middle<const D: usize>(&self, whole: &mut Whole<N>, a: Stencils<N, D>, i: usize) {
+        let (mut room, Coarsening { p, deficits, .. }) = ([Column::ZERO; room_for(4)], self.coarsening);
+        let mut element = Element::new(4, &mut room);
+        let (parents, weights) = self.begin::<D, 4>(&mut element, a, i);
+        let side = |k: usize| a.beside(i)[SIDES[k].0] as usize;
+        let weights_of = |k: usize| p.rows().entries(side(k)).1;
+        written_out!([0, 1, 2, 3], |k| {
+            element.differences.copy_from_slice(&weights);
+            written_out!([0, 1], |end| element.differences[SIDES[k].1[end]] -= weights_of(k)[end]);
+            element.add_link(deficits.get(i) - deficits.get(side(k)), a.towards(i, SIDES[k].0));
+        });
+        if D == EIGHT {
+            written_out!([0, 1, 2, 3], |k| {
+                element.differences.copy_from_slice(&weights);
+                element.differences[k] -= self.present[parents[k]].ones();
+                element.add_link(deficits.get(i), a.towards(i, CORNERS[k]));
+            });
+            written_out!(
+                [(0, 1, SOUTH_WEST), (0, 2, SOUTH_EAST), (1, 3, SOUTH_EAST), (2, 3, SOUTH_WEST)],
+                |(from, to, way)| {
+                    element.differences.fill(Column::ZERO);
+                    written_out!([0, 1], |end| element.differences[SIDES[from].1[end]] = weights_of(from)[end]);
+                    written_out!([0, 1], |end| element.differences[SIDES[to].1[end]] -= weights_of(to)[end]);
+                    element.add_link(deficits.get(side(from)) - deficits.get(side(to)), a.towards(side(from), way));
+                }
+            );
         }
-        element.add_link(deficits[i] - deficits[j], conductance);
-        self.add(&parents, &element);
+        written_out!([0, 1, 2, 3], |k| whole.add_upright(parents[k], element.ground[k], element.below[k]));
+        written_out!(
+            [(0, 1, EAST), (0, 2, SOUTH), (0, 3, SOUTH_EAST), (1, 2, SOUTH_WEST), (1, 3, SOUTH), (2, 3, EAST)],
+            |(from, to, way)| whole.a.edges[4 * parents[from] + way / 2] += element.pair(to, from)
+        );
+    }
+}
+
+impl<const N: usize> Sum<N> for Whole<N> {
+    #[inline(always)]
+    fn add_upright(&mut self, i: usize, ground: Column<N>, below: Column<N>) {
+        self.a.ground[i] += ground;
+        self.a.below[i] += below;
     }
 
     #[inline(always)]
-    fn add(&mut self, parents: &[u32], element: &Element<N>) {
-        for (k, &a) in parents.iter().enumerate() {
-            self.below[a as usize] += element.below[k];
-            self.ground[a as usize] += element.ground[k];
-            for (l, &b) in parents[..k].iter().enumerate() {
-                self.add_to_edge(a.min(b), a.max(b), element.pair(k, l));
-            }
+    fn add_link(&mut self, first: u32, second: u32, conductance: Column<N>) {
+        if let Some(direction) = self.a.beside(first as usize).iter().position(|&j| j == second) {
+            let edge = self.a.edge(first as usize, direction);
+            return self.a.edges[edge] += conductance;
         }
-    }
-
-    #[inline(always)]
-    fn add_to_edge(&mut self, first: u32, second: u32, conductance: Column<N>) {
         let mut edge = self.latest[first as usize];
         while edge != NONE {
             if self.ends[edge as usize][1] == second {
@@ -180,19 +288,5 @@ impl<'a, const N: usize> Sums<'a, N> {
         self.earlier.push(std::mem::replace(&mut self.latest[first as usize], self.edges.len() as u32));
         self.ends.push([first, second]);
         self.edges.push(conductance);
-    }
-
-    #[inline(always)]
-    fn finish(self) -> Network<N> {
-        let Self { coarsening, present, mut below, mut ground, mut edges, ends, .. } = self;
-        for (i, &present) in present.iter().enumerate() {
-            below[i] = below[i].max(Column::ZERO) * present * present.raised(1);
-            ground[i] = ground[i].max(Column::ZERO) * present;
-        }
-        for (edge, &[a, b]) in edges.iter_mut().zip(&ends) {
-            *edge = edge.max(Column::ZERO) * present[a as usize] * present[b as usize];
-        }
-        edges.shrink_to_fit();
-        Network::new(coarsening.plan.clone(), &ends, edges, below, ground)
     }
 }

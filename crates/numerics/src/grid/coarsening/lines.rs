@@ -11,7 +11,7 @@
 
 use crate::grid::{
     Shape,
-    network::{Column, Place, Survey},
+    network::{Column, Place, Survey, compass},
     vectorised,
 };
 
@@ -50,11 +50,12 @@ pub(crate) struct Between<const N: usize> {
 }
 
 vectorised! {
-    /// Marks the columns that stay, and places every column on the lines between two of those.
+    /// Marks the columns that stay, and places each column on the ring, or on that of a neighbour, between two of those.
     pub(crate) fn choose<const N: usize>(
         survey: &Survey<N>,
         find: &dyn Fn(Place) -> Option<usize>,
         shape: &Shape,
+        neighbours: &[Shape],
     ) -> (Vec<bool>, Vec<Between<N>>) {
         let (mut stays, mut betweens, mut stops) = (vec![false; survey.a.len()], Vec::new(), Vec::new());
         let (mut behind, mut ahead) = (Vec::new(), Vec::new());
@@ -70,9 +71,15 @@ vectorised! {
                 let Some(sagging) = most_conductive_that_sags(&stops, &behind, &ahead) else { break };
                 stops[sagging].is_coarse = true;
             }
+            let mut second = start;
+            second[axis] += 1;
+            let is_on_a_ring = neighbours.iter().chain([shape]).any(|frame| frame.is_on_ring(second));
             for (k, stop) in stops.iter().enumerate() {
                 let Some(column) = stop.column else { continue };
                 stays[column] |= stop.is_coarse;
+                if !is_on_a_ring {
+                    continue;
+                }
                 let nearest = |stop: Option<&Stop<N>>| stop.and_then(|stop| stop.column).unwrap_or(column);
                 let ends = [stops[..=k].iter().rfind(|it| it.is_coarse), stops[k..].iter().find(|it| it.is_coarse)];
                 let [before, after] = [behind[k], ahead[k]].map(|view| view.is_joined / view.resistance.nonzero());
@@ -90,17 +97,16 @@ vectorised! {
 impl<const N: usize> Survey<N> {
     #[inline(always)]
     fn stop(&self, column: Option<usize>, place: Place, axis: usize, spacing: u32) -> Stop<N> {
-        let (zero, is_coarse) = (Column::ZERO, place[axis].is_multiple_of(spacing));
+        let (zero, is_coarse) = (Column::ZERO, place[axis] & (spacing - 1) == 0);
         let Some(i) = column else {
             return Stop { column, is_coarse, onward: zero, leak: zero, support: zero, present: zero };
         };
-        let next = self.a.links(i).find(|&(j, _)| self.a.plan.places[j][axis] > place[axis]);
-        let (leak, below) = (self.sideways[i] * (0.25 / spacing.pow(2) as f32), self.a.below[i]);
+        let (leak, below) = (self.sideways(i) * (0.25 / spacing.pow(2) as f32), self.a.below[i]);
         // Only the excess counts, or two lenses on top of each other would hold each other up.
         let from = |other: Column<N>, conductance: Column<N>| conductance.in_series((other - leak).max(zero));
         let support = self.a.ground[i] + from(leak.raised(1), below) + from(leak.lowered(1), below.lowered(1));
-        let onward = next.map_or(zero, |(_, conductance)| conductance);
-        Stop { column, is_coarse, onward, leak, support, present: self.present[i] }
+        let onward = self.a.edges[self.a.edge(i, [compass::SOUTH, compass::EAST][axis])];
+        Stop { column, is_coarse, onward, leak, support, present: self.present[i].ones() }
     }
 }
 

@@ -13,7 +13,9 @@ mod element;
 pub(crate) mod galerkin;
 mod interpolation;
 pub(crate) mod lines;
+mod rim;
 mod weights;
 
 pub(crate) use choice::{Coarsening, Keep, coarsen};
 pub(crate) use interpolation::Interpolation;
+pub(crate) use rim::Rim;

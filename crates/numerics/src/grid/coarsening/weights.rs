@@ -5,7 +5,7 @@
 //! Schaffer, 1998). Layers that are tied to each other then get the same weights, and a clay follows the aquifers
 //! around it.
 
-use crate::grid::network::{Column, Ladder};
+use crate::grid::network::{Column, Ladder, Layers};
 
 /// A cell is adrift if less than this part of its conductance leads to its parents.
 const LEAST_HOLD: f32 = 0.25;
@@ -21,13 +21,21 @@ const NEGLIGIBLE: f32 = 1e-6;
 #[derive(Clone, Copy)]
 pub(super) struct Parent<const N: usize> {
     pub column: usize,
-    pull: Column<N>,
+    pub pull: Column<N>,
     pub weight: Column<N>,
 }
 
-/// A column's equations, with each neighbour replaced by what it follows.
-pub(super) struct Weights<const N: usize> {
-    pub parents: Vec<Parent<N>>,
+impl<const N: usize> Parent<N> {
+    #[inline(always)]
+    pub fn new(column: usize, pull: Column<N>) -> Self {
+        Self { column, pull, weight: Column::ZERO }
+    }
+}
+
+/// A column's equations, with each neighbour replaced by what it follows. Its parents are a vector, or an array if it is
+/// known how many there are.
+pub(super) struct Weights<const N: usize, P> {
+    pub parents: P,
     below: Column<N>,
     /// The conductance to ground, through neighbours too; that and the pulls; and that to ground and all neighbours.
     grounded: Column<N>,
@@ -41,17 +49,21 @@ pub(super) struct Weights<const N: usize> {
     unconfined_sum: Column<N>,
 }
 
-impl<const N: usize> Weights<N> {
-    pub fn new() -> Self {
-        let [below, grounded, tied, all, deficit, sum, unconfined_sum] = [Column::ZERO; 7];
-        Self { parents: Vec::new(), below, grounded, tied, all, deficit, sum, unconfined_sum }
-    }
-
-    /// Starts on another column.
+impl<const N: usize> Weights<N, Vec<Parent<N>>> {
     #[inline(always)]
-    pub fn begin(&mut self, ground: Column<N>, below: Column<N>) {
-        self.parents.clear();
-        (self.grounded, self.all, self.below) = (ground, ground, below);
+    pub fn pull(&mut self, column: usize, pull: Column<N>) {
+        match self.parents.iter_mut().find(|parent| parent.column == column) {
+            Some(parent) => parent.pull += pull,
+            None => self.parents.push(Parent::new(column, pull)),
+        }
+    }
+}
+
+impl<const N: usize, P: AsRef<[Parent<N>]> + AsMut<[Parent<N>]>> Weights<N, P> {
+    #[inline(always)]
+    pub fn new(parents: P, ground: Column<N>, below: Column<N>) -> Self {
+        let [tied, deficit, sum, unconfined_sum] = [Column::ZERO; 4];
+        Self { parents, below, grounded: ground, tied, all: ground, deficit, sum, unconfined_sum }
     }
 
     /// Notes a link to a neighbour, whatever that turns out to follow.
@@ -65,26 +77,18 @@ impl<const N: usize> Weights<N> {
         self.grounded += conductance;
     }
 
+    /// `own` are the layers that the column has, and `present` gives the same for each of the level's columns.
     #[inline(always)]
-    pub fn pull(&mut self, column: usize, pull: Column<N>) {
-        match self.parents.iter_mut().find(|parent| parent.column == column) {
-            Some(parent) => parent.pull += pull,
-            None => self.parents.push(Parent { column, pull, weight: Column::ZERO }),
-        }
-    }
-
-    /// `own` is 1 in the layers that the column has, and `present` gives the same for each of the level's columns.
-    #[inline(always)]
-    pub fn solve(&mut self, own: Column<N>, present: &[Column<N>]) {
+    pub fn solve(&mut self, own: Layers, present: &[Layers]) {
         self.tied = self.grounded;
-        for parent in &self.parents {
+        for parent in self.parents.as_ref() {
             self.tied += parent.pull;
         }
         let (ladder, mut sum, mut is_complete) = (Ladder::new(self.tied, self.below), Column::ZERO, true);
-        for parent in &mut self.parents {
+        for parent in self.parents.as_mut() {
             parent.weight = ladder.heads(parent.pull);
             sum += parent.weight;
-            is_complete &= !present[parent.column].falls_below(own);
+            is_complete &= present[parent.column].covers(own);
         }
         let deficit = if Column::ZERO.falls_below(self.grounded) { ladder.heads(self.grounded) } else { Column::ZERO };
         (self.deficit, self.sum, self.unconfined_sum) = (deficit, sum, sum);
@@ -96,11 +100,11 @@ impl<const N: usize> Weights<N> {
 
     /// A parent may lack a layer that the column has. Its weight is then held at zero in that layer, which lowers it in
     /// the layers that are tied to that one too.
-    #[cold]
-    fn confine(&mut self, present: &[Column<N>]) {
+    #[inline(always)]
+    fn confine(&mut self, present: &[Layers]) {
         self.sum = Column::ZERO;
-        for parent in &mut self.parents {
-            let present = present[parent.column];
+        for parent in self.parents.as_mut() {
+            let present = present[parent.column].ones();
             let within = self.below * present * present.raised(1);
             let to_held = (self.below - within) + (self.below - within).lowered(1);
             parent.weight = Ladder::new(self.tied + to_held, within).heads(parent.pull * present);
@@ -115,13 +119,13 @@ impl<const N: usize> Weights<N> {
     #[inline(always)]
     fn trim(&mut self) {
         let mut left = Column::ZERO;
-        for parent in &mut self.parents {
+        for parent in self.parents.as_mut() {
             parent.weight = (parent.weight - self.sum * TRIM).max(Column::ZERO);
             left += parent.weight;
         }
         self.deficit = self.deficit.max(left.less_than(Column([NEGLIGIBLE; N])));
         let scale = (Column::ONE - self.deficit) / left.nonzero();
-        for parent in &mut self.parents {
+        for parent in self.parents.as_mut() {
             parent.weight = parent.weight * scale;
         }
     }
@@ -129,8 +133,8 @@ impl<const N: usize> Weights<N> {
     /// Whether some cell would hardly follow its parents, were its other neighbours held at zero, or would follow
     /// mostly cells that they lack.
     #[inline(always)]
-    pub fn is_adrift(&self, own: Column<N>) -> bool {
-        let least = own * LEAST_HOLD;
+    pub fn is_adrift(&self, own: Layers) -> bool {
+        let least = own.ones() * LEAST_HOLD;
         // Most cells are held well enough within their own layers, which is quick to see.
         let is_doubtful = self.tied.falls_below(self.all.nonzero() * least);
         is_doubtful && Ladder::new(self.all, self.below).heads(self.tied).falls_below(least)
@@ -145,7 +149,7 @@ impl<const N: usize> Weights<N> {
     #[inline(always)]
     pub fn drags(&self, below: &[Column<N>]) -> bool {
         let mut drags = false;
-        for &Parent { column, pull, weight } in &self.parents {
+        for &Parent { column, pull, weight } in self.parents.as_ref() {
             let upright = weight * weight.raised(1) * self.below * MOST_UPRIGHT_DRAG.recip();
             if below[column].falls_below(upright) {
                 drags |= (below[column] + pull.in_series(pull.raised(1))).falls_below(upright);

@@ -8,5 +8,5 @@ mod multigrid;
 
 pub(crate) use bottom::Bottom;
 pub(crate) use finest::{Finest, Restricted};
-pub(crate) use level::{Level, Smoother};
+pub(crate) use level::Level;
 pub(crate) use multigrid::{Multigrid, Stage};

@@ -41,7 +41,8 @@ impl<const N: usize> Border<N> {
 
     pub fn add_outflow(&self, coarsest: &mut [[f64; N]], a: &Network<N>, x: &[[f64; N]]) {
         for &Outlet { inside, outside, edge, coarse, weights } in &self.0 {
-            for (layer, conductance) in (a.conductance(edge) * weights).0.into_iter().enumerate() {
+            for layer in 0..N {
+                let conductance = a.edges[edge].0[layer] * weights.0[layer];
                 coarsest[coarse][layer] += f64::from(conductance) * (x[inside][layer] - x[outside][layer]);
             }
         }

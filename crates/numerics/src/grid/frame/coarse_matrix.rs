@@ -1,7 +1,7 @@
 //! One tile's part of the coarse matrix, as a network on the frame's coarse points.
 
 use super::{Shape, points::Points};
-use crate::grid::network::Network;
+use crate::grid::{coarsening::Rim, network::Network};
 
 /// The detail gives way when the coarse values move, so the Galerkin product is stiffer than what it stands for. A top
 /// that believed it would misjudge the other sites, and learn better only a crossing later. So each level's product is
@@ -20,28 +20,23 @@ pub struct CoarseMatrix {
 
 impl CoarseMatrix {
     /// What lies on the tile's border comes from the tile's own part of that, and the rest from the `whole` coarsest level.
-    pub(super) fn new<const N: usize>(
-        whole: &Network<N>,
-        on_border: &Network<N>,
-        shape: &Shape,
-        points: &Points,
-    ) -> Self {
+    pub(super) fn new<const N: usize>(whole: &Network<N>, on_border: &Rim<N>, shape: &Shape, points: &Points) -> Self {
         let softness = (0..shape.depth()).fold(1.0, |softness, _| softness * SOFTNESS_A_LEVEL);
         let (places, mut matrix) = (&whole.plan.places, Self::default());
         for i in (0..whole.len()).filter(|&i| shape.touches(places[i])) {
-            let links = Vec::from_iter(whole.links_in_tile(on_border, shape, i));
-            let a = if shape.is_on_border(places[i]) { on_border } else { whole };
+            let links = Vec::from_iter(on_border.links_in_tile(whole, shape, i));
+            let [ground, below] = on_border.upright_in_tile(whole, i);
             for (layer, point) in (0..N).filter_map(|layer| Some((layer, points.of(i * N + layer)?))) {
                 let link = |other: usize, conductance: f32| {
                     let other = points.of(other).filter(|&other| other != point && conductance > 0.0)?;
                     Some((point, other, softness * conductance))
                 };
-                let (level, below) = (|| links.iter().map(|&(j, it)| (j, it.0[layer])), a.below[i].0[layer]);
+                let (level, below) = (|| links.iter().map(|&(j, it)| (j, it.0[layer])), below.0[layer]);
                 matrix.sideways.extend(level().filter(|&(j, _)| i < j).filter_map(|(j, it)| link(j * N + layer, it)));
                 matrix.upright.extend(link(i * N + (layer + 1) % N, below));
                 // The margin covers the rounding of a row's sum by the tier above, and gives every point a diagonal.
                 let margin = 1e-14 * (below + level().map(|(_, it)| it).sum::<f32>()) + 1e-32;
-                matrix.ground.push((point, softness * a.ground[i].0[layer] + margin));
+                matrix.ground.push((point, softness * ground.0[layer] + margin));
             }
         }
         matrix

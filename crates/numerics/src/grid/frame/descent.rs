@@ -2,15 +2,15 @@
 
 use super::Shape;
 use crate::grid::{
-    coarsening::{Interpolation, Keep, coarsen, galerkin},
+    coarsening::{Interpolation, Keep, Rim, coarsen, galerkin},
     cycle::{Bottom, Level, Multigrid, Stage},
-    network::{Column, Network},
+    network::{Layers, Network},
 };
 
 /// What decides a frame's coarse columns. It is kept, so that its levels can be made again for other conductances.
-pub(super) struct Choices<const N: usize> {
-    /// 1 for each of the finest level's cells that is linked to any other.
-    pub present: Vec<Column<N>>,
+pub(super) struct Choices {
+    /// The finest level's cells that are linked to any other.
+    pub present: Vec<Layers>,
     /// Which of its columns every frame keeps, by the test along the coarsest [lines](crate::grid::coarsening::lines).
     pub on_lines: Vec<bool>,
     /// For each level but the coarsest, which of its columns are on the next. Empty until the first descent.
@@ -23,13 +23,13 @@ pub(super) struct Descent<const N: usize> {
     pub coarser: Multigrid<N>,
     /// The tile's part of the coarsest level's conductances on its border. What lies there must be
     /// shared between two tiles just as the residual is, or one would move a lens there for what the other had already mended.
-    pub on_border: Network<N>,
+    pub on_border: Rim<N>,
     /// For each of the coarsest columns, its number on the finest level.
     pub origins: Vec<u32>,
 }
 
-impl<const N: usize> Choices<N> {
-    pub fn descend(&mut self, finest: &Network<N>, shape: &Shape) -> Descent<N> {
+impl Choices {
+    pub fn descend<const N: usize>(&mut self, finest: &Network<N>, shape: &Shape) -> Descent<N> {
         let (mut networks, mut interpolations, mut on_border) = (Vec::new(), Vec::new(), None);
         let (mut origins, mut coarser_present) = (Vec::from_iter(0..finest.len() as u32), None::<Vec<_>>);
         for depth in 0..shape.depth() {

@@ -7,20 +7,19 @@
 //! A column that changes takes back from its parents the very numbers that it gave them, and gives new ones. The parents keep
 //! their sums in double precision, so next to nothing is left behind when a drain switches off.
 
-use std::array::from_fn;
-
 use crate::grid::{
     Shape,
-    coarsening::Interpolation,
+    coarsening::{Interpolation, Rim},
     cycle::{Finest, Multigrid, Restricted, Stage},
-    network::{Column, Ladder, Network},
+    network::{
+        Column, Ladder, Network, Sparse, Stencils,
+        compass::{EIGHT, FOUR},
+    },
     vectorised,
 };
 
 /// Weights are scaled in place, so they must never reach zero.
 const LEAST_SCALE: f32 = 1e-9;
-/// A list of changed columns that grows beyond this is given room for them all.
-const FEW: usize = 4096;
 
 pub(super) struct Grounding<const N: usize> {
     finest: Ledger<N>,
@@ -36,36 +35,39 @@ type Extra<const N: usize> = [Column<N>; 2];
 /// What one level keeps.
 struct Ledger<const N: usize> {
     /// The ground that it was built with.
-    built: Vec<Column<N>>,
+    built: Sparse<N>,
     /// What its weights have been scaled by.
     scales: Vec<Column<N>>,
     /// On a coarser level, the [`Extra`] that each column has been given.
     sums: Vec<[[f64; N]; 2]>,
-    /// The columns that have changed since they were last carried down, and what they had then.
-    changed: Vec<(usize, Extra<N>)>,
+    /// Which columns have changed since they were last carried down.
     has_changed: Vec<bool>,
+    /// On a coarser level, those columns and what they had then.
+    changed: Vec<(usize, Extra<N>)>,
 }
 
 impl<const N: usize> Grounding<N> {
-    pub fn new(finest: &Network<N>, coarser: &Multigrid<N>, on_border: &Network<N>) -> Self {
-        let levels = coarser.stages.iter().map(|stage| stage.level.a()).chain([coarser.bottom.level.a()]);
+    pub fn new(finest: &Network<N>, coarser: &Multigrid<N>, on_border: &Rim<N>) -> Self {
+        let levels = coarser.stages.iter().map(|stage| &stage.level.a).chain([&coarser.bottom.level.a]);
         let with_sums = |a: &Network<N>| Ledger { sums: vec![[[0.0; N]; 2]; a.len()], ..Ledger::new(a) };
         Self {
             finest: Ledger::new(finest),
             coarser: levels.map(with_sums).collect(),
-            on_border: on_border.ground.clone(),
+            on_border: on_border.columns.iter().map(|own| own.ground).collect(),
         }
     }
 
     /// The ground that the finest level was built with.
     pub fn into_built(self) -> Vec<Column<N>> {
-        self.finest.built
+        (0..self.finest.built.len()).map(|i| self.finest.built.get(i)).collect()
     }
 
     /// To be told before the ground of one of the finest level's columns changes.
     #[inline]
     pub fn note(&mut self, finest: &Finest<N>, i: usize) {
-        self.finest.note(i, |ledger| ledger.extra_on_finest(finest, i));
+        if !std::mem::replace(&mut self.finest.has_changed[i], true) {
+            take_back(&self.finest, finest, &mut self.coarser[0], i);
+        }
     }
 
     /// Makes the coarser levels follow the finest one's ground, and keeps the restrictions of its residual `r` true.
@@ -74,7 +76,7 @@ impl<const N: usize> Grounding<N> {
         &mut self,
         (finest, r): (&mut Finest<N>, &[Column<N>]),
         (coarser, own_residual): (&mut Multigrid<N>, &mut [Column<N>]),
-        on_border: &mut Network<N>,
+        on_border: &mut Rim<N>,
         (stays, shape): (&[Vec<bool>], &Shape),
     ) {
         let restricted = [&mut coarser.first().b[..], own_residual];
@@ -84,11 +86,10 @@ impl<const N: usize> Grounding<N> {
             follow_stage(ledger, stage, &stays[depth + 1], below);
         }
         let bottom = self.coarser.last_mut().expect("there is a bottom level");
-        let added = |built: &[Column<N>], part: usize| {
-            built.iter().enumerate().map(|(i, &built)| built + bottom.extra(i)[part]).collect()
-        };
-        coarser.bottom.set_ground(added(&bottom.built, 0));
-        on_border.ground = added(&self.on_border, 1);
+        coarser.bottom.set_ground((0..bottom.built.len()).map(|i| bottom.built.get(i) + bottom.extra(i)[0]).collect());
+        for (own, &built) in on_border.columns.iter_mut().zip(&self.on_border) {
+            own.ground = built + bottom.extra(own.column)[1];
+        }
         bottom.take_changed();
     }
 }
@@ -96,16 +97,7 @@ impl<const N: usize> Grounding<N> {
 impl<const N: usize> Ledger<N> {
     fn new(a: &Network<N>) -> Self {
         let (scales, has_changed) = (vec![Column::ONE; a.len()], vec![false; a.len()]);
-        Self { built: a.ground.clone(), scales, sums: Vec::new(), changed: Vec::new(), has_changed }
-    }
-
-    #[inline(always)]
-    fn note(&mut self, i: usize, extra: impl FnOnce(&Self) -> Extra<N>) {
-        if !std::mem::replace(&mut self.has_changed[i], true) {
-            // Early in a run nearly every column changes, and growing by steps would copy the list again and again.
-            self.changed.reserve(if self.changed.len() == FEW { self.built.len() - FEW } else { 0 });
-            self.changed.push((i, extra(self)));
-        }
+        Self { built: Sparse::of(&a.ground), scales, sums: Vec::new(), changed: Vec::new(), has_changed }
     }
 
     fn take_changed(&mut self) -> Vec<(usize, Extra<N>)> {
@@ -115,41 +107,50 @@ impl<const N: usize> Ledger<N> {
 
     #[inline(always)]
     fn extra_on_finest(&self, finest: &Finest<N>, i: usize) -> Extra<N> {
-        let extra = (finest.smoother.a.ground[i] - self.built[i]).max(Column::ZERO);
+        let extra = (finest.a.ground[i] - self.built.get(i)).max(Column::ZERO);
         [extra, if finest.is_own[i] { extra } else { Column::ZERO }]
     }
 
     #[inline(always)]
     fn extra(&self, i: usize) -> Extra<N> {
-        from_fn(|part| Column::by_layer(|layer| self.sums[i][part][layer] as f32).max(Column::ZERO))
+        let [all, own] = &self.sums[i];
+        [Column::by_layer(|k| all[k] as f32).max(Column::ZERO), Column::by_layer(|k| own[k] as f32).max(Column::ZERO)]
     }
 
     /// What column `i`'s weights must be multiplied by, now that it has this `extra` ground.
     #[inline(always)]
-    fn rescale(&mut self, a: &Network<N>, i: usize, extra: Column<N>) -> Column<N> {
-        let mut links = Column::ZERO;
-        for (_, conductance) in a.links(i) {
-            links += conductance;
+    fn rescale<const D: usize>(&mut self, a: Stencils<N, D>, i: usize, extra: Column<N>) -> Column<N> {
+        let mut scale = Column::ONE;
+        if Column::ZERO.falls_below(extra) {
+            let links = a.sideways(i);
+            scale = Ladder::new(links + extra, a.below[i]).heads(links).max(Column([LEAST_SCALE; N]));
         }
-        let scale = Ladder::new(links + extra, a.below[i]).heads(links).max(Column([LEAST_SCALE; N]));
         scale / std::mem::replace(&mut self.scales[i], scale)
     }
 
-    /// Multiplies the weights of a finer column by `factors`, and gives its parents here its `new` extra ground for its `old`.
+    /// Gives the parents here of a finer column its extra ground, or with a `sign` of −1 takes that back.
     #[inline(always)]
-    fn exchange(&mut self, p: &mut Interpolation<N>, i: usize, factors: Column<N>, old: Extra<N>, new: Extra<N>) {
+    fn give(&mut self, p: &Interpolation<N>, i: usize, extra: Extra<N>, sign: f32) {
+        if !Column::ZERO.falls_below(extra[0] + extra[1]) {
+            return;
+        }
+        let extra = [extra[0] * sign, extra[1] * sign];
         for (parent, weight) in p.row(i) {
-            self.note(parent, |ledger| ledger.extra(parent));
-            for (part, sums) in self.sums[parent].iter_mut().enumerate() {
-                let (taken, given) = (weight * old[part], weight * factors * new[part]);
-                *sums = from_fn(|layer| sums[layer] - f64::from(taken.0[layer]) + f64::from(given.0[layer]));
+            if !std::mem::replace(&mut self.has_changed[parent], true) {
+                self.changed.push((parent, self.extra(parent)));
+            }
+            for (sums, extra) in self.sums[parent].iter_mut().zip(extra) {
+                (weight * extra).add_to(sums);
             }
         }
-        p.scale(i, factors);
     }
 }
 
 vectorised! {
+    fn take_back<const N: usize>(ledger: &Ledger<N>, finest: &Finest<N>, below: &mut Ledger<N>, i: usize) {
+        below.give(&finest.p, i, ledger.extra_on_finest(finest, i), -1.0);
+    }
+
     fn follow_finest<const N: usize>(
         ledger: &mut Ledger<N>,
         finest: &mut Finest<N>,
@@ -158,22 +159,31 @@ vectorised! {
         (r, shape): (&[Column<N>], &Shape),
         restricted: Restricted<N>,
     ) {
-        for (i, old) in ledger.take_changed() {
-            let new = ledger.extra_on_finest(finest, i);
-            let factors = if stays[i] { Column::ONE } else { ledger.rescale(&finest.smoother.a, i, new[0]) };
-            if finest.is_own[i] || !shape.is_on_ring(finest.smoother.a.plan.places[i]) {
-                finest.p.restrict(i, r[i] * factors - r[i], restricted[usize::from(finest.is_own[i])]);
+        for i in 0..stays.len() {
+            if !std::mem::take(&mut ledger.has_changed[i]) {
+                continue;
             }
-            below.exchange(&mut finest.p, i, factors, old, new);
+            let extra = ledger.extra_on_finest(finest, i);
+            if !stays[i] {
+                let factors = ledger.rescale(finest.a.stencils::<FOUR>(), i, extra[0]);
+                if finest.is_own[i] || !shape.is_on_ring(finest.a.plan.places[i]) {
+                    finest.p.rows().restrict(i, r[i] * factors - r[i], restricted[usize::from(finest.is_own[i])]);
+                }
+                finest.p.scale(i, factors);
+            }
+            below.give(&finest.p, i, extra, 1.0);
         }
     }
 
     fn follow_stage<const N: usize>(ledger: &mut Ledger<N>, stage: &mut Stage<N>, stays: &[bool], below: &mut Ledger<N>) {
         for (i, old) in ledger.take_changed() {
             let new = ledger.extra(i);
-            stage.level.smoother.set_ground_of(i, ledger.built[i] + new[0]);
-            let factors = if stays[i] { Column::ONE } else { ledger.rescale(stage.level.a(), i, new[0]) };
-            below.exchange(&mut stage.p, i, factors, old, new);
+            below.give(&stage.p, i, old, -1.0);
+            stage.level.set_ground_of(i, ledger.built.get(i) + new[0]);
+            if !stays[i] {
+                stage.p.scale(i, ledger.rescale(stage.level.a.stencils::<EIGHT>(), i, new[0]));
+            }
+            below.give(&stage.p, i, new, 1.0);
         }
     }
 }

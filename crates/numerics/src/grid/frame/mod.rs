@@ -36,6 +36,19 @@ use super::Plan;
 pub trait Residual: FnOnce(&[f64], &mut [f32]) {}
 impl<F: FnOnce(&[f64], &mut [f32])> Residual for F {}
 
+/// Takes the true equations of one row of the grid, while it is in the cache. It is called for every row that the frame reaches, in
+/// order, once `x` has been corrected as far as two rows further on. It sets that row's slots of `r`, and may change its slopes.
+pub type Take<'a> = &'a mut dyn FnMut(u32, &mut [f64], &mut [f32], Slopes);
+
+/// The finest level's conductances, none of them negative. Only the smoother follows a change, until the coarser levels are asked to.
+pub struct Slopes<'a> {
+    /// By slot.
+    pub ground: &'a mut [f32],
+    pub below: &'a mut [f32],
+    /// For each column, its slots' conductances to the east, and then those to the south.
+    pub level: &'a mut [f32],
+}
+
 pub struct Frame {
     shape: Shape,
     x: Vec<f64>,
@@ -101,6 +114,33 @@ impl Frame {
         self.drift.note_sweep(residual_squared);
         self.coarse = self.points.values(&self.x);
         residual_squared
+    }
+
+    /// A [sweep](Self::sweep) that takes every residual afresh.
+    pub fn sweep_afresh(&mut self, u: &[f64], take: Take) -> f64 {
+        let news = self.news(u);
+        self.place_ring();
+        self.take_after(Some(&news), take)
+    }
+
+    /// The same with no cycle.
+    pub fn take_afresh(&mut self, take: Take) -> f64 {
+        self.take_after(None, take)
+    }
+
+    fn take_after(&mut self, news: Option<&[f32]>, take: Take) -> f64 {
+        let residual_squared = self.levels.take(news, &mut self.x, &mut self.r, take);
+        self.coarse = self.points.values(&self.x);
+        residual_squared
+    }
+
+    /// Whoever changes it must then [take](Self::take_afresh) the residuals.
+    pub fn x_mut(&mut self) -> &mut [f64] {
+        &mut self.x
+    }
+
+    pub fn residuals(&self) -> &[f32] {
+        &self.r
     }
 
     /// About what the ring's latest detail and a move of the coarse values add to the squared residual, until swept.

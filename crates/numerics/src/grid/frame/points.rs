@@ -17,7 +17,7 @@ impl Points {
             let (is_shared, mut point) = (private.binary_search(&k).is_err(), None);
             for layer in 0..N {
                 // A cell that only passes water through counts as a part of the one above it.
-                if finest.is_unknown[i][layer] && is_shared {
+                if finest.unknowns[i].has(layer) && is_shared {
                     point = Some(cells.len() as u32);
                     cells.push((i * N + layer) as u32);
                 }

@@ -13,8 +13,8 @@ use crate::{
     grid::{
         Plan,
         coarsening::lines::{self, Between},
-        cycle::{Finest, Smoother},
-        network::{Network, ReadColumn, Survey},
+        cycle::Finest,
+        network::{ReadColumn, Survey, can_run},
     },
     headroom,
 };
@@ -22,10 +22,10 @@ use crate::{
 impl Frame {
     pub const MOST_LAYERS: usize = 64;
 
-    /// How many slots a column has. There are few widths, since the cycle is compiled for each.
+    /// How many slots a column has. There are few widths, since the cycle is compiled for each, and fewer without AVX2.
     pub fn width(layers: usize) -> usize {
-        let whole = layers.next_power_of_two();
-        if whole > 8 && layers <= whole / 4 * 3 { whole / 4 * 3 } else { whole }
+        let fits = |&width: &usize| width >= layers && can_run(width);
+        [1, 2, 4, 8, 12, 16, 24, 32, 48, Self::MOST_LAYERS].into_iter().find(fits).unwrap_or(layers)
     }
 
     /// `None` as soon as a column cannot be read.
@@ -52,12 +52,12 @@ impl Frame {
 
 fn build<const N: usize>(shape: Shape, plan: Plan, neighbours: &[Shape], read: ReadColumn) -> Option<Frame> {
     let find = plan.finder(&shape);
-    let mut survey = Network::<N>::read(plan, &find, read)?;
+    let mut survey = Survey::<N>::read(plan, &shape, read)?;
     // Each stage takes a few numbers for every slot.
     let slots = N * survey.a.len();
     let expect_floats = |each: usize| headroom::expect(each * size_of::<f32>() * slots);
     expect_floats(4);
-    let (on_lines, betweens) = lines::choose(&survey, &find, &shape);
+    let (on_lines, betweens) = lines::choose(&survey, &find, &shape, neighbours);
     let mut choices = Choices { present: std::mem::take(&mut survey.present), on_lines, stays: Vec::new() };
     let Descent { p, mut coarser, on_border, origins } = choices.descend(&survey.a, &shape);
     let points = Points::new(&survey, &origins, coarser.bottom.private());
@@ -71,14 +71,14 @@ fn build<const N: usize>(shape: Shape, plan: Plan, neighbours: &[Shape], read: R
         a.plan.ring().flat_map(|outside| a.edges_of(outside).map(move |(inside, edge)| [outside, inside, edge]));
     let inlets = inlets.filter(|&[_, inside, _]| !shape.is_on_ring(a.plan.places[inside])).collect();
     let is_own = a.plan.places.iter().map(|&place| shape.owns(place)).collect();
-    let (finest, own_residual) = (Finest { smoother: Smoother::new(a), p, is_own }, coarser.first().b.clone());
+    let (finest, own_residual) = (Finest { a, p, is_own }, coarser.first().b.clone());
     expect_floats(3);
     Some(Frame {
         x: vec![0.0; slots],
         r: vec![0.0; slots],
         drift: Drift::default(),
         coarse: vec![0.0; points.cells.len()],
-        matrix: CoarseMatrix::new(coarser.bottom.level.a(), &on_border, &shape, &points),
+        matrix: CoarseMatrix::new(&coarser.bottom.level.a, &on_border, &shape, &points),
         levels: Box::new(Levels {
             finest,
             coarser,
@@ -97,7 +97,7 @@ fn build<const N: usize>(shape: Shape, plan: Plan, neighbours: &[Shape], read: R
 }
 
 fn ring<const N: usize>(
-    Survey { a, sideways, is_unknown, .. }: &Survey<N>,
+    survey @ Survey { a, unknowns, .. }: &Survey<N>,
     mut betweens: Vec<Between<N>>,
     origins: &[u32],
     points: &Points,
@@ -112,11 +112,11 @@ fn ring<const N: usize>(
         let is_read = |it: &&Between<N>| owner.owns(places[it.column]) && reader.is_on_ring(places[it.column]);
         let mut followers = Vec::new();
         for &Between { column, ends, weights } in betweens.iter().filter(is_read) {
-            followers.extend((0..N).filter(|&layer| is_unknown[column][layer]).map(|layer| Follower {
+            followers.extend((0..N).filter(|&layer| unknowns[column].has(layer)).map(|layer| Follower {
                 slot: (column * N + layer) as u32,
                 points: ends.map(|end| points.of(coarsest[end]? * N + layer)),
                 weights: weights.map(|weights| weights.0[layer]),
-                conductance: sideways[column].0[layer] / 4.0,
+                conductance: survey.sideways(column).0[layer] / 4.0,
             }));
         }
         followers

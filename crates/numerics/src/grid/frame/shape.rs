@@ -68,8 +68,9 @@ impl Shape {
     }
 
     /// Whether a place is on a line of the coarsest level.
+    #[inline]
     pub fn is_on_line(&self, place: Place) -> bool {
-        place.iter().any(|at| at.is_multiple_of(self.spacing))
+        place.iter().any(|at| at & (self.spacing - 1) == 0)
     }
 
     /// Every place of the frame, row by row.

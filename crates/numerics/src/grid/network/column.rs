@@ -1,4 +1,4 @@
-//! One number for each layer under a place, with arithmetic that the compiler turns into vector instructions.
+//! One number for each layer under a place, with arithmetic in vector instructions.
 
 use std::{
     array,
@@ -6,6 +6,8 @@ use std::{
 };
 
 use bytemuck::{Pod, Zeroable};
+
+use super::lanes::{self, in_vectors};
 
 /// Stands in for a sum of conductances that is zero, so that dividing by it is harmless.
 pub(crate) const TINY: f32 = 1e-30;
@@ -28,7 +30,21 @@ impl<const N: usize> Column<N> {
     /// always meet the conductance out of the last layer, which is zero.
     #[inline(always)]
     pub fn raised(self, steps: usize) -> Self {
+        in_vectors!(self.raised_by_eights(steps / 8), self.raised_by_eights(steps / 8 + 1), |near, far| {
+            let from = _mm256_add_epi32(_mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7), _mm256_set1_epi32(steps as i32 % 8));
+            let is_far = _mm256_castsi256_ps(_mm256_cmpgt_epi32(from, _mm256_set1_epi32(7)));
+            _mm256_blendv_ps(_mm256_permutevar8x32_ps(near, from), _mm256_permutevar8x32_ps(far, from), is_far)
+        });
         Self::by_layer(|layer| self.0[(layer + steps) % N])
+    }
+
+    #[inline(always)]
+    fn raised_by_eights(self, eights: usize) -> Self {
+        let mut raised = self;
+        for k in 0..N / 8 {
+            raised.0.as_chunks_mut::<8>().0[k] = self.0.as_chunks().0[(k + eights) % (N / 8)];
+        }
+        raised
     }
 
     /// The reverse of [`raised`](Self::raised).
@@ -39,6 +55,7 @@ impl<const N: usize> Column<N> {
 
     #[inline(always)]
     pub fn max(self, other: Self) -> Self {
+        in_vectors!(self, other, |a, b| _mm256_max_ps(a, b), _mm_max_ps(a, b));
         Self::by_layer(|layer| if self.0[layer] > other.0[layer] { self.0[layer] } else { other.0[layer] })
     }
 
@@ -57,13 +74,64 @@ impl<const N: usize> Column<N> {
     /// 1 in the layers where this is less than the other, and 0 elsewhere.
     #[inline(always)]
     pub fn less_than(self, other: Self) -> Self {
+        in_vectors!(
+            self,
+            other,
+            |a, b| _mm256_and_ps(_mm256_cmp_ps::<_CMP_LT_OQ>(a, b), _mm256_set1_ps(1.0)),
+            _mm_and_ps(_mm_cmplt_ps(a, b), _mm_set1_ps(1.0))
+        );
         Self::by_layer(|layer| if self.0[layer] < other.0[layer] { 1.0 } else { 0.0 })
     }
 
     /// Whether it is less than the other in any layer.
     #[inline(always)]
     pub fn falls_below(self, other: Self) -> bool {
-        (0..N).fold(false, |any, layer| any | (self.0[layer] < other.0[layer]))
+        self.layers_below(other) != 0
+    }
+
+    /// A bit for each layer in which it is less than the other.
+    #[inline(always)]
+    pub fn layers_below(self, other: Self) -> u64 {
+        #[cfg(target_arch = "x86_64")]
+        if const { lanes::needs_avx2(N) } {
+            use std::arch::x86_64::*;
+            let mut bits = 0;
+            for k in 0..N / 8 {
+                // SAFETY: as in `in_vectors`.
+                let byte = unsafe {
+                    let (a, b) =
+                        (_mm256_loadu_ps(self.0.as_ptr().add(8 * k)), _mm256_loadu_ps(other.0.as_ptr().add(8 * k)));
+                    _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_LT_OQ>(a, b))
+                };
+                bits |= (byte as u64) << (8 * k);
+            }
+            return bits;
+        }
+        (0..N).fold(0, |bits, layer| bits | u64::from(self.0[layer] < other.0[layer]) << layer)
+    }
+
+    /// Adds it to numbers in double precision, and returns what those have really gained.
+    #[inline(always)]
+    pub fn add_to(self, sums: &mut [f64; N]) -> Self {
+        let mut gained = Self::ZERO;
+        #[cfg(target_arch = "x86_64")]
+        if const { lanes::needs_avx2(N) } {
+            use std::arch::x86_64::*;
+            for k in 0..N / 4 {
+                // SAFETY: as in `in_vectors`.
+                unsafe {
+                    let old = _mm256_loadu_pd(sums.as_ptr().add(4 * k));
+                    let new = _mm256_add_pd(old, _mm256_cvtps_pd(_mm_loadu_ps(self.0.as_ptr().add(4 * k))));
+                    _mm256_storeu_pd(sums.as_mut_ptr().add(4 * k), new);
+                    _mm_storeu_ps(gained.0.as_mut_ptr().add(4 * k), _mm256_cvtpd_ps(_mm256_sub_pd(new, old)));
+                }
+            }
+            return gained;
+        }
+        let old = *sums;
+        *sums = array::from_fn(|layer| old[layer] + f64::from(self.0[layer]));
+        gained.0 = array::from_fn(|layer| (sums[layer] - old[layer]) as f32);
+        gained
     }
 
     /// Adds the products to sums in double precision, where they neither overflow nor underflow.
@@ -74,18 +142,19 @@ impl<const N: usize> Column<N> {
 }
 
 macro_rules! layer_by_layer {
-    ($($operator:ident $method:ident),+) => {$(
+    ($($operator:ident $method:ident $avx2:ident $sse:ident),+) => {$(
         impl<const N: usize> $operator for Column<N> {
             type Output = Self;
 
             #[inline(always)]
             fn $method(self, other: Self) -> Self {
+                in_vectors!(self, other, |a, b| $avx2(a, b), $sse(a, b));
                 Self::by_layer(|layer| self.0[layer].$method(other.0[layer]))
             }
         }
     )+};
 }
-layer_by_layer!(Add add, Sub sub, Mul mul, Div div);
+layer_by_layer!(Add add _mm256_add_ps _mm_add_ps, Sub sub _mm256_sub_ps _mm_sub_ps, Mul mul _mm256_mul_ps _mm_mul_ps, Div div _mm256_div_ps _mm_div_ps);
 
 impl<const N: usize> Mul<f32> for Column<N> {
     type Output = Self;

@@ -2,26 +2,53 @@
 //!
 //! Flows are conductances times *differences* of heads. Rounding them cannot make a leak, as rounding a diagonal would,
 //! so the whole cycle can be in single precision.
+//!
+//! Nearly all columns stand where the level's lines cross, and have a neighbour in each [direction](compass): four on the
+//! finest level, and eight on the others. Where there is none they have the *void*, a column after the last whose conductances
+//! are all zero. Only the links of the *extra* columns, between the crossings, are listed.
 
 mod column;
 mod ladder;
+mod lanes;
+mod layers;
 mod plan;
 mod reading;
+mod sparse;
+mod stencil;
 
 pub(crate) use column::{Column, TINY};
-pub(crate) use ladder::Ladder;
+pub(crate) use ladder::{BATCH, Factored, Ladder, Ladders};
+pub(crate) use lanes::can_run;
+pub(crate) use layers::Layers;
 pub use plan::{Place, Plan};
 pub(crate) use reading::Survey;
 pub use reading::{Cell, ReadColumn};
+pub(crate) use sparse::Sparse;
+pub(crate) use stencil::Stencils;
 
-use super::{Shape, unrolled};
+/// Opposite directions come in pairs. A column holds the edge in the first of each pair, which is called a *way*.
+pub(crate) mod compass {
+    pub const EAST: usize = 0;
+    pub const WEST: usize = 1;
+    pub const SOUTH: usize = 2;
+    pub const NORTH: usize = 3;
+    pub const SOUTH_EAST: usize = 4;
+    pub const NORTH_WEST: usize = 5;
+    pub const SOUTH_WEST: usize = 6;
+    pub const NORTH_EAST: usize = 7;
+    /// How many directions the finest level has, and each of the others.
+    pub const FOUR: usize = 4;
+    pub const EIGHT: usize = 8;
+}
 
 /// Returns an element of an array that is being read in order, and starts to fetch what lies about a band further on.
 ///
 /// A pass reads a dozen arrays, each in short bursts. The processor's own prefetcher would start anew on every burst.
 #[inline(always)]
 pub(crate) fn streamed<T>(element: &T) -> &T {
-    crate::csr::prefetch(std::ptr::from_ref(element).wrapping_byte_add(8192));
+    for line in 0..size_of::<T>().div_ceil(64) {
+        crate::csr::prefetch(std::ptr::from_ref(element).wrapping_byte_add(8192 + 64 * line));
+    }
     element
 }
 
@@ -33,130 +60,103 @@ struct Link {
 
 pub(crate) struct Network<const N: usize> {
     pub plan: Plan,
-    /// Each column's links, by compressed rows.
+    directions: usize,
+    /// The neighbours of each column and of the void, in every direction. None comes after the void.
+    beside: Vec<u32>,
+    /// The listed links, by compressed rows. Both are empty on the finest level.
     starts: Vec<u32>,
-    links: Vec<Link>,
-    /// For each edge, which joins two columns layer by layer.
-    edges: Vec<Column<N>>,
+    listed: Vec<Link>,
+    /// Each joins two columns layer by layer: those along the ways of each column and of the void, and then the listed ones.
+    pub edges: Vec<Column<N>>,
     /// For each column.
     pub below: Vec<Column<N>>,
     pub ground: Vec<Column<N>>,
 }
 
 impl<const N: usize> Network<N> {
-    pub fn new(
-        plan: Plan,
-        ends: &[[u32; 2]],
-        edges: Vec<Column<N>>,
-        below: Vec<Column<N>>,
-        ground: Vec<Column<N>>,
-    ) -> Self {
-        let mut starts = vec![0_u32; plan.places.len() + 2];
-        ends.as_flattened().iter().for_each(|&end| starts[end as usize + 2] += 1);
-        (2..starts.len()).for_each(|i| starts[i] += starts[i - 1]);
-        let mut links = vec![Link::default(); 2 * ends.len()];
-        for (edge, &[a, b]) in (0..).zip(ends) {
-            for (from, to) in [(a, b), (b, a)] {
-                let next = &mut starts[from as usize + 1];
-                links[std::mem::replace(next, *next + 1) as usize] = Link { to, edge };
-            }
-        }
-        starts.pop();
-        Self { plan, starts, links, edges, below, ground }
+    /// With no conductances yet.
+    fn unfilled(plan: Plan, directions: usize, beside: Vec<u32>) -> Self {
+        let [below, ground] = [(); 2].map(|()| Vec::with_capacity(plan.places.len()));
+        let edges = Vec::with_capacity(beside.len() / 2);
+        Self { plan, directions, beside, starts: Vec::new(), listed: Vec::new(), edges, below, ground }
     }
 
+    /// A coarser level whose conductances are all zero. Its links must then be [listed](Self::list).
+    pub fn zero(plan: Plan) -> Self {
+        let beside = plan.neighbours::<{ compass::EIGHT }>();
+        let mut a = Self::unfilled(plan, compass::EIGHT, beside);
+        a.edges.resize(a.beside.len() / 2, Column::ZERO);
+        [&mut a.below, &mut a.ground].into_iter().for_each(|it| it.resize(a.plan.places.len(), Column::ZERO));
+        a
+    }
+
+    pub fn list(&mut self, ends: &[[u32; 2]], edges: &[Column<N>]) {
+        let mut starts = vec![0_u32; self.len() + 2];
+        ends.as_flattened().iter().for_each(|&end| starts[end as usize + 2] += 1);
+        (2..starts.len()).for_each(|i| starts[i] += starts[i - 1]);
+        self.listed = vec![Link::default(); 2 * ends.len()];
+        for (edge, &[a, b]) in (self.edges.len() as u32..).zip(ends) {
+            for (from, to) in [(a, b), (b, a)] {
+                let next = &mut starts[from as usize + 1];
+                self.listed[std::mem::replace(next, *next + 1) as usize] = Link { to, edge };
+            }
+        }
+        self.starts = starts;
+        self.edges.reserve_exact(edges.len());
+        self.edges.extend_from_slice(edges);
+    }
+
+    /// This is also the number of the void.
+    #[inline(always)]
     pub fn len(&self) -> usize {
-        self.below.len()
+        self.plan.places.len()
+    }
+
+    #[inline(always)]
+    pub fn is_finest(&self) -> bool {
+        self.directions == compass::FOUR
+    }
+
+    #[inline(always)]
+    pub fn beside(&self, i: usize) -> &[u32] {
+        &self.beside[i * self.directions..][..self.directions]
+    }
+
+    /// The number of the edge in a direction.
+    #[inline(always)]
+    pub fn edge(&self, i: usize, direction: usize) -> usize {
+        let holder =
+            if direction.is_multiple_of(2) { i } else { self.beside[i * self.directions + direction] as usize };
+        holder * (self.directions / 2) + direction / 2
+    }
+
+    /// A column's neighbours, and the numbers of the edges to them.
+    #[inline(always)]
+    pub fn edges_of(&self, i: usize) -> impl Iterator<Item = (usize, usize)> {
+        let (beside, listed, mut next) = (self.beside(i), self.listed_of(i), 0);
+        std::iter::from_fn(
+            #[inline(always)]
+            move || {
+                while let Some(&j) = beside.get(next) {
+                    next += 1;
+                    if j as usize != self.len() {
+                        return Some((j as usize, self.edge(i, next - 1)));
+                    }
+                }
+                next += 1;
+                listed.get(next - 1 - beside.len()).map(|link| (link.to as usize, link.edge as usize))
+            },
+        )
     }
 
     /// A column's neighbours, and the conductances to them.
     #[inline(always)]
     pub fn links(&self, i: usize) -> impl Iterator<Item = (usize, Column<N>)> {
-        let links = self.links_of(i);
-        links.first().map(streamed);
-        links.iter().map(|link| (link.to as usize, *streamed(&self.edges[link.edge as usize])))
-    }
-
-    /// Visits a column's [links](Self::links), with no loop if it has as many as in even ground.
-    #[inline(always)]
-    pub fn visit_links(&self, i: usize, mut visit: impl FnMut(usize, Column<N>)) {
-        let (links, edges) = (self.links_of(i), &self.edges[..]);
-        links.first().map(streamed);
-        unrolled!(links.len(), [4, 8], |k| visit(links[k].to as usize, *streamed(&edges[links[k].edge as usize])));
-    }
-
-    /// Those of a column's links that belong to a tile, with the tile's own part of any that lie `on_border`.
-    pub fn links_in_tile(&self, on_border: &Self, shape: &Shape, i: usize) -> impl Iterator<Item = (usize, Column<N>)> {
-        let places = &self.plan.places;
-        let is_on_border = move |j: usize| shape.is_on_border(places[i]) && shape.is_on_border(places[j]);
-        let within = self.links(i).filter(move |&(j, _)| shape.touches(places[j]) && !is_on_border(j));
-        within.chain(on_border.links(i).filter(move |&(j, _)| is_on_border(j)))
-    }
-
-    /// A column's neighbours, and the numbers of the edges to them.
-    pub fn edges_of(&self, i: usize) -> impl Iterator<Item = (usize, usize)> {
-        self.links_of(i).iter().map(|link| (link.to as usize, link.edge as usize))
+        self.edges_of(i).map(|(j, edge)| (j, self.edges[edge]))
     }
 
     #[inline(always)]
-    pub fn conductance(&self, edge: usize) -> Column<N> {
-        self.edges[edge]
-    }
-
-    #[inline(always)]
-    fn links_of(&self, i: usize) -> &[Link] {
-        &self.links[self.starts[i] as usize..self.starts[i + 1] as usize]
-    }
-
-    /// Sets one cell's conductances on the finest level, and says which columns' equations that touches.
-    #[inline(always)]
-    pub fn replace(&mut self, i: usize, layer: usize, cell: Cell, mut touch: impl FnMut(usize)) {
-        touch(i);
-        (self.ground[i].0[layer], self.below[i].0[layer]) = (cell.ground, cell.below);
-        let here = self.plan.places[i];
-        for link in &self.links[self.starts[i] as usize..self.starts[i + 1] as usize] {
-            let there = self.plan.places[link.to as usize];
-            if there > here {
-                self.edges[link.edge as usize].0[layer] = if there[0] == here[0] { cell.east } else { cell.south };
-                touch(link.to as usize);
-            }
-        }
-    }
-
-    /// The equations of a column whose neighbours' heads are given.
-    #[inline(always)]
-    pub fn ladder(&self, i: usize) -> Ladder<N> {
-        let mut tied = self.ground[i];
-        self.visit_links(
-            i,
-            #[inline(always)]
-            |_, conductance| tied += conductance,
-        );
-        Ladder::new(tied, self.below[i])
-    }
-
-    /// `b` and what would flow into a column from its neighbours, were its own heads zero.
-    #[inline(always)]
-    pub fn inflow(&self, i: usize, mut b: Column<N>, heads: impl Fn(usize) -> Column<N>) -> Column<N> {
-        self.visit_links(
-            i,
-            #[inline(always)]
-            |j, conductance| b += conductance * heads(j),
-        );
-        b
-    }
-
-    /// One column of `A x`.
-    #[inline(always)]
-    pub fn outflow(&self, i: usize, heads: impl Fn(usize) -> Column<N>) -> Column<N> {
-        let here = heads(i);
-        let downwards = self.below[i] * (here - here.raised(1));
-        let mut outflow = *streamed(&self.ground[i]) * here + (downwards - downwards.lowered(1));
-        self.visit_links(
-            i,
-            #[inline(always)]
-            |j, conductance| outflow += conductance * (here - heads(j)),
-        );
-        outflow
+    fn listed_of(&self, i: usize) -> &[Link] {
+        self.starts.get(i..i + 2).map_or(&[], |span| &self.listed[span[0] as usize..span[1] as usize])
     }
 }

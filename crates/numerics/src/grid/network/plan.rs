@@ -53,22 +53,44 @@ impl Plan {
     pub(crate) fn ordered(shape: &Shape, places: &[Place], spacing: u32) -> (Self, Vec<u32>) {
         let level = spacing.ilog2();
         let first = shape.reach()[0].start() >> level;
-        let group = |place @ [row, column]: Place| {
+        let groups = Vec::from_iter(places.iter().map(|&place @ [row, column]| {
             let colour = if shape.is_on_ring(place) { 2 } else { ((row >> level) + (column >> level) + 1) % 2 };
-            (3 * ((row >> level) - first) + colour) as usize
-        };
+            3 * ((row >> level) - first) + colour
+        }));
         let mut starts = vec![0_u32; 3 * ((shape.reach()[0].end() >> level) - first + 1) as usize + 1];
-        places.iter().for_each(|&place| starts[group(place) + 1] += 1);
+        groups.iter().for_each(|&group| starts[group as usize + 1] += 1);
         (1..starts.len()).for_each(|group| starts[group] += starts[group - 1]);
         let bands = starts.array_windows().step_by(3).copied().map(Band).collect();
         let mut ordered = vec![[0; 2]; places.len()];
-        let number = |&place: &Place| {
-            let next = &mut starts[group(place)];
+        let number = |(&place, group): (&Place, u32)| {
+            let next = &mut starts[group as usize];
             ordered[*next as usize] = place;
             std::mem::replace(next, *next + 1)
         };
-        let numbers = places.iter().map(number).collect();
+        let numbers = places.iter().zip(groups).map(number).collect();
         (Self { places: ordered, bands, spacing }, numbers)
+    }
+
+    /// For each column and then the void, its neighbours in the first `D` [directions](super::compass).
+    pub(super) fn neighbours<const D: usize>(&self) -> Vec<u32> {
+        let (void, level) = (self.places.len() as u32, self.spacing.ilog2());
+        let [left, right] = self.places.iter().fold([u32::MAX, 0], |[l, r], &[_, at]| [l.min(at), r.max(at)]);
+        let (top, left) = (self.places.first().map_or(0, |place| place[0] >> level), left.min(right) >> level);
+        // A table of the crossings, with a margin.
+        let width = ((right >> level) - left) as usize + 3;
+        let crossing = |&[row, column]: &Place| {
+            let at = ((row >> level) - top + 1) as usize * width + ((column >> level) - left + 1) as usize;
+            ((row | column) & (self.spacing - 1) == 0).then_some(at)
+        };
+        let mut table = vec![void; width * (self.bands.len() + 2)];
+        (0..).zip(&self.places).for_each(|(i, place)| crossing(place).into_iter().for_each(|at| table[at] = i));
+        let around = |at: usize| {
+            let [above, level, below] = [at - width, at, at + width].map(|at| &table[at - 1..][..3]);
+            let all = [level[2], level[0], below[1], above[1], below[2], above[0], below[0], above[2]];
+            std::array::from_fn(|direction| all[direction])
+        };
+        let columns = self.places.iter().map(|place| crossing(place).map_or([void; D], around));
+        Vec::from_iter(columns.chain([[void; D]])).into_flattened()
     }
 
     /// The columns on the ring.

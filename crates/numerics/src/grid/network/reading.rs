@@ -1,6 +1,9 @@
 //! The finest level, from the cells that the caller describes.
 
-use super::{Column, Network, Place, Plan};
+use std::ops::Range;
+
+use super::{Column, Layers, Network, Plan, compass::*};
+use crate::grid::{Shape, vectorised};
 
 /// One cell's conductances, none of them negative. All are zero if the cell is absent.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -23,36 +26,87 @@ pub type ReadColumn<'a> = &'a mut dyn FnMut(usize, &mut [Cell]) -> bool;
 /// The finest level, and what only set-up needs to know of its columns.
 pub(crate) struct Survey<const N: usize> {
     pub a: Network<N>,
-    pub sideways: Vec<Column<N>>,
-    /// 1 for each cell that is linked to any other, within the frame or beyond it.
-    pub present: Vec<Column<N>>,
-    pub is_unknown: Vec<[bool; N]>,
+    /// The cells that are linked to any other, within the frame or beyond it.
+    pub present: Vec<Layers>,
+    pub unknowns: Vec<Layers>,
+    /// Only of the columns on the coarsest level's lines, and where each column's is in that list.
+    sideways: Vec<Column<N>>,
+    on_lines: Vec<u32>,
+}
+
+impl<const N: usize> Survey<N> {
+    pub fn read(plan: Plan, shape: &Shape, read: ReadColumn) -> Option<Self> {
+        let (columns, beside) = (plan.places.len(), plan.neighbours::<FOUR>());
+        let [present, unknowns] = [(); 2].map(|()| Vec::with_capacity(columns));
+        let (a, on_lines) = (Network::unfilled(plan, FOUR, beside), Vec::with_capacity(columns));
+        let sideways = Vec::with_capacity(3 * columns / shape.spacing as usize);
+        let mut survey = Self { a, present, unknowns, sideways, on_lines };
+        fill(&mut survey, shape, read).then_some(survey)
+    }
+
+    /// [`Cell::sideways`], for a column on a line of the coarsest level.
+    #[inline(always)]
+    pub fn sideways(&self, i: usize) -> Column<N> {
+        self.sideways[self.on_lines[i] as usize]
+    }
+}
+
+vectorised! {
+    fn fill<const N: usize>(survey: &mut Survey<N>, shape: &Shape, read: ReadColumn) -> bool {
+        let Survey { a, present, unknowns, sideways, on_lines } = survey;
+        for i in 0..a.len() {
+            let mut cells = [Cell::default(); N];
+            if !read(i, &mut cells) {
+                return false;
+            }
+            let (below, all_sides) = (Column::by_layer(|k| cells[k].below), Column::by_layer(|k| cells[k].sideways));
+            let linked = all_sides + below + below.lowered(1);
+            present.push(Layers(Column::ZERO.layers_below(linked)));
+            unknowns.push(Layers::such_that::<N>(|layer| cells[layer].is_unknown));
+            on_lines.push(sideways.len() as u32);
+            if shape.is_on_line(a.plan.places[i]) {
+                sideways.push(all_sides);
+            }
+            a.below.push(below);
+            a.ground.push(Column::by_layer(|layer| cells[layer].ground));
+            let mut faces = [Column::by_layer(|k| cells[k].east), Column::by_layer(|k| cells[k].south)];
+            for way in [EAST, SOUTH] {
+                if a.beside(i)[way] as usize == a.len() {
+                    faces[way / 2] = Column::ZERO;
+                }
+            }
+            a.edges.extend_from_slice(&faces);
+        }
+        a.edges.extend([Column::ZERO; 2]);
+        true
+    }
 }
 
 impl<const N: usize> Network<N> {
-    pub fn read(plan: Plan, find: &impl Fn(Place) -> Option<usize>, read: ReadColumn) -> Option<Survey<N>> {
-        let columns = plan.places.len();
-        let [mut below, mut ground, mut sideways, mut present] = [(); 4].map(|()| Vec::with_capacity(columns));
-        let (mut ends, mut edges) = (Vec::with_capacity(2 * columns), Vec::with_capacity(2 * columns));
-        let mut is_unknown = Vec::with_capacity(columns);
-        for (i, &[row, column]) in plan.places.iter().enumerate() {
-            let mut cells = [Cell::default(); N];
-            read(i, &mut cells).then_some(())?;
-            let of = |part: fn(&Cell) -> f32| Column::by_layer(|layer| part(&cells[layer]));
-            below.push(of(|cell| cell.below));
-            ground.push(of(|cell| cell.ground));
-            sideways.push(of(|cell| cell.sideways));
-            present.push(Column::ZERO.less_than(sideways[i] + below[i] + below[i].lowered(1)));
-            is_unknown.push(cells.map(|cell| cell.is_unknown));
-            for (beyond, face) in
-                [([row, column + 1], of(|cell| cell.east)), ([row + 1, column], of(|cell| cell.south))]
-            {
-                if let Some(j) = find(beyond) {
-                    ends.push([i as u32, j as u32]);
-                    edges.push(face);
+    /// Once some columns have been written to, closes their faces to the void, and puts their ground back as it was `before`.
+    /// The new ground is listed instead, where it differs.
+    pub fn review(&mut self, columns: Range<usize>, before: &[Column<N>], changes: &mut Vec<(usize, Column<N>)>) {
+        let void = self.len() as u32;
+        for (i, before) in columns.zip(before) {
+            if bytemuck::bytes_of(&self.ground[i]) != bytemuck::bytes_of(before) {
+                changes.push((i, std::mem::replace(&mut self.ground[i], *before)));
+            }
+            for way in [EAST, SOUTH] {
+                if self.beside[FOUR * i + way] == void {
+                    self.edges[2 * i + way / 2] = Column::ZERO;
                 }
             }
         }
-        Some(Survey { a: Self::new(plan, &ends, edges, below, ground), sideways, present, is_unknown })
+    }
+
+    /// Sets one cell's conductances on the finest level.
+    #[inline(always)]
+    pub fn replace(&mut self, i: usize, layer: usize, cell: Cell) {
+        (self.ground[i].0[layer], self.below[i].0[layer]) = (cell.ground, cell.below);
+        for (way, face) in [(EAST, cell.east), (SOUTH, cell.south)] {
+            if self.beside[FOUR * i + way] as usize != self.len() {
+                self.edges[2 * i + way / 2].0[layer] = face;
+            }
+        }
     }
 }

@@ -1,0 +1,46 @@
+//! Columns in explicit vector instructions. Left to itself, the compiler breaks up half of all arithmetic that has a shift in it.
+//!
+//! A column's width decides which instructions it uses, so a processor without AVX2 must never be given a width that
+//! [needs](needs_avx2) it. Every instruction here rounds as the plain arithmetic does.
+
+/// Whether columns of this width are written in AVX2. The widest is not, so that every processor has a width for any model.
+pub(crate) const fn needs_avx2(width: usize) -> bool {
+    cfg!(target_arch = "x86_64") && width.is_multiple_of(8) && width < 64
+}
+
+/// Whether this processor can work on columns of a width.
+pub(crate) fn can_run(width: usize) -> bool {
+    #[cfg(target_arch = "x86_64")]
+    if needs_avx2(width) {
+        return is_x86_feature_detected!("avx2");
+    }
+    let _ = width;
+    true
+}
+
+/// Returns from the calling function with a column that is made vector by vector from two others, if their width allows that.
+macro_rules! in_vectors {
+    ($first:expr, $second:expr, |$a:ident, $b:ident| $avx2:expr $(, $sse:expr)?) => {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: only a processor with AVX2 is given a width that needs it, all have SSE, and the vectors lie within the columns.
+        unsafe {
+            use std::arch::x86_64::*;
+            let (mut result, first, second) = (Column::<N>::ZERO, $first, $second);
+            if const { lanes::needs_avx2(N) } {
+                for k in 0..N / 8 {
+                    let ($a, $b) = (_mm256_loadu_ps(first.0.as_ptr().add(8 * k)), _mm256_loadu_ps(second.0.as_ptr().add(8 * k)));
+                    _mm256_storeu_ps(result.0.as_mut_ptr().add(8 * k), $avx2);
+                }
+                return result;
+            }
+            $(if const { N == 4 || N == 12 } {
+                for k in 0..N / 4 {
+                    let ($a, $b) = (_mm_loadu_ps(first.0.as_ptr().add(4 * k)), _mm_loadu_ps(second.0.as_ptr().add(4 * k)));
+                    _mm_storeu_ps(result.0.as_mut_ptr().add(4 * k), $sse);
+                }
+                return result;
+            })?
+        }
+    };
+}
+pub(super) use in_vectors;

@@ -1,0 +1,124 @@
+//! A network as its kernels read it: with its number of directions known when compiling, and no index checked twice.
+
+use super::{Column, Link, Network, compass::FOUR, streamed};
+use crate::grid::written_out;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Stencils<'a, const N: usize, const D: usize> {
+    /// Without the void's.
+    beside: &'a [[u32; D]],
+    starts: &'a [u32],
+    listed: &'a [Link],
+    edges: &'a [Column<N>],
+    pub below: &'a [Column<N>],
+    pub ground: &'a [Column<N>],
+}
+
+impl<const N: usize> Network<N> {
+    #[inline(always)]
+    pub fn stencils<const D: usize>(&self) -> Stencils<'_, N, D> {
+        let len = self.len();
+        assert!(self.directions == D && self.beside.len() == (len + 1) * D && self.edges.len() >= (len + 1) * (D / 2));
+        Stencils {
+            beside: &self.beside.as_chunks().0[..len],
+            starts: if D == FOUR { &[] } else { &self.starts[..=len] },
+            listed: &self.listed,
+            edges: &self.edges,
+            below: &self.below[..len],
+            ground: &self.ground[..len],
+        }
+    }
+}
+
+impl<'a, const N: usize, const D: usize> Stencils<'a, N, D> {
+    #[inline(always)]
+    pub fn beside(&self, i: usize) -> &'a [u32; D] {
+        &self.beside[i]
+    }
+
+    #[inline(always)]
+    pub fn has_listed_links(&self, i: usize) -> bool {
+        D > FOUR && self.starts[i] != self.starts[i + 1]
+    }
+
+    /// The conductance in a direction.
+    #[inline(always)]
+    pub fn towards(&self, i: usize, direction: usize) -> Column<N> {
+        let neighbour = self.beside[i][direction] as usize;
+        let holder = if direction.is_multiple_of(2) { i } else { neighbour };
+        // SAFETY: no neighbour comes after the void, and the edges were seen to reach past the void's.
+        unsafe { *self.edges.get_unchecked(holder * (D / 2) + direction / 2) }
+    }
+
+    /// Starts to fetch the links of the columns that come about a band later.
+    #[inline(always)]
+    pub fn stream(&self, i: usize) {
+        streamed(&self.beside[i]);
+        for line in 0..(D / 2 * size_of::<Column<N>>()).div_ceil(64) {
+            crate::prefetch(self.edges.as_ptr().wrapping_add(i * (D / 2)).wrapping_byte_add(16384 + 64 * line));
+        }
+        streamed(&self.below[i]);
+        streamed(&self.ground[i]);
+    }
+
+    /// Visits each neighbour's heads, and the conductance to it. Column `j` is at `j & mask` in `x`, and so is the void.
+    #[inline(always)]
+    pub fn visit(&self, i: usize, x: &[Column<N>], mask: usize, mut visit: impl FnMut(Column<N>, Column<N>)) {
+        assert!(x.len() > mask.min(self.beside.len()));
+        let beside = self.beside(i);
+        // SAFETY: no neighbour comes after the void, so its place is no more than either the mask or the void's number.
+        let heads = |direction: usize| unsafe { x.get_unchecked(beside[direction] as usize & mask) };
+        written_out!([0, 1, 2, 3], |direction| visit(*heads(direction), self.towards(i, direction)));
+        if D > FOUR {
+            written_out!([4, 5, 6, 7], |direction| visit(*heads(direction), self.towards(i, direction)));
+        }
+        if self.has_listed_links(i) {
+            for link in &self.listed[self.starts[i] as usize..self.starts[i + 1] as usize] {
+                visit(x[link.to as usize & mask], self.edges[link.edge as usize]);
+            }
+        }
+    }
+
+    /// The sum of a column's links.
+    #[inline(always)]
+    pub fn sideways(&self, i: usize) -> Column<N> {
+        let mut sum = Column::ZERO;
+        self.visit(
+            i,
+            &[Column::ZERO],
+            0,
+            #[inline(always)]
+            |_, conductance| sum += conductance,
+        );
+        sum
+    }
+
+    /// `b` and what would flow into a column from its neighbours, were its own heads zero.
+    #[inline(always)]
+    pub fn inflow(&self, i: usize, mut b: Column<N>, x: &[Column<N>], mask: usize) -> Column<N> {
+        self.visit(
+            i,
+            x,
+            mask,
+            #[inline(always)]
+            |heads, conductance| b += conductance * heads,
+        );
+        b
+    }
+
+    /// One column of `A x`.
+    #[inline(always)]
+    pub fn outflow(&self, i: usize, x: &[Column<N>], mask: usize) -> Column<N> {
+        let here = x[i & mask];
+        let downwards = self.below[i] * (here - here.raised(1));
+        let mut outflow = self.ground[i] * here + (downwards - downwards.lowered(1));
+        self.visit(
+            i,
+            x,
+            mask,
+            #[inline(always)]
+            |heads, conductance| outflow += conductance * (here - heads),
+        );
+        outflow
+    }
+}
