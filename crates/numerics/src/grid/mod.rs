@@ -20,12 +20,17 @@ mod tests;
 pub use frame::{Amendment, CoarseMatrix, Frame, Shape, Slopes, Take};
 pub use network::{Cell, Place, Plan, ReadColumn};
 
-/// Compiles functions once for each width of vector, and chooses at run time. Nothing in them fuses a product with a
+/// Compiles functions for the [instructions](network::in_lanes) that suit their width `N`. Nothing in them fuses a product with a
 /// sum or changes an order of summation, so all machines get the same bits.
 macro_rules! vectorised {
-    ($($function:item)*) => {$(
-        #[multiversion::multiversion(targets("x86_64+avx2"))]
-        $function
+    ($(
+        $(#[$attribute:meta])*
+        $visibility:vis fn $name:ident<$(const $constant:ident: usize),+> $parameters:tt $(-> $result:ty)? $body:block
+    )*) => {$(
+        $(#[$attribute])*
+        $visibility fn $name<$(const $constant: usize),+> $parameters $(-> $result)? {
+            $crate::grid::network::in_lanes::<N, _>(#[inline(always)] move || $body)
+        }
     )*};
 }
 use vectorised;
@@ -44,7 +49,7 @@ use unrolled;
 /// The body once for each of some numbers, which are then constants. Wide columns would take too long to compile so.
 macro_rules! written_out {
     ([$($each:expr),*], |$k:pat_param| $body:expr) => {
-        if N <= 16 {
+        if const { N <= 16 } {
             $({ let $k = $each; $body; })*
         } else {
             for $k in std::hint::black_box([$($each),*]) { $body; }

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::grid::{
     Shape,
-    network::{Column, Layers, Network, Place, Plan, Sparse, Stencils, compass::*},
+    network::{BATCH, Column, Layers, Network, Place, Plan, Sparse, Stencils, compass::*},
     vectorised, written_out,
 };
 
@@ -64,6 +64,14 @@ struct Chooser<'a, const N: usize> {
     parents: Vec<Parent<N>>,
 }
 
+/// Regular columns with `P` parents, which wait to be solved together. None of them depends on another.
+#[derive(Default)]
+struct Batch<const N: usize, const P: usize> {
+    /// With whether each is on the ring.
+    columns: Vec<(usize, bool)>,
+    weights: Vec<Weights<N, [Parent<N>; P]>>,
+}
+
 /// `present` are the cells that are linked to any other.
 pub(crate) fn coarsen<const N: usize>(a: &Network<N>, present: &[Layers], shape: &Shape, keep: Keep) -> Coarsening<N> {
     let (side, Keep::AtLeast(marked) | Keep::Only(marked)) = (2 * a.plan.spacing, keep);
@@ -88,35 +96,50 @@ pub(crate) fn coarsen<const N: usize>(a: &Network<N>, present: &[Layers], shape:
 vectorised! {
     fn decide_all<const N: usize, const D: usize>(chooser: &mut Chooser<N>, may_stay: bool) {
         let (plan, a, within) = (&chooser.a.plan, chooser.a.stencils::<D>(), chooser.side - 1);
+        let (mut sides, mut middles) = (Batch::<N, 2>::default(), Batch::<N, 4>::default());
         // The last side of a square is two bands after its first.
-        for (front, is_on_line) in (0..plan.bands.len() + 2).flat_map(|front| [(front, true), (front, false)]) {
-            let Some(band) = plan.bands.get(front.wrapping_sub(if is_on_line { 0 } else { 2 })) else { continue };
-            for i in band.all() {
-                let [row, column] = plan.places[i];
-                if is_on_line {
-                    a.stream(i);
-                }
-                if ((row & within == 0) | (column & within == 0)) != is_on_line {
-                    continue;
-                }
-                let is_on_ring = i >= band.ring().start;
-                if chooser.status[i] == Status::Coarse {
+        for front in 0..plan.bands.len() + 2 {
+            let (band, ahead) = (plan.band(front), plan.band(front + 2).all().start);
+            for (i, ahead) in band.all().zip(ahead..) {
+                a.fetch(ahead);
+                let ([row, column], is_on_ring) = (plan.places[i], i >= band.ring().start);
+                if (row & within != 0) & (column & within != 0) {
+                } else if chooser.status[i] == Status::Coarse {
                     chooser.keep(i);
-                } else if is_on_ring
-                    || a.has_listed_links(i)
-                    || !match is_on_line {
-                        true => chooser.decide_on_side(a, i, row & within == 0, may_stay),
-                        false => chooser.decide_in_middle(a, i, may_stay),
-                    }
-                {
+                } else if !chooser.gather_on_side(&mut sides, a, i, row & within == 0, is_on_ring) {
+                    settle_all(chooser, &mut sides, may_stay);
                     decide(chooser, i, is_on_ring, may_stay && !is_on_ring);
+                } else if sides.columns.len() == BATCH {
+                    settle_all(chooser, &mut sides, may_stay);
                 }
             }
+            settle_all(chooser, &mut sides, may_stay);
+            for i in plan.band(front.wrapping_sub(2)).free() {
+                let [row, column] = plan.places[i];
+                if (row & within == 0) | (column & within == 0) {
+                } else if chooser.status[i] == Status::Coarse {
+                    chooser.keep(i);
+                } else if !chooser.gather_in_middle(&mut middles, a, i) {
+                    settle_all(chooser, &mut middles, may_stay);
+                    decide(chooser, i, false, may_stay);
+                } else if middles.columns.len() == BATCH {
+                    settle_all(chooser, &mut middles, may_stay);
+                }
+            }
+            settle_all(chooser, &mut middles, may_stay);
         }
     }
 
+    fn settle_all<const N: usize, const P: usize>(chooser: &mut Chooser<N>, batch: &mut Batch<N, P>, may_stay: bool) {
+        Weights::solve_all(&mut batch.weights);
+        for (&(i, is_on_ring), weights) in batch.columns.iter().zip(&mut batch.weights) {
+            chooser.settle(i, weights, may_stay && !is_on_ring, Status::Regular);
+        }
+        batch.columns.clear();
+        batch.weights.clear();
+    }
+
     /// For any column.
-    #[inline(never)]
     fn decide<const N: usize>(chooser: &mut Chooser<N>, i: usize, is_on_ring: bool, may_stay: bool) {
         // The column's own side of a square if it is on a line, and otherwise its square.
         let (a, within) = (chooser.a, chooser.side - 1);
@@ -136,6 +159,7 @@ vectorised! {
         } else {
             chooser.gather(i, &mut weights, is_usable);
         }
+        Weights::solve_all(std::slice::from_mut(&mut weights));
         chooser.settle(i, &mut weights, may_stay, Status::Fine);
         chooser.parents = weights.parents;
         chooser.parents.clear();
@@ -161,7 +185,7 @@ impl<const N: usize> Chooser<'_, N> {
     where
         P: AsRef<[Parent<N>]> + AsMut<[Parent<N>]>,
     {
-        weights.solve(self.present[i], self.present);
+        weights.finish(self.present[i], self.present);
         if may_stay && (weights.is_adrift(self.present[i]) || weights.drags(&self.a.below)) {
             self.keep(i);
         } else {
@@ -173,15 +197,22 @@ impl<const N: usize> Chooser<'_, N> {
 
     /// Returns false, having done nothing, unless the column is regular.
     #[inline(always)]
-    fn decide_on_side<const D: usize>(&mut self, a: Stencils<N, D>, i: usize, is_level: bool, may_stay: bool) -> bool {
+    fn gather_on_side<const D: usize>(
+        &self,
+        batch: &mut Batch<N, 2>,
+        a: Stencils<N, D>,
+        i: usize,
+        is_level: bool,
+        is_on_ring: bool,
+    ) -> bool {
         let ends = if is_level { [WEST, EAST] } else { [NORTH, SOUTH] };
         let [first, last] = [a.beside(i)[ends[0]] as usize, a.beside(i)[ends[1]] as usize];
-        if first.max(last) == self.a.len() {
+        if first.max(last) == self.a.len() || a.has_listed_links(i) {
             return false;
         }
         let (mut to_first, mut to_last) = (a.towards(i, ends[0]), a.towards(i, ends[1]));
         // On the finest level no neighbour of a neighbour is on the same line.
-        if D == EIGHT {
+        if D == EIGHT && !is_on_ring {
             // For each flank: the way across, and the slanting ways back and on.
             let flanks = match is_level {
                 true => [[NORTH, NORTH_WEST, NORTH_EAST], [SOUTH, SOUTH_WEST, SOUTH_EAST]],
@@ -196,16 +227,18 @@ impl<const N: usize> Chooser<'_, N> {
             });
         }
         let parents = [Parent::new(first, to_first), Parent::new(last, to_last)];
-        let mut weights = Weights::new(parents, a.ground[i], a.below[i]);
+        let [ground, below] = if is_on_ring { [Column::ZERO; 2] } else { [a.ground[i], a.below[i]] };
+        let mut weights = Weights::new(parents, ground, below);
         weights.link(a.sideways(i));
-        self.settle(i, &mut weights, may_stay, Status::Regular);
+        batch.weights.push(weights);
+        batch.columns.push((i, is_on_ring));
         true
     }
 
     /// The same for one in the middle of a square.
     #[inline(always)]
-    fn decide_in_middle<const D: usize>(&mut self, a: Stencils<N, D>, i: usize, may_stay: bool) -> bool {
-        if a.beside(i)[..FOUR].iter().any(|&k| self.status[k as usize] != Status::Regular) {
+    fn gather_in_middle<const D: usize>(&self, batch: &mut Batch<N, 4>, a: Stencils<N, D>, i: usize) -> bool {
+        if a.has_listed_links(i) || a.beside(i)[..FOUR].iter().any(|&k| self.status[k as usize] != Status::Regular) {
             return false;
         }
         let mut weights = Weights::new([Parent::new(0, Column([-0.0; N])); 4], a.ground[i], a.below[i]);
@@ -222,7 +255,8 @@ impl<const N: usize> Chooser<'_, N> {
             weights.ground(conductance * self.deficits.get(k));
         });
         weights.link(a.sideways(i));
-        self.settle(i, &mut weights, may_stay, Status::Regular);
+        batch.weights.push(weights);
+        batch.columns.push((i, false));
         true
     }
 

@@ -15,6 +15,9 @@ use crate::grid::{
 };
 
 const NONE: u32 = u32::MAX;
+/// The directions on either side of each of the first four.
+const SLANTS: [[usize; 2]; FOUR] =
+    [[NORTH_EAST, SOUTH_EAST], [NORTH_WEST, SOUTH_WEST], [SOUTH_WEST, SOUTH_EAST], [NORTH_WEST, NORTH_EAST]];
 
 /// Whatever the elements are added to.
 pub(super) trait Sum<const N: usize> {
@@ -53,51 +56,54 @@ pub(crate) fn coarser<const N: usize>(a: &Network<N>, coarsening: &Coarsening<N>
     whole.a
 }
 
-/// The part of the next level's conductances on a tile's border that comes from the tile. `finer` is the same for this level,
-/// unless it is the finest, where the tile's part is its own cells and the faces after them.
-pub(crate) fn on_border<const N: usize>(
-    a: &Network<N>,
-    finer: Option<&Rim<N>>,
-    coarsening: &Coarsening<N>,
-    present: &[Layers],
-    shape: &Shape,
-) -> Rim<N> {
-    let (mut rim, mut elements) = (Rim::new(&coarsening.plan, shape), Elements::new(coarsening, present));
-    let places = &a.plan.places;
-    for i in (0..a.len()).filter(|&i| shape.is_near_border(places[i], coarsening.plan.spacing)) {
-        let upright = match finer {
-            Some(finer) => {
-                elements.take_links(i, finer.links_in_tile(a, shape, i));
-                finer.upright_in_tile(a, i)
-            }
-            None => {
-                elements.take_links(i, a.links(i).filter(|&(j, _)| shape.owns(places[i].min(places[j]))));
-                if shape.owns(places[i]) { [a.ground[i], a.below[i]] } else { [Column::ZERO; 2] }
-            }
-        };
-        let reaches_rim = |j: usize| coarsening.p.row(j).any(|(parent, _)| rim.holds(parent));
-        if reaches_rim(i) || elements.links.iter().any(|&(j, _)| reaches_rim(j)) {
-            add_any_column(&mut rim, &mut elements, i, upright);
-        }
-    }
-    rim.trim(present);
-    rim
-}
-
 vectorised! {
+    /// The part of the next level's conductances on a tile's border that comes from the tile. `finer` is the same for this level,
+    /// unless it is the finest, where the tile's part is its own cells and the faces after them.
+    pub(crate) fn on_border<const N: usize>(
+        a: &Network<N>,
+        finer: Option<&Rim<N>>,
+        coarsening: &Coarsening<N>,
+        present: &[Layers],
+        shape: &Shape,
+    ) -> Rim<N> {
+        let (mut rim, mut elements) = (Rim::new(&coarsening.plan, shape), Elements::new(coarsening, present));
+        let places = &a.plan.places;
+        for i in shape.near_border(places, coarsening.plan.spacing) {
+            let upright = match finer {
+                Some(finer) => {
+                    elements.take_links(i, finer.links_in_tile(a, shape, i));
+                    finer.upright_in_tile(a, i)
+                }
+                None => {
+                    elements.take_links(i, a.links(i).filter(|&(j, _)| shape.owns(places[i].min(places[j]))));
+                    if shape.owns(places[i]) { [a.ground[i], a.below[i]] } else { [Column::ZERO; 2] }
+                }
+            };
+            let reaches_rim = |j: usize| coarsening.p.row(j).any(|(parent, _)| rim.holds(parent));
+            if reaches_rim(i) || elements.links.iter().any(|&(j, _)| reaches_rim(j)) {
+                add_any_column(&mut rim, &mut elements, i, upright);
+            }
+        }
+        rim.trim(present);
+        rim
+    }
+
     fn add_all<const N: usize, const D: usize>(whole: &mut Whole<N>, elements: &mut Elements<N>, a: &Network<N>) {
         let (stencils, status, within) = (a.stencils::<D>(), &elements.coarsening.status[..], 2 * a.plan.spacing - 1);
+        let ahead = 2 * a.plan.widest();
         for (i, &[row, column]) in a.plan.places.iter().enumerate() {
-            stencils.stream(i);
-            elements.coarsening.p.rows().stream(i);
+            stencils.fetch(i + ahead);
+            elements.coarsening.p.rows().fetch(i & !63, ahead + (i & 63));
             let is_regular = |direction: usize| status[stencils.beside(i)[direction] as usize] == Status::Regular;
+            let is_void = |direction: usize| stencils.beside(i)[direction] as usize == a.len();
             let (is_level, is_upright) = (row & within == 0, column & within == 0);
-            let is_among_regulars = (0..D).all(is_regular) && !stencils.has_listed_links(i);
+            let is_among_regulars = || (0..D).all(|it| is_regular(it) || is_void(it)) && !stencils.has_listed_links(i);
+            let is_flanked = |flank: usize| is_regular(flank) || is_void(flank) && (D == FOUR || SLANTS[flank].into_iter().all(is_void));
             let flanks = if is_level { [NORTH, SOUTH] } else { [WEST, EAST] };
             match status[i] {
                 Status::Regular if !is_level && !is_upright => elements.add_middle(whole, stencils, i),
-                Status::Regular if flanks.into_iter().all(is_regular) => elements.add_side(whole, stencils, i, is_level),
-                Status::Coarse if is_level && is_upright && is_among_regulars => elements.add_corner(whole, stencils, i),
+                Status::Regular if is_flanked(flanks[0]) && is_flanked(flanks[1]) => elements.add_side(whole, stencils, i, is_level),
+                Status::Coarse if is_level && is_upright && is_among_regulars() => elements.add_corner(whole, stencils, i),
                 status => {
                     // A regular square's middle has added the slanting links between its sides.
                     let axis = usize::from(!is_level);
@@ -112,9 +118,8 @@ vectorised! {
         }
     }
 
-    /// Adds a fine column's conductances to ground and below, and the links that have been taken for it.
-    #[inline(never)]
-    fn add_any_column<const N: usize, S: Sum<N>>(sum: &mut S, elements: &mut Elements<N>, i: usize, upright: [Column<N>; 2]) {
+    /// Leaves the element in the room.
+    fn sum_element<const N: usize>(elements: &mut Elements<N>, i: usize, upright: [Column<N>; 2]) {
         let Elements { coarsening: Coarsening { p, deficits, .. }, present, room, parents, links } = elements;
         let (own, weights) = p.rows().entries(i);
         // A link's other end may have parents that this column has not.
@@ -136,15 +141,6 @@ vectorised! {
             }
             element.add_link(deficits.get(i) - deficits.get(j), conductance);
         }
-        for (k, &a) in parents.iter().enumerate() {
-            sum.add_upright(a as usize, element.ground[k], element.below[k]);
-            for (l, &b) in parents[..k].iter().enumerate() {
-                // Two parents that no link joins must not become neighbours.
-                if k < own.len() || element.pair(k, l) != Column::ZERO {
-                    sum.add_link(a.min(b), a.max(b), element.pair(k, l));
-                }
-            }
-        }
     }
 
     fn trim<const N: usize>(whole: &mut Whole<N>, present: &[Layers]) {
@@ -160,6 +156,28 @@ vectorised! {
             *edge = trimmed(*edge, ends.map(|end| present[end as usize]));
         }
         a.list(ends, edges);
+    }
+}
+
+/// Adds a fine column's conductances to ground and below, and the links that have been taken for it.
+#[inline(always)]
+fn add_any_column<const N: usize>(
+    sum: &mut impl Sum<N>,
+    elements: &mut Elements<N>,
+    i: usize,
+    upright: [Column<N>; 2],
+) {
+    sum_element(elements, i, upright);
+    let Elements { coarsening, room, parents, .. } = elements;
+    let (element, own) = (Element::new(parents.len(), room), coarsening.p.rows().parents_of(i));
+    for (k, &a) in parents.iter().enumerate() {
+        sum.add_upright(a as usize, element.ground[k], element.below[k]);
+        for (l, &b) in parents[..k].iter().enumerate() {
+            // Two parents that no link joins must not become neighbours.
+            if k < own || Column::ZERO.falls_below(element.pair(k, l).max(Column::ZERO - element.pair(k, l))) {
+                sum.add_link(a.min(b), a.max(b), element.pair(k, l));
+            }
+        }
     }
 }
 
@@ -213,7 +231,7 @@ impl<'a, const N: usize> Elements<'a, N> {
         whole.add_upright(self.coarsening.p.rows().entries(i).0[0] as usize, a.ground[i], a.below[i]);
     }
 
-    /// A side between two regular squares, with its links to its ends.
+    /// A side with a regular square or nothing on either flank, with its links to its ends.
     #[inline(always)]
     fn add_side<const D: usize>(&self, whole: &mut Whole<N>, a: Stencils<N, D>, i: usize, is_level: bool) {
         let (mut room, ends) = ([Column::ZERO; room_for(2)], if is_level { [WEST, EAST] } else { [NORTH, SOUTH] });

@@ -1,7 +1,7 @@
 //! Moving between a level and the next coarser one. A cell interpolates from a few coarse columns, in its own layer.
 
 use crate::grid::{
-    network::{Column, streamed},
+    network::{Column, fetch, fetch_bytes},
     unrolled, vectorised,
 };
 
@@ -102,7 +102,7 @@ impl<'a, const N: usize> Rows<'a, N> {
         let ((parents, weights), mut sum) = (self.entries(i), Column([-0.0; N]));
         unrolled!(parents.len(), [1, 2, 4], |k| {
             // SAFETY: every parent is less than the width.
-            sum += *streamed(&weights[k]) * unsafe { *coarse.get_unchecked(parents[k] as usize) }
+            sum += weights[k] * unsafe { *coarse.get_unchecked(parents[k] as usize) }
         });
         sum
     }
@@ -118,12 +118,11 @@ impl<'a, const N: usize> Rows<'a, N> {
         });
     }
 
-    /// Starts to fetch the weights that come about a band later, for a pass that does not prolong.
+    /// Starts to fetch about the row that lies so far after a `known` one. Weights come nearly in the order of their columns.
     #[inline(always)]
-    pub fn stream(&self, i: usize) {
-        if let Some(weights) = self.weights.get(self.spans[i][0] as usize..).and_then(|it| it.first_chunk::<4>()) {
-            streamed(weights);
-        }
+    pub fn fetch(&self, known: usize, ahead: usize) {
+        let entry = self.spans[known][0] as usize + 9 * ahead / 4;
+        fetch_bytes(self.weights.as_ptr().wrapping_add(entry), 9 * size_of::<Column<N>>() / 4);
     }
 }
 
@@ -138,9 +137,10 @@ vectorised! {
     fn restrict_all<const N: usize>(p: &Interpolation<N>, coarse: &mut [Column<N>], fine: &[Column<N>]) {
         coarse.fill(Column::ZERO);
         let p = p.rows();
-        for (i, fine) in fine.iter().enumerate() {
-            p.stream(i);
-            p.restrict(i, *streamed(fine), coarse);
+        for (i, &value) in fine.iter().enumerate() {
+            p.fetch(i & !63, 256 + (i & 63));
+            fetch(fine, i + 256);
+            p.restrict(i, value, coarse);
         }
     }
 }

@@ -82,10 +82,10 @@ vectorised! {
                 }
                 let nearest = |stop: Option<&Stop<N>>| stop.and_then(|stop| stop.column).unwrap_or(column);
                 let ends = [stops[..=k].iter().rfind(|it| it.is_coarse), stops[k..].iter().find(|it| it.is_coarse)];
-                let [before, after] = [behind[k], ahead[k]].map(|view| view.is_joined / view.resistance.nonzero());
+                let (before, after) = (behind[k].conductance(), ahead[k].conductance());
                 let weights = match stop.is_coarse {
                     true => [Column::ONE, Column::ZERO],
-                    false => [before, after].map(|conductance| conductance / (before + after).nonzero()),
+                    false => [before / (before + after).nonzero(), after / (before + after).nonzero()],
                 };
                 betweens.push(Between { column, ends: ends.map(nearest), weights });
             }
@@ -103,8 +103,8 @@ impl<const N: usize> Survey<N> {
         };
         let (leak, below) = (self.sideways(i) * (0.25 / spacing.pow(2) as f32), self.a.below[i]);
         // Only the excess counts, or two lenses on top of each other would hold each other up.
-        let from = |other: Column<N>, conductance: Column<N>| conductance.in_series((other - leak).max(zero));
-        let support = self.a.ground[i] + from(leak.raised(1), below) + from(leak.lowered(1), below.lowered(1));
+        let from_below = below.in_series((leak.raised(1) - leak).max(zero));
+        let support = self.a.ground[i] + from_below + below.lowered(1).in_series((leak.lowered(1) - leak).max(zero));
         let onward = self.a.edges[self.a.edge(i, [compass::SOUTH, compass::EAST][axis])];
         Stop { column, is_coarse, onward, leak, support, present: self.present[i].ones() }
     }
@@ -113,6 +113,11 @@ impl<const N: usize> Survey<N> {
 impl<const N: usize> View<N> {
     const NOTHING: Self =
         Self { to_one: Column::ZERO, to_zero: Column::ZERO, resistance: Column::ZERO, is_joined: Column::ZERO };
+
+    #[inline(always)]
+    fn conductance(&self) -> Column<N> {
+        self.is_joined / self.resistance.nonzero()
+    }
 
     /// The view from one stop further back, given this view from `stop` and the conductance between the two.
     #[inline(always)]

@@ -24,7 +24,7 @@ impl<const N: usize> Rim<N> {
     /// With no conductances yet.
     pub(super) fn new(plan: &Plan, shape: &Shape) -> Self {
         let (mut numbers, mut columns) = (vec![u32::MAX; plan.places.len()], Vec::new());
-        for column in (0..numbers.len()).filter(|&i| shape.is_on_border(plan.places[i])) {
+        for column in shape.near_border(&plan.places, 0) {
             numbers[column] = columns.len() as u32;
             columns.push(OnRim { column, ground: Column::ZERO, below: Column::ZERO, links: Vec::new() });
         }
@@ -58,10 +58,13 @@ impl<const N: usize> Rim<N> {
         whole.links(i).filter(move |&(j, _)| is_within(j)).chain(on_border.iter().copied())
     }
 
+    #[inline(always)]
     pub(super) fn trim(&mut self, present: &[Layers]) {
         for OnRim { column, ground, below, links } in &mut self.columns {
             [*ground, *below] = trimmed_upright([*ground, *below], present[*column]);
-            links.iter_mut().for_each(|(j, link)| *link = trimmed(*link, [present[*column], present[*j]]));
+            for (j, link) in links {
+                *link = trimmed(*link, [present[*column], present[*j]]);
+            }
         }
     }
 }

@@ -26,7 +26,7 @@ impl<const N: usize> Border<N> {
     pub fn new(shape: &Shape, a: &Network<N>, interpolations: &[&Interpolation<N>]) -> Self {
         let (places, mut outlets) = (&a.plan.places, Vec::new());
         // Of a face's two cells, the later is the one on the line.
-        for later in (0..a.len()).filter(|&i| shape.is_on_line(places[i])) {
+        for later in shape.near_border(places, 0) {
             let is_own = shape.owns(places[later]);
             for (earlier, edge) in a.edges_of(later).filter(|&(j, _)| places[j] < places[later]) {
                 if shape.owns(places[earlier]) != is_own {
@@ -56,8 +56,8 @@ fn ancestors<const N: usize>(interpolations: &[&Interpolation<N>], column: usize
         for (child, weight) in row {
             for (parent, step) in p.row(child) {
                 match coarser.iter_mut().find(|(known, _)| *known == parent) {
-                    Some((_, sum)) => *sum += weight * step,
-                    None => coarser.push((parent, weight * step)),
+                    Some((_, sum)) => *sum = Column::by_layer(|k| sum.0[k] + weight.0[k] * step.0[k]),
+                    None => coarser.push((parent, Column::by_layer(|k| weight.0[k] * step.0[k]))),
                 }
             }
         }

@@ -123,7 +123,7 @@ impl<const N: usize> Ledger<N> {
         let mut scale = Column::ONE;
         if Column::ZERO.falls_below(extra) {
             let links = a.sideways(i);
-            scale = Ladder::new(links + extra, a.below[i]).heads(links).max(Column([LEAST_SCALE; N]));
+            scale = Ladder { tied: links + extra, below: a.below[i] }.heads(links).max(Column([LEAST_SCALE; N]));
         }
         scale / std::mem::replace(&mut self.scales[i], scale)
     }

@@ -47,17 +47,15 @@ impl Shape {
         self.own.iter().zip(place).all(|(own, at)| (own.start..=own.end).contains(&at))
     }
 
-    /// Whether a place is on the lines that bound the tile.
-    #[inline]
-    pub(crate) fn is_on_border(&self, place: Place) -> bool {
-        self.touches(place) && self.own.iter().zip(place).any(|(own, at)| at == own.start || at == own.end)
-    }
-
-    /// Whether a place [touches](Self::touches) the tile, and is at most so far from its border.
-    #[inline]
-    pub(crate) fn is_near_border(&self, place: Place, distance: u32) -> bool {
-        let is_near_an_end = |(own, at): (&Range<u32>, u32)| at <= own.start + distance || at + distance >= own.end;
-        self.own.iter().zip(place).any(is_near_an_end) && self.touches(place)
+    /// Which of some places [touch](Self::touches) the tile, and are at most so far from the lines that bound it.
+    pub(crate) fn near_border(&self, places: &[Place], distance: u32) -> Vec<usize> {
+        let [[top, height], [left, width]] = self.own.each_ref().map(|own| [own.start, own.end - own.start]);
+        let is_near = |&i: &usize| {
+            let (down, along) = (places[i][0].wrapping_sub(top), places[i][1].wrapping_sub(left));
+            let is_near_an_end = |at: u32, length: u32| (at <= distance) | (length.wrapping_sub(at) <= distance);
+            (down <= height) & (along <= width) & (is_near_an_end(down, height) | is_near_an_end(along, width))
+        };
+        (0..places.len()).filter(is_near).collect()
     }
 
     /// Whether a place is on the frame's outermost lines, where the grid goes on or may do so.

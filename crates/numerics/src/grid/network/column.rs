@@ -30,19 +30,30 @@ impl<const N: usize> Column<N> {
     /// always meet the conductance out of the last layer, which is zero.
     #[inline(always)]
     pub fn raised(self, steps: usize) -> Self {
-        in_vectors!(self.raised_by_eights(steps / 8), self.raised_by_eights(steps / 8 + 1), |near, far| {
-            let from = _mm256_add_epi32(_mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7), _mm256_set1_epi32(steps as i32 % 8));
-            let is_far = _mm256_castsi256_ps(_mm256_cmpgt_epi32(from, _mm256_set1_epi32(7)));
-            _mm256_blendv_ps(_mm256_permutevar8x32_ps(near, from), _mm256_permutevar8x32_ps(far, from), is_far)
-        });
+        let (vectors, rest) = (steps / lanes::lanes(N), steps % lanes::lanes(N));
+        in_vectors!(
+            self.raised_by_vectors(vectors),
+            self.raised_by_vectors(vectors + 1),
+            |near, far| {
+                let from = _mm256_add_epi32(_mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7), _mm256_set1_epi32(rest as i32));
+                let is_far = _mm256_castsi256_ps(_mm256_cmpgt_epi32(from, _mm256_set1_epi32(7)));
+                _mm256_blendv_ps(_mm256_permutevar8x32_ps(near, from), _mm256_permutevar8x32_ps(far, from), is_far)
+            },
+            match (rest, _mm_shuffle_ps::<0x0F>(near, far)) {
+                (0, _) => near,
+                (1, seam) => _mm_shuffle_ps::<0x89>(near, seam),
+                (2, _) => _mm_shuffle_ps::<0x4E>(near, far),
+                (_, seam) => _mm_shuffle_ps::<0x98>(seam, far),
+            }
+        );
         Self::by_layer(|layer| self.0[(layer + steps) % N])
     }
 
     #[inline(always)]
-    fn raised_by_eights(self, eights: usize) -> Self {
-        let mut raised = self;
-        for k in 0..N / 8 {
-            raised.0.as_chunks_mut::<8>().0[k] = self.0.as_chunks().0[(k + eights) % (N / 8)];
+    fn raised_by_vectors(self, vectors: usize) -> Self {
+        let (mut raised, lanes) = (self, lanes::lanes(N));
+        for k in 0..N / lanes {
+            raised.0[k * lanes..][..lanes].copy_from_slice(&self.0[(k + vectors) * lanes % N..][..lanes]);
         }
         raised
     }
@@ -93,17 +104,20 @@ impl<const N: usize> Column<N> {
     #[inline(always)]
     pub fn layers_below(self, other: Self) -> u64 {
         #[cfg(target_arch = "x86_64")]
-        if const { lanes::needs_avx2(N) } {
+        if const { N.is_multiple_of(4) } {
             use std::arch::x86_64::*;
             let mut bits = 0;
-            for k in 0..N / 8 {
+            for k in (0..N / lanes::lanes(N)).map(|k| k * lanes::lanes(N)) {
+                let (a, b) = (self.0[k..].as_ptr(), other.0[k..].as_ptr());
                 // SAFETY: as in `in_vectors`.
-                let byte = unsafe {
-                    let (a, b) =
-                        (_mm256_loadu_ps(self.0.as_ptr().add(8 * k)), _mm256_loadu_ps(other.0.as_ptr().add(8 * k)));
-                    _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_LT_OQ>(a, b))
+                let part = unsafe {
+                    if const { lanes::needs_avx2(N) } {
+                        _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_LT_OQ>(_mm256_loadu_ps(a), _mm256_loadu_ps(b)))
+                    } else {
+                        _mm_movemask_ps(_mm_cmplt_ps(_mm_loadu_ps(a), _mm_loadu_ps(b)))
+                    }
                 };
-                bits |= (byte as u64) << (8 * k);
+                bits |= (part as u64) << k;
             }
             return bits;
         }

@@ -3,97 +3,82 @@
 //! Nothing is ever subtracted, so single precision is enough at any contrast. Absent layers only add zeros, so frames of
 //! different widths get the same bits.
 
-use super::{Column, TINY};
+use super::{Column, TINY, in_lanes};
 
 /// The body for each step of 1, 2, 4 and more layers. Written out, so that each shift is a shuffle that is known when
 /// compiling. A loop would go through memory.
 macro_rules! by_doubling {
     (|$steps:ident| $body:expr) => { by_doubling!($steps, $body, 1, 2, 4, 8, 16, 32) };
     ($steps:ident, $body:expr, $($each:literal),*) => {$(
-        if $each < N {
+        if const { $each < N } {
             let $steps: usize = $each;
             $body;
         }
     )*};
 }
+pub(crate) use by_doubling;
 
 /// It is solved by cyclic reduction: each step takes every cell's two neighbours out of its equation, so that it is linked to
-/// cells twice as far away. So there is nothing to factor beforehand, and no layer waits for another.
+/// cells twice as far away. So there is nothing to factor beforehand, and no layer waits for another. But each step waits for
+/// the last, so it is quickest if a [batch](BATCH) of columns all take each step in turn.
 #[derive(Clone, Copy)]
 pub(crate) struct Ladder<const N: usize> {
-    /// For each step, the parts of its inflow that a cell passes down and up.
-    parts: [[Column<N>; 2]; 6],
-    /// Zero for a cell that is absent, or tied to nothing.
-    resistance: Column<N>,
-}
-
-impl<const N: usize> Ladder<N> {
-    #[inline(always)]
-    pub fn new(mut tied: Column<N>, mut below: Column<N>) -> Self {
-        let mut parts = [[Column::ZERO; 2]; 6];
-        by_doubling!(|steps| parts[steps.ilog2() as usize] = reduce(&mut tied, &mut below, steps));
-        Self { parts, resistance: resistance(tied) }
-    }
-
-    /// The heads that these inflows raise.
-    #[inline(always)]
-    pub fn heads(&self, mut inflows: Column<N>) -> Column<N> {
-        by_doubling!(|steps| inflows = passed_on(inflows, self.parts[steps.ilog2() as usize], steps));
-        inflows * self.resistance
-    }
-}
-
-/// One step, which returns its parts.
-#[inline(always)]
-fn reduce<const N: usize>(tied: &mut Column<N>, below: &mut Column<N>, steps: usize) -> [Column<N>; 2] {
-    let above = below.lowered(steps);
-    let inverse = Column::ONE / (*tied + (*below + above)).nonzero();
-    let parts = [*below * inverse, above * inverse];
-    (*tied, *below) = (passed_on(*tied, parts, steps), *below * parts[0].raised(steps));
-    parts
-}
-
-#[inline(always)]
-fn passed_on<const N: usize>(inflows: Column<N>, [down, up]: [Column<N>; 2], steps: usize) -> Column<N> {
-    inflows + ((down * inflows).lowered(steps) + (up * inflows).raised(steps))
-}
-
-#[inline(always)]
-fn resistance<const N: usize>(tied: Column<N>) -> Column<N> {
-    Column([TINY; N]).less_than(tied) / tied.nonzero()
+    pub tied: Column<N>,
+    pub below: Column<N>,
 }
 
 pub(crate) const BATCH: usize = 16;
 
-/// Several columns, each with one inflow. One step waits for the last, so they all take each step in turn.
-pub(crate) struct Ladders<const N: usize> {
-    tied: [Column<N>; BATCH],
-    below: [Column<N>; BATCH],
-    inflows: [Column<N>; BATCH],
+/// The parts of its inflow that each cell passes down and up, and over how many layers.
+#[derive(Clone, Copy)]
+pub(crate) struct Step<const N: usize>([Column<N>; 2], usize);
+
+impl<const N: usize> Ladder<N> {
+    pub const ABSENT: Self = Self { tied: Column::ZERO, below: Column::ZERO };
+
+    #[inline(always)]
+    pub fn reduce(&mut self, steps: usize) -> Step<N> {
+        let above = self.below.lowered(steps);
+        let inverse = Column::ONE / (self.tied + (self.below + above)).nonzero();
+        let step = Step([self.below * inverse, above * inverse], steps);
+        (self.tied, self.below) = (step.pass_on(self.tied), self.below * step.0[0].raised(steps));
+        step
+    }
+
+    /// What the inflows must be multiplied by after the last step. It is zero for a cell that is absent, or tied to nothing.
+    #[inline(always)]
+    pub fn resistance(&self) -> Column<N> {
+        Column([TINY; N]).less_than(self.tied) / self.tied.nonzero()
+    }
+
+    /// The heads that these inflows raise.
+    pub fn heads(mut self, mut inflows: Column<N>) -> Column<N> {
+        in_lanes::<N, _>(
+            #[inline(always)]
+            move || {
+                by_doubling!(|steps| inflows = self.reduce(steps).pass_on(inflows));
+                inflows * self.resistance()
+            },
+        )
+    }
+
+    /// Turns each one's inflows into its heads.
+    #[inline(always)]
+    pub fn solve_all(batch: &mut [(Self, Column<N>)]) {
+        by_doubling!(|steps| for (ladder, inflows) in &mut *batch {
+            *inflows = ladder.reduce(steps).pass_on(*inflows);
+        });
+        for (ladder, inflows) in batch {
+            *inflows = *inflows * ladder.resistance();
+        }
+    }
 }
 
-impl<const N: usize> Ladders<N> {
+impl<const N: usize> Step<N> {
     #[inline(always)]
-    pub fn new() -> Self {
-        Self { tied: [Column::ZERO; BATCH], below: [Column::ZERO; BATCH], inflows: [Column::ZERO; BATCH] }
-    }
-
-    #[inline(always)]
-    pub fn set(&mut self, k: usize, tied: Column<N>, below: Column<N>, inflows: Column<N>) {
-        (self.tied[k], self.below[k], self.inflows[k]) = (tied, below, inflows);
-    }
-
-    /// Those of the first so many.
-    #[inline(always)]
-    pub fn heads(&mut self, count: usize) -> &[Column<N>] {
-        let (tied, below, inflows) = (&mut self.tied[..count], &mut self.below[..count], &mut self.inflows[..count]);
-        by_doubling!(|steps| for k in 0..count {
-            inflows[k] = passed_on(inflows[k], reduce(&mut tied[k], &mut below[k], steps), steps);
-        });
-        for k in 0..count {
-            inflows[k] = inflows[k] * resistance(tied[k]);
-        }
-        inflows
+    pub fn pass_on(self, inflows: Column<N>) -> Column<N> {
+        let Self([down, up], steps) = self;
+        inflows + ((down * inflows).lowered(steps) + (up * inflows).raised(steps))
     }
 }
 

@@ -18,9 +18,34 @@ pub(crate) fn can_run(width: usize) -> bool {
     true
 }
 
+/// Runs some work on columns of width `N`. It must be inlined into this, or each of its instructions becomes a call.
+#[inline(always)]
+pub(crate) fn in_lanes<const N: usize, R>(work: impl FnOnce() -> R) -> R {
+    #[cfg(target_arch = "x86_64")]
+    if const { needs_avx2(N) } {
+        #[target_feature(enable = "avx2")]
+        #[inline(never)]
+        fn with_avx2<R>(work: impl FnOnce() -> R) -> R {
+            work()
+        }
+        // SAFETY: only a processor with AVX2 is given a width that needs it.
+        return unsafe { with_avx2(work) };
+    }
+    #[inline(never)]
+    fn plainly<R>(work: impl FnOnce() -> R) -> R {
+        work()
+    }
+    if const { needs_avx2(N) } { unreachable!() } else { plainly(work) }
+}
+
+/// How many layers a vector holds in columns of a width, if they are written in vectors.
+pub(super) const fn lanes(width: usize) -> usize {
+    if needs_avx2(width) { 8 } else { 4 }
+}
+
 /// Returns from the calling function with a column that is made vector by vector from two others, if their width allows that.
 macro_rules! in_vectors {
-    ($first:expr, $second:expr, |$a:ident, $b:ident| $avx2:expr $(, $sse:expr)?) => {
+    ($first:expr, $second:expr, |$a:ident, $b:ident| $avx2:expr, $sse:expr) => {
         #[cfg(target_arch = "x86_64")]
         // SAFETY: only a processor with AVX2 is given a width that needs it, all have SSE, and the vectors lie within the columns.
         unsafe {
@@ -33,13 +58,13 @@ macro_rules! in_vectors {
                 }
                 return result;
             }
-            $(if const { N == 4 || N == 12 } {
+            if const { N.is_multiple_of(4) && !lanes::needs_avx2(N) } {
                 for k in 0..N / 4 {
                     let ($a, $b) = (_mm_loadu_ps(first.0.as_ptr().add(4 * k)), _mm_loadu_ps(second.0.as_ptr().add(4 * k)));
                     _mm_storeu_ps(result.0.as_mut_ptr().add(4 * k), $sse);
                 }
                 return result;
-            })?
+            }
         }
     };
 }

@@ -17,8 +17,8 @@ mod sparse;
 mod stencil;
 
 pub(crate) use column::{Column, TINY};
-pub(crate) use ladder::{BATCH, Factored, Ladder, Ladders};
-pub(crate) use lanes::can_run;
+pub(crate) use ladder::{BATCH, Factored, Ladder, by_doubling};
+pub(crate) use lanes::{can_run, in_lanes};
 pub(crate) use layers::Layers;
 pub use plan::{Place, Plan};
 pub(crate) use reading::Survey;
@@ -41,15 +41,25 @@ pub(crate) mod compass {
     pub const EIGHT: usize = 8;
 }
 
-/// Returns an element of an array that is being read in order, and starts to fetch what lies about a band further on.
+/// Starts to fetch an element of an array, if it has one there.
 ///
-/// A pass reads a dozen arrays, each in short bursts. The processor's own prefetcher would start anew on every burst.
+/// A pass reads a dozen arrays, each in short bursts. The processor's own prefetcher would start anew on every burst. So while a
+/// pass does its arithmetic on one band, it fetches all that it will need for one further on.
 #[inline(always)]
-pub(crate) fn streamed<T>(element: &T) -> &T {
-    for line in 0..size_of::<T>().div_ceil(64) {
-        crate::csr::prefetch(std::ptr::from_ref(element).wrapping_byte_add(8192 + 64 * line));
+pub(crate) fn fetch<T>(array: &[T], i: usize) {
+    fetch_bytes(array.as_ptr().wrapping_add(i), size_of::<T>());
+}
+
+#[inline(always)]
+pub(crate) fn fetch_bytes<T>(start: *const T, bytes: usize) {
+    for line in 0..bytes.div_ceil(64) {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: it is a hint that takes any address. Several bands do not fit in the first cache, so it asks for the second.
+        unsafe {
+            std::arch::x86_64::_mm_prefetch(start.wrapping_byte_add(64 * line).cast(), std::arch::x86_64::_MM_HINT_T1);
+        }
+        let _ = (start, line);
     }
-    element
 }
 
 #[derive(Clone, Copy, Default)]

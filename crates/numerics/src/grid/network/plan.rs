@@ -84,13 +84,30 @@ impl Plan {
         };
         let mut table = vec![void; width * (self.bands.len() + 2)];
         (0..).zip(&self.places).for_each(|(i, place)| crossing(place).into_iter().for_each(|at| table[at] = i));
-        let around = |at: usize| {
-            let [above, level, below] = [at - width, at, at + width].map(|at| &table[at - 1..][..3]);
+        let mut beside = Vec::with_capacity(D * (self.places.len() + 1));
+        for place in &self.places {
+            let Some(at) = crossing(place) else {
+                beside.extend([void; D]);
+                continue;
+            };
+            let (above, level, below) =
+                (&table[at - width - 1..][..3], &table[at - 1..][..3], &table[at + width - 1..][..3]);
             let all = [level[2], level[0], below[1], above[1], below[2], above[0], below[0], above[2]];
-            std::array::from_fn(|direction| all[direction])
-        };
-        let columns = self.places.iter().map(|place| crossing(place).map_or([void; D], around));
-        Vec::from_iter(columns.chain([[void; D]])).into_flattened()
+            beside.extend_from_slice(&all[..D]);
+        }
+        beside.extend([void; D]);
+        beside
+    }
+
+    /// It is empty if there is no such band.
+    #[inline(always)]
+    pub(crate) fn band(&self, number: usize) -> Band {
+        self.bands.get(number).copied().unwrap_or(Band([self.places.len() as u32; 4]))
+    }
+
+    /// The most columns in any band.
+    pub(crate) fn widest(&self) -> usize {
+        self.bands.iter().map(|band| band.all().len()).max().unwrap_or(0)
     }
 
     /// The columns on the ring.

@@ -1,6 +1,6 @@
 //! A network as its kernels read it: with its number of directions known when compiling, and no index checked twice.
 
-use super::{Column, Link, Network, compass::FOUR, streamed};
+use super::{Column, Link, Network, compass::FOUR, fetch, fetch_bytes};
 use crate::grid::written_out;
 
 #[derive(Clone, Copy)]
@@ -50,15 +50,13 @@ impl<'a, const N: usize, const D: usize> Stencils<'a, N, D> {
         unsafe { *self.edges.get_unchecked(holder * (D / 2) + direction / 2) }
     }
 
-    /// Starts to fetch the links of the columns that come about a band later.
+    /// Starts to fetch a column.
     #[inline(always)]
-    pub fn stream(&self, i: usize) {
-        streamed(&self.beside[i]);
-        for line in 0..(D / 2 * size_of::<Column<N>>()).div_ceil(64) {
-            crate::prefetch(self.edges.as_ptr().wrapping_add(i * (D / 2)).wrapping_byte_add(16384 + 64 * line));
-        }
-        streamed(&self.below[i]);
-        streamed(&self.ground[i]);
+    pub fn fetch(&self, i: usize) {
+        fetch(self.beside, i);
+        fetch_bytes(self.edges.as_ptr().wrapping_add(i * (D / 2)), D / 2 * size_of::<Column<N>>());
+        fetch(self.below, i);
+        fetch(self.ground, i);
     }
 
     /// Visits each neighbour's heads, and the conductance to it. Column `j` is at `j & mask` in `x`, and so is the void.
