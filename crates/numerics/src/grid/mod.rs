@@ -38,10 +38,7 @@ use vectorised;
 /// A loop over `0..count` that is written out for the `usual` counts. Wide columns are loops enough in themselves.
 macro_rules! unrolled {
     ($count:expr, [$($usual:literal),*], |$k:ident| $body:expr) => {
-        match $count {
-            $($usual if N <= 16 => for $k in 0..$usual { $body },)*
-            count => for $k in 0..count { $body },
-        }
+        $(if N <= 16 && $count == $usual { for $k in 0..$usual { $body } } else)* { for $k in 0..$count { $body } }
     };
 }
 use unrolled;

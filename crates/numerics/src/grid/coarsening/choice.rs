@@ -13,7 +13,7 @@ use super::{
 };
 use crate::grid::{
     Shape,
-    network::{BATCH, Column, Layers, Network, Place, Plan, Sparse, Stencils, compass::*},
+    network::{BATCH, Column, Layers, Network, Place, Plan, Sparse, Stencils, compass::*, solve_ladders},
     vectorised, written_out,
 };
 
@@ -62,6 +62,7 @@ struct Chooser<'a, const N: usize> {
     deficits: Sparse<N>,
     /// Room for any number of parents.
     parents: Vec<Parent<N>>,
+    ladder: Vec<Column<N>>,
 }
 
 /// Regular columns with `P` parents, which wait to be solved together. None of them depends on another.
@@ -70,6 +71,7 @@ struct Batch<const N: usize, const P: usize> {
     /// With whether each is on the ring.
     columns: Vec<(usize, bool)>,
     weights: Vec<Weights<N, [Parent<N>; P]>>,
+    ladders: Vec<Column<N>>,
 }
 
 /// `present` are the cells that are linked to any other.
@@ -84,6 +86,7 @@ pub(crate) fn coarsen<const N: usize>(a: &Network<N>, present: &[Layers], shape:
         p: Interpolation::for_columns(a.len()),
         deficits: Sparse::zero(a.len()),
         parents: Vec::new(),
+        ladder: Vec::new(),
         a,
         present,
         side,
@@ -131,10 +134,11 @@ vectorised! {
     }
 
     fn settle_all<const N: usize, const P: usize>(chooser: &mut Chooser<N>, batch: &mut Batch<N, P>, may_stay: bool) {
-        Weights::solve_all(&mut batch.weights);
-        for (&(i, is_on_ring), weights) in batch.columns.iter().zip(&mut batch.weights) {
-            chooser.settle(i, weights, may_stay && !is_on_ring, Status::Regular);
+        solve_ladders(&mut batch.ladders, P + 3);
+        for ((&(i, is_on_ring), weights), ladder) in batch.columns.iter().zip(&mut batch.weights).zip(batch.ladders.chunks_exact(P + 3)) {
+            chooser.settle(i, weights, ladder, may_stay && !is_on_ring, Status::Regular);
         }
+        batch.ladders.clear();
         batch.columns.clear();
         batch.weights.clear();
     }
@@ -159,8 +163,12 @@ vectorised! {
         } else {
             chooser.gather(i, &mut weights, is_usable);
         }
-        Weights::solve_all(std::slice::from_mut(&mut weights));
-        chooser.settle(i, &mut weights, may_stay, Status::Fine);
+        let mut ladder = std::mem::take(&mut chooser.ladder);
+        ladder.clear();
+        weights.add_ladder(&mut ladder);
+        solve_ladders(&mut ladder, weights.parents.len() + 3);
+        chooser.settle(i, &mut weights, &ladder, may_stay, Status::Fine);
+        chooser.ladder = ladder;
         chooser.parents = weights.parents;
         chooser.parents.clear();
     }
@@ -181,11 +189,11 @@ impl<const N: usize> Chooser<'_, N> {
     }
 
     #[inline(always)]
-    fn settle<P>(&mut self, i: usize, weights: &mut Weights<N, P>, may_stay: bool, status: Status)
+    fn settle<P>(&mut self, i: usize, weights: &mut Weights<N, P>, ladder: &[Column<N>], may_stay: bool, status: Status)
     where
         P: AsRef<[Parent<N>]> + AsMut<[Parent<N>]>,
     {
-        weights.finish(self.present[i], self.present);
+        weights.finish(ladder, self.present[i], self.present);
         if may_stay && (weights.is_adrift(self.present[i]) || weights.drags(&self.a.below)) {
             self.keep(i);
         } else {
@@ -230,6 +238,7 @@ impl<const N: usize> Chooser<'_, N> {
         let [ground, below] = if is_on_ring { [Column::ZERO; 2] } else { [a.ground[i], a.below[i]] };
         let mut weights = Weights::new(parents, ground, below);
         weights.link(a.sideways(i));
+        weights.add_ladder(&mut batch.ladders);
         batch.weights.push(weights);
         batch.columns.push((i, is_on_ring));
         true
@@ -255,6 +264,7 @@ impl<const N: usize> Chooser<'_, N> {
             weights.ground(conductance * self.deficits.get(k));
         });
         weights.link(a.sideways(i));
+        weights.add_ladder(&mut batch.ladders);
         batch.weights.push(weights);
         batch.columns.push((i, false));
         true

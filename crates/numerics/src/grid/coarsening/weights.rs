@@ -5,7 +5,7 @@
 //! Schaffer, 1998). Layers that are tied to each other then get the same weights, and a clay follows the aquifers
 //! around it.
 
-use crate::grid::network::{Column, Ladder, Layers, by_doubling};
+use crate::grid::network::{Column, Layers, heads};
 
 /// A cell is adrift if less than this part of its conductance leads to its parents.
 const LEAST_HOLD: f32 = 0.25;
@@ -38,7 +38,6 @@ impl<const N: usize> Parent<N> {
 pub(super) struct Weights<const N: usize, P> {
     pub parents: P,
     below: Column<N>,
-    ladder: Ladder<N>,
     /// The conductance to ground, through neighbours too; that and the pulls; and that to ground and all neighbours.
     grounded: Column<N>,
     tied: Column<N>,
@@ -65,17 +64,7 @@ impl<const N: usize, P: AsRef<[Parent<N>]> + AsMut<[Parent<N>]>> Weights<N, P> {
     #[inline(always)]
     pub fn new(parents: P, ground: Column<N>, below: Column<N>) -> Self {
         let [tied, deficit, sum, unconfined_sum] = [Column::ZERO; 4];
-        Self {
-            parents,
-            below,
-            ladder: Ladder::ABSENT,
-            grounded: ground,
-            tied,
-            all: ground,
-            deficit,
-            sum,
-            unconfined_sum,
-        }
+        Self { parents, below, grounded: ground, tied, all: ground, deficit, sum, unconfined_sum }
     }
 
     /// Notes a link to a neighbour, whatever that turns out to follow.
@@ -89,35 +78,29 @@ impl<const N: usize, P: AsRef<[Parent<N>]> + AsMut<[Parent<N>]>> Weights<N, P> {
         self.grounded += conductance;
     }
 
-    /// Starts to solve for all of a batch's weights and deficits. Each must then be [finished](Self::finish).
+    /// Adds its ladder to a batch. That has the ground and each parent's pull as inflows.
     #[inline(always)]
-    pub fn solve_all(batch: &mut [Self]) {
-        for Self { parents, below, ladder, grounded, tied, deficit, .. } in &mut *batch {
-            (*tied, *deficit) = (*grounded, *grounded);
-            for parent in parents.as_mut() {
-                (*tied, parent.weight) = (*tied + parent.pull, parent.pull);
-            }
-            *ladder = Ladder { tied: *tied, below: *below };
+    pub fn add_ladder(&mut self, ladders: &mut Vec<Column<N>>) {
+        self.tied = self.grounded;
+        for parent in self.parents.as_ref() {
+            self.tied += parent.pull;
         }
-        by_doubling!(|steps| for Self { parents, ladder, deficit, .. } in &mut *batch {
-            let step = ladder.reduce(steps);
-            *deficit = step.pass_on(*deficit);
-            for parent in parents.as_mut() {
-                parent.weight = step.pass_on(parent.weight);
-            }
-        });
+        ladders.extend_from_slice(&[self.tied, self.below, self.grounded]);
+        for parent in self.parents.as_ref() {
+            ladders.push(parent.pull);
+        }
     }
 
-    /// `own` are the layers that the column has, and `present` gives the same for each of the level's columns.
+    /// Takes its solved ladder. `own` are the layers that the column has, and `present` gives the same for each of the level's columns.
     #[inline(always)]
-    pub fn finish(&mut self, own: Layers, present: &[Layers]) {
-        let (resistance, mut sum, mut is_complete) = (self.ladder.resistance(), Column::ZERO, true);
-        for parent in self.parents.as_mut() {
-            parent.weight = parent.weight * resistance;
+    pub fn finish(&mut self, ladder: &[Column<N>], own: Layers, present: &[Layers]) {
+        let (mut sum, mut is_complete) = (Column::ZERO, true);
+        for (k, parent) in self.parents.as_mut().iter_mut().enumerate() {
+            parent.weight = ladder[3 + k];
             sum += parent.weight;
             is_complete &= present[parent.column].covers(own);
         }
-        (self.deficit, self.sum, self.unconfined_sum) = (self.deficit * resistance, sum, sum);
+        (self.deficit, self.sum, self.unconfined_sum) = (ladder[2], sum, sum);
         if !is_complete {
             self.confine(present);
         }
@@ -133,7 +116,7 @@ impl<const N: usize, P: AsRef<[Parent<N>]> + AsMut<[Parent<N>]>> Weights<N, P> {
             let present = present[parent.column].ones();
             let within = self.below * present * present.raised(1);
             let to_held = (self.below - within) + (self.below - within).lowered(1);
-            parent.weight = Ladder { tied: self.tied + to_held, below: within }.heads(parent.pull * present);
+            parent.weight = heads(self.tied + to_held, within, parent.pull * present);
             self.sum += parent.weight;
         }
     }
@@ -163,7 +146,7 @@ impl<const N: usize, P: AsRef<[Parent<N>]> + AsMut<[Parent<N>]>> Weights<N, P> {
         let least = own.ones() * LEAST_HOLD;
         // Most cells are held well enough within their own layers, which is quick to see.
         let is_doubtful = self.tied.falls_below(self.all.nonzero() * least);
-        is_doubtful && Ladder { tied: self.all, below: self.below }.heads(self.tied).falls_below(least)
+        is_doubtful && heads(self.all, self.below, self.tied).falls_below(least)
             || self.sum.falls_below(self.unconfined_sum * LEAST_HOLD)
     }
 

@@ -65,9 +65,7 @@ fn cycle<const N: usize>(stages: &mut [Stage<N>], bottom: &mut Bottom<N>, has_gu
     p.restrict_all(&mut first(coarser, bottom).b, &level.b);
     cycle(coarser, bottom, has_guess);
     let Level { x, b, .. } = first(coarser, bottom);
-    level.x.fill(Column::ZERO);
-    b.fill(Column::ZERO);
-    level.correct(p, x, Some(b));
+    level.begin(p, x, b);
     cycle(coarser, bottom, false);
-    level.correct(p, &first(coarser, bottom).x, None);
+    level.finish(p, &first(coarser, bottom).x);
 }

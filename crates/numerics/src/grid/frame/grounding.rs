@@ -12,8 +12,9 @@ use crate::grid::{
     coarsening::{Interpolation, Rim},
     cycle::{Finest, Multigrid, Restricted, Stage},
     network::{
-        Column, Ladder, Network, Sparse, Stencils,
+        Column, Network, Sparse, Stencils,
         compass::{EIGHT, FOUR},
+        heads,
     },
     vectorised,
 };
@@ -123,7 +124,7 @@ impl<const N: usize> Ledger<N> {
         let mut scale = Column::ONE;
         if Column::ZERO.falls_below(extra) {
             let links = a.sideways(i);
-            scale = Ladder { tied: links + extra, below: a.below[i] }.heads(links).max(Column([LEAST_SCALE; N]));
+            scale = heads(links + extra, a.below[i], links).max(Column([LEAST_SCALE; N]));
         }
         scale / std::mem::replace(&mut self.scales[i], scale)
     }
@@ -179,7 +180,7 @@ vectorised! {
         for (i, old) in ledger.take_changed() {
             let new = ledger.extra(i);
             below.give(&stage.p, i, old, -1.0);
-            stage.level.set_ground_of(i, ledger.built.get(i) + new[0]);
+            stage.level.a.ground[i] = ledger.built.get(i) + new[0];
             if !stays[i] {
                 stage.p.scale(i, ledger.rescale(stage.level.a.stencils::<EIGHT>(), i, new[0]));
             }

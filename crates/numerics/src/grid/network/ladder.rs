@@ -2,114 +2,159 @@
 //!
 //! Nothing is ever subtracted, so single precision is enough at any contrast. Absent layers only add zeros, so frames of
 //! different widths get the same bits.
+//!
+//! In elimination each layer waits for the one above. So ladders are solved in batches, which are turned on their side to have one
+//! column in each lane. That is as quick as reading pivots that were kept, so none are.
+//!
+//! A ladder is a slice: the conductances to given heads, those below, and then any number of inflows. Solving it turns each of
+//! the inflows into the heads that it raises.
 
-use super::{Column, TINY, in_lanes};
+use super::{Column, TINY, lanes::needs_avx2};
+use crate::grid::vectorised;
 
-/// The body for each step of 1, 2, 4 and more layers. Written out, so that each shift is a shuffle that is known when
-/// compiling. A loop would go through memory.
-macro_rules! by_doubling {
-    (|$steps:ident| $body:expr) => { by_doubling!($steps, $body, 1, 2, 4, 8, 16, 32) };
-    ($steps:ident, $body:expr, $($each:literal),*) => {$(
-        if const { $each < N } {
-            let $steps: usize = $each;
-            $body;
-        }
-    )*};
-}
-pub(crate) use by_doubling;
-
-/// It is solved by cyclic reduction: each step takes every cell's two neighbours out of its equation, so that it is linked to
-/// cells twice as far away. So there is nothing to factor beforehand, and no layer waits for another. But each step waits for
-/// the last, so it is quickest if a [batch](BATCH) of columns all take each step in turn.
-#[derive(Clone, Copy)]
-pub(crate) struct Ladder<const N: usize> {
-    pub tied: Column<N>,
-    pub below: Column<N>,
-}
-
+/// So many ladders fill the lanes, at any width.
 pub(crate) const BATCH: usize = 16;
 
-/// The parts of its inflow that each cell passes down and up, and over how many layers.
-#[derive(Clone, Copy)]
-pub(crate) struct Step<const N: usize>([Column<N>; 2], usize);
-
-impl<const N: usize> Ladder<N> {
-    pub const ABSENT: Self = Self { tied: Column::ZERO, below: Column::ZERO };
-
-    #[inline(always)]
-    pub fn reduce(&mut self, steps: usize) -> Step<N> {
-        let above = self.below.lowered(steps);
-        let inverse = Column::ONE / (self.tied + (self.below + above)).nonzero();
-        let step = Step([self.below * inverse, above * inverse], steps);
-        (self.tied, self.below) = (step.pass_on(self.tied), self.below * step.0[0].raised(steps));
-        step
-    }
-
-    /// What the inflows must be multiplied by after the last step. It is zero for a cell that is absent, or tied to nothing.
-    #[inline(always)]
-    pub fn resistance(&self) -> Column<N> {
-        Column([TINY; N]).less_than(self.tied) / self.tied.nonzero()
-    }
-
-    /// The heads that these inflows raise.
-    pub fn heads(mut self, mut inflows: Column<N>) -> Column<N> {
-        in_lanes::<N, _>(
-            #[inline(always)]
-            move || {
-                by_doubling!(|steps| inflows = self.reduce(steps).pass_on(inflows));
-                inflows * self.resistance()
-            },
-        )
-    }
-
-    /// Turns each one's inflows into its heads.
-    #[inline(always)]
-    pub fn solve_all(batch: &mut [(Self, Column<N>)]) {
-        by_doubling!(|steps| for (ladder, inflows) in &mut *batch {
-            *inflows = ladder.reduce(steps).pass_on(*inflows);
-        });
-        for (ladder, inflows) in batch {
-            *inflows = *inflows * ladder.resistance();
+vectorised! {
+    /// Solves ladders that are each of this `length`.
+    pub(crate) fn solve_ladders<const N: usize>(ladders: &mut [Column<N>], length: usize) {
+        if ladders.len() == length {
+            return eliminate::<N, 1>(ladders, length);
+        }
+        for batch in ladders.chunks_mut(BATCH * length) {
+            if const { !needs_avx2(N) } {
+                batch.chunks_mut(4 * length).for_each(|part| eliminate::<N, 4>(part, length));
+            } else if batch.len() > 8 * length {
+                eliminate::<N, BATCH>(batch, length);
+            } else {
+                eliminate::<N, 8>(batch, length);
+            }
         }
     }
 }
 
-impl<const N: usize> Step<N> {
-    #[inline(always)]
-    pub fn pass_on(self, inflows: Column<N>) -> Column<N> {
-        let Self([down, up], steps) = self;
-        inflows + ((down * inflows).lowered(steps) + (up * inflows).raised(steps))
+/// One ladder by itself.
+#[inline(always)]
+pub(crate) fn heads<const N: usize>(tied: Column<N>, below: Column<N>, inflows: Column<N>) -> Column<N> {
+    let mut ladder = [tied, below, inflows];
+    solve_ladders(&mut ladder, 3);
+    ladder[2]
+}
+
+/// At most `L` ladders.
+#[inline(always)]
+fn eliminate<const N: usize, const L: usize>(ladders: &mut [Column<N>], length: usize) {
+    // Lanes that are left over repeat the last ladder.
+    let starts: [usize; L] = std::array::from_fn(|lane| (lane * length).min(ladders.len() - length));
+    let (mut inverses, mut ratios) = (across(ladders, &starts), across(&ladders[1..], &starts));
+    let mut from_above = Column::ZERO;
+    for (inverse, ratio) in inverses.iter_mut().zip(&mut ratios) {
+        let (tied, below) = (*inverse + from_above, *ratio);
+        // It is zero for a cell that is absent, or tied to nothing.
+        *inverse = Column([TINY; L]).less_than(tied + below) / (tied + below).nonzero();
+        *ratio = below * *inverse;
+        from_above = tied * *ratio;
     }
-}
-
-/// The same by Gaussian elimination, for a column that is solved so often that it pays to keep its pivots.
-#[derive(Clone, Copy)]
-pub(crate) struct Factored<const N: usize> {
-    pub below: Column<N>,
-    /// Zero for a cell that is absent, or tied to nothing.
-    pub inverse_pivots: Column<N>,
-}
-
-impl<const N: usize> Factored<N> {
-    #[inline(always)]
-    pub fn new(tied: Column<N>, below: Column<N>) -> Self {
-        // Each layer waits for the one above, so all that can be is done outside this loop.
-        let (mut pivots, mut from_above) = ((tied + below).nonzero(), 0.0);
+    for inflows in 2..length {
+        let (mut sums, mut carried) = (across(&ladders[inflows..], &starts), Column::ZERO);
         for layer in 0..N {
-            pivots.0[layer] += from_above;
-            from_above = (tied.0[layer] + from_above) * (below.0[layer] / pivots.0[layer]);
+            let sum = sums[layer] + carried;
+            (sums[layer], carried) = (sum * inverses[layer], sum * ratios[layer]);
         }
-        Self { below, inverse_pivots: Column([TINY; N]).less_than(pivots) / pivots }
+        for layer in (1..N).rev() {
+            sums[layer - 1] += ratios[layer - 1] * sums[layer];
+        }
+        put_back(&sums, &mut ladders[inflows..], &starts);
     }
+}
 
-    /// Both substitutions are prefix sums.
-    #[inline(always)]
-    #[allow(unused_assignments, reason = "the last step needs no further ratios")]
-    pub fn heads(self, mut sums: Column<N>) -> Column<N> {
-        let mut ratios = self.below * self.inverse_pivots;
-        by_doubling!(|steps| (sums, ratios) = (sums + (ratios * sums).lowered(steps), ratios * ratios.raised(steps)));
-        (sums, ratios) = (sums * self.inverse_pivots, self.below * self.inverse_pivots);
-        by_doubling!(|steps| (sums, ratios) = (sums + ratios * sums.raised(steps), ratios * ratios.raised(steps)));
-        sums
+/// Each layer of some columns.
+#[inline(always)]
+fn across<const N: usize, const L: usize>(columns: &[Column<N>], which: &[usize; L]) -> [Column<L>; N] {
+    let mut layers = [Column::ZERO; N];
+    #[cfg(target_arch = "x86_64")]
+    if const { needs_avx2(N) && L > 1 } {
+        use std::arch::x86_64::*;
+        for lane in (0..L / 8).map(|k| 8 * k) {
+            for layer in (0..N / 4).map(|k| 4 * k) {
+                let at = |k: usize| columns[which[lane + k]].0[layer..layer + 4].as_ptr();
+                // SAFETY: only a processor with AVX2 is given this width, and each pointer is to a slice of the right length.
+                unsafe {
+                    let rows = turned([
+                        _mm256_loadu2_m128(at(4), at(0)),
+                        _mm256_loadu2_m128(at(5), at(1)),
+                        _mm256_loadu2_m128(at(6), at(2)),
+                        _mm256_loadu2_m128(at(7), at(3)),
+                    ]);
+                    for k in 0..4 {
+                        _mm256_storeu_ps(layers[layer + k].0[lane..lane + 8].as_mut_ptr(), rows[k]);
+                    }
+                }
+            }
+        }
+        return layers;
+    }
+    for (lane, &i) in which.iter().enumerate() {
+        (0..N).for_each(|layer| layers[layer].0[lane] = columns[i].0[layer]);
+    }
+    layers
+}
+
+/// The reverse of [`across`].
+#[inline(always)]
+fn put_back<const N: usize, const L: usize>(layers: &[Column<L>; N], columns: &mut [Column<N>], which: &[usize; L]) {
+    #[cfg(target_arch = "x86_64")]
+    if const { needs_avx2(N) && L > 1 } {
+        use std::arch::x86_64::*;
+        for lane in (0..L / 8).map(|k| 8 * k) {
+            for layer in (0..N / 4).map(|k| 4 * k) {
+                let at = |k: usize| layers[layer + k].0[lane..lane + 8].as_ptr();
+                // SAFETY: as in `across`.
+                unsafe {
+                    let rows = turned([
+                        _mm256_loadu_ps(at(0)),
+                        _mm256_loadu_ps(at(1)),
+                        _mm256_loadu_ps(at(2)),
+                        _mm256_loadu_ps(at(3)),
+                    ]);
+                    for k in 0..4 {
+                        let halves = [_mm256_castps256_ps128(rows[k]), _mm256_extractf128_ps::<1>(rows[k])];
+                        for half in 0..2 {
+                            _mm_storeu_ps(
+                                columns[which[lane + k + 4 * half]].0[layer..layer + 4].as_mut_ptr(),
+                                halves[half],
+                            );
+                        }
+                    }
+                }
+            }
+        }
+        return;
+    }
+    for (lane, &i) in which.iter().enumerate() {
+        (0..N).for_each(|layer| columns[i].0[layer] = layers[layer].0[lane]);
+    }
+}
+
+/// Transposes the square of four by four in each half.
+///
+/// # Safety
+/// The processor must have AVX.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+unsafe fn turned([a, b, c, d]: [std::arch::x86_64::__m256; 4]) -> [std::arch::x86_64::__m256; 4] {
+    use std::arch::x86_64::*;
+    // SAFETY: the caller has seen to it.
+    unsafe {
+        let (low, high) = (
+            [_mm256_unpacklo_ps(a, b), _mm256_unpacklo_ps(c, d)],
+            [_mm256_unpackhi_ps(a, b), _mm256_unpackhi_ps(c, d)],
+        );
+        [
+            _mm256_shuffle_ps::<0x44>(low[0], low[1]),
+            _mm256_shuffle_ps::<0xEE>(low[0], low[1]),
+            _mm256_shuffle_ps::<0x44>(high[0], high[1]),
+            _mm256_shuffle_ps::<0xEE>(high[0], high[1]),
+        ]
     }
 }

@@ -17,7 +17,7 @@ mod sparse;
 mod stencil;
 
 pub(crate) use column::{Column, TINY};
-pub(crate) use ladder::{BATCH, Factored, Ladder, by_doubling};
+pub(crate) use ladder::{BATCH, heads, solve_ladders};
 pub(crate) use lanes::{can_run, in_lanes};
 pub(crate) use layers::Layers;
 pub use plan::{Place, Plan};

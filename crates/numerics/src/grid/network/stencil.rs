@@ -1,5 +1,7 @@
 //! A network as its kernels read it: with its number of directions known when compiling, and no index checked twice.
 
+use std::ops::Range;
+
 use super::{Column, Link, Network, compass::FOUR, fetch, fetch_bytes};
 use crate::grid::written_out;
 
@@ -39,6 +41,13 @@ impl<'a, const N: usize, const D: usize> Stencils<'a, N, D> {
     #[inline(always)]
     pub fn has_listed_links(&self, i: usize) -> bool {
         D > FOUR && self.starts[i] != self.starts[i + 1]
+    }
+
+    /// Whether a listed link leads from a column to any of some others.
+    #[inline(always)]
+    pub fn is_listed_with(&self, i: usize, others: Range<usize>) -> bool {
+        let links = &self.listed[self.starts[i] as usize..self.starts[i + 1] as usize];
+        links.iter().any(|link| others.contains(&(link.to as usize)))
     }
 
     /// The conductance in a direction.
@@ -91,17 +100,18 @@ impl<'a, const N: usize, const D: usize> Stencils<'a, N, D> {
         sum
     }
 
-    /// `b` and what would flow into a column from its neighbours, were its own heads zero.
+    /// A column's [ladder](super::solve_ladders), with `b` and what its neighbours' heads add to that as the inflow.
     #[inline(always)]
-    pub fn inflow(&self, i: usize, mut b: Column<N>, x: &[Column<N>], mask: usize) -> Column<N> {
+    pub fn ladder(&self, i: usize, mut b: Column<N>, x: &[Column<N>], mask: usize) -> [Column<N>; 3] {
+        let mut tied = self.ground[i];
         self.visit(
             i,
             x,
             mask,
             #[inline(always)]
-            |heads, conductance| b += conductance * heads,
+            |heads, conductance| (tied, b) = (tied + conductance, b + conductance * heads),
         );
-        b
+        [tied, self.below[i], b]
     }
 
     /// One column of `A x`.
