@@ -2,7 +2,7 @@
 
 Before the format is raised, record the build that is about to be left behind:
 
-    PYTHONPATH=bench:python .venv/bin/python tests/stored_cluster.py tests/data/format-5.zip
+    PYTHONPATH=bench:python .venv/bin/python tests/stored_cluster.py tests/data/format-6.zip
 """
 
 import json

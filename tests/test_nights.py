@@ -45,8 +45,9 @@ def test_a_night_has_the_very_equations_of_a_load_and_needs_no_aquifer(connected
     night = layered.night(name, write_stresses(tomorrow(model), tmp_path / "night.zarr"), connected, start=first)
     (tmp_path / "away").rename(tmp_path / "first.zarr")
     assert night.certificate.rhs_hash == loaded.certificate.rhs_hash != first.certificate.rhs_hash
-    assert night.certificate.matrix_hash == loaded.certificate.matrix_hash
-    assert (night.job.json["model"] == first.job.json["model"]) == (physics != "table")
+    # Rows keep the withdrawals from a water table that they were loaded with, for jobs that bring none.
+    assert (night.certificate.matrix_hash == loaded.certificate.matrix_hash) == (physics != "table")
+    assert night.job.json["model"] == first.job.json["model"]
     xr.testing.assert_allclose(night.window(), loaded.window(), atol=1e-3)
     xr.testing.assert_allclose(night.budget, loaded.budget, rtol=1e-4)
 
@@ -127,7 +128,7 @@ def test_stresses_that_do_not_fit_are_refused_by_name(connected, tmp_path):
         (stresses.assign_coords(layer=[3, 4, 5]), "other coordinates"),
         (stresses.assign(recharge=model.recharge.expand_dims(time=[1, 2])), "recharge varies along time"),
         (stresses.assign(well_x=30, well_y=0, well_layer=1), "has a well, but is inactive"),
-        (stresses.assign(well_rate=("well", [np.inf, 1])), "finite wells"),
+        (stresses.assign(well_rate=("well", [np.inf, 1])), "its wells: the rate must be finite"),
     ]:
         wrong.to_zarr(path, mode="w", consolidated=False)
         with pytest.raises(BadInput, match=complaint):

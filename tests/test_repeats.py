@@ -26,18 +26,18 @@ def ended(cluster, path):
 
 
 def with_a_new_well(model, night):
-    """In the water table, so that the night needs a model of its own."""
+    """In the water table, where it can fail."""
     return model.assign(well_x=("well", [400, 900 + 300 * night]), well_rate=("well", [-300, -20.0 - night]))
 
 
-def test_nights_on_models_of_their_own_count_as_their_parents(cluster, tmp_path):
+def test_nights_with_other_wells_in_a_water_table_run_on_one_model(cluster, tmp_path):
     cluster.run("load", write(model := varied("table"), tmp_path / "valley.zarr")).json()
     jobs = []
     for night in (1, 2, 3):
         stresses = write_stresses(with_a_new_well(model, night), tmp_path / f"{night}.zarr")
         nightly = ["--stresses", stresses, "--from-job", "last", "--keep-last", 2, "--key", night, "--wait"]
         jobs.append(cluster.run("submit", "valley", *nightly).json())
-    assert len({job["model"] for job in jobs}) == 3
+    assert len({job["model"] for job in jobs}) == 1
     kept = {job["id"] for job in jobs[1:]}
     wait_until(lambda: {job["id"] for job in cluster.run("jobs").json()} == kept, "the first night to go")
     assert jobs[2]["from_job"] == jobs[1]["id"]

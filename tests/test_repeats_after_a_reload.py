@@ -60,7 +60,7 @@ def test_an_edit_to_a_well_in_a_water_table_can_be_repeated_after_a_reload(clust
 
     load = ["load", write(varied("table"), tmp_path / "valley.zarr"), "--blocks", 9]
     model, job = cluster.run(*load).json()["id"], submit(-5000).json()
-    assert job["model"] != model
+    assert job["model"] == model
     switch_off_a_site(cluster)
     assert reload(cluster, load) != model
     cluster.run("cluster", "up").json()

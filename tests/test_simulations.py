@@ -77,7 +77,7 @@ def test_steps_with_other_rows_agree_with_those_that_a_client_sends_and_only_kep
         )
     models = {it.id for it in connected.models() if it.name.startswith(name)}
     assert {job.id for job in connected.jobs() if job.json["model"] in models} == {state.job.id for state in states}
-    assert len(models) == (2 if change == "lengths" else 3)
+    assert len(models) == {"lengths": 2, "boundaries": 3, "wells in a water table": 1}[change]
 
 
 def test_a_steps_model_that_has_outlived_its_job_goes_before_the_simulation_ends(connected, tmp_path):

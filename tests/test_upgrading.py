@@ -20,6 +20,8 @@ FORMAT_3 = ROOT / "tests/data/format-3.zip"
 """Written by 6d137ec4."""
 FORMAT_4 = ROOT / "tests/data/format-4.zip"
 """Written by c3f1440b."""
+FORMAT_5 = ROOT / "tests/data/format-5.zip"
+"""Written by dea0063c."""
 WATERED_WELL = ROOT / "tests/data/format-3-watered-well.zip"
 """Written by 6d137ec4, with `fill_with_a_watered_well`."""
 OBSERVED_HOLE = ROOT / "tests/data/format-4-observed-hole.zip"
@@ -49,7 +51,7 @@ def assert_refuses_and_changes_nothing(cluster, complaint):
     assert state() == before
 
 
-@pytest.mark.parametrize("stored", [FORMAT_2, FORMAT_3, FORMAT_4], ids=["2", "3", "4"])
+@pytest.mark.parametrize("stored", [FORMAT_2, FORMAT_3, FORMAT_4, FORMAT_5], ids=["2", "3", "4", "5"])
 def test_what_an_earlier_format_stored_is_read_and_then_closed_to_its_build(cluster, tmp_path, stored):
     said = put_back(cluster, stored)
     identity = cluster.records()["identity"].partition(b" format ")[0]
@@ -68,7 +70,7 @@ def test_what_an_earlier_format_stored_is_read_and_then_closed_to_its_build(clus
 
     # The first takes nothing but a bare hash for the identity, and none takes a later number, there or on a label.
     label = json.loads((cluster.data("worker0") / "cluster.json").read_text())
-    assert label["format"] > 4 and cluster.records()["identity"] == identity + b" format %d" % label["format"]
+    assert label["format"] > 5 and cluster.records()["identity"] == identity + b" format %d" % label["format"]
 
 
 @pytest.mark.parametrize("plan", [SCENARIOS, STEPS], ids=["scenarios", "steps"])

@@ -52,12 +52,13 @@ impl Territory {
 impl Ownership {
     /// Relies on the block's own rows being in strictly ascending order, which [`Patch::decode`] checks.
     pub fn of(patch: &Patch, territory: &Territory) -> Self {
-        let (block, own) = (patch.block, &patch.ids[..patch.own_rows()]);
+        let all = patch.ids.listed();
+        let (block, own) = (patch.block, &all[..patch.own_rows()]);
         let rows = match territory {
             Territory::Tile(grid, tile) if lie_in(own, grid, tile) => Checksum::of_tile(block, grid, tile),
             _ => runs_of(own),
         };
-        let ids = |points: &[u32]| Vec::from_iter(points.iter().map(|&point| patch.ids[point as usize]));
+        let ids = |points: &[u32]| Vec::from_iter(points.iter().map(|&point| all[point as usize]));
         let mut halos = Checksum::default();
         for neighbour in &patch.neighbours {
             halos += Checksum::of_halo(neighbour.block, block, &ids(&neighbour.imports[0]));

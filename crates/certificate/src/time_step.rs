@@ -16,7 +16,7 @@ impl Equations {
     /// Returns `None` if the rows store no water, or the heads are not theirs.
     pub fn after(self, rows: &Bytes, past: Bytes, past_hash: Hash) -> Option<Self> {
         let past = Slab::<f64>::from_bytes(past).filter(|past| past.len() == self.patch.own_rows())?;
-        let rhs = Reservoirs::of(rows)?.rhs_after(&self.rhs, &past)?;
+        let rhs = Reservoirs::of(&self.patch, rows)?.rhs_after(&self.rhs, &past)?;
         Some(Self { rhs, rhs_hash: Self::step_hash(self.rhs_hash, past_hash), ..self })
     }
 

@@ -6,7 +6,7 @@ use freewheel_certificate::{
     BadBorder, Certificate, CountedTwice, Criterion, Equations, Frozen, Residual, Tally, Territory, Tolerance, Void,
 };
 use freewheel_model::{
-    BlockId, Gallery, Hash, Layout, SiteShare, Slab, System,
+    BlockId, Entries, Gallery, Hash, Layout, Patch, SiteShare, Slab, System,
     groundwater::{Reservoir, Reservoirs},
 };
 
@@ -184,8 +184,12 @@ fn a_tile_of_stencils_tallies_to_the_bit_as_its_sparse_rows_do_and_is_not_expand
     let model: Gallery = "ragged:side=30".parse().unwrap();
     let layout = model.layout(&SiteShare::equal(["a"]), Some(1)).unwrap();
     let (block, hash) = (BlockId(0), Hash::of(b""));
+    let tile = model.patch(&layout, block);
     let [folded, sparse] = [true, false].map(|symmetric| {
-        let patch = Arc::new(model.patch(&Layout { symmetric, ..layout.clone() }, block));
+        let patch = Arc::new(match symmetric {
+            true => tile.with_values(tile.sparse().values.to_vec()),
+            false => Patch { entries: Entries::Sparse(tile.sparse().clone()), ..tile.clone() },
+        });
         let equations =
             Equations::new(&Territory::of(&layout, block), patch.clone(), hash, model.rhs(&layout, block), hash);
         let heads = (0..patch.own_rows()).map(|row| (row as f64).sin()).collect();

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt};
 
 use serde::{Deserialize, Serialize};
 
-use crate::terms::BALANCE;
+use crate::{Flaw, terms::BALANCE};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -32,6 +32,21 @@ pub struct Flow {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Budget(pub BTreeMap<Exchange, Flow>);
+
+impl Exchange {
+    /// The one that is stored as this number.
+    #[inline]
+    pub fn of(number: u8) -> Option<Self> {
+        use Exchange::*;
+        let all = [FixedHeads, Recharge, Wells, Rivers, Drains, GeneralHeads, Storage, Evapotranspiration, Edits];
+        all.get(usize::from(number)).copied()
+    }
+
+    /// What is said of a cell whose area makes its rate infinite.
+    pub fn overflow(self) -> Flaw {
+        format!("has a rate of {self} that overflows; write NaN where there are no data")
+    }
+}
 
 impl Budget {
     pub fn merge(&mut self, other: Self) {

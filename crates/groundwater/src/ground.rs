@@ -2,6 +2,10 @@
 
 use crate::terms::{Extent, LEAST_WET};
 
+/// Where wet parts conduct in series, dry cells that hover at their bottoms trade films of water and never settle. So they are
+/// supported only this part of their thickness further down. Under upstream weighting that would only loosen the fences.
+const SLACK: f64 = 0.01;
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Cell {
     pub top: f64,
@@ -78,6 +82,19 @@ impl Cell {
         } else {
             Ok(())
         }
+    }
+
+    /// The entry in the row of a fixed head. Its residual is summed with flows, so it must have their units. A power of two keeps
+    /// the head exact.
+    pub fn weight_of_fixed_head(&self) -> f64 {
+        let transmissivity = self.k[0] * self.thickness();
+        if transmissivity.is_normal() { libm::scalbn(1.0, libm::ilogb(transmissivity)) } else { 1.0 }
+    }
+
+    /// The conductance of its [support](crate::terms::Term::Support), and the highest level that this may have.
+    pub fn support(&self, formulation: Formulation) -> (f64, f64) {
+        let slack = if formulation == Formulation::Newton { 0.0 } else { SLACK };
+        (LEAST_WET * self.k[0].min(self.k[1]) * self.thickness(), self.bottom - slack * self.thickness())
     }
 
     /// A dry cell comes to rest at its bottom, give or take what the tolerance allows.

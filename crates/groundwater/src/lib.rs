@@ -13,3 +13,6 @@ pub use budget::{Budget, Exchange, Flow};
 pub use ground::{Cell, Direction, Face, Formulation};
 pub use stress::{Reservoir, Storage, Stress};
 pub use tile::Tile;
+
+/// What is wrong with a cell. It completes a sentence that begins with the cell's name, which only its grid knows.
+pub type Flaw = String;

@@ -3,7 +3,7 @@
 use freewheel_numerics::kind::Row;
 
 use crate::{
-    Exchange,
+    Cell, Exchange,
     terms::{Extent, Term},
 };
 
@@ -63,6 +63,15 @@ pub struct Reservoir {
     pub elastic: f64,
     /// Where a convertible cell lies, and the same volume for its pores.
     pub water_table: Option<(Extent, f64)>,
+}
+
+impl Storage {
+    #[inline]
+    pub fn reservoir(self, cell: &Cell) -> Reservoir {
+        let volume = |part: f64| part * cell.area / self.duration;
+        let table = |specific_yield| (Extent::new(cell.bottom, cell.thickness()), volume(specific_yield));
+        Reservoir { elastic: volume(self.coefficient), water_table: self.specific_yield.map(table) }
+    }
 }
 
 impl Reservoir {

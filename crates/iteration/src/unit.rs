@@ -1,9 +1,9 @@
 //! What the protocol and a unit may expect of each other.
 
-use std::fmt;
+use std::{fmt, sync::Arc};
 
 use bytes::Bytes;
-use freewheel_model::{BlockId, Slab, groundwater::Holding};
+use freewheel_model::{BlockId, Pump, Slab, groundwater::Holding};
 use serde::{Deserialize, Serialize};
 
 use crate::Survey;
@@ -97,6 +97,8 @@ impl Update {
 pub struct Start {
     /// A value for each stored row of the patch.
     pub rhs: Option<Slab<f64>>,
+    /// What is withdrawn from the patch's water tables, if that is not what it was stored with.
+    pub pumps: Option<Arc<[Pump]>>,
     /// A value for each own row. Neighbours may have a guess when this block has none, or one of another age.
     pub guess: Option<Slab<f64>>,
     /// The run is under way and this unit succeeds a lost one. So may some of its neighbours, or all of them.

@@ -1,11 +1,10 @@
-//! The water budget of one block, from what is stored with its equations. Neither the store nor the rows are read.
+//! The water budget of one block, from what is stored with its equations. The store is not read.
 //!
-//! The flows that depend on heads are in the [`Intake`], with the rows. The others change from job to job, and so are in
-//! the annex of the right-hand side.
+//! The flows that depend on heads are in its tile. The others change from job to job, and so are in its forcing.
 
 use bytes::Bytes;
 use freewheel_model::{
-    Result, Slab, StoredRhs,
+    Patch, Result, Slab, StoredRhs,
     groundwater::{Budget, Exchange, Outlets},
     kind::groundwater::FaceRule,
 };
@@ -22,15 +21,9 @@ pub(crate) struct Sources {
     pub held: Vec<f64>,
 }
 
-impl Sources {
-    /// The stored form of a right-hand side, with this as its annex.
-    pub fn stored_with(&self, rhs: &[f64]) -> Bytes {
-        StoredRhs::encode(rhs, &postcard::to_stdvec(self).expect("it is plain data"))
-    }
-}
-
-/// One block's stored vectors in a job.
+/// One block's stored data in a job.
 pub struct Vectors {
+    pub rows: Bytes,
     pub heads: Bytes,
     pub rhs: Bytes,
     /// In a time step, the heads before it.
@@ -51,19 +44,20 @@ impl Intake {
             .ok_or_else(|| invalid!("the job's vectors do not fit its model; load the model again"))
     }
 
-    /// What is withdrawn from the water tables of the block's own cells, and so can fail.
-    pub fn pump_outlets(&self) -> &Outlets {
-        &self.pump_outlets
+    /// What is withdrawn from the water tables of the block's own cells under this forcing, and so can fail.
+    pub fn pump_outlets(&self, patch: &Patch, rhs: &StoredRhs) -> Option<Outlets> {
+        Outlets::of_pumps(patch, rhs.pumps.as_deref().unwrap_or(&self.pumps))
     }
 
-    fn account(&self, Vectors { heads, rhs, past, loaded_rhs }: Vectors, rule: FaceRule) -> Option<Budget> {
+    fn account(&self, Vectors { rows, heads, rhs, past, loaded_rhs }: Vectors, rule: FaceRule) -> Option<Budget> {
+        let patch = Patch::decode(rows).ok()?;
         let own = |bytes| Slab::<f64>::from_bytes(bytes).filter(|heads| heads.len() == self.own_rows);
         let (heads, rhs) = (own(heads)?, StoredRhs::decode(rhs, self.stored_rows)?);
         let known = loaded_rhs.map_or(Some(rhs.clone()), |loaded| StoredRhs::decode(loaded, self.stored_rows))?;
         let Sources { given: mut budget, held } = postcard::from_bytes(&known.annex?).ok()?;
         self.account_for_edits(&known.values, &rhs.values, &mut budget);
-        self.outlets.account(&heads, rule, &mut budget)?;
-        self.pump_outlets.account(&heads, rule, &mut budget)?;
+        Outlets::of_tile(&patch).as_ref().unwrap_or(&self.outlets).account(&heads, rule, &mut budget)?;
+        self.pump_outlets(&patch, &rhs)?.account(&heads, rule, &mut budget)?;
 
         let held = if let Some(past) = past { self.holds(&own(past)?)? } else { held.into() };
         if !held.is_empty() {

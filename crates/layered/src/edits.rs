@@ -8,7 +8,7 @@ use crate::{Intake, Night, budget::Sources, intake::Role, invalid};
 impl Intake {
     /// The night that a model was stored with, from its right-hand side.
     pub fn stored_night(&self, rhs: Bytes) -> Result<Night> {
-        let night = StoredRhs::decode(rhs, self.stored_rows).and_then(|StoredRhs { values, annex }| {
+        let night = StoredRhs::decode(rhs, self.stored_rows).and_then(|StoredRhs { values, annex, .. }| {
             let sources: Sources = postcard::from_bytes(&annex?).ok()?;
             Some(Night { rhs: values.to_vec(), sources, pumps: self.pumps.clone() })
         });

@@ -1,122 +1,156 @@
-//! What a window's cells are made of, gathered once, since each is looked at again by all six of its neighbours.
+//! A window of a store's arrays, as the ground that a tile is assembled from.
 
-use freewheel_model::{Layout, Result, Tile, groundwater};
+use freewheel_model::{
+    Layout, Result, Tile,
+    groundwater::{
+        Cell, Flaw, Storage, Stress,
+        tile::{self, At, Presence},
+    },
+};
 
-use crate::{Aquifer, scaling::Scaling, store::Field, window::Cell};
+use crate::{Aquifer, scaling::Scaling, store::Field};
 
 pub(crate) struct Ground<'a> {
     aquifer: &'a Aquifer,
     tile: Tile,
-    /// By row, column and layer.
-    cells: Vec<Packed>,
+    pub active: Field<4>,
+    scaling: Scaling<'a>,
+    fields: Fields,
+    duration: Option<f64>,
 }
 
-/// A [`groundwater::Cell`] in less room.
-#[derive(Clone, Copy, Default)]
-struct Packed {
-    top: f64,
-    bottom: f64,
-    k: f64,
-    k_vertical: f64,
-    /// NaN if the head is free.
-    fixed_head: f64,
-    is_active: bool,
-    is_passed_through: bool,
-    is_convertible: bool,
-    is_tied_to_confined: bool,
+/// Declares the variables of a window. One that the model lacks is `None`, and so costs a cell nothing.
+macro_rules! fields {
+    ($($name:ident),+ $(,)?) => {
+        struct Fields {
+            $($name: Option<Field<4>>),+
+        }
+
+        impl Fields {
+            fn read(read: impl Fn(&str) -> Result<Option<Field<4>>>) -> Result<Self> {
+                Ok(Self { $($name: read(stringify!($name))?),+ })
+            }
+        }
+    };
+}
+
+fields! {
+    top, bottom, k, fixed_head, k_vertical, convertible,
+    initial_head, specific_storage, specific_yield, barrier_x, barrier_y,
+    river_stage, river_conductance, river_bottom, drain_elevation, drain_conductance, general_head, general_head_conductance,
+    evapotranspiration_rate, evapotranspiration_surface, evapotranspiration_depth,
 }
 
 impl<'a> Ground<'a> {
-    /// Refuses any active cell that its neighbours could not rely on.
-    pub fn read(aquifer: &'a Aquifer, layout: &Layout, tile: &Tile, step: u32, active: &Field<4>) -> Result<Self> {
-        let scaling = Scaling::read(aquifer, layout, tile)?;
-        let read = |name| aquifer.field(name, tile, step).map(|field| field.unwrap_or(Field::constant(f64::NAN)));
-        let (top, bottom, k, fixed_head) = (read("top")?, read("bottom")?, read("k")?, read("fixed_head")?);
-        let (k_vertical, convertible) = (aquifer.field("k_vertical", tile, step)?, read("convertible")?);
-        let (k_vertical, layers) = (k_vertical.as_ref().unwrap_or(&k), aquifer.layers.len());
+    pub fn read(aquifer: &'a Aquifer, layout: &'a Layout, tile: &Tile, step: Option<u32>) -> Result<Self> {
+        let (duration, active, scaling) =
+            (aquifer.duration(step)?, aquifer.mask(tile)?, Scaling::read(aquifer, layout, tile)?);
+        let fields = Fields::read(|name| aquifer.field(name, tile, step.unwrap_or(0)))?;
+        Ok(Self { aquifer, tile: tile.clone(), active, scaling, fields, duration })
+    }
 
-        let mut ground = Self { aquifer, tile: tile.clone(), cells: Vec::with_capacity(tile.area() as usize * layers) };
-        for (row, column) in tile.places() {
-            let [y, x] = [row - tile.rows.start, column - tile.columns.start].map(|at| at as usize);
-            let mut above = top.at([y, x, 0, 0]);
-            for layer in 0..layers {
-                let at = |field: &Field<4>| field.at([y, x, layer, 0]);
-                let (top, bottom) = (above, at(&bottom));
-                above = bottom;
-                if !(at(active) > 0.0) {
-                    ground.cells.push(Packed { is_passed_through: at(active) == -1.0, ..Packed::default() });
-                    continue;
-                }
-                let factor = scaling.at([row, column, layer as u32]);
-                let (k, k_vertical, fixed_head) = (factor * at(&k), factor * at(k_vertical), at(&fixed_head));
-                let is_convertible = at(&convertible) > 0.0;
-                let packed = Packed {
-                    top,
-                    bottom,
-                    k,
-                    k_vertical,
-                    fixed_head,
-                    is_active: true,
-                    is_convertible,
-                    ..Packed::default()
-                };
-                let cell = [row, column, layer as u32];
-                if at(&convertible) < 0.0 {
-                    // MODFLOW's ICELLTYPE of -1 means either, by an option that a store does not have.
-                    return Err(aquifer.refuse(cell, "has a negative convertible; give 1 for a water table, or else 0"));
-                }
-                packed.unpack(ground.widths(cell)).check().map_err(|flaw| aquifer.refuse(cell, flaw))?;
-                ground.cells.push(packed);
-            }
-            let first = ground.cells.len() - layers;
-            mark_column(&mut ground.cells[first..]);
+    pub fn has_initial_heads(&self) -> bool {
+        self.fields.initial_head.is_some()
+    }
+
+    #[inline(always)]
+    fn index(&self, [row, column, layer]: At) -> [usize; 4] {
+        [(row - self.tile.rows.start) as usize, (column - self.tile.columns.start) as usize, layer as usize, 0]
+    }
+
+    /// NaN if the model lacks the variable.
+    #[inline(always)]
+    fn at(&self, field: &Option<Field<4>>, at: At) -> f64 {
+        field.as_ref().map_or(f64::NAN, |field| field.at(self.index(at)))
+    }
+
+    #[inline(always)]
+    pub fn top(&self, at @ [row, column, layer]: At) -> f64 {
+        if layer == 0 { self.at(&self.fields.top, at) } else { self.at(&self.fields.bottom, [row, column, layer - 1]) }
+    }
+
+    /// Of a convertible cell.
+    pub fn dry_level(&self, at: At) -> Option<f64> {
+        (self.at(&self.fields.convertible, at) > 0.0).then(|| self.at(&self.fields.bottom, at))
+    }
+}
+
+impl tile::Ground for Ground<'_> {
+    #[inline(always)]
+    fn presence(&self, at: At) -> Presence {
+        match self.active.at(self.index(at)) {
+            flag if flag > 0.0 => Presence::Active,
+            -1.0 => Presence::PassedThrough,
+            _ => Presence::Inactive,
         }
-        Ok(ground)
     }
 
-    /// `None` if the cell is inactive.
     #[inline(always)]
-    pub fn at(&self, cell @ [row, column, layer]: Cell) -> Option<groundwater::Cell> {
-        let packed = &self.cells[self.tile.index(row, column) * self.aquifer.layers.len() + layer as usize];
-        packed.is_active.then(|| packed.unpack(self.widths(cell)))
+    fn cell(&self, cell @ [row, column, _]: At) -> std::result::Result<Cell, Flaw> {
+        let (fields, at, factor) = (&self.fields, |field| self.at(field, cell), self.scaling.at(cell));
+        let convertible = at(&fields.convertible);
+        if convertible < 0.0 {
+            // MODFLOW's ICELLTYPE of -1 means either, by an option that a store does not have.
+            return Err("has a negative convertible; give 1 for a water table, or else 0".into());
+        } else if at(&fields.barrier_x) < 0.0 || at(&fields.barrier_y) < 0.0 {
+            return Err("has a negative barrier".into());
+        }
+        let (k, [height, width]) = (factor * at(&fields.k), self.widths([row, column]));
+        Ok(Cell {
+            top: self.top(cell),
+            bottom: at(&fields.bottom),
+            area: height * width,
+            k: [k, k, if fields.k_vertical.is_some() { factor * at(&fields.k_vertical) } else { k }],
+            is_convertible: convertible > 0.0,
+            is_tied_to_confined: false,
+            fixed_head: Some(at(&fields.fixed_head)).filter(|head| !head.is_nan()),
+        })
     }
 
-    /// Whether the cell is left out, and those above and below it touch instead, as by MODFLOW's IDOMAIN of -1.
     #[inline(always)]
-    pub fn is_passed_through(&self, [row, column, layer]: Cell) -> bool {
-        self.cells[self.tile.index(row, column) * self.aquifer.layers.len() + layer as usize].is_passed_through
-    }
-
-    /// Along y and along x.
-    #[inline(always)]
-    pub fn widths(&self, [row, column, _]: Cell) -> [f64; 2] {
+    fn widths(&self, [row, column]: [u32; 2]) -> [f64; 2] {
         [self.aquifer.y.widths[row as usize], self.aquifer.x.widths[column as usize]]
     }
-}
 
-/// Notes what each cell of a column needs to know of the others.
-fn mark_column(column: &mut [Packed]) {
-    let is_confined = |cell: &Packed| cell.is_active && !cell.is_convertible;
-    let mut is_tied_to_confined = false;
-    for cell in column.iter_mut().filter(|cell| !cell.is_passed_through) {
-        cell.is_tied_to_confined = is_tied_to_confined;
-        is_tied_to_confined = is_confined(cell) || (is_tied_to_confined && cell.is_active);
-    }
-}
-
-impl Packed {
     #[inline(always)]
-    fn unpack(&self, [height, width]: [f64; 2]) -> groundwater::Cell {
-        let Self { top, bottom, k, k_vertical, fixed_head, is_convertible, is_tied_to_confined, .. } = *self;
-        let fixed_head = Some(fixed_head).filter(|head| !head.is_nan());
-        groundwater::Cell {
-            top,
-            bottom,
-            area: height * width,
-            k: [k, k, k_vertical],
-            is_convertible,
-            is_tied_to_confined,
-            fixed_head,
+    fn wall(&self, axis: usize, at: At) -> f64 {
+        let barrier = self.at([&self.fields.barrier_y, &self.fields.barrier_x][axis], at);
+        if barrier.is_nan() { 0.0 } else { 1.0 / barrier.abs() }
+    }
+
+    #[inline(always)]
+    fn stresses(&self, cell: At, is_surface: bool, mut meet: impl FnMut(Stress, u16)) {
+        let (fields, at) = (&self.fields, |field| self.at(field, cell));
+        // The first variable of each kind of stress is NaN where there is none.
+        let given = |field| Some(at(field)).filter(|value| !value.is_nan());
+        if let Some(rate) = is_surface.then(|| given(&fields.evapotranspiration_rate)).flatten() {
+            let (surface, depth) = (at(&fields.evapotranspiration_surface), at(&fields.evapotranspiration_depth));
+            meet(Stress::Evapotranspiration { rate, surface, depth }, 0);
         }
+        if let Some(stage) = given(&fields.river_stage) {
+            meet(
+                Stress::River { stage, conductance: at(&fields.river_conductance), bottom: at(&fields.river_bottom) },
+                0,
+            );
+        }
+        if let Some(elevation) = given(&fields.drain_elevation) {
+            meet(Stress::Drain { elevation, conductance: at(&fields.drain_conductance) }, 0);
+        }
+        if let Some(head) = given(&fields.general_head) {
+            meet(Stress::GeneralHead { head, conductance: at(&fields.general_head_conductance) }, 0);
+        }
+        if let Some(duration) = self.duration {
+            let coefficient = at(&fields.specific_storage) * (self.top(cell) - at(&fields.bottom));
+            let specific_yield = (at(&fields.convertible) > 0.0).then(|| at(&fields.specific_yield));
+            meet(
+                Stress::Storage(Storage { coefficient, specific_yield, past_head: at(&fields.initial_head), duration }),
+                0,
+            );
+        }
+    }
+
+    #[inline]
+    fn initial_head(&self, at: At) -> Option<f64> {
+        Some(self.at(&self.fields.initial_head, at)).filter(|head| head.is_finite())
     }
 }

@@ -1,49 +1,42 @@
 //! How a block takes in water: all that is needed to give it another night or time step without its aquifer.
 //!
-//! A right-hand side is a sum that has forgotten its parts. So a block's stored rows carry a small annex, which says what
-//! each cell is, what it can store, and what its right-hand side would be with no recharge, no wells and no stored water.
-//! From that a night's right-hand side comes out bit for bit as it would from a load. The annex also lists the block's
-//! boundaries, for its [water budget](Intake::budget).
+//! A right-hand side is a sum that has forgotten its parts. A block's tile says what each cell is, what it can store, and what its
+//! right-hand side would be with no recharge, no wells and no stored water. Formats 2 to 5 kept that in an annex to their rows.
 
 use bytes::Bytes;
 use freewheel_model::{
-    BlockId, Error, Layout, Patch, Result, Tile, TilePoints,
-    groundwater::{Balance, Exchange, Outlets, Reservoirs},
-    kind::{
-        Folding,
-        groundwater::{Groundwater, Term},
-    },
+    BlockId, Error, Layout, Patch, Pump, Result, StoredRhs, Tile,
+    groundwater::{Budget, Exchange, Flow, Outlets, Reservoirs, tile},
 };
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
-use crate::{Stresses, budget::Sources, invalid, window::Cell};
+use crate::{Aquifer, Stresses, budget::Sources, invalid, window::Cell};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// The order of its fields is that of the annex.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Intake {
-    /// Empty unless the model is transient. They come first, where [`Reservoirs::of`] looks for them.
+    /// Empty unless the model is transient.
     pub reservoirs: Reservoirs,
-    /// The block's stored cells.
+    /// It holds the block's stored cells.
     tile: Tile,
     layers: u32,
     /// Of each of them, by row, column and layer.
     roles: Vec<Role>,
     /// By stored row, where it is not 0: what fixed heads and linear boundaries add to the right-hand side.
     pub(crate) rest: Vec<(u32, f64)>,
-    /// By stored row: what is withdrawn from a water table. That can fail, so it is a term of its row.
+    /// What the model was loaded with.
     pub(crate) pumps: Vec<Pump>,
     pub(crate) own_rows: usize,
     pub(crate) stored_rows: usize,
     /// The own rows whose heads are fixed.
     pub(crate) fixed: Vec<u32>,
-    /// The own rows' boundaries, and apart from those their pumps, which a night may change.
+    /// The own rows' boundaries, unless a tile has them.
     pub(crate) outlets: Outlets,
-    pub(crate) pump_outlets: Outlets,
+    #[serde(skip)]
+    is_of_tile: bool,
 }
 
-/// A stored row, whether it is a well or negative recharge that draws on it, and the rate.
-type Pump = (u32, Exchange, f64);
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 pub(crate) enum Role {
     Inactive,
     /// Recharge and wells do not change its head.
@@ -66,57 +59,77 @@ impl Night {
         &self.rhs
     }
 
-    /// The stored form of its right-hand side.
-    pub fn stored(&self) -> Bytes {
-        self.sources.stored_with(&self.rhs)
+    pub fn pumps(&self) -> &[Pump] {
+        &self.pumps
     }
 
     /// The same with the water that was in storage at these heads, of which there is one for each stored row.
-    pub fn stored_after_heads(self, intake: &Intake, past: &[f64]) -> Option<Bytes> {
-        let held = intake.holds(past.get(..intake.own_rows)?)?.to_vec();
-        Some(Sources { held, ..self.sources }.stored_with(&intake.reservoirs.rhs_after(&self.rhs, past)?))
+    pub fn after_heads(self, intake: &Intake, past: &[f64]) -> Option<Self> {
+        let sources = Sources { held: intake.holds(past.get(..intake.own_rows)?)?.to_vec(), ..self.sources };
+        Some(Self { rhs: intake.reservoirs.rhs_after(&self.rhs, past)?.to_vec(), sources, ..self })
     }
 }
 
 impl Intake {
-    pub(crate) fn new(points: &TilePoints, layers: u32) -> Self {
-        let tile = points.stored();
-        Self {
-            reservoirs: Reservoirs::default(),
-            roles: vec![Role::Inactive; tile.area() as usize * layers as usize],
-            tile,
-            layers,
-            rest: Vec::new(),
-            pumps: Vec::new(),
-            own_rows: points.own_rows(),
-            stored_rows: points.stored_rows(),
-            fixed: Vec::new(),
-            outlets: Outlets::default(),
-            pump_outlets: Outlets::default(),
-        }
-    }
-
-    /// To be told of each stored row in turn.
-    #[inline]
-    pub(crate) fn record(&mut self, cell: Cell, point: u32, role: Role, rest: f64, balance: &Balance) {
-        let index = self.index(cell);
-        self.roles[index] = role;
-        self.rest.extend((rest != 0.0).then_some((point, rest)));
-        self.pumps.extend(balance.withdrawals().map(|(exchange, rate)| (point, exchange, rate)));
-        if (point as usize) < self.own_rows {
-            self.fixed.extend((role == Role::Fixed).then_some(point));
-            balance.note_outlets(point, &mut self.outlets, &mut self.pump_outlets);
-        }
-    }
-
     /// Of a block's stored rows.
     pub fn of(rows: &Bytes) -> Result<Self> {
         let is_whole = |it: &Self| {
             it.tile.area().checked_mul(it.layers.into()) == Some(it.roles.len() as u64)
                 && (it.own_rows..=it.roles.len()).contains(&it.stored_rows)
         };
-        let intake = Patch::annex(rows).and_then(|annex| postcard::from_bytes(&annex).ok()).filter(is_whole);
+        let intake = match Patch::annex(rows) {
+            Some(annex) => postcard::from_bytes(&annex).ok().filter(is_whole),
+            None => Self::of_tile(&Patch::decode(rows.clone())?),
+        };
         intake.ok_or_else(Self::absent)
+    }
+
+    pub(crate) fn of_tile(patch: &Patch) -> Option<Self> {
+        let (tile, _) = patch.stored_tile()?;
+        let (x, places) = (&*tile.columns.x, Vec::from_iter(tile.columns.places()));
+        let around = Tile { rows: tile.columns.rows(), columns: *x.iter().min()?..x.iter().max()? + 1 };
+        let firsts = Vec::from_iter(places.iter().map(|&[row, x]| around.index(row, x) * tile.layers));
+        let (mut roles, mut fixed) = (vec![Role::Inactive; around.area() as usize * tile.layers], Vec::new());
+        for (layer, of_layer) in tile.roles.chunks(places.len()).enumerate() {
+            of_layer
+                .iter()
+                .zip(&firsts)
+                .for_each(|(&role, first)| roles[first + layer] = Role::of(tile::Role::of(role)));
+        }
+
+        let mut rest = Vec::new();
+        for cell in tile.held.iter() {
+            let point = tile.point(cell.cell as usize);
+            rest.push((point, cell.weight * cell.head));
+            fixed.extend(
+                (tile.role(cell.cell as usize) == tile::Role::Fixed && point < patch.within[0]).then_some(point),
+            );
+        }
+        rest.extend(tile.leaks.iter().map(|leak| (tile.point(leak.cell as usize), leak.conductance * leak.stage)));
+        if let Some(stores) = &tile.storage {
+            let (elastic, datum) = (&*stores.elastic, &*stores.datum);
+            tile.for_each_point(|cell, point| match tile.role(cell) {
+                tile::Role::Confined => rest.push((point as u32, -(elastic[cell] * datum[cell]))),
+                tile::Role::Convertible => rest.push((point as u32, -datum[cell])),
+                _ => {}
+            });
+        }
+        rest.sort_by_key(|&(point, _)| point);
+        rest.dedup_by(|next, sum| (next.0 == sum.0).then(|| sum.1 += next.1).is_some());
+        fixed.sort_unstable();
+        Some(Self {
+            reservoirs: Reservoirs::of_tile(patch).unwrap_or_default(),
+            tile: around,
+            layers: tile.layers as u32,
+            roles,
+            rest,
+            pumps: patch.pumps(),
+            own_rows: patch.own_rows(),
+            stored_rows: patch.stored_rows(),
+            fixed,
+            outlets: Outlets::default(),
+            is_of_tile: true,
+        })
     }
 
     /// What [`Self::of`] says of rows that have none.
@@ -124,105 +137,131 @@ impl Intake {
         invalid!("only a model from Zarr whose coefficients were not edited has stresses and a budget")
     }
 
-    /// The stored form of a patch, with this as its annex.
-    pub(crate) fn stored_with(&self, patch: &Patch) -> Bytes {
-        patch.encode_with_annex(&postcard::to_stdvec(self).expect("it is plain data"))
-    }
-
     /// For a time step this is its forcing, which lacks the water that was in storage.
     pub fn night(&self, layout: &Layout, block: BlockId, stresses: &Stresses) -> Result<Night> {
-        let stored = layout.tile(block).map(|(grid, own)| (grid.around(own, layout.overlap), grid.layers));
-        if stored != Some((self.tile.clone(), self.layers)) {
-            return Err(invalid!("block {block} does not fit its layout; load the model again"));
-        }
-        let role = |cell| self.role(cell);
-        let surface = |row, column| (0..self.layers).find(|&layer| role([row, column, layer]) != Role::Inactive);
-        let recharge = stresses.recharge(&self.tile, |row, column| surface(row, column).is_some())?;
-        let wells =
-            stresses.store.wells_of(&stresses.wells, layout, block, &self.tile, |cell| role(cell) != Role::Inactive)?;
-
-        let points =
-            TilePoints::of_active(layout, block, |row, column, layer| role([row, column, layer]) != Role::Inactive);
-        let (mut rhs, mut pumps, mut rest) = (Vec::new(), Vec::new(), self.rest.iter().peekable());
-        let mut parts = Sources::default();
-        for (point, cell @ [row, column, layer]) in (0..).zip(points.stored_cells().map(Cell::from)) {
-            let (role, mut sources) = (role(cell), 0.0);
-            if role != Role::Fixed {
-                let recharge = recharge(row, column).filter(|_| surface(row, column) == Some(layer));
-                let wells = wells.get(&cell).into_iter().flatten().map(|&rate| (Exchange::Wells, rate));
-                for (exchange, rate) in recharge.map(|rate| (Exchange::Recharge, rate)).into_iter().chain(wells) {
-                    if role == Role::Convertible && rate < 0.0 && rate.is_finite() {
-                        pumps.push((point, exchange, -rate));
-                        continue;
-                    }
-                    sources += rate;
-                    if (point as usize) < self.own_rows {
-                        parts.given.include(exchange, rate);
-                    }
-                }
-            }
-            if !sources.is_finite() {
-                return Err(stresses.store.refuse(cell, "must have a finite recharge and finite wells"));
-            } else if role == Role::Isolated && sources != 0.0 {
-                return Err(stresses
-                    .store
-                    .refuse(cell, "gets or loses water, but is joined to nothing; make it inactive"));
-            }
-            let rest = rest.next_if(|&&(at, _)| at == point).map_or(0.0, |&(_, rest)| rest);
-            rhs.push(sources + rest);
-        }
-        Ok(Night { rhs, sources: parts, pumps })
+        self.night_in(layout, block, &stresses.store, stresses.step, &stresses.wells)
     }
 
-    /// Whether the block's rows serve for this night as they are.
+    pub(crate) fn night_in(
+        &self,
+        layout: &Layout,
+        block: BlockId,
+        store: &Aquifer,
+        step: u32,
+        wells: &[(Cell, f64)],
+    ) -> Result<Night> {
+        let misfit = || invalid!("block {block} does not fit its layout; load the model again");
+        let (grid, own) = layout.tile(block).ok_or_else(misfit)?;
+        let stored = grid.around(own, layout.overlap);
+        let first_points = self.first_points(own, &stored, layout.overlap).ok_or_else(misfit)?;
+        let surface = |row, column| self.column(row, column).iter().position(|&role| role != Role::Inactive);
+        store.check_recharge(&stored, step, |row, column| surface(row, column).is_some())?;
+        let wells = store.wells_of(wells, layout, block, &stored, |cell| self.role(cell) != Role::Inactive)?;
+
+        let (mut rhs, mut pumps, mut given) = (vec![0.0; self.stored_rows], Vec::new(), [None::<Flow>; 2]);
+        let mut supply = |cell: Cell, point: u32, exchange: Exchange, rate: f64| {
+            let (role, b) = (self.role(cell), &mut rhs[point as usize]);
+            if role == Role::Fixed {
+                return Ok(());
+            } else if !(rate + *b).is_finite() {
+                return Err(store.refuse(cell, &exchange.overflow()));
+            } else if role == Role::Isolated && rate != 0.0 {
+                return Err(store.refuse(cell, "is joined to nothing, but gets or loses water; make it inactive"));
+            } else if role == Role::Convertible && rate < 0.0 {
+                pumps.push((point, exchange, -rate));
+                return Ok(());
+            }
+            *b += rate;
+            if (point as usize) < self.own_rows {
+                given[usize::from(exchange == Exchange::Wells)].get_or_insert_default().include(rate);
+            }
+            Ok(())
+        };
+        if let Some(depths) = store.field("recharge", &stored, step)? {
+            for ((row, column), &point) in stored.places().zip(&first_points) {
+                let depth =
+                    depths.at([row - stored.rows.start, column - stored.columns.start, 0, 0].map(|at| at as usize));
+                if let Some(layer) = surface(row, column).filter(|_| !depth.is_nan()) {
+                    let area = store.y.widths[row as usize] * store.x.widths[column as usize];
+                    supply([row, column, layer as u32], point, Exchange::Recharge, depth * area)?;
+                }
+            }
+        }
+        for (cell @ [row, column, layer], rates) in wells {
+            let above =
+                self.column(row, column)[..layer as usize].iter().filter(|&&role| role != Role::Inactive).count();
+            for rate in rates {
+                if !rate.is_finite() && self.role(cell) != Role::Fixed {
+                    return Err(store.refuse(cell, "has wrong values for its wells: the rate must be finite"));
+                }
+                supply(cell, first_points[stored.index(row, column)] + above as u32, Exchange::Wells, rate)?;
+            }
+        }
+        for &(point, rest) in &self.rest {
+            *rhs.get_mut(point as usize).ok_or_else(misfit)? += rest;
+        }
+        pumps.sort_by_key(|pump| pump.0);
+        let given =
+            [Exchange::Recharge, Exchange::Wells].into_iter().zip(given).filter_map(|(name, it)| Some((name, it?)));
+        Ok(Night { rhs, sources: Sources { given: Budget(given.collect()), held: Vec::new() }, pumps })
+    }
+
+    /// The point of the highest active cell under each of the `stored` places, unless those have other cells than the block.
+    fn first_points(&self, own: &Tile, stored: &Tile, overlap: u32) -> Option<Vec<u32>> {
+        let mut counts = vec![0; overlap as usize + 1];
+        let within_shell = |(row, column)| {
+            let count = &mut counts[own.distance(row, column) as usize];
+            let depth = self.column(row, column).iter().filter(|&&role| role != Role::Inactive).count();
+            std::mem::replace(count, *count + depth as u32)
+        };
+        let mut points = Vec::from_iter(stored.places().map(within_shell));
+        let starts = Vec::from_iter(counts.iter().scan(0, |sum, count| Some(std::mem::replace(sum, *sum + count))));
+        stored
+            .places()
+            .zip(&mut points)
+            .for_each(|((row, column), point)| *point += starts[own.distance(row, column) as usize]);
+        ([counts[0], counts.iter().sum()].map(|it| it as usize) == [self.own_rows, self.stored_rows]).then_some(points)
+    }
+
+    /// A night's stored form. An older model's keeps its bytes, by which a step that is submitted again is known for the same.
+    pub fn stored(&self, night: &Night) -> Bytes {
+        let annex = postcard::to_stdvec(&night.sources).expect("it is plain data");
+        if !self.is_of_tile && self.suits(night) {
+            return StoredRhs::encode_as_format_5(&night.rhs, &annex);
+        }
+        StoredRhs::encode(&night.rhs, &night.pumps, &annex)
+    }
+
+    /// Whether a night withdraws what the model was loaded with.
     pub fn suits(&self, night: &Night) -> bool {
         self.pumps == night.pumps
     }
 
-    /// The block's stored rows, with this night's wells as their terms.
-    pub fn rows_for(&self, night: &Night, rows: Bytes) -> Result<Bytes> {
-        if self.suits(night) {
-            return Ok(rows);
-        }
-        let patch = Patch::decode(rows)?;
-        let lone = || {
-            invalid!(
-                "a new well pumps from a water table one cell wide, which an earlier version stored; load the model again"
-            )
-        };
-        let (mut equations, mut terms) = (patch.equations(), Folding::new(&Groundwater, patch.stored_rows()));
-        let (mut pumps, mut pump_outlets) = (night.pumps.iter().peekable(), Outlets::default());
-        for point in 0..patch.stored_rows() {
-            let given = equations.at(point).nonlinear.into_iter().flat_map(|(_, row)| Term::all(row));
-            terms.push(|numbers| -> Result<()> {
-                let mut extent = None;
-                for term in given.filter(|term| !matches!(term, Term::Well { .. })) {
-                    if let Term::Cell(own) = term {
-                        extent = Some(own);
-                    }
-                    term.write(numbers);
-                }
-                while let Some(&(at, exchange, rate)) = pumps.next_if(|&&(at, ..)| at as usize == point) {
-                    let (extent, well) = (extent.ok_or_else(lone)?, Term::Well { rate });
-                    well.write(numbers);
-                    if point < self.own_rows {
-                        pump_outlets.push(at, exchange, extent, well);
-                    }
-                }
-                Ok(())
-            })?;
-        }
-        let terms = patch.terms.is_some().then(|| terms.finish());
-        Ok(Self { pumps: night.pumps.clone(), pump_outlets, ..self.clone() }.stored_with(&Patch { terms, ..patch }))
+    #[inline]
+    pub(crate) fn role(&self, [row, column, layer]: Cell) -> Role {
+        self.column(row, column).get(layer as usize).copied().unwrap_or(Role::Inactive)
     }
 
     #[inline]
-    pub(crate) fn role(&self, cell @ [row, column, _]: Cell) -> Role {
-        if self.tile.contains(row, column) { self.roles[self.index(cell)] } else { Role::Inactive }
+    fn column(&self, row: u32, column: u32) -> &[Role] {
+        let layers = self.layers as usize;
+        if self.tile.contains(row, column) {
+            &self.roles[self.tile.index(row, column) * layers..][..layers]
+        } else {
+            &[]
+        }
     }
+}
 
+impl Role {
     #[inline]
-    fn index(&self, [row, column, layer]: Cell) -> usize {
-        self.tile.index(row, column) * self.layers as usize + layer as usize
+    fn of(role: tile::Role) -> Self {
+        match role {
+            tile::Role::Inactive | tile::Role::Halo => Self::Inactive,
+            tile::Role::Fixed => Self::Fixed,
+            tile::Role::Isolated => Self::Isolated,
+            tile::Role::Linear | tile::Role::Confined => Self::Confined,
+            tile::Role::Convertible => Self::Convertible,
+        }
     }
 }

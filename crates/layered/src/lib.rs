@@ -15,7 +15,6 @@
 mod active;
 mod aquifer;
 mod axis;
-mod balance;
 mod budget;
 mod chunks;
 mod decoding;

@@ -27,8 +27,12 @@ impl<'a> Scaling<'a> {
         Ok(Self { window: window.clone(), multipliers: near.map(with_field).collect::<Result<_>>()? })
     }
 
-    #[inline]
-    pub fn at(&self, [row, column, layer]: Cell) -> f64 {
+    #[inline(always)]
+    pub fn at(&self, cell: Cell) -> f64 {
+        if self.multipliers.is_empty() { 1.0 } else { self.product(cell) }
+    }
+
+    fn product(&self, [row, column, layer]: Cell) -> f64 {
         let index = [row - self.window.rows.start, column - self.window.columns.start, layer].map(|at| at as usize);
         let applying =
             self.multipliers.iter().filter(|(it, _)| it.tile.contains(row, column) && it.layers.contains(&layer));

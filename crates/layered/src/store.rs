@@ -309,7 +309,7 @@ impl<const N: usize> Field<N> {
         Self { values: vec![value], strides: [0; N] }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn at(&self, index: [usize; N]) -> f64 {
         self.values[index.iter().zip(&self.strides).map(|(index, stride)| index * stride).sum::<usize>()]
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use freewheel_model::{Forcing, Hash, Layout, Origin, Result, StatedUnits, Tile};
+use freewheel_model::{Forcing, Hash, Layout, Origin, Result, StatedUnits};
 
 use crate::{
     Aquifer, Reading,
@@ -16,7 +16,7 @@ const UNUSED_IF_STEADY: [&str; 3] = ["initial_head", "specific_storage", "specif
 pub struct Stresses {
     /// Only its coordinates and its stresses are read.
     pub(crate) store: Aquifer,
-    step: u32,
+    pub(crate) step: u32,
     pub(crate) wells: Vec<(Cell, f64)>,
 }
 
@@ -93,20 +93,5 @@ impl Stresses {
     pub fn hash(found: &BTreeMap<String, Hash>) -> Hash {
         let stresses = found.iter().filter(|(name, _)| is_stress(name));
         Hash::of_list(&Vec::from_iter(stresses.flat_map(|(name, &hash)| [Hash::of(name.as_bytes()), hash])))
-    }
-
-    /// The volume that falls on each place of a tile, if any.
-    pub(crate) fn recharge(
-        &self,
-        tile: &Tile,
-        takes_part: impl Fn(u32, u32) -> bool,
-    ) -> Result<impl Fn(u32, u32) -> Option<f64>> {
-        self.store.check_recharge(tile, self.step, takes_part)?;
-        let (depths, Aquifer { y, x, .. }) = (self.store.field("recharge", tile, self.step)?, &self.store);
-        Ok(move |row: u32, column: u32| {
-            let depth =
-                depths.as_ref()?.at([row - tile.rows.start, column - tile.columns.start, 0, 0].map(|at| at as usize));
-            Some(depth * (y.widths[row as usize] * x.widths[column as usize])).filter(|volume| !volume.is_nan())
-        })
     }
 }

@@ -1,31 +1,29 @@
 //! The arrays around one block, and the block that they make.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use freewheel_model::{
-    BlockId, DrainedPart, Error, Grid, InitialHeads, Layout, Patch, Remedy, Result, Slab, Stencil, Tile, TilePoints,
-    groundwater::{Balance, Exchange, IslandMark, IslandSearch, LoosePiece},
-    kind::{Folding, groundwater::Groundwater},
+    BlockId, DrainedPart, Grid, InitialHeads, Layout, Patch, Remedy, Result, Slab, TilePoints,
+    groundwater::{
+        IslandMark, IslandSearch, LoosePiece,
+        tile::{Ground as _, Presence},
+    },
 };
 
-use crate::{Aquifer, Intake, active, budget::Sources, ground::Ground, intake::Role, invalid, store::Field};
+use crate::{Aquifer, Intake, Night, active, ground::Ground};
 
 /// A row, a column and a layer.
 pub(crate) type Cell = [u32; 3];
 
 pub struct Window<'a> {
     aquifer: &'a Aquifer,
-    pub(crate) grid: Grid,
+    grid: Grid,
     layout: &'a Layout,
+    block: BlockId,
+    step: Option<u32>,
     points: TilePoints<'a>,
-    own_tile: Tile,
-    /// The block's stored cells, and those that touch them.
-    tile: Tile,
-    pub(crate) ground: Ground<'a>,
-    pub(crate) fields: Fields,
-    pub(crate) wells: BTreeMap<Cell, Vec<f64>>,
-    pub(crate) duration: Option<f64>,
+    ground: Ground<'a>,
 }
 
 /// A block as it is stored, and those of its pieces that may be parts of islands.
@@ -33,27 +31,7 @@ pub struct Stored {
     pub rows: Bytes,
     pub rhs: Bytes,
     pub loose_pieces: Vec<LoosePiece>,
-}
-
-/// Declares the variables of a window besides its ground. One that the model lacks is `None`, and so costs a cell nothing.
-macro_rules! fields {
-    ($($name:ident),+ $(,)?) => {
-        pub(crate) struct Fields {
-            $(pub $name: Option<Field<4>>),+
-        }
-
-        impl Fields {
-            fn read(read: impl Fn(&str) -> Result<Option<Field<4>>>) -> Result<Self> {
-                Ok(Self { $($name: read(stringify!($name))?),+ })
-            }
-        }
-    };
-}
-
-fields! {
-    initial_head, specific_storage, specific_yield, recharge, barrier_x, barrier_y,
-    river_stage, river_conductance, river_bottom, drain_elevation, drain_conductance, general_head, general_head_conductance,
-    evapotranspiration_rate, evapotranspiration_surface, evapotranspiration_depth,
+    pub intake: Intake,
 }
 
 impl<'a> Window<'a> {
@@ -62,57 +40,65 @@ impl<'a> Window<'a> {
     pub fn read(aquifer: &'a Aquifer, layout: &'a Layout, block: BlockId) -> Result<Self> {
         let (grid, step) = (aquifer.grid(), layout.origin.as_ref().and_then(|origin| origin.step));
         let tile = aquifer.window_of(layout, block)?;
-        let (duration, step) = (aquifer.duration(step)?, step.unwrap_or(0));
-        let active = aquifer.mask(&tile)?;
-        let (ground, fields) = (
-            Ground::read(aquifer, layout, &tile, step, &active)?,
-            Fields::read(|name| aquifer.field(name, &tile, step))?,
-        );
-        let wells = aquifer.wells_of(&aquifer.wells(step)?, layout, block, &tile, |cell| ground.at(cell).is_some())?;
-        let points = active::points(layout, block, &active, &tile)?;
-        let own_tile = layout.tile(block).expect("a block with a window is a tile").1.clone();
-        let window = Self { aquifer, grid, layout, points, own_tile, tile, ground, fields, wells, duration };
-        let takes_part = |row, column| (0..grid.layers).any(|layer| window.is_active([row, column, layer]));
-        aquifer.check_recharge(&window.tile, step, takes_part)?;
-        window.check_barriers()?;
-        Ok(window)
+        let ground = Ground::read(aquifer, layout, &tile, step)?;
+        Ok(Self {
+            aquifer,
+            grid,
+            layout,
+            block,
+            step,
+            points: active::points(layout, block, &ground.active, &tile)?,
+            ground,
+        })
     }
 
     /// `marks` are those of all the model's islands, which are known only once every block has been made without them.
     pub fn stored(&self, marks: &[IslandMark]) -> Result<Stored> {
-        let (mut intake, mut sources) = (Intake::new(&self.points, self.grid.layers), Sources::default());
-        let mut search = IslandSearch::new(self.own_tile.clone(), self.grid.layers);
-        let may_be_free = self.layout.nonlinear.is_some() && self.fields.initial_head.is_some();
+        let (patch, intake, night) = self.parts()?;
+        let search = IslandSearch::new(&patch);
+        let own = self.layout.tile(self.block).expect("a block with a window is a tile").1;
+        let loose_pieces = search.loose_pieces(own, night.rhs(), |cell| self.level_on_an_island(cell));
         let mut initial_heads = Vec::new();
-        let (patch, rhs) = self.assemble_telling(|cell, point, stencil, balance| {
-            let (mut rest, is_own) = (balance.unstressed(), point < intake.own_rows);
-            if is_own {
-                search.meet(cell, stencil, balance, || self.level_on_an_island(cell));
-                if may_be_free {
-                    // That of a cell with storage is never asked for, and would take room.
-                    initial_heads.push(self.initial_head(cell).filter(|_| !balance.is_anchored()).unwrap_or(f64::NAN));
-                }
+        if self.layout.nonlinear.is_some() && self.ground.has_initial_heads() {
+            // That of a cell with storage is never asked for, and would take room.
+            initial_heads = self.initial_heads(&patch, |cell| !search.is_anchored(cell));
+            initial_heads.truncate(patch.own_rows());
+        }
+        let rows = Patch { remedy: self.remedy(&patch, marks, initial_heads), ..patch }.encode();
+        Ok(Stored { rows, rhs: intake.stored(&night), loose_pieces, intake })
+    }
+
+    /// The block's rows and its right-hand side.
+    pub fn assemble(&self) -> Result<(Patch, Slab<f64>)> {
+        self.parts().map(|(patch, _, night)| (patch, night.rhs.into()))
+    }
+
+    fn parts(&self) -> Result<(Patch, Intake, Night)> {
+        let Self { aquifer, layout, block, .. } = *self;
+        let patch = self.points.aquifer(&self.ground, aquifer.formulation, |cell, flaw| aquifer.refuse(cell, flaw))?;
+        let (mut intake, step) = (Intake::of_tile(&patch).expect("it is a tile"), self.step.unwrap_or(0));
+        let mut night = intake.night_in(layout, block, aquifer, step, &aquifer.wells(step)?)?;
+        if !intake.reservoirs.is_empty() {
+            let past = Vec::from_iter(
+                self.initial_heads(&patch, |_| true).into_iter().map(|it| if it.is_nan() { 0.0 } else { it }),
+            );
+            night = night.after_heads(&intake, &past).expect("there is one for each stored row");
+        }
+        intake.pumps.clone_from(&night.pumps);
+        Ok((Arc::new(patch).loaded_with(&night.pumps)?, intake, night))
+    }
+
+    /// For each stored row. It is NaN where there is none, or where the tile's cell is not wanted.
+    fn initial_heads(&self, patch: &Patch, is_wanted: impl Fn(usize) -> bool) -> Vec<f64> {
+        let (tile, _) = patch.stored_tile().expect("it is a tile");
+        let (places, mut heads) = (Vec::from_iter(tile.columns.places()), vec![f64::NAN; patch.stored_rows()]);
+        tile.for_each_active(|layer, column, point| {
+            if point < heads.len() && is_wanted(layer * places.len() + column) {
+                let [row, x] = places[column];
+                heads[point] = self.ground.initial_head([row, x, layer as u32]).unwrap_or(f64::NAN);
             }
-            if self.duration.is_some() {
-                let reservoir = balance.reservoir();
-                let held = reservoir.map_or(0.0, |reservoir| reservoir.holds(self.at(&self.fields.initial_head, cell)));
-                rest -= held;
-                sources.held.extend(is_own.then_some(held));
-                intake.reservoirs.push(reservoir.unwrap_or_default());
-            }
-            for &(exchange, rate) in balance.sources() {
-                // The only other source is evapotranspiration at a rate of 0.
-                if is_own && matches!(exchange, Exchange::Recharge | Exchange::Wells) {
-                    sources.given.include(exchange, rate);
-                }
-            }
-            intake.record(cell, point as u32, self.role(cell, balance), rest, balance);
-        })?;
-        Ok(Stored {
-            rows: intake.stored_with(&Patch { remedy: self.remedy(&patch, marks, initial_heads), ..patch }),
-            rhs: sources.stored_with(&rhs),
-            loose_pieces: search.loose_pieces(),
-        })
+        });
+        heads
     }
 
     /// A block that no island [meets](IslandMark::meets) has the same one with the marks as without.
@@ -133,7 +119,7 @@ impl<'a> Window<'a> {
                 initial_heads[point as usize] = self.level_on_an_island(cell);
             }
         }
-        let bottom = |cell| self.ground.at(cell).filter(|it| it.is_convertible).map_or(f64::MIN, |it| it.bottom);
+        let bottom = |cell| self.ground.dry_level(cell).unwrap_or(f64::MIN);
         let remedy = Remedy {
             pins: here.iter().map(|&(point, ..)| point).collect(),
             levels: here
@@ -153,74 +139,9 @@ impl<'a> Window<'a> {
 
     /// A cell's initial head, or with none the top of its column.
     fn level_on_an_island(&self, cell @ [row, column, layer]: Cell) -> f64 {
-        let top = || (0..=layer).find_map(|layer| Some(self.ground.at([row, column, layer])?.top));
-        self.initial_head(cell).or_else(top).expect("the cell is active")
-    }
-
-    pub(crate) fn initial_head(&self, cell: Cell) -> Option<f64> {
-        Some(self.at(&self.fields.initial_head, cell)).filter(|head| head.is_finite())
-    }
-
-    /// The block's rows and its right-hand side.
-    pub fn assemble(&self) -> Result<(Patch, Slab<f64>)> {
-        self.assemble_telling(|_, _, _, _| {})
-    }
-
-    fn assemble_telling(&self, mut tell: impl FnMut(Cell, usize, &Stencil, &Balance)) -> Result<(Patch, Slab<f64>)> {
-        let (mut balance, mut flaw) = (Balance::new(self.aquifer.formulation), Ok(()));
-        let rows = self.points.stored_rows();
-        let (mut rhs, mut terms) = (Vec::with_capacity(rows), Folding::new(&Groundwater, rows));
-        let patch = self.points.patch(|row, column, layer| {
-            let mut stencil = [0.0; 7];
-            if flaw.is_ok() {
-                flaw = self.balance([row, column, layer], &mut balance).map(|made| stencil = made);
-            }
-            tell([row, column, layer], rhs.len(), &stencil, &balance);
-            rhs.push(terms.push(|numbers| balance.write(numbers)));
-            stencil
-        });
-        flaw?;
-        if self.layout.nonlinear.is_none() && !terms.is_linear() {
-            return Err(invalid!("the model has changed since it was loaded"));
-        }
-        Ok((Patch { terms: self.layout.nonlinear.is_some().then(|| terms.finish()), ..patch }, rhs.into()))
-    }
-
-    fn role(&self, cell: Cell, balance: &Balance) -> Role {
-        if !balance.is_free() {
-            Role::Fixed
-        } else if balance.is_isolated() {
-            Role::Isolated
-        } else if self.ground.at(cell).is_some_and(|cell| cell.is_convertible) {
-            Role::Convertible
-        } else {
-            Role::Confined
-        }
-    }
-
-    /// NaN if the model lacks the variable.
-    #[inline(always)]
-    pub(crate) fn at(&self, field: &Option<Field<4>>, [row, column, layer]: Cell) -> f64 {
-        let (row, column) = (row - self.tile.rows.start, column - self.tile.columns.start);
-        field.as_ref().map_or(f64::NAN, |field| field.at([row as usize, column as usize, layer as usize, 0]))
-    }
-
-    #[inline]
-    pub(crate) fn is_active(&self, cell: Cell) -> bool {
-        self.ground.at(cell).is_some()
-    }
-
-    pub(crate) fn refuse(&self, cell: Cell, claim: &str) -> Error {
-        self.aquifer.refuse(cell, claim)
-    }
-
-    fn check_barriers(&self) -> Result<()> {
-        for barriers in [&self.fields.barrier_x, &self.fields.barrier_y].into_iter().filter(|it| it.is_some()) {
-            let negative =
-                cells(&self.tile, self.grid).find(|&cell| self.at(barriers, cell) < 0.0 && self.is_active(cell));
-            negative.map_or(Ok(()), |cell| Err(self.refuse(cell, "has a negative barrier")))?;
-        }
-        Ok(())
+        let surface =
+            || (0..=layer).map(|layer| [row, column, layer]).find(|&it| self.ground.presence(it) == Presence::Active);
+        self.ground.initial_head(cell).unwrap_or_else(|| self.ground.top(surface().expect("the cell is active")))
     }
 }
 
@@ -235,8 +156,4 @@ fn flood(patch: &Patch, mut seeds: Vec<(u32, u32)>) -> Vec<u32> {
         }
     }
     labels
-}
-
-fn cells(tile: &Tile, grid: Grid) -> impl Iterator<Item = Cell> + use<> {
-    tile.places().flat_map(move |(row, column)| (0..grid.layers).map(move |layer| [row, column, layer]))
 }

@@ -60,11 +60,11 @@ pub use lenses::has_lenses;
 pub use packing::{Packed, Trimmer};
 pub use partition::{Census, Count, Cutting, DEFAULT_OVERLAP, SiteShare, default_blocks};
 pub use patch::{
-    Cursor, Entries, Equation, EquationCursor, Neighbour, Outline, Patch, Sparse, StencilColumn, StencilColumns,
+    Cursor, Entries, Equation, EquationCursor, Ids, Neighbour, Outline, Patch, Sparse, StencilColumn, StencilColumns,
     TilePoints,
 };
 pub use remedy::{ClosedPart, DrainedPart, Drift, InitialHeads, Remedy};
 pub use storage::is_present;
-pub use stored_rhs::StoredRhs;
+pub use stored_rhs::{Pump, StoredRhs};
 pub use system::System;
 pub use units::{StatedUnit, StatedUnits};

@@ -1,42 +1,97 @@
-//! One block of a right-hand side as it is stored: its values, and perhaps an *annex* that says what they are the sum of.
+//! One block of a job's *forcing* as it is stored: its right-hand side, and for a layered aquifer its withdrawals.
 //!
-//! No solve reads the annex. It travels with the values so that it is covered by their hash, has their two copies, and is
-//! deleted with them. It follows the values, and is itself followed by its length and by a marker. The marker is a NaN,
-//! which no right-hand side may hold, so a plain array of numbers is a stored right-hand side too.
+//! A plain array of numbers is one. A layered aquifer's begins with a marker, which is a NaN that no right-hand side may hold. Then
+//! come [arrays](freewheel_numerics::ArrayWriter): a bit for each row that is not 0, those rows' values, the withdrawals' points,
+//! exchanges and rates, and an *annex* that says what the values are the sum of. No solve reads the annex. It travels with the
+//! values so that it is covered by their hash, has their two copies, and is deleted with them.
+//!
+//! Formats 2 to 5 had all the values, any annex, its length and another marker.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
+use freewheel_groundwater::Exchange;
+use freewheel_numerics::{ArrayReader, ArrayWriter};
 
 use crate::Slab;
 
-const MARKER: u64 = 0x7ff8_616e_6e65_7801;
+const MARKER: [u8; 8] = 0x7ff8_666f_7263_6501_u64.to_le_bytes();
+const OLD_MARKER: u64 = 0x7ff8_616e_6e65_7801;
 const WORD: usize = size_of::<u64>();
+
+/// What is taken from a water table, and so can fail: its stored row, whether a well or negative recharge draws on it, and the rate.
+pub type Pump = (u32, Exchange, f64);
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct StoredRhs {
     pub values: Slab<f64>,
+    /// In order of rows. If it has none of its own, those hold that the model was loaded with.
+    pub pumps: Option<Arc<[Pump]>>,
     pub annex: Option<Bytes>,
 }
 
 impl StoredRhs {
-    pub fn encode(values: &[f64], annex: &[u8]) -> Bytes {
+    pub fn encode(values: &[f64], pumps: &[Pump], annex: &[u8]) -> Bytes {
+        let is_given = |value: &f64| value.to_bits() != 0;
+        let word = |values: &[f64]| values.iter().rev().fold(0, |bits, value| bits << 1 | u64::from(is_given(value)));
+        let bits = Vec::from_iter(values.chunks(64).map(word));
+        let given = Vec::from_iter(values.iter().copied().filter(is_given));
+        let (points, exchanges, rates): (Vec<_>, Vec<_>, Vec<_>) =
+            pumps.iter().map(|&(point, exchange, rate)| (point, exchange as u8, rate)).collect();
+        ArrayWriter::default()
+            .push(&bits)
+            .push(&given)
+            .push(&points)
+            .push(&exchanges)
+            .push(&rates)
+            .push(annex)
+            .after(MARKER)
+    }
+
+    pub fn encode_as_format_5(values: &[f64], annex: &[u8]) -> Bytes {
         let padding = &[0; WORD][..annex.len().next_multiple_of(WORD) - annex.len()];
-        let footer = [annex.len() as u64, MARKER];
+        let footer = [annex.len() as u64, OLD_MARKER];
         [bytemuck::cast_slice(values), annex, padding, bytemuck::cast_slice(&footer)].concat().into()
     }
 
     /// Returns `None` unless these bytes hold exactly so many values.
     pub fn decode(mut bytes: Bytes, rows: usize) -> Option<Self> {
+        if bytes.starts_with(&MARKER) {
+            return Self::of_arrays(ArrayReader(bytes.slice(WORD..)), rows);
+        }
         let length = rows.checked_mul(WORD).filter(|&length| length <= bytes.len())?;
         let values = Slab::from_bytes(bytes.split_to(length))?;
         let annex = match bytes.as_chunks() {
             ([], []) => None,
-            ([annex @ .., length, marker], []) if u64::from_le_bytes(*marker) == MARKER => {
+            ([annex @ .., length, marker], []) if u64::from_le_bytes(*marker) == OLD_MARKER => {
                 let length = usize::try_from(u64::from_le_bytes(*length)).ok()?;
                 Some((length.div_ceil(WORD) == annex.len()).then(|| bytes.slice(..length))?)
             }
             _ => return None,
         };
-        Some(Self { values, annex })
+        Some(Self { values, pumps: None, annex })
+    }
+
+    fn of_arrays(mut arrays: ArrayReader, rows: usize) -> Option<Self> {
+        let (bits, given) =
+            (arrays.take::<u64>().filter(|bits| bits.len() == rows.div_ceil(64))?, arrays.take::<f64>()?);
+        let (mut values, mut given) = (vec![0.0; rows], given.iter());
+        for (values, mut bits) in values.chunks_mut(64).zip(bits.iter().copied()) {
+            while bits != 0 {
+                *values.get_mut(bits.trailing_zeros() as usize)? = *given.next()?;
+                bits &= bits - 1;
+            }
+        }
+        let (points, exchanges, rates) = (arrays.take::<u32>()?, arrays.take::<u8>()?, arrays.take::<f64>()?);
+        let pump = |((&point, &exchange), &rate)| Some((point, Exchange::of(exchange)?, rate));
+        let pumps = points.iter().zip(&*exchanges).zip(&*rates).map(pump).collect::<Option<Arc<[_]>>>()?;
+        let annex = Some(arrays.take::<u8>()?.bytes().clone()).filter(|annex| !annex.is_empty());
+        let is_whole = [points.len(), exchanges.len(), rates.len()] == [pumps.len(); 3] && points.is_sorted();
+        (is_whole && given.next().is_none() && arrays.is_empty()).then(|| Self {
+            values: values.into(),
+            pumps: Some(pumps),
+            annex,
+        })
     }
 }
 
@@ -45,13 +100,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_annex_is_never_taken_for_values_nor_values_for_an_annex() {
-        let plain = Slab::from(vec![1.0, 2.0, 0.0]);
-        for annex in [None, Some(&b""[..]), Some(b"eight by"), Some(b"of eleven b")] {
-            let bytes = annex.map_or(plain.bytes().clone(), |annex| StoredRhs::encode(&plain, annex));
-            let expected = StoredRhs { values: plain.clone(), annex: annex.map(Bytes::from) };
-            assert_eq!(StoredRhs::decode(bytes.clone(), 3), Some(expected));
-            assert!([0, 1, 2, 4].into_iter().all(|rows| StoredRhs::decode(bytes.clone(), rows).is_none()));
+    fn a_forcing_comes_back_whole_and_only_for_its_own_rows() {
+        let (values, pumps) = (Slab::from(vec![1.0, 0.0, -0.0, 2.0]), [(1, Exchange::Wells, 3.0)]);
+        let plain = StoredRhs { values: values.clone(), pumps: None, annex: None };
+        let full = StoredRhs { pumps: Some(pumps.into()), annex: Some(Bytes::from("of eleven b")), ..plain.clone() };
+        for (bytes, expected) in
+            [(values.bytes().clone(), plain), (StoredRhs::encode(&values, &pumps, b"of eleven b"), full)]
+        {
+            assert_eq!(StoredRhs::decode(bytes.clone(), 4), Some(expected));
+            assert!([0, 3, 65].into_iter().all(|rows| StoredRhs::decode(bytes.clone(), rows).is_none()));
+            assert!((0..bytes.len()).all(|length| StoredRhs::decode(bytes.slice(..length), 4).is_none()));
         }
     }
 }

@@ -75,16 +75,17 @@ fn a_symmetric_tile_is_stored_in_under_half_the_bytes_and_read_back_without_bein
     for name in ["basin:side=60", "ragged:side=60"] {
         let model: Gallery = name.parse().unwrap();
         let layout = model.layout(&three_sites(), Some(4)).unwrap();
-        // A layout that is not symmetric has its rows made in sparse form.
-        let sparse = model.patch(&Layout { symmetric: false, ..layout.clone() }, BlockId(1));
-        let bytes = model.patch(&layout, BlockId(1)).encode();
-        assert!(2 * bytes.len() < sparse.encode().len(), "{name}");
+        let (tile, sparse) = (model.patch(&layout, BlockId(1)), in_sparse_form(&model.patch(&layout, BlockId(1))));
+        for bytes in [tile.encode(), tile.with_values(sparse.sparse().values.to_vec()).encode()] {
+            assert!(2 * bytes.len() < sparse.encode().len(), "{name}");
 
-        let patch = Patch::decode(bytes).unwrap();
-        patch.fits(&layout).unwrap();
-        let (mut cursor, rows) = (patch.cursor(), 0..patch.stored_rows());
-        assert!(rows.clone().chain(rows.rev().step_by(5)).all(|point| cursor.row(point) == sparse.row(point)));
-        assert!(!patch.entries.is_expanded() && patch == sparse);
+            let patch = Patch::decode(bytes).unwrap();
+            patch.fits(&layout).unwrap();
+            let (mut cursor, rows) = (patch.cursor(), 0..patch.stored_rows());
+            assert!(rows.clone().chain(rows.rev().step_by(5)).all(|point| cursor.row(point) == sparse.row(point)));
+            assert!((0..patch.ids.len()).all(|point| patch.ids.at(point) == sparse.ids[point]));
+            assert!(!patch.entries.is_expanded() && patch == sparse);
+        }
     }
 }
 
@@ -92,7 +93,7 @@ fn a_symmetric_tile_is_stored_in_under_half_the_bytes_and_read_back_without_bein
 fn a_water_tables_tile_is_stored_in_under_half_the_bytes_and_read_back_without_being_expanded() {
     let model: Gallery = "wetland:side=60".parse().unwrap();
     let layout = model.layout(&three_sites(), Some(4)).unwrap();
-    let sparse = model.patch(&Layout { symmetric: false, ..layout.clone() }, BlockId(1));
+    let sparse = in_sparse_form(&model.patch(&layout, BlockId(1)));
     let listed = |terms: &Terms| Terms::new(terms.kind, terms.listed().starts.clone(), terms.listed().numbers.clone());
     let plain = Patch { terms: sparse.terms.as_ref().map(listed), ..sparse };
     let bytes = model.patch(&layout, BlockId(1)).encode();
@@ -106,7 +107,7 @@ fn a_water_tables_tile_is_stored_in_under_half_the_bytes_and_read_back_without_b
         assert_eq!((read.columns, read.entries), plain.row(point));
         assert_eq!(read.nonlinear.map(|(_, row)| (row.own, row.terms)), given.map(|(_, row)| (row.own, row.terms)));
     }
-    assert!(!patch.entries.is_expanded() && !patch.terms.as_ref().unwrap().is_expanded());
+    assert!(!patch.ids.is_expanded() && !patch.entries.is_expanded() && !patch.terms.as_ref().unwrap().is_expanded());
 }
 
 #[test]
@@ -150,16 +151,19 @@ fn new_values_keep_a_tiles_form_only_if_they_are_symmetric() {
 }
 
 #[test]
-fn whichever_byte_of_a_tiles_stencils_is_changed_it_is_refused_or_its_rows_are_sound() {
-    let model: Gallery = "ragged:side=5".parse().unwrap();
-    let layout = Layout { overlap: 1, ..model.layout(&three_sites(), Some(3)).unwrap() };
-    let bytes = model.patch(&layout, BlockId(1)).encode();
-    for (at, change) in (0..bytes.len()).flat_map(|at| [(at, 1), (at, 0x80)]) {
-        let mut damaged = bytes.to_vec();
-        damaged[at] ^= change;
-        if let Ok(patch) = Patch::decode(damaged.into()) {
-            let sparse = Patch::decode(in_sparse_form(&patch).encode()).unwrap();
-            assert!(patch.fits(&layout).is_err() || sparse.fits(&layout).is_ok(), "byte {at}");
+fn whichever_byte_of_a_tile_or_of_stencils_is_changed_it_is_refused_or_its_rows_are_sound() {
+    for (name, as_matrix) in [("ragged:side=5", true), ("ragged:side=5", false), ("wetland:side=4", false)] {
+        let model: Gallery = name.parse().unwrap();
+        let layout = Layout { overlap: 1, ..model.layout(&three_sites(), Some(3)).unwrap() };
+        let tile = model.patch(&layout, BlockId(1));
+        let bytes = if as_matrix { tile.with_values(tile.sparse().values.to_vec()).encode() } else { tile.encode() };
+        for (at, change) in (0..bytes.len()).flat_map(|at| [(at, 1), (at, 0x80)]) {
+            let mut damaged = bytes.to_vec();
+            damaged[at] ^= change;
+            if let Ok(patch) = Patch::decode(damaged.into()) {
+                let sparse = Patch::decode(in_sparse_form(&patch).encode()).unwrap();
+                assert!(patch.fits(&layout).is_err() || sparse.fits(&layout).is_ok(), "{name}, byte {at}");
+            }
         }
     }
 }
@@ -169,8 +173,8 @@ fn a_patch_cut_short_anywhere_or_of_another_version_is_refused() {
     let bytes = a_tile().1.encode();
     assert!((0..bytes.len()).all(|length| Patch::decode(bytes.slice(..length)).is_err()));
     let mut newer = bytes.to_vec();
-    newer[7] += 1;
-    assert!(Patch::decode(newer.into()).unwrap_err().to_string().contains("has format 2"));
+    newer[7] = 3;
+    assert!(Patch::decode(newer.into()).unwrap_err().to_string().contains("has format 3"));
 }
 
 #[test]
@@ -178,7 +182,7 @@ fn each_broken_promise_of_a_patch_is_named() {
     type Damage = fn(&mut Patch);
     let damages: [(Damage, &str); 9] = [
         (|patch| patch.within[2] += 1, "points are miscounted"),
-        (|patch| patch.ids = with(&patch.ids, 0, 999), "points are out of order"),
+        (|patch| patch.ids = with(&patch.ids.listed(), 0, 999).into(), "points are out of order"),
         (|patch| rows(patch).starts = with(&patch.sparse().starts, 1, u32::MAX), "entries are miscounted"),
         (|patch| rows(patch).values = with(&patch.sparse().values, 5, f64::NAN), "not finite"),
         (

@@ -1,13 +1,15 @@
 //! The rows of a grid as the tile of an aquifer.
 
-use freewheel_model::{BlockId, Cutting, Gallery, groundwater::tile::Rows};
+use freewheel_model::{BlockId, Cutting, Gallery, Patch, groundwater::tile::Rows};
 
 #[test]
 fn a_tile_has_the_rows_of_its_patch() {
     for name in ["basin:side=40", "wetland:side=40", "ragged:side=40"] {
         let model = name.parse::<Gallery>().unwrap();
         let layout = model.cut(&Cutting { blocks: Some(4), ..Cutting::default() }).unwrap();
-        let patch = model.patch(&layout, BlockId(1));
+        let stored = model.patch(&layout, BlockId(1));
+        let patch = Patch::decode(stored.with_values(stored.sparse().values.to_vec()).encode()).unwrap();
+        assert!(stored.stored_tile().is_some() && patch.stored_tile().is_none());
         let (tile, withdrawals) = patch.tile(layout.grid.unwrap()).expect(name);
         let (beside, count, mut points) = (tile.columns.beside(), tile.columns.len(), vec![0; tile.cells()]);
         tile.for_each_point(|cell, point| points[cell] = point as u32);

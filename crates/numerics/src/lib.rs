@@ -2,6 +2,7 @@
 
 pub mod aggregation;
 pub mod algebraic;
+mod arrays;
 mod compensated;
 mod csr;
 pub mod grid;
@@ -12,6 +13,7 @@ pub mod network;
 mod relaxation;
 mod slab;
 
+pub use arrays::{ArrayReader, ArrayWriter};
 pub use compensated::compensated_residual;
 pub use csr::{Csr, CsrView, Real, prefetch};
 pub use krylov::{Absorbed, ConjugateResiduals, Subspace, dot};

@@ -1,7 +1,7 @@
 //! Making a layered model's blocks from its Zarr store, wherever that can be read.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Mutex},
 };
 
@@ -23,6 +23,7 @@ pub(crate) struct Assembly {
     marks: Vec<IslandMark>,
     /// Of the blocks that have been made.
     loose_pieces: Mutex<LoosePieces>,
+    intakes: Mutex<BTreeMap<BlockId, Arc<Intake>>>,
 }
 
 impl Assembly {
@@ -35,7 +36,14 @@ impl Assembly {
             let past = past
                 .map(|past| Stresses::open(&layout, &step, &Default::default()).map(|stresses| (past, stresses)))
                 .transpose()?;
-            Ok(Arc::new(Self { aquifer, layout, past, marks, loose_pieces: Mutex::default() }))
+            Ok(Arc::new(Self {
+                aquifer,
+                layout,
+                past,
+                marks,
+                loose_pieces: Mutex::default(),
+                intakes: Mutex::default(),
+            }))
         })
         .await
     }
@@ -43,17 +51,21 @@ impl Assembly {
     /// The block's rows and its right-hand side.
     pub async fn block(self: Arc<Self>, block: BlockId) -> Result<[Bytes; 2]> {
         let this = self.clone();
-        let Stored { rows, rhs, loose_pieces } =
+        let Stored { rows, rhs, loose_pieces, intake } =
             blocking(move || Ok(Window::read(&this.aquifer, &this.layout, block)?.stored(&this.marks)?)).await?;
         self.loose_pieces.lock().expect("no panic holds it").insert(block, loose_pieces);
+        let intake = Arc::new(intake);
+        self.intakes.lock().expect("no panic holds it").insert(block, intake.clone());
         let Some((past, _)) = &self.past else { return Ok([rows, rhs]) };
         let this = self.clone();
         let outline = blocking(move || Ok(this.aquifer.outline(&this.layout, block)?)).await?;
         let heads = past.on_patch(block, &outline).await?;
         blocking(move || {
             let (_, stresses) = self.past.as_ref().expect("it was just there");
-            let intake = Intake::of(&rows)?;
-            let rhs = intake.night(&self.layout, block, stresses)?.stored_after_heads(&intake, &heads);
+            let rhs = intake
+                .night(&self.layout, block, stresses)?
+                .after_heads(&intake, &heads)
+                .map(|night| intake.stored(&night));
             let misfit = || Error::conflict("the heads before this step do not fit its model; load the model again");
             Ok([rows, rhs.ok_or_else(misfit)?])
         })
@@ -67,6 +79,10 @@ impl Assembly {
             Ok([self.aquifer.readings()?, of_step.unwrap_or_default()].concat())
         })
         .await
+    }
+
+    pub fn take_intake(&self, block: BlockId) -> Option<Arc<Intake>> {
+        self.intakes.lock().expect("no panic holds it").remove(&block)
     }
 
     pub fn take_loose_pieces(&self) -> LoosePieces {

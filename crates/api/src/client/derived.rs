@@ -90,11 +90,6 @@ fn source_of(model: &Model) -> &str {
     model.derivation.as_ref().map_or(&model.name, |derivation| &derivation.source)
 }
 
-/// Whether it was derived from another load of what `original` stems from, as before a site went away.
-pub(super) fn is_of_another_load(model: &Model, original: &Model) -> bool {
-    model.derivation.as_ref().is_some_and(|it| it.parent.0 != original.id && it.source == source_of(original))
-}
-
 /// Of the models that were derived before there were records of it, only the name tells.
 fn parent_by_name(name: &str) -> Option<&str> {
     let is_hash = |text: &str| text.len() == 16 && text.bytes().all(|digit| digit.is_ascii_hexdigit());
@@ -121,20 +116,12 @@ impl Client {
         Ok(model)
     }
 
-    pub(super) async fn has_model(&self, name: &str) -> Result<bool> {
-        match self.model(name).await {
-            Err(Error { kind: ErrorKind::NotFound, .. }) => Ok(false),
-            found => found.map(|_| true),
-        }
-    }
-
-    /// Whether this key's job is on a model that edits made. A repeat must be compared with it there.
-    pub(super) async fn has_edited_model(&self, key: &str, is_alike: impl Fn(&Job, &Model) -> bool) -> Result<bool> {
-        let Some(job) = self.job_with_key(key).await? else { return Ok(false) };
-        match self.model(&job.model.to_string()).await {
-            Err(Error { kind: ErrorKind::NotFound, .. }) => Ok(false),
-            model => model.map(|model| is_edited(&model) && is_alike(&job, &model)),
-        }
+    /// Up to format 5, other wells in a water table made a model of their own. This is it, if the key's job is on one that was
+    /// made from `parent`. A repeat must be compared with the job there.
+    pub(super) async fn model_of_other_wells(&self, key: &str, parent: u64) -> Result<Option<u64>> {
+        let Some(job) = self.job_with_key(key).await? else { return Ok(None) };
+        let is_of_wells = |it: Derivation| it.difference == Difference::Wells && it.parent.0 == parent;
+        Ok(self.derivation_of(job.model).await?.is_some_and(is_of_wells).then_some(job.model))
     }
 
     /// Deletes a job of the series `owner`, and the models that were made for it, down to one that `is_needed` again.

@@ -1,7 +1,6 @@
 //! Turning a job with edits into an ordinary one, on data that the workers have edited and stored.
 //!
 //! Changed coefficients make a model of their own, named after the edits, so that jobs which share them share its set-up.
-//! So do changed wells in a water table, which are terms of the rows.
 
 use std::sync::Arc;
 
@@ -10,13 +9,7 @@ use freewheel_protocol::Difference;
 use futures::future;
 use serde_json::json;
 
-use super::{
-    Call, Client, Progress,
-    commission::Commission,
-    derived::{Label, is_of_another_load},
-    pinning::Sources,
-    upload::Reservation,
-};
+use super::{Call, Client, Progress, commission::Commission, derived::Label, pinning::Sources, upload::Reservation};
 use crate::{
     Error, ErrorKind, Result,
     json::{BeginUpload, Job, Model, Recipe, Submission, Uploading},
@@ -56,25 +49,17 @@ impl Client {
 
         let (of_matrix, of_rhs): (Vec<_>, Vec<_>) = edits.into_iter().partition(Edit::changes_matrix);
         let has_own_rhs = !of_rhs.is_empty() || step.is_some() || gallery.is_some();
-        let repumped = Recipe::EditedWells { model, edits: of_rhs.clone() };
+        let wells = of_rhs.clone();
         let rhs = has_own_rhs.then_some(Recipe::Rhs { model, gallery, edits: of_rhs, step: after });
         let on = |model: String| self.submit_with(Submission { model, ..submission.clone() }, &layout, rhs.as_ref());
         if of_matrix.is_empty() && step.is_none() {
-            let inputs = json!([repumped, "with what was added over wells"]);
-            let label = Label::derived(original, &submission, Difference::Wells, &inputs);
-            let key = submission.key.as_deref().unwrap_or_default();
-            let may_be_twin =
-                |_: &Job, model: &Model| layout.nonlinear.is_some() && is_of_another_load(model, original);
-            match on(model.to_string()).await {
-                Err(error) if error == Recipe::needs_repumping() => {}
-                // The key's job may be on the model that was made for it, so that is where a repeat is compared with it.
-                Err(Error { kind: ErrorKind::Conflict, .. })
-                    if self.has_model(&label.name).await? || self.has_edited_model(key, may_be_twin).await? => {}
-                outcome => return outcome,
+            let job = on(model.to_string()).await;
+            if let Err(Error { kind: ErrorKind::Conflict, .. }) = job
+                && let Some(older) = self.older_model_of_wells(original, &submission, &wells).await?
+            {
+                return self.submit_stored(&Submission { model: older.id.to_string(), ..submission }).await;
             }
-            let made =
-                self.store_made(&label, edited_layout, &repumped, &Sources::default(), &Progress::default()).await;
-            return self.submit_stored(&Submission { model: made?.id.to_string(), ..submission }).await;
+            return job;
         }
         let difference = if step.is_some() { Difference::Stepped } else { Difference::Edited };
         let recipe = Recipe::Model { model, edits: of_matrix, step, spared_pins: Vec::new() };
@@ -94,6 +79,21 @@ impl Client {
             self.store_made(&label, edited_layout, &recipe, &Sources::default(), &Progress::default()).await?;
         }
         on(name).await
+    }
+
+    /// Up to format 5, edits to the wells in a water table made a model of their own. A repeat must be compared with its job there.
+    async fn older_model_of_wells(
+        &self,
+        original: &Model,
+        submission: &Submission,
+        edits: &[Edit],
+    ) -> Result<Option<Model>> {
+        let inputs =
+            json!([{ "edited-wells": { "model": original.id, "edits": edits } }, "with what was added over wells"]);
+        match self.model(&Label::derived(original, submission, Difference::Wells, &inputs).name).await {
+            Err(Error { kind: ErrorKind::NotFound, .. }) => Ok(None),
+            found => found.map(Some),
+        }
     }
 
     async fn inactive_wells(&self, model: u64, edits: &[Edit]) -> Result<Option<InactiveWells>> {

@@ -1,8 +1,7 @@
 //! A job under the stresses of another night or time step, which the workers read from Zarr and add to what they have.
 //!
-//! That changes only the right-hand side, so the model's set-up is kept. There are two exceptions, whose jobs run on models
-//! of their own. A well that pumps from a water table is a term of its row, so if it changes the stored rows are edited.
-//! And a time step of another length, or with other boundaries, has other rows, which are assembled from the store.
+//! That changes only the forcing, so the job needs no model of its own. But a time step of another length, or with other
+//! boundaries, has other rows, which are assembled from the store.
 
 use freewheel_layered::Stresses;
 use freewheel_model::{Edit, Forcing, Layout, Origin};
@@ -70,22 +69,14 @@ impl Client {
         };
         // A copy that is stale explains more than whatever it made go wrong.
         let (approved, job) = tokio::join!(approval.clone(), on(model.id));
-        let (Approval { sources, stresses_hash }, key) = (approved?, submission.key.as_deref().unwrap_or_default());
-        let is_alike = |job: &Job, _: &Model| {
-            job.model != model.id && (job.stresses_hash, job.time_step) == (stresses_hash, submission.time_step)
-        };
-        let inputs = json!([key, stresses_hash, submission.time_step, edits]);
-        let label = Label::derived(&model, &submission, Difference::Wells, &inputs);
-        match job {
-            Err(error) if error == Recipe::needs_repumping() => {}
-            // The key's job cannot be looked up until it is acknowledged, but the model that was made for it can.
-            Err(Error { kind: ErrorKind::Conflict, .. })
-                if self.has_model(&label.name).await? || self.has_edited_model(key, is_alike).await? => {}
-            outcome => return outcome,
+        approved?;
+        if let Err(Error { kind: ErrorKind::Conflict, .. }) = job
+            && let Some(older) =
+                self.model_of_other_wells(submission.key.as_deref().unwrap_or_default(), model.id).await?
+        {
+            return on(older).await;
         }
-        let recipe = Recipe::Repumped(forced(model.id), edits.clone());
-        let made = self.store_made(&label, (*layout).clone(), &recipe, &sources, &Progress::default()).await;
-        on(made?.id).await
+        job
     }
 
     /// The model that has a time step's rows, which is made if need be. To be called where the store can be read.

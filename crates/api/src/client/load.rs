@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use freewheel_layered::Seals;
-use freewheel_model::{BlockId, Cutting, Gallery, Input, Layout, Origin, System, kind::groundwater::FaceRule};
+use freewheel_model::{BlockId, Cutting, Gallery, Input, Layout, Origin, System};
 use serde_json::json;
 
 use super::{
@@ -133,7 +133,7 @@ impl Client {
     /// Loading it would make a twin, on which that would begin anew.
     async fn outdated_but_in_use(&self, name: &str, layout: &Layout) -> Result<Option<Model>> {
         let model = match self.model(name).await {
-            Ok(model) if model.face_rule == FaceRule::Uncapped && *self.layout(model.id).await? == *layout => model,
+            Ok(model) if !model.has_tiles && *self.layout(model.id).await? == *layout => model,
             Ok(_) | Err(Error { kind: ErrorKind::NotFound, .. }) => return Ok(None),
             Err(error) => return Err(error),
         };

@@ -73,8 +73,9 @@ impl Reader {
     /// Lists at most so many. Each block's are found where it lies, so only they travel.
     pub async fn shortfall(&self, most: usize) -> Result<Shortfall> {
         let part = async |block| -> Result<Shortfall> {
-            let [rows, heads] = [&self.rows, &self.values].map(|it| it.pinned().blob(block));
-            let call = Call::post("/v1/shortfalls", &BlockShortfall { model: self.model, rows, heads, most }).slow();
+            let [rows, rhs, heads] = [&self.rows, &self.rhs, &self.values].map(|it| it.pinned().blob(block));
+            let call =
+                Call::post("/v1/shortfalls", &BlockShortfall { model: self.model, rows, rhs, heads, most }).slow();
             self.rows.ask_home_first(block, &call, |bytes| parse(&bytes).ok()).await
         };
         let can_dry =

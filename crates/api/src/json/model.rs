@@ -32,6 +32,9 @@ pub struct Model {
     /// `capped`, or `uncapped` if it was stored under format 4 or earlier. New jobs on either have capped faces.
     #[schema(value_type = String, example = "capped")]
     pub face_rule: FaceRule,
+    /// False if it was stored under format 5 or earlier. A layered aquifer then takes twice the disk, until it is loaded again.
+    #[serde(default)]
+    pub has_tiles: bool,
     /// Only in the answer to a load: what the user should know before trusting a result.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub warning: Option<String>,
@@ -147,6 +150,7 @@ impl From<&ModelRecord> for Model {
             amplification: record.amplification.map(Into::into),
             derivation: record.derivation.as_deref().cloned(),
             face_rule: record.face_rule,
+            has_tiles: record.has_tiles,
             warning: None,
         }
     }

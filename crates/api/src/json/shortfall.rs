@@ -36,6 +36,7 @@ pub struct ShortWell {
 pub struct BlockShortfall {
     pub model: u64,
     pub rows: BlobName,
+    pub rhs: BlobName,
     pub heads: BlobName,
     pub most: usize,
 }

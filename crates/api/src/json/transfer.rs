@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Job;
-use crate::Error;
 
 /// A dataset, and the BLAKE3 hash of each of its blocks. No other bytes count as a copy.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -162,10 +161,6 @@ pub enum Recipe {
     Rhs { model: u64, gallery: Option<String>, edits: Vec<Edit>, step: Option<(TimeStep, u64)> },
     /// A stored layered model's right-hand side under other stresses, edited.
     Forced(Forced, Vec<Edit>),
-    /// Its rows and its right-hand side under those, if they change the wells that are terms of its rows.
-    Repumped(Forced, Vec<Edit>),
-    /// Its rows and its own right-hand side, edited, if the edits change those wells.
-    EditedWells { model: u64, edits: Vec<Edit> },
     /// The rows and the right-hand side of a layered model, from the store that its layout names, with its islands' marks.
     Layered(Arc<Layout>, Vec<IslandMark>),
 }
@@ -287,13 +282,6 @@ pub struct Check {
 pub enum Checked {
     Borders(Vec<(BlockId, Bytes)>),
     Tally(Box<Tally>),
-}
-
-impl Recipe {
-    /// What a worker answers to [`Self::Forced`] if [`Self::Repumped`] must come first.
-    pub(crate) fn needs_repumping() -> Error {
-        Error::conflict("these stresses change wells that pump from a water table, which are part of the model's rows")
-    }
 }
 
 impl Place {

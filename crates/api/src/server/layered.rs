@@ -105,9 +105,14 @@ async fn budget(
 async fn block_budget(State(gateway): Worker, Json(of): Json<BlockBudget>) -> Result<Json<Budget>> {
     let _turn = gateway.makings.acquire().await;
     let past = OptionFuture::from(of.past.map(|past| gateway.blob(past))).map(Option::transpose);
-    let (intake, rhs, heads, past) =
-        tokio::try_join!(gateway.intake(of.rows), gateway.blob(of.rhs), gateway.blob(of.heads), past)?;
-    let mut vectors = Vectors { heads, rhs, past, loaded_rhs: None };
+    let (intake, rows, rhs, heads, past) = tokio::try_join!(
+        gateway.intake(of.rows),
+        gateway.blob(of.rows),
+        gateway.blob(of.rhs),
+        gateway.blob(of.heads),
+        past
+    )?;
+    let mut vectors = Vectors { rows, heads, rhs, past, loaded_rhs: None };
     if !intake.explains(&vectors.rhs) {
         let model = gateway.numbered_model(ModelId(of.model)).await?;
         let (loaded, block) = (gateway.pinned(model.rhs, model.id).await?, of.rows.block);

@@ -22,9 +22,8 @@ use crate::{
     json::{Forced, LoosePieces, Made, Making, Pinned, Recipe},
 };
 
-/// The peak for a cell while its block is made and stored. A confined one takes 250 to 350 bytes, one with a general head or a
-/// water table 550, and one with a river and a drain 700.
-const BYTES_PER_CELL: u64 = 700;
+/// The peak for a cell while its block is made and stored, if it has a water table, a river and a drain.
+const BYTES_PER_CELL: u64 = 450;
 /// A matrix's entry is held as it was stored, expanded, edited and encoded.
 const BYTES_PER_ENTRY: u64 = 48;
 
@@ -79,14 +78,6 @@ async fn follow(gateway: Arc<Gateway>, client: Client, recipe: Recipe, batch: Ba
             let forcer = Forcer::open(&gateway, forced, edits).await?;
             forcer.clone().vouch(batch.each(&forcer.edited.layout, |block| forcer.clone().rhs(block)).await?).await
         }
-        Recipe::EditedWells { model, edits } => {
-            let edited = Edited::open(&gateway, model, edits, None).await?;
-            batch.each(&edited.layout, |block| edited.clone().with_other_wells(block)).await
-        }
-        Recipe::Repumped(forced, edits) => {
-            let forcer = Forcer::open(&gateway, forced, edits).await?;
-            forcer.clone().vouch(batch.each(&forcer.edited.layout, |block| forcer.clone().model(block)).await?).await
-        }
         Recipe::Layered(layout, marks) => {
             layout.validate()?;
             let make = async {
@@ -99,6 +90,13 @@ async fn follow(gateway: Arc<Gateway>, client: Client, recipe: Recipe, batch: Ba
                     assembly.clone().block(block).await.map(Vec::from)
                 };
                 let made = batch.each(&layout, &in_turn).await?;
+                // The first night then need not read the rows.
+                for (&(block, _), hashes) in batch.blocks.iter().zip(&made.hashes) {
+                    hashes
+                        .iter()
+                        .zip(assembly.take_intake(block))
+                        .for_each(|(&hash, it)| gateway.intakes.insert(hash, it));
+                }
                 Ok(Made {
                     loose_pieces: assembly.take_loose_pieces(),
                     readings: assembly.clone().readings().await?,
@@ -163,8 +161,7 @@ impl Batch<'_> {
 
     async fn save(&self, dataset: u64, block: BlockId, bytes: Bytes, mirror: Option<WorkerId>) -> Result<Hash> {
         let made = bytes.clone();
-        let (hash, intake) = blocking(move || Ok((Hash::of(&made), Intake::of(&made).ok()))).await?;
-        intake.into_iter().for_each(|intake| self.gateway.intakes.insert(hash, intake.into()));
+        let hash = blocking(move || Ok(Hash::of(&made))).await?;
         self.gateway.handle.save(BlobName { dataset: DatasetId(dataset), block, hash }, bytes, mirror).await?;
         Ok(hash)
     }
@@ -217,17 +214,6 @@ impl Edited {
         };
         let night = intake.stored_night(self.gateway.blob(self.rhs.blob(block)).await?)?;
         Ok(Some((intake.clone(), self.edited_night(block, intake, night).await?)))
-    }
-
-    async fn with_other_wells(self: Arc<Self>, block: BlockId) -> Result<Vec<Bytes>> {
-        let (intake, night) = self.own_night(block).await?.ok_or_else(Intake::absent)?;
-        self.repumped(block, intake, night).await
-    }
-
-    /// The rows with this night's wells as their terms, and its right-hand side.
-    async fn repumped(&self, block: BlockId, intake: Arc<Intake>, night: Night) -> Result<Vec<Bytes>> {
-        let rows = self.gateway.blob(self.rows.blob(block)).await?;
-        blocking(move || Ok(vec![intake.rows_for(&night, rows)?, night.stored()])).await
     }
 
     async fn stored(&self, block: BlockId) -> Result<(Bytes, Bytes)> {
@@ -285,11 +271,16 @@ impl Edited {
         let mut rows = None;
         if self.editor()?.may_change_supply(block) {
             match self.own_night(block).await? {
-                Some((intake, night)) if !intake.suits(&night) => return Err(Recipe::needs_repumping()),
-                Some((_, night)) => {
-                    let stepped =
-                        move || Ok(self.editor()?.stepped(&outline.ids, night.rhs().into(), past.as_deref())?);
-                    return Ok(vec![blocking(stepped).await?.bytes().clone()]);
+                Some((intake, night)) => {
+                    let stepped = move || {
+                        let values = self.editor()?.stepped(&outline.ids, night.rhs().into(), past.as_deref())?;
+                        Ok(match (intake.suits(&night), &self.step) {
+                            (true, _) => values.bytes().clone(),
+                            (false, Some(_)) => StoredRhs::encode(&values, night.pumps(), &[]),
+                            (false, None) => intake.stored(&night),
+                        })
+                    };
+                    return Ok(vec![blocking(stepped).await?]);
                 }
                 None => rows = Some(self.gateway.blob(self.rows.blob(block)).await?),
             }
@@ -337,11 +328,6 @@ impl Forcer {
 
     async fn rhs(self: Arc<Self>, block: BlockId) -> Result<Vec<Bytes>> {
         let (intake, night) = self.night(block).await?;
-        if intake.suits(&night) { Ok(vec![night.stored()]) } else { Err(Recipe::needs_repumping()) }
-    }
-
-    async fn model(self: Arc<Self>, block: BlockId) -> Result<Vec<Bytes>> {
-        let (intake, night) = self.night(block).await?;
-        self.edited.repumped(block, intake, night).await
+        blocking(move || Ok(vec![intake.stored(&night)])).await
     }
 }

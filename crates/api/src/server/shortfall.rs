@@ -5,7 +5,7 @@ use axum::{
     extract::{Path, State},
 };
 use freewheel_model::{
-    Patch, Slab,
+    Patch, Slab, StoredRhs,
     groundwater::{Outlets, Withdrawal},
 };
 use freewheel_protocol::ModelId;
@@ -40,17 +40,20 @@ async fn shortfall(
 async fn block_shortfall(State(gateway): Worker, Json(of): Json<BlockShortfall>) -> Result<Json<Shortfall>> {
     let _turn = gateway.makings.acquire().await;
     let layout = gateway.layout(ModelId(of.model)).await?;
-    let pumps = if layout.origin.is_some() {
-        gateway.intake(of.rows).await?.pump_outlets().clone()
-    } else {
-        let rows = gateway.blob(of.rows).await?;
-        blocking(move || Ok(Outlets::withdrawals_of(&Patch::decode(rows)?))).await?
-    };
+    let misfit = move || Error::invalid(format!("a vector does not fit the rows of block {}", of.rows.block));
+    let intake = if layout.origin.is_some() { Some(gateway.intake(of.rows).await?) } else { None };
+    let (rows, rhs) = tokio::try_join!(gateway.blob(of.rows), gateway.blob(of.rhs))?;
+    let pumps = blocking(move || {
+        let patch = Patch::decode(rows)?;
+        let rhs = StoredRhs::decode(rhs, patch.stored_rows()).ok_or_else(misfit)?;
+        let of_matrix = || Outlets::of_pumps(&patch, &patch.pumps());
+        intake.map_or_else(of_matrix, |intake| intake.pump_outlets(&patch, &rhs)).ok_or_else(misfit)
+    });
+    let pumps = pumps.await?;
     if pumps == Outlets::default() {
         return Ok(Json(Shortfall::default()));
     }
     let heads = Slab::<f64>::from_bytes(gateway.blob(of.heads).await?);
-    let misfit = move || Error::invalid(format!("the heads do not fit the rows of block {}", of.rows.block));
     let short = blocking(move || heads.and_then(|heads| pumps.short_wells(&heads)).ok_or_else(misfit)).await?;
     if short.is_empty() {
         return Ok(Json(Shortfall::default()));

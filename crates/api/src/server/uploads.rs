@@ -82,10 +82,12 @@ async fn put_vector(
 ) -> Result<Json<Hashed>> {
     let _turn = gateway.turns.acquire().await;
     let ids = row_ids(&gateway, name((put.rows, at.1), put.rows_hash), put.extent).await?;
-    // A layered model's right-hand side has an annex, with at most a number for each row and a few more.
-    let bytes = receive(body, 2 * ids.bytes().len() + 1024).await?;
+    // A layered model's forcing has its withdrawals too, of which a row may have any number.
+    let most = if matches!(put.extent, Extent::Stored) { MAX_BLOB_BYTES } else { ids.bytes().len() + 1024 };
+    let bytes = receive(body, most).await?;
     let stored = StoredRhs::decode(bytes.clone(), ids.len());
-    let stored = stored.filter(|stored| stored.annex.is_none() || matches!(put.extent, Extent::Stored));
+    let stored = stored
+        .filter(|stored| (stored.annex.is_none() && stored.pumps.is_none()) || matches!(put.extent, Extent::Stored));
     let values = stored.ok_or_else(|| Error::invalid(format!("block {} needs {} values", at.1, ids.len())))?.values;
     let whole = bytes.clone();
     let hash = blocking(move || match values.iter().position(|value| !value.is_finite()) {

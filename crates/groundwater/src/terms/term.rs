@@ -15,6 +15,11 @@ impl Extent {
     pub fn new(bottom: f64, thickness: f64) -> Self {
         Self { bottom, thickness }
     }
+
+    /// The part of it that is wet at this head. NaN counts as full.
+    pub fn wet_part(self, head: f64) -> f64 {
+        if head < self.bottom + self.thickness { ((head - self.bottom) / self.thickness).max(0.0) } else { 1.0 }
+    }
 }
 
 /// The cell on the other side of a face.
@@ -145,12 +150,22 @@ impl Term {
         }
     }
 
+    /// The head above which it takes water, if it is a drain or evapotranspiration.
+    pub fn sill(self) -> Option<f64> {
+        match self {
+            Self::Boundary { conductance, stage, floor, .. } if conductance > 0.0 && floor >= stage => Some(stage),
+            Self::Evapotranspiration { surface, depth, .. } => Some(surface - depth),
+            _ => None,
+        }
+    }
+
     /// Whether its flow depends on how wet the row's own cell is.
     pub fn needs_extent(self) -> bool {
         matches!(self, Self::Face { .. } | Self::Upstream { .. } | Self::Well { .. })
     }
 
-    pub(super) fn is_physical(self) -> bool {
+    #[inline]
+    pub fn is_physical(self) -> bool {
         let amount = |number: f64| (0.0..f64::INFINITY).contains(&number);
         let is_solid = |it: Extent| it.bottom < f64::INFINITY && amount(it.thickness) && it.thickness > 0.0;
         let is_known = |beyond| !matches!(beyond, Beyond::Fixed(head) if head.is_infinite());

@@ -1,6 +1,6 @@
 //! What only some cells have. A list is one array for each field, in order of cell, and a cell may come any number of times.
 
-use freewheel_numerics::Slab;
+use freewheel_numerics::{ArrayReader, ArrayWriter, Slab};
 
 use crate::terms::{Beyond, Extent, Term};
 
@@ -28,7 +28,17 @@ macro_rules! list {
             }
 
             pub fn iter(&self) -> impl Iterator<Item = $Record> {
-                (0..self.cell.len()).map(|at| self.get(at))
+                let (cell, $($field),+) = (&*self.cell, $(&*self.$field),+);
+                (0..cell.len()).map(move |at| $Record { cell: cell[at], $($field: $field[at]),+ })
+            }
+
+            pub fn write<'a>(&'a self, to: &mut ArrayWriter<'a>) {
+                to.push(&self.cell)$(.push(&self.$field))+;
+            }
+
+            pub fn read(from: &mut ArrayReader) -> Option<Self> {
+                let list = Self { cell: from.take()?, $($field: from.take()?),+ };
+                [$(list.$field.len()),+].iter().all(|&length| length == list.cell.len()).then_some(list)
             }
         }
 

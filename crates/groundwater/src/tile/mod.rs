@@ -7,18 +7,22 @@
 //! [`Withdrawals`] are the *forcing*, which changes from job to job. [`Rows`] is the plain reading of all this, one cell at
 //! a time, and says what each array means in [terms](crate::terms).
 
+mod assembly;
+mod check;
 mod columns;
+mod format;
 mod lists;
 mod rows;
 
 use std::ops::Range;
 
+pub use assembly::{At, Ground, Presence};
 pub use columns::{Columns, NO_COLUMN};
 use freewheel_numerics::Slab;
 pub use lists::*;
 pub use rows::{Equation, Rows};
 
-use crate::terms::Extent;
+use crate::{Reservoir, terms::Extent};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Tile {
@@ -100,6 +104,11 @@ impl Role {
     const ALL: [Self; 7] =
         [Self::Inactive, Self::Halo, Self::Fixed, Self::Isolated, Self::Linear, Self::Confined, Self::Convertible];
 
+    #[inline(always)]
+    pub fn of(number: u8) -> Self {
+        Self::ALL[usize::from(number)]
+    }
+
     /// Whether the cell's equation is a balance of flows.
     #[inline(always)]
     pub fn is_free(self) -> bool {
@@ -133,7 +142,23 @@ impl Tile {
 
     #[inline(always)]
     pub fn role(&self, cell: usize) -> Role {
-        Role::ALL[usize::from(self.roles[cell])]
+        Role::of(self.roles[cell])
+    }
+
+    /// A cell's layer and column.
+    #[inline]
+    pub fn locate(&self, cell: usize) -> [usize; 2] {
+        [cell / self.columns.len(), cell % self.columns.len()]
+    }
+
+    /// The [point](Self::for_each_point) of one active cell.
+    pub fn point(&self, cell: usize) -> u32 {
+        let [_, column] = self.locate(cell);
+        let above =
+            self.roles[column..cell].iter().step_by(self.columns.len()).filter(|&&role| role != Role::Inactive as u8);
+        self.points
+            .as_ref()
+            .map_or_else(|| self.columns.first_points[column] + above.count() as u32, |points| points[cell])
     }
 
     pub fn table(&self, layer: usize) -> Option<&WaterTable> {
@@ -144,19 +169,35 @@ impl Tile {
     /// cells come first and the halo last. The cells come in order.
     #[inline(always)]
     pub fn for_each_point(&self, mut visit: impl FnMut(usize, usize)) {
-        let (roles, mut next) = (&*self.roles, self.columns.first_points.to_vec());
-        if let Some(points) = &self.points {
-            let active = points.iter().enumerate().filter(|&(cell, _)| roles[cell] != Role::Inactive as u8);
-            return active.for_each(|(cell, &point)| visit(cell, point as usize));
-        }
+        let count = self.columns.len();
+        self.for_each_active(
+            #[inline(always)]
+            |layer, column, point| visit(layer * count + column, point),
+        );
+    }
+
+    /// The same, with each cell's layer and column.
+    #[inline(always)]
+    pub fn for_each_active(&self, mut visit: impl FnMut(usize, usize, usize)) {
+        let (points, mut next) = (self.points.as_deref(), self.columns.first_points.to_vec());
         for layer in 0..self.layers {
-            for ((cell, &role), point) in self.layer(layer).zip(&roles[self.layer(layer)]).zip(&mut next) {
+            let cells = self.layer(layer);
+            for (column, (&role, next)) in self.roles[cells.clone()].iter().zip(&mut next).enumerate() {
                 if role != Role::Inactive as u8 {
-                    visit(cell, *point as usize);
-                    *point += 1;
+                    visit(layer, column, points.map_or(*next, |points| points[cells.start + column]) as usize);
+                    *next += 1;
                 }
             }
         }
+    }
+
+    /// What stores a free cell's water, in a time step.
+    #[inline]
+    pub fn reservoir(&self, layer: usize, column: usize) -> Option<Reservoir> {
+        let cell = layer * self.columns.len() + column;
+        let elastic = self.storage.as_ref().filter(|_| self.role(cell).is_free())?.elastic[cell];
+        let table = (self.role(cell) == Role::Convertible).then(|| self.table(layer)).flatten();
+        Some(Reservoir { elastic, water_table: table.map(|table| (table.extent(column), table.pores[column])) })
     }
 
     /// A vector by points as an array over cells, with 0 where it has no value.

@@ -16,7 +16,6 @@ pub struct Equation {
     length: usize,
     cells: [u32; 7],
     entries: [f64; 7],
-    /// Which of the seven each is.
     faces: [u8; 7],
     pub own: usize,
 }
@@ -30,6 +29,12 @@ impl Equation {
     #[inline(always)]
     pub fn entries(&self) -> &[f64] {
         &self.entries[..self.length]
+    }
+
+    /// Which of the seven each entry is.
+    #[inline(always)]
+    pub fn faces(&self) -> &[u8] {
+        &self.faces[..self.length]
     }
 
     #[inline(always)]

@@ -150,7 +150,7 @@ impl Marks {
             _ => (0.0, 0.0),
         };
         // An anchor that carries water has pushed its body against an outlet, which then seems to hold it.
-        (body == patch.ids[point] as f64 || carried != 0.0).then_some(())?;
+        (body == patch.ids.at(point) as f64 || carried != 0.0).then_some(())?;
         let (head, least) = (self.heads[point], Ties::of(equation, self.rhs[point]).least_for_wells);
         let full = equation.nonlinear.map_or(0.0, |(kind, row)| kind.start(row));
         // An island that was stored without its initial heads has been put at its level by its pin.
@@ -184,7 +184,7 @@ impl Marks {
             // It cannot stand where it was put, and must be left to find what holds it.
             HELD
         } else if pumped > noise || is_on_an_island(patch, point) && pumped > asked / 2.0 {
-            patch.ids[point] as f64
+            patch.ids.at(point) as f64
         } else {
             UNMARKED
         };

@@ -58,6 +58,8 @@ pub(crate) struct Levelled {
     /// The method's block, and the anchors that it was made with.
     inner: Box<dyn Unit>,
     anchors: Vec<(u32, f64)>,
+    /// Whether it was made with other withdrawals than the patch has.
+    is_outdated: bool,
     surveying: Option<Box<Surveying>>,
     settings: Settings,
     held_rows: Slab<u32>,
@@ -72,15 +74,16 @@ impl Levelled {
             patch,
             blocks,
             anchors,
+            is_outdated: false,
             surveying,
             settings,
             held_rows,
         }
     }
 
-    /// Anchors change only the terms, so a new block says in its set-up just what the old one did.
+    /// Anchors and withdrawals change only the terms, so a new block says in its set-up just what the old one did.
     fn begin_method(&mut self, start: Start, anchors: Vec<(u32, f64)>, settings: Settings) {
-        if anchors != self.anchors {
+        if std::mem::take(&mut self.is_outdated) || anchors != self.anchors {
             let patch = if anchors.is_empty() { self.patch.clone() } else { self.patch.anchored(&anchors).into() };
             (self.inner, self.anchors) = ((self.make)(patch), anchors);
         }
@@ -110,6 +113,10 @@ impl Settings {
 
 impl Unit for Levelled {
     fn begin(&mut self, start: Start) {
+        if start.pumps.as_ref() != self.patch.other_pumps() {
+            self.patch = self.patch.under(start.pumps.as_ref()).expect("the host has applied them to the same rows");
+            self.is_outdated = true;
+        }
         match start.survey.clone() {
             Some(survey) => self.surveying = Some(Surveying::new(&self.patch, self.blocks, start, survey).into()),
             None => {

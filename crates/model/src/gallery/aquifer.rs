@@ -2,9 +2,12 @@
 
 use super::Source;
 use crate::{
-    BlockId, Census, Grid, Layout, Patch, Result, SiteShare, Slab, Stencil, Tile,
-    error::ensure,
-    groundwater::{self, Balance, Face, Stress},
+    BlockId, Census, Grid, Layout, Patch, Result, SiteShare, Slab, Tile,
+    error::{ensure, invalid},
+    groundwater::{
+        self, Flaw, Formulation, Stress,
+        tile::{At, Ground, Presence},
+    },
     has_lenses,
     patch::TilePoints,
 };
@@ -13,7 +16,6 @@ pub(super) const CELL_WIDTH: f64 = 100.0;
 pub(super) const CELL_AREA: f64 = CELL_WIDTH * CELL_WIDTH;
 /// The usual vertical conductivity, over that sideways.
 pub(super) const ANISOTROPY: f64 = 0.1;
-const VALID: &str = "the gallery's cells are valid";
 
 /// The ground, and what flows into it. Windows list their cells in order of row number.
 pub(super) trait Aquifer: Sync {
@@ -59,32 +61,40 @@ impl Cell {
     }
 }
 
-/// Makes the equation of one cell of a grid of squares. `ground` gives any cell of the grid, unless it is inactive.
-#[inline]
-pub(super) fn assemble(
-    balance: &mut Balance,
-    (grid, width): (Grid, f64),
-    place: [u32; 3],
-    ground: impl Fn([u32; 3]) -> Option<groundwater::Cell>,
-    stress: Option<Stress>,
-) -> Stencil {
-    let own = ground(place).expect("only an active cell has a row");
-    balance.begin(own);
-    let stencil = balance.cross_layered(|axis, step| {
-        let (lengths, mut beside) = ([grid.rows, grid.columns, grid.layers], place);
-        beside[axis] = place[axis].checked_add_signed(step).filter(|&index| index < lengths[axis])?;
-        let other = ground(beside)?;
-        let face = match axis {
-            2 => Face::between_layers(step, &own, &other),
-            _ => Face::between_rectangles(axis, [width; 2], [width; 2], 0.0),
-        };
-        Some((face, other))
-    });
-    stress
-        .into_iter()
-        .try_for_each(|stress| balance.meet(stress))
-        .and_then(|()| balance.end_layered(stencil))
-        .expect(VALID)
+/// A grid of squares, as a function gives its cells and another their boundaries. A cell with no thickness is inactive.
+pub(super) struct Squares<C, B> {
+    pub width: f64,
+    pub cell: C,
+    pub boundary: B,
+}
+
+impl<C: Fn(At) -> groundwater::Cell, B: Fn(At) -> Option<Stress>> Squares<C, B> {
+    pub fn patch(&self, points: &TilePoints) -> Patch {
+        points
+            .aquifer(self, Formulation::Standard, |_, flaw| invalid!("a cell {flaw}"))
+            .expect("the gallery's cells are valid")
+    }
+}
+
+impl<C: Fn(At) -> groundwater::Cell, B: Fn(At) -> Option<Stress>> Ground for Squares<C, B> {
+    #[inline(always)]
+    fn presence(&self, at: At) -> Presence {
+        if (self.cell)(at).thickness() > 0.0 { Presence::Active } else { Presence::Inactive }
+    }
+
+    #[inline(always)]
+    fn cell(&self, at: At) -> std::result::Result<groundwater::Cell, Flaw> {
+        Ok((self.cell)(at))
+    }
+
+    fn widths(&self, _: [u32; 2]) -> [f64; 2] {
+        [self.width; 2]
+    }
+
+    #[inline(always)]
+    fn stresses(&self, at: At, _: bool, mut meet: impl FnMut(Stress, u16)) {
+        (self.boundary)(at).into_iter().for_each(|stress| meet(stress, 0));
+    }
 }
 
 fn points_of<'a>(aquifer: &impl Aquifer, layout: &'a Layout, block: BlockId) -> TilePoints<'a> {
@@ -125,16 +135,8 @@ impl<A: Aquifer> Source for A {
         let cells = self.cells(&window);
         let cell =
             |[row, column, layer]: [u32; 3]| cells[window.index(row, column) * grid.layers as usize + layer as usize];
-        let ground = |place| {
-            Some(cell(place))
-                .filter(|cell| cell.thickness > 0.0)
-                .map(|cell| cell.ground(A::WIDTH * A::WIDTH, A::ANISOTROPY))
-        };
-        let mut balance = Balance::default();
-        points.patch(|row, column, layer| {
-            let place = [row, column, layer];
-            assemble(&mut balance, (grid, A::WIDTH), place, ground, cell(place).boundary())
-        })
+        let ground = |at| cell(at).ground(A::WIDTH * A::WIDTH, A::ANISOTROPY);
+        Squares { width: A::WIDTH, cell: ground, boundary: |at| cell(at).boundary() }.patch(&points)
     }
 
     fn rhs(&self, layout: &Layout, block: BlockId) -> Slab<f64> {

@@ -95,6 +95,11 @@ impl Gallery {
         model
     }
 
+    /// Whether its blocks are stored as [tiles](crate::Patch::stored_tile).
+    pub fn is_layered_aquifer(&self) -> bool {
+        !matches!(self, Self::Mesh { .. } | Self::Fishery { .. } | Self::Transport { .. })
+    }
+
     pub fn same_matrix(&self, other: &Self) -> bool {
         self.on_night(0) == other.on_night(0)
     }

@@ -3,15 +3,15 @@
 
 use super::{
     Source,
-    aquifer::{ANISOTROPY, Aquifer, CELL_AREA, CELL_WIDTH, assemble},
+    aquifer::{ANISOTROPY, Aquifer, CELL_AREA, CELL_WIDTH, Squares},
     basin::{Basin, DEPTH},
     noise::exp,
 };
 use crate::{
     BlockId, Layout, Patch, Result, SiteShare, Slab,
     error::ensure,
-    groundwater::{Balance, Cell, Stress},
-    kind::{Folding, Kind, Nonlinear, groundwater::Groundwater},
+    groundwater::{Cell, Stress},
+    kind::{Kind, Nonlinear, groundwater::Groundwater},
     patch::TilePoints,
 };
 
@@ -43,7 +43,7 @@ impl Source for Wetland {
 
     fn patch(&self, layout: &Layout, block: BlockId) -> Patch {
         let points = TilePoints::new(layout, block);
-        let (grid, window) = (points.grid, points.grid.around(&points.stored(), 1));
+        let window = points.grid.around(&points.stored(), 1);
         let (cells, stages) = (self.0.cells(&window), self.0.stages(&window));
         let hills = self.0.noise.field(30, &window, &[7, 29, 113]);
         let land = Vec::from_iter(stages.iter().zip(hills).map(|(stage, hill)| stage + RELIEF * exp(0.5 * hill)));
@@ -51,26 +51,19 @@ impl Source for Wetland {
             let place = window.index(row, column);
             let cell = cells[place * DEPTH + layer as usize];
             if layer > 0 {
-                return Some(cell.ground(CELL_AREA, ANISOTROPY));
+                return cell.ground(CELL_AREA, ANISOTROPY);
             }
             // However thick the top layer is here, it resists water on its way down as much as the basin's does.
             let (top, bottom) = (land[place], stages[place] - BASE_DEPTH);
             let confined = cell.ground(CELL_AREA, ANISOTROPY * (top - bottom) / cell.thickness);
-            Some(Cell { top, bottom, is_convertible: true, ..confined })
+            Cell { top, bottom, is_convertible: true, ..confined }
         };
         let outlet = |place: usize| match (cells[place * DEPTH].bed, stages[place]) {
             (0.0, _) => Stress::Drain { elevation: land[place] - DITCH_DEPTH, conductance: DITCH },
             (conductance, stage) => Stress::River { stage, conductance, bottom: stage - RIVER_DEPTH },
         };
-
-        let (mut balance, mut terms) = (Balance::default(), Folding::new(&Groundwater, points.stored_rows()));
-        let patch = points.patch(|row, column, layer| {
-            let stress = (layer == 0).then(|| outlet(window.index(row, column)));
-            let stencil = assemble(&mut balance, (grid, CELL_WIDTH), [row, column, layer], ground, stress);
-            terms.push(|numbers| balance.write(numbers));
-            stencil
-        });
-        Patch { terms: Some(terms.finish()), ..patch }
+        let boundary = |[row, column, layer]: [u32; 3]| (layer == 0).then(|| outlet(window.index(row, column)));
+        Squares { width: CELL_WIDTH, cell: ground, boundary }.patch(&points)
     }
 
     fn rhs(&self, layout: &Layout, block: BlockId) -> Slab<f64> {

@@ -3,20 +3,14 @@
 //! Every flow but that between two confined cells is first written as a [`Term`]. If all of a confined cell's terms turn
 //! out to be linear they are folded into its row, so that a confined model is a plain linear system.
 
-use super::{Cell, Direction, Exchange, Face, Flaw, Flow, Formulation, Outlets, Reservoir, Storage, Stress};
-use crate::{
-    Stencil,
-    kind::{
-        Row,
-        groundwater::{Beyond, Extent, Fall, LEAST_WET, Term, Upper},
-    },
+use super::{Cell, Direction, Exchange, Face, Flaw, Flow, Formulation, Reservoir, Storage, Stress};
+use crate::kind::{
+    Row,
+    groundwater::{Beyond, Extent, Fall, Term, Upper},
 };
 
 /// The floor of a boundary that never switches off.
 const NO_FLOOR: f64 = f64::NEG_INFINITY;
-/// Where wet parts conduct in series, dry cells that hover at their bottoms trade films of water and never settle. So they are
-/// supported only this part of their thickness further down. Under upstream weighting that would only loosen the fences.
-const SLACK: f64 = 0.01;
 
 /// A cell's equation while it is being made. One serves for cell after cell, which saves allocating.
 ///
@@ -33,16 +27,11 @@ pub struct Balance {
     sources: Vec<(Exchange, f64)>,
     /// Whether water passes to and from a cell beneath, whatever their heads.
     is_tied_beneath: bool,
-    /// Where the cell is held if it is joined to nothing.
-    level: f64,
     /// The lowest level at which water can leave the cells that its top leads to.
     lowest_outlet: f64,
 }
 
 impl Balance {
-    /// The place of the cell's own entry in a [`Stencil`].
-    const OWN: usize = 3;
-
     pub fn new(formulation: Formulation) -> Self {
         Self { formulation, ..Self::default() }
     }
@@ -52,7 +41,7 @@ impl Balance {
     pub fn begin(&mut self, cell: Cell) {
         self.terms.clear();
         self.sources.clear();
-        (self.cell, self.diagonal, self.is_tied_beneath, self.level) = (cell, 0.0, false, 0.0);
+        (self.cell, self.diagonal, self.is_tied_beneath) = (cell, 0.0, false);
         self.lowest_outlet = f64::INFINITY;
     }
 
@@ -96,35 +85,6 @@ impl Balance {
         sum
     }
 
-    /// Crosses the faces of a cell in a layered grid, and returns its stencil but for its own entry.
-    ///
-    /// `neighbour` is given an axis (y, x or the layer) and a step of ±1 along it, and gives any active cell there.
-    #[inline(always)]
-    pub fn cross_layered(&mut self, neighbour: impl Fn(usize, i32) -> Option<(Face, Cell)>) -> Stencil {
-        let mut entry = 0;
-        // Written out, so that each call is compiled for its own axis.
-        [
-            self.cross_next(neighbour(0, -1), &mut entry),
-            self.cross_next(neighbour(1, -1), &mut entry),
-            self.cross_next(neighbour(2, -1), &mut entry),
-            {
-                entry += 1;
-                0.0
-            },
-            self.cross_next(neighbour(2, 1), &mut entry),
-            self.cross_next(neighbour(1, 1), &mut entry),
-            self.cross_next(neighbour(0, 1), &mut entry),
-        ]
-    }
-
-    #[inline(always)]
-    fn cross_next(&mut self, neighbour: Option<(Face, Cell)>, entry: &mut usize) -> f64 {
-        let Some((face, other)) = neighbour else { return 0.0 };
-        let coupling = self.cross(&face, &other, *entry);
-        *entry += usize::from(coupling != 0.0);
-        coupling
-    }
-
     #[inline]
     pub fn meet(&mut self, stress: Stress) -> Result<(), Flaw> {
         let (exchange, area) = (stress.exchange(), self.cell.area);
@@ -134,7 +94,7 @@ impl Balance {
         stress.check().map_err(|advice| format!("has wrong values for its {exchange}: {advice}"))?;
         match stress.continuous(self.cell.thickness()) {
             Stress::Recharge { rate } | Stress::Evapotranspiration { rate, .. } if !(rate * area).is_finite() => {
-                return Err(format!("has a rate of {exchange} that overflows; write NaN where there are no data"));
+                return Err(exchange.overflow());
             }
             Stress::Recharge { rate } => self.supply(exchange, rate * area),
             Stress::Well { rate } => self.supply(exchange, rate),
@@ -161,10 +121,7 @@ impl Balance {
     #[inline]
     pub fn end(&mut self) -> Result<f64, Flaw> {
         if !self.is_free() {
-            // This row's residual is summed with flows, so it must have their units. A power of two keeps the head exact.
-            let transmissivity = self.cell.k[0] * self.cell.thickness();
-            self.diagonal =
-                if transmissivity.is_normal() { libm::scalbn(1.0, libm::ilogb(transmissivity)) } else { 1.0 };
+            self.diagonal = self.cell.weight_of_fixed_head();
         }
         if !self.diagonal.is_finite() {
             return Err("has a conductance or a storage that overflows".into());
@@ -175,12 +132,6 @@ impl Balance {
         }
         self.terms.clear();
         Ok(1.0)
-    }
-
-    /// The same, but at this head.
-    #[inline]
-    pub fn hold_if_isolated(&mut self, level: f64) {
-        self.level = level;
     }
 
     /// Whether, with the faces that it has crossed, no other cell defines its head when it is dry.
@@ -197,13 +148,6 @@ impl Balance {
         if self.formulation != Formulation::Perched && outlet.is_finite() {
             self.lowest_outlet = self.lowest_outlet.min(outlet);
         }
-    }
-
-    /// Ends a cell of a layered grid, and completes its stencil.
-    #[inline]
-    pub fn end_layered(&mut self, mut stencil: Stencil) -> Result<Stencil, Flaw> {
-        stencil[Self::OWN] = self.end()?;
-        Ok(stencil)
     }
 
     /// Appends the row's terms, unless it is linear, and returns its right-hand side.
@@ -224,18 +168,6 @@ impl Balance {
         sources
     }
 
-    /// What the right-hand side would be with no recharge and no wells.
-    #[inline]
-    pub fn unstressed(&self) -> f64 {
-        self.cell.fixed_head.map_or_else(|| self.folded().unwrap_or(0.0), |head| self.diagonal * head)
-    }
-
-    /// The flows that depend on no head.
-    #[inline]
-    pub fn sources(&self) -> &[(Exchange, f64)] {
-        &self.sources
-    }
-
     /// The rates of the withdrawals that are terms.
     #[inline]
     pub fn withdrawals(&self) -> impl Iterator<Item = (Exchange, f64)> {
@@ -245,42 +177,10 @@ impl Balance {
         })
     }
 
-    /// Notes the flows that depend on the cell's head, but for its storage: those to `boundaries`, and `withdrawals`.
-    #[inline]
-    pub fn note_outlets(&self, point: u32, boundaries: &mut Outlets, withdrawals: &mut Outlets) {
-        for &(exchange, term) in &self.terms {
-            match (exchange, term) {
-                (None | Some(Exchange::Storage), _) => {}
-                (Some(exchange), Term::Well { .. }) => withdrawals.push(point, exchange, self.cell.extent(), term),
-                (Some(exchange), _) => boundaries.push(point, exchange, self.cell.extent(), term),
-            }
-        }
-    }
-
-    /// What stores the cell's water, in a time step.
-    #[inline]
-    pub fn reservoir(&self) -> Option<Reservoir> {
-        self.terms.iter().find_map(|&(exchange, term)| match term {
-            Term::Store { extent, elastic, pores, .. } => {
-                Some(Reservoir { elastic, water_table: Some((extent, pores)) })
-            }
-            Term::Boundary { conductance: elastic, .. } if exchange == Some(Exchange::Storage) => {
-                Some(Reservoir { elastic, water_table: None })
-            }
-            _ => None,
-        })
-    }
-
     /// Whether the cell that has just ended is joined to nothing.
     #[inline]
     pub fn is_isolated(&self) -> bool {
         self.diagonal == 0.0
-    }
-
-    /// About how much more the cell would lose for each unit that it rose from this head. NaN counts as full.
-    pub(super) fn firmness(&self, head: f64) -> f64 {
-        let Extent { bottom, thickness, .. } = self.cell.extent();
-        self.diagonal * if head < bottom + thickness { ((head - bottom) / thickness).max(0.0) } else { 1.0 }
     }
 
     /// What the cell gains at this head from each thing that is not a free cell.
@@ -313,12 +213,7 @@ impl Balance {
 
     /// The head above which a drain or evapotranspiration takes water from it, if it has any.
     pub(super) fn sill(&self) -> Option<f64> {
-        let sill = |&(_, term): &(_, Term)| match term {
-            Term::Boundary { conductance, stage, floor, .. } if conductance > 0.0 && floor >= stage => Some(stage),
-            Term::Evapotranspiration { surface, depth, .. } => Some(surface - depth),
-            _ => None,
-        };
-        self.terms.iter().filter_map(sill).reduce(f64::min)
+        self.terms.iter().filter_map(|(_, term)| term.sill()).reduce(f64::min)
     }
 
     /// What its recharge and wells give and take, with every well at its full rate.
@@ -327,11 +222,6 @@ impl Balance {
         self.sources.iter().for_each(|&(_, rate)| flows.include(rate));
         self.withdrawals().for_each(|(_, rate)| flows.include(-rate));
         flows
-    }
-
-    /// The head at which it is dry.
-    pub(super) fn bottom(&self) -> f64 {
-        self.cell.extent().bottom
     }
 
     #[inline(never)]
@@ -364,8 +254,8 @@ impl Balance {
         if !self.may_need_support() {
             return None;
         }
-        let (cell, slack) = (self.cell, if self.formulation == Formulation::Newton { 0.0 } else { SLACK });
-        let mut level = self.lowest_outlet.min(cell.bottom - slack * cell.thickness());
+        let (conductance, level) = self.cell.support(self.formulation);
+        let mut level = self.lowest_outlet.min(level);
         for &(_, term) in &self.terms {
             level = level.min(match term {
                 Term::Boundary { conductance: 0.0, .. } => continue,
@@ -376,14 +266,14 @@ impl Balance {
                 _ => continue,
             });
         }
-        Some(Term::Support { conductance: LEAST_WET * cell.k[0].min(cell.k[1]) * cell.thickness(), level })
+        Some(Term::Support { conductance, level })
     }
 
     /// What the terms add to the right-hand side, if the row is linear.
     #[inline]
     fn folded(&self) -> Option<f64> {
         if self.is_isolated() {
-            return Some(self.level);
+            return Some(0.0);
         } else if self.cell.is_convertible {
             return None;
         }
@@ -410,14 +300,12 @@ impl Balance {
         self.terms.push((Some(exchange), boundary(exchange, conductance, stage, floor)));
     }
 
-    fn store(&mut self, Storage { coefficient, specific_yield, past_head, duration }: Storage) {
-        let (Cell { bottom, area, .. }, thickness) = (self.cell, self.cell.thickness());
-        let elastic = coefficient * area / duration;
-        let Some(pores) = specific_yield.map(|specific_yield| specific_yield * area / duration) else {
-            return self.bound(Exchange::Storage, elastic, past_head, NO_FLOOR);
+    fn store(&mut self, storage: Storage) {
+        let reservoir @ Reservoir { elastic, water_table } = storage.reservoir(&self.cell);
+        let Some((extent, pores)) = water_table else {
+            return self.bound(Exchange::Storage, elastic, storage.past_head, NO_FLOOR);
         };
-        let extent = Extent::new(bottom, thickness);
-        let past = Reservoir { elastic, water_table: Some((extent, pores)) }.holds(past_head);
+        let past = reservoir.holds(storage.past_head);
         self.terms.push((Some(Exchange::Storage), Term::Store { extent, elastic, pores, past }));
         self.diagonal += elastic + pores;
     }

@@ -1,17 +1,27 @@
 //! Finding the *islands* of a layered grid: groups of cells whose level nothing holds, and which are therefore pinned.
 //!
-//! The block that is being assembled labels its connected pieces as the cells go by (Hoshen and Kopelman, 1976). It keeps
+//! A block labels the connected pieces of its tile in one pass (Hoshen and Kopelman, 1976). It keeps
 //! only those that have no boundary of their own, each with the faces through which it leaves the block. Pieces that
 //! share a face are one, and they are an island if none of their faces leads anywhere else.
 //!
 //! Drains and evapotranspiration do not count as boundaries here. See [`DrainedPart`](crate::DrainedPart).
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Balance, Flow};
-use crate::{ClosedPart, Grid, Stencil, Tile, inspection::Forest, kind::groundwater::BALANCE};
+use super::{
+    Flow,
+    tile::{self, NO_COLUMN, Role, Rows},
+};
+use crate::{
+    ClosedPart, Grid, Patch, Tile,
+    inspection::Forest,
+    kind::groundwater::{BALANCE, Extent, Term},
+};
 
 /// A connected group of free cells, none of which touches a boundary or stores water.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -93,71 +103,106 @@ struct Opening {
     along: Range<u32>,
 }
 
-/// Is shown a tile's own cells in order of row, column and layer.
-pub struct IslandSearch {
-    tile: Tile,
-    layers: usize,
-    /// By column and layer: the label of the latest cell there, which is the one that the next cells may touch.
-    labels: Vec<usize>,
-    latest_label: usize,
-    forest: Forest,
-    /// By label: what has been found under it, and whether any of that is anchored.
-    pieces: Vec<(LoosePiece, bool)>,
+/// The connected pieces of a block's own cells.
+pub struct IslandSearch<'a> {
+    patch: &'a Patch,
+    tile: &'a tile::Tile,
+    /// By cell: whether it trades water both ways with something other than a free cell, and so holds its level.
+    are_anchored: Vec<bool>,
 }
 
-impl IslandSearch {
-    pub fn new(tile: Tile, layers: u32) -> Self {
-        let (labels, layers) = (vec![0; tile.columns.len() * layers as usize], layers as usize);
-        Self { tile, layers, labels, latest_label: 0, forest: Forest::new(0), pieces: Vec::new() }
+const NO_LABEL: u32 = u32::MAX;
+
+impl<'a> IslandSearch<'a> {
+    /// # Panics
+    /// Unless the patch is stored as a tile.
+    pub fn new(patch: &'a Patch) -> Self {
+        let (tile, _) = patch.stored_tile().expect("only a tile is searched");
+        let mut are_anchored = vec![false; tile.cells()];
+        let boundaries =
+            tile.leaks.iter().chain(tile.boundaries.iter()).filter(|it| it.conductance > 0.0 && it.floor < it.stage);
+        for cell in boundaries.map(|it| it.cell).chain(tile.fixed_faces.cell.iter().copied()) {
+            are_anchored[cell as usize] = true;
+        }
+        let pores = tile.tables.iter().map(|table| (tile.layer(table.layer).start, &table.pores));
+        for (first, stores) in pores.chain(tile.storage.iter().map(|stores| (0, &stores.elastic))) {
+            are_anchored[first..].iter_mut().zip(&**stores).for_each(|(is_anchored, &it)| *is_anchored |= it > 0.0);
+        }
+        Self { patch, tile, are_anchored }
     }
 
-    /// `balance` is the cell's finished equation, `stencil` its row, and `initial_head` gives that or what stands for it.
-    #[inline]
-    pub fn meet(
-        &mut self,
-        cell @ [row, column, layer]: [u32; 3],
-        stencil: &Stencil,
-        balance: &Balance,
-        initial_head: impl FnOnce() -> f64,
-    ) {
-        if !balance.is_free() {
-            return;
+    pub fn is_anchored(&self, cell: usize) -> bool {
+        self.are_anchored[cell]
+    }
+
+    /// Each own cell's label, unless its head is fixed, and each label's piece, unless that is anchored.
+    fn label(&self, beside: &[[u32; 4]]) -> (Vec<u32>, Vec<Option<usize>>) {
+        let (tile, count, own_rows) = (self.tile, beside.len(), self.patch.within[0]);
+        let (roles, [east, south, below]) = (&*tile.roles, [&*tile.east, &*tile.south, &*tile.below]);
+        let own =
+            Vec::from_iter(tile.columns.first_points.iter().enumerate().filter(|it| *it.1 < own_rows).map(|it| it.0));
+        let (mut labels, mut forest, mut anchored) = (vec![NO_LABEL; tile.cells()], Forest::new(0), Vec::new());
+        // For each column, the label that leads down into its next active cell.
+        let (mut above, mut last) = (vec![NO_LABEL; count], [NO_LABEL; 3]);
+        for first in (0..tile.layers).map(|layer| layer * count) {
+            for &column in own.iter().filter(|&&column| roles[first + column] > Role::Fixed as u8) {
+                let (cell, [north, west, ..]) = (first + column, beside[column]);
+                let across = |other: u32, faces: &[f64]| match first + other as usize {
+                    cell if other != NO_COLUMN && faces[cell] != 0.0 => labels[cell],
+                    _ => NO_LABEL,
+                };
+                let label =
+                    Some(across(west, east)).filter(|&it| it != NO_LABEL).unwrap_or_else(|| forest.add() as u32);
+                let touching = [label, across(north, south), above[column]];
+                if std::mem::replace(&mut last, touching) != touching {
+                    touching[1..]
+                        .iter()
+                        .filter(|&&it| it != NO_LABEL)
+                        .for_each(|&it| forest.join(label as usize, it as usize));
+                }
+                (labels[cell], above[column]) = (label, if below[cell] != 0.0 { label } else { NO_LABEL });
+                anchored.extend((self.are_anchored[cell] && anchored.last() != Some(&label)).then_some(label));
+            }
         }
-        let [north, west, up, _, _, east, south] = stencil.map(|entry| entry != 0.0);
-        let Tile { rows, columns } = &self.tile;
-        let place = (column - columns.start) as usize * self.layers + layer as usize;
-        let earlier = [
-            (north && row > rows.start).then(|| self.labels[place]),
-            (west && column > columns.start).then(|| self.labels[place - self.layers]),
-            up.then_some(self.latest_label),
-        ];
-        let mut earlier = earlier.into_iter().flatten();
-        let label = earlier.next().unwrap_or_else(|| {
-            self.pieces.push((LoosePiece::empty(cell), false));
-            self.forest.add()
+        let mut pieces = Vec::from_iter((0..forest.add()).map(|label| Some(forest.root(label))));
+        let anchored = BTreeSet::from_iter(anchored.into_iter().map(|label| pieces[label as usize]));
+        pieces.iter_mut().filter(|piece| anchored.contains(piece)).for_each(|piece| *piece = None);
+        (labels, pieces)
+    }
+
+    /// `own` is where the block lies, and `initial_head` gives that of a cell or what stands for it.
+    pub fn loose_pieces(&self, own: &Tile, rhs: &[f64], initial_head: impl Fn([u32; 3]) -> f64) -> Vec<LoosePiece> {
+        let (tile, beside) = (self.tile, self.tile.columns.beside());
+        let (labels, roots) = self.label(&beside);
+        if roots.iter().all(Option::is_none) {
+            return Vec::new();
+        }
+        let (_, withdrawals) = self.patch.stored_tile().expect("only a tile is searched");
+        let (mut rows, mut pieces, mut terms) = (Rows::new(tile, &beside, withdrawals), BTreeMap::new(), Vec::new());
+        tile.for_each_active(|layer, at, point| {
+            let index = layer * beside.len() + at;
+            let Some(&Some(root)) = roots.get(labels[index] as usize) else { return };
+            let ([row, column], equation) = (tile.columns.place(at), rows.equation(layer, at));
+            terms.clear();
+            if tile.role(index).has_terms() {
+                rows.terms(layer, at, &equation, |term| terms.push(term));
+            }
+            let (cell, is_free) = ([row, column, layer as u32], tile.role(index).is_free());
+            let extent = tile.table(layer).map_or(Extent::new(f64::NEG_INFINITY, 1.0), |table| table.extent(at));
+            let [diagonal, sources] = if is_free { [equation.entries()[equation.own], rhs[point]] } else { [0.0; 2] };
+            let mut part = LoosePiece::of_cell(cell, extent, [diagonal, sources, initial_head(cell)], &terms);
+            let faces = [
+                (0, row == own.rows.start, [0, row, cell[2]], column),
+                (6, row + 1 == own.rows.end, [0, row + 1, cell[2]], column),
+                (1, column == own.columns.start, [1, column, cell[2]], row),
+                (5, column + 1 == own.columns.end, [1, column + 1, cell[2]], row),
+            ];
+            let open =
+                faces.into_iter().filter(|(face, is_on_border, ..)| *is_on_border && equation.faces().contains(face));
+            part.openings.extend(open.map(|(.., line, at)| Opening { line, along: at..at + 1 }));
+            pieces.entry(root).or_insert_with(|| LoosePiece::empty(cell)).absorb(part);
         });
-        earlier.filter(|&other| other != label).for_each(|other| self.forest.join(label, other));
-        (self.labels[place], self.latest_label) = (label, label);
-
-        let (piece, is_anchored) = &mut self.pieces[label];
-        *is_anchored = *is_anchored || balance.is_anchored();
-        if *is_anchored {
-            return;
-        }
-        piece.absorb(LoosePiece::of_cell(cell, balance, initial_head()));
-        let faces = [
-            (north && row == rows.start, [0, row, layer], column),
-            (south && row + 1 == rows.end, [0, row + 1, layer], column),
-            (west && column == columns.start, [1, column, layer], row),
-            (east && column + 1 == columns.end, [1, column + 1, layer], row),
-        ];
-        let open = faces.into_iter().filter(|&(is_open, ..)| is_open);
-        piece.openings.extend(open.map(|(_, line, at)| Opening { line, along: at..at + 1 }));
-    }
-
-    pub fn loose_pieces(self) -> Vec<LoosePiece> {
-        let pieces = joined(self.pieces, self.forest).into_values();
-        pieces.filter(|(_, is_anchored)| !is_anchored).map(|(piece, _)| piece.with_runs_joined()).collect()
+        pieces.into_values().map(LoosePiece::with_runs_joined).collect()
     }
 }
 
@@ -178,12 +223,19 @@ impl LoosePiece {
         }
     }
 
-    fn of_cell(cell: [u32; 3], balance: &Balance, initial_head: f64) -> Self {
+    fn of_cell(cell: [u32; 3], extent: Extent, [diagonal, sources, initial_head]: [f64; 3], terms: &[Term]) -> Self {
         // The logarithm keeps any units within single precision, and the bits of positive numbers are in order.
-        let firmness = (libm::log2(balance.firmness(initial_head)) as f32 + 2048.0).max(0.0).to_bits();
-        let level = Height::of(initial_head.max(balance.bottom()));
-        let sill = balance.sill().map(Height::of);
-        let (flows, may_dry) = (balance.full_sources(), balance.withdrawals().next().is_some());
+        let firmness = (libm::log2(diagonal * extent.wet_part(initial_head)) as f32 + 2048.0).max(0.0).to_bits();
+        let level = Height::of(initial_head.max(extent.bottom));
+        let sill = terms.iter().filter_map(|term| term.sill()).reduce(f64::min).map(Height::of);
+        let (mut flows, mut may_dry) = (Flow::default(), false);
+        flows.include(sources);
+        for term in terms {
+            if let Term::Well { rate } = term {
+                flows.include(-rate);
+                may_dry = true;
+            }
+        }
         Self { cells: 1, firmest: (firmness, cell), level, sill, flows, may_dry, ..Self::empty(cell) }
     }
 

@@ -18,7 +18,7 @@ mod unstructured;
 
 pub use balance::Balance;
 pub use freewheel_groundwater::{
-    Budget, Cell, Direction, Exchange, Face, Flow, Formulation, Reservoir, Storage, Stress, tile,
+    Budget, Cell, Direction, Exchange, Face, Flaw, Flow, Formulation, Reservoir, Storage, Stress, tile,
 };
 pub use inactive::InactiveRows;
 pub use islands::{IslandMark, IslandSearch, LoosePiece};
@@ -26,6 +26,3 @@ pub use outlets::{Outlets, Withdrawal};
 pub use reservoirs::Reservoirs;
 pub use ties::{FREEBOARD, Holding, Ties};
 pub use unstructured::{Account, Connection, Unstructured};
-
-/// What is wrong with a cell. It completes a sentence that begins with the cell's name, which only its grid knows.
-pub type Flaw = String;

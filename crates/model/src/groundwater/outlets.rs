@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Budget, Exchange};
 use crate::{
-    Patch,
+    Patch, Pump,
     kind::{
         Kind, Row,
         groundwater::{Extent, FaceRule, Groundwater, Term},
@@ -31,22 +31,35 @@ pub struct Withdrawal {
 }
 
 impl Outlets {
-    /// The withdrawals of a block's own rows. A row does not say what each is for, so all count as wells.
-    pub fn withdrawals_of(patch: &Patch) -> Self {
+    /// Those of some withdrawals that are from a block's own rows. `None` if one is from no water table.
+    pub fn of_pumps(patch: &Patch, pumps: &[Pump]) -> Option<Self> {
         let (mut outlets, mut equations) = (Self::default(), patch.equations());
-        for point in 0..patch.own_rows() {
-            if let Some((_, row)) = equations.at(point).nonlinear
-                && let Some(extent) = Extent::of(row)
-            {
-                let wells = Term::all(row).filter(|term| matches!(term, Term::Well { .. }));
-                wells.for_each(|well| outlets.push(point as u32, Exchange::Wells, extent, well));
+        for &(point, exchange, rate) in pumps.iter().filter(|pump| (pump.0 as usize) < patch.own_rows()) {
+            outlets.push(point, exchange, Extent::of(equations.at(point as usize).nonlinear?.1)?, Term::Well { rate });
+        }
+        Some(outlets)
+    }
+
+    /// The boundaries of a block's own rows, if it is stored as a tile.
+    pub fn of_tile(patch: &Patch) -> Option<Self> {
+        let (mut outlets, (tile, _)) = (Self::default(), patch.stored_tile()?);
+        let boundaries =
+            tile.leaks.iter().chain(tile.boundaries.iter()).map(|it| (it.cell, Exchange::of(it.exchange), it.term()));
+        let ramps = tile.evapotranspiration.iter().map(|it| (it.cell, Some(Exchange::Evapotranspiration), it.term()));
+        let faces = tile.fixed_faces.iter().map(|it| (it.cell, Some(Exchange::FixedHeads), it.term(tile.is_upstream)));
+        for (cell, exchange, term) in boundaries.chain(ramps).chain(faces) {
+            let (point, [layer, column]) = (tile.point(cell as usize), tile.locate(cell as usize));
+            if (point as usize) < patch.own_rows() {
+                let extent =
+                    tile.table(layer).map_or(Extent::new(f64::NEG_INFINITY, 1.0), |table| table.extent(column));
+                outlets.push(point, exchange?, extent, term);
             }
         }
-        outlets
+        Some(outlets)
     }
 
     /// Adds a term that leads to no free cell. `extent` is that of the row's own cell.
-    pub fn push(&mut self, point: u32, exchange: Exchange, extent: Extent, term: Term) {
+    fn push(&mut self, point: u32, exchange: Exchange, extent: Extent, term: Term) {
         let start = self.numbers.len();
         if term.needs_extent() {
             Term::Cell(extent).write(&mut self.numbers);

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use super::Reservoir;
 use crate::{Patch, Slab, kind::groundwater::Extent};
 
-/// One [`Reservoir`] for each stored row. They open the annex of the stored rows, so the rows' hash covers them.
+/// One [`Reservoir`] for each stored row. A tile has them as its [storage](super::tile::Stores). Other rows have them
+/// at the start of their annex.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Reservoirs {
     elastic: Vec<f64>,
@@ -19,7 +20,28 @@ pub struct Reservoirs {
 
 impl Reservoirs {
     /// Those of a block's stored rows, if they are a transient model's.
-    pub fn of(rows: &Bytes) -> Option<Self> {
+    pub fn of(patch: &Patch, rows: &Bytes) -> Option<Self> {
+        Self::of_tile(patch).or_else(|| Self::of_annex(rows))
+    }
+
+    pub fn of_tile(patch: &Patch) -> Option<Self> {
+        let (tile, _) = patch.stored_tile().filter(|(tile, _)| tile.storage.is_some())?;
+        let (mut elastic, mut water_tables) = (vec![0.0; patch.stored_rows()], Vec::new());
+        tile.for_each_active(|layer, column, point| {
+            let Some(reservoir) = tile.reservoir(layer, column) else { return };
+            elastic[point] = reservoir.elastic;
+            water_tables
+                .extend(reservoir.water_table.map(|(it, pores)| (point as u32, [it.bottom, it.thickness, pores])));
+        });
+        water_tables.sort_by_key(|&(point, _)| point);
+        Some(Self { elastic, water_tables })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.elastic.is_empty()
+    }
+
+    fn of_annex(rows: &Bytes) -> Option<Self> {
         let (reservoirs, _) = postcard::take_from_bytes::<Self>(&Patch::annex(rows)?).ok()?;
         (!reservoirs.elastic.is_empty()).then_some(reservoirs)
     }

@@ -195,7 +195,7 @@ impl Folding {
     pub fn finish(self) -> Terms {
         let (starts, values, forms) = (self.starts.into(), self.values.into(), self.forms.into());
         let folded = Folded { starts, values, forms, expansion: OnceLock::new() };
-        Terms { kind: self.kind, numbers: Numbers::Folded(folded.into()) }
+        Terms { kind: self.kind, numbers: Numbers::Folded(folded.into()), forced: None }
     }
 
     fn fold(&mut self) {

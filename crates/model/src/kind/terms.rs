@@ -6,12 +6,19 @@ use super::{
     Folding, Kind, Row,
     folded::{Folded, FoldedRows},
 };
-use crate::{Result, Slab, error::ensure, error::invalid};
+use crate::{
+    Pump, Result, Slab,
+    error::ensure,
+    error::invalid,
+    patch::{TileCursor, TileRows},
+};
 
 #[derive(Clone)]
 pub struct Terms {
     pub kind: &'static dyn Kind,
     pub(crate) numbers: Numbers,
+    /// If they are [under](crate::Patch::under) a job's own withdrawals: the numbers that were stored, and those.
+    pub(crate) forced: Option<(Numbers, Arc<[Pump]>)>,
 }
 
 #[derive(Clone)]
@@ -19,6 +26,8 @@ pub(crate) enum Numbers {
     Listed(Listed),
     /// For a tile of a grid, in about a third of the bytes.
     Folded(Arc<Folded>),
+    /// Those of a layered aquifer, which are made as they are read.
+    Tile(Arc<TileRows>),
 }
 
 /// Every row's numbers in full.
@@ -33,6 +42,7 @@ pub struct Listed {
 pub(crate) enum TermsCursor<'a> {
     Listed { starts: &'a [u64], numbers: &'a [f64] },
     Folded { rows: FoldedRows<'a>, room: Vec<f64> },
+    Tile(Box<TileCursor<'a>>),
 }
 
 impl Listed {
@@ -50,12 +60,12 @@ impl Listed {
 impl Terms {
     /// Row `i` has the numbers from `starts[i]` up to `starts[i + 1]`. A tile's terms are better made by [`Folding`].
     pub fn new(kind: &'static dyn Kind, starts: impl Into<Slab<u64>>, numbers: impl Into<Slab<f64>>) -> Self {
-        Self { kind, numbers: Numbers::Listed(Listed { starts: starts.into(), numbers: numbers.into() }) }
+        Self { kind, numbers: Numbers::Listed(Listed { starts: starts.into(), numbers: numbers.into() }), forced: None }
     }
 
     /// Has `write` append each row's numbers in turn.
     pub fn tabulate(kind: &'static dyn Kind, rows: usize, write: impl FnMut(usize, &mut Vec<f64>)) -> Self {
-        Self { kind, numbers: Numbers::Listed(Listed::tabulate(rows, write)) }
+        Self { kind, numbers: Numbers::Listed(Listed::tabulate(rows, write)), forced: None }
     }
 
     /// All the numbers in full. Folded ones are expanded once, which quadruples the memory that they take.
@@ -63,6 +73,10 @@ impl Terms {
     pub fn listed(&self) -> &Listed {
         match &self.numbers {
             Numbers::Listed(listed) => listed,
+            Numbers::Tile(tile) => tile.listed.get_or_init(|| {
+                let mut cursor = self.cursor();
+                Listed::tabulate(tile.points.rows as usize, |row, numbers| numbers.extend_from_slice(cursor.of(row)))
+            }),
             Numbers::Folded(folded) => folded.expansion.get_or_init(|| folded.expand()),
         }
     }
@@ -71,6 +85,7 @@ impl Terms {
     pub fn is_expanded(&self) -> bool {
         match &self.numbers {
             Numbers::Listed(_) => true,
+            Numbers::Tile(tile) => tile.listed.get().is_some(),
             Numbers::Folded(folded) => folded.expansion.get().is_some(),
         }
     }
@@ -87,15 +102,22 @@ impl Terms {
     pub fn are_in(&self, row: usize) -> bool {
         match &self.numbers {
             Numbers::Listed(Listed { starts, .. }) => starts[row] < starts[row + 1],
+            Numbers::Tile(tile) => tile.has_terms(row),
             Numbers::Folded(folded) => folded.starts[row] < folded.starts[row + 1],
         }
     }
 
     /// The same numbers, folded if they are not yet.
     pub fn folded(&self) -> Self {
-        let Numbers::Listed(listed) = &self.numbers else { return self.clone() };
-        let mut folding = Folding::new(self.kind, listed.starts.len() - 1);
-        (0..listed.starts.len() - 1).for_each(|row| folding.push(|numbers| numbers.extend_from_slice(self.of(row))));
+        let rows = match &self.numbers {
+            Numbers::Listed(listed) => listed.starts.len() - 1,
+            Numbers::Tile(tile) => tile.points.rows as usize,
+            Numbers::Folded(_) => return self.clone(),
+        };
+        let (mut folding, mut cursor) = (Folding::new(self.kind, rows), self.cursor());
+        (0..rows).for_each(|row| {
+            folding.push(|numbers| numbers.extend_from_slice(if self.are_in(row) { cursor.of(row) } else { &[] }))
+        });
         folding.finish()
     }
 
@@ -107,6 +129,7 @@ impl Terms {
     pub(crate) fn cursor(&self) -> TermsCursor<'_> {
         match &self.numbers {
             Numbers::Listed(Listed { starts, numbers }) => TermsCursor::Listed { starts, numbers },
+            Numbers::Tile(tile) => TermsCursor::Tile(tile.cursor().into()),
             Numbers::Folded(folded) => TermsCursor::Folded { rows: folded.rows(), room: Vec::new() },
         }
     }
@@ -126,6 +149,7 @@ impl Terms {
                     rows + 1
                 );
             }
+            Numbers::Tile(_) => {}
             // The rest was checked as they were opened.
             Numbers::Folded(folded) => ensure!(folded.starts.len() == rows + 1, "its folded terms are miscounted"),
         }
@@ -144,6 +168,7 @@ impl TermsCursor<'_> {
     pub fn of(&mut self, row: usize) -> &[f64] {
         match self {
             Self::Listed { starts, numbers } => &numbers[starts[row] as usize..starts[row + 1] as usize],
+            Self::Tile(cursor) => cursor.row_with_terms(row as u32).2,
             Self::Folded { rows, room } => rows.find(row).map_or(&[], |row| rows.unfold(row, room)),
         }
     }
@@ -159,6 +184,7 @@ impl fmt::Debug for Terms {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.numbers {
             Numbers::Listed(listed) => write!(f, "{} {:?}", self.kind.name(), listed.numbers),
+            Numbers::Tile(_) => write!(f, "{} of a tile", self.kind.name()),
             Numbers::Folded(folded) => write!(f, "{} folded {:?}", self.kind.name(), folded.values),
         }
     }

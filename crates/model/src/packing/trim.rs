@@ -21,11 +21,7 @@ pub struct Trimmer {
 impl Trimmer {
     /// Reads the whole block, which takes several times as long as trimming does.
     pub fn new(patch: &Patch) -> Self {
-        let of_group = |first: usize| {
-            let end = patch.own_rows().min(first + GROUP);
-            (patch.squares(first..end) / (end - first) as f64).sqrt()
-        };
-        Self { stiffness: (0..patch.own_rows()).step_by(GROUP).map(of_group).collect() }
+        Self { stiffness: patch.mean_squares(GROUP).into_iter().map(f64::sqrt).collect() }
     }
 
     /// Rounds the block's own values, so that the residual gains `noise` a row at most, as a root mean square.

@@ -11,17 +11,30 @@ impl Patch {
         let block = self.block;
         let known = |block: crate::BlockId| block.index() < layout.blocks.len();
         ensure!(known(block), "there is no block {block} among the layout's {}", layout.blocks.len());
-        let (info, own) = (layout.block(block), &self.ids[..self.own_rows()]);
+        let (info, own) = (layout.block(block), self.own_rows());
+        let is_placed = || match &self.entries {
+            Entries::Tile(rows) => {
+                let points = TilePoints::of_columns(layout, block, &rows.points, self.within.clone());
+                let is_full = |(grid, tile): (Grid, _)| {
+                    grid.around(tile, layout.overlap + 1).area() * u64::from(grid.layers) == self.ids.len() as u64
+                };
+                (layout.has_holes() || layout.tile(block).is_some_and(is_full))
+                    && points.is_some_and(|points| self.neighbours == points.neighbours())
+            }
+            _ => {
+                self.ids.iter().all(|&id| id < layout.unknowns)
+                    && layout.any_tile(block).is_none_or(|(grid, tile)| self.is_tile_of(layout, grid, tile))
+            }
+        };
         ensure!(
             self.overlap() == layout.overlap as usize
                 && self.terms.is_some() == layout.nonlinear.is_some()
-                && own.len() == info.rows as usize
-                && info.span.contains(&own[0])
-                && info.span.contains(&own[own.len() - 1])
+                && own == info.rows as usize
+                && info.span.contains(&self.ids.at(0))
+                && info.span.contains(&self.ids.at(own - 1))
                 && self.neighbours.iter().all(|neighbour| known(neighbour.block))
-                && self.ids.iter().all(|&id| id < layout.unknowns)
                 && self.cells.is_some() == layout.underlying.is_some()
-                && layout.any_tile(block).is_none_or(|(grid, tile)| self.is_tile_of(layout, grid, tile)),
+                && is_placed(),
             "block {block} was cut for another layout; load the model again"
         );
         Ok(())
@@ -31,12 +44,20 @@ impl Patch {
         let is_full = grid.around(tile, layout.overlap + 1).area() * u64::from(grid.layers) == self.ids.len() as u64;
         let is_sound = |points: TilePoints| self.neighbours == points.neighbours() && points.has_only_faces(self);
         (is_full || layout.active() < grid.cells())
-            && TilePoints::of_cells(layout, self.block, self.cells().clone(), self.within.clone()).is_some_and(is_sound)
+            && TilePoints::of_cells(
+                layout,
+                self.block,
+                self.cells.clone().unwrap_or_else(|| self.ids.listed()),
+                self.within.clone(),
+            )
+            .is_some_and(is_sound)
     }
 
     pub(super) fn check(&self) -> Result<()> {
-        self.check_points()?;
-        // Stencils were checked as they were opened.
+        // Tiles and stencils were checked as they were opened.
+        if self.tile_rows().is_none() {
+            self.check_points()?;
+        }
         if let Entries::Sparse(rows) = &self.entries {
             self.check_rows(rows)?;
         }
@@ -46,7 +67,7 @@ impl Patch {
     }
 
     fn check_terms(&self) -> Result<()> {
-        let Some(terms) = &self.terms else { return Ok(()) };
+        let Some(terms) = self.terms.as_ref().filter(|_| self.tile_rows().is_none()) else { return Ok(()) };
         terms.check_counts(self.stored_rows())?;
         let (mut equations, ids) = (self.equations(), &*self.ids);
         (0..self.stored_rows()).filter(|&point| terms.are_in(point)).try_for_each(|point| {

@@ -24,6 +24,9 @@ impl Patch {
     /// Terms and conductances keep their bits. What a linear row has on its diagonal besides its conductances becomes a leak,
     /// which is rounded, and may be a little under 0.
     pub fn tile(&self, grid: Grid) -> Option<(Arc<Tile>, Withdrawals)> {
+        if let Some((tile, withdrawals)) = self.stored_tile() {
+            return Some((tile.clone(), withdrawals.clone()));
+        }
         self.terms.as_ref().is_none_or(|terms| terms.kind.name() == Groundwater.name()).then_some(())?;
         let mut draft = Draft::new(self, grid);
         let mut equations = self.equations();

@@ -1,8 +1,8 @@
-//! The entries of a patch's stored rows, in either of their two forms, and a way to read both alike.
+//! The entries of a patch's stored rows, in any of their forms, and a way to read all alike.
 
 use std::sync::Arc;
 
-use super::{stencil_cursor::StencilCursor, stencils::Stencils};
+use super::{TileCursor, TileRows, stencil_cursor::StencilCursor, stencils::Stencils};
 use crate::Slab;
 
 /// Whatever the form, a row's entries come in order of row number, with no repeats and a nonzero diagonal.
@@ -11,6 +11,8 @@ pub enum Entries {
     Sparse(Sparse),
     /// For a symmetric tile of a grid, in two fifths of the bytes.
     Stencils(Arc<Stencils>),
+    /// For a layered aquifer, whose terms come from the same arrays.
+    Tile(Arc<TileRows>),
 }
 
 /// Compressed sparse rows.
@@ -25,6 +27,7 @@ pub struct Sparse {
 pub enum Cursor<'a> {
     Sparse { starts: &'a [u32], columns: &'a [u32], values: &'a [f64] },
     Stencils(StencilCursor<'a>),
+    Tile(Box<TileCursor<'a>>),
 }
 
 impl Entries {
@@ -36,6 +39,7 @@ impl Entries {
     pub fn is_expanded(&self) -> bool {
         match self {
             Self::Sparse(_) => true,
+            Self::Tile(rows) => rows.expansion.get().is_some(),
             Self::Stencils(stencils) => stencils.expansion.get().is_some(),
         }
     }
@@ -44,6 +48,7 @@ impl Entries {
     pub(super) fn expanded(&self) -> &Sparse {
         match self {
             Self::Sparse(sparse) => sparse,
+            Self::Tile(rows) => rows.expansion.get_or_init(|| rows.expand()),
             Self::Stencils(stencils) => stencils.expansion.get_or_init(|| stencils.expand()),
         }
     }
@@ -51,6 +56,7 @@ impl Entries {
     pub(super) fn cursor(&self) -> Cursor<'_> {
         match self {
             Self::Sparse(Sparse { starts, columns, values }) => Cursor::Sparse { starts, columns, values },
+            Self::Tile(rows) => Cursor::Tile(rows.cursor().into()),
             Self::Stencils(stencils) => Cursor::Stencils(stencils.cursor()),
         }
     }
@@ -71,6 +77,7 @@ impl Cursor<'_> {
                 let entries = starts[point] as usize..starts[point + 1] as usize;
                 (&columns[entries.clone()], &values[entries])
             }
+            Self::Tile(cursor) => cursor.row(point as u32),
             Self::Stencils(cursor) => cursor.row(point as u32),
         }
     }

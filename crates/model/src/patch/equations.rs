@@ -2,13 +2,15 @@
 
 use crate::{
     Cursor, Patch,
-    kind::{Kind, Row, TermsCursor},
+    kind::{Kind, Row, TermsCursor, groundwater::Groundwater},
 };
 
 /// Reads rows of any patch without expanding their entries or their terms. It is quickest in order of points.
 pub struct EquationCursor<'a> {
     entries: Cursor<'a>,
     terms: Option<(&'static dyn Kind, TermsCursor<'a>)>,
+    /// Whether the entries' cursor has the terms too.
+    is_tile: bool,
 }
 
 /// One stored row.
@@ -23,7 +25,9 @@ pub struct Equation<'a> {
 impl Patch {
     /// All that the main job does with terms should go by this, and not by [`nonlinear_row`](Self::nonlinear_row).
     pub fn equations(&self) -> EquationCursor<'_> {
-        EquationCursor { entries: self.cursor(), terms: self.terms.as_ref().map(|terms| (terms.kind, terms.cursor())) }
+        let is_tile = self.tile_rows().is_some();
+        let terms = self.terms.as_ref().filter(|_| !is_tile).map(|terms| (terms.kind, terms.cursor()));
+        EquationCursor { entries: self.cursor(), terms, is_tile }
     }
 
     #[inline]
@@ -42,8 +46,14 @@ impl Patch {
 impl EquationCursor<'_> {
     #[inline(always)]
     pub fn at(&mut self, point: usize) -> Equation<'_> {
-        let (columns, entries) = self.entries.row(point);
-        let terms = self.terms.as_mut().map(|(kind, terms)| (*kind, terms.of(point)));
+        let (columns, entries, terms) = if self.is_tile {
+            let Cursor::Tile(cursor) = &mut self.entries else { unreachable!("a tile has a tile's cursor") };
+            let (columns, entries, terms) = cursor.row_with_terms(point as u32);
+            (columns, entries, Some((&Groundwater as &dyn Kind, terms)))
+        } else {
+            let (columns, entries) = self.entries.row(point);
+            (columns, entries, self.terms.as_mut().map(|(kind, terms)| (*kind, terms.of(point))))
+        };
         let terms = terms.filter(|(_, terms)| !terms.is_empty());
         Equation {
             columns,

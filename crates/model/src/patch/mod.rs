@@ -7,25 +7,34 @@ mod entries;
 mod equations;
 mod format;
 mod grown;
+mod ids;
 mod outline;
+mod pumps;
 mod ranged;
 mod stencil_columns;
 mod stencil_cursor;
 mod stencils;
+mod tile_rows;
 mod tiled;
 
 pub use entries::{Cursor, Entries, Sparse};
 pub use equations::{Equation, EquationCursor};
 pub(crate) use grown::{GrownPoints, Partitioned};
+pub use ids::Ids;
 pub use outline::Outline;
 pub(crate) use ranged::Ranges;
 pub use stencil_columns::{StencilColumn, StencilColumns};
+pub(crate) use tile_rows::{TileCursor, TileRows};
 pub use tiled::TilePoints;
+
+use std::sync::Arc;
+
+use freewheel_groundwater::{Tile, tile::Withdrawals};
 
 use crate::{
     BlockId, Remedy, Slab,
     kind::{
-        Folding, Terms,
+        Folding, Numbers, Terms,
         groundwater::{FaceRule, Term},
     },
 };
@@ -46,7 +55,7 @@ pub struct Patch {
     /// `within[k]` points lie at distance `k` or less. Has `overlap + 2` entries.
     pub within: Vec<u32>,
     /// Each point's row number in the whole system.
-    pub ids: Slab<u64>,
+    pub ids: Ids,
     /// Each point's number in the layout's [`underlying`](crate::Layout::underlying) grid, if it has one.
     pub cells: Option<Slab<u64>>,
     pub entries: Entries,
@@ -75,8 +84,33 @@ impl Patch {
     }
 
     /// Each point's cell, if the system is a grid in any order. A column's cells need not be consecutive points.
-    pub fn cells(&self) -> &Slab<u64> {
-        self.cells.as_ref().unwrap_or(&self.ids)
+    pub fn cells(&self) -> &[u64] {
+        self.cells.as_deref().unwrap_or_else(|| &self.ids)
+    }
+
+    /// One of those, without listing a tile's.
+    pub fn cell(&self, point: usize) -> u64 {
+        self.cells.as_ref().map_or_else(|| self.ids.at(point), |cells| cells[point])
+    }
+
+    /// The tile of an aquifer and what is withdrawn from it, if those are its very equations. See also [`tile`](Self::tile).
+    pub fn stored_tile(&self) -> Option<(&Arc<Tile>, &Withdrawals)> {
+        self.tile_rows().map(|rows| (&rows.tile, &rows.withdrawals))
+    }
+
+    pub(crate) fn tile_rows(&self) -> Option<&Arc<TileRows>> {
+        let Entries::Tile(rows) = &self.entries else { return None };
+        let has_its_terms = match self.terms.as_ref().map(|terms| &terms.numbers) {
+            Some(numbers) => matches!(numbers, Numbers::Tile(theirs) if Arc::ptr_eq(rows, theirs)),
+            None => rows.is_linear,
+        };
+        has_its_terms.then_some(rows)
+    }
+
+    fn with_tile_rows(&self, rows: TileRows) -> Self {
+        let rows = Arc::new(rows);
+        let terms = self.terms.as_ref().map(|terms| Terms { numbers: Numbers::Tile(rows.clone()), ..terms.clone() });
+        Self { entries: Entries::Tile(rows), terms, ..self.clone() }
     }
 
     pub fn own_rows(&self) -> usize {
@@ -121,16 +155,24 @@ impl Patch {
     /// The same patch, with other values for the entries of its sparse rows. It keeps its form if it can.
     pub fn with_values(&self, values: Vec<f64>) -> Self {
         let (Sparse { starts, columns, .. }, entries) = (self.sparse(), &self.entries);
-        let folded = if let Entries::Stencils(stencils) = entries { stencils.with_values(&values) } else { None };
+        let folded = match entries {
+            Entries::Stencils(stencils) => stencils.with_values(&values),
+            Entries::Tile(rows) => rows.with_values(&values),
+            Entries::Sparse(_) => None,
+        };
         let sparse = || Entries::sparse(starts.clone(), columns.clone(), values);
         Self { entries: folded.map_or_else(sparse, |stencils| Entries::Stencils(stencils.into())), ..self.clone() }
     }
 
     /// The same patch with some stored rows pinned. Nothing is expanded for it.
     pub fn with_doubled_diagonals(&self, rows: &[u32]) -> Self {
+        if let Some(tile) = self.tile_rows() {
+            return self.with_tile_rows(tile.with_general_heads(rows.iter().map(|&row| (row, None))));
+        }
         let entries = match &self.entries {
             Entries::Stencils(stencils) => Entries::Stencils(stencils.with_doubled_diagonals(rows).into()),
-            Entries::Sparse(Sparse { starts, columns, values }) => {
+            Entries::Sparse(_) | Entries::Tile(_) => {
+                let Sparse { starts, columns, values } = self.sparse();
                 let mut values = values.to_vec();
                 for &row in rows {
                     let entries = starts[row as usize] as usize..starts[row as usize + 1] as usize;
@@ -144,6 +186,10 @@ impl Patch {
 
     /// The same patch of a nonlinear aquifer, with a general head at the given stage in each of some stored rows, which come in order.
     pub fn anchored(&self, anchors: &[(u32, f64)]) -> Self {
+        if let Some(tile) = self.tile_rows() {
+            return self
+                .with_tile_rows(tile.with_general_heads(anchors.iter().map(|&(row, stage)| (row, Some(stage)))));
+        }
         let kind = self.terms.as_ref().expect("the aquifer is nonlinear").kind;
         let (mut equations, mut terms) = (self.equations(), Folding::new(kind, self.stored_rows()));
         let mut anchors = anchors.iter().peekable();
@@ -166,14 +212,23 @@ impl Patch {
         self
     }
 
-    /// About the sum of the squares of some rows' entries.
-    pub(crate) fn squares(&self, rows: std::ops::Range<usize>) -> f64 {
-        let entries = match &self.entries {
-            Entries::Stencils(stencils) => return stencils.squares(rows),
-            Entries::Sparse(Sparse { starts, values, .. }) => {
-                &values[starts[rows.start] as usize..starts[rows.end] as usize]
-            }
+    /// About the mean square of the own rows' norms, in groups of so many.
+    pub(crate) fn mean_squares(&self, group: usize) -> Vec<f64> {
+        let (own, mut of_tile) = (self.own_rows(), None);
+        let mean = |rows: std::ops::Range<usize>| {
+            let sum = match &self.entries {
+                Entries::Stencils(stencils) => stencils.squares(rows.clone()),
+                Entries::Tile(tile) => of_tile.get_or_insert_with(|| tile.squares(own))[rows.clone()].iter().sum(),
+                Entries::Sparse(Sparse { starts, values, .. }) => {
+                    Self::squares(&values[starts[rows.start] as usize..starts[rows.end] as usize])
+                }
+            };
+            sum / rows.len() as f64
         };
+        (0..own).step_by(group).map(|first| first..own.min(first + group)).map(mean).collect()
+    }
+
+    fn squares(entries: &[f64]) -> f64 {
         let (eights, rest) = entries.as_chunks::<8>();
         let sums = eights.iter().fold([0.0; 8], |sums, eight| std::array::from_fn(|i| sums[i] + eight[i] * eight[i]));
         rest.iter().map(|entry| entry * entry).chain(sums).sum()
@@ -189,6 +244,7 @@ impl Patch {
     pub fn diagonal(&self, point: usize) -> f64 {
         match &self.entries {
             Entries::Sparse(_) => diagonal_of(point, self.row(point)),
+            Entries::Tile(rows) => rows.cursor().diagonal(point as u32),
             Entries::Stencils(stencils) => stencils.halves[point][stencils::DIAGONAL],
         }
     }

@@ -15,7 +15,7 @@ pub struct Outline {
 impl Outline {
     /// A copy, so that the rest of the patch can be freed.
     pub fn of(patch: &Patch) -> Self {
-        Self::new(&patch.ids, &patch.within, &patch.neighbours)
+        Self::new(&patch.ids.listed(), &patch.within, &patch.neighbours)
     }
 
     /// On a grid with no inactive cells, a block's outline follows from the layout alone.

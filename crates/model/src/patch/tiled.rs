@@ -2,8 +2,16 @@
 
 use std::ops::Range;
 
-use super::stencils::{NO_STACK, Stack, Stencils};
-use crate::{BlockId, Entries, Grid, Layout, Neighbour, Patch, Slab, Tile, grid::Stencil};
+use freewheel_groundwater::{
+    Formulation,
+    tile::{At, Columns, Ground},
+};
+
+use super::{
+    stencils::{NO_STACK, Stack, Stencils},
+    tile_rows::Points,
+};
+use crate::{BlockId, Entries, Error, Grid, Layout, Neighbour, Patch, Result, Slab, Tile, grid::Stencil};
 
 /// The numbering of one tile's points.
 pub struct TilePoints<'a> {
@@ -75,6 +83,51 @@ impl<'a> TilePoints<'a> {
             }
         }
         Some(Self { layout, block, grid, own, places, within, cells })
+    }
+
+    /// Those of a stored aquifer, without their cells. `None` as above, or if it is of another grid.
+    pub(super) fn of_columns(layout: &'a Layout, block: BlockId, points: &Points, within: Vec<u32>) -> Option<Self> {
+        let (grid, own) = layout.tile(block).filter(|(grid, _)| *grid == points.grid)?;
+        let place = |([row, column], points): ([u32; 2], Range<u32>)| {
+            let distance = own.distance(row, column) as usize;
+            let nearer = distance.checked_sub(1).map_or(Some(0), |nearer| within.get(nearer).copied())?;
+            (nearer <= points.start && points.end <= *within.get(distance)?).then_some(Place { row, column, points })
+        };
+        let places = points.places().map(place).collect::<Option<_>>()?;
+        Some(Self { layout, block, grid, own, places, within, cells: Slab::default() })
+    }
+
+    /// Builds the patch of a layered aquifer, with no withdrawals. `refuse` says what is wrong with a cell.
+    pub fn aquifer(
+        &self,
+        ground: &impl Ground,
+        formulation: Formulation,
+        refuse: impl Fn(At, &str) -> Error,
+    ) -> Result<Patch> {
+        let all = self.grid.around(self.own, self.layout.overlap + 1);
+        let mut first_points = vec![ABSENT; all.area() as usize];
+        self.places.iter().for_each(|place| first_points[all.index(place.row, place.column)] = place.points.start);
+        let (mut starts, mut x) = (vec![0], Vec::with_capacity(self.places.len()));
+        for row in first_points.chunks(all.columns.len()) {
+            x.extend(all.columns.clone().zip(row).filter(|&(_, &first)| first != ABSENT).map(|(x, _)| x));
+            starts.push(x.len() as u32);
+        }
+        first_points.retain(|&first| first != ABSENT);
+        let columns = Columns {
+            first_row: all.rows.start,
+            starts: starts.into(),
+            x: x.into(),
+            first_points: first_points.into(),
+        };
+        let cells = &*self.cells;
+        let depth = |it: &Place| cells[it.points.end as usize - 1] - self.grid.top(it.row, it.column) + 1;
+        let size = (self.places.iter().map(depth).max().unwrap_or(0) as usize, self.stored_rows() as u32);
+        let tile = freewheel_groundwater::Tile::assemble(ground, columns, size, formulation)
+            .map_err(|(at, flaw)| refuse(at, &flaw))?;
+        let is_nonlinear = self.layout.nonlinear.is_some();
+        let (ids, entries, terms) =
+            Patch::parts_of_tile(tile, Default::default(), self.grid, &self.within, is_nonlinear)?;
+        Ok(Patch { ids, terms, ..self.with_entries(entries) })
     }
 
     /// The tile whose rows are stored.
@@ -201,7 +254,7 @@ impl<'a> TilePoints<'a> {
         Patch {
             block: self.block,
             within: self.within.clone(),
-            ids: self.cells.clone(),
+            ids: self.cells.clone().into(),
             cells: None,
             entries,
             neighbours: self.neighbours(),

@@ -100,6 +100,9 @@ pub struct ModelRecord {
     /// That of the build which assembled it. Each job has [its own](JobRecord::face_rule).
     #[serde(default)]
     pub face_rule: FaceRule,
+    /// Whether that build stored layered aquifers as tiles, as those do from format 6.
+    #[serde(default)]
+    pub has_tiles: bool,
 }
 
 impl ModelRecord {
@@ -115,9 +118,9 @@ impl ModelRecord {
     /// recognised without those: by a store's hashes, by its place in the gallery, or by the name of a derived model.
     pub(crate) fn is_outdated(&self, layout: &Layout) -> bool {
         let is_hashed = layout.origin.as_ref().is_some_and(|origin| origin.variables.values().all(Option::is_some));
-        self.face_rule == FaceRule::Uncapped
-            && layout.is_water_balance()
-            && (is_hashed || self.gallery.is_some() || self.derivation.is_some())
+        let is_known = layout.is_water_balance() && (is_hashed || self.gallery.is_some() || self.derivation.is_some());
+        let is_layered = is_hashed || self.gallery.as_ref().is_some_and(Gallery::is_layered_aquifer);
+        (is_known && self.face_rule == FaceRule::Uncapped) || (is_layered && !self.has_tiles)
     }
 
     pub fn datasets(&self) -> impl Iterator<Item = Dataset> + use<> {

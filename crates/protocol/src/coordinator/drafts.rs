@@ -168,6 +168,7 @@ impl Coordinator {
                 witness: None,
                 derivation,
                 face_rule: FaceRule::Capped,
+                has_tiles: true,
             };
             self.ledger.edit().models.insert(id, Arc::new(record));
             self.ledger.edit().layouts.insert(id, layout);

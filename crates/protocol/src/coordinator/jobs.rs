@@ -74,7 +74,8 @@ impl Coordinator {
     fn is_repeat(&self, spec: &JobSpec, model: &ModelRecord, job: &JobRecord) -> bool {
         let JobSpec { key: _, model: _, rhs, guess, options, member, replaces: _, inactive_wells } = spec;
         let same_rhs = match rhs {
-            Rhs::Model => model.rhs.hash == job.rhs.hash,
+            // A twin that a later build assembled has its own bytes for the same forcing.
+            Rhs::Model => self.ledger.wanted.models.get(&job.model).map_or(model, |its| its).rhs.hash == job.rhs.hash,
             Rhs::Gallery(gallery) => job.rhs_gallery.as_ref() == Some(gallery),
             Rhs::Uploaded(upload) | Rhs::Forced(upload, _) => upload.pinned().hash == job.rhs.hash,
         };

@@ -211,7 +211,8 @@ impl Beginning {
         };
         let patch = patch.map_or_else(|| open(rows.clone(), id, &layout), Ok)?;
         let vector = |bytes, length| Slab::<f64>::from_bytes(bytes).filter(|vector| vector.len() == length);
-        let rhs = StoredRhs::decode(rhs, patch.stored_rows()).ok_or("its right-hand side has the wrong length")?.values;
+        let rhs = StoredRhs::decode(rhs, patch.stored_rows()).ok_or("its right-hand side has the wrong length")?;
+        let (patch, rhs) = (patch.under(rhs.pumps.as_ref()).map_err(|error| error.to_string())?, rhs.values);
         // Newton's steps need the very guess that is stored, since a successor takes its slopes there.
         let may_predict = aim == Aim::Solution
             && !method.linearises(&layout)
@@ -246,6 +247,7 @@ impl Beginning {
         // All blocks of a matrix have a remedy or none does, so they agree on whether to tell each other of their pins' levels.
         let may_have_pins = is_pinned && !layout.is_water_balance() && posed.patch.remedy.is_some();
         (posed.start.halvings, posed.start.survey, posed.start.carries_on) = (halvings, survey, carries_on);
+        posed.start.pumps = posed.patch.other_pumps().cloned();
         let Posed { patch, start, aside } = posed;
 
         let tailoring = match (aim, aside.as_ref().and_then(Equations::centre)) {

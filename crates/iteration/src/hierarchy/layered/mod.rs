@@ -64,7 +64,7 @@ impl Layered {
         let sites = Sites::new(&cells, &tile, columns, Frame::width(layers));
 
         let point = |&slot: &u32| {
-            let (id, cell) = (patch.ids[reader.row_of(slot)], patch.cells()[reader.row_of(slot)]);
+            let (id, cell) = (patch.ids.at(reader.row_of(slot)), patch.cell(reader.row_of(slot)));
             let (row, column, _) = geometry.grid.cell(cell);
             let neighbour = neighbours.iter().position(|shape| shape.owns([row, column]));
             CoarsePoint { id, owner: neighbour.map_or(patch.block, |k| patch.neighbours[k].block) }

@@ -91,7 +91,7 @@ impl Sites {
         let terms = patch.terms.as_ref()?.folded();
         let folded = terms.folded_rows().expect("they have just been folded");
         let placed = || cells.placed().filter_map(|(point, slot)| Some((point, slot, folded.find(point)?)));
-        let (ids, mut rows) = (&**patch.cells(), patch.cursor());
+        let (ids, mut rows) = (patch.cells(), patch.cursor());
 
         // Rows are read in order of points, which is quick, and grouped in order of slots, as the frame's vectors are.
         let (mut of_slots, mut sorts) = (vec![NONE; columns * width], Sorts::default());

@@ -54,7 +54,7 @@ pub(super) struct Row {
 impl Region {
     pub fn new(System { sites, cells, rhs, places }: System, is_chosen: Vec<bool>) -> Self {
         let (map, patch) = (Map::new(places), &*cells.patch);
-        let (ids, mut cursor, terms) = (&**patch.cells(), patch.cursor(), sites.folded_rows());
+        let (ids, mut cursor, terms) = (patch.cells(), patch.cursor(), sites.folded_rows());
         let mut points = vec![NONE; places.len() * sites.width];
         cells.placed().for_each(|(point, slot)| points[slot] = point as u32);
         let slots_of = |column| sites.slots_of(column).filter(|&slot| points[slot] != NONE);

@@ -1,0 +1,425 @@
+//! Making a tile from an aquifer's own numbers: finite volumes, as in MODFLOW 6.
+//!
+//! Each array is written once, a layer's row at a time. The faces first hold the resistances of half cells, and then the
+//! conductances that two of those make.
+
+use freewheel_numerics::Slab;
+
+use super::{
+    Boundary, Columns, Evapotranspiration, FixedFace, HeldCell, NO_COLUMN, Role, Stores, Support, Tile, WaterTable,
+};
+use crate::{Cell, Exchange, Face, Flaw, Formulation, Stress, terms::Extent};
+
+/// A row, an x and a layer of the whole grid.
+pub type At = [u32; 3];
+
+const NO_FLOOR: f64 = f64::NEG_INFINITY;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Presence {
+    Inactive,
+    /// It is left out, and the cells above and below it touch instead, as by MODFLOW's IDOMAIN of -1.
+    PassedThrough,
+    Active,
+}
+
+/// An aquifer, as far as a tile's window reaches. But for its presence, only an active cell is asked about.
+pub trait Ground {
+    fn presence(&self, at: At) -> Presence;
+
+    /// [`Cell::is_tied_to_confined`] is not read.
+    fn cell(&self, at: At) -> Result<Cell, Flaw>;
+
+    /// Along y and along x.
+    fn widths(&self, place: [u32; 2]) -> [f64; 2];
+
+    /// The [barrier](Face::wall) between a cell and the next along y (axis 0) or along x.
+    fn wall(&self, _axis: usize, _at: At) -> f64 {
+        0.0
+    }
+
+    /// Calls `meet` with each boundary of a cell and its system, and with its storage. Recharge and wells are forcing, and no
+    /// part of a tile.
+    fn stresses(&self, at: At, is_surface: bool, meet: impl FnMut(Stress, u16));
+
+    /// Where a cell is held if it is joined to nothing.
+    fn initial_head(&self, _at: At) -> Option<f64> {
+        None
+    }
+}
+
+impl Tile {
+    /// The tile of these columns, whose cells have equations if their points are under `rows`. Otherwise, what is wrong with a cell.
+    pub fn assemble(
+        ground: &impl Ground,
+        columns: Columns,
+        (layers, rows): (usize, u32),
+        formulation: Formulation,
+    ) -> Result<Self, (At, Flaw)> {
+        assert!(formulation != Formulation::Perched, "water falls freely only in an unstructured aquifer");
+        let cells = layers * columns.len();
+        let mut draft = Draft {
+            ground,
+            formulation,
+            count: columns.len(),
+            places: columns.places().collect(),
+            beside: columns.beside(),
+            has_rows: columns.first_points.iter().map(|&first| first < rows).collect(),
+            roles: vec![Role::Inactive; cells],
+            sides: [vec![0.0; cells], vec![0.0; cells]],
+            below: vec![0.0; cells],
+            has_table: vec![false; layers],
+            has_fixed_heads: false,
+            lists: Lists::default(),
+        };
+        columns.rows().try_for_each(|row| draft.read(columns.of_row(row)))?;
+        (0..layers).for_each(|layer| draft.join_sides(layer));
+        let tables = (0..layers).filter(|&layer| draft.has_table[layer]).map(|layer| draft.table(layer));
+        let mut tables = tables.collect::<Result<Vec<_>, _>>()?;
+        columns.rows().try_for_each(|row| draft.bound(columns.of_row(row)))?;
+
+        let Draft { roles, has_rows, sides: [south, east], below, lists, count, .. } = draft;
+        let role =
+            |(&role, &has_row): (&Role, &bool)| if has_row || role == Role::Inactive { role } else { Role::Halo };
+        let mut bytes = Vec::with_capacity(cells);
+        roles.chunks(count).for_each(|layer| bytes.extend(layer.iter().zip(&has_rows).map(|it| role(it) as u8)));
+        let storage = lists.stores.map(|[elastic, datum, pores]| {
+            tables.iter_mut().for_each(|table| table.pores = pores[table.layer * count..][..count].to_vec().into());
+            Stores { elastic: elastic.into(), datum: datum.into() }
+        });
+        Ok(Self {
+            columns,
+            layers,
+            roles: bytes.into(),
+            east: east.into(),
+            south: south.into(),
+            below: below.into(),
+            tables,
+            is_upstream: formulation == Formulation::Newton,
+            held: lists.held.into(),
+            leaks: lists.leaks.into(),
+            boundaries: lists.boundaries.into(),
+            evapotranspiration: lists.evapotranspiration.into(),
+            supports: lists.supports.into(),
+            fixed_faces: lists.fixed_faces.into(),
+            storage,
+            ..Self::default()
+        })
+    }
+}
+
+struct Draft<'a, G> {
+    ground: &'a G,
+    formulation: Formulation,
+    /// Of columns.
+    count: usize,
+    places: Vec<[u32; 2]>,
+    beside: Vec<[u32; 4]>,
+    has_rows: Vec<bool>,
+    roles: Vec<Role>,
+    /// Along y and along x.
+    sides: [Vec<f64>; 2],
+    below: Vec<f64>,
+    has_table: Vec<bool>,
+    has_fixed_heads: bool,
+    lists: Lists,
+}
+
+#[derive(Default)]
+struct Lists {
+    held: Vec<HeldCell>,
+    leaks: Vec<Boundary>,
+    boundaries: Vec<Boundary>,
+    evapotranspiration: Vec<Evapotranspiration>,
+    supports: Vec<Support>,
+    fixed_faces: Vec<FixedFace>,
+    /// Each cell's elastic storage, its datum and its pores.
+    stores: Option<[Vec<f64>; 3]>,
+}
+
+/// What is known of a cell while it meets its stresses.
+#[derive(Default)]
+struct Bounds {
+    boundaries: Vec<Boundary>,
+    /// How much more it would lose for each unit that its head rose, were everything wet and switched on.
+    diagonal: f64,
+    has_terms: bool,
+    is_tied_beneath: bool,
+    flaw: Option<Flaw>,
+}
+
+impl<G: Ground> Draft<'_, G> {
+    #[inline(always)]
+    fn at(&self, layer: usize, column: usize) -> At {
+        let [row, x] = self.places[column];
+        [row, x, layer as u32]
+    }
+
+    #[inline(always)]
+    fn cell(&self, at: At) -> Result<Cell, (At, Flaw)> {
+        self.ground.cell(at).map_err(|flaw| (at, flaw))
+    }
+
+    /// Of one that has been read before.
+    fn known(&self, at: At) -> Cell {
+        self.ground.cell(at).expect("a cell is the same each time")
+    }
+
+    /// Checks the cells of one row, notes their half sides, and joins their tops and bottoms.
+    fn read(&mut self, columns: std::ops::Range<usize>) -> Result<(), (At, Flaw)> {
+        // For each column, the free cell that the next one touches from below, and the resistance of its lower half.
+        let mut above = vec![None::<(usize, f64)>; columns.len()];
+        for layer in 0..self.has_table.len() {
+            for (column, above) in columns.clone().zip(&mut above) {
+                let (at @ [row, x, _], index) = (self.at(layer, column), layer * self.count + column);
+                match self.ground.presence(at) {
+                    Presence::Active => {}
+                    Presence::PassedThrough => continue,
+                    Presence::Inactive => {
+                        *above = None;
+                        continue;
+                    }
+                }
+                let cell = self.cell(at)?;
+                cell.check().map_err(|flaw| (at, flaw.into()))?;
+                self.has_table[layer] |= cell.is_convertible;
+                if cell.fixed_head.is_some() {
+                    (self.roles[index], self.has_fixed_heads, *above) = (Role::Fixed, true, None);
+                    continue;
+                }
+                self.roles[index] = if cell.is_convertible { Role::Convertible } else { Role::Linear };
+                let (widths, thickness) = (self.ground.widths([row, x]), cell.thickness());
+                for ((halves, width), k) in self.sides.iter_mut().zip(widths).zip(cell.k) {
+                    halves[index] = width / 2.0 / (k * thickness);
+                }
+                let upright = thickness / 2.0 / cell.k[2];
+                if let Some((upper, half)) = above.replace((index, upright)).filter(|_| self.has_rows[column]) {
+                    self.below[upper] = cell.area / (half + upright);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Turns the half sides of one layer into conductances. The cells to the east and south come later, and still have theirs.
+    fn join_sides(&mut self, layer: usize) {
+        let first = layer * self.count;
+        for column in (0..self.count).filter(|&column| self.roles[first + column].is_free()) {
+            let (at @ [row, x, _], [_, _, east, south]) = (self.at(layer, column), self.beside[column]);
+            for (axis, other) in [(0, south as usize), (1, east as usize)] {
+                let is_open = other != NO_COLUMN as usize
+                    && self.roles[first + other].is_free()
+                    && (self.has_rows[column] || self.has_rows[other]);
+                self.sides[axis][first + column] = if !is_open {
+                    0.0
+                } else if self.ground.wall(axis, at) == 0.0 {
+                    let halves = &self.sides[axis];
+                    self.ground.widths([row, x])[1 - axis] / (halves[first + column] + halves[first + other])
+                } else {
+                    let beyond = self.at(layer, other);
+                    self.side(axis, at, beyond).conductance(&self.known(at), &self.known(beyond))
+                };
+            }
+        }
+    }
+
+    /// The face between two cells side by side, as the first sees it. A barrier belongs to the earlier.
+    fn side(&self, axis: usize, own: At, other: At) -> Face {
+        let widths = |[row, x, _]: At| self.ground.widths([row, x]);
+        Face::between_rectangles(axis, widths(own), widths(other), self.ground.wall(axis, own.min(other)))
+    }
+
+    fn table(&self, layer: usize) -> Result<WaterTable, (At, Flaw)> {
+        let filled = |value: f64| vec![value; self.count];
+        let (mut bottom, mut thickness) = (filled(f64::NEG_INFINITY), filled(1.0));
+        let (mut halves, mut walls) = ([filled(1.0), filled(1.0)], [Vec::new(), Vec::new()]);
+        for column in (0..self.count).filter(|&column| self.roles[layer * self.count + column] != Role::Inactive) {
+            let at @ [row, x, _] = self.at(layer, column);
+            let (cell, widths) = (self.cell(at)?, self.ground.widths([row, x]));
+            Extent { bottom: bottom[column], thickness: thickness[column] } = cell.extent();
+            for axis in 0..2 {
+                halves[axis][column] = widths[axis] / 2.0 / cell.k[axis] / widths[1 - axis];
+                let wall = self.ground.wall(axis, at);
+                if wall != 0.0 && self.sides[axis][layer * self.count + column] != 0.0 {
+                    walls[axis].resize(self.count, 0.0);
+                    walls[axis][column] = wall / widths[1 - axis];
+                }
+            }
+        }
+        let ([half_y, half_x], [wall_south, wall_east]) = (halves.map(Slab::from), walls.map(Slab::from));
+        let half_y = if half_y == half_x { half_x.clone() } else { half_y };
+        let (bottom, thickness, pores) = (bottom.into(), thickness.into(), Slab::default());
+        Ok(WaterTable { layer, bottom, thickness, half_x, half_y, wall_east, wall_south, pores })
+    }
+
+    /// Lists the boundaries of one row's cells, and settles their roles.
+    fn bound(&mut self, columns: std::ops::Range<usize>) -> Result<(), (At, Flaw)> {
+        // For each column, the conductance beneath its last active cell, if it has had one.
+        let (mut above, mut bounds) = (vec![None::<f64>; columns.len()], Bounds::default());
+        for layer in 0..self.has_table.len() {
+            let first = layer * self.count;
+            for (column, above) in columns.clone().zip(&mut above) {
+                let (index, role) = (first + column, self.roles[first + column]);
+                if role == Role::Inactive || !self.has_rows[column] {
+                    continue;
+                }
+                let (at, upward) = (self.at(layer, column), above.replace(self.below[index]));
+                if role == Role::Fixed {
+                    let cell = self.known(at);
+                    let head = cell.fixed_head.expect("it is fixed");
+                    self.lists.held.push(HeldCell { cell: index as u32, weight: cell.weight_of_fixed_head(), head });
+                    continue;
+                }
+                bounds.boundaries.clear();
+                bounds.diagonal = upward.unwrap_or(0.0) + self.below[index];
+                (bounds.has_terms, bounds.is_tied_beneath) = (role == Role::Convertible, self.below[index] != 0.0);
+                for (other, axis) in self.beside[column].into_iter().zip([0, 1, 1, 0]).filter(|it| it.0 != NO_COLUMN) {
+                    let other = first + other as usize;
+                    let conductance = self.sides[axis][index.min(other)];
+                    bounds.diagonal += conductance;
+                    bounds.has_terms |=
+                        self.has_table[layer] && self.roles[other] == Role::Convertible && conductance != 0.0;
+                }
+                if self.has_fixed_heads {
+                    self.meet_fixed_heads(layer, column, &mut bounds);
+                }
+                self.ground
+                    .stresses(at, upward.is_none(), |stress, system| self.meet(at, index, stress, system, &mut bounds));
+                self.end(at, index, &mut bounds).map_err(|flaw| (at, flaw))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The layers of the active cells that a chain of tops, or of bottoms, leads to from a cell.
+    fn chain(&self, [row, x, layer]: At, step: i32) -> impl Iterator<Item = At> {
+        let next =
+            move |&layer: &u32| layer.checked_add_signed(step).filter(|&it| (it as usize) < self.has_table.len());
+        let cells = std::iter::successors(next(&layer), next).map(move |layer| [row, x, layer]);
+        let present = cells.filter(|&at| self.ground.presence(at) != Presence::PassedThrough);
+        present.take_while(|&at| self.ground.presence(at) == Presence::Active)
+    }
+
+    fn meet_fixed_heads(&mut self, layer: usize, column: usize, bounds: &mut Bounds) {
+        let (at, cell) = (self.at(layer, column), (layer * self.count + column) as u32);
+        let [north, west, east, south] =
+            self.beside[column].map(|it| (it != NO_COLUMN).then_some((layer, it as usize)));
+        let [above, below] =
+            [-1, 1].map(|step| self.chain(at, step).next().map(|[.., layer]| (layer as usize, column)));
+        for (other, axis) in [north, west, above, below, east, south].into_iter().zip([0, 1, 2, 2, 1, 0]) {
+            let is_fixed = |&(layer, column): &(usize, usize)| self.roles[layer * self.count + column] == Role::Fixed;
+            let Some(beyond) = other.filter(is_fixed).map(|(layer, column)| self.at(layer, column)) else { continue };
+            let (own, other) = (self.known(at), self.known(beyond));
+            let step = beyond[2] as i32 - at[2] as i32;
+            let face = if axis == 2 { Face::between_layers(step, &own, &other) } else { self.side(axis, at, beyond) };
+            let (conductance, head) = (face.conductance(&own, &other), other.fixed_head.expect("it is fixed"));
+            if conductance == 0.0 {
+                continue;
+            }
+            bounds.is_tied_beneath |= step > 0;
+            if axis < 2 && (own.is_convertible || other.is_convertible) {
+                let (Extent { bottom, thickness }, [near, far, wall]) =
+                    (other.extent(), face.resistances(&own, &other));
+                self.lists.fixed_faces.push(FixedFace { cell, head, bottom, thickness, conductance, near, far, wall });
+                (bounds.diagonal, bounds.has_terms) = (bounds.diagonal + conductance, true);
+            } else {
+                let exchange = Exchange::FixedHeads as u8;
+                bounds.add(Boundary { cell, conductance, stage: head, floor: NO_FLOOR, exchange, system: 0 });
+            }
+        }
+    }
+
+    #[inline]
+    fn meet(&mut self, at: At, index: usize, stress: Stress, system: u16, bounds: &mut Bounds) {
+        let (cell, exchange) = (index as u32, stress.exchange());
+        if let Err(advice) = stress.check() {
+            bounds.flaw.get_or_insert_with(|| format!("has wrong values for its {exchange}: {advice}"));
+            return;
+        }
+        let mut bound = |conductance, stage, floor| {
+            bounds.add(Boundary { cell, conductance, stage, floor, exchange: exchange as u8, system });
+        };
+        match stress {
+            Stress::River { stage, conductance, bottom } => bound(conductance, stage, bottom),
+            Stress::Drain { elevation, conductance } => bound(conductance, elevation, elevation),
+            Stress::GeneralHead { head, conductance } => bound(conductance, head, NO_FLOOR),
+            Stress::Evapotranspiration { rate: 0.0, .. } => {}
+            Stress::Evapotranspiration { .. } => {
+                let own = self.known(at);
+                let Stress::Evapotranspiration { rate, surface, depth } = stress.continuous(own.thickness()) else {
+                    return;
+                };
+                let rate = rate * own.area;
+                if !rate.is_finite() {
+                    bounds.flaw.get_or_insert_with(|| exchange.overflow());
+                }
+                self.lists.evapotranspiration.push(Evapotranspiration { cell, rate, surface, depth });
+                (bounds.diagonal, bounds.has_terms) = (bounds.diagonal + rate / depth, true);
+            }
+            Stress::Storage(storage) => {
+                let (reservoir, cells) = (storage.reservoir(&self.known(at)), self.roles.len());
+                let [elastic, datum, pores] =
+                    self.lists.stores.get_or_insert_with(|| [(); 3].map(|()| vec![0.0; cells]));
+                (elastic[index], datum[index]) = (reservoir.elastic, storage.past_head);
+                if let Some((_, volume)) = reservoir.water_table {
+                    (pores[index], datum[index]) = (volume, reservoir.holds(storage.past_head));
+                }
+                bounds.diagonal += elastic[index] + pores[index];
+            }
+            Stress::Recharge { .. } | Stress::Well { .. } => unreachable!("forcing is no part of a tile"),
+        }
+    }
+
+    #[inline(always)]
+    fn end(&mut self, at: At, index: usize, bounds: &mut Bounds) -> Result<(), Flaw> {
+        if let Some(flaw) = bounds.flaw.take() {
+            return Err(flaw);
+        } else if !bounds.diagonal.is_finite() {
+            return Err("has a conductance or a storage that overflows".into());
+        }
+        if bounds.diagonal == 0.0 {
+            // It would make the system singular.
+            let head = self.ground.initial_head(at).unwrap_or(0.0);
+            self.lists.held.push(HeldCell { cell: index as u32, weight: 1.0, head });
+            self.roles[index] = Role::Isolated;
+        } else if !bounds.has_terms {
+            self.lists.leaks.append(&mut bounds.boundaries);
+            self.lists.stores.iter_mut().for_each(|[_, datum, _]| datum[index] = 0.0);
+        } else {
+            if self.roles[index] == Role::Linear {
+                self.roles[index] = Role::Confined;
+            } else if !bounds.is_tied_beneath {
+                self.lists.supports.extend(self.support(at, index, &bounds.boundaries));
+            }
+            self.lists.boundaries.append(&mut bounds.boundaries);
+        }
+        Ok(())
+    }
+
+    /// What holds the head of a convertible cell with nothing beneath it when it is dry, if nothing else does. A support that
+    /// stood above an outlet of the cells that its top leads to would feed that outlet from nowhere.
+    fn support(&self, at: At, index: usize, boundaries: &[Boundary]) -> Option<Support> {
+        if boundaries.iter().any(|it| it.floor == NO_FLOOR && it.conductance != 0.0) {
+            return None;
+        }
+        let (conductance, mut level) = self.known(at).support(self.formulation);
+        for at @ [row, x, layer] in std::iter::once(at).chain(self.chain(at, -1)) {
+            let cell = Some(self.known(at)).filter(|cell| cell.is_convertible)?;
+            level = level.min(cell.fixed_head.unwrap_or(level));
+            let is_surface = !(0..layer).any(|layer| self.ground.presence([row, x, layer]) == Presence::Active);
+            self.ground.stresses(at, is_surface, |stress, _| {
+                level = Some(stress.draws_down_to()).filter(|it| it.is_finite()).map_or(level, |it| it.min(level));
+            });
+        }
+        Some(Support { cell: index as u32, conductance, level })
+    }
+}
+
+impl Bounds {
+    #[inline(always)]
+    fn add(&mut self, boundary: Boundary) {
+        self.diagonal += boundary.conductance;
+        self.has_terms |= boundary.floor != NO_FLOOR;
+        self.boundaries.push(boundary);
+    }
+}
