@@ -3,7 +3,7 @@
 use freewheel_groundwater::{
     Tile,
     laws::{self, Extent, Side},
-    scan::{Scan, Window},
+    scan::{Scan, Singles, Window},
     terms::{self, Beyond, Groundwater, Term, Upper},
     tile::{
         Boundary, Columns, Evapotranspiration, FixedFace, NO_COLUMN, Role, Rows, Stores, Support, WaterTable,
@@ -194,7 +194,7 @@ fn a_scan_finds_the_losses_and_slopes_of_the_rows() {
         let (beside, count) = (tile.columns.beside(), tile.columns.len());
         let window = Window::new(&tile, &beside, tile.columns.rows(), 0..u32::MAX);
         let (mut scan, mut rows) = (Scan::new(&tile, &window, &withdrawals), Rows::new(&tile, &beside, &withdrawals));
-        let mut seen = 0;
+        let (mut singles, mut seen) = (Singles::new(&tile, &beside, &window, &withdrawals), 0);
         for _ in 0..=window.rows.len() {
             let strip = scan.advance(|strip| {
                 for (layer, line) in strip.layers.iter_mut().enumerate() {
@@ -215,6 +215,11 @@ fn a_scan_finds_the_losses_and_slopes_of_the_rows() {
                     let mut slopes = vec![0.0; near.len()];
                     let loss = Groundwater.linearise(row, &near, &mut slopes);
                     assert_near(line.losses[k], loss, 10.0 * slopes[row.own]);
+                    let single = singles.equation(layer, column, |layer, column| heads[layer * count + column]);
+                    let alone = single.loss(near[row.own]);
+                    assert_near(alone.rate, loss, 10.0 * slopes[row.own]);
+                    assert_near(alone.slope, slopes[row.own], 1e4 * slopes[row.own]);
+                    assert_eq!(singles.starts(layer, column..column + 1), [Groundwater.start(row)]);
                     // An idle boundary's slope is rounded to single precision.
                     assert_near(line.ground[k], slopes.iter().sum(), 1e3 * slopes[row.own] + 1e4 * line.ground[k]);
                     for (side, found) in [(2, &line.east), (3, &line.south)] {

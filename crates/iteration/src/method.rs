@@ -95,7 +95,8 @@ impl Method {
         if is_large_flow || contracts(layout) {
             bolder.reverse();
         }
-        let nonlinear = grid.filter(|_| layout.nonlinear.is_some()).map(|_| Method::NonlinearTiers);
+        let nonlinear =
+            grid.filter(|_| layout.nonlinear.is_some() && layout.is_water_balance()).map(|_| Method::NonlinearTiers);
         [nonlinear, grid, flow]
             .into_iter()
             .chain(bolder)

@@ -228,12 +228,15 @@ impl Kind for Cubic {
 }
 
 #[test]
-fn a_kind_from_outside_is_solved_in_the_same_way() {
+fn a_kind_from_outside_is_left_to_newtons_steps() {
     let mut parts = basin(48, 6);
+    parts.layout.is_aquifer = false;
     parts.layout.nonlinear = Some(Nonlinear { kind: Cubic.name().into(), margin: 0.0 });
     for patch in &mut parts.patches {
         patch.terms = Some(Terms::tabulate(&Cubic, patch.stored_rows(), |_, terms| terms.push(1e-4)));
     }
-    let heads = solved_to(1e-6, &parts).values();
-    assert!(heads.iter().flat_map(|heads| heads.iter()).any(|head| head.abs() > 5.0), "it is hardly nonlinear");
+    assert_eq!(Method::ladder(&parts.layout)[0], Method::GridTiers);
+    let mut rehearsal = Rehearsal::new(&parts, METHOD, FLEET);
+    rehearsal.run_for(1.0);
+    assert!(rehearsal.members.values().take(6).all(|block| block.is_unsuited));
 }

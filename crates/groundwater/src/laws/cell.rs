@@ -1,12 +1,27 @@
 //! What a cell loses to anything but another cell.
 
-use super::{Extent, LEAST_WET, NEARLY_DRY, SEEPAGE, either, greater, lesser};
+use super::{Extent, Flow, LEAST_WET, NEARLY_DRY, SEEPAGE, either, greater, lesser};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Loss {
     pub rate: f64,
     pub slope: f64,
     pub derivative: f64,
+}
+
+impl std::ops::AddAssign for Loss {
+    #[inline(always)]
+    fn add_assign(&mut self, Self { rate, slope, derivative }: Self) {
+        *self = Self { rate: self.rate + rate, slope: self.slope + slope, derivative: self.derivative + derivative };
+    }
+}
+
+/// That of the face's first cell.
+impl From<Flow> for Loss {
+    #[inline(always)]
+    fn from(flow: Flow) -> Self {
+        Self { rate: flow.rate, slope: flow.conductance + flow.steepness[0], derivative: flow.derivatives[0] }
+    }
 }
 
 /// Gives its cell `conductance · (stage − max(h, floor))`: a river, a drain if the floor is the stage, or a general head if the
@@ -41,6 +56,13 @@ pub struct Evapotranspiration {
 }
 
 impl Evapotranspiration {
+    /// It has no slope on either side of its ramp, so steps could leap that to and fro for ever. They stop on it.
+    #[inline(always)]
+    pub fn restrain(self, from: f64, to: f64) -> f64 {
+        let leaps = lesser(from, to) < self.surface - self.depth && self.surface < greater(from, to);
+        either(leaps && self.rate > 0.0, self.surface - self.depth / 2.0, to)
+    }
+
     #[inline(always)]
     pub fn loss(self, head: f64) -> Loss {
         let Self { rate, surface, depth } = self;

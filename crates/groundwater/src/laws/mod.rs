@@ -27,6 +27,8 @@ pub const SEEPAGE: f64 = 1e-6;
 /// Picard's steps swing where the head drops by more across a face than the water is deep. So Newton's slope is added to
 /// the diagonal, where it exceeds this part of the conductance. Adding it everywhere would hold back the smooth errors.
 pub(crate) const STEEP: f64 = 0.25;
+/// Slopes say little of a cell that is much wetter or drier, so a step changes a wet thickness by this factor at most.
+const STRIDE: f64 = 8.0;
 
 /// Where a cell lies. A confined cell, which is always wet through, has its bottom at −∞.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -52,6 +54,25 @@ impl Extent {
     #[inline(always)]
     pub fn is_thinning(self, head: f64) -> bool {
         self.holds(head, SEALED, 1.0)
+    }
+
+    /// Where the head should go, when slopes taken at `from` would send it `to`.
+    #[inline]
+    pub fn restrain(self, from: f64, to: f64, is_supported: impl FnOnce() -> bool) -> f64 {
+        let Self { bottom, thickness } = self;
+        let (wet, nearly_dry) = ((from - bottom).min(thickness), NEARLY_DRY * thickness);
+        let (least, most) = (wet / STRIDE, (wet * STRIDE).max(nearly_dry / 2.0));
+        // A dry cell's slope may be a millionth of what it is with the thinnest film of water. Let past that, each cell down
+        // a dry slope would make a million times more of the trickle from the one above.
+        let film = (bottom + 4.0 * SEALED * thickness).next_up();
+        if wet < SEALED * thickness && to > film && is_supported() {
+            return film;
+        }
+        match to - bottom {
+            next if next < least && wet > nearly_dry => bottom + least,
+            next if next > most && most < thickness => bottom + most,
+            _ => to,
+        }
     }
 
     /// Whether the head is from one part of the cell's height up to another.

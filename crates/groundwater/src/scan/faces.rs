@@ -134,13 +134,13 @@ fn at([first, second]: &[Bank; 2], k: usize) -> ([f64; 2], [Side; 2]) {
 
 /// A face follows no water table if it is closed, or lies between confined cells.
 #[inline(always)]
-fn or_linear(flow: Flow, full: f64, [first, second]: [Side; 2]) -> Flow {
+pub(super) fn or_linear(flow: Flow, full: f64, [first, second]: [Side; 2]) -> Flow {
     let thins = (full > 0.0) & (laws::greater(first.extent.bottom, second.extent.bottom) > f64::NEG_INFINITY);
     let linear = laws::linear(full, [first.head, second.head]);
     Flow {
         rate: either(thins, flow.rate, linear.rate),
         conductance: either(thins, flow.conductance, full),
         steepness: [either(thins, flow.steepness[0], 0.0), either(thins, flow.steepness[1], 0.0)],
-        ..flow
+        derivatives: [either(thins, flow.derivatives[0], full), either(thins, flow.derivatives[1], -full)],
     }
 }

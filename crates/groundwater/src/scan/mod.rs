@@ -4,16 +4,19 @@
 //! Each face is evaluated once, and only the layers with a water table pay for one. It holds two rows, which stay in the cache,
 //! and the caller keeps its heads and takes the results in whatever order it likes.
 
+mod ahead;
 mod faces;
 mod lists;
+mod single;
 mod window;
 
 use std::ops::Range;
 
+pub use ahead::Ahead;
 use faces::{Faces, Sides};
-use freewheel_numerics::prefetch;
 use lists::Lists;
 use multiversion::multiversion;
+pub use single::{Single, Singles};
 use window::Run;
 pub use window::Window;
 
@@ -66,7 +69,7 @@ impl<'a> Scan<'a> {
 
     /// Takes the heads of the window's next row, which `load` must set to finite numbers in every cell, and returns the row before
     /// that, which is then complete. Rows outside the window have no columns.
-    pub fn advance(&mut self, load: impl FnOnce(&mut Strip)) -> &Strip {
+    pub fn advance(&mut self, load: impl FnOnce(&mut Strip)) -> &mut Strip {
         self.strips.swap(0, 1);
         let strip = &mut self.strips[1];
         strip.columns = self.window.columns(self.row);
@@ -74,7 +77,31 @@ impl<'a> Scan<'a> {
         load(strip);
         self.take_row();
         self.row += 1;
-        &self.strips[0]
+        &mut self.strips[0]
+    }
+
+    /// The row that comes next.
+    pub fn row(&self) -> u32 {
+        self.row
+    }
+
+    /// Asks for what the row after that will read.
+    pub fn want(&self, ahead: &mut Ahead) {
+        let (tile, [next, columns]) = (self.tile, [0, 1].map(|step| self.window.columns(self.row + step)));
+        let (roles, east, south, below) = (&*tile.roles, &*tile.east, &*tile.south, &*tile.below);
+        for first in (0..tile.layers).map(|layer| tile.layer(layer).start) {
+            let cells = &shifted(&columns, first);
+            ahead.want(roles, cells);
+            ahead.want(south, &shifted(&next, first));
+            [east, below].into_iter().for_each(|array| ahead.want(array, cells));
+            tile.storage.iter().flat_map(|it| [&it.elastic, &it.datum]).for_each(|array| ahead.want(array, cells));
+        }
+        for WaterTable { bottom, thickness, half_x, half_y, pores, .. } in &tile.tables {
+            [half_x, half_y, pores].into_iter().for_each(|array| ahead.want(array, &columns));
+            // Strays are sought a row sooner.
+            [bottom, thickness].into_iter().for_each(|array| ahead.want(array, &self.window.columns(self.row + 2)));
+        }
+        self.window.switching.iter().for_each(|&layer| self.lists.want(layer, columns.len(), ahead));
     }
 
     fn take_row(&mut self) {
@@ -88,13 +115,12 @@ impl<'a> Scan<'a> {
         zeros(falling, count);
         for layer in 0..tile.layers {
             let (own, north) = (cells(layer, &columns), cells(layer, &former.columns));
-            let (soon, table) = (cells(layer, &window.columns(*row + 1)), tile.table(layer));
+            let table = tile.table(layer);
             let [line, under @ ..] = &mut strip.layers[layer..] else { unreachable!("there is a line for each layer") };
             let (before, heads_under) = (&mut former.layers[layer], under.first().map_or(&line.heads, |it| &it.heads));
             line.losses.resize(count, 0.0);
             zeros(&mut line.ground, if window.switching.contains(&layer) { count } else { 0 });
 
-            fetch(&tile.below[soon.clone()]);
             let (roles, below) = (&tile.roles[own.clone()], &tile.below[own.clone()]);
             upright(&mut line.losses, falling, [&line.heads, heads_under, below], roles);
             if let Some(stores) = &tile.storage {
@@ -106,7 +132,6 @@ impl<'a> Scan<'a> {
             }
             lists.add(layer, own.clone(), line);
 
-            fetch(&tile.east[soon]);
             let (east, south) = (&tile.east[own.clone()], &tile.south[north]);
             if let Some(table) = table {
                 wet_parts(line, table, columns.clone());
@@ -117,7 +142,6 @@ impl<'a> Scan<'a> {
                 along_x(&mut line.losses, &line.heads, east);
                 along_y(&mut before.losses, &mut line.losses, [&before.heads, &line.heads, south], runs);
             }
-            fetch(&tile.south[own]);
         }
     }
 }
@@ -129,12 +153,6 @@ fn shifted(range: &Range<usize>, by: usize) -> Range<usize> {
 fn zeros(numbers: &mut Vec<f64>, count: usize) {
     numbers.clear();
     numbers.resize(count, 0.0);
-}
-
-/// A pass reads dozens of arrays in short bursts, and the processor's own prefetcher would start anew on each.
-#[inline(always)]
-fn fetch(numbers: &[f64]) {
-    numbers.iter().step_by(8).for_each(|number| prefetch(number));
 }
 
 #[multiversion(targets("x86_64+avx2"))]

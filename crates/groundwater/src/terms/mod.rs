@@ -22,15 +22,13 @@ pub use uncapped::FaceRule;
 
 use freewheel_numerics::kind::{Batch, Kind, Lanes, Rounded, Row, Summing, relax_by_slope};
 
+use crate::laws::{self, SEALED, SEEPAGE, STEEP};
 pub use crate::laws::{LEAST_WET, NEARLY_DRY};
-use crate::laws::{SEALED, SEEPAGE, STEEP};
 
 pub struct Groundwater;
 
 /// An island's gains and losses balance if they differ by no more than this part of them, which is under the usual tolerance.
 pub const BALANCE: f64 = 1e-9;
-/// Slopes say little of a cell that is much wetter or drier, so a step changes a wet thickness by this factor at most.
-const STRIDE: f64 = 8.0;
 
 impl Term {
     /// The head at which a store holds what it did in the past, if there is just one.
@@ -52,11 +50,9 @@ impl Term {
         }
     }
 
-    /// Evapotranspiration has no slope on either side of its ramp, so steps could leap it to and fro for ever. They stop on it.
     fn restrain(self, from: f64, to: f64) -> f64 {
         let Self::Evapotranspiration { rate, surface, depth } = self else { return to };
-        let leaps = from.min(to) < surface - depth && surface < from.max(to);
-        if leaps && rate > 0.0 { surface - depth / 2.0 } else { to }
+        laws::Evapotranspiration { rate, surface, depth }.restrain(from, to)
     }
 
     /// Whether it is a face that a dry cell seals.
@@ -392,18 +388,7 @@ impl Kind for Groundwater {
     fn restrain(&self, row: Row, from: f64, to: f64) -> f64 {
         let to = Term::all(row).fold(to, |to, term| term.restrain(from, to));
         let Some(Extent { bottom, thickness, .. }) = own_extent(row) else { return to };
-        let (wet, nearly_dry) = ((from - bottom).min(thickness), NEARLY_DRY * thickness);
-        let (least, most) = (wet / STRIDE, (wet * STRIDE).max(nearly_dry / 2.0));
-        // A dry cell's slope may be a millionth of what it is with the thinnest film of water. Let past that, each cell down
-        // a dry slope would make a million times more of the trickle from the one above.
-        let film = (bottom + 4.0 * SEALED * thickness).next_up();
-        if wet < SEALED * thickness && to > film && Term::all(row).any(|term| matches!(term, Term::Support { .. })) {
-            return film;
-        }
-        match to - bottom {
-            next if next < least && wet > nearly_dry => bottom + least,
-            next if next > most && most < thickness => bottom + most,
-            _ => to,
-        }
+        let is_supported = || Term::all(row).any(|term| matches!(term, Term::Support { .. }));
+        laws::Extent { bottom, thickness }.restrain(from, to, is_supported)
     }
 }

@@ -5,6 +5,7 @@ mod cells;
 mod geometry;
 mod nonlinear;
 mod territory;
+mod transposition;
 
 use std::sync::Arc;
 
@@ -14,7 +15,7 @@ use freewheel_model::{Layout, Patch, Slab};
 use freewheel_numerics::grid::Frame;
 use geometry::Geometry;
 pub(crate) use geometry::suits;
-use nonlinear::{Nonlinear, Sites};
+use nonlinear::Nonlinear;
 pub(crate) use territory::Territory;
 
 use super::{CoarsePart, CoarsePoint, Hierarchy, Progress, SetUp};
@@ -45,41 +46,39 @@ impl SetUp for LayeredSetUp {
 }
 
 struct Layered {
+    patch: Arc<Patch>,
     frame: Frame,
     cells: Cells,
     rhs: Slab<f64>,
 }
 
 impl Layered {
-    /// `None` if the matrix is no network of conductances.
+    /// `None` if the equations are not those of a layered aquifer, or of any other network of conductances.
     fn build(geometry: &Geometry, patch: &Arc<Patch>) -> Option<(Box<dyn Hierarchy>, CoarsePart)> {
         let shape = geometry.shape(patch.block);
         let neighbours = Vec::from_iter(patch.neighbours.iter().map(|neighbour| geometry.shape(neighbour.block)));
-        let (cells, plan, layers) = Cells::new(Arc::clone(patch), geometry.grid, &shape);
-        let mut reader = cells.reader(&plan, layers);
-        let (columns, tile) = (plan.places.len(), shape.clone());
-        let free = |&place| (!shape.is_on_ring(place)).then_some(place);
-        let places = Vec::from_iter(patch.terms.iter().flat_map(|_| plan.places.iter().map(free)));
-        let frame = Frame::new(shape, plan, layers, &neighbours, &mut |column, cells| reader.read(column, cells))?;
-        let sites = Sites::new(&cells, &tile, columns, Frame::width(layers));
+        let (tile, withdrawals) = patch.tile(geometry.grid)?;
+        let (cells, plan, columns) = Cells::new(tile, withdrawals, shape.clone());
+        let mut read = cells.reader();
+        let frame = Frame::new(shape, plan, cells.tile.layers, &neighbours, &mut |column, cells| {
+            read(columns[column] as usize, cells);
+            true
+        })?;
+        drop(read);
 
         let point = |&slot: &u32| {
-            let (id, cell) = (patch.ids.at(reader.row_of(slot)), patch.cell(reader.row_of(slot)));
-            let (row, column, _) = geometry.grid.cell(cell);
-            let neighbour = neighbours.iter().position(|shape| shape.owns([row, column]));
+            let (layer, column) = (slot as usize % cells.width, columns[slot as usize / cells.width] as usize);
+            let (id, place) = (patch.ids.at(cells.point(layer, column)), cells.tile.columns.place(column));
+            let neighbour = neighbours.iter().position(|shape| shape.owns(place));
             CoarsePoint { id, owner: neighbour.map_or(patch.block, |k| patch.neighbours[k].block) }
         };
         let points = Vec::from_iter(frame.coarse_points().iter().map(point));
         let part = CoarsePart { entries: frame.matrix().entries(points.len()), points };
         // Single precision has not the range for every choice of units, and the tier above would wait for ever for a sound revision.
-        (sites.is_none() || part.entries.iter().all(|entry| entry.2.is_finite())).then_some(())?;
-        let linear = Self { frame, cells, rhs: Vec::new().into() };
+        (patch.terms.is_none() || part.entries.iter().all(|entry| entry.2.is_finite())).then_some(())?;
+        let linear = Self { patch: Arc::clone(patch), frame, cells, rhs: Vec::new().into() };
         Some((
-            if let Some(sites) = sites {
-                Box::new(Nonlinear::new(linear, sites, places, &part.points))
-            } else {
-                Box::new(linear)
-            },
+            if patch.terms.is_some() { Box::new(Nonlinear::new(linear, &part.points)) } else { Box::new(linear) },
             part,
         ))
     }
@@ -87,13 +86,14 @@ impl Layered {
 
 impl Hierarchy for Layered {
     fn begin(&mut self, rhs: Slab<f64>) {
-        self.frame.begin(|_: &[f64], r: &mut [f32]| self.cells.place_rhs(&rhs, r));
+        self.cells.set_rhs(&rhs);
+        self.frame.begin(|x: &[f64], r: &mut [f32]| self.cells.residual(x, r));
         self.rhs = rhs;
     }
 
     fn start_from(&mut self, x: &[f64], _: &[f64]) {
-        let Self { frame, cells, rhs } = self;
-        frame.start_from(|slots| cells.place(x, slots), |x: &[f64], r: &mut [f32]| cells.residual(rhs, x, r));
+        let Self { frame, cells, .. } = self;
+        frame.start_from(|slots| cells.place(x, slots), |x: &[f64], r: &mut [f32]| cells.residual(x, r));
     }
 
     fn import(&mut self, neighbour: usize, detail: &[f64]) {
@@ -101,7 +101,7 @@ impl Hierarchy for Layered {
     }
 
     fn relax(&mut self, u: &[f64]) -> f64 {
-        self.frame.sweep(u, |x: &[f64], r: &mut [f32]| self.cells.residual(&self.rhs, x, r))
+        self.frame.sweep(u, |x: &[f64], r: &mut [f32]| self.cells.residual(x, r))
     }
 
     fn disturbance(&self, from: &[f64], to: &[f64]) -> Option<f64> {
@@ -121,8 +121,9 @@ impl Hierarchy for Layered {
     }
 
     fn values(&mut self, u: &[f64]) -> Vec<f64> {
-        let mut values = self.frame.values(u, self.cells.own_slots());
-        self.cells.solve_uncoupled(&self.rhs, &mut values);
+        let slots = self.cells.slots_of_points(self.patch.own_rows());
+        let mut values = self.frame.values(u, slots.iter().map(|&slot| slot as usize));
+        self.cells.solve_held(&self.rhs, &mut values);
         values
     }
 }

@@ -9,7 +9,7 @@ const MOST_CHANGE: f32 = 0.5;
 const MOST_GROWTH: f32 = 4.0;
 const NEGLIGIBLE: f32 = 0.1;
 
-/// Of one kind of conductance.
+/// Of one kind of conductance, in one layer.
 pub(super) struct Staleness {
     /// What the levels follow, for each row.
     followed: Vec<f32>,
@@ -29,15 +29,19 @@ struct Square {
 }
 
 impl Staleness {
-    /// From each row's square and conductance.
-    pub fn new(squares: usize, rows: impl Iterator<Item = (u32, f32)>) -> Self {
-        let mut squares = vec![Square::default(); squares];
-        let add = |(square, conductance): (u32, f32)| {
-            squares[square as usize].rows += 1.0;
-            squares[square as usize].followed += conductance;
-            conductance
-        };
-        Self { followed: rows.map(add).collect(), squares, is_outgrown: false }
+    pub fn new(rows: usize, squares: usize) -> Self {
+        Self { followed: vec![0.0; rows], squares: vec![Square::default(); squares], is_outgrown: false }
+    }
+
+    /// The levels now follow these conductances. A row that has no square does not count.
+    #[inline]
+    pub fn follow(&mut self, squares: impl Iterator<Item = Option<u32>>, conductances: impl Iterator<Item = f32>) {
+        self.squares.fill(Square::default());
+        self.is_outgrown = false;
+        for ((followed, square), conductance) in self.followed.iter_mut().zip(squares).zip(conductances) {
+            let Some(square) = square.map(|square| &mut self.squares[square as usize]) else { continue };
+            (square.rows, square.followed, *followed) = (square.rows + 1.0, square.followed + conductance, conductance);
+        }
     }
 
     /// Notes a change in the `k`-th row.

@@ -1,12 +1,6 @@
 //! Which columns a slow block adds to its region: those that are *steep*, and those that have most residual.
 
-use freewheel_numerics::grid::{Amendment, Place};
-
-use super::{
-    System,
-    linear::{OWN, SIDEWAYS, solve_column},
-    region::{Evaluator, Map, Region},
-};
+use super::{System, flows::Flows, region::Region};
 
 /// A column is steep if its true derivatives differ from its symmetric slopes by this part of those. On even ground, that is
 /// where the head drops across a cell by four times this part of the depth of water.
@@ -24,78 +18,107 @@ const WIDENING: u32 = 2;
 /// A cycle in single precision levels off some hundreds of roundings from the answer, and that is no trouble.
 const FLOOR: f64 = 1e3;
 
-/// Whether each column is in the wider region, unless there is nothing to add. A block that is at fault has had some `setbacks`.
-pub(super) fn widen(region: &Region, system: System, frame: &Amendment, setbacks: Option<u32>) -> Option<Vec<bool>> {
-    let worst = worst_columns(system, frame, setbacks.unwrap_or(0));
-    let is_new = |column: &usize| system.places[*column].is_some() && !region.covers(*column);
-    let mut seeds = Vec::new();
-    // Looking at every column costs two sweeps, so it waits until a steep one is among the worst.
-    if !steep_columns(system, frame.x, worst.iter().copied().filter(is_new)).is_empty() {
-        let steep = steep_columns(system, frame.x, (0..system.places.len()).filter(is_new));
-        seeds.extend(steep.into_iter().map(|column| (column, MARGIN)));
-    }
-    if let Some(setbacks) = setbacks {
-        seeds.extend(worst.into_iter().map(|column| (column, MARGIN_OF_WORST + WIDENING * setbacks)));
-    }
-    (!seeds.is_empty()).then_some(())?;
-    let is_near = near(system.places, &seeds);
-    let columns = || is_near.iter().enumerate();
-    let has_grown = columns().any(|(column, &is_near)| is_near && !region.covers(column));
-    has_grown.then(|| columns().map(|(column, &is_near)| is_near || region.covers(column)).collect())
+/// So many columns are tested for steepness at a time.
+const AT_ONCE: usize = 4096;
+
+pub(super) struct Choice<'a> {
+    pub system: &'a System<'a>,
+    pub x: &'a [f64],
+    pub r: &'a [f32],
+    pub flows: &'a mut Flows,
 }
 
-fn worst_columns(system: System, frame: &Amendment, setbacks: u32) -> Vec<usize> {
-    let sizes = frame.residuals().chunks(system.sites.width).map(|column| column.iter().map(|r| r.abs()).sum::<f32>());
-    let mut sizes = Vec::from_iter(sizes.enumerate().filter(|&(column, _)| system.places[column].is_some()));
-    let Some(&(column, largest)) = sizes.iter().max_by(|a, b| a.1.total_cmp(&b.1)) else { return Vec::new() };
-    let (slots, mut equations) = (system.sites.slots_of(column), system.sites.equations());
-    let roundings = slots.filter_map(|slot| system.sites.at(slot)).map(|site| equations.single(site).rounding(frame.x));
-    if f64::from(largest) <= FLOOR * roundings.sum::<f64>() {
-        return Vec::new();
-    }
-    let most = ((2.0 + WORST_PART * sizes.len() as f64) * GROWTH.powf(setbacks.into())) as usize;
-    sizes.retain(|&(_, size)| size >= LEAST_OF_WORST * largest);
-    if sizes.len() > most {
-        sizes.select_nth_unstable_by(most, |a, b| b.1.total_cmp(&a.1));
-    }
-    sizes.into_iter().take(most).map(|(column, _)| column).collect()
-}
-
-fn steep_columns(system: System, x: &[f64], among: impl Iterator<Item = usize>) -> Vec<usize> {
-    let (sites, mut equations) = (system.sites, system.sites.equations());
-    let mut has_steep_row = vec![false; system.places.len()];
-    for column in among {
-        let mut rows = sites.slots_of(column).filter_map(|slot| sites.at(slot));
-        has_steep_row[column] = rows.any(|site| equations.single(site).is_skewed(x, STEEP_SKEW));
-    }
-    if !has_steep_row.contains(&true) {
-        return Vec::new();
-    }
-    // A film that is tied to a thick aquifer does no harm. So each cell's skew is weighed against all that holds it.
-    let (candidates, mut evaluator, mut steep) =
-        (Region::new(system, has_steep_row), Evaluator::new(sites), Vec::new());
-    for rows in candidates.parts.iter().flat_map(|part| part.columns.iter().map(|column| &part.rows[column.rows()])) {
-        let (mut links, mut skews) = (Vec::new(), Vec::new());
-        for row in rows {
-            let (mut slopes, derivatives) = (evaluator.slopes(row, x), evaluator.derivatives(row, x));
-            slopes[OWN] = 0.0;
-            slopes[OWN] = row.least_slope() - slopes.iter().sum::<f64>();
-            skews.push(SIDEWAYS.iter().map(|&face| (derivatives[face] - slopes[face]).abs()).sum());
-            links.push(slopes);
+impl Choice<'_> {
+    /// Whether each column is in the wider region, unless there is nothing to add. A block that is at fault has had some `setbacks`.
+    pub fn widen(mut self, region: &Region, setbacks: Option<u32>) -> Option<Vec<bool>> {
+        let (system, worst) = (self.system, self.worst_columns(setbacks.unwrap_or(0)));
+        let is_new = |&column: &u32| system.is_free[column as usize] && !region.covers(column as usize);
+        let mut seeds = Vec::new();
+        // Looking at every column costs two sweeps, so it waits until a steep one is among the worst.
+        if !self.steep_columns(worst.iter().copied().filter(is_new)).is_empty() {
+            let steep = self.steep_columns((0..system.beside.len() as u32).filter(is_new));
+            seeds.extend(steep.into_iter().map(|column| (column, MARGIN)));
         }
-        solve_column(&mut links, &mut skews);
-        steep.extend(skews.iter().any(|&skew| skew > STEEP_SKEW).then(|| rows[0].slot() / sites.width));
+        if let Some(setbacks) = setbacks {
+            seeds.extend(worst.into_iter().map(|column| (column, MARGIN_OF_WORST + WIDENING * setbacks)));
+        }
+        (!seeds.is_empty()).then_some(())?;
+        let is_near = near(system, &seeds);
+        let columns = || is_near.iter().enumerate();
+        let has_grown = columns().any(|(column, &is_near)| is_near && !region.covers(column));
+        has_grown.then(|| columns().map(|(column, &is_near)| is_near || region.covers(column)).collect())
     }
-    steep
+
+    /// In order.
+    fn worst_columns(&mut self, setbacks: u32) -> Vec<u32> {
+        let Self { system, r, .. } = *self;
+        let size = |column: usize| r[system.slots(column)].iter().map(|r| r.abs()).sum::<f32>();
+        let free = (0..system.beside.len()).filter(|&column| system.is_free[column]);
+        let mut sizes = Vec::from_iter(free.map(|column| (column as u32, size(column))));
+        let Some(&(column, largest)) = sizes.iter().max_by(|a, b| a.1.total_cmp(&b.1)) else { return Vec::new() };
+        if f64::from(largest) <= FLOOR * self.rounding(column) {
+            return Vec::new();
+        }
+        let most = ((2.0 + WORST_PART * sizes.len() as f64) * GROWTH.powf(setbacks.into())) as usize;
+        sizes.retain(|&(_, size)| size >= LEAST_OF_WORST * largest);
+        if sizes.len() > most {
+            sizes.select_nth_unstable_by(most, |a, b| b.1.total_cmp(&a.1));
+        }
+        let mut worst = Vec::from_iter(sizes.into_iter().take(most).map(|(column, _)| column));
+        worst.sort_unstable();
+        worst
+    }
+
+    /// About what one rounding of its heads makes of a column's flows to its neighbours.
+    fn rounding(&mut self, column: u32) -> f64 {
+        self.flows.excerpt.copy(self.system, &[column]);
+        self.flows.read(self.x);
+        let Flows { excerpt, heads, .. } = &*self.flows;
+        let of_row = |i: usize| excerpt.rows[i].conductances.iter().sum::<f64>() * heads[i].abs();
+        2.0 * f64::EPSILON * excerpt.free_rows.clone().map(of_row).sum::<f64>()
+    }
+
+    /// Those `among` are in order.
+    fn steep_columns(&mut self, among: impl Iterator<Item = u32>) -> Vec<u32> {
+        let (flows, mut steep, mut skews) = (&mut *self.flows, Vec::new(), Vec::<[f64; 2]>::new());
+        for columns in Vec::from_iter(among.filter(|_| !self.system.tile.tables.is_empty())).chunks(AT_ONCE) {
+            flows.excerpt.copy(self.system, columns);
+            flows.read(self.x);
+            // For each row, the sum of its sideways slopes, and that of their differences from the derivatives.
+            skews.splice(.., flows.heads.iter().map(|_| [0.0; 2]));
+            for (i, axis) in (1..skews.len()).flat_map(|i| [(i, 0), (i, 1)]) {
+                let (flow, other) = (flows.flow(i, axis), flows.excerpt.beside[i][2 + axis] as usize);
+                for (row, pull) in [(i, -flow.derivatives[1]), (other, flow.derivatives[0])] {
+                    skews[row] = [skews[row][0] + flow.conductance, skews[row][1] + (pull - flow.conductance).abs()];
+                }
+            }
+            // A film that is tied to a thick aquifer does no harm. So each cell's skew is weighed against all that holds it.
+            for column in &flows.excerpt.columns[flows.excerpt.free_columns.clone()] {
+                let (mut held, mut handed, mut under) = (0.0, 0.0, 0.0);
+                for i in column.rows() {
+                    let (hold, skew, below) = (skews[i][0] + held, skews[i][1] + handed, flows.below(i));
+                    let inverse = (hold + below + f64::MIN_POSITIVE).recip();
+                    skews[i] = [skew * inverse, below * inverse];
+                    (held, handed) = (hold * skews[i][1], skew * skews[i][1]);
+                }
+                let is_steep = skews[column.rows()].iter().rev().any(|[own, part]| {
+                    under = own + part * under;
+                    under > STEEP_SKEW
+                });
+                steep.extend(is_steep.then_some(column.of_tile));
+            }
+        }
+        steep
+    }
 }
 
-/// Whether each column is within its margin of some seed.
-fn near(places: &[Option<Place>], seeds: &[(usize, u32)]) -> Vec<bool> {
-    let (map, mut reach) = (Map::new(places), vec![0; places.len()]);
-    seeds.iter().for_each(|&(column, margin)| reach[column] = (margin + 1).max(reach[column]));
-    for (column, beside) in map.columns().chain(map.columns().rev()) {
-        let of_others = beside.into_iter().flatten().map(|other| reach[other].saturating_sub(1));
-        reach[column] = of_others.fold(reach[column], u32::max);
+/// Whether each column is within its margin of some seed, and not on the ring.
+fn near(system: &System, seeds: &[(u32, u32)]) -> Vec<bool> {
+    let mut reach = vec![0; system.beside.len()];
+    seeds.iter().for_each(|&(column, margin)| reach[column as usize] = (margin + 1).max(reach[column as usize]));
+    for column in (0..reach.len()).chain((0..reach.len()).rev()).filter(|&column| system.is_free[column]) {
+        let of_others = system.beside[column].iter().filter_map(|&other| reach.get(other as usize));
+        reach[column] = of_others.fold(reach[column], |most, other| other.saturating_sub(1).max(most));
     }
     reach.into_iter().map(|reach| reach > 0).collect()
 }

@@ -1,113 +1,161 @@
-//! Linear systems of seven-point stencils that need not be symmetric, and may be all but singular.
+//! Newton's step on an excerpt: a linear system that need not be symmetric, and may be all but singular.
 //!
-//! Each serves for one step of Newton's method, so the set-up must be cheap. Everything is in double precision: a stack of dry
-//! cells is tied within itself 1e12 times as hard as to anything else.
+//! Each serves for one step, so the set-up must be cheap. Everything is in double precision: a stack of dry cells is tied within
+//! itself 1e12 times as hard as to anything else.
 
-use freewheel_model::Stencil;
-
-/// Places in a stencil. The face opposite to `k` is `6 − k`.
-const ABOVE: usize = 2;
-pub(super) const OWN: usize = 3;
-const BELOW: usize = 4;
-pub(super) const SIDEWAYS: [usize; 4] = [0, 1, 5, 6];
+use super::flows::Flows;
 
 /// A solve ends once this part of the residual is left, or after so many steps.
-const LINEAR_REDUCTION: f64 = 0.01;
-const MOST_LINEAR_STEPS: usize = 40;
+const LINEAR_REDUCTION: f64 = 0.03;
+const MOST_LINEAR_STEPS: usize = 20;
 /// This part of the fill that a factorisation drops is taken off the pivots, so that it nearly conserves water (Gustafsson, 1978).
 const COMPENSATION: f64 = 0.95;
 
-/// Solves one column's equations with all its neighbours held. The solution replaces `b`, and the pivots the diagonal.
-pub(super) fn solve_column(a: &mut [Stencil], b: &mut [f64]) {
-    for i in 1..b.len() {
-        let factor = a[i][ABOVE] / a[i - 1][OWN];
-        a[i][OWN] -= factor * a[i - 1][BELOW];
-        b[i] -= factor * b[i - 1];
-    }
-    let mut below = 0.0;
-    for (b, a) in b.iter_mut().zip(a).rev() {
-        *b = (*b - a[BELOW] * below) / a[OWN];
-        below = *b;
-    }
+/// A row's links to those before it, or to those after it: in its column, along x and along y.
+#[derive(Clone, Copy, Default)]
+struct Links {
+    pulls: [f64; 3],
+    others: [u32; 2],
 }
 
-pub(super) struct Matrix<'a> {
-    stencils: Vec<Stencil>,
-    neighbours: &'a [[u32; 7]],
-    /// Of the incomplete factors, whose other entries are the matrix's own.
+/// The first row is nobody's, and stands for the rim too.
+#[derive(Default)]
+pub(super) struct Linear {
+    factors: Factors,
+    vectors: [Vec<f64>; 7],
+}
+
+/// The matrix, with the pivots of its incomplete factors, whose other entries are its own.
+#[derive(Default)]
+struct Factors {
+    before: Vec<Links>,
+    after: Vec<Links>,
+    diagonal: Vec<f64>,
     inverse_pivots: Vec<f64>,
 }
 
-impl<'a> Matrix<'a> {
-    /// The rows across the first three faces come earlier. A face whose neighbour is the row itself leads to a value that is held.
-    pub fn new(mut stencils: Vec<Stencil>, neighbours: &'a [[u32; 7]]) -> Self {
-        for (stencil, neighbours) in stencils.iter_mut().zip(neighbours) {
-            (0..7).filter(|&k| k != OWN && neighbours[k] == neighbours[OWN]).for_each(|k| stencil[k] = 0.0);
-        }
+impl Linear {
+    /// A pond that has yet to reach its outlet would rise without limit. So each row is held by its residual over the `radius`, which
+    /// bounds the step by about that, and vanishes at the answer. Returns the imbalance that rounding alone would leave.
+    pub fn factor(&mut self, flows: &Flows, radius: f64) -> f64 {
+        let (Factors { before, after, diagonal, inverse_pivots }, end) =
+            (&mut self.factors, flows.excerpt.free_rows.end);
+        [&mut *before, after].into_iter().for_each(|links| links.resize(end, Links::default()));
+        [&mut *diagonal, inverse_pivots].into_iter().for_each(|values| values.resize(end, 0.0));
         // For each row, the sum of the entries that later rows have for it.
-        let mut later = vec![0.0; stencils.len()];
-        for (stencil, neighbours) in stencils.iter().zip(neighbours) {
-            (0..OWN).for_each(|k| later[neighbours[k] as usize] += stencil[k]);
+        let (later, mut rounding, hold) = (&mut self.vectors[0], 0.0, radius.recip());
+        later.resize(end, 0.0);
+        for i in 1..end {
+            let [north, west, east, south] = flows.excerpt.beside[i].map(|it| if (it as usize) < end { it } else { 0 });
+            let of = |other: u32, pull: f64| if other == 0 { 0.0 } else { pull };
+            let (faces, [above, below]) = (&flows.faces, [flows.below(i - 1), flows.below(i)]);
+            let from = [faces[west as usize][0].pulls[0], faces[north as usize][1].pulls[0]];
+            before[i] = Links { pulls: [above, from[0], from[1]], others: [west, north] };
+            let [to_east, to_south] = faces[i].map(|face| face.pulls);
+            after[i] = Links { pulls: [below, of(east, to_east[1]), of(south, to_south[1])], others: [east, south] };
+            later[i] = below + of(east, to_east[0]) + of(south, to_south[0]);
+            let slope = flows.sideways_slope(i) + (above + below);
+            rounding += slope * flows.heads[i].abs();
+            diagonal[i] = slope + flows.residuals[i].abs() * hold;
+            let eliminated = |k: usize, j: usize| {
+                let pull = before[i].pulls[k];
+                (pull + COMPENSATION * (later[j] - pull)) * after[j].pulls[k] * inverse_pivots[j]
+            };
+            let pivot =
+                diagonal[i] - eliminated(2, north as usize) - eliminated(1, west as usize) - eliminated(0, i - 1);
+            inverse_pivots[i] = pivot.max(f64::EPSILON * diagonal[i]).recip();
         }
-        let mut inverse_pivots = vec![0.0; stencils.len()];
-        for (i, (stencil, neighbours)) in stencils.iter().zip(neighbours).enumerate() {
-            let eliminated = (0..OWN).map(|k| {
-                let j = neighbours[k] as usize;
-                (stencil[k] + COMPENSATION * (later[j] - stencil[k])) * inverse_pivots[j] * stencils[j][6 - k]
-            });
-            inverse_pivots[i] = (stencil[OWN] - eliminated.sum::<f64>()).max(f64::EPSILON * stencil[OWN]).recip();
-        }
-        Self { stencils, neighbours, inverse_pivots }
+        f64::EPSILON / 4.0 * rounding
     }
 
-    /// Stabilised biconjugate gradients (van der Vorst, 1992). Returns the iterate whose residuals have the least sum of sizes.
-    pub fn solve(&self, b: &[f64]) -> Vec<f64> {
-        let dot = |a: &[f64], b: &[f64]| a.iter().zip(b).map(|(a, b)| a * b).sum::<f64>();
-        let add = |to: &mut [f64], factor: f64, v: &[f64]| to.iter_mut().zip(v).for_each(|(to, v)| *to += factor * v);
-        let size = |r: &[f64]| r.iter().map(|r| r.abs()).sum::<f64>();
+    /// Stabilised biconjugate gradients (van der Vorst, 1992). Leaves the iterate whose residuals have the least sum of sizes.
+    pub fn solve(&mut self, b: &[f64], best: &mut Vec<f64>) {
+        let (factors, b) = (&self.factors, &b[..self.factors.diagonal.len()]);
+        for vector in self.vectors.iter_mut().chain([&mut *best]) {
+            vector.clear();
+            vector.resize(b.len(), 0.0);
+        }
+        let [shadow, r, p, x, z, v, t] = self.vectors.each_mut().map(|vector| &mut vector[..]);
         // In these units no product overflows.
-        let unit = size(b);
-        let shadow = Vec::from_iter(b.iter().map(|b| b / unit));
-        let [mut x, mut best, mut z, mut v, mut t] = std::array::from_fn(|_| vec![0.0; b.len()]);
-        let (mut r, mut p, mut rho, mut least) = (shadow.clone(), shadow.clone(), dot(&shadow, &shadow), f64::INFINITY);
-        for _ in 0..MOST_LINEAR_STEPS {
-            self.precondition_and_multiply(&p, &mut z, &mut v);
-            let alpha = rho / dot(&shadow, &v);
-            add(&mut x, alpha, &z);
-            add(&mut r, -alpha, &v);
-            self.precondition_and_multiply(&r, &mut z, &mut t);
-            let omega = dot(&t, &r) / dot(&t, &t).max(f64::MIN_POSITIVE);
-            add(&mut x, omega, &z);
-            add(&mut r, -omega, &t);
-            let left = size(&r);
+        let unit = size(&b[1..]);
+        shadow.iter_mut().zip(b).skip(1).for_each(|(shadow, b)| *shadow = b / unit);
+        r.copy_from_slice(shadow);
+        p.copy_from_slice(shadow);
+        let (mut rho, mut least) = (dot(shadow, shadow), f64::INFINITY);
+        let mut is_solved = |x: &[f64], r: &[f64]| {
+            let left = size(r);
             if left < least {
                 least = left;
-                best.iter_mut().zip(&x).for_each(|(best, x)| *best = unit * x);
+                best.iter_mut().zip(x).for_each(|(best, x)| *best = unit * x);
             }
-            if !(left > LINEAR_REDUCTION) {
+            !(left > LINEAR_REDUCTION)
+        };
+        for _ in 0..MOST_LINEAR_STEPS {
+            factors.precondition_and_multiply(p, z, v);
+            let alpha = rho / dot(shadow, v);
+            add(x, alpha, z);
+            add(r, -alpha, v);
+            if is_solved(x, r) {
                 break;
             }
-            let former_rho = std::mem::replace(&mut rho, dot(&shadow, &r));
+            factors.precondition_and_multiply(r, z, t);
+            let omega = dot(t, r) / dot(t, t).max(f64::MIN_POSITIVE);
+            add(x, omega, z);
+            add(r, -omega, t);
+            if is_solved(x, r) {
+                break;
+            }
+            let former_rho = std::mem::replace(&mut rho, dot(shadow, r));
             let beta = rho / former_rho * (alpha / omega);
-            p.iter_mut().zip(&r).zip(&v).for_each(|((p, r), v)| *p = r + beta * (*p - omega * v));
+            p.iter_mut().zip(&*r).zip(&*v).for_each(|((p, r), v)| *p = r + beta * (*p - omega * v));
         }
-        best
     }
+}
 
+impl Factors {
     /// `z = (L U)⁻¹ r`, and `image = A z`.
     fn precondition_and_multiply(&self, r: &[f64], z: &mut [f64], image: &mut [f64]) {
-        let part = |i: usize, faces: [usize; 3], z: &[f64]| -> f64 {
-            faces.iter().map(|&k| self.stencils[i][k] * z[self.neighbours[i][k] as usize]).sum()
+        let end = r.len();
+        let (before, after, pivots, diagonal) =
+            (&self.before[..end], &self.after[..end], &self.inverse_pivots[..end], &self.diagonal[..end]);
+        let (z, image) = (&mut z[..end], &mut image[..end]);
+        let beside = |Links { pulls, others }: &Links, z: &[f64]| {
+            pulls[2] * z[others[1] as usize] + pulls[1] * z[others[0] as usize]
         };
-        for i in 0..r.len() {
-            z[i] = (r[i] - part(i, [0, 1, 2], z)) * self.inverse_pivots[i];
+        let mut last = 0.0;
+        for i in 1..end {
+            last = (r[i] + beside(&before[i], z)) * pivots[i] + before[i].pulls[0] * pivots[i] * last;
+            z[i] = last;
         }
-        for i in (0..r.len()).rev() {
-            image[i] = part(i, [6, 5, 4], z);
-            z[i] -= image[i] * self.inverse_pivots[i];
+        last = 0.0;
+        for i in (1..end).rev() {
+            let (sideways, pull) = (beside(&after[i], z), after[i].pulls[0]);
+            image[i] = sideways + pull * last;
+            last = (z[i] + sideways * pivots[i]) + pull * pivots[i] * last;
+            z[i] = last;
         }
-        for i in 0..r.len() {
-            image[i] += self.stencils[i][OWN] * z[i] + part(i, [0, 1, 2], z);
+        for i in 1..end {
+            image[i] = diagonal[i] * z[i] - image[i] - beside(&before[i], z) - before[i].pulls[0] * z[i - 1];
         }
     }
+}
+
+fn dot(a: &[f64], b: &[f64]) -> f64 {
+    sum_of(a, b, |a, b| a * b)
+}
+
+fn size(r: &[f64]) -> f64 {
+    sum_of(r, r, |r, _| r.abs())
+}
+
+/// In several partial sums, so that none waits for the last.
+#[inline(always)]
+fn sum_of(a: &[f64], b: &[f64], term: impl Fn(f64, f64) -> f64) -> f64 {
+    let ((a, rest_of_a), (b, rest_of_b)) = (a.as_chunks::<8>(), b.as_chunks::<8>());
+    let sums = a.iter().zip(b).fold([0.0; 8], |sums, (a, b)| std::array::from_fn(|k| sums[k] + term(a[k], b[k])));
+    rest_of_a.iter().zip(rest_of_b).map(|(&a, &b)| term(a, b)).chain(sums).sum()
+}
+
+fn add(to: &mut [f64], factor: f64, v: &[f64]) {
+    to.iter_mut().zip(v).for_each(|(to, v)| *to += factor * v);
 }

@@ -8,44 +8,59 @@
 //! solved whatever the cycle does. journal/local-solves.md has the measurements.
 
 mod choice;
+mod columns;
+mod excerpt;
+mod flows;
 mod linear;
 mod newton;
 mod progress;
 mod region;
 
-use freewheel_numerics::grid::{Amendment, Place};
+use std::{cell::RefCell, ops::Range};
+
+use choice::Choice;
+use freewheel_groundwater::{Tile, tile::Withdrawals};
 use newton::Newton;
 use progress::{Progress, Verdict};
 use region::Region;
 
-use super::{shifting::Shifting, sites::Sites};
-use crate::hierarchy::layered::cells::Cells;
-
 /// A block is on hard ground once its region has this part of its columns.
 const HARD_GROUND: f64 = 0.03;
 
-/// The frame's equations, with this run's right-hand side.
-#[derive(Clone, Copy)]
+thread_local! {
+    /// All the blocks of a thread share it. Touching fresh memory would cost as much as the solves.
+    static ROOM: RefCell<Newton> = RefCell::default();
+}
+
+/// The frame's equations, with this run's forcing.
 pub(super) struct System<'a> {
-    pub sites: &'a Sites,
-    pub cells: &'a Cells,
-    pub rhs: &'a [f64],
-    /// Of each column, unless it is on the ring.
-    pub places: &'a [Option<Place>],
+    pub tile: &'a Tile,
+    pub withdrawals: &'a Withdrawals,
+    /// By layer and column. A layer that has none is empty.
+    pub b: &'a [Vec<f64>],
+    /// For each column: its neighbours, its first slot, and whether it lies inside the frame's ring.
+    pub beside: &'a [[u32; 4]],
+    pub first_slots: &'a [u32],
+    pub is_free: &'a [bool],
+    pub width: usize,
+}
+
+impl System<'_> {
+    fn slots(&self, column: usize) -> Range<usize> {
+        self.first_slots[column] as usize..self.first_slots[column] as usize + self.width
+    }
 }
 
 #[derive(Default)]
 pub(super) struct LocalSolves {
     progress: Progress,
     region: Region,
-    /// The trust radius of each of its parts.
-    radii: Vec<f64>,
 }
 
 impl LocalSolves {
-    /// The region's unknowns, to be kept through a cycle.
+    /// The unknowns, to be kept through a cycle. Empty if the region is.
     pub fn values(&self, x: &[f64]) -> Vec<f64> {
-        self.region.rows().map(|row| x[row.slot()]).collect()
+        if self.region.parts.is_empty() { Vec::new() } else { x.to_vec() }
     }
 
     pub fn is_on_hard_ground(&self) -> bool {
@@ -58,26 +73,33 @@ impl LocalSolves {
 
     /// Solves each part of the region, from where the cycle has left it or from where it was `before`, whichever is better.
     /// `span` is about how far the unknowns differ across the frame.
-    pub fn solve(&mut self, shifting: &mut Shifting, mut before: &[f64], span: f64) {
-        for (part, radius) in self.region.parts.iter().zip(&mut self.radii) {
-            let before = before.split_off(..part.rows.len()).expect("they are of this region");
-            let solution = Newton::new(shifting.sites, part, shifting.frame.x, span).solve(before, radius);
-            for (row, to) in part.rows.iter().zip(solution) {
-                shifting.shift_slot(row.slot(), to, row.couplings(shifting.sites.sign));
+    pub fn solve(&mut self, system: &System, x: &mut [f64], before: &[f64], span: f64) {
+        ROOM.with_borrow_mut(|newton| {
+            for part in &mut self.region.parts {
+                newton.flows.excerpt.copy(system, &part.columns);
+                newton.flows.read(x);
+                let rows = newton.flows.excerpt.free_rows.clone();
+                let slots = Vec::from_iter(newton.flows.excerpt.rows[rows.clone()].iter().map(|row| row.slot as usize));
+                newton.solve(slots.iter().map(|&slot| before[slot]), &mut part.radius, span);
+                slots
+                    .iter()
+                    .zip(&newton.flows.heads[rows])
+                    .filter(|(_, head)| head.is_finite())
+                    .for_each(|(&slot, &head)| x[slot] = head);
             }
-        }
+        });
     }
 
-    /// Takes the squared norms of the residual that a sweep has left, and of what news had added before it.
-    pub fn note_sweep(&mut self, system: System, frame: &Amendment, residual_squared: f64, news_squared: f64) {
+    /// Takes the residual that a sweep has left, its squared norm, and that of what news had added before it.
+    pub fn note_sweep(&mut self, system: &System, x: &[f64], r: &[f32], residual_squared: f64, news_squared: f64) {
         let setbacks = match self.progress.judge(residual_squared, news_squared) {
             Verdict::CarryOn => return,
             Verdict::Slow => None,
             Verdict::AtFault { setbacks } => Some(setbacks),
         };
-        if let Some(chosen) = choice::widen(&self.region, system, frame, setbacks) {
+        let widen = |room: &mut Newton| Choice { system, x, r, flows: &mut room.flows }.widen(&self.region, setbacks);
+        if let Some(chosen) = ROOM.with_borrow_mut(widen) {
             self.region = Region::new(system, chosen);
-            self.radii = vec![f64::INFINITY; self.region.parts.len()];
         }
     }
 }

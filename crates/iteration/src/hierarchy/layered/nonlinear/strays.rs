@@ -1,0 +1,132 @@
+//! Solving the *strays*, the cells that a cycle has taken across a switch or made much wetter or drier, one at a time against
+//! their neighbours.
+
+use freewheel_groundwater::{
+    laws::NEARLY_DRY,
+    scan::{Single, Singles},
+};
+
+use super::{
+    local::LocalSolves,
+    tangents::{Tangents, marked},
+};
+use crate::hierarchy::layered::{
+    cells::{Cells, NO_SLOT},
+    transposition::read_layer,
+};
+
+/// So many bring a stack to its balance within rounding. A film that is left on it would run down the slope.
+const HALVINGS: u32 = 48;
+
+pub(super) struct Strays<'a> {
+    cells: &'a Cells,
+    local: &'a LocalSolves,
+    singles: Singles<'a>,
+    /// The layers and columns of those in the row before, which are yet to be solved.
+    restrained: Vec<(usize, usize)>,
+    /// Room for one row: a layer's heads, which of its cells have strayed, and down to which layer each column has.
+    heads: Vec<f64>,
+    marks: Vec<bool>,
+    depths: Vec<u8>,
+}
+
+impl<'a> Strays<'a> {
+    /// The columns that have `local` solves are left to those.
+    pub fn new(cells: &'a Cells, local: &'a LocalSolves) -> Self {
+        let singles = Singles::new(&cells.tile, &cells.beside, &cells.window, &cells.withdrawals);
+        Self { cells, local, singles, restrained: Vec::new(), heads: Vec::new(), marks: Vec::new(), depths: Vec::new() }
+    }
+
+    /// Restrains those of one row, and then solves those of the row before, whose neighbours have now all been restrained.
+    pub fn advance(&mut self, row: u32, x: &mut [f64], tangents: &Tangents) {
+        let waiting = self.restrained.len();
+        self.restrain(row, x, tangents);
+        for at in 0..waiting {
+            let (layer, column) = self.restrained[at];
+            let (cell, slot) = (self.equation(layer, column, x), self.cells.slot(layer, column));
+            x[slot] = cell.solve(x[slot], self.cells.b(layer, column));
+            if self.is_loose(layer, column, x) {
+                self.balance_stack(layer, column, &cell, x);
+            }
+        }
+        self.restrained.drain(..waiting);
+    }
+
+    /// The cells above a stray go with it. A column's cells are tied far more to each other than to those beside them, so one
+    /// that is solved against another which a cycle has flung far away follows it there, however it was restrained itself.
+    fn restrain(&mut self, row: u32, x: &mut [f64], tangents: &Tangents) {
+        let Self { cells, local, singles, restrained, heads, marks, depths } = self;
+        let columns = cells.window.columns(row);
+        heads.resize(columns.len(), 0.0);
+        depths.clear();
+        depths.resize(columns.len(), 0);
+        for (layer, anchors) in tangents.anchors() {
+            read_layer(x, layer, &cells.first_slots[columns.clone()], heads);
+            marks.clear();
+            marks.resize(columns.len(), false);
+            singles.mark_strays(layer, columns.clone(), [&anchors[columns.clone()], heads], marks);
+            depths
+                .iter_mut()
+                .zip(&*marks)
+                .for_each(|(depth, &mark)| *depth = (*depth).max(u8::from(mark) * (layer as u8 + 1)));
+        }
+        let across = &*cells.tile.columns.x;
+        for (column, depth) in marked(depths).map(|k| (columns.start + k, depths[k])) {
+            if cells.first_slots[column] == NO_SLOT
+                || cells.shape.is_on_ring([row, across[column]])
+                || local.covers(column)
+            {
+                continue;
+            }
+            for (layer, anchors) in tangents.anchors().take_while(|&(layer, _)| layer < depth.into()) {
+                if cells.role(layer, column).has_terms() {
+                    let head = &mut x[cells.slot(layer, column)];
+                    *head = singles.restrain(layer, column, anchors[column], *head);
+                    restrained.push((layer, column));
+                }
+            }
+        }
+    }
+
+    #[inline]
+    fn equation(&mut self, layer: usize, column: usize, x: &[f64]) -> Single<'a> {
+        self.singles
+            .equation(layer, column, |layer, column| x.get(self.cells.slot(layer, column)).copied().unwrap_or(0.0))
+    }
+
+    /// Whether a cell is so dry that its sides have let go of it.
+    #[inline]
+    fn is_loose(&self, layer: usize, column: usize, x: &[f64]) -> bool {
+        self.singles.extent(layer, column).is_under(x[self.cells.slot(layer, column)], NEARLY_DRY)
+            && !self.cells.tile.is_upstream
+            && self.cells.role(layer, column).has_terms()
+    }
+
+    /// Moves a dry cell and those that lie dry upon it as one, to where they balance, if that is near.
+    ///
+    /// Only a well that is failing holds such a stack, and within less than a cycle can hit. Alone, the cell cannot get there.
+    fn balance_stack(&mut self, lowest: usize, column: usize, equation: &Single, x: &mut [f64]) {
+        let Some(top) = (0..lowest).rev().take_while(|&layer| self.is_loose(layer, column, x)).last() else { return };
+        let (cells, first) = (self.cells, self.cells.slot(0, column));
+        let members = Vec::from_iter((top..=lowest).map(|layer| (layer, self.equation(layer, column, x))));
+        let gains = |rise: f64| {
+            let gain = |(layer, cell): &(usize, Single)| {
+                let rises = [top, lowest].map(|end| if *layer == end { 0.0 } else { rise });
+                cells.b(*layer, column) - cell.loss_after(x[first + layer] + rise, rises)
+            };
+            members.iter().map(gain).sum::<f64>() > 0.0
+        };
+        // The first step of a dry cell may end at its bottom.
+        let head = x[first + lowest];
+        let reach = equation.restrain(equation.restrain(head, f64::INFINITY), f64::INFINITY) - head;
+        let (mut low, mut high) = (-reach, reach);
+        if !(reach.is_finite() && gains(low) && !gains(high)) {
+            return;
+        }
+        for _ in 0..HALVINGS {
+            let middle = low.midpoint(high);
+            (low, high) = if gains(middle) { (middle, high) } else { (low, middle) };
+        }
+        x[first + top..=first + lowest].iter_mut().for_each(|head| *head += high);
+    }
+}
