@@ -11,6 +11,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [the-job-and-the-target.md](the-job-and-the-target.md) | What is timed, the rivals, and the baseline |
 | [lab.md](lab.md) | Three sites on one computer |
 | [full-size.md](full-size.md) | Two billion unknowns: each bottleneck in the order found |
+| [tally-in-lanes.md](tally-in-lanes.md) | Tallying a tile many rows at a time, to the same bits |
 | [ten-seconds.md](ten-seconds.md) | The runs at 2 billion cells since `c3f1440b`, and the bottleneck that each found |
 | [province-at-full-size.md](province-at-full-size.md) | The same with a coast and a water table |
 | [a-thousand-processes.md](a-thousand-processes.md) | What stopped a thousand workers on one machine |

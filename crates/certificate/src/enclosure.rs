@@ -137,10 +137,10 @@ impl Fencing {
                 failing_rows: u64::from(!(gap >= 0.0 && -sign * row.residual > row.rounding)),
                 gap: gap.next_up(),
                 reach: rows.reach(point, equation, &mut near).max(0.0),
-                least_reaching_row: row.id,
+                least_reaching_row: point as u64,
             });
         }
-        standing
+        Standing { least_reaching_row: equations.patch.ids.at(standing.least_reaching_row as usize), ..standing }
     }
 }
 

@@ -9,11 +9,16 @@
 //!
 //! The flows set a limit, so each is counted at the least size that its rounding allows.
 
-use freewheel_model::{Equation, Patch, kind::Rounded};
+use std::{array, convert::identity, ops::AddAssign};
+
+use freewheel_model::{Equation, Patch, Remedy, kind::Rounded};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Demand, Equations, Levels, Norm, Quantity, Residual, Size, islands::IslandBudgets, norm::SumOfSquares, sums::raise,
+    Demand, Equations, Levels, Norm, Quantity, Residual, Size,
+    islands::IslandBudgets,
+    norm::SumOfSquares,
+    sums::{BATCH, raise, reduce},
 };
 
 /// A flow is no doubt real if it is this many times what one rounding of its cell's head would move.
@@ -76,45 +81,115 @@ pub(crate) struct FlowSums {
     setting: Setting,
 }
 
-impl FlowSums {
-    /// Over a block's own rows, which have these heads.
-    pub fn of(patch: &Patch, rhs: &[f64], heads: &[f64]) -> (Self, IslandBudgets) {
-        let (mut islands, labels) =
-            (IslandBudgets::of(patch, rhs), patch.remedy.as_ref().map_or(&[][..], |it| &it.islands));
-        let is_drained = |island| patch.remedy.as_ref().is_some_and(|it| it.drained.contains_key(&island));
-        let (mut sums, mut even, mut rows) = (Self::default(), Vec::new(), patch.equations());
-        for (point, (&rhs, &head)) in rhs.iter().zip(heads).enumerate() {
-            let Equation { entries, nonlinear, .. } = rows.at(point);
-            let (sum, size) = entries.iter().fold((0.0, 0.0), |(sum, size), entry| (sum + entry, size + entry.abs()));
-            let (flow, level) = match nonlinear {
-                None => {
-                    let is_held = f64::abs(sum) > REAL_FLOW * f64::EPSILON * size;
-                    (linear_flow(entries.len(), [sum, size], rhs, head), if is_held { head } else { 0.0 })
-                }
-                Some((kind, row)) => {
-                    even.clear();
-                    even.resize(entries.len(), head);
-                    (Rounded::exact(rhs) - kind.outer_loss(row, &even), kind.start(row))
-                }
-            };
-            if let Some(&island @ 1..) = labels.get(point)
-                && !is_drained(island)
-            {
-                let rounding = flow.error() + f64::EPSILON * size * head.abs().max(level.abs());
-                if rhs != 0.0 || flow.value().abs() > rounding {
-                    islands.include(island, Rounded::within(flow.value(), rounding));
-                }
-            }
-            let flow = flow.least_size();
-            sums.squares.include(flow);
-            raise(&mut sums.largest, flow);
-            let is_stirred = flow > REAL_FLOW * f64::EPSILON * size * head.abs();
-            let grain = f64::EPSILON * f64::abs(sum * head);
-            sums.setting.merge(Setting { turnover: flow, grain, is_stirred, level: level.abs() });
-        }
-        (sums, islands)
+type Batched<T> = [T; BATCH];
+
+/// What the outer flows need of some rows.
+pub(crate) struct FlowRows<'a> {
+    len: usize,
+    points: &'a Batched<u32>,
+    rhs: &'a Batched<f64>,
+    heads: &'a Batched<f64>,
+    /// The number of each one's entries, their sum, and the sum of their sizes.
+    entries: [Batched<f64>; 3],
+}
+
+/// Which rows have terms, what those lose by the ones that lead to no other unknown, and their kind's starts.
+type OfTerms<'a> = (&'a Batched<bool>, &'a Batched<Rounded>, &'a Batched<f64>);
+
+impl<'a> FlowRows<'a> {
+    #[inline(always)]
+    pub fn new(len: usize, points: &'a Batched<u32>, rhs: &'a Batched<f64>, heads: &'a Batched<f64>) -> Self {
+        Self { len, points, rhs, heads, entries: [[0.0; BATCH]; 3] }
     }
 
+    #[inline(always)]
+    pub fn add_entry(&mut self, at: usize, entry: f64) {
+        let [counts, sums, sizes] = &mut self.entries;
+        (counts[at], sums[at], sizes[at]) =
+            (counts[at] + f64::from(entry != 0.0), sums[at] + entry, sizes[at] + entry.abs());
+    }
+}
+
+/// The outer flows of a block, while its rows are gone through.
+pub(crate) struct Flows<'a> {
+    pub sums: FlowSums,
+    pub islands: IslandBudgets,
+    remedy: Option<&'a Remedy>,
+}
+
+impl<'a> Flows<'a> {
+    pub fn new(patch: &'a Patch, rhs: &[f64]) -> Self {
+        Self { sums: FlowSums::default(), islands: IslandBudgets::of(patch, rhs), remedy: patch.remedy.as_ref() }
+    }
+
+    /// Over a block's own rows, which have these heads.
+    pub fn of(patch: &'a Patch, rhs: &[f64], heads: &[f64]) -> Self {
+        let (mut flows, mut even, mut rows) = (Self::new(patch, rhs), Vec::new(), patch.equations());
+        for (heads, first) in heads.chunks(BATCH).zip((0..).step_by(BATCH)) {
+            let padded = |values: &[f64]| array::from_fn(|at| values.get(at).copied().unwrap_or(0.0));
+            let (points, batch_rhs, batch_heads) =
+                (array::from_fn(|at| (first + at) as u32), padded(&rhs[first..]), padded(heads));
+            let mut batch = FlowRows::new(heads.len(), &points, &batch_rhs, &batch_heads);
+            let (mut has_terms, mut losses, mut starts) = ([false; BATCH], [Rounded::default(); BATCH], [0.0; BATCH]);
+            for (at, &head) in heads.iter().enumerate() {
+                let Equation { entries, nonlinear, .. } = rows.at(first + at);
+                entries.iter().for_each(|&entry| batch.add_entry(at, entry));
+                if let Some((kind, row)) = nonlinear {
+                    even.clear();
+                    even.resize(entries.len(), head);
+                    (has_terms[at], losses[at], starts[at]) = (true, kind.outer_loss(row, &even), kind.start(row));
+                }
+            }
+            flows.include(&batch, Some((&has_terms, &losses, &starts)));
+        }
+        flows
+    }
+
+    #[inline(always)]
+    pub fn include(
+        &mut self,
+        &FlowRows { len, points, rhs, heads, ref entries }: &FlowRows,
+        of_terms: Option<OfTerms>,
+    ) {
+        let ([counts, sums, sizes], mut flows, mut levels) = (entries, [Rounded::default(); BATCH], [0.0; BATCH]);
+        for at in 0..BATCH {
+            flows[at] = linear_flow(counts[at], [sums[at], sizes[at]], rhs[at], heads[at]);
+            let is_held = sums[at].abs() > REAL_FLOW * f64::EPSILON * sizes[at];
+            levels[at] = if is_held { heads[at] } else { 0.0 };
+        }
+        if let Some((has_terms, losses, starts)) = of_terms {
+            for at in 0..BATCH {
+                let (of_terms, linear) = ((Rounded::exact(rhs[at]) - losses[at], starts[at]), (flows[at], levels[at]));
+                (flows[at], levels[at]) = if has_terms[at] { of_terms } else { linear };
+            }
+        }
+        let [mut least, mut excesses, mut grains] = [[0.0; BATCH]; 3];
+        for at in 0..BATCH {
+            (least[at], grains[at]) = (flows[at].least_size(), f64::EPSILON * f64::abs(sums[at] * heads[at]));
+            excesses[at] = least[at] - REAL_FLOW * f64::EPSILON * sizes[at] * heads[at].abs();
+        }
+        raise(&mut self.sums.largest, self.sums.squares.include_all(&least[..len]));
+        self.sums.setting.merge(Setting {
+            turnover: reduce(&least[..len], 0.0, identity, f64::add_assign),
+            grain: reduce(&grains[..len], 0.0, identity, f64::add_assign),
+            is_stirred: reduce(&excesses[..len], 0.0, identity, raise) > 0.0,
+            level: reduce(&levels[..len], 0.0, f64::abs, raise),
+        });
+        let Some(remedy) = self.remedy.filter(|remedy| !remedy.islands.is_empty()) else { return };
+        for (at, flow) in flows[..len].iter().enumerate() {
+            if let Some(&island @ 1..) = remedy.islands.get(points[at] as usize)
+                && !remedy.drained.contains_key(&island)
+            {
+                let rounding = flow.error() + f64::EPSILON * sizes[at] * heads[at].abs().max(levels[at].abs());
+                if rhs[at] != 0.0 || flow.value().abs() > rounding {
+                    self.islands.include(island, Rounded::within(flow.value(), rounding));
+                }
+            }
+        }
+    }
+}
+
+impl FlowSums {
     pub fn merge(&mut self, other: Self) {
         self.squares.merge(other.squares);
         raise(&mut self.largest, other.largest);
@@ -145,9 +220,9 @@ impl Setting {
 
 /// A sum of k terms is off by at most k ε/2 times their magnitudes (Higham 2002, §3.1), and this allows more than twice that.
 #[inline(always)]
-fn linear_flow(entries: usize, [sum, size]: [f64; 2], rhs: f64, head: f64) -> Rounded {
+fn linear_flow(entries: f64, [sum, size]: [f64; 2], rhs: f64, head: f64) -> Rounded {
     let each = f64::EPSILON * (rhs.abs() + size * head.abs()) + f64::MIN_POSITIVE;
-    Rounded::within(rhs - sum * head, (entries + 2) as f64 * each)
+    Rounded::within(rhs - sum * head, (entries + 2.0) * each)
 }
 
 impl Residual {
@@ -208,6 +283,7 @@ impl Equations {
 
     /// This block's part of the squared norm of the outer flows, if its own rows had these heads.
     pub fn outer_flows_squared(&self, heads: &[f64]) -> f64 {
-        FlowSums::of(&self.patch, &self.rhs, heads).0.norms().norm.powi(2)
+        let of_rows = || Flows::of(&self.patch, &self.rhs, heads).sums.norms().norm.powi(2);
+        self.tiled().map_or_else(of_rows, |tile| tile.squared_outer_flows(Some(heads)))
     }
 }

@@ -8,7 +8,7 @@ use crate::{
     Levels, Tally,
     checksum::Checksum,
     enclosure::Fencing,
-    flows::FlowSums,
+    flows::Flows,
     ownership::{Ownership, Territory},
     rows::Rows,
     tailoring::Tailoring,
@@ -29,6 +29,7 @@ pub struct Equations {
     pub(crate) fencing: Option<Fencing>,
     /// Present if they are [tailored](Self::tailored).
     pub(crate) tailoring: Option<Tailoring>,
+    pub(crate) is_row_by_row: bool,
 }
 
 /// Values for a block's own rows that can no longer change.
@@ -57,6 +58,7 @@ impl Equations {
             pins: Vec::new(),
             fencing: None,
             tailoring: None,
+            is_row_by_row: false,
         }
     }
 
@@ -75,6 +77,9 @@ impl Equations {
 
     /// This block's part of `‖b − f(0)‖²`, for estimates. No proof rests on it.
     pub fn rhs_squared(&self) -> f64 {
+        if let Some(tile) = self.tiled().filter(|_| self.patch.terms.is_some()) {
+            return tile.squared_outer_flows(None);
+        }
         let (mut equations, mut room) = (self.patch.equations(), Vec::new());
         let of_zero = |(row, &b): (usize, &f64)| {
             let nonlinear = self.patch.has_terms(row).then(|| equations.at(row).nonlinear).flatten();
@@ -147,15 +152,18 @@ impl Frozen {
 
         let (outside, tailored) = (&outsides[0], tailoring.as_ref().map(|tailoring| tailoring.rhs(rhs, &outsides[1])));
         let rows = Rows::new(patch, tailored.as_deref().unwrap_or(rhs), &self.values, outside);
-        tally.sums = rows.sums(*is_water_balance);
+        let flows;
+        (tally.sums, flows) = match self.equations.tiled() {
+            Some(tile) => tile.sums(&rows),
+            None => (rows.sums(*is_water_balance), is_water_balance.then(|| Flows::of(patch, rhs, &self.values))),
+        };
         let Holding { rows: ref held, astray_by, is_pending } = self.holding;
         tally.sums.levels = Levels { astray_by, is_pending, held_norm: rows.norm_of(held), ..tally.sums.levels };
         for &(row, level) in &self.equations.pins {
             tally.sums.levels.include_pin(patch.diagonal(row), self.values[row] - level);
         }
-        if *is_water_balance {
-            let (flows, islands) = FlowSums::of(patch, rhs, &self.values);
-            (tally.flows, tally.islands) = (Some(flows), islands);
+        if let Some(Flows { sums, islands, .. }) = flows {
+            (tally.flows, tally.islands) = (Some(sums), islands);
         }
         tally.standing = fencing.as_ref().map(|fencing| fencing.standing(&self.equations, &self.values, outside));
         Ok(tally)

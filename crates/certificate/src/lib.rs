@@ -42,6 +42,7 @@ mod rows;
 mod sums;
 mod tailoring;
 mod tally;
+mod tiles;
 mod time_step;
 mod tolerance;
 mod verdict;

@@ -10,20 +10,20 @@ use crate::{
     sums::{Batch, Row, Sums, raise},
 };
 
+/// Each [`Row`] that it gives has its point for an id.
 pub(crate) struct Rows<'a> {
     pub patch: &'a Patch,
-    ids: &'a [u64],
     pub rhs: &'a [f64],
     /// `x` at the block's own points, and at those next to them.
-    own: &'a [f64],
-    outside: &'a [f64],
+    pub own: &'a [f64],
+    pub outside: &'a [f64],
     /// What a product may lose by underflow.
-    underflow: f64,
+    pub underflow: f64,
 }
 
 impl<'a> Rows<'a> {
     pub fn new(patch: &'a Patch, rhs: &'a [f64], own: &'a [f64], outside: &'a [f64]) -> Self {
-        Self { patch, ids: &patch.ids, rhs, own, outside, underflow: underflow(own.iter().chain(outside)) }
+        Self { patch, rhs, own, outside, underflow: underflow(own.iter().chain(outside)) }
     }
 
     pub fn sums(&self, is_water_balance: bool) -> Sums {
@@ -52,6 +52,9 @@ impl<'a> Rows<'a> {
             }
         }
         batch.empty_into(&mut sums);
+        if sums.worst_residual != 0.0 {
+            sums.worst_row = self.patch.ids.at(sums.worst_row as usize);
+        }
         sums
     }
 
@@ -89,7 +92,7 @@ impl<'a> Rows<'a> {
 
     #[inline(always)]
     pub fn linear(&self, row: usize, (columns, entries): (&[u32], &[f64])) -> Row {
-        let (id, rhs) = (self.ids[row], self.rhs[row]);
+        let (id, rhs) = (row as u64, self.rhs[row]);
         let (residual, rounding, largest_entry, diagonal_at) =
             linear(row, (columns, entries), rhs, |j| self.x(j), self.underflow);
         Row { id, rhs, value: self.own[row], diagonal: entries[diagonal_at], largest_entry, residual, rounding }
@@ -112,7 +115,7 @@ impl<'a> Rows<'a> {
         let is_finite = near.iter().all(|value| value.is_finite());
         let residual = Rounded::exact(if is_finite { self.rhs[row] } else { f64::NAN }) - kind.value(equation, near);
         Row {
-            id: self.ids[row],
+            id: row as u64,
             rhs: of_zero.least_size(),
             value: self.own[row],
             diagonal: equation.entries[equation.own],
@@ -146,10 +149,15 @@ pub(crate) fn linear(
         raise(&mut largest, entry.abs());
         diagonal_at = std::hint::select_unpredictable(column as usize == row, at, diagonal_at);
     }
+    (residual, linear_rounding(columns.len() as f64, magnitude, residual, underflow), largest, diagonal_at)
+}
+
+/// The `magnitude` is the sum of the sizes of `b` and of the row's products.
+#[inline(always)]
+pub(crate) fn linear_rounding(entries: f64, magnitude: f64, residual: f64, underflow: f64) -> f64 {
     // Each operation loses at most u = ε/2 of its result (Higham 2002, §4.2). The k products come to at most the
     // magnitude m. In any order, no partial sum exceeds that of all the terms of one sign, which is (m + |r|)/2,
     // and the last is |r|. So the loss is at most (k + 1) u (m + |r|)/2, once for us and once for whoever checks.
     // The part above a half covers the higher orders.
-    let rounding = (columns.len() + 1) as f64 * (0.501 * f64::EPSILON * (magnitude + residual.abs()) + underflow);
-    (residual, rounding, largest, diagonal_at)
+    (entries + 1.0) * (0.501 * f64::EPSILON * (magnitude + residual.abs()) + underflow)
 }

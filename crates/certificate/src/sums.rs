@@ -102,18 +102,22 @@ impl Batch {
 
     pub fn empty_into(&mut self, sums: &mut Sums) {
         let rows = std::mem::take(&mut self.rows);
-        include(sums, &self.ids[..rows], self.columns.each_ref().map(|it| &it[..rows]));
+        include(sums, |at| self.ids[at], self.columns.each_ref().map(|it| &it[..rows]));
     }
 }
 
+/// The `columns` are the fields of some [`Row`]s after their ids.
 #[multiversion(targets("x86_64+avx2"))]
-fn include(sums: &mut Sums, ids: &[u64], columns: [&[f64]; 6]) {
+pub(crate) fn include(sums: &mut Sums, id_of: impl Fn(usize) -> u64, columns: [&[f64]; 6]) {
     let [rhs, values, diagonals, largest_entries, residuals, roundings] = columns;
-    sums.rows += ids.len() as u64;
+    sums.rows += rhs.len() as u64;
     raise(&mut sums.largest_rhs, sums.rhs.include_all(rhs));
     raise(&mut sums.largest_rounding, sums.rounding.include_all(roundings));
     if sums.residual.include_all(residuals) > sums.worst_residual.abs() {
-        ids.iter().zip(residuals).for_each(|(&id, &residual)| sums.consider_worst(id, residual));
+        let worst = (0..rhs.len()).fold(0, |worst, at| {
+            if residuals[at].abs() > residuals[worst].abs() || residuals[worst].is_nan() { at } else { worst }
+        });
+        sums.consider_worst(id_of(worst), residuals[worst]);
     }
     let mut quotients = [0.0; BATCH];
     for (most, sizes) in [(&mut sums.scaled.computed, residuals), (&mut sums.scaled.rounding, roundings)] {

@@ -64,6 +64,7 @@ impl<T: Pod + Send> FromIterator<T> for Slab<T> {
 impl<T: Pod> Deref for Slab<T> {
     type Target = [T];
 
+    #[inline(always)]
     fn deref(&self) -> &[T] {
         if self.bytes.is_empty() { &[] } else { bytemuck::cast_slice(&self.bytes) }
     }

@@ -180,6 +180,7 @@ async fn check(State(gateway): Worker, body: Body) -> Result<Vec<u8>> {
         let rhs = rhs.values;
         let values = Slab::<f64>::from_bytes(values).filter(|it| it.len() == patch.own_rows()).ok_or_else(misfit)?;
         let mut equations = Equations::new(&check.territory, patch, check.rows.hash, rhs, check.rhs.hash)
+            .row_by_row()
             .balancing_water(check.is_water_balance);
         if let Some((heads, hash)) = past {
             equations = equations.after(&rows, heads, hash).ok_or_else(misfit)?;

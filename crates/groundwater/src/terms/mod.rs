@@ -32,7 +32,8 @@ pub const BALANCE: f64 = 1e-9;
 
 impl Term {
     /// The head at which a store holds what it did in the past, if there is just one.
-    fn past_head(self) -> Option<f64> {
+    #[inline(always)]
+    pub(crate) fn past_head(self) -> Option<f64> {
         let Self::Store { extent: Extent { bottom, thickness, .. }, elastic, pores, past } = self else { return None };
         let above_top = past - (elastic / 2.0 + pores) * thickness;
         let height = match above_top > 0.0 {
@@ -40,6 +41,18 @@ impl Term {
             false => 2.0 * past / (pores + (pores * pores + 2.0 * elastic * past / thickness).sqrt()),
         };
         Some(bottom + height).filter(|head| head.is_finite())
+    }
+
+    /// The head from which it is wet through, or switched on.
+    #[inline(always)]
+    pub(crate) fn level(self) -> f64 {
+        match self {
+            Self::Cell(extent) | Self::Store { extent, .. } => extent.bottom + extent.thickness,
+            Self::Boundary { stage, .. } => stage,
+            Self::Fall { fall, .. } => fall.top,
+            Self::Evapotranspiration { surface, .. } => surface,
+            Self::Face { .. } | Self::Upstream { .. } | Self::Well { .. } | Self::Support { .. } => f64::NEG_INFINITY,
+        }
     }
 
     #[inline(always)]
@@ -73,7 +86,29 @@ impl Term {
     pub fn flow(self, row: Row, x: &[f64]) -> Flow {
         let other = self.beyond().map_or(0.0, |beyond| beyond.head(x));
         let weakest_link = row.entries.iter().copied().fold(f64::INFINITY, weaker_link);
-        let (own, head) = (own_extent(row), x[row.own]);
+        self.flow_at(own_extent(row), weakest_link, x[row.own], other)
+    }
+
+    /// What a cell with this extent and this head loses by it, given the head beyond.
+    #[inline(always)]
+    pub(crate) fn loss(self, own: Extent, head: f64, other: f64) -> Rounded {
+        self.flow_at(Some(own), 0.0, head, other).out
+    }
+
+    /// The same of a term that leads to no other unknown.
+    #[inline(always)]
+    pub(crate) fn outer_loss(self, own: Extent, head: f64) -> Rounded {
+        self.loss(own, head, self.beyond().map_or(0.0, |beyond| beyond.head(&[])))
+    }
+
+    /// The [loss](Self::loss), unless it [may be capped](Self::may_be_capped).
+    #[inline(always)]
+    pub(crate) fn uncapped_loss(self, own: Extent, head: f64, other: f64) -> Rounded {
+        self.flow_between(Some(own), 0.0, head, other).out
+    }
+
+    #[inline(always)]
+    fn flow_at(self, own: Option<Extent>, weakest_link: f64, head: f64, other: f64) -> Flow {
         let flow = self.flow_between(own, weakest_link, head, other);
         match own {
             Some(own) if self.may_be_capped(own, head, other) => self.capped(own, head, other, flow, true),
@@ -167,7 +202,8 @@ impl Extent {
         own_extent(row)
     }
 
-    fn is_sealed(self, head: f64) -> bool {
+    #[inline(always)]
+    pub(crate) fn is_sealed(self, head: f64) -> bool {
         self.holds(head, f64::NEG_INFINITY..SEALED)
     }
 
@@ -356,14 +392,7 @@ impl Kind for Groundwater {
         if let Some(head) = Term::all(row).find_map(Term::past_head) {
             return head;
         }
-        let level = |term| match term {
-            Term::Cell(extent) | Term::Store { extent, .. } => extent.bottom + extent.thickness,
-            Term::Boundary { stage, .. } => stage,
-            Term::Fall { fall, .. } => fall.top,
-            Term::Evapotranspiration { surface, .. } => surface,
-            Term::Face { .. } | Term::Upstream { .. } | Term::Well { .. } | Term::Support { .. } => f64::NEG_INFINITY,
-        };
-        Term::all(row).map(level).filter(|level| level.is_finite()).reduce(f64::max).unwrap_or(0.0)
+        Term::all(row).map(Term::level).filter(|level| level.is_finite()).reduce(f64::max).unwrap_or(0.0)
     }
 
     /// A full cell's head is the bottom of the cell above, which it would drain at once. So all are flooded to one level.

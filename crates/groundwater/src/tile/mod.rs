@@ -8,6 +8,7 @@
 //! a time, and says what each array means in [terms](crate::terms).
 
 mod assembly;
+pub mod balances;
 mod check;
 mod columns;
 mod format;
@@ -22,7 +23,10 @@ use freewheel_numerics::Slab;
 pub use lists::*;
 pub use rows::{Equation, Rows};
 
-use crate::{Reservoir, terms::Extent};
+use crate::{
+    Exchange, Reservoir,
+    terms::{Extent, Term},
+};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Tile {
@@ -125,6 +129,23 @@ impl WaterTable {
     #[inline(always)]
     pub fn extent(&self, column: usize) -> Extent {
         Extent::new(self.bottom[column], self.thickness[column])
+    }
+}
+
+impl Stores {
+    /// That of a cell which has terms, and lies in this column of its layer's water table, if there is one.
+    #[inline(always)]
+    fn term(&self, cell: usize, table: Option<&WaterTable>, column: usize) -> Term {
+        let (elastic, datum) = (self.elastic[cell], self.datum[cell]);
+        match table.filter(|table| table.bottom[column] > f64::NEG_INFINITY) {
+            Some(table) => {
+                Term::Store { extent: table.extent(column), elastic, pores: table.pores[column], past: datum }
+            }
+            None => {
+                let label = (Exchange::Storage as u8).into();
+                Term::Boundary { conductance: elastic, stage: datum, floor: f64::NEG_INFINITY, label }
+            }
+        }
     }
 }
 

@@ -4,10 +4,7 @@
 use std::ops::Range;
 
 use super::{NO_COLUMN, Role, Tile, WaterTable, Withdrawals};
-use crate::{
-    Exchange,
-    terms::{Beyond, Extent, Term},
-};
+use crate::terms::{Beyond, Extent, Term};
 
 /// A cell's row of the matrix, with everything wet and switched on. Its entries come in the order north, west, above,
 /// itself, below, east and south, without those that are 0.
@@ -162,14 +159,7 @@ impl<'a> Rows<'a> {
         self.find(EVAPOTRANSPIRATION, layer, cell).for_each(|at| visit(tile.evapotranspiration.get(at).term()));
         self.find(BOUNDARIES, layer, cell).for_each(|at| visit(tile.boundaries.get(at).term()));
         if let Some(stores) = &tile.storage {
-            let (elastic, datum) = (stores.elastic[cell], stores.datum[cell]);
-            visit(match table.filter(|_| is_convertible(own)) {
-                Some(table) => Term::Store { extent: own, elastic, pores: table.pores[column], past: datum },
-                None => {
-                    let label = (Exchange::Storage as u8).into();
-                    Term::Boundary { conductance: elastic, stage: datum, floor: f64::NEG_INFINITY, label }
-                }
-            });
+            visit(stores.term(cell, table, column));
         }
         self.find(WITHDRAWALS, layer, cell).for_each(|at| visit(self.withdrawals.get(at).term()));
     }

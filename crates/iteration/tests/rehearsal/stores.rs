@@ -3,13 +3,14 @@
 use std::fs;
 
 use freewheel_layered::{Aquifer, Window};
-use freewheel_model::{Cutting, Parts};
+use freewheel_model::{Cutting, Origin, Parts};
 use rayon::prelude::*;
 
 pub fn parts_of_store(path: &str, cutting: &Cutting) -> Result<Parts, Box<dyn std::error::Error>> {
     let aquifer = Aquifer::open(path)?;
     let summary = aquifer.summary()?;
-    let layout = summary.layout(summary.origin.clone(), Some(&aquifer.census(4)?), cutting)?;
+    let origin = Origin { step: (!aquifer.rows_of_step().is_empty()).then_some(0), ..summary.origin.clone() };
+    let layout = summary.layout(origin, Some(&aquifer.census(4)?), cutting)?;
     let assemble = |block| Window::read(&aquifer, &layout, block)?.assemble();
     let (patches, rhs) = Vec::from_iter(layout.block_ids()).into_par_iter().map(assemble).collect::<Result<_, _>>()?;
     Ok(Parts { layout, patches, rhs })
@@ -32,7 +33,15 @@ impl Store {
 
     /// `value` is given the indices along the dimensions, and then zeros.
     pub fn with(self, name: &str, dimensions: &[&str], value: impl Fn([f64; 3]) -> f64) -> Self {
-        let shape = Vec::from_iter(dimensions.iter().map(|&it| if it == "layer" { self.layers } else { self.side }));
+        let shape = Vec::from_iter(dimensions.iter().map(|&it| {
+            if it == "layer" {
+                self.layers
+            } else if it == "time" {
+                1
+            } else {
+                self.side
+            }
+        }));
         let [a, b, c] = std::array::from_fn(|axis| shape.get(axis).copied().unwrap_or(1));
         let values = (0..a * b * c).map(|i| value([i / (b * c), i / c % b, i % c].map(|index| index as f64)));
         let folder = self.folder.path().join(name);

@@ -69,10 +69,16 @@ impl Rounded {
         Self { value: -self.value, ..self }
     }
 
+    #[inline(always)]
+    fn is_exactly_zero(self) -> bool {
+        (self.value == 0.0) & (self.error == 0.0)
+    }
+
     /// Charges for a product or a quotient, which may also underflow unless a factor is exactly 0.
     #[inline(always)]
     fn scaled(value: f64, inherited: f64, factors: [Self; 2]) -> Self {
-        let underflow = if factors.contains(&Self::exact(0.0)) { 0.0 } else { f64::MIN_POSITIVE };
+        let underflow =
+            if factors[0].is_exactly_zero() | factors[1].is_exactly_zero() { 0.0 } else { f64::MIN_POSITIVE };
         Self { value, error: inherited + f64::EPSILON * value.abs() + underflow }
     }
 }
@@ -136,7 +142,7 @@ impl<T: Into<Self>> Div<T> for Rounded {
 }
 
 /// A sum in the making. Its bound holds for the terms in any order.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub struct Summing {
     sum: Rounded,
     magnitude: f64,
@@ -152,11 +158,40 @@ impl Neg for Rounded {
     }
 }
 
+/// Its parts, for keeping many sums in arrays.
+impl From<[f64; 4]> for Summing {
+    #[inline(always)]
+    fn from([value, error, magnitude, count]: [f64; 4]) -> Self {
+        Self { sum: Rounded { value, error }, magnitude, count }
+    }
+}
+
+impl From<Summing> for [f64; 4] {
+    #[inline(always)]
+    fn from(Summing { sum, magnitude, count }: Summing) -> Self {
+        [sum.value, sum.error, magnitude, count]
+    }
+}
+
 impl Summing {
     #[inline(always)]
     pub fn include(&mut self, Rounded { value, error }: Rounded) {
         self.sum = Rounded { value: self.sum.value + value, error: self.sum.error + error };
         (self.magnitude, self.count) = (self.magnitude + value.abs(), self.count + 1.0);
+    }
+
+    /// Without a branch, so that a loop over many sums runs in vector instructions.
+    #[inline(always)]
+    pub fn include_if(&mut self, is_present: bool, term: Rounded) {
+        let or_zero = |value| if is_present { value } else { 0.0 };
+        let (value, error) = (or_zero(term.value), or_zero(term.error));
+        self.sum = Rounded { value: self.sum.value + value, error: self.sum.error + error };
+        (self.magnitude, self.count) = (self.magnitude + value.abs(), self.count + or_zero(1.0));
+    }
+
+    #[inline(always)]
+    pub fn is_of_zeros(self) -> bool {
+        self.magnitude == 0.0
     }
 
     #[inline(always)]

@@ -1,0 +1,61 @@
+//! The flows that lead to no other free cell, for estimates. They need only the tile's lists.
+
+use freewheel_numerics::kind::Rounded;
+
+use crate::{
+    terms::{Extent, Term},
+    tile::{Role, Tile, Withdrawals},
+};
+
+impl Tile {
+    /// The sum over the own cells of the square of what each gains at these heads, or at 0, besides the flows between free cells.
+    /// `rhs` has a value for each own cell. What may be mere rounding is left out.
+    pub fn squared_outer_flows(&self, withdrawals: &Withdrawals, rhs: &[f64], heads: Option<&[f64]>) -> f64 {
+        let (count, roles, first_points) = (self.columns.len(), &*self.roles, &*self.columns.first_points);
+        let (mut points, mut gains, mut squares) = (first_points.to_vec(), vec![Rounded::default(); count], 0.0);
+        for layer in 0..self.layers {
+            let (cells, table) = (self.layer(layer), self.table(layer));
+            let is_own = |column: usize| {
+                roles[cells.start + column] != Role::Inactive as u8 && (points[column] as usize) < rhs.len()
+            };
+            let mut lose = |cell: u32, term: Term| {
+                let column = cell as usize - cells.start;
+                if is_own(column) {
+                    let extent = table.map_or(Extent::new(f64::NEG_INFINITY, 1.0), |table| table.extent(column));
+                    gains[column] =
+                        gains[column] - term.outer_loss(extent, heads.map_or(0.0, |it| it[points[column] as usize]));
+                }
+            };
+            let leak = |conductance| Term::Boundary { conductance, stage: 0.0, floor: f64::NEG_INFINITY, label: 0.0 };
+            let items = |listed: &[u32]| {
+                let [start, end] =
+                    [cells.start, cells.end].map(|end| listed.partition_point(|&cell| (cell as usize) < end));
+                start..end
+            };
+            macro_rules! lose_by {
+                ($list:expr, |$item:ident| $term:expr) => {
+                    items(&$list.cell).map(|at| $list.get(at)).for_each(|$item| lose($item.cell, $term));
+                };
+            }
+            lose_by!(self.held, |it| leak(it.weight));
+            lose_by!(self.leaks, |it| leak(it.conductance));
+            lose_by!(self.supports, |it| it.term());
+            lose_by!(self.fixed_faces, |it| it.term(self.is_upstream));
+            lose_by!(self.evapotranspiration, |it| it.term());
+            lose_by!(self.boundaries, |it| it.term());
+            lose_by!(withdrawals, |it| it.term());
+            if let Some(stores) = &self.storage {
+                let free = cells.clone().filter(|&cell| roles[cell] >= Role::Linear as u8);
+                free.for_each(|cell| lose(cell as u32, stores.term(cell, table, cell - cells.start)));
+            }
+            for ((point, gain), &role) in points.iter_mut().zip(&mut gains).zip(&roles[cells]) {
+                if role != Role::Inactive as u8 {
+                    squares +=
+                        rhs.get(*point as usize).map_or(0.0, |&b| (std::mem::take(gain) + b).least_size().powi(2));
+                    *point += 1;
+                }
+            }
+        }
+        squares
+    }
+}
