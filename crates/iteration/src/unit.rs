@@ -3,7 +3,7 @@
 use std::{fmt, sync::Arc};
 
 use bytes::Bytes;
-use freewheel_model::{BlockId, Pump, Slab, groundwater::Holding};
+use freewheel_model::{BlockId, Patch, Pump, Slab, groundwater::Holding};
 use serde::{Deserialize, Serialize};
 
 use crate::Survey;
@@ -145,6 +145,12 @@ pub enum Step {
 pub trait Unit: Send {
     /// Starts a run, keeping set-up and forgetting all else. Precedes the first step. Only notes what to do.
     fn begin(&mut self, start: Start);
+
+    /// Offers a block, just before it begins, a patch that differs from its own only in what is withdrawn from the water tables.
+    /// Returns whether it has taken that, and so keeps its set-up.
+    fn take_withdrawals(&mut self, _patch: &Arc<Patch>) -> bool {
+        false
+    }
 
     /// What a block would say first in a run from this guess, as far as that needs no right-hand side. While the
     /// [`Deferred`](crate::Deferred) run waits for one, this can already be on its way.

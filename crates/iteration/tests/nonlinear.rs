@@ -2,9 +2,10 @@
 
 mod rehearsal;
 
-use freewheel_iteration::{Channel, Method, Payload, UnitId, Update};
+use freewheel_iteration::{Channel, Method, Payload, Start, UnitId, Update};
 use freewheel_model::{
     Gallery, Parts, Patch, SiteShare, Slab,
+    groundwater::Exchange,
     kind::{Kind, Nonlinear, Rounded, Row, Terms},
 };
 use rehearsal::{Fleet, Rehearsal, basin, block, survives_any_losses};
@@ -62,6 +63,32 @@ fn another_night_needs_no_set_up_with_or_without_the_last_nights_heads() {
         let outcome = rehearsal.solve(1e-6, 5.0);
         assert!(outcome.residual <= 1e-6 && outcome.set_up_bytes == 0, "{outcome:?}");
     }
+}
+
+#[test]
+fn nor_do_other_withdrawals_from_the_water_table() {
+    let parts = wetland(96, 12, 0);
+    let mut rehearsal = solved_to(1e-6, &parts);
+    let before = rehearsal.values()[0][0];
+    rehearsal.begin(parts.rhs.clone(), |_| None);
+    for ((member, patch), rhs) in rehearsal.members.values_mut().zip(&parts.patches).zip(&parts.rhs) {
+        let well = (patch.ids.at(0) == parts.patches[0].ids.at(0)).then_some((0, Exchange::Wells, 1e4));
+        let pumps = Some(well.into_iter().chain(patch.pumps()).collect());
+        member.unit.begin(Start { rhs: Some(rhs.clone()), pumps, ..Start::default() });
+    }
+    assert_eq!(rehearsal.solve(1e-6, 2.0).set_up_bytes, 0);
+    assert!(rehearsal.values()[0][0] < before - 0.1);
+}
+
+#[test]
+fn blocks_that_wait_long_for_a_top_relax_without_expanding_their_tiles() {
+    let parts = wetland(48, 6, 0);
+    let mut rehearsal = Rehearsal::new(&parts, METHOD, FLEET);
+    let start = rehearsal.values();
+    (0..3).for_each(|site| rehearsal.pause(top(site), 100.0));
+    rehearsal.run_for(20.0);
+    assert!(rehearsal.values() != start);
+    assert!(!parts.patches.iter().any(|it| it.entries.is_expanded() || it.terms.as_ref().unwrap().is_expanded()));
 }
 
 #[test]

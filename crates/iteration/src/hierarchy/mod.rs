@@ -18,7 +18,7 @@ mod rows;
 mod thirds;
 
 use bytes::Bytes;
-use freewheel_model::{BlockId, Slab};
+use freewheel_model::{BlockId, Patch, Slab};
 use serde::{Deserialize, Serialize};
 pub(crate) use thirds::Thirds;
 
@@ -93,6 +93,11 @@ pub enum Revised {
 pub trait Hierarchy: Send {
     /// Starts a run with `d = 0`. `rhs` has a value for each stored row.
     fn begin(&mut self, rhs: Slab<f64>);
+
+    /// See [`Unit::take_withdrawals`](crate::Unit::take_withdrawals).
+    fn take_withdrawals(&mut self, _patch: &Patch) -> bool {
+        false
+    }
 
     /// Sets `d = x − P u` on the patch, and to exactly 0 at coarse points. `x` has a value for each stored row.
     /// A nonlinear system takes `u` from `x` itself, and is given none.

@@ -85,7 +85,9 @@ impl Levelled {
     fn begin_method(&mut self, start: Start, anchors: Vec<(u32, f64)>, settings: Settings) {
         if std::mem::take(&mut self.is_outdated) || anchors != self.anchors {
             let patch = if anchors.is_empty() { self.patch.clone() } else { self.patch.anchored(&anchors).into() };
-            (self.inner, self.anchors) = ((self.make)(patch), anchors);
+            if anchors != self.anchors || !self.inner.take_withdrawals(&patch) {
+                (self.inner, self.anchors) = ((self.make)(patch), anchors);
+            }
         }
         (self.surveying, self.settings) = (None, settings);
         self.inner.begin(start);

@@ -8,7 +8,7 @@ pub(crate) mod frozen_slopes;
 mod linearised;
 
 pub(crate) use continuation::Continuation;
-use freewheel_model::Patch;
+use freewheel_model::{Equation, Patch};
 use freewheel_numerics::Csr;
 pub(crate) use linearised::Linearised;
 
@@ -65,11 +65,12 @@ fn linearise(patch: &Patch, b: &[f64], x: &[f64]) -> (Csr, Vec<f64>) {
 /// Nonlinear Gauss-Seidel. Relaxes some rows in turn, and returns the sum of the squared residuals that it met.
 pub(crate) fn relax(patch: &Patch, b: &[f64], x: &mut [f64], rows: impl Iterator<Item = usize>) -> f64 {
     let (mut residual_squared, mut near, mut room) = (0.0, Vec::new(), Vec::new());
+    let mut equations = patch.equations();
     for i in rows {
-        let (columns, entries) = patch.row(i);
+        let Equation { columns, entries, nonlinear } = equations.at(i);
         near.clear();
         near.extend(columns.iter().map(|&j| x[j as usize]));
-        let (value, residual) = if let Some((kind, row)) = patch.nonlinear_row(i) {
+        let (value, residual) = if let Some((kind, row)) = nonlinear {
             room.resize(near.len(), 0.0);
             kind.relax(row, b[i], &near, &mut room)
         } else {
