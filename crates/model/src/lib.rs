@@ -59,10 +59,7 @@ pub use layout::{BlockId, BlockInfo, Forcing, Layout, Multiplier, Origin};
 pub use lenses::has_lenses;
 pub use packing::{Packed, Trimmer};
 pub use partition::{Census, Count, Cutting, DEFAULT_OVERLAP, SiteShare, default_blocks};
-pub use patch::{
-    Cursor, Entries, Equation, EquationCursor, Ids, Neighbour, Outline, Patch, Sparse, StencilColumn, StencilColumns,
-    TilePoints,
-};
+pub use patch::{Cursor, Entries, Equation, EquationCursor, Ids, Neighbour, Outline, Patch, Sparse, TilePoints};
 pub use remedy::{ClosedPart, DrainedPart, Drift, InitialHeads, Remedy};
 pub use storage::is_present;
 pub use stored_rhs::{Pump, StoredRhs};

@@ -5,7 +5,6 @@
 //! diagonal entry is not used. The slopes are Newton's for the switches and Picard's for the water table, which keeps
 //! them symmetric.
 
-mod batch;
 mod cap;
 mod derivatives;
 mod fall;
@@ -20,7 +19,7 @@ pub use fall::{Fall, Upper};
 pub use term::{Beyond, Extent, Term};
 pub use uncapped::FaceRule;
 
-use freewheel_numerics::kind::{Batch, Kind, Lanes, Rounded, Row, Summing, relax_by_slope};
+use freewheel_numerics::kind::{Kind, Rounded, Row, Summing, relax_by_slope};
 
 use crate::laws::{self, SEALED, SEEPAGE, STEEP};
 pub use crate::laws::{LEAST_WET, NEARLY_DRY};
@@ -355,14 +354,6 @@ impl Kind for Groundwater {
     fn leeway(&self, row: Row, head: f64) -> Range<f64> {
         let leeways = Term::all(row).map(|term| term.leeway(own_extent(row), head));
         leeways.fold(f64::NEG_INFINITY..f64::INFINITY, leeway::overlap)
-    }
-
-    fn linearise_batch(&self, rows: Batch, x: &[Lanes], slopes: &mut [Lanes]) -> Lanes {
-        batch::linearise(rows, x, slopes)
-    }
-
-    fn leeways(&self, rows: Batch, heads: &Lanes) -> Range<Lanes> {
-        batch::leeways(rows, *heads)
     }
 
     fn derivatives(&self, row: Row, x: &[f64], derivatives: &mut [f64]) {

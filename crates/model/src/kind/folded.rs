@@ -7,10 +7,8 @@
 
 use std::{collections::BTreeMap, sync::OnceLock};
 
-use freewheel_numerics::prefetch;
-
 use super::{
-    Batch, Kind, LANES, Lanes, Terms, index_below,
+    Kind, Terms, index_below,
     terms::{Listed, Numbers},
 };
 use crate::{Result, Slab, error::ensure};
@@ -94,15 +92,6 @@ impl<'a> FoldedRows<'a> {
         self.values[start as usize] as u32
     }
 
-    /// Starts to bring the first twenty or so values of some rows into the cache.
-    #[inline(always)]
-    pub fn prefetch(self, rows: &[FoldedRow]) {
-        for &FoldedRow(start) in rows {
-            let first = self.values.as_ptr().wrapping_add(start as usize);
-            (0..3).for_each(|line| prefetch(first.wrapping_add(8 * line)));
-        }
-    }
-
     /// A row's numbers as they were given. They are written in `room`, which must be empty at first and serve for nothing else.
     #[inline(always)]
     pub fn unfold(self, row: FoldedRow, room: &mut Vec<f64>) -> &[f64] {
@@ -115,29 +104,6 @@ impl<'a> FoldedRows<'a> {
         known[CONSTANTS.len()..].copy_from_slice(self.own_values(row, count));
         numbers.iter_mut().zip(codes).for_each(|(number, &code)| *number = known[code as usize]);
         numbers
-    }
-
-    /// Sets rows of one form side by side. `room` must be empty at first, and serve for nothing else.
-    #[inline(always)]
-    pub fn batch<'b>(
-        self,
-        rows: &[FoldedRow; LANES],
-        entries: &'b [Lanes],
-        own: usize,
-        room: &'b mut Vec<Lanes>,
-    ) -> Batch<'b>
-    where
-        'a: 'b,
-    {
-        let (codes, count) = self.codes(rows[0]);
-        if room.len() < CONSTANTS.len() + count {
-            *room = CONSTANTS.iter().chain(&vec![0.0; count]).map(|&number| [number; LANES]).collect();
-        }
-        let values: [&[f64]; LANES] = std::array::from_fn(|lane| self.own_values(rows[lane], count));
-        for (at, lanes) in room[CONSTANTS.len()..][..count].iter_mut().enumerate() {
-            *lanes = std::array::from_fn(|lane| values[lane][at]);
-        }
-        Batch { entries, own, codes, known: room }
     }
 
     /// Those of a row's form, and how many values it takes.

@@ -5,8 +5,7 @@
 //! like its slopes, since the system is cut by it.
 //!
 //! A kind sees one equation at a time, and knows nothing of blocks. Its terms are stored inside each patch, so the
-//! hashes that pin the rows pin them too. A tile keeps them [folded](Folding), and a kind may evaluate a [`Batch`] of its
-//! rows at once.
+//! hashes that pin the rows pin them too. A tile keeps them [folded](Folding).
 
 pub mod decision;
 mod folded;
@@ -15,10 +14,10 @@ mod terms;
 use std::{any::TypeId, sync::RwLock};
 
 pub(crate) use folded::Folded;
-pub use folded::{FoldedRow, FoldedRows, Folding};
+pub use folded::Folding;
 pub use freewheel_groundwater::terms as groundwater;
 pub(crate) use freewheel_numerics::kind::index_below;
-pub use freewheel_numerics::kind::{Batch, Kind, LANES, Lanes, Rounded, Row};
+pub use freewheel_numerics::kind::{Kind, Rounded, Row};
 use serde::{Deserialize, Serialize};
 pub use terms::{Listed, Terms};
 pub(crate) use terms::{Numbers, TermsCursor};

@@ -121,11 +121,6 @@ impl Terms {
         folding.finish()
     }
 
-    /// `None` if the numbers are not [folded](Self::folded).
-    pub fn folded_rows(&self) -> Option<FoldedRows<'_>> {
-        if let Numbers::Folded(folded) = &self.numbers { Some(folded.rows()) } else { None }
-    }
-
     pub(crate) fn cursor(&self) -> TermsCursor<'_> {
         match &self.numbers {
             Numbers::Listed(Listed { starts, numbers }) => TermsCursor::Listed { starts, numbers },

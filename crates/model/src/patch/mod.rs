@@ -11,7 +11,6 @@ mod ids;
 mod outline;
 mod pumps;
 mod ranged;
-mod stencil_columns;
 mod stencil_cursor;
 mod stencils;
 mod tile_rows;
@@ -23,7 +22,6 @@ pub(crate) use grown::{GrownPoints, Partitioned};
 pub use ids::Ids;
 pub use outline::Outline;
 pub(crate) use ranged::Ranges;
-pub use stencil_columns::{StencilColumn, StencilColumns};
 pub(crate) use tile_rows::{TileCursor, TileRows};
 pub use tiled::TilePoints;
 

@@ -1,11 +1,9 @@
 //! The one trait that defines a kind of nonlinear system `f(x) = b`. A kind sees one equation at a time.
 
-mod batch;
 mod rounded;
 
 use std::ops::Range;
 
-pub use batch::{Batch, LANES, Lanes};
 pub use rounded::{Rounded, Summing};
 
 /// One equation as it is stored. Wherever it comes with an `x`, that has the unknown of each entry.
@@ -67,20 +65,9 @@ pub trait Kind: Sync {
     }
 
     /// The values around `own` that the own unknown may take with no slope changing by more than about a tenth, and with
-    /// nothing to [restrain](Kind::restrain). A row is not evaluated at every sweep while it stays within them.
+    /// nothing to [restrain](Kind::restrain). [Relaxing](Kind::relax) a row within them takes one evaluation, and not two.
     fn leeway(&self, _row: Row, own: f64) -> Range<f64> {
         own..own
-    }
-
-    /// [Linearises](Kind::linearise) several rows of a grid at once. That is much of a nonlinear sweep, and a kind that does it in
-    /// vector instructions is several times quicker.
-    fn linearise_batch(&self, rows: Batch, x: &[Lanes], slopes: &mut [Lanes]) -> Lanes {
-        rows.linearise_singly(self, x, slopes)
-    }
-
-    /// The starts and the ends of several rows' [leeways](Kind::leeway).
-    fn leeways(&self, rows: Batch, own: &Lanes) -> Range<Lanes> {
-        rows.leeways_singly(self, own)
     }
 
     /// A number `m` such that `|fᵢ(x) − fᵢ(y)| ≥ m |xᵢ − yᵢ|` whenever no unknown differs by more than the own one.
