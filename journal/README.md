@@ -43,6 +43,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [nonlinear.md](nonlinear.md) | Newton's steps as runs, value iteration, and wells that run dry |
 | [nonlinear-tiers.md](nonlinear-tiers.md) | Drains and water tables in one run: leeways, carrying the ground down, and shares that travel with their matrix |
 | [local-solves.md](local-solves.md) | Why that run failed on ordinary ground, and the safeguards that make it find the answer |
+| [balances-from-the-tile.md](balances-from-the-tile.md) | The laws in lanes, and one pass in place of groups, leeways and lag |
 | [folded-terms.md](folded-terms.md) | Storing a tile's terms in a third of the bytes, evaluating them eight rows at a time, and why memory and not arithmetic is the cost |
 | [one-assembler.md](one-assembler.md) | The groundwater equations in one place, dry cells, and upstream weighting |
 | [ground-in-shares.md](ground-in-shares.md) | Upper tiers that follow switches without being built again, three stalls, fences in one method, and the race with nested Newton |
