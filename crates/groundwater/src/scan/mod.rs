@@ -8,6 +8,7 @@ mod ahead;
 mod faces;
 mod lists;
 mod single;
+mod singles;
 mod window;
 
 use std::ops::Range;
@@ -16,7 +17,8 @@ pub use ahead::Ahead;
 use faces::{Faces, Sides};
 use lists::Lists;
 use multiversion::multiversion;
-pub use single::{Single, Singles};
+pub use single::Single;
+pub use singles::Singles;
 use window::Run;
 pub use window::Window;
 

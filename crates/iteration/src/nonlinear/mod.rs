@@ -65,9 +65,13 @@ fn linearise(patch: &Patch, b: &[f64], x: &[f64]) -> (Csr, Vec<f64>) {
 /// Nonlinear Gauss-Seidel. Relaxes some rows in turn, and returns the sum of the squared residuals that it met.
 pub(crate) fn relax(patch: &Patch, b: &[f64], x: &mut [f64], rows: impl Iterator<Item = usize>) -> f64 {
     let (mut residual_squared, mut near, mut room) = (0.0, Vec::new(), Vec::new());
-    let mut equations = patch.equations();
+    // A block that only fills a wait must not expand its tile, which would take more memory than the tiers do.
+    let mut equations = (!patch.entries.is_expanded()).then(|| patch.equations());
     for i in rows {
-        let Equation { columns, entries, nonlinear } = equations.at(i);
+        let Equation { columns, entries, nonlinear } = match &mut equations {
+            Some(equations) => equations.at(i),
+            None => Equation { columns: patch.row(i).0, entries: patch.row(i).1, nonlinear: patch.nonlinear_row(i) },
+        };
         near.clear();
         near.extend(columns.iter().map(|&j| x[j as usize]));
         let (value, residual) = if let Some((kind, row)) = nonlinear {

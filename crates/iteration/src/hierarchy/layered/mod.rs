@@ -4,6 +4,7 @@
 mod cells;
 mod geometry;
 mod nonlinear;
+mod reading;
 mod territory;
 mod transposition;
 

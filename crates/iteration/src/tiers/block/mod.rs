@@ -167,8 +167,8 @@ impl TieredBlock {
             Some(&[][..])
         };
         if let (Some(own), Some(u), true) = (&run.start.guess, u, is_warm) {
-            let mut x = own.to_vec();
-            x.resize(patch.ids.len(), 0.0);
+            let mut x = vec![0.0; patch.ids.len()];
+            x[..own.len()].copy_from_slice(own);
             for (i, neighbour) in neighbours.iter().enumerate() {
                 if let Some(guess) = neighbour.run.guess.as_ref().filter(|guess| is_guess(patch, i, guess)) {
                     take_guess(patch, i, guess, &mut x);
