@@ -46,9 +46,15 @@ struct Options {
     /// Time the middle blocks and tops even so.
     #[arg(long)]
     time_upper: bool,
-    /// Charge these for a step, on equal workers, with free set-up. The run then ends as a job does, by a snapshot.
+    /// Charge these for a sweep or a cycle, on equal workers. The run then ends as a job does, by a snapshot.
     #[arg(long, num_args = 3, value_names = ["BLOCK", "MIDDLE", "TOP"], conflicts_with_all = ["row_ns", "slowdown"])]
     prices_ms: Option<Vec<f64>>,
+    /// Then charge these for set-up, which is otherwise free.
+    #[arg(long, num_args = 3, value_names = ["BLOCK", "MIDDLE", "TOP"], requires = "prices_ms")]
+    set_up_ms: Option<Vec<f64>>,
+    /// How many times longer one worker's blocks take to set up.
+    #[arg(long, requires = "set_up_ms")]
+    slow_set_up: Option<f64>,
     /// The most children of one parent. Fewer make more tiers.
     #[arg(long, num_args = 2, value_names = ["BLOCKS", "MIDDLES"], value_parser = clap::value_parser!(u16).range(2..))]
     fan: Option<Vec<u16>>,
@@ -107,7 +113,12 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let fan = options.fan.as_ref().map(|most| Fan { blocks: most[0].into(), middles: most[1].into() });
     let prices = |ms: &Vec<f64>| Prices { sweep_s: ms[0] / 1e3, middle_s: ms[1] / 1e3, top_s: ms[2] / 1e3 };
-    let staging = Staging { fan: fan.unwrap_or_default(), prices: options.prices_ms.as_ref().map(prices) };
+    let staging = Staging {
+        fan: fan.unwrap_or_default(),
+        prices: options.prices_ms.as_ref().map(prices),
+        set_up: options.set_up_ms.as_ref().map(prices),
+        slow_set_up: options.slow_set_up,
+    };
     let mut rehearsal = Rehearsal::staged(&parts, method, fleet, staging);
     println!(
         "{method}: {} unknowns, {} blocks, {} units",

@@ -13,7 +13,12 @@ fn snapshots(parts: &Parts, tiers: u8) -> Vec<Snapshot> {
     let (blocks, middles) = [(64, 8), (8, 8), (8, 2)][usize::from(tiers) - 2];
     let prices = Some(Prices { sweep_s: 0.0073, middle_s: 0.015, top_s: 0.025 });
     let (fleet, fan) = (Fleet { workers_a_site: 2, ..Fleet::default() }, Fan { blocks, middles });
-    let mut rehearsal = Rehearsal::staged(parts, Method::ladder(&parts.layout)[0], fleet, Staging { fan, prices });
+    let mut rehearsal = Rehearsal::staged(
+        parts,
+        Method::ladder(&parts.layout)[0],
+        fleet,
+        Staging { fan, prices, ..Staging::default() },
+    );
     assert_eq!(rehearsal.members.keys().last().unwrap().tier + 1, tiers);
     rehearsal.certify(TOLERANCE, 10.0)
 }

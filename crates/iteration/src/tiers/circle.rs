@@ -15,12 +15,11 @@ use freewheel_model::Slab;
 
 use super::{
     brake::Brake,
-    revision::{Revision, Revisions},
+    revision::{Links, Revision, Revisions},
 };
 use crate::{
     Channel, Payload, Start, UnitId, Update,
     channels::{ACCORD, GUESS, LAST_CHANGE, REVISION, STANDING},
-    hierarchy::Entries,
 };
 
 /// A successor has settled when its values change less than its predecessor's did, or than its neighbours' rings do. If
@@ -101,7 +100,7 @@ impl Contact {
     }
 
     /// Offers its unread revision, if any, to `adopt`. If that takes it, the share that came with it is heard.
-    pub fn read_revision(&mut self, adopt: impl FnOnce(Option<Entries>) -> bool) {
+    pub fn read_revision(&mut self, adopt: impl FnOnce(Links) -> bool) {
         let share = self.length.and_then(|length| self.run.revisions_in.read(self.unit, length, adopt));
         share.into_iter().for_each(|share| self.run.hear(share));
     }

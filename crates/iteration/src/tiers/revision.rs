@@ -10,7 +10,7 @@ use std::hash::{DefaultHasher, Hasher};
 
 use bytes::Bytes;
 use freewheel_model::Slab;
-use serde::Serialize;
+use freewheel_numerics::algebraic::stiffening::Link;
 
 use super::sketch::SketchedMatrix;
 use crate::{Payload, UnitId, hierarchy::Entries};
@@ -23,6 +23,16 @@ const SET_UP: u32 = 0;
 pub(super) struct Revision {
     checksum: u32,
     matrix: Bytes,
+}
+
+/// What a revision says.
+#[derive(Default)]
+pub(super) struct Links {
+    /// `None` for those of set-up.
+    pub entries: Option<Entries>,
+    pub added: Vec<Link>,
+    /// How many tiers are urged to build their levels on them. A block does not say.
+    pub urgency: Option<u8>,
 }
 
 /// One direction of the shares between two units.
@@ -39,12 +49,26 @@ pub(super) struct Revisions {
 }
 
 impl Revision {
-    /// As in set-up, a block gives its [`Entries`], and any other unit a [`SketchedMatrix`].
-    pub fn new(matrix: &impl Serialize) -> Self {
-        let (matrix, mut hasher) =
-            (postcard::to_stdvec(matrix).expect("it can be written to memory"), DefaultHasher::new());
+    pub fn of_block(entries: &Entries) -> Self {
+        Self::new(Payload::encoded(entries))
+    }
+
+    /// Links that are added to an encoded [`SketchedMatrix`], or to that of set-up.
+    pub fn of_sketch(sketch: Option<&Bytes>, added: &[Link], urgency: u8) -> Self {
+        Self::new(Payload::encoded(&(sketch, added, urgency)))
+    }
+
+    /// What a revision [of a sketch](Self::of_sketch) says, unless it is malformed.
+    pub fn links(&self) -> Option<Links> {
+        let (sketch, added, urgency): (Option<&[u8]>, _, u8) = postcard::from_bytes(&self.matrix).ok()?;
+        let sketch: Option<SketchedMatrix> = sketch.map(postcard::from_bytes).transpose().ok()?;
+        Some(Links { entries: sketch.map(|sketch| sketch.entries()), added, urgency: Some(urgency) })
+    }
+
+    fn new(matrix: Bytes) -> Self {
+        let mut hasher = DefaultHasher::new();
         hasher.write(&matrix);
-        Self { checksum: (hasher.finish() as u32).max(SET_UP + 1), matrix: matrix.into() }
+        Self { checksum: (hasher.finish() as u32).max(SET_UP + 1), matrix }
     }
 
     /// The receiver has those links already. It must still be told, since it may have had others from a predecessor.
@@ -105,21 +129,16 @@ impl Revisions {
         self.take_early()
     }
 
-    /// Offers any new matrix to `adopt`, or `None` for that of set-up. If that takes it, returns the newest share to go with it.
-    pub fn read(
-        &mut self,
-        sender: UnitId,
-        length: usize,
-        adopt: impl FnOnce(Option<Entries>) -> bool,
-    ) -> Option<Slab<f64>> {
+    /// Offers any new links to `adopt`. If that takes it, returns the newest share to go with it.
+    pub fn read(&mut self, sender: UnitId, length: usize, adopt: impl FnOnce(Links) -> bool) -> Option<Slab<f64>> {
         let (checksum, share, matrix): (u32, Bytes, Bytes) = postcard::from_bytes(&self.unread.take()?).ok()?;
         let share = Slab::from_bytes(share).filter(|share| share.len() == length)?;
-        let entries = match sender.block() {
-            _ if checksum == SET_UP => None,
-            Some(_) => Some(postcard::from_bytes(&matrix).ok()?),
-            None => Some(postcard::from_bytes::<SketchedMatrix>(&matrix).ok()?.entries()),
+        let links = match sender.block() {
+            _ if checksum == SET_UP => Links::default(),
+            Some(_) => Links { entries: Some(postcard::from_bytes(&matrix).ok()?), ..Links::default() },
+            None => Revision { checksum, matrix }.links()?,
         };
-        adopt(entries).then_some(())?;
+        adopt(links).then_some(())?;
         self.checksum = Some(checksum);
         self.take_early().filter(|early| early.len() == length).or(Some(share))
     }

@@ -105,7 +105,7 @@ impl Rehearsal {
         let chance = self.events_made.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
         let seconds = if let Some(prices) = self.staging.prices {
             self.owing.push(id);
-            prices.of(member, chance as f64 / f64::from(u32::MAX))
+            prices.of_step(member, chance as f64 / f64::from(u32::MAX)) + self.staging.try_set_up(member)
         } else if let Some(row_s) = self.fleet.row_s.filter(|_| id.tier == 0 || !self.fleet.times_upper) {
             self.owing.push(id);
             row_s * member.role.weight * if id.tier == 0 { 1.0 } else { 0.5 }

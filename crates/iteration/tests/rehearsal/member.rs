@@ -7,7 +7,7 @@ pub struct Member {
     pub role: Role,
     pub sweeps: u32,
     pub steps: u32,
-    /// What its sweeps or cycles really took of a processor, and its other steps.
+    /// What its sweeps or cycles really took of a processor, with any revisions, and its other steps.
     pub sweeping_s: f64,
     pub preparing_s: f64,
     pub is_unsuited: bool,
@@ -80,7 +80,8 @@ impl Member {
         let started = processor_s();
         let step = self.unit.step(&mut self.pending);
         let took_s = processor_s() - started;
-        *(if step == Step::Preparing { &mut self.preparing_s } else { &mut self.sweeping_s }) += took_s;
+        let is_preparing = step == Step::Preparing && (self.role.unit.tier == 0 || self.sweeps == 0);
+        *(if is_preparing { &mut self.preparing_s } else { &mut self.sweeping_s }) += took_s;
         self.unread.drain(..).for_each(|update| self.unit.receive(update));
         (self.steps, self.is_unsuited) = (self.steps + 1, step == Step::Unsuited);
         self.claim_squared = None;

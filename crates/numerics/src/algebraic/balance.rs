@@ -3,28 +3,33 @@
 //! The plain product rounds in proportion to the heads, and each error is water from nowhere, which a coarse solve
 //! magnifies by the condition number. This form rounds in proportion to the flows.
 //!
-//! Rows of like length are stored side by side, and in single precision wherever that loses nothing.
+//! Rows of like length are stored side by side, and in six bytes an entry wherever that loses nothing.
 
-use super::gather::{Gather, WIDTH, gathering};
-use crate::{CsrView, headroom};
+use super::{
+    gather::{AHEAD, Gather, WIDTH, gathering},
+    stiffening::Link,
+};
+use crate::{CsrView, csr::prefetch, headroom};
 
 /// Rows are sorted by length within windows of this many.
 const WINDOW: usize = 256;
 
 pub struct Balance {
-    narrow: Slices<f32>,
-    wide: Slices<f64>,
+    narrow: Slices<i16, f32>,
+    wide: Slices<i32, f64>,
     row_sums: Vec<f64>,
     /// Empty until some is added.
     ground: Vec<f64>,
+    links: Vec<Link>,
 }
 
 /// Spare lanes repeat the last row, and spare entries lead from a row to itself.
 #[derive(Default)]
-struct Slices<T> {
+struct Slices<O, T> {
     /// Each slice's rows, and how many steps it has.
     rows: Vec<([u32; WIDTH], u32)>,
-    steps: Vec<([u32; WIDTH], [T; WIDTH])>,
+    /// Each column less its row, and the weights.
+    steps: Vec<([O; WIDTH], [T; WIDTH])>,
 }
 
 impl Balance {
@@ -42,22 +47,29 @@ impl Balance {
                 let (mut sum, mut length, mut is_wide) = (0.0, 0, false);
                 for (j, value) in a.entries(i) {
                     (sum, length) = (sum + value, length + u64::from(j != i));
-                    is_wide |= (j != i) & (f64::from(value as f32) != value);
+                    is_wide |= (j != i) & (f64::from(value as f32) != value) | (i.abs_diff(j) > i16::MAX as usize);
                 }
                 row_sums.push(sum);
                 keys.extend((length > 0).then_some(u64::from(is_wide) << 63 | length << 32 | i as u64));
             }
             keys.sort_unstable();
             let (of_narrow, of_wide) = keys.split_at(keys.partition_point(|key| key >> 63 == 0));
-            of_narrow.chunks(WIDTH).for_each(|keys| narrow.push(a, keys, |value| value as f32));
-            of_wide.chunks(WIDTH).for_each(|keys| wide.push(a, keys, |value| value));
+            of_narrow
+                .chunks(WIDTH)
+                .for_each(|keys| narrow.push(a, keys, |offset, value| (offset as i16, value as f32)));
+            of_wide.chunks(WIDTH).for_each(|keys| wide.push(a, keys, |offset, value| (offset, value)));
         }
-        Self { narrow, wide, row_sums, ground: Vec::new() }
+        Self { narrow, wide, row_sums, ground: Vec::new(), links: Vec::new() }
     }
 
     /// Adds `ground` to the diagonal that it was made with.
     pub fn set_ground(&mut self, ground: &[f64]) {
         ground.clone_into(&mut self.ground);
+    }
+
+    /// Adds `links` to the matrix that it was made with.
+    pub fn set_links(&mut self, links: Vec<Link>) {
+        self.links = links;
     }
 
     /// `sum = b + A u`.
@@ -90,19 +102,24 @@ impl Balance {
                 }
             },
         );
+        for (i, j, conductance) in self.links.iter().map(|&(i, j, c)| (i as usize, j as usize, sign * c)) {
+            let flow = conductance * if i == j { u[i] } else { u[i] - u[j] };
+            result[i] += flow;
+            result[j] -= if i == j { 0.0 } else { flow };
+        }
     }
 }
 
-impl<T: Copy + Default + Into<f64>> Slices<T> {
+impl<O: Copy + Default + Into<i32>, T: Copy + Default + Into<f64>> Slices<O, T> {
     /// The last key has the longest row.
-    fn push(&mut self, a: CsrView, keys: &[u64], weight: impl Fn(f64) -> T) {
+    fn push(&mut self, a: CsrView, keys: &[u64], store: impl Fn(i32, f64) -> (O, T)) {
         let rows = std::array::from_fn(|lane| keys[lane.min(keys.len() - 1)] as u32);
         let (first, length) = (self.steps.len(), (keys[keys.len() - 1] >> 32) as u32 & !(1 << 31));
-        self.steps.resize(first + length as usize, (rows, [T::default(); WIDTH]));
+        self.steps.resize(first + length as usize, Default::default());
         for (lane, &row) in rows.iter().enumerate() {
             let links = a.entries(row as usize).filter(|&(j, _)| j != row as usize);
-            for ((j, value), (columns, weights)) in links.zip(&mut self.steps[first..]) {
-                (columns[lane], weights[lane]) = (j as u32, weight(value));
+            for ((j, value), (offsets, weights)) in links.zip(&mut self.steps[first..]) {
+                (offsets[lane], weights[lane]) = store(j as i32 - row as i32, value);
             }
         }
         self.rows.push((rows, length));
@@ -117,9 +134,12 @@ impl<T: Copy + Default + Into<f64>> Slices<T> {
             // SAFETY: the caller vouches for the rows.
             let (here, before) = unsafe { (gather.doubles(u, rows), gather.doubles(result, rows)) };
             let mut flows = [0.0; WIDTH];
-            for (columns, weights) in steps.split_off(..length as usize).expect("a slice has its steps") {
+            for (offsets, weights) in steps.split_off(..length as usize).expect("a slice has its steps") {
+                prefetch(std::ptr::from_ref(offsets).wrapping_byte_add(AHEAD));
+                let mut columns = rows;
+                (0..WIDTH).for_each(|lane| columns[lane] = rows[lane].wrapping_add_signed(offsets[lane].into()));
                 // SAFETY: and for the columns.
-                let there = unsafe { gather.doubles(u, *columns) };
+                let there = unsafe { gather.doubles(u, columns) };
                 for lane in 0..WIDTH {
                     flows[lane] += weights[lane].into() * (there[lane] - here[lane]);
                 }

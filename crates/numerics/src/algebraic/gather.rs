@@ -7,6 +7,8 @@
 use std::arch::x86_64::{_mm256_i32gather_pd, _mm256_i32gather_ps};
 
 pub(super) const WIDTH: usize = 8;
+/// A stream of entries is fetched so many bytes ahead, since the processor does not look past the end of a page.
+pub(super) const AHEAD: usize = 2048;
 
 #[derive(Clone, Copy)]
 pub(super) struct Gather {

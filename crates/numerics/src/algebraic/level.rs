@@ -3,7 +3,10 @@
 //! All the smoothing comes after the coarse correction. That converges as well as smoothing on both sides, and the
 //! level's matrix is then never used to form a residual, so it can be stored roughly.
 
-use super::{Interpolation, Smoother, Transfer};
+use super::{
+    Interpolation, Smoother, Transfer,
+    stiffening::{self, Link},
+};
 use crate::CsrView;
 
 pub struct Level {
@@ -14,6 +17,8 @@ pub struct Level {
     fine: Vec<u32>,
     /// What each row of the transfer is scaled by, once any [ground](Self::set_ground) has been added.
     scales: Vec<f32>,
+    /// What any [added links](Self::set_links) add to each diagonal.
+    added: Vec<f64>,
     /// The residual, padded as the interpolation of the level above needs.
     pub residual: Vec<f64>,
     /// The correction, in the units that [`Level::correct`] was given.
@@ -34,11 +39,20 @@ impl Level {
         let fine = (0..a.height() as u32).filter(|i| coarse.next_if_eq(&i).is_none()).collect();
         let (residual, mut correction) = (vec![0.0; Interpolation::padded(a.height())], smoother.vector());
         correction.resize(correction.len().max(residual.len()), 0.0);
-        Self { transfer, smoother, sweeps, fine, scales: Vec::new(), residual, correction }
+        Self { transfer, smoother, sweeps, fine, scales: Vec::new(), added: Vec::new(), residual, correction }
     }
 
     pub fn height(&self) -> usize {
         self.smoother.height()
+    }
+
+    /// Adds `links` to the matrix that the finest of `levels` was built with, and returns what that adds to the matrix below
+    /// them. The smoothers take all the links of a row to have grown alike, from when the [ground](Self::set_ground) is next set.
+    pub fn set_links(levels: &mut [Level], links: Vec<Link>) -> Vec<Link> {
+        levels.iter_mut().fold(links, |links, level| {
+            level.added = stiffening::diagonals(&links, if links.is_empty() { 0 } else { level.residual.len() });
+            stiffening::coarsened(&links, &level.transfer.interpolation)
+        })
     }
 
     /// Adds `ground` to the diagonal that the finest of `levels` was built with, and returns what that adds to the matrix
@@ -58,7 +72,7 @@ impl Level {
         let mut coarse = vec![0.0; Interpolation::padded(last)];
         Self::descend(levels, &mut coarse, |level| {
             level.scales.resize(level.residual.len(), 1.0);
-            level.smoother.set_ground(&level.residual, &mut level.scales);
+            level.smoother.set_ground(&level.residual, &level.added, &mut level.scales);
         });
         coarse.truncate(last);
         coarse

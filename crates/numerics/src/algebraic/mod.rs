@@ -14,6 +14,7 @@ mod interpolation;
 mod level;
 mod multigrid;
 mod smoother;
+pub mod stiffening;
 mod strength;
 mod thinning;
 mod transfer;

@@ -1,6 +1,11 @@
 //! A whole hierarchy for one matrix, and its V-cycle.
 
-use super::{Interpolation, Level, Strength, Transfer, coarsen, dense::Dense, is_dominant};
+use super::{
+    Interpolation, Level, Strength, Transfer, coarsen,
+    dense::Dense,
+    is_dominant,
+    stiffening::{self, Link},
+};
 use crate::{Csr, CsrView};
 
 /// A level this small is solved exactly.
@@ -17,6 +22,8 @@ pub struct Multigrid {
     signs: Vec<f32>,
     levels: Vec<Level>,
     bottom_matrix: Csr,
+    /// The same with any added links.
+    stiffened: Option<Csr>,
     bottom: Dense,
     bottom_residual: Vec<f64>,
 }
@@ -39,7 +46,7 @@ impl Multigrid {
             if height <= DENSE_ROWS {
                 let bottom_residual = vec![0.0; Interpolation::padded(height)];
                 let (bottom, bottom_matrix) = (Dense::new(a, &[]), square_and_signed(a, &vec![1.0; height]));
-                return Self { signs, levels, bottom_matrix, bottom, bottom_residual };
+                return Self { signs, levels, bottom_matrix, stiffened: None, bottom, bottom_residual };
             }
             let (transfer, coarse) = descend(a, is_symmetric).unwrap_or_else(|| (Transfer::none(height), Csr::new(0)));
             let sweeps = SWEEPS[levels.len().min(SWEEPS.len() - 1)];
@@ -48,9 +55,18 @@ impl Multigrid {
         }
     }
 
+    /// Adds `links` to the matrix that it was built from, which must be symmetric, from when the ground is next set.
+    pub fn set_links(&mut self, links: Vec<Link>) {
+        let links = stiffening::matrix(&Level::set_links(&mut self.levels, links), self.bottom_matrix.height());
+        self.stiffened = Some(self.bottom_matrix.view().sum(links.view()));
+    }
+
     /// Makes it a hierarchy of the matrix that it was built from, with `ground` added to a diagonal that is positive.
     pub fn set_ground(&mut self, ground: Vec<f64>) {
-        self.bottom = Dense::new(self.bottom_matrix.view(), &Level::set_ground(&mut self.levels, &ground));
+        self.bottom = Dense::new(
+            self.stiffened.as_ref().unwrap_or(&self.bottom_matrix).view(),
+            &Level::set_ground(&mut self.levels, &ground),
+        );
     }
 
     /// One cycle on `A z = r`, from zero: adds `z` to `x`. It is linear in `r` to single precision, but not symmetric.

@@ -7,8 +7,8 @@
 
 use multiversion::multiversion;
 
-use super::gather::{Gather, WIDTH, gathering};
-use crate::{CsrView, headroom};
+use super::gather::{AHEAD, Gather, WIDTH, gathering};
+use crate::{CsrView, csr::prefetch, headroom};
 
 const LANES: usize = 16;
 /// Rows are sorted by colour within windows of this many, so a sweep still passes over the vector only once.
@@ -149,9 +149,9 @@ impl Smoother {
     }
 
     /// Adds `ground` to the diagonal that it was built with, and sets each fine row's built diagonal as a part of its new one.
-    /// Both vectors need one spare place.
-    pub(super) fn set_ground(&mut self, ground: &[f64], parts: &mut [f32]) {
-        assert!(ground.len() > self.height);
+    /// Each row is first scaled up, to gain what is `added` to its diagonal, unless that is empty. The vectors need one spare place.
+    pub(super) fn set_ground(&mut self, ground: &[f64], added: &[f64], parts: &mut [f32]) {
+        assert!(ground.len() > self.height && (added.is_empty() || added.len() > self.height));
         for (pass, is_fine) in self.passes.iter_mut().zip([true, false]) {
             let Pass { slices, inverses, ungrounded, .. } = pass;
             if ungrounded.is_empty() {
@@ -163,6 +163,12 @@ impl Smoother {
                     for ((slice, inverses), (built, scales)) in slices.iter_mut().zip(inverses).zip(&*ungrounded) {
                         // SAFETY: no row is past the height.
                         let (ground, mut part) = (unsafe { slice.fetch(gather, ground) }, [0.0; LANES]);
+                        let mut built = *built;
+                        if !added.is_empty() {
+                            // SAFETY: as above.
+                            let added = unsafe { slice.fetch(gather, added) };
+                            (0..LANES).for_each(|lane| built[lane] /= 1.0 + added[lane] * built[lane].abs());
+                        }
                         for lane in 0..LANES {
                             let (ground, built) = (ground[lane], built[lane]);
                             // The one point that is left of an island was built with no diagonal, or with rounding of either sign.
@@ -254,6 +260,7 @@ impl Slice {
         assert!((mask as usize) < z.len() && mask <= i32::MAX as u32);
         let mut sums = [0.0f32; LANES];
         for step in words {
+            prefetch(std::ptr::from_ref(step).wrapping_byte_add(AHEAD));
             let mut columns = [0; LANES];
             for lane in 0..LANES {
                 columns[lane] = step[lane] as u32 & mask;

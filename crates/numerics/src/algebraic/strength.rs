@@ -24,12 +24,21 @@ impl Strength {
     /// Columns past the last row are folded onto the diagonal, as if the system were sealed there.
     /// `transposed` is given unless `a` is symmetric.
     pub fn of(a: CsrView, transposed: Option<Csr>) -> Self {
+        Self::unless_held(a, transposed, &[])
+    }
+
+    /// The rows that are held count as fixed heads.
+    pub fn holding(a: CsrView, is_symmetric: bool, is_held: &[bool]) -> Self {
+        Self::unless_held(a, (!is_symmetric).then(|| a.transpose()), is_held)
+    }
+
+    fn unless_held(a: CsrView, transposed: Option<Csr>, is_held: &[bool]) -> Self {
         let height = a.height();
         let (mut pulls, mut leaks) =
             (Csr::with_capacity(height, height, a.nonzeros() / 16), Vec::with_capacity(height));
         for i in 0..height {
             let (mut diagonal, mut sum, mut least) = (0.0, 0.0, 0.0);
-            for (j, value) in a.entries(i) {
+            for (j, value) in a.entries(i).take(if is_held.get(i) == Some(&true) { 0 } else { usize::MAX }) {
                 sum += value;
                 diagonal += if (j == i) | (j >= height) { value } else { 0.0 };
                 least = if (j < height) & (value < least) { value } else { least };
@@ -46,7 +55,7 @@ impl Strength {
             pulls.end_row();
         }
         let with_strength = |a: Csr| {
-            let strength = Self::of(a.view(), None);
+            let strength = Self::unless_held(a.view(), None, is_held);
             Box::new((a, strength))
         };
         Self { pulls, leaks, transposed: transposed.map(with_strength) }

@@ -224,7 +224,7 @@ impl TieredBlock {
 fn report(hierarchy: &mut dyn Hierarchy, part: &[u8], circle: &mut Circle) {
     let share = hierarchy.share();
     match hierarchy.revision() {
-        Some(Revised::Links(entries)) => circle.revise(Revision::new(&entries).unless_in(part)),
+        Some(Revised::Links(entries)) => circle.revise(Revision::of_block(&entries).unless_in(part)),
         Some(Revised::Ground) => circle.note_switches(),
         None => {}
     }

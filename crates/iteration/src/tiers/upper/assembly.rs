@@ -9,12 +9,18 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use freewheel_model::Layout;
-use freewheel_numerics::algebraic::thinned;
+use freewheel_numerics::{Csr, algebraic::thinned};
 
-use super::{condensation::Condensation, parts::Parts, solver::Solver, summit::Summit, union::Union};
+use super::{
+    condensation::Condensation,
+    parts::Parts,
+    solver::Solver,
+    summit::Summit,
+    union::{Piece, Union, summed},
+};
 use crate::{
     Channel, Payload, UnitId, Update,
-    hierarchy::{CoarsePart, CoarsePoint, layered::Territory, network},
+    hierarchy::{CoarsePoint, layered::Territory, network},
     tiers::{CLAIMS, PART, Tree, sketch::Sketch},
 };
 
@@ -38,7 +44,7 @@ pub(super) struct Assembly {
 struct Source {
     unit: UnitId,
     claims: Option<Vec<CoarsePoint>>,
-    part: Option<CoarsePart>,
+    part: Option<Piece>,
 }
 
 enum Stage {
@@ -46,11 +52,22 @@ enum Stage {
     Answering,
     /// Holds the ids of the unit's own points that others use.
     Condensing(BTreeSet<u64>),
+    /// The sketch has gone, and the unit makes what only it needs while others work on that.
+    Finishing(Box<Condensed>),
     /// Holds the unit's own sketch.
-    Summing(CoarsePart),
+    Summing(Piece),
     Done,
     /// The blocks have too many coarse points.
     Unsuited,
+}
+
+struct Condensed {
+    children: Union,
+    pieces: Vec<Piece>,
+    condensation: Condensation,
+    /// On the kept points, before it was thinned. It is the whole if there are no levels.
+    coarse: Csr,
+    sketch: Sketch,
 }
 
 pub(super) enum Built {
@@ -112,6 +129,7 @@ impl Assembly {
             Stage::Claiming => children.iter().all(|child| child.claims.is_some()),
             Stage::Answering => others.iter().all(|other| other.claims.is_some()),
             Stage::Condensing(_) => children.iter().all(|child| child.part.is_some()),
+            Stage::Finishing(_) => true,
             Stage::Summing(_) => others.iter().all(|other| other.part.is_some()),
             Stage::Done | Stage::Unsuited => false,
         }
@@ -127,7 +145,8 @@ impl Assembly {
         match std::mem::replace(&mut self.stage, Stage::Done) {
             Stage::Claiming => self.claim(publish),
             Stage::Answering => self.answer(publish),
-            Stage::Condensing(claimed) => return self.condense(&claimed, publish),
+            Stage::Condensing(claimed) => self.condense(&claimed, publish),
+            Stage::Finishing(condensed) => return self.finish(*condensed),
             Stage::Summing(own) => {
                 let others = self.contacts[self.children..].iter_mut().filter_map(|other| other.part.take());
                 return Built::Summit(Summit::new(self.id.index as usize, own, others, self.is_nonlinear).into());
@@ -146,8 +165,7 @@ impl Assembly {
                 Some(_) => postcard::from_bytes(message).ok(),
                 None => postcard::from_bytes(message).ok().map(|sketch: Sketch| sketch.expand()),
             };
-            source.part =
-                part.filter(|part| part.entries.iter().all(|&(i, j, _)| (i.max(j) as usize) < part.points.len()));
+            source.part = part.and_then(Piece::new);
             // A block makes its claims with its part.
             if let (Some(block), Some(part), None) = (source.unit.block(), &source.part, &source.claims) {
                 source.claims = Some(part.points.iter().filter(|point| point.owner != block).copied().collect());
@@ -184,34 +202,54 @@ impl Assembly {
         self.stage = Stage::Condensing(self.claims(others, |_| true).iter().map(|point| point.id).collect());
     }
 
-    fn condense(&mut self, claimed: &BTreeSet<u64>, publish: &mut Vec<Update>) -> Built {
+    fn condense(&mut self, claimed: &BTreeSet<u64>, publish: &mut Vec<Update>) {
         let parts: Vec<_> = self.contacts[..self.children].iter_mut().filter_map(|child| child.part.take()).collect();
         let (territory, points) = (self.territory.as_ref(), parts.iter().map(|part| part.points.len()).sum::<usize>());
         if territory.is_some_and(|territory| points > territory.most_points) {
             self.stage = Stage::Unsuited;
-            return Built::Nothing;
+            return;
         }
         let children = Union::of(&parts);
         let is_claimed =
             |point: &CoarsePoint| claimed.contains(&point.id) || territory.is_some_and(|it| it.is_visited(point));
         let is_pinned = |point: &CoarsePoint| !self.is_under(point, self.id) || is_claimed(point);
         let is_pinned: Vec<bool> = children.points.iter().map(is_pinned).collect();
-        // A part of a symmetric matrix need not be symmetric where it is incomplete, but can be made so.
-        let a = children.matrix(parts.iter().map(|part| &part.entries), |i| self.is_symmetric && is_pinned[i as usize]);
-        let children = Parts::new(children, parts, self.is_nonlinear);
-        let (condensation, coarse) = Condensation::new(a, &is_pinned, self.is_symmetric);
-        let coarse = if self.is_symmetric { thinned(coarse.view()) } else { coarse };
-        let kept: Vec<_> = condensation.kept().iter().map(|&i| children.union.points[i as usize]).collect();
-        let sketch = Sketch::new(&kept, &coarse, self.is_symmetric);
+        let mut a = children.matrix(&Vec::from_iter(parts.iter().map(|part| &*part.matrix)));
+        // Only frames and sketches are sure to be symmetric by themselves.
+        if self.is_symmetric && self.id.tier == 1 && territory.is_none() {
+            a = mirrored(&a, &is_pinned);
+        }
+        let (condensation, coarse) = Condensation::new(a, is_pinned, self.is_symmetric);
+        let thin = self.is_symmetric.then(|| thinned(coarse.view()));
+        let kept: Vec<_> = condensation.kept().iter().map(|&i| children.points[i as usize]).collect();
+        let sketch = Sketch::new(&kept, thin.as_ref().unwrap_or(&coarse), self.is_symmetric);
         let payload = Payload::encode(&sketch);
         let others = self.contacts[self.children..].iter();
         publish.extend(others.map(|other| Update { peer: other.unit, channel: PART, payload: payload.clone() }));
-        let expanded = sketch.expand();
-        let is_top = self.tree.parent(self.id).is_none();
-        let solver = Solver::new(children, condensation, &expanded.entries, is_top, self.is_noisy);
+        self.stage = Stage::Finishing(Condensed { children, pieces: parts, condensation, coarse, sketch }.into());
+    }
+
+    fn finish(&mut self, Condensed { children, pieces, condensation, coarse, sketch }: Condensed) -> Built {
+        let a = condensation.matrix().unwrap_or(&coarse);
+        let diagonal = |i| a.entries(i).find(|&(j, _)| j == i).map_or(0.0, |(_, value)| value);
+        let diagonals = self.is_noisy.then(|| (0..a.height()).map(diagonal).collect());
+        let children = Parts::new(children, pieces, a, self.is_nonlinear);
+        let (sketch, is_top) = (Piece::new(sketch.expand()).expect("it is sound"), self.tree.parent(self.id).is_none());
+        let solver = Solver::new(children, condensation, &sketch.matrix, is_top, diagonals);
         if is_top {
-            self.stage = Stage::Summing(expanded);
+            self.stage = Stage::Summing(sketch);
         }
         Built::Solver(solver.into())
     }
+}
+
+/// A part of a symmetric matrix need not be symmetric where it is incomplete, but can be made so: each entry between pinned
+/// points is shared evenly with its mirror image.
+fn mirrored(a: &Csr, is_pinned: &[bool]) -> Csr {
+    let rows = (0..a.height()).filter(|&i| is_pinned[i]);
+    let shared = rows.flat_map(|i| a.entries(i).map(move |(j, value)| (i, j, value)));
+    let halves =
+        shared.filter(|&(i, j, _)| i != j && is_pinned[j]).map(|(i, j, value)| (i as u32, j as u32, value / 2.0));
+    let moves = Vec::from_iter(halves.flat_map(|(i, j, half)| [(i, j, -half), (j, i, half)]));
+    a.view().sum(summed(a.height(), moves.iter().copied()).view())
 }

@@ -8,11 +8,16 @@ mod accord;
 mod assembly;
 mod condensation;
 mod dead_band;
+mod growth;
 mod interior;
 mod parts;
+mod picture;
 mod revising;
 mod solver;
+mod stall;
 mod summit;
+#[cfg(test)]
+mod tests;
 mod turnover;
 mod union;
 
@@ -20,6 +25,7 @@ use accord::Accord;
 use assembly::{Assembly, Built};
 use freewheel_model::{Layout, Slab};
 use solver::Solver;
+use stall::Stall;
 use summit::Summit;
 use turnover::Turnover;
 
@@ -28,7 +34,7 @@ use super::{
     circle::{Circle, Contact, Standing},
     revision::Revision,
 };
-use crate::{Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update, channels::GUESS, hierarchy::Entries};
+use crate::{Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update, channels::GUESS};
 
 /// A cycle is urgent once this part of the children have news.
 const URGENT_NEWS: f64 = 0.1;
@@ -43,7 +49,7 @@ pub(crate) struct UpperUnit {
     solver: Option<Box<Solver>>,
     summit: Option<Box<Summit>>,
     /// A top's, until its summit has taken it in.
-    revised_sketch: Option<Entries>,
+    revised_sketch: Option<Revision>,
     is_top: bool,
     /// The children, and then the parent or the other tops.
     circle: Circle,
@@ -62,6 +68,7 @@ struct Run {
     descent: Option<(Slab<f64>, f64)>,
     has_cycled: bool,
     turnover: Turnover,
+    stall: Stall,
     accord: Accord,
 }
 
@@ -210,16 +217,26 @@ impl UpperUnit {
         let (can_ascend, is_settling) = (self.can_ascend(), self.circle.is_settling());
         let (children, others) = self.circle.contacts.split_at_mut(self.children);
         let solver = self.solver.as_mut().expect("the unit is set up");
-        let is_news = children.iter().any(|child| child.run.is_fresh);
+        let news = children.iter().filter(|child| child.run.is_fresh).count();
+        let is_news = news > 0;
         // The first cycle of a nonlinear system starts from where the children are, since switches would feel its error.
         let is_first = solver.children.is_nonlinear() && !self.run.has_cycled;
         if is_first && is_news {
             solver.u = solver.children.mean_values(&Vec::from_iter(shares(children)));
         }
         if self.run.descent.is_none() || !is_midway && (is_settling || is_news) {
-            let is_worth_telling = self.run.turnover.hear(children.iter().map(|child| child.run.is_fresh))
+            let is_answered = (children[0].unit.tier > 0).then(|| others.iter().any(|other| other.run.is_fresh));
+            let is_worth_telling = self.run.turnover.hear(children.iter().map(|child| child.run.is_fresh), is_answered)
                 || others.iter().any(|other| other.run.revisions_out.has_unsent());
             let (share, residual_squared) = solver.descend(children.iter_mut().filter_map(Contact::take));
+            // Only blocks speak at the pace of the iteration.
+            if solver.children.is_nonlinear() && children[0].unit.tier == 0 && halves_cycles {
+                self.run
+                    .stall
+                    .note(news, children.len(), &solver.u)
+                    .into_iter()
+                    .for_each(|it| solver.children.judge(it));
+            }
             if is_worth_telling || is_settling || !self.run.has_cycled {
                 others.iter_mut().for_each(|other| other.say(share.clone()));
                 self.run.accord.share = Some(share.clone());

@@ -1,40 +1,72 @@
 //! The sum of several units' parts of a coarse problem: of their shares, and for a nonlinear system of their matrices too.
 
-use freewheel_model::Slab;
-use freewheel_numerics::{Csr, algebraic::Balance};
+use std::sync::Arc;
 
-use super::union::{Union, summed};
-use crate::hierarchy::{CoarsePart, Entries, Thirds};
+use freewheel_model::Slab;
+use freewheel_numerics::{
+    Csr,
+    algebraic::{
+        Balance,
+        stiffening::{Link, merged},
+    },
+};
+
+use super::{
+    growth::Growth,
+    stall::Spell,
+    union::{Piece, Union, summed},
+};
+use crate::{hierarchy::Thirds, tiers::revision::Links};
 
 pub(super) struct Parts {
     pub union: Union,
-    /// One for each unit. Empty if the system is linear.
+    /// The whole matrix and the sum of the shares, if the system is linear.
+    linear: Option<Balance>,
+    pub b: Slab<f64>,
+    /// Otherwise one for each unit.
     nonlinear: Vec<Part>,
     /// Whether the sums have changed since they were last taken.
-    has_new_links: bool,
+    pub has_new_links: bool,
     has_new_ground: bool,
 }
 
 struct Part {
-    /// As last revised, in this run or an earlier one.
-    entries: Entries,
-    /// Those of set-up, while they are not in force.
-    original: Option<Entries>,
+    /// The matrix of set-up, the one that the levels were built on, and the one last told, in this run or an earlier one.
+    original: Arc<Csr>,
+    built: Arc<Csr>,
+    latest: Arc<Csr>,
+    /// From the second to the third, and the links that were told beside that.
+    growth: Growth,
+    told: Vec<Link>,
+    /// For so many tiers from this one up, any misfit in this part is a reason to build again.
+    urgency: u8,
+    /// The built matrix, with those links and the ground.
     balance: Balance,
-    /// The latest share, in [`Thirds`], and what it comes to. Few units have news for any one cycle.
+    /// The latest, in [`Thirds`].
     share: Slab<f64>,
-    joined: Vec<f64>,
     ground: Vec<f64>,
 }
 
+/// The sum of the revisions.
+pub(super) struct Revised {
+    /// Present if the levels must be built again.
+    pub matrix: Option<Csr>,
+    /// What is to be added to the matrix that they are built on.
+    pub links: Vec<Link>,
+    /// For the tier above.
+    pub urgency: u8,
+}
+
 impl Parts {
-    pub fn new(union: Union, parts: Vec<CoarsePart>, is_nonlinear: bool) -> Self {
-        let nonlinear = parts.into_iter().filter(|_| is_nonlinear).map(|it| Part::new(it.entries, it.points.len()));
-        Self { union, nonlinear: nonlinear.collect(), has_new_links: false, has_new_ground: false }
+    /// `whole` is the sum of the pieces.
+    pub fn new(union: Union, pieces: Vec<Piece>, whole: &Csr, is_nonlinear: bool) -> Self {
+        let nonlinear = pieces.into_iter().filter(|_| is_nonlinear).map(|piece| Part::new(piece.matrix)).collect();
+        let linear = (!is_nonlinear).then(|| Balance::new(whole.view()));
+        Self { union, linear, b: Slab::default(), nonlinear, has_new_links: false, has_new_ground: false }
     }
 
     pub fn is_nonlinear(&self) -> bool {
-        !self.nonlinear.is_empty()
+        self.linear.is_none()
     }
 
     /// How many values the `k`-th unit's share has.
@@ -43,53 +75,95 @@ impl Parts {
     }
 
     /// Takes the `k`-th unit's revision unless it is malformed, and returns whether it did.
-    /// `None` stands for the links of set-up.
-    pub fn revise(&mut self, k: usize, entries: Option<Entries>) -> bool {
+    pub fn revise(&mut self, k: usize, Links { entries, added, urgency }: Links) -> bool {
         let points = self.union.len_of(k);
         let is_sound = |&(i, j, value): &(u32, u32, f64)| (i.max(j) as usize) < points && value.is_finite();
-        let Some(part) = self.nonlinear.get_mut(k).filter(|_| entries.iter().flatten().all(is_sound)) else {
-            return false;
-        };
-        let former = std::mem::take(&mut part.entries);
-        let original = part.original.take().unwrap_or(former);
-        *part = match entries {
-            Some(entries) => Part { original: Some(original), ..Part::new(entries, points) },
-            None => Part::new(original, points),
-        };
-        self.has_new_links = true;
+        let are_sound = entries.iter().flatten().chain(&added).all(is_sound) && added.iter().all(|link| link.2 >= 0.0);
+        let Some(part) = self.nonlinear.get_mut(k).filter(|_| are_sound) else { return false };
+        let matrix = entries.map_or_else(|| Arc::clone(&part.original), |it| summed(points, it.iter().copied()).into());
+        if !Arc::ptr_eq(&matrix, &part.latest) && matrix != part.latest {
+            (part.growth, part.latest) = (Growth::between(&part.built, &matrix), matrix);
+        }
+        (part.told, part.urgency, self.has_new_links) = (added, urgency.unwrap_or(part.urgency), true);
         true
     }
 
-    /// Whether each point is used by a unit that has revised its part since set-up.
+    /// Blames the revised parts that hold a point which creeps.
+    pub fn judge(&mut self, spell: Spell) {
+        for (k, part) in self.nonlinear.iter_mut().enumerate() {
+            let is_here = matches!(spell, Spell::CreepsAt(point) if self.union.places(k).contains(&point));
+            let is_blamed = is_here && !Arc::ptr_eq(&part.latest, &part.original);
+            let urgency = if is_blamed { part.urgency.saturating_add(1) } else { 0 };
+            self.has_new_links |= std::mem::replace(&mut part.urgency, urgency) != urgency;
+        }
+    }
+
+    /// Whether each point is used by a unit whose part of the levels is no longer that of set-up.
     pub fn revised_points(&self) -> Vec<bool> {
-        let marks = self.nonlinear.iter().map(|part| vec![f64::from(part.original.is_some()); part.ground.len()]);
-        self.union.sum(marks).into_iter().map(|sum| sum > 0.0).collect()
+        let mark = |part: &Part| vec![f64::from(!Arc::ptr_eq(&part.built, &part.original)); part.ground.len()];
+        self.union.sum(self.nonlinear.iter().map(mark)).into_iter().map(|sum| sum > 0.0).collect()
     }
 
-    /// The sum of the revisions, if it has changed. Levels that are built from it will lack the ground, so that is new too.
-    pub fn take_matrix(&mut self) -> Option<Csr> {
-        self.has_new_ground |= self.has_new_links;
-        let entries = self.nonlinear.iter().map(|part| &part.entries);
-        std::mem::take(&mut self.has_new_links).then(|| self.union.matrix(entries, |_| false))
+    /// `None` if none has come since it was last asked. The levels may misfit so many points as are `tolerated`. With no
+    /// tolerance they are built on the latest matrices, and so do not depend on the order in which those came.
+    pub fn take_revisions(&mut self, tolerated: Option<usize>) -> Option<Revised> {
+        std::mem::take(&mut self.has_new_links).then_some(())?;
+        let is_outdated = |part: &Part| !Arc::ptr_eq(&part.built, &part.latest);
+        let is_urgent = |part: &Part| part.urgency > 0 && part.growth.misfits > 0;
+        let misfits: usize = self.nonlinear.iter().map(|part| part.growth.misfits).sum();
+        let rebuilds = self.nonlinear.iter().any(is_outdated)
+            && (tolerated.is_none_or(|tolerated| misfits > tolerated) || self.nonlinear.iter().any(is_urgent));
+        let mut links = Vec::new();
+        for (k, part) in self.nonlinear.iter_mut().enumerate() {
+            if rebuilds && is_outdated(part) {
+                (part.built, part.growth) = (Arc::clone(&part.latest), Growth::default());
+                part.balance = Balance::new(part.built.view());
+                part.balance.set_ground(&part.ground);
+            }
+            let (added, places) = ([&part.growth.links[..], &part.told].concat(), self.union.places(k));
+            links
+                .extend(added.iter().map(|&(i, j, conductance)| (places[i as usize], places[j as usize], conductance)));
+            part.balance.set_links(added);
+        }
+        // Levels follow new links only when they next follow the ground.
+        self.has_new_ground = true;
+        let matrix =
+            rebuilds.then(|| self.union.matrix(&Vec::from_iter(self.nonlinear.iter().map(|part| &*part.built))));
+        let urgency = self.nonlinear.iter().map(|part| part.urgency.saturating_sub(1)).max().unwrap_or(0);
+        Some(Revised { matrix, links: merged(links.into_iter()), urgency })
     }
 
-    /// The sum of the ground in the shares that were last [summed](Self::sum), if it has changed.
-    pub fn take_ground(&mut self) -> Option<Vec<f64>> {
-        let grounds = self.nonlinear.iter().map(|part| &part.ground[..]);
-        std::mem::take(&mut self.has_new_ground).then(|| self.union.sum(grounds))
-    }
-
-    /// The sum of a share from each unit, in order.
-    pub fn sum(&mut self, shares: impl IntoIterator<Item = Slab<f64>>) -> Vec<f64> {
+    /// Takes a share from each unit, in order. Returns the sum of their ground, if that has changed.
+    pub fn hear(&mut self, shares: impl IntoIterator<Item = Slab<f64>>) -> Option<Vec<f64>> {
         if !self.is_nonlinear() {
-            return self.union.sum(shares);
+            self.b = self.union.sum(shares).into();
+            return None;
         }
         // A share that is still held cannot have lent its address to another.
         let shares = self.nonlinear.iter_mut().zip(shares);
         for (part, share) in shares.filter(|(part, share)| !std::ptr::eq(&*part.share, &**share)) {
-            self.has_new_ground |= part.join(share);
+            self.has_new_ground |= part.hear(share);
         }
-        self.union.sum(self.nonlinear.iter().map(|part| &part.joined[..]))
+        let grounds = self.nonlinear.iter().map(|part| &part.ground[..]);
+        std::mem::take(&mut self.has_new_ground).then(|| self.union.sum(grounds))
+    }
+
+    /// `b − A u`, for the shares last heard. For a nonlinear system that is the sum of each part's `ρ − C (u − û)`.
+    pub fn residual(&self, u: &[f64], residual: &mut [f64]) {
+        if let Some(a) = &self.linear {
+            return a.residual(&self.b, u, residual);
+        }
+        residual.fill(0.0);
+        let (mut moves, mut of_part) = (Vec::new(), Vec::new());
+        for (k, part) in self.nonlinear.iter().enumerate() {
+            let places = self.union.places(k);
+            let thirds = Thirds::read(&part.share, places.len());
+            moves.clear();
+            moves.extend(places.iter().zip(thirds.values).map(|(&place, value)| u[place as usize] - value));
+            of_part.resize(of_part.len().max(places.len()), 0.0);
+            part.balance.residual(thirds.residual, &moves, &mut of_part);
+            places.iter().zip(&of_part).for_each(|(&place, r)| residual[place as usize] += r);
+        }
     }
 
     /// The mean of the coarse values in a nonlinear share from each unit.
@@ -99,23 +173,29 @@ impl Parts {
 }
 
 impl Part {
-    fn new(entries: Entries, points: usize) -> Self {
-        let balance = Balance::new(summed(points, entries.iter().copied()).view());
-        let (joined, ground) = (vec![0.0; points], vec![0.0; points]);
-        Self { entries, original: None, balance, share: Slab::default(), joined, ground }
+    fn new(matrix: Arc<Csr>) -> Self {
+        Self {
+            growth: Growth::default(),
+            told: Vec::new(),
+            urgency: 0,
+            balance: Balance::new(matrix.view()),
+            share: Slab::default(),
+            ground: vec![0.0; matrix.height()],
+            original: Arc::clone(&matrix),
+            built: Arc::clone(&matrix),
+            latest: matrix,
+        }
     }
 
-    /// Forms `ρ + C û`, and returns whether the ground has changed.
-    fn join(&mut self, share: Slab<f64>) -> bool {
-        let thirds = Thirds::read(&share, self.ground.len());
+    /// Returns whether the ground has changed.
+    fn hear(&mut self, share: Slab<f64>) -> bool {
         let mut has_changed = false;
-        for (old, new) in self.ground.iter_mut().zip(thirds.ground()) {
+        for (old, new) in self.ground.iter_mut().zip(Thirds::read(&share, self.built.height()).ground()) {
             has_changed |= std::mem::replace(old, new) != new;
         }
         if has_changed {
             self.balance.set_ground(&self.ground);
         }
-        self.balance.add_to(thirds.residual, thirds.values, &mut self.joined);
         self.share = share;
         has_changed
     }

@@ -2,24 +2,23 @@
 //!
 //! Set-up leaves out the ground of the rows that have terms, so that the coarse points depend on the model alone. They are
 //! then kept from job to job, and are the same for a successor. The ground comes with each share, and is cheap to follow. Only
-//! where the links have changed too, as they do where cells dry, does a child *revise* its part. A unit then makes its weights and
-//! its Galerkin products again, and passes its revised sketch on. It keeps them for later runs.
+//! where the links have changed too, as they do where cells dry, does a child *revise* its part.
 //!
-//! It does so whenever a revision has come, since the child's newer shares are of no use until then. Those that come meanwhile
-//! are taken together, so a busy unit makes fewer revisions and never falls behind.
+//! Building levels again takes as long as fifty cycles, and among thousands of blocks some cell is always drying. But links that are
+//! too stiff only shorten a step. So a unit keeps its levels, and only adds to them the few links that have [grown](super::growth).
+//! It passes on what those add to its sketch, if that matters. It builds again only if that is quick, if its levels misfit
+//! many points, or if the values [creep](super::stall) where they misfit. While that goes on, one tier after another is urged to do the same.
+//! All of this is kept for later runs.
 
 use super::UpperUnit;
-use crate::{
-    Step,
-    tiers::{circle::Contact, revision::Revision},
-};
+use crate::{Step, tiers::circle::Contact};
 
 impl UpperUnit {
     /// Whether there is a revision to read, and the set-up that it revises is there.
     pub(super) fn can_revise(&self) -> bool {
         let (children, others) = self.circle.contacts.split_at(self.children);
         let have_news = |contacts: &[Contact]| contacts.iter().any(|contact| contact.run.revisions_in.has_unread());
-        self.solver.is_some() && have_news(children)
+        self.solver.as_ref().is_some_and(|solver| solver.children.has_new_links || have_news(children))
             || self.summit.is_some() && (self.revised_sketch.is_some() || have_news(others))
     }
 
@@ -33,23 +32,23 @@ impl UpperUnit {
     fn revise_solver(&mut self) {
         let Some(solver) = &mut self.solver else { return };
         for (k, child) in self.circle.contacts[..self.children].iter_mut().enumerate() {
-            child.read_revision(|entries| solver.children.revise(k, entries));
+            child.read_revision(|links| solver.children.revise(k, links));
         }
-        if let Some(sketch) = solver.follow_links() {
-            self.circle.revise(Revision::new(&sketch));
-            self.revised_sketch = self.is_top.then(|| sketch.entries());
+        if let Some(revision) = solver.follow_links() {
+            self.revised_sketch = self.is_top.then(|| revision.clone());
+            self.circle.revise(revision);
         }
         self.run.descent = None;
     }
 
     fn revise_summit(&mut self) {
         let Some(summit) = &mut self.summit else { return };
-        if let Some(own) = self.revised_sketch.take() {
-            summit.tops.revise(summit.own, Some(own));
+        if let Some(own) = self.revised_sketch.take().and_then(|own| own.links()) {
+            summit.tops.revise(summit.own, own);
         }
         for top in &mut self.circle.contacts[self.children..] {
             let place = top.unit.index as usize;
-            top.read_revision(|entries| summit.tops.revise(place, entries));
+            top.read_revision(|links| summit.tops.revise(place, links));
         }
     }
 }

@@ -6,14 +6,26 @@
 //! cancel against the parent's matrix, which is why a sketch need not be exact.
 
 use freewheel_model::Slab;
-use freewheel_numerics::algebraic::{Balance, thinned};
+use freewheel_numerics::{Csr, algebraic::thinned};
 
-use super::{condensation::Condensation, dead_band::DeadBand, interior::Interior, parts::Parts, union::summed};
+use super::{
+    condensation::Condensation,
+    dead_band::DeadBand,
+    interior::Interior,
+    parts::{Parts, Revised},
+    picture::Picture,
+    union::summed,
+};
 use crate::{
-    hierarchy::{Entries, Thirds},
-    tiers::sketch::SketchedMatrix,
+    Payload,
+    hierarchy::Thirds,
+    tiers::{revision::Revision, sketch::SketchedMatrix},
 };
 
+/// The levels are built again once they misfit this part of the points.
+const MOST_MISFITS: f64 = 0.01;
+/// With no more points than this, that takes less than a round of sweeps, and no misfit is worth bearing.
+const FEW_POINTS: usize = 20_000;
 /// A band narrows slowly, because some blocks round in bursts...
 const FADING: f64 = 0.997;
 /// ...but within one site a spike soon passes, and a band that stays wide holds up the last digits.
@@ -22,14 +34,10 @@ const INNER_FADING: f64 = 0.95;
 pub(super) struct Solver {
     pub children: Parts,
     pub condensation: Condensation,
-    sketch: Balance,
-    /// A middle block's. A top has its [`Summit`](super::summit::Summit).
-    interior: Option<Interior>,
+    sketch: Picture,
     /// On the points of the children that have revised their links. The condensation must keep the coarse points that it chose with
     /// every cell wet. Where those have dried, its cycle hardly moves the water beside them.
     second_cycle: Option<Interior>,
-    /// The sum of the children's shares, for that cycle.
-    b: Slab<f64>,
     /// What a nonlinear system's switches add to the sketch, and whether that has changed since this was last cleared.
     ground: Vec<f64>,
     pub has_switched: bool,
@@ -42,55 +50,51 @@ pub(super) struct Solver {
 }
 
 impl Solver {
-    /// `is_noisy` says that the blocks' shares are rounded in proportion to their heads.
+    /// The `diagonals` of the children's sum are given if the blocks' shares are rounded in proportion to their heads.
     pub fn new(
         children: Parts,
         mut condensation: Condensation,
-        sketch: &Entries,
+        sketch: &Csr,
         is_top: bool,
-        is_noisy: bool,
+        diagonals: Option<Vec<f64>>,
     ) -> Self {
-        let (points, ground) = (children.union.points.len(), vec![0.0; condensation.kept().len()]);
-        let (sketch, interior) = sketch_and_interior(sketch, &condensation, is_top);
-        let dead_band = is_noisy.then(|| DeadBand::new(condensation.gathered_diagonals(points), FADING));
-        let inner_band =
-            (is_noisy && condensation.is_whole()).then(|| DeadBand::new(condensation.diagonals(points), INNER_FADING));
+        condensation.finish();
         Self {
-            u: vec![0.0; points],
-            dead_band,
-            inner_band,
+            u: vec![0.0; children.union.points.len()],
+            dead_band: diagonals.as_ref().map(|diagonals| DeadBand::new(condensation.gathered(diagonals), FADING)),
+            inner_band: diagonals.filter(|_| condensation.is_whole()).map(|it| DeadBand::new(it, INNER_FADING)),
+            sketch: Picture::new(sketch, None, &condensation, is_top),
+            ground: vec![0.0; sketch.height()],
             children,
             condensation,
-            sketch,
-            interior,
             second_cycle: None,
-            b: Vec::new().into(),
-            ground,
             has_switched: false,
         }
     }
 
-    /// Makes the levels again if the children have revised their links, and then returns the new sketch.
-    pub fn follow_links(&mut self) -> Option<SketchedMatrix> {
-        let coarse = self.condensation.revise(self.children.take_matrix()?);
-        let revised = self.children.revised_points();
-        self.second_cycle = Some(self.condensation.interior(|point| revised[point]));
-        let sketch = SketchedMatrix::new(&thinned(coarse.view()), true);
-        (self.sketch, self.interior) =
-            sketch_and_interior(&sketch.entries(), &self.condensation, self.interior.is_none());
-        Some(sketch)
+    /// Follows the children's revisions, and returns this unit's own if those above need one.
+    pub fn follow_links(&mut self) -> Option<Revision> {
+        let tolerated = if self.u.len() > FEW_POINTS { MOST_MISFITS * self.u.len() as f64 } else { 0.0 };
+        let Revised { matrix, links, urgency } = self.children.take_revisions(Some(tolerated as usize))?;
+        if let Some(a) = matrix {
+            let revised = self.children.revised_points();
+            self.second_cycle = Some(Interior::new(&a, |i| !revised[i] || self.condensation.is_pinned(i), true));
+            let sketch = SketchedMatrix::new(&thinned(self.condensation.revise(a).view()), true);
+            let (a, is_top) =
+                (summed(self.ground.len(), sketch.entries().iter().copied()), self.sketch.interior.is_none());
+            self.sketch = Picture::new(&a, Some(Payload::encoded(&sketch)), &self.condensation, is_top);
+        }
+        self.second_cycle.iter_mut().for_each(|cycle| cycle.set_links(&links));
+        self.sketch.set_links(self.condensation.set_links(links), urgency)
     }
 
-    /// The sum of the children's shares. The levels follow the ground that those were taken on.
-    fn sum(&mut self, shares: impl IntoIterator<Item = Slab<f64>>) -> Vec<f64> {
-        let b = self.children.sum(shares);
-        if let Some(ground) = self.children.take_ground() {
+    /// Takes the children's shares. The levels follow the ground that those were taken on.
+    fn hear(&mut self, shares: impl IntoIterator<Item = Slab<f64>>) {
+        if let Some(ground) = self.children.hear(shares) {
             self.second_cycle.iter_mut().for_each(|cycle| cycle.set_ground(&ground));
             (self.ground, self.has_switched) = (self.condensation.set_ground(&ground), true);
             self.sketch.set_ground(&self.ground);
-            self.interior.iter_mut().for_each(|interior| interior.set_ground(&self.ground));
         }
-        b
     }
 
     pub fn begin(&mut self) {
@@ -100,12 +104,11 @@ impl Solver {
 
     /// Returns this unit's share, and the squared residual on its free points.
     pub fn descend(&mut self, shares: impl IntoIterator<Item = Slab<f64>>) -> (Slab<f64>, f64) {
-        let mut b = Slab::from(self.sum(shares));
+        self.hear(shares);
         if let Some(band) = &mut self.inner_band {
-            b = band.pass(b, &self.u);
+            self.children.b = band.pass(self.children.b.clone(), &self.u);
         }
-        let (residual, residual_squared) = self.condensation.descend(&b, &self.u);
-        self.b = b;
+        let (residual, residual_squared) = self.condensation.descend(|it| self.children.residual(&self.u, it));
         let kept = self.condensation.at_kept(&self.u);
         let mut share = self.share(&residual, &kept);
         if let Some(band) = &mut self.dead_band {
@@ -119,13 +122,13 @@ impl Solver {
         let mut residual = vec![0.0; answer.len()];
         if self.children.is_nonlinear() {
             let thirds = Thirds::read(share, answer.len());
-            self.sketch.residual(thirds.residual, &difference(answer, thirds.values), &mut residual);
+            self.sketch.balance.residual(thirds.residual, &difference(answer, thirds.values), &mut residual);
         } else {
-            self.sketch.residual(share, answer, &mut residual);
+            self.sketch.balance.residual(share, answer, &mut residual);
         }
         // The answer was to an older share. It stays as it is if it fits this one too.
         let mut solution = answer.to_vec();
-        self.interior.as_mut().expect("a middle block has an interior").improve(&residual, &mut solution);
+        self.sketch.interior.as_mut().expect("a middle block has an interior").improve(&residual, &mut solution);
         self.ascend(&solution);
     }
 
@@ -133,7 +136,7 @@ impl Solver {
         self.condensation.ascend(solution, &mut self.u);
         if let Some(cycle) = &mut self.second_cycle {
             let mut residual = vec![0.0; self.u.len()];
-            self.condensation.a.residual(&self.b, &self.u, &mut residual);
+            self.children.residual(&self.u, &mut residual);
             cycle.improve(&residual, &mut self.u);
         }
     }
@@ -141,9 +144,10 @@ impl Solver {
     /// What `u` would be after a whole cycle on this answer from above. Any cycle that was half done must begin again.
     pub fn follow_aside(&mut self, shares: impl IntoIterator<Item = Slab<f64>>, answer: &[f64]) -> Vec<f64> {
         let live = self.u.clone();
-        self.b = self.sum(shares).into();
-        let ((residual, _), kept) = (self.condensation.descend(&self.b, &live), self.condensation.at_kept(&live));
-        match self.interior {
+        self.hear(shares);
+        let ((residual, _), kept) =
+            (self.condensation.descend(|it| self.children.residual(&live, it)), self.condensation.at_kept(&live));
+        match self.sketch.interior {
             Some(_) => self.ascend_within(&self.share(&residual, &kept), answer),
             None => self.ascend(answer),
         }
@@ -155,17 +159,9 @@ impl Solver {
             return Thirds::write(residual, kept, &self.ground).into();
         }
         let mut share = vec![0.0; kept.len()];
-        self.sketch.add_to(residual, kept, &mut share);
+        self.sketch.balance.add_to(residual, kept, &mut share);
         share.into()
     }
-}
-
-fn sketch_and_interior(sketch: &Entries, condensation: &Condensation, is_top: bool) -> (Balance, Option<Interior>) {
-    let kept = condensation.kept().len();
-    let sketch = summed(kept, sketch.iter().copied());
-    let interior =
-        (!is_top).then(|| Interior::new(&sketch, condensation.pinned_among_kept(), condensation.is_symmetric));
-    (Balance::new(sketch.view()), interior)
 }
 
 fn difference(a: &[f64], b: &[f64]) -> Vec<f64> {

@@ -3,53 +3,45 @@
 //! All of them sum the same numbers in the same order, or they would end at slightly different answers.
 
 use freewheel_model::Slab;
-use freewheel_numerics::{
-    Csr,
-    algebraic::{Balance, Multigrid},
-};
+use freewheel_numerics::algebraic::Multigrid;
 
-use super::{condensation::squared_norm, parts::Parts, union::Union};
-use crate::hierarchy::CoarsePart;
+use super::{
+    condensation::squared_norm,
+    parts::{Parts, Revised},
+    union::{Piece, Union},
+};
 
 /// The mean of the tops' values has a kink at their borders, which these smooth away.
 const CYCLES_TO_SETTLE: u32 = 2;
-
-struct System {
-    a: Balance,
-    multigrid: Multigrid,
-}
 
 pub(super) struct Summit {
     /// The tops' parts in order of id, and which is this top's.
     pub tops: Parts,
     pub own: usize,
-    system: System,
+    multigrid: Multigrid,
     pub u: Vec<f64>,
 }
 
 impl Summit {
-    pub fn new(own: usize, sketch: CoarsePart, others: impl Iterator<Item = CoarsePart>, is_nonlinear: bool) -> Self {
+    pub fn new(own: usize, sketch: Piece, others: impl Iterator<Item = Piece>, is_nonlinear: bool) -> Self {
         let sketches = in_order(own, sketch, others);
         let tops = Union::of(&sketches);
-        let system = System::new(tops.matrix(sketches.iter().map(|it| &it.entries), |_| false));
-        Self { u: vec![0.0; tops.points.len()], tops: Parts::new(tops, sketches, is_nonlinear), own, system }
+        let a = tops.matrix(&Vec::from_iter(sketches.iter().map(|it| &*it.matrix)));
+        let (multigrid, tops) = (Multigrid::new(a.view()), Parts::new(tops, sketches, &a, is_nonlinear));
+        Self { u: vec![0.0; a.height()], tops, own, multigrid }
     }
 
     pub fn begin(&mut self) {
         self.u.fill(0.0);
     }
 
-    /// The sum of a share from each top, in order. The system follows the links and the ground that they were taken on.
-    fn sum(&mut self, shares: impl IntoIterator<Item = Slab<f64>>) -> Vec<f64> {
-        let b = self.tops.sum(shares);
-        if let Some(a) = self.tops.take_matrix() {
-            self.system = System::new(a);
+    /// Takes a share from each top, in order. The levels follow the links and the ground that they were taken on.
+    fn hear(&mut self, shares: impl IntoIterator<Item = Slab<f64>>) {
+        if let Some(Revised { matrix, links, .. }) = self.tops.take_revisions(None) {
+            matrix.into_iter().for_each(|a| self.multigrid = Multigrid::new(a.view()));
+            self.multigrid.set_links(links);
         }
-        if let Some(ground) = self.tops.take_ground() {
-            self.system.a.set_ground(&ground);
-            self.system.multigrid.set_ground(ground);
-        }
-        b
+        self.tops.hear(shares).into_iter().for_each(|ground| self.multigrid.set_ground(ground));
     }
 
     /// Takes the sum of the tops' guesses, and returns it at this top's points.
@@ -72,18 +64,16 @@ impl Summit {
     pub fn settle<'a>(&mut self, own: &'a [f64], others: impl Iterator<Item = &'a [f64]>) -> Vec<f64> {
         let offers = in_order(self.own, own, others).into_iter().enumerate();
         let (shares, values): (Vec<_>, Vec<_>) = offers.map(|(k, it)| it.split_at(self.tops.share_length(k))).unzip();
-        let (b, mut u) =
-            (self.sum(shares.into_iter().map(|share| share.to_vec().into())), self.tops.union.mean(values.into_iter()));
-        for _ in 0..CYCLES_TO_SETTLE {
-            self.system.cycle(&b, &mut u);
-        }
+        self.hear(shares.into_iter().map(|share| share.to_vec().into()));
+        let mut u = self.tops.union.mean(values.into_iter());
+        (0..CYCLES_TO_SETTLE).for_each(|_| _ = cycle(&self.tops, &mut self.multigrid, &mut u));
         self.at_own(&u)
     }
 
     /// Improves the solution. Returns it at this top's points, and the squared residual that it started from.
     pub fn solve(&mut self, share: Slab<f64>, others: impl Iterator<Item = Slab<f64>>) -> (Vec<f64>, f64) {
-        let b = self.sum(in_order(self.own, share, others));
-        let residual_squared = self.system.cycle(&b, &mut self.u);
+        self.hear(in_order(self.own, share, others));
+        let residual_squared = cycle(&self.tops, &mut self.multigrid, &mut self.u);
         (self.at_own(&self.u), residual_squared)
     }
 
@@ -92,18 +82,12 @@ impl Summit {
     }
 }
 
-impl System {
-    fn new(a: Csr) -> Self {
-        Self { multigrid: Multigrid::new(a.view()), a: Balance::new(a.view()) }
-    }
-
-    /// Returns the squared residual that it started from.
-    fn cycle(&mut self, b: &[f64], u: &mut [f64]) -> f64 {
-        let mut residual = vec![0.0; u.len()];
-        self.a.residual(b, u, &mut residual);
-        self.multigrid.correct(&residual, u);
-        squared_norm(&residual)
-    }
+/// Returns the squared residual that it started from.
+fn cycle(tops: &Parts, multigrid: &mut Multigrid, u: &mut [f64]) -> f64 {
+    let mut residual = vec![0.0; u.len()];
+    tops.residual(u, &mut residual);
+    multigrid.correct(&residual, u);
+    squared_norm(&residual)
 }
 
 fn in_order<T>(place: usize, own: T, others: impl Iterator<Item = T>) -> Vec<T> {

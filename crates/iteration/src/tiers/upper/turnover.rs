@@ -8,6 +8,8 @@
 const TELLINGS_DOWN: usize = 4;
 /// ...and those above, so many.
 const TELLINGS_UP: usize = 8;
+/// Middle blocks speak several times a round, and their sum is a long message. So it goes up less often, or else in reply.
+const TELLINGS_OF_MIDDLES: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Turnover {
@@ -19,8 +21,9 @@ pub(super) struct Turnover {
 }
 
 impl Turnover {
-    /// Notes which children have news. Returns whether those above should now hear of it.
-    pub fn hear(&mut self, have_news: impl ExactSizeIterator<Item = bool>) -> bool {
+    /// Notes which children have news. Returns whether those above should now hear of it. Over middle blocks,
+    /// `is_answered` says whether those above have spoken since the last cycle.
+    pub fn hear(&mut self, have_news: impl ExactSizeIterator<Item = bool>, is_answered: Option<bool>) -> bool {
         self.unanswered.resize(have_news.len(), false);
         let mut news = 0;
         for (unanswered, _) in self.unanswered.iter_mut().zip(have_news).filter(|&(_, has_news)| has_news) {
@@ -28,7 +31,9 @@ impl Turnover {
         }
         self.untold_below += news;
         self.untold_above += news;
-        let is_due = news > 0 && self.untold_above * TELLINGS_UP >= self.unanswered.len();
+        let tellings = if is_answered.is_some() { TELLINGS_OF_MIDDLES } else { TELLINGS_UP };
+        let is_enough = self.untold_above * tellings >= self.unanswered.len();
+        let is_due = self.untold_above > 0 && (is_enough || is_answered == Some(true));
         self.untold_above *= usize::from(!is_due);
         is_due
     }
@@ -50,7 +55,7 @@ mod tests {
     fn one_lively_child_is_always_answered_and_the_others_are_told_now_and_then() {
         let (mut turnover, mut told, mut told_above) = (Turnover::default(), [0; 64], 0);
         for _ in 0..160 {
-            told_above += usize::from(turnover.hear((0..64).map(|child| child == 0)));
+            told_above += usize::from(turnover.hear((0..64).map(|child| child == 0), None));
             told.iter_mut().zip(turnover.answer()).for_each(|(told, is_told)| *told += usize::from(is_told));
         }
         assert_eq!((told[0], told[1], told_above), (160, 10, 20));

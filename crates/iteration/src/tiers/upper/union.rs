@@ -1,42 +1,79 @@
 //! Several units' coarse points in one numbering, and the sums of their matrices and vectors.
 
+use std::sync::Arc;
+
 use freewheel_numerics::Csr;
 
-use crate::hierarchy::{CoarsePart, CoarsePoint, Entries};
+use crate::hierarchy::{CoarsePart, CoarsePoint};
+
+/// A unit's part of a matrix, on its own points.
+#[derive(Clone)]
+pub(super) struct Piece {
+    pub points: Vec<CoarsePoint>,
+    pub matrix: Arc<Csr>,
+}
+
+impl Piece {
+    /// `None` if it is malformed.
+    pub fn new(CoarsePart { points, entries }: CoarsePart) -> Option<Self> {
+        entries.iter().all(|&(i, j, _)| (i.max(j) as usize) < points.len()).then_some(())?;
+        Some(Self { matrix: summed(points.len(), entries.iter().copied()).into(), points })
+    }
+}
 
 pub(super) struct Union {
     /// In order of id.
     pub points: Vec<CoarsePoint>,
     /// For each part, where its points are.
     places: Vec<Vec<u32>>,
+    /// Every part's points as (part, point), in order of place.
+    sources: Vec<(u32, u32)>,
 }
 
 impl Union {
-    pub fn of(parts: &[CoarsePart]) -> Self {
+    pub fn of(parts: &[Piece]) -> Self {
         let mut all = Vec::new();
         for (k, part) in (0_u32..).zip(parts) {
             all.extend((0_u32..).zip(&part.points).map(|(i, point)| (point.id, k, i)));
         }
-        all.sort_unstable();
+        // It is made of runs that are in order, or nearly.
+        all.sort_by_key(|&(id, ..)| id);
         let (mut points, mut places) =
             (Vec::new(), Vec::from_iter(parts.iter().map(|part| vec![0; part.points.len()])));
         for repeats in all.chunk_by(|a, b| a.0 == b.0) {
             repeats.iter().for_each(|&(_, k, i)| places[k as usize][i as usize] = points.len() as u32);
             points.push(parts[repeats[0].1 as usize].points[repeats[0].2 as usize]);
         }
-        Self { points, places }
+        Self { points, places, sources: all.iter().map(|&(_, k, i)| (k, i)).collect() }
     }
 
-    /// The sum of the parts' matrices. An entry is shared evenly with its mirror image where both of its points are
-    /// `mirrored`.
-    pub fn matrix<'a>(&self, parts: impl Iterator<Item = &'a Entries> + Clone, mirrored: impl Fn(u32) -> bool) -> Csr {
-        let placed = parts.zip(&self.places).flat_map(|(entries, places)| {
-            entries.iter().map(|&(i, j, value)| (places[i as usize], places[j as usize], value))
-        });
-        let is_shared = |&(i, j, _): &(u32, u32, f64)| mirrored(i) && mirrored(j);
-        let images = Vec::from_iter(placed.clone().filter(is_shared).map(|(i, j, value)| (j, i, value / 2.0)));
-        let halved = placed.map(|it @ (i, j, value)| (i, j, if is_shared(&it) { value / 2.0 } else { value }));
-        summed(self.points.len(), halved.chain(images.iter().copied()))
+    /// The sum of a matrix for each part.
+    pub fn matrix(&self, parts: &[&Csr]) -> Csr {
+        let size = self.points.len();
+        let mut a = Csr::with_capacity(size, size, parts.iter().map(|part| part.values.len()).sum());
+        let (mut place_of, row_of) = (vec![0; size], |&(k, i): &(u32, u32)| self.places[k as usize][i as usize]);
+        for sources in self.sources.chunk_by(|a, b| row_of(a) == row_of(b)) {
+            let start = a.values.len();
+            for &(k, i) in sources {
+                for (j, value) in parts[k as usize].entries(i as usize) {
+                    // One more than where the column was last stored, which is in this row if it is past the start.
+                    let column = self.places[k as usize][j];
+                    let place = &mut place_of[column as usize];
+                    if *place as usize > start {
+                        a.values[*place as usize - 1] += value;
+                    } else {
+                        a.push(column, value);
+                        *place = a.values.len() as u32;
+                    }
+                }
+            }
+            a.end_row();
+        }
+        a
+    }
+
+    pub fn places(&self, part: usize) -> &[u32] {
+        &self.places[part]
     }
 
     pub fn len_of(&self, part: usize) -> usize {
