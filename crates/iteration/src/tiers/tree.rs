@@ -9,6 +9,9 @@ use crate::{Role, UnitId};
 const COST_OVER_BLOCKS: f64 = 0.12;
 const COST_OVER_MIDDLES: f64 = 0.3;
 
+/// A block, after the corner of its tile if it has one.
+type Placed = ([u32; 2], BlockId);
+
 /// The most children of one parent. Jobs use the default. A rehearsal narrows it, to give a small model a tall tree.
 #[derive(Clone, Copy, Debug)]
 pub struct Fan {
@@ -50,17 +53,18 @@ impl Tree {
         let largest = sites().map(<[BlockId]>::len).max().unwrap_or(0);
         let height = (1..).find(|&tier| fan.capacity(tier) >= largest).expect("capacity grows without bound");
         let mut tree = Self { tiers: (0..height).map(|_| Vec::new()).collect(), parents: vec![Vec::new(); height] };
+        let corner = |block| layout.block(block).tile.as_ref().map_or([0; 2], |t| [t.rows.start, t.columns.start]);
         for site in sites() {
-            tree.grow(layout, fan, &mut site.to_vec(), height);
+            tree.grow(layout, fan, &mut Vec::from_iter(site.iter().map(|&block| (corner(block), block))), height);
         }
         tree
     }
 
-    fn grow(&mut self, layout: &Layout, fan: Fan, blocks: &mut [BlockId], tier: usize) -> UnitId {
+    fn grow(&mut self, layout: &Layout, fan: Fan, blocks: &mut [Placed], tier: usize) -> UnitId {
         let mut children: Vec<UnitId> = if tier == 1 {
-            blocks.iter().map(|&block| block.into()).collect()
+            blocks.iter().map(|&(_, block)| block.into()).collect()
         } else {
-            let groups = compact_groups(layout, blocks, blocks.len().div_ceil(fan.capacity(tier - 1)));
+            let groups = compact_groups(blocks, blocks.len().div_ceil(fan.capacity(tier - 1)));
             groups.into_iter().map(|group| self.grow(layout, fan, group, tier - 1)).collect()
         };
         children.sort();
@@ -70,7 +74,7 @@ impl Tree {
             parents.resize(parents.len().max(child + 1), 0);
             parents[child] = index;
         }
-        branches.push(Branch { site: layout.block(blocks[0]).site, children });
+        branches.push(Branch { site: layout.block(blocks[0].1).site, children });
         UnitId { tier: tier as u8, index }
     }
 
@@ -120,22 +124,21 @@ impl Tree {
 }
 
 /// Cuts blocks into groups of even size with short borders: by recursive bisection of their tiles if they have any, and
-/// otherwise by id.
-fn compact_groups<'a>(layout: &Layout, blocks: &'a mut [BlockId], count: usize) -> Vec<&'a mut [BlockId]> {
+/// otherwise by id. Every block does this to find its parent.
+fn compact_groups(blocks: &mut [Placed], count: usize) -> Vec<&mut [Placed]> {
     if count == 1 {
         return vec![blocks];
     }
-    let corner =
-        |&block: &BlockId| layout.block(block).tile.as_ref().map_or([0; 2], |t| [t.rows.start, t.columns.start]);
     let extent = |axis: usize| {
-        let places = || blocks.iter().map(|block| corner(block)[axis]);
+        let places = || blocks.iter().map(|(corner, _)| corner[axis]);
         places().max().unwrap_or(0) - places().min().unwrap_or(0)
     };
     let axis = usize::from(extent(1) > extent(0));
-    blocks.sort_by_key(|block| (corner(block)[axis], *block));
-    let (first, second) = blocks.split_at_mut(blocks.len() * (count / 2) / count);
-    let mut groups = compact_groups(layout, first, count / 2);
-    groups.extend(compact_groups(layout, second, count - count / 2));
+    let cut = blocks.len() * (count / 2) / count;
+    blocks.select_nth_unstable_by_key(cut, |&(corner, block)| (corner[axis], block));
+    let (first, second) = blocks.split_at_mut(cut);
+    let mut groups = compact_groups(first, count / 2);
+    groups.extend(compact_groups(second, count - count / 2));
     groups
 }
 

@@ -3,7 +3,8 @@
 //! A row has four words. A word holds a column in its low bits and a fixed-point weight in the rest. The rounded weights
 //! *are* the interpolation, so nothing built on it is inexact, and they are rounded so as to keep the row's sum.
 
-use crate::Csr;
+use super::gather::AHEAD;
+use crate::{Csr, csr::prefetch};
 
 /// The most coarse points that a fine one interpolates from.
 pub(super) const SOURCES: usize = 4;
@@ -113,6 +114,12 @@ impl Interpolation {
             (0..self.height()).map(|i| self.words(i).iter().map(|&(j, weight)| weight * coarse[j]).sum::<f64>()),
         );
         fine
+    }
+
+    /// Starts to bring in the rows that a pass in order will come to some time after row `i`.
+    #[inline(always)]
+    pub(super) fn look_ahead(&self, i: usize) {
+        prefetch(self.rows.as_ptr().wrapping_add(i).wrapping_byte_add(AHEAD));
     }
 
     /// Row `i` of `P coarse`, in single precision.

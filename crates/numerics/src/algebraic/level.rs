@@ -93,6 +93,7 @@ impl Level {
             let Level { transfer: Transfer { interpolation, .. }, fine, scales, correction, .. } = level;
             interpolation.points().iter().zip(below).for_each(|(&i, &z)| correction[i as usize] = z);
             for i in fine.iter().map(|&i| i as usize) {
+                interpolation.look_ahead(i);
                 correction[i] = interpolation.prolonged(i, below) * scales.get(i).unwrap_or(&1.0);
             }
             level.smoother.smooth(&level.residual, 1.0 / unit, level.sweeps, correction);
@@ -113,9 +114,14 @@ impl Level {
             let Level { transfer, fine, scales, residual, .. } = &*level;
             let (points, scale) = (transfer.interpolation.points(), |i| f64::from(*scales.get(i).unwrap_or(&1.0_f32)));
             below.iter_mut().zip(points).for_each(|(below, &i)| *below = residual[i as usize]);
-            transfer
-                .restriction()
-                .restrict(fine.iter().map(|&i| i as usize).map(|i| (i, residual[i] * scale(i))), below);
+            let restriction = transfer.restriction();
+            for i in fine.iter().map(|&i| i as usize) {
+                restriction.look_ahead(i);
+                let value = residual[i] * scale(i);
+                for (j, weight) in restriction.words(i) {
+                    below[j] += weight * value;
+                }
+            }
             // What is not finite would otherwise stay there for good.
             below[points.len()..].fill(0.0);
             levels = rest;

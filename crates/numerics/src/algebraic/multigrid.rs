@@ -23,7 +23,7 @@ pub struct Multigrid {
     levels: Vec<Level>,
     bottom_matrix: Csr,
     /// The same with any added links.
-    stiffened: Option<Csr>,
+    stiffened: Option<Box<Csr>>,
     bottom: Dense,
     bottom_residual: Vec<f64>,
 }
@@ -58,13 +58,13 @@ impl Multigrid {
     /// Adds `links` to the matrix that it was built from, which must be symmetric, from when the ground is next set.
     pub fn set_links(&mut self, links: Vec<Link>) {
         let links = stiffening::matrix(&Level::set_links(&mut self.levels, links), self.bottom_matrix.height());
-        self.stiffened = Some(self.bottom_matrix.view().sum(links.view()));
+        self.stiffened = Some(self.bottom_matrix.view().sum(links.view()).into());
     }
 
     /// Makes it a hierarchy of the matrix that it was built from, with `ground` added to a diagonal that is positive.
     pub fn set_ground(&mut self, ground: Vec<f64>) {
         self.bottom = Dense::new(
-            self.stiffened.as_ref().unwrap_or(&self.bottom_matrix).view(),
+            self.stiffened.as_deref().unwrap_or(&self.bottom_matrix).view(),
             &Level::set_ground(&mut self.levels, &ground),
         );
     }
