@@ -66,7 +66,7 @@ impl Cell {
     }
 
     /// What a cell's neighbours rely on.
-    #[inline]
+    #[inline(always)]
     pub fn check(&self) -> Result<(), &'static str> {
         let is_positive = |number: f64| number > 0.0 && number.is_finite();
         if !is_positive(self.thickness()) {

@@ -138,7 +138,7 @@ impl Aquifer {
             ));
         };
         let is_set = |name| store.get(name).map_or(Ok(false), |flag| flag.list("layer", 1).map(|flag| flag[0] > 0.0));
-        // Off by default: see `Formulation::Newton` in crates/model/src/groundwater/ground.rs.
+        // Off by default: see `Formulation::Newton` in crates/groundwater/src/ground.rs.
         let is_newton = is_set("upstream_weighting")?;
         let formulation = if is_newton { Formulation::Newton } else { Formulation::Standard };
         Ok(Self { store, y, x, layers, times, formulation, fields_read: Mutex::default() })

@@ -43,26 +43,20 @@ impl RecentChunks {
             let whole = array.chunk_subset(&indices)?;
             let part = whole.overlap(window)?;
             let whole_bytes = whole.num_elements_usize().saturating_mul(size);
-            let bytes = if whole_bytes > KEPT_BYTES {
+            let (bytes, held) = if whole_bytes > KEPT_BYTES {
                 let _turn = if array.is_sharded() { None } else { memory::turn_for(whole_bytes as u64) };
                 // Such as a shard, of which only the parts that are needed are decoded.
-                array.retrieve_array_subset_opt::<ArrayBytes>(&part, &options)?
+                (Arc::new(array.retrieve_array_subset_opt::<ArrayBytes>(&part, &options)?), &part)
+            } else if let Some(chunk) = self.find(&indices) {
+                (chunk, &whole)
             } else {
-                let chunk = match self.find(&indices) {
-                    Some(chunk) => chunk,
-                    None => match array.retrieve_chunk_opt(&indices, &options)? {
-                        chunk if is_mostly(&chunk, array.fill_value().as_ne_bytes()) => Arc::new(chunk),
-                        chunk => self.keep(&indices, chunk),
-                    },
-                };
-                chunk
-                    .extract_array_subset(&part.relative_to(whole.start())?, whole.shape(), array.data_type())?
-                    .into_owned()
+                match array.retrieve_chunk_opt(&indices, &options)? {
+                    chunk if is_mostly(&chunk, array.fill_value().as_ne_bytes()) => (Arc::new(chunk), &whole),
+                    chunk => (self.keep(&indices, chunk), &whole),
+                }
             };
-            let bytes = bytes.into_fixed()?;
-            let runs = part.relative_to(window.start())?.contiguous_linearised_indices(window.shape())?;
-            let length = runs.contiguous_elements_usize() * size;
-            runs.iter().zip(bytes.chunks(length.max(1))).for_each(|((at, _), run)| take(at as usize, run));
+            let ArrayBytes::Fixed(bytes) = &*bytes else { return Err("its elements vary in size".into()) };
+            for_each_run(&part, [held, window], |[from, to], length| take(to, &bytes[from * size..][..length * size]));
         }
         Ok(())
     }
@@ -79,6 +73,21 @@ impl RecentChunks {
         }
         chunk
     }
+}
+
+/// Visits the runs of a part that are consecutive in both of two boxes around it: where each starts in them, and its length.
+fn for_each_run(part: &ArraySubset, boxes: [&ArraySubset; 2], mut visit: impl FnMut([usize; 2], usize)) {
+    let (mut starts, mut strides, mut length) = (vec![[0; 2]], [1; 2], 1);
+    for (axis, (&first, &count)) in part.start().iter().zip(part.shape()).enumerate().rev() {
+        let offsets = boxes.map(|it| (first - it.start()[axis]) as usize);
+        let is_one_run = strides == [length; 2] && starts.len() == 1;
+        let moved = |step: usize, start: [usize; 2]| [0, 1].map(|it| start[it] + (offsets[it] + step) * strides[it]);
+        let steps = 0..if is_one_run { 1 } else { count as usize };
+        starts = steps.flat_map(|step| starts.iter().map(move |&start| moved(step, start))).collect();
+        length *= if is_one_run { count as usize } else { 1 };
+        strides = [0, 1].map(|it| strides[it] * boxes[it].shape()[axis] as usize);
+    }
+    starts.into_iter().for_each(|start| visit(start, length));
 }
 
 /// Whether three quarters of a sample of a chunk's elements have these bytes.

@@ -202,7 +202,8 @@ impl Decoding {
     }
 
     fn mask(&self, values: &mut [f64]) -> Result<()> {
-        for (low, high) in self.missing.iter().cloned().map(RangeInclusive::into_inner) {
+        // The usual marker is NaN, which is missing already.
+        for (low, high) in self.missing.iter().filter(|it| !it.is_empty()).cloned().map(RangeInclusive::into_inner) {
             blank(values, |value| (low <= value) & (value <= high));
         }
         if self.valid != ALL {

@@ -55,7 +55,7 @@ class Aquifer:
     name: Callable[[int], str] = str
     """What the user calls a cell."""
     storage: Storage | None = None
-    # The others are off by default: see `Formulation` in crates/model/src/groundwater/ground.rs.
+    # The others are off by default: see `Formulation` in crates/groundwater/src/ground.rs.
     formulation: Formulation = "standard"
 
     def count(self, cells: Mask) -> str:

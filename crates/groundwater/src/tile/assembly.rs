@@ -273,12 +273,13 @@ impl<G: Ground> Draft<'_, G> {
                 bounds.boundaries.clear();
                 bounds.diagonal = upward.unwrap_or(0.0) + self.below[index];
                 (bounds.has_terms, bounds.is_tied_beneath) = (role == Role::Convertible, self.below[index] != 0.0);
-                for (other, axis) in self.beside[column].into_iter().zip([0, 1, 1, 0]).filter(|it| it.0 != NO_COLUMN) {
-                    let other = first + other as usize;
-                    let conductance = self.sides[axis][index.min(other)];
-                    bounds.diagonal += conductance;
-                    bounds.has_terms |=
-                        self.has_table[layer] && self.roles[other] == Role::Convertible && conductance != 0.0;
+                let [north, west, east, south] = self.beside[column].map(|other| first + other as usize);
+                let earlier = |axis: usize, other: usize| self.sides[axis][..index].get(other).copied().unwrap_or(0.0);
+                let sides = [earlier(0, north), earlier(1, west), self.sides[1][index], self.sides[0][index]];
+                bounds.diagonal += (sides[0] + sides[1]) + (sides[2] + sides[3]);
+                if self.has_table[layer] && !bounds.has_terms {
+                    let mut open = [north, west, east, south].into_iter().zip(sides).filter(|it| it.1 != 0.0);
+                    bounds.has_terms = open.any(|(other, _)| self.roles[other] == Role::Convertible);
                 }
                 if self.has_fixed_heads {
                     self.meet_fixed_heads(layer, column, &mut bounds);
@@ -372,8 +373,8 @@ impl<G: Ground> Draft<'_, G> {
 
     #[inline(always)]
     fn end(&mut self, at: At, index: usize, bounds: &mut Bounds) -> Result<(), Flaw> {
-        if let Some(flaw) = bounds.flaw.take() {
-            return Err(flaw);
+        if let Some(flaw) = &bounds.flaw {
+            return Err(flaw.clone());
         } else if !bounds.diagonal.is_finite() {
             return Err("has a conductance or a storage that overflows".into());
         }
@@ -383,7 +384,7 @@ impl<G: Ground> Draft<'_, G> {
             self.lists.held.push(HeldCell { cell: index as u32, weight: 1.0, head });
             self.roles[index] = Role::Isolated;
         } else if !bounds.has_terms {
-            self.lists.leaks.append(&mut bounds.boundaries);
+            bounds.boundaries.iter().for_each(|&leak| self.lists.leaks.push(leak));
             self.lists.stores.iter_mut().for_each(|[_, datum, _]| datum[index] = 0.0);
         } else {
             if self.roles[index] == Role::Linear {
@@ -391,7 +392,7 @@ impl<G: Ground> Draft<'_, G> {
             } else if !bounds.is_tied_beneath {
                 self.lists.supports.extend(self.support(at, index, &bounds.boundaries));
             }
-            self.lists.boundaries.append(&mut bounds.boundaries);
+            bounds.boundaries.iter().for_each(|&boundary| self.lists.boundaries.push(boundary));
         }
         Ok(())
     }

@@ -45,6 +45,11 @@ impl Tile {
         self.check_lists().map(|()| order)
     }
 
+    /// The same order, of one that was just [assembled](Self::assemble) and so needs no check.
+    pub fn order(&self, within: &[u32]) -> Result<Vec<u32>, &'static str> {
+        Ok(self.check_points(within)?.0)
+    }
+
     /// Also returns each column's distance.
     fn check_points(&self, within: &[u32]) -> Result<(Vec<u32>, Vec<u8>), &'static str> {
         const MISCOUNTED: &str = "its points are miscounted";
@@ -78,19 +83,22 @@ impl Tile {
             "a conductance is negative or not finite",
         )?;
         let is_open = |role: u8| (role == Role::Halo as u8) | (role >= Role::Linear as u8);
-        // For each column, whether the nearest active cell beneath can be joined.
-        let (mut beneath, mut is_sound) = (vec![false; count], true);
+        // For each column, whether its cell can be joined, and whether the one across a face can.
+        let [mut here, mut across, mut beneath] = [(); 3].map(|()| vec![false; count]);
+        let (sides, mut is_sound) = ([2, 3].map(|side| Vec::from_iter(beside.iter().map(|it| it[side]))), true);
         for cells in (0..self.layers).rev().map(|layer| self.layer(layer)) {
-            let (roles, [east, south, below]) =
-                (&roles[cells.clone()], [&self.east, &self.south, &self.below].map(|it| &it[cells.clone()]));
-            for (column, (&role, beneath)) in roles.iter().zip(&mut beneath).enumerate() {
-                let leads_on = |side: usize| {
-                    is_open(role) & roles.get(beside[column][side] as usize).is_some_and(|&it| is_open(it))
-                };
-                is_sound &= ((east[column] == 0.0) | leads_on(2))
-                    & ((south[column] == 0.0) | leads_on(3))
-                    & ((below[column] == 0.0) | (is_open(role) & *beneath));
-                *beneath = if role == Role::Inactive as u8 { *beneath } else { is_open(role) };
+            here.iter_mut().zip(&roles[cells.clone()]).for_each(|(here, &role)| *here = is_open(role));
+            let mut join = |faces: &[f64], across: &[bool]| {
+                let ends = here.iter().zip(across).zip(&faces[cells.clone()]);
+                is_sound &= ends.fold(true, |all, ((&here, &across), &face)| all & ((face == 0.0) | (here & across)));
+            };
+            for (faces, side) in [&self.east, &self.south].into_iter().zip(&sides) {
+                across.iter_mut().zip(side).for_each(|(it, &other)| *it = here.get(other as usize) == Some(&true));
+                join(faces, &across);
+            }
+            join(&self.below, &beneath);
+            for ((beneath, &here), &role) in beneath.iter_mut().zip(&here).zip(&roles[cells]) {
+                *beneath = here | (*beneath & (role == Role::Inactive as u8));
             }
         }
         ensure(is_sound, "a face leads to no free cell")

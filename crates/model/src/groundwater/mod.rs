@@ -1,8 +1,8 @@
-//! The one assembler of the groundwater equations: finite volumes, as in MODFLOW 6 (Langevin and others 2017).
+//! The assembler of an aquifer on any grid: finite volumes, as in MODFLOW 6 (Langevin and others 2017).
 //!
 //! A grid of any shape describes its [`Cell`]s, the [`Face`]s between them and the [`Stress`]es on them. A [`Balance`]
 //! turns those into one cell's row, in the terms of [the groundwater kind](crate::kind::groundwater), and into its part
-//! of the water [`Budget`]. A layered grid does that window by window, and an [`Unstructured`] one all at once.
+//! of the water [`Budget`]. A layered grid has the same equations as a [`tile`].
 //!
 //! **Dry cells.** No cell is ever taken out of the equations. One whose head falls below its bottom keeps its head, passes
 //! no water sideways, and still passes it up and down, so recharge reaches the water table beneath. Whatever is

@@ -142,12 +142,18 @@ impl Arrays {
         let opened = if is_tile {
             let &[rows, columns, layers, is_nonlinear @ (0 | 1)] = &*self.next::<u32>()? else { return None };
             let (tile, withdrawals) = (Tile::read(&mut self.0)?, Withdrawals::read(&mut self.0)?);
-            Patch::parts_of_tile(tile, withdrawals, Grid { rows, columns, layers }, &within, is_nonlinear == 1).map(
-                |parts| {
-                    terms = parts.2;
-                    (parts.0, parts.1)
-                },
+            Patch::parts_of_tile(
+                tile,
+                Tile::check,
+                withdrawals,
+                Grid { rows, columns, layers },
+                &within,
+                is_nonlinear == 1,
             )
+            .map(|parts| {
+                terms = parts.2;
+                (parts.0, parts.1)
+            })
         } else {
             cells = Some(self.next()?).filter(|cells| !cells.is_empty());
             match self.next::<Stack>()? {

@@ -91,6 +91,14 @@ impl Patch {
         self.cells.as_ref().map_or_else(|| self.ids.at(point), |cells| cells[point])
     }
 
+    /// The own row that has this row number, if any does.
+    pub fn own_row(&self, id: u64) -> Option<usize> {
+        match &self.entries {
+            Entries::Tile(rows) => rows.points.of_id(id).filter(|&point| point < self.own_rows()),
+            _ => self.ids[..self.own_rows()].binary_search(&id).ok(),
+        }
+    }
+
     /// The tile of an aquifer and what is withdrawn from it, if those are its very equations. See also [`tile`](Self::tile).
     pub fn stored_tile(&self) -> Option<(&Arc<Tile>, &Withdrawals)> {
         self.tile_rows().map(|rows| (&rows.tile, &rows.withdrawals))

@@ -77,6 +77,12 @@ impl Points {
         self.grid.top(row, x) + layer as u64
     }
 
+    pub fn of_id(&self, id: u64) -> Option<usize> {
+        let (tile, (row, x, layer)) = (&self.tile, self.grid.cell(id));
+        let cell = layer as usize * tile.columns.len() + tile.columns.at([row, x])?;
+        (*tile.roles.get(cell)? != Role::Inactive as u8).then(|| tile.point(cell) as usize)
+    }
+
     pub fn ids(&self) -> Vec<u64> {
         let (tile, mut ids) = (&self.tile, vec![0; self.count as usize]);
         let tops = Vec::from_iter(tile.columns.places().map(|[row, x]| self.grid.top(row, x)));
@@ -100,9 +106,14 @@ impl Points {
 }
 
 impl TileRows {
-    /// Checks a tile of this grid, which has so many points `within` each distance.
-    pub(super) fn open(tile: Tile, withdrawals: Withdrawals, grid: Grid, within: &[u32]) -> Result<Self, &'static str> {
-        let (order, tile) = (tile.check(within)?, Arc::new(tile));
+    /// Of a tile of this grid, which has so many points `within` each distance, and its columns in this order of them.
+    pub(super) fn open(
+        (tile, order): (Tile, Vec<u32>),
+        withdrawals: Withdrawals,
+        grid: Grid,
+        within: &[u32],
+    ) -> Result<Self, &'static str> {
+        let tile = Arc::new(tile);
         tile.check_withdrawals(&withdrawals)?;
         let is_inside = grid.cells() <= crate::Layout::MAX_UNKNOWNS
             && tile.layers <= grid.layers as usize
@@ -343,15 +354,20 @@ impl TileCursor<'_> {
 }
 
 impl Patch {
-    /// The ids, the entries and the terms that a tile gives a patch, once it has been checked.
+    /// The ids, the entries and the terms that a tile gives a patch, once `order` has checked it.
     pub(super) fn parts_of_tile(
         tile: Tile,
+        order: fn(&Tile, &[u32]) -> Result<Vec<u32>, &'static str>,
         withdrawals: Withdrawals,
         grid: Grid,
         within: &[u32],
         is_nonlinear: bool,
     ) -> crate::Result<(Ids, Entries, Option<Terms>)> {
-        let rows = Arc::new(TileRows::open(tile, withdrawals, grid, within).map_err(|flaw| invalid!("{flaw}"))?);
+        let rows = Arc::new(
+            order(&tile, within)
+                .and_then(|order| TileRows::open((tile, order), withdrawals, grid, within))
+                .map_err(|flaw| invalid!("{flaw}"))?,
+        );
         ensure!(is_nonlinear || rows.is_linear, "the model has changed since it was loaded");
         let terms =
             is_nonlinear.then(|| Terms { kind: &Groundwater, numbers: Numbers::Tile(rows.clone()), forced: None });

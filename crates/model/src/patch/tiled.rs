@@ -125,8 +125,14 @@ impl<'a> TilePoints<'a> {
         let tile = freewheel_groundwater::Tile::assemble(ground, columns, size, formulation)
             .map_err(|(at, flaw)| refuse(at, &flaw))?;
         let is_nonlinear = self.layout.nonlinear.is_some();
-        let (ids, entries, terms) =
-            Patch::parts_of_tile(tile, Default::default(), self.grid, &self.within, is_nonlinear)?;
+        let (ids, entries, terms) = Patch::parts_of_tile(
+            tile,
+            freewheel_groundwater::Tile::order,
+            Default::default(),
+            self.grid,
+            &self.within,
+            is_nonlinear,
+        )?;
         Ok(Patch { ids, terms, ..self.with_entries(entries) })
     }
 

@@ -145,8 +145,7 @@ impl TieredBlock {
     }
 
     fn pass_up(&mut self, part: &CoarsePart, publish: &mut Vec<Update>) {
-        let own_ids = &self.patch.ids[..self.patch.own_rows()];
-        self.coarse_rows = Some(part.points.iter().map(|point| own_ids.binary_search(&point.id).ok()).collect());
+        self.coarse_rows = Some(part.points.iter().map(|point| self.patch.own_row(point.id)).collect());
         let parent = &mut self.circle.contacts[self.patch.neighbours.len()];
         parent.expect(part.points.len());
         self.part = Payload::encoded(part);
