@@ -9,14 +9,14 @@
 use std::{
     collections::VecDeque,
     error::Error,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, PoisonError},
 };
 
 use zarrs::array::{Array, ArrayBytes, ArrayShardedExt, ArraySubset, CodecOptions};
 
 use crate::{folder::Folder, memory};
 
-/// For each variable. That is four chunks of 256 x 256 x 8 doubles.
+/// For each variable. That is four chunks of 256 x 256 x 8 doubles. A worker with much memory keeps up to four times as much.
 const KEPT_BYTES: usize = 16 << 20;
 /// Smaller chunks waste little anyway.
 const MOST_KEPT: usize = 64;
@@ -24,14 +24,18 @@ const BYTES_PER_LISTED_CHUNK: u64 = 96;
 
 type Outcome<T> = Result<T, Box<dyn Error>>;
 
-/// By their indices, with the newest last.
 #[derive(Default)]
-pub(crate) struct RecentChunks(Mutex<VecDeque<(Vec<u64>, Arc<ArrayBytes<'static>>)>>);
+pub(crate) struct RecentChunks {
+    /// By their indices, with the newest last.
+    kept: Mutex<VecDeque<(Vec<u64>, Arc<ArrayBytes<'static>>)>>,
+    /// Threads that make blocks side by side want the same chunks at once, and take turns so that only one decodes each.
+    turns: [Mutex<()>; 32],
+}
 
 impl RecentChunks {
     /// Hands over a window in runs of consecutive elements, each with its place in the window.
     pub fn read(&self, array: &Array<Folder>, window: &ArraySubset, take: &mut dyn FnMut(usize, &[u8])) -> Outcome<()> {
-        // A worker has one core.
+        // Each of a worker's threads makes a block of its own.
         let options = CodecOptions::default().with_concurrent_target(1);
         let size = array.data_type().fixed_size().ok_or("its elements vary in size")?;
         let chunks = array.chunks_in_array_subset(window)?.ok_or("its chunks do not cover it")?;
@@ -47,13 +51,8 @@ impl RecentChunks {
                 let _turn = if array.is_sharded() { None } else { memory::turn_for(whole_bytes as u64) };
                 // Such as a shard, of which only the parts that are needed are decoded.
                 (Arc::new(array.retrieve_array_subset_opt::<ArrayBytes>(&part, &options)?), &part)
-            } else if let Some(chunk) = self.find(&indices) {
-                (chunk, &whole)
             } else {
-                match array.retrieve_chunk_opt(&indices, &options)? {
-                    chunk if is_mostly(&chunk, array.fill_value().as_ne_bytes()) => (Arc::new(chunk), &whole),
-                    chunk => (self.keep(&indices, chunk), &whole),
-                }
+                (self.chunk(array, &indices, &options)?, &whole)
             };
             let ArrayBytes::Fixed(bytes) = &*bytes else { return Err("its elements vary in size".into()) };
             for_each_run(&part, [held, window], |[from, to], length| take(to, &bytes[from * size..][..length * size]));
@@ -61,14 +60,32 @@ impl RecentChunks {
         Ok(())
     }
 
+    fn chunk(
+        &self,
+        array: &Array<Folder>,
+        indices: &[u64],
+        options: &CodecOptions,
+    ) -> Outcome<Arc<ArrayBytes<'static>>> {
+        let turn = indices.iter().fold(0_u64, |turn, &index| turn.wrapping_mul(7).wrapping_add(index));
+        let _turn = self.turns[turn as usize % self.turns.len()].lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(chunk) = self.find(indices) {
+            return Ok(chunk);
+        }
+        Ok(match array.retrieve_chunk_opt(indices, options)? {
+            chunk if is_mostly(&chunk, array.fill_value().as_ne_bytes()) => Arc::new(chunk),
+            chunk => self.keep(indices, chunk),
+        })
+    }
+
     fn find(&self, indices: &[u64]) -> Option<Arc<ArrayBytes<'static>>> {
-        self.0.lock().expect("no holder panics").iter().find(|(kept, _)| kept == indices).map(|(_, it)| it.clone())
+        self.kept.lock().expect("no holder panics").iter().find(|(kept, _)| kept == indices).map(|(_, it)| it.clone())
     }
 
     fn keep(&self, indices: &[u64], chunk: ArrayBytes<'static>) -> Arc<ArrayBytes<'static>> {
-        let (chunk, mut kept) = (Arc::new(chunk), self.0.lock().expect("no holder panics"));
+        let (chunk, mut kept) = (Arc::new(chunk), self.kept.lock().expect("no holder panics"));
         kept.push_back((indices.to_vec(), chunk.clone()));
-        if kept.len() > (KEPT_BYTES / chunk.size().max(1)).min(MOST_KEPT) {
+        let room = (memory::memory_limit() as usize / 128).clamp(KEPT_BYTES, 4 * KEPT_BYTES);
+        if kept.len() > (room / chunk.size().max(1)).min(MOST_KEPT) {
             kept.pop_front();
         }
         chunk

@@ -202,9 +202,12 @@ impl Decoding {
     }
 
     fn mask(&self, values: &mut [f64]) -> Result<()> {
-        // The usual marker is NaN, which is missing already.
-        for (low, high) in self.missing.iter().filter(|it| !it.is_empty()).cloned().map(RangeInclusive::into_inner) {
-            blank(values, |value| (low <= value) & (value <= high));
+        // NaN, the usual marker, is missing already. The others are rare, so one look for any of them saves a pass for each.
+        let ends = self.missing.iter().filter(|it| !it.is_empty()).map(|it| (*it.start(), *it.end()));
+        let hull = ends.clone().reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)));
+        let is_within = |(low, high): (f64, f64), value: f64| (low <= value) & (value <= high);
+        if hull.is_some_and(|hull| values.iter().fold(false, |any, &value| any | is_within(hull, value))) {
+            ends.for_each(|ends| blank(values, |value| is_within(ends, value)));
         }
         if self.valid != ALL {
             refuse_any(&self.doubtful_if_invalid, values)?;
