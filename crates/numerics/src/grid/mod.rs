@@ -35,13 +35,13 @@ macro_rules! vectorised {
 }
 use vectorised;
 
-/// A loop over `0..count` that is written out for the `usual` counts. Wide columns are loops enough in themselves.
-macro_rules! unrolled {
-    ($count:expr, [$($usual:literal),*], |$k:ident| $body:expr) => {
-        $(if N <= 16 && $count == $usual { for $k in 0..$usual { $body } } else)* { for $k in 0..$count { $body } }
+/// The body with a `count` that is a constant, if it is one of the `usual` ones. Wide columns are loops enough in themselves.
+macro_rules! knowing {
+    ($count:ident, [$($usual:literal),*], $body:expr) => {
+        $(if const { N <= 16 } && $count == $usual { let $count: usize = $usual; $body } else)* { $body }
     };
 }
-use unrolled;
+use knowing;
 
 /// The body once for each of some numbers, which are then constants. Wide columns would take too long to compile so.
 macro_rules! written_out {

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::grid::{
     Shape,
-    network::{BATCH, Column, Layers, Network, Place, Plan, Sparse, Stencils, compass::*, solve_ladders},
+    network::{BATCH, Column, Layers, Network, Place, Plan, Sparse, Stencils, compass::*, solve_ladder, solve_ladders},
     vectorised, written_out,
 };
 
@@ -104,7 +104,8 @@ vectorised! {
         for front in 0..plan.bands.len() + 2 {
             let (band, ahead) = (plan.band(front), plan.band(front + 2).all().start);
             for (i, ahead) in band.all().zip(ahead..) {
-                a.fetch(ahead);
+                a.fetch_links(ahead);
+                a.fetch_upright(ahead);
                 let ([row, column], is_on_ring) = (plan.places[i], i >= band.ring().start);
                 if (row & within != 0) & (column & within != 0) {
                 } else if chooser.status[i] == Status::Coarse {
@@ -166,7 +167,7 @@ vectorised! {
         let mut ladder = std::mem::take(&mut chooser.ladder);
         ladder.clear();
         weights.add_ladder(&mut ladder);
-        solve_ladders(&mut ladder, weights.parents.len() + 3);
+        solve_ladder(&mut ladder);
         chooser.settle(i, &mut weights, &ladder, may_stay, Status::Fine);
         chooser.ladder = ladder;
         chooser.parents = weights.parents;

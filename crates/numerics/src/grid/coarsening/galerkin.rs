@@ -92,7 +92,8 @@ vectorised! {
         let (stencils, status, within) = (a.stencils::<D>(), &elements.coarsening.status[..], 2 * a.plan.spacing - 1);
         let ahead = 2 * a.plan.widest();
         for (i, &[row, column]) in a.plan.places.iter().enumerate() {
-            stencils.fetch(i + ahead);
+            stencils.fetch_links(i + ahead);
+            stencils.fetch_upright(i + ahead);
             elements.coarsening.p.rows().fetch(i & !63, ahead + (i & 63));
             let is_regular = |direction: usize| status[stencils.beside(i)[direction] as usize] == Status::Regular;
             let is_void = |direction: usize| stencils.beside(i)[direction] as usize == a.len();

@@ -1,15 +1,23 @@
 //! Moving between a level and the next coarser one. A cell interpolates from a few coarse columns, in its own layer.
 
+use std::ops::Range;
+
 use crate::grid::{
-    network::{Column, fetch, fetch_bytes},
-    unrolled, vectorised,
+    knowing,
+    network::{Column, fetch_bytes},
+    vectorised,
 };
+
+/// About how many entries a band has.
+const AHEAD: usize = 512;
 
 pub(crate) struct Interpolation<const N: usize> {
     /// For each fine column, where its parents and their weights start, and how many they are.
     spans: Vec<[u32; 2]>,
     parents: Vec<u32>,
     weights: Vec<Column<N>>,
+    /// For each fine column, how many in a row have as many parents, with no gap between their entries.
+    runs: Vec<u8>,
     /// Every parent's number is less than this.
     width: usize,
 }
@@ -20,6 +28,7 @@ pub(crate) struct Rows<'a, const N: usize> {
     spans: &'a [[u32; 2]],
     parents: &'a [u32],
     weights: &'a [Column<N>],
+    runs: &'a [u8],
     width: usize,
 }
 
@@ -29,7 +38,7 @@ impl<const N: usize> Interpolation<N> {
         // Of four columns in even ground, one has one parent, two have two, and one has four.
         let entries = columns * 19 / 8;
         let (parents, weights) = (Vec::with_capacity(entries), Vec::with_capacity(entries));
-        Self { spans: vec![[0; 2]; columns], parents, weights, width: usize::MAX }
+        Self { spans: vec![[0; 2]; columns], parents, weights, runs: Vec::new(), width: usize::MAX }
     }
 
     #[inline(always)]
@@ -42,15 +51,19 @@ impl<const N: usize> Interpolation<N> {
         (self.spans[i], self.width) = ([start, self.parents.len() as u32 - start], usize::MAX);
     }
 
-    /// Gives each parent its new number.
+    /// Gives each parent its new number, once all rows have been set.
     pub(super) fn renumber(&mut self, numbers: &[u32]) {
         self.parents.iter_mut().for_each(|parent| *parent = numbers[*parent as usize]);
         self.width = self.parents.iter().max().map_or(0, |&last| last as usize + 1);
+        self.runs = vec![1; self.spans.len()];
+        for (i, &[[start, count], next]) in self.spans.array_windows().enumerate().rev() {
+            self.runs[i] = if next == [start + count, count] { self.runs[i + 1].saturating_add(1) } else { 1 };
+        }
     }
 
     #[inline(always)]
     pub fn rows(&self) -> Rows<'_, N> {
-        Rows { spans: &self.spans, parents: &self.parents, weights: &self.weights, width: self.width }
+        Rows { spans: &self.spans, parents: &self.parents, weights: &self.weights, runs: &self.runs, width: self.width }
     }
 
     /// The coarse columns that a fine one interpolates from, and their weights.
@@ -95,27 +108,73 @@ impl<'a, const N: usize> Rows<'a, N> {
         self.spans[i][1] as usize
     }
 
-    /// One column of `P coarse`.
+    /// The first columns of some that are a run, and all their entries.
     #[inline(always)]
-    pub fn prolong(&self, i: usize, coarse: &[Column<N>]) -> Column<N> {
-        assert!(coarse.len() >= self.width);
-        let ((parents, weights), mut sum) = (self.entries(i), Column([-0.0; N]));
-        unrolled!(parents.len(), [1, 2, 4], |k| {
-            // SAFETY: every parent is less than the width.
-            sum += weights[k] * unsafe { *coarse.get_unchecked(parents[k] as usize) }
-        });
-        sum
+    fn run(&self, columns: &Range<usize>) -> (usize, usize, &'a [u32], &'a [Column<N>]) {
+        let ([start, count], length) =
+            (self.spans[columns.start], usize::from(self.runs[columns.start]).min(columns.len()));
+        let span = start as usize..start as usize + length * count as usize;
+        (length, count as usize, &self.parents[span.clone()], &self.weights[span])
     }
 
-    /// Adds one column's part of `Pᵀ fine`.
+    /// Hands over some columns of `P coarse`.
+    #[inline(always)]
+    pub fn prolong(&self, mut columns: Range<usize>, coarse: &[Column<N>], mut put: impl FnMut(usize, Column<N>)) {
+        assert!(coarse.len() >= self.width);
+        while !columns.is_empty() {
+            let (length, count, parents, weights) = self.run(&columns);
+            knowing!(
+                count,
+                [1, 2, 4],
+                for k in 0..length {
+                    let mut sum = Column([-0.0; N]);
+                    fetch_bytes(weights.as_ptr().wrapping_add(k * count + AHEAD), count * size_of::<Column<N>>());
+                    for entry in k * count..(k + 1) * count {
+                        // SAFETY: the run has so many entries, and every parent is less than the width.
+                        sum += unsafe {
+                            *weights.get_unchecked(entry)
+                                * *coarse.get_unchecked(*parents.get_unchecked(entry) as usize)
+                        };
+                    }
+                    put(columns.start + k, sum);
+                }
+            );
+            columns.start += length;
+        }
+    }
+
+    /// Adds some columns' part of `Pᵀ fine`, given theirs of `fine` from the `first` on.
+    #[inline(always)]
+    pub fn restrict_from(&self, first: usize, fine: &[Column<N>], coarse: &mut [Column<N>], meanwhile: impl Fn(usize)) {
+        assert!(coarse.len() >= self.width);
+        let mut columns = first..first + fine.len();
+        while !columns.is_empty() {
+            let (length, count, parents, weights) = self.run(&columns);
+            knowing!(
+                count,
+                [1, 2, 4],
+                for (k, &fine) in fine[columns.start - first..][..length].iter().enumerate() {
+                    meanwhile(columns.start + k);
+                    for entry in k * count..(k + 1) * count {
+                        // SAFETY: as above.
+                        unsafe {
+                            *coarse.get_unchecked_mut(*parents.get_unchecked(entry) as usize) +=
+                                *weights.get_unchecked(entry) * fine
+                        };
+                    }
+                }
+            );
+            columns.start += length;
+        }
+    }
+
+    /// The same for one column.
     #[inline(always)]
     pub fn restrict(&self, i: usize, fine: Column<N>, coarse: &mut [Column<N>]) {
-        assert!(coarse.len() >= self.width);
         let (parents, weights) = self.entries(i);
-        unrolled!(parents.len(), [1, 2, 4], |k| {
-            // SAFETY: every parent is less than the width.
-            *unsafe { coarse.get_unchecked_mut(parents[k] as usize) } += weights[k] * fine
-        });
+        for (&parent, &weight) in parents.iter().zip(weights) {
+            coarse[parent as usize] += weight * fine;
+        }
     }
 
     /// Starts to fetch about the row that lies so far after a `known` one. Weights come nearly in the order of their columns.
@@ -128,19 +187,12 @@ impl<'a, const N: usize> Rows<'a, N> {
 
 vectorised! {
     fn prolong_all<const N: usize>(p: &Interpolation<N>, fine: &mut [Column<N>], coarse: &[Column<N>]) {
-        let p = p.rows();
-        for (i, fine) in fine[..p.spans.len()].iter_mut().enumerate() {
-            *fine = p.prolong(i, coarse);
-        }
+        p.rows().prolong(0..p.spans.len(), coarse, #[inline(always)] |i, value| fine[i] = value);
     }
 
     fn restrict_all<const N: usize>(p: &Interpolation<N>, coarse: &mut [Column<N>], fine: &[Column<N>]) {
         coarse.fill(Column::ZERO);
         let p = p.rows();
-        for (i, &value) in fine.iter().enumerate() {
-            p.fetch(i & !63, 256 + (i & 63));
-            fetch(fine, i + 256);
-            p.restrict(i, value, coarse);
-        }
+        p.restrict_from(0, fine, coarse, #[inline(always)] |i| p.fetch(i, AHEAD / 2));
     }
 }

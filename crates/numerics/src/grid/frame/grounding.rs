@@ -12,9 +12,9 @@ use crate::grid::{
     coarsening::{Interpolation, Rim},
     cycle::{Finest, Multigrid, Restricted, Stage},
     network::{
-        Column, Network, Sparse, Stencils,
+        BATCH, Column, Network, Sparse, Stencils,
         compass::{EIGHT, FOUR},
-        heads,
+        solve_ladders,
     },
     vectorised,
 };
@@ -118,15 +118,26 @@ impl<const N: usize> Ledger<N> {
         [Column::by_layer(|k| all[k] as f32).max(Column::ZERO), Column::by_layer(|k| own[k] as f32).max(Column::ZERO)]
     }
 
-    /// What column `i`'s weights must be multiplied by, now that it has this `extra` ground.
+    /// What some columns' weights must be multiplied by, now that they have this extra ground.
     #[inline(always)]
-    fn rescale<const D: usize>(&mut self, a: Stencils<N, D>, i: usize, extra: Column<N>) -> Column<N> {
-        let mut scale = Column::ONE;
-        if Column::ZERO.falls_below(extra) {
+    fn rescale<const D: usize>(
+        &mut self,
+        a: Stencils<N, D>,
+        stays: &[bool],
+        batch: &[(usize, Extra<N>)],
+    ) -> [Column<N>; BATCH] {
+        let (mut ladders, mut factors) = ([[Column::ZERO; 3]; BATCH], [Column::ONE; BATCH]);
+        for (ladder, &(i, [extra, _])) in ladders.iter_mut().zip(batch) {
             let links = a.sideways(i);
-            scale = heads(links + extra, a.below[i], links).max(Column([LEAST_SCALE; N]));
+            *ladder = [links + extra, a.below[i], links];
         }
-        scale / std::mem::replace(&mut self.scales[i], scale)
+        solve_ladders(ladders[..batch.len()].as_flattened_mut(), 3);
+        for (k, &(i, [extra, _])) in batch.iter().enumerate().filter(|(_, (i, _))| !stays[*i]) {
+            let scale =
+                if Column::ZERO.falls_below(extra) { ladders[k][2].max(Column([LEAST_SCALE; N])) } else { Column::ONE };
+            factors[k] = scale / std::mem::replace(&mut self.scales[i], scale);
+        }
+        factors
     }
 
     /// Gives the parents here of a finer column its extra ground, or with a `sign` of −1 takes that back.
@@ -160,31 +171,37 @@ vectorised! {
         (r, shape): (&[Column<N>], &Shape),
         restricted: Restricted<N>,
     ) {
-        for i in 0..stays.len() {
-            if !std::mem::take(&mut ledger.has_changed[i]) {
-                continue;
+        let changed = Vec::from_iter((0..stays.len()).filter(|&i| std::mem::take(&mut ledger.has_changed[i])));
+        let mut batch = Vec::with_capacity(BATCH);
+        for columns in changed.chunks(BATCH) {
+            batch.clear();
+            for &i in columns {
+                batch.push((i, ledger.extra_on_finest(finest, i)));
             }
-            let extra = ledger.extra_on_finest(finest, i);
-            if !stays[i] {
-                let factors = ledger.rescale(finest.a.stencils::<FOUR>(), i, extra[0]);
+            let factors = ledger.rescale(finest.a.stencils::<FOUR>(), stays, &batch);
+            for (&(i, extra), &factors) in batch.iter().zip(&factors) {
                 if finest.is_own[i] || !shape.is_on_ring(finest.a.plan.places[i]) {
                     finest.p.rows().restrict(i, r[i] * factors - r[i], restricted[usize::from(finest.is_own[i])]);
                 }
                 finest.p.scale(i, factors);
+                below.give(&finest.p, i, extra, 1.0);
             }
-            below.give(&finest.p, i, extra, 1.0);
         }
     }
 
     fn follow_stage<const N: usize>(ledger: &mut Ledger<N>, stage: &mut Stage<N>, stays: &[bool], below: &mut Ledger<N>) {
-        for (i, old) in ledger.take_changed() {
-            let new = ledger.extra(i);
-            below.give(&stage.p, i, old, -1.0);
-            stage.level.a.ground[i] = ledger.built.get(i) + new[0];
-            if !stays[i] {
-                stage.p.scale(i, ledger.rescale(stage.level.a.stencils::<EIGHT>(), i, new[0]));
+        let mut changed = ledger.take_changed();
+        for batch in changed.chunks_mut(BATCH) {
+            for (i, extra) in &mut *batch {
+                below.give(&stage.p, *i, std::mem::replace(extra, ledger.extra(*i)), -1.0);
+                stage.level.a.ground[*i] = ledger.built.get(*i) + extra[0];
             }
-            below.give(&stage.p, i, new, 1.0);
+            let factors = ledger.rescale(stage.level.a.stencils::<EIGHT>(), stays, batch);
+            for (&(i, extra), &factors) in batch.iter().zip(&factors) {
+                stage.p.scale(i, factors);
+                below.give(&stage.p, i, extra, 1.0);
+            }
         }
+        stage.level.factor(changed.iter().map(|&(i, _)| i));
     }
 }

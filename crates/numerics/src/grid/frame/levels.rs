@@ -158,7 +158,7 @@ impl<const N: usize> AnyLevels for Levels<N> {
     }
 
     fn follow_changes(&mut self, changes: &[(u32, [f32; 2])]) -> f64 {
-        let (Finest { a, p, is_own }, on_overlap) = (&self.finest, &mut self.coarser.first().b);
+        let (Finest { a, p, is_own, .. }, on_overlap) = (&self.finest, &mut self.coarser.first().b);
         let mut added = 0.0;
         for &(slot, [old, new]) in changes {
             let (i, layer) = (slot as usize / N, slot as usize % N);

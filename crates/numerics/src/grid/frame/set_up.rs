@@ -71,7 +71,7 @@ fn build<const N: usize>(shape: Shape, plan: Plan, neighbours: &[Shape], read: R
         a.plan.ring().flat_map(|outside| a.edges_of(outside).map(move |(inside, edge)| [outside, inside, edge]));
     let inlets = inlets.filter(|&[_, inside, _]| !shape.is_on_ring(a.plan.places[inside])).collect();
     let is_own = a.plan.places.iter().map(|&place| shape.owns(place)).collect();
-    let (finest, own_residual) = (Finest { a, p, is_own }, coarser.first().b.clone());
+    let (finest, own_residual) = (Finest { widest: a.plan.widest(), a, p, is_own }, coarser.first().b.clone());
     expect_floats(3);
     Some(Frame {
         x: vec![0.0; slots],

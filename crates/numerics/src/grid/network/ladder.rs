@@ -4,10 +4,10 @@
 //! different widths get the same bits.
 //!
 //! In elimination each layer waits for the one above. So ladders are solved in batches, which are turned on their side to have one
-//! column in each lane. That is as quick as reading pivots that were kept, so none are.
+//! column in each lane.
 //!
 //! A ladder is a slice: the conductances to given heads, those below, and then any number of inflows. Solving it turns each of
-//! the inflows into the heads that it raises.
+//! the inflows into the heads that it raises. If it has none, its first part becomes its inverse pivots.
 
 use super::{Column, TINY, lanes::needs_avx2};
 use crate::grid::vectorised;
@@ -31,14 +31,49 @@ vectorised! {
             }
         }
     }
+
+    /// One ladder by itself. It rounds otherwise than a batch does.
+    pub(crate) fn solve_ladder<const N: usize>(ladder: &mut [Column<N>]) {
+        let [tied, below, inflows @ ..] = ladder else { return };
+        let mut factors = [*tied, *below];
+        eliminate::<N, 1>(&mut factors, 2);
+        for inflows in inflows {
+            *inflows = substituted(*below, factors[0], *inflows);
+        }
+    }
 }
 
-/// One ladder by itself.
+/// The same for one inflow.
 #[inline(always)]
 pub(crate) fn heads<const N: usize>(tied: Column<N>, below: Column<N>, inflows: Column<N>) -> Column<N> {
     let mut ladder = [tied, below, inflows];
-    solve_ladders(&mut ladder, 3);
+    solve_ladder(&mut ladder);
     ladder[2]
+}
+
+/// The same from pivots that were kept. Both substitutions are prefix sums, which take log₂ N vector steps.
+#[inline(always)]
+#[allow(unused_assignments, reason = "the last step needs no further ratios")]
+pub(crate) fn substituted<const N: usize>(
+    below: Column<N>,
+    inverse_pivots: Column<N>,
+    mut sums: Column<N>,
+) -> Column<N> {
+    // Written out, so that each shift is a shuffle that is known when compiling. A loop would go through memory.
+    macro_rules! over {
+        ($($steps:literal),*) => {
+            let mut ratios = below * inverse_pivots;
+            $(if const { $steps < N } {
+                (sums, ratios) = (sums + (ratios * sums).lowered($steps), ratios * ratios.raised($steps));
+            })*
+            (sums, ratios) = (sums * inverse_pivots, below * inverse_pivots);
+            $(if const { $steps < N } {
+                (sums, ratios) = (sums + ratios * sums.raised($steps), ratios * ratios.raised($steps));
+            })*
+        };
+    }
+    over!(1, 2, 4, 8, 16, 32);
+    sums
 }
 
 /// At most `L` ladders.
@@ -54,6 +89,9 @@ fn eliminate<const N: usize, const L: usize>(ladders: &mut [Column<N>], length: 
         *inverse = Column([TINY; L]).less_than(tied + below) / (tied + below).nonzero();
         *ratio = below * *inverse;
         from_above = tied * *ratio;
+    }
+    if length == 2 {
+        put_back(&inverses, ladders, &starts);
     }
     for inflows in 2..length {
         let (mut sums, mut carried) = (across(&ladders[inflows..], &starts), Column::ZERO);

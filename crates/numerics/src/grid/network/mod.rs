@@ -17,7 +17,7 @@ mod sparse;
 mod stencil;
 
 pub(crate) use column::{Column, TINY};
-pub(crate) use ladder::{BATCH, heads, solve_ladders};
+pub(crate) use ladder::{BATCH, heads, solve_ladder, solve_ladders, substituted};
 pub(crate) use lanes::{can_run, in_lanes};
 pub(crate) use layers::Layers;
 pub use plan::{Place, Plan};
@@ -44,7 +44,8 @@ pub(crate) mod compass {
 /// Starts to fetch an element of an array, if it has one there.
 ///
 /// A pass reads a dozen arrays, each in short bursts. The processor's own prefetcher would start anew on every burst. So while a
-/// pass does its arithmetic on one band, it fetches all that it will need for one further on.
+/// pass does its arithmetic on one band, it fetches all that it will need for one further on. A core can wait for only a dozen
+/// lines at once, so each of the pass's loops takes a share.
 #[inline(always)]
 pub(crate) fn fetch<T>(array: &[T], i: usize) {
     fetch_bytes(array.as_ptr().wrapping_add(i), size_of::<T>());

@@ -1,7 +1,5 @@
 //! A network as its kernels read it: with its number of directions known when compiling, and no index checked twice.
 
-use std::ops::Range;
-
 use super::{Column, Link, Network, compass::FOUR, fetch, fetch_bytes};
 use crate::grid::written_out;
 
@@ -43,13 +41,6 @@ impl<'a, const N: usize, const D: usize> Stencils<'a, N, D> {
         D > FOUR && self.starts[i] != self.starts[i + 1]
     }
 
-    /// Whether a listed link leads from a column to any of some others.
-    #[inline(always)]
-    pub fn is_listed_with(&self, i: usize, others: Range<usize>) -> bool {
-        let links = &self.listed[self.starts[i] as usize..self.starts[i + 1] as usize];
-        links.iter().any(|link| others.contains(&(link.to as usize)))
-    }
-
     /// The conductance in a direction.
     #[inline(always)]
     pub fn towards(&self, i: usize, direction: usize) -> Column<N> {
@@ -59,11 +50,16 @@ impl<'a, const N: usize, const D: usize> Stencils<'a, N, D> {
         unsafe { *self.edges.get_unchecked(holder * (D / 2) + direction / 2) }
     }
 
-    /// Starts to fetch a column.
+    /// Starts to fetch a column's links.
     #[inline(always)]
-    pub fn fetch(&self, i: usize) {
+    pub fn fetch_links(&self, i: usize) {
         fetch(self.beside, i);
         fetch_bytes(self.edges.as_ptr().wrapping_add(i * (D / 2)), D / 2 * size_of::<Column<N>>());
+    }
+
+    /// The same for the rest of it.
+    #[inline(always)]
+    pub fn fetch_upright(&self, i: usize) {
         fetch(self.below, i);
         fetch(self.ground, i);
     }
