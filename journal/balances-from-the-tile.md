@@ -31,8 +31,11 @@ Processor-ns an active cell for a sweep, by `rehearse` on a province of 3.6 mill
 | The pass by itself after the cycle, its results copied into the old frame | 158 | not comparable |
 | Fused with the cycle, on a frame that keeps no pivots | 98 | 31 |
 | Turning four layers of four columns at once, and fetching the next row a few lines at a time | 97 | 29 |
+| Stored tiles, in place of converted ones | 95 | 28 |
+| Fetching into the second cache, and not the first | 90 | 27 |
 
 The third row has the frame's own gains in it too. Asking for a whole row's lines at once had only moved the wait into the prefetches. Spread through the turning, they took about an eighth off what is outside the frame, by the profile, and less by the clock.
+The last row took a sixth off the turning. The rest of its gain is noise, since the frame's part fell too.
 
 Strays are solved from the laws, with a cell's four sides in four lanes and a bracket in place of the secant. All of that costs under 3 ns a sweep. The rule changed too: a cell strays by one sweep's move, and no longer by the sum of several.
 
@@ -54,6 +57,11 @@ In time steps, 14 models of `bench/regional` (seeds 14 to 20 and 35 to 41) took 
 
 The pass reads 25 bytes a slot and about 125 for each cell with a water table and a drain, which is 77 bytes an active cell of the province. At 12 GB/s that is 6.4 ns. Scaled by 59 over 139, it takes about 12.
 Turning the rows, with the fetching, is a third of that, the linear faces a fifth, the water table and the lists a quarter, and strays and slopes the rest.
+
+Set-up fell from 910 ns a cell to 450, nearly all of which is now the frame's. Fetching a row ahead while it reads the tile took that reading from 35 or 40 ns to 28.
+
+By `heaptrack`, the same rehearsal peaks at 260 bytes an active cell, overlap included. The tile has about 55, the frame 125, and the right-hand side 10. All that replaces the old forms is 16:
+slopes, anchors and staleness 8, and the right-hand side by layers and each column's neighbours 4 each. The rest is the tops, the patches' lists, and the rehearsal's own copies.
 
 ## Two things found on the way
 

@@ -5,8 +5,6 @@
 
 use std::ops::Range;
 
-use freewheel_numerics::prefetch;
-
 const LINE: usize = 64;
 
 #[derive(Default)]
@@ -41,7 +39,7 @@ impl Ahead {
         }
         let end = self.current.end.min(self.current.start + self.bytes_a_step);
         while self.current.start < end {
-            prefetch(self.current.start as *const u8);
+            fetch(self.current.start);
             self.current.start += LINE;
         }
     }
@@ -50,4 +48,15 @@ impl Ahead {
         self.wanted.clear();
         self.bytes = 0;
     }
+}
+
+/// Into the second cache only. A row is larger than the first, and would drive the one in hand out of it.
+#[inline(always)]
+fn fetch(address: usize) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch is a hint that takes any address, and every x86-64 processor has it.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(address as *const i8, std::arch::x86_64::_MM_HINT_T1);
+    }
+    let _ = address;
 }
