@@ -37,6 +37,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [networks.md](networks.md) | Aggregates in front of it, for a third of the set-up |
 | [runaways.md](runaways.md) | Why the tiers diverged, twice, and the brake |
 | [upper-tiers.md](upper-tiers.md) | Middle blocks and tops |
+| [cheap-tiers.md](cheap-tiers.md) | Cheaper cycles above the blocks, revisions that build nothing again, and why set-up is still a barrier |
 | [tall-trees.md](tall-trees.md) | Rehearsing four tiers, an estimate that holds under them, and why drains are not opened gradually |
 | [successors-guesses-and-rounding.md](successors-guesses-and-rounding.md) | Joining a run late, warm starts, and the floor |
 | [the-floor.md](the-floor.md) | Rounding that makes water, and why the dead band went |
