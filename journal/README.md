@@ -26,6 +26,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | The numerics | |
 | --- | --- |
 | [columns.md](columns.md) | Multigrid on a graph of columns, for coasts and islands: the main job's path |
+| [dense-levels.md](dense-levels.md) | Dense sheets in its place: three times as fast with one layer, no faster with eight, and kept as a patch |
 | [thin-channels.md](thin-channels.md) | Why gravel in clay stalled it: four faults, none of them in the blocks |
 | [frame-set-up.md](frame-set-up.md) | What its set-up and its cycle cost, for any number of layers |
 | [frame-instructions.md](frame-instructions.md) | Fixed neighbours, regular squares and explicit vectors, and why its cycle hardly gained |
