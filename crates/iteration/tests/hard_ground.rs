@@ -89,3 +89,28 @@ fn hundreds_of_islets_are_each_held_by_the_sea() {
         .with("recharge", &[], |_| 5e-4);
     assert_solved_within(30.0, &store, &[1, 4]);
 }
+
+/// Lenses of gravel in tight rock, under stiff drains.
+fn rolling_land() -> Store {
+    drained(160, &[5.0, 50.0], 1e6, |y, x| 800.0 + 15.0 * waves(y, x, 14.0))
+        .with("k", PLAN, |[y, x, _]| 10.0_f64.powf(waves(x, y, 11.0).round()))
+        .with("recharge", &[], |_| 2e-5)
+}
+
+#[test]
+fn most_drains_turn_off_within_a_cold_starts_first_sweeps() {
+    assert_solved_within(1.0, &rolling_land(), &[1, 4]);
+}
+
+#[test]
+fn a_run_that_is_given_up_while_the_drains_open_leaves_the_next_the_true_equations() {
+    let mut rehearsal = rehearsal(&rolling_land(), 4);
+    assert!(rehearsal.solve(1e-7, 2.0).residual <= 1e-7);
+    let (answer, rhs) = (rehearsal.values(), rolling_land().parts(4).rhs);
+    rehearsal.begin(rhs.clone(), |_| None);
+    while rehearsal.members[&block(0)].sweeps < 2 {
+        rehearsal.run_for(0.005);
+    }
+    rehearsal.begin(rhs, |block| Some(answer[block].clone()));
+    assert!(rehearsal.worst_residual_over(0.3) <= 1e-5);
+}

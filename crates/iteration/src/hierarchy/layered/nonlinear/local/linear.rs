@@ -5,9 +5,8 @@
 
 use super::flows::Flows;
 
-/// A solve ends once this part of the residual is left, or after so many steps.
-const LINEAR_REDUCTION: f64 = 0.03;
-const MOST_LINEAR_STEPS: usize = 20;
+/// A solve ends once this part of the residual is left.
+const LINEAR_REDUCTION: f64 = 0.1;
 /// This part of the fill that a factorisation drops is taken off the pivots, so that it nearly conserves water (Gustafsson, 1978).
 const COMPENSATION: f64 = 0.95;
 
@@ -69,7 +68,7 @@ impl Linear {
     }
 
     /// Stabilised biconjugate gradients (van der Vorst, 1992). Leaves the iterate whose residuals have the least sum of sizes.
-    pub fn solve(&mut self, b: &[f64], best: &mut Vec<f64>) {
+    pub fn solve(&mut self, b: &[f64], most_steps: usize, best: &mut Vec<f64>) {
         let (factors, b) = (&self.factors, &b[..self.factors.diagonal.len()]);
         for vector in self.vectors.iter_mut().chain([&mut *best]) {
             vector.clear();
@@ -90,7 +89,7 @@ impl Linear {
             }
             !(left > LINEAR_REDUCTION)
         };
-        for _ in 0..MOST_LINEAR_STEPS {
+        for _ in 0..most_steps {
             factors.precondition_and_multiply(p, z, v);
             let alpha = rho / dot(shadow, v);
             add(x, alpha, z);

@@ -76,18 +76,14 @@ impl LocalSolves {
     pub fn solve(&mut self, system: &System, x: &mut [f64], before: &[f64], span: f64) {
         ROOM.with_borrow_mut(|newton| {
             for part in &mut self.region.parts {
-                newton.flows.excerpt.copy(system, &part.columns);
-                newton.flows.read(x);
-                let rows = newton.flows.excerpt.free_rows.clone();
-                let slots = Vec::from_iter(newton.flows.excerpt.rows[rows.clone()].iter().map(|row| row.slot as usize));
-                newton.solve(slots.iter().map(|&slot| before[slot]), &mut part.radius, span);
-                slots
-                    .iter()
-                    .zip(&newton.flows.heads[rows])
-                    .filter(|(_, head)| head.is_finite())
-                    .for_each(|(&slot, &head)| x[slot] = head);
+                newton.solve(system, part, x, before, span);
             }
         });
+    }
+
+    /// One that was made on other equations says nothing of the ground.
+    pub fn excuse_sweep(&mut self) {
+        self.progress.excuse();
     }
 
     /// Takes the residual that a sweep has left, its squared norm, and that of what news had added before it.
@@ -99,7 +95,7 @@ impl LocalSolves {
         };
         let widen = |room: &mut Newton| Choice { system, x, r, flows: &mut room.flows }.widen(&self.region, setbacks);
         if let Some(chosen) = ROOM.with_borrow_mut(widen) {
-            self.region = Region::new(system, chosen);
+            self.region = Region::new(system, x, chosen);
         }
     }
 }

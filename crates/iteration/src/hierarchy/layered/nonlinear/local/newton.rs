@@ -4,11 +4,14 @@
 //! one column exactly only hands its residual to its neighbours, or to a boundary, and cannot raise that sum. Each step is followed
 //! by [such solves](super::columns), and is judged by the imbalance that they leave.
 
-use super::{columns::Relaxation, flows::Flows, linear::Linear};
+use super::{System, columns::Relaxation, flows::Flows, linear::Linear, region::Part};
 
 /// A part is solved once this much of its imbalance is left. The next cycle moves its surroundings anyway.
 const REDUCTION: f64 = 0.1;
-const MOST_STEPS: usize = 4;
+/// It gets up to so many steps, each with so many of the linear solver's. As a rule the first is enough.
+const MOST_STEPS: [usize; 4] = [3, 20, 20, 20];
+/// A column is solved by itself if it has this many times its share of the imbalance: before the first step, and after each.
+const OUTSTANDING: [f64; 2] = [10.0, 3.0];
 /// A step may raise the imbalance by this factor. A pond that fills gains nothing until it spills, and must be let fill.
 const MOST_RISE: f64 = 1.2;
 /// Any other is cut to this part, up to so many times.
@@ -26,26 +29,30 @@ pub(super) struct Newton {
 }
 
 impl Newton {
-    /// Improves the heads that have been read, or starts from the `other` ones if those are better. No step moves a head by more than
-    /// the `radius`, which follows how the steps fare. `span` is about how far the heads differ across the frame.
-    pub fn solve(&mut self, other: impl Iterator<Item = f64>, radius: &mut f64, span: f64) {
-        let rows = self.flows.excerpt.free_rows.clone();
-        self.flows.heads.clone_into(&mut self.from);
-        self.flows.heads[rows.clone()].iter_mut().zip(other).for_each(|(head, other)| *head = other);
-        let of_other = self.flows.evaluate();
-        std::mem::swap(&mut self.flows.heads, &mut self.from);
-        let mut imbalance = self.flows.evaluate();
-        if !(imbalance <= of_other) {
-            imbalance = self.go_back();
+    /// Improves a part's heads in `x`, or starts from those `before` the cycle if they are better. `span` is about how far the heads
+    /// differ across the frame.
+    pub fn solve(&mut self, system: &System, part: &mut Part, x: &mut [f64], before: &[f64], span: f64) {
+        self.flows.excerpt.copy(system, &part.columns);
+        self.flows.read(x);
+        let (rows, mut imbalance) = (self.flows.excerpt.free_rows.clone(), self.flows.evaluate());
+        if !(imbalance <= part.imbalance) {
+            self.flows.heads.clone_into(&mut self.from);
+            rows.clone().for_each(|i| self.flows.heads[i] = before[self.flows.excerpt.rows[i].slot as usize]);
+            let of_before = self.flows.evaluate();
+            imbalance = if imbalance <= of_before { self.go_back() } else { of_before };
         }
+        (part.imbalance, part.radius) = (imbalance, span.min(2.0 * part.radius));
         let enough = REDUCTION * imbalance;
-        (imbalance, *radius) = (self.relax(imbalance, span), span.min(2.0 * *radius));
-        for _ in 0..MOST_STEPS {
-            if !(imbalance > enough && imbalance > self.linear.factor(&self.flows, *radius)) {
+        imbalance = self.relax(OUTSTANDING[0] * imbalance, span);
+        for most_linear_steps in MOST_STEPS {
+            if !(imbalance > enough && imbalance > self.linear.factor(&self.flows, part.radius)) {
                 break;
             }
-            self.linear.solve(&self.flows.residuals, &mut self.step);
-            imbalance = self.take(imbalance, enough, radius, span);
+            self.linear.solve(&self.flows.residuals, most_linear_steps, &mut self.step);
+            imbalance = self.take(imbalance, enough, &mut part.radius, span);
+        }
+        for i in rows.filter(|&i| self.flows.heads[i].is_finite()) {
+            x[self.flows.excerpt.rows[i].slot as usize] = self.flows.heads[i];
         }
     }
 
@@ -58,7 +65,7 @@ impl Newton {
             let heads = self.flows.heads.iter_mut().zip(&self.from).zip(&self.step);
             heads.for_each(|((head, from), rise)| *head = from + rise.min(reach).max(-reach));
             let left = self.flows.evaluate();
-            let left = if left > enough { self.relax(left.min(imbalance), span) } else { left };
+            let left = if left > enough { self.relax(OUTSTANDING[1] * left.min(imbalance), span) } else { left };
             if left <= MOST_RISE * imbalance {
                 *radius *= if cuts == 0 && left < imbalance { 2.0 } else { 1.0 };
                 return left;

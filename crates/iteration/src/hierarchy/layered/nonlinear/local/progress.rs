@@ -29,6 +29,10 @@ pub(super) struct Progress {
 }
 
 impl Progress {
+    pub fn excuse(&mut self) {
+        self.sweeps += 1;
+    }
+
     pub fn judge(&mut self, residual_squared: f64, news_squared: f64) -> Verdict {
         self.sweeps += 1;
         // The bound keeps one sweep with no news from deciding.

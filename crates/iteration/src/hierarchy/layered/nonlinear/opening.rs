@@ -1,0 +1,90 @@
+//! Opening the drains over a cold start's first sweeps: continuation in the penalty.
+//!
+//! A start has every drain on, and a stiff drain holds its cell until its neighbours have let go. So drains turn off a row at a
+//! time. Soft ones let the heads fall under them all at once. Only the block's own sweeps see this, and it needs no message.
+//!
+//! A drain is as soft as lets its cell *rise* by so much under the rain. Softer ones would flood tight rock, and the fall from
+//! there would undershoot them all. journal/opening-drains.md has the measurements.
+
+use std::sync::Arc;
+
+use freewheel_groundwater::{Tile, tile::Boundaries};
+
+/// The first rise is this many times what the land falls from one cell to the next.
+const FIRST_RISE: f64 = 5.0;
+/// Each of so many sweeps divides it by this.
+const SWEEPS: u32 = 6;
+const STIFFENING: f64 = 5.0;
+
+pub(super) struct Opening {
+    true_tile: Arc<Tile>,
+    /// The mean of what the cells with drains are given.
+    rain: f64,
+    rise: f64,
+    sweeps: u32,
+}
+
+impl Opening {
+    /// `b` is by layer and column. A time step needs none, since it starts from the heads before it.
+    pub fn new(tile: &Arc<Tile>, b: &[Vec<f64>]) -> Option<Self> {
+        let (mut rains, mut falls, mut last) = (Mean::default(), Mean::default(), None);
+        for_each_drain(tile, b, |at, rain| {
+            let (cell, stage) = (tile.boundaries.cell[at], tile.boundaries.stage[at]);
+            let west =
+                last.replace((cell, stage)).filter(|&(west, _)| west + 1 == cell && tile.east[west as usize] > 0.0);
+            west.into_iter().for_each(|(_, west)| falls.add((stage - west).abs()));
+            rains.add(rain);
+        });
+        let (rain, rise) = (rains.value(), FIRST_RISE * falls.value());
+        (tile.storage.is_none() && (rain / rise).is_normal()).then(|| Self {
+            true_tile: Arc::clone(tile),
+            rain,
+            rise,
+            sweeps: 0,
+        })
+    }
+
+    pub fn into_true_tile(self) -> Arc<Tile> {
+        self.true_tile
+    }
+
+    /// The tile for the next balances, unless that is to be the true one.
+    pub fn next(&mut self, b: &[Vec<f64>]) -> Option<Tile> {
+        let (tile, per_rise) = (&*self.true_tile, self.rise.recip());
+        (self.rise, self.sweeps) = (self.rise / STIFFENING, self.sweeps + 1);
+        (self.sweeps <= SWEEPS).then(|| {
+            let mut conductance = tile.boundaries.conductance.to_vec();
+            for_each_drain(tile, b, |at, rain| conductance[at] = conductance[at].min(rain.max(self.rain) * per_rise));
+            Tile {
+                boundaries: Boundaries { conductance: conductance.into(), ..tile.boundaries.clone() },
+                ..tile.clone()
+            }
+        })
+    }
+}
+
+/// Calls `visit` with each one's place among the boundaries, and what its cell is given.
+fn for_each_drain(tile: &Tile, b: &[Vec<f64>], mut visit: impl FnMut(usize, f64)) {
+    let (Boundaries { cell, stage, floor, .. }, count) = (&tile.boundaries, tile.columns.len() as u32);
+    for (at, ((&cell, stage), floor)) in cell.iter().zip(stage.iter()).zip(floor.iter()).enumerate() {
+        if stage == floor {
+            visit(at, b[(cell / count) as usize].get((cell % count) as usize).map_or(0.0, |b| b.max(0.0)));
+        }
+    }
+}
+
+#[derive(Default)]
+struct Mean {
+    sum: f64,
+    count: f64,
+}
+
+impl Mean {
+    fn add(&mut self, value: f64) {
+        (self.sum, self.count) = (self.sum + value, self.count + 1.0);
+    }
+
+    fn value(&self) -> f64 {
+        self.sum / self.count
+    }
+}
