@@ -40,12 +40,15 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [upper-tiers.md](upper-tiers.md) | Middle blocks and tops |
 | [cheap-tiers.md](cheap-tiers.md) | Cheaper cycles above the blocks, revisions that build nothing again, and why set-up is still a barrier |
 | [tall-trees.md](tall-trees.md) | Rehearsing four tiers, an estimate that holds under them, and why drains are not opened gradually |
+| [tall-trees.md](tall-trees.md) | Rehearsing four tiers, an estimate that holds under them, and a first trial of soft drains |
 | [successors-guesses-and-rounding.md](successors-guesses-and-rounding.md) | Joining a run late, warm starts, and the floor |
 | [the-floor.md](the-floor.md) | Rounding that makes water, and why the dead band went |
 | [awkward-matrices.md](awkward-matrices.md) | Badly scaled and singular systems |
 | [nonlinear.md](nonlinear.md) | Newton's steps as runs, value iteration, and wells that run dry |
 | [nonlinear-tiers.md](nonlinear-tiers.md) | Drains and water tables in one run: leeways, carrying the ground down, and shares that travel with their matrix |
 | [local-solves.md](local-solves.md) | Why that run failed on ordinary ground, and the safeguards that make it find the answer |
+| [cheaper-local-solves.md](cheaper-local-solves.md) | What hard aquifers cost beyond the province, and what took that down |
+| [opening-drains.md](opening-drains.md) | Soft drains in a cold start, and how soft they may be |
 | [balances-from-the-tile.md](balances-from-the-tile.md) | The laws in lanes, and one pass in place of groups, leeways and lag |
 | [folded-terms.md](folded-terms.md) | Storing a tile's terms in a third of the bytes, evaluating them eight rows at a time, and why memory and not arithmetic is the cost |
 | [one-assembler.md](one-assembler.md) | The groundwater equations in one place, dry cells, and upstream weighting |

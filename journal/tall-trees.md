@@ -70,8 +70,8 @@ wait for a processor: rehearsed with upper steps of 50 ms in a round of 130, the
 
 ## What did not pay: opening the drains
 
-A cold block starts its drains at 1e-4 of their conductance, and multiplies that by 22 after each of its sweeps. [The patch](opening-drains.patch) does so in the block's own evaluations
-alone, and not for a guess, a successor or a time step. **It meets the province's aim, but harms other ground, so it is not in the product.**
+A cold block starts its drains at 1e-4 of their conductance, and multiplies that by 22 after each of its sweeps. A patch did so in the block's own evaluations
+alone, and not for a guess, a successor or a time step. **It met the province's aim, but harmed other ground.** [A later page](opening-drains.md) has the cure.
 We guessed that soft drains flood a model that has no other outlet. So we also tried starting no drain under a tenth of its cell's weakest link, or under three times that link.
 The harm to `globe` and `hills` stayed, and most of the province's gain went.
 

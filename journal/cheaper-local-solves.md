@@ -1,0 +1,49 @@
+# What hard aquifers cost beyond the province
+
+At 24 million cells the families took up to 16 times as long as the province. The method of measuring is that of [opening-drains.md](opening-drains.md).
+
+## Where it went
+
+In µs of a block's sweeps for a cell, on seed 1. The small blocks made about twice the sweeps of the large one here, so each figure is too high by the same part. The province took 4.9.
+
+| | Coast | Deep | Delta | Globe | Hills | Mountains | Valleys |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| All | 10.2 | 15.6 | 46.9 | 5.1 | 15.1 | 42.1 | 53.9 |
+| Local solves, and choosing their region | 1.1 | 4.0 | 20.7 | 0.5 | 6.6 | 36.2 | 30.4 |
+| Levels that follow the ground or are built again | 3.9 | 4.8 | 12.6 | 0.4 | 0.9 | 1.6 | 4.5 |
+| *Local solves and choice, on the tile* | 0.5 | 1.7 | 5.2 | 0.3 | 3.7 | 13.9 | 10.2 |
+
+With equal blocks they took 13 to 37 sweeps, and the province 23. So at this size it was the cost of a sweep, and not their number.
+
+## Local solves on the tile
+
+A solve copies its columns out of the tile, into room that all of a thread's blocks share, and a block keeps five bytes for a column. Each face is evaluated once, with its true derivatives, and a column that moves
+updates its own faces and its neighbours' residuals. So there is no separate linearisation, and only the columns that need it are sorted. The sweeps stayed the same, and the last row above is that change alone.
+
+| Then, each by itself | Sweeps | Local solves |
+| --- | --- | --- |
+| At most two steps of the linear solver, to a tenth | The same | The same, within the noise. The product allows 3 in Newton's first step and 20 in later ones |
+| Solving single columns only above 10 and 3 times their share | The same | 5% less |
+| Pieces of 8,000 or 32,000 rows, highest first, for a whole region | The same | 9% and 4% less, and **memory is bounded**: about 7 MB a thread |
+| A steep column's skew at 0.2, for 0.075 | Mountains 18 for 13 | Delta a third, mountains half as much again. Not taken |
+| Never going back to the heads before the cycle, with one step of two | One coast did not end | Not taken. They are now tried only if a part has lost ground |
+
+**Columns alone, downhill, do not replace Newton's steps.** With none of those, mountains took 35 sweeps for 19, and valleys and the delta a tenth more. Between a thick aquifer, where the cycle is right, and a film,
+where a downhill pass is, lies ground that needs a real solve. One step with five passes of incomplete factors is as a rule enough.
+
+A row of a region still costs 400 to 600 ns a sweep, of which the evaluations, the copy and the factors each take about a quarter. All of it is scalar.
+
+## Building levels less often
+
+While a water table falls, the levels were built again at nearly every sweep. They now serve for five sweeps, or two if a link has outgrown them.
+
+| Least sweeps between builds | None | 4 | 8 |
+| --- | --- | --- | --- |
+| µs a cell in building, mean of eight models | 2.2 | 0.9 | 0.5 |
+| Sweeps | 26.4 | 25.7 | About 1% more than with 4 |
+
+With five for both, one karst took 88 sweeps, and 26 with two for outgrown links.
+
+## Where the sweeps are
+
+Solving **every** column to a fiftieth at each sweep halves the sweeps, at 8 to 60 µs a cell. So about half of them are lost inside the blocks, and half between them.
