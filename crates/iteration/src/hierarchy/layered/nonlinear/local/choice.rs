@@ -49,8 +49,13 @@ impl Choice<'_> {
         has_grown.then(|| columns().map(|(column, &is_near)| is_near || region.covers(column)).collect())
     }
 
+    /// Whether each column goes with some of the `worst`.
+    pub fn round(&self, worst: impl Iterator<Item = u32>) -> Vec<bool> {
+        near(self.system, &Vec::from_iter(worst.map(|column| (column, MARGIN_OF_WORST))))
+    }
+
     /// In order.
-    fn worst_columns(&mut self, setbacks: u32) -> Vec<u32> {
+    pub fn worst_columns(&mut self, setbacks: u32) -> Vec<u32> {
         let Self { system, r, .. } = *self;
         let size = |column: usize| r[system.slots(column)].iter().map(|r| r.abs()).sum::<f32>();
         let free = (0..system.beside.len()).filter(|&column| system.is_free[column]);

@@ -5,7 +5,7 @@
 //! method, with the rest held. This is nonlinear elimination (Lanzkron, Rose and Wilkes, 1996).
 //!
 //! The region starts empty, and grows only while the block gains too slowly. At worst it becomes the whole patch, which is then
-//! solved whatever the cycle does. journal/local-solves.md has the measurements.
+//! solved whatever the cycle does. Trouble that passes gets [`spots`] instead. journal/local-solves.md has the measurements.
 
 mod choice;
 mod columns;
@@ -15,6 +15,7 @@ mod linear;
 mod newton;
 mod progress;
 mod region;
+mod spots;
 
 use std::{cell::RefCell, ops::Range};
 
@@ -23,6 +24,7 @@ use freewheel_groundwater::{Tile, tile::Withdrawals};
 use newton::Newton;
 use progress::{Progress, Verdict};
 use region::Region;
+use spots::Spots;
 
 /// A block is on hard ground once its region has this part of its columns.
 const HARD_GROUND: f64 = 0.03;
@@ -55,12 +57,13 @@ impl System<'_> {
 pub(super) struct LocalSolves {
     progress: Progress,
     region: Region,
+    spots: Spots,
 }
 
 impl LocalSolves {
-    /// The unknowns, to be kept through a cycle. Empty if the region is.
+    /// The unknowns, to be kept through a cycle. Empty if there is nothing to solve.
     pub fn values(&self, x: &[f64]) -> Vec<f64> {
-        if self.region.parts.is_empty() { Vec::new() } else { x.to_vec() }
+        if self.region.parts.is_empty() && self.spots.region.parts.is_empty() { Vec::new() } else { x.to_vec() }
     }
 
     pub fn is_on_hard_ground(&self) -> bool {
@@ -68,14 +71,14 @@ impl LocalSolves {
     }
 
     pub fn covers(&self, column: usize) -> bool {
-        self.region.covers(column)
+        self.region.covers(column) || self.spots.region.covers(column)
     }
 
-    /// Solves each part of the region, from where the cycle has left it or from where it was `before`, whichever is better.
+    /// Solves each part of the region and each spot, from where the cycle has left it or from where it was `before`, whichever is better.
     /// `span` is about how far the unknowns differ across the frame.
     pub fn solve(&mut self, system: &System, x: &mut [f64], before: &[f64], span: f64) {
         ROOM.with_borrow_mut(|newton| {
-            for part in &mut self.region.parts {
+            for part in self.region.parts.iter_mut().chain(&mut self.spots.region.parts) {
                 newton.solve(system, part, x, before, span);
             }
         });
@@ -88,14 +91,17 @@ impl LocalSolves {
 
     /// Takes the residual that a sweep has left, its squared norm, and that of what news had added before it.
     pub fn note_sweep(&mut self, system: &System, x: &[f64], r: &[f32], residual_squared: f64, news_squared: f64) {
-        let setbacks = match self.progress.judge(residual_squared, news_squared) {
-            Verdict::CarryOn => return,
-            Verdict::Slow => None,
-            Verdict::AtFault { setbacks } => Some(setbacks),
-        };
-        let widen = |room: &mut Newton| Choice { system, x, r, flows: &mut room.flows }.widen(&self.region, setbacks);
-        if let Some(chosen) = ROOM.with_borrow_mut(widen) {
-            self.region = Region::new(system, x, chosen);
-        }
+        ROOM.with_borrow_mut(|Newton { flows, .. }| {
+            let mut choice = Choice { system, x, r, flows };
+            self.spots.note_sweep(&mut choice, self.progress.has_stumbled(residual_squared, news_squared));
+            let setbacks = match self.progress.judge(residual_squared, news_squared) {
+                Verdict::CarryOn => return,
+                Verdict::Slow => None,
+                Verdict::AtFault { setbacks } => Some(setbacks),
+            };
+            if let Some(chosen) = choice.widen(&self.region, setbacks) {
+                self.region = Region::new(system, x, chosen);
+            }
+        });
     }
 }
