@@ -47,3 +47,22 @@ With five for both, one karst took 88 sweeps, and 26 with two for outgrown links
 ## Where the sweeps are
 
 Solving **every** column to a fiftieth at each sweep halves the sweeps, at 8 to 60 µs a cell. So about half of them are lost inside the blocks, and half between them.
+
+In a larger model the last sweeps wait for one spot, such as a lens that has lost its last drain and floods. A region comes too late for that. So after any sweep that leaves three quarters of the residual, and half
+of what its news brought, the worst thousandth of the columns are solved for three sweeps, with a margin of three.
+
+| A million cells, 12 blocks at three sites: cold, warm | Globe 1 | Globe 2 | Hills 1 | Hills 2 |
+| --- | --- | --- | --- | --- |
+| No spots | 27, 28 | 20, 23 | 44, 36 | 22, 30 |
+| After a sweep that leaves 0.4 | 21, 23 | 18, 21 | 34, 34 | 20, 28 |
+| After one that leaves 0.7 | 18, 21 | 18, 21 | 34, 31 | 19, 26 |
+| **The product**: 0.75, and apart from the region | 22, 22 | | 33, 37 | |
+
+On 132 small models they gained only 2%.
+
+## Left undone
+
+- **A warm night is still no quicker on hills and the globe.** Its first step floods the lenses, and then their drains turn off a row at a time, as in a cold start with no opening. An opening that begins once a block has flooded is untried.
+  One that always began would spoil a good guess.
+- Thin beds ([N177](bugs/N177-the-default-method-is-slow-on-some-thin-beds.md)) are slow even with every column in the region: each bed drains as a front that takes several of Newton's steps for a cell.
+- A region never shrinks within a run.
