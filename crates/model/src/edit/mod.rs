@@ -2,6 +2,7 @@
 //!
 //! What becomes of a row depends only on that row and the edits. So the blocks that overlap on it agree, bit for bit.
 
+mod changes;
 mod faces;
 mod reach;
 mod step;
@@ -12,6 +13,7 @@ mod zone;
 
 use std::collections::BTreeSet;
 
+pub use changes::Changes;
 pub use reach::Reach;
 use serde::{Deserialize, Serialize};
 pub use step::{Capacity, TimeStep};
@@ -105,20 +107,6 @@ impl Change {
     }
 }
 
-/// Some edits that may reach one block.
-pub struct Changes<'a>(Vec<&'a (Bounds, Change)>);
-
-impl Changes<'_> {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// Those that reach this unknown, in order.
-    pub fn at(&self, unknown: u64) -> impl Iterator<Item = Change> {
-        self.0.iter().filter(move |(bounds, _)| bounds.contains(unknown)).map(|&&(_, change)| change)
-    }
-}
-
 /// Edits that are known to fit a layout, to be applied in order, and then any time step.
 pub struct Editor<'a> {
     layout: &'a Layout,
@@ -153,13 +141,13 @@ impl<'a> Editor<'a> {
 
     /// A block's edited rows, or `None` if they stay as they are.
     pub fn rows(&self, patch: &Patch) -> Result<Option<Patch>> {
-        let (ids, edits) = (&*patch.ids, self.near(patch.block));
+        let (ids, edits) = (&*patch.ids, Changes::new(self.near(patch.block)));
         let (given, mut values) = (patch.sparse(), patch.sparse().values.to_vec());
         for (point, ends) in given.starts.windows(2).enumerate() {
             let entries = ends[0] as usize..ends[1] as usize;
             let (columns, row) = (&given.columns[entries.clone()], &mut values[entries]);
             let diagonal = columns.iter().position(|&column| column as usize == point).expect("a row has a diagonal");
-            for (bounds, change) in edits.iter().filter(|(bounds, _)| bounds.contains(ids[point])) {
+            for (bounds, change) in edits.reaching(ids[point]) {
                 match *change {
                     Change::AddDiagonal(by) if self.takes_a_bed(ids[point], row.len())? => row[diagonal] += by,
                     Change::ScaleCouplings(by) => {
@@ -181,16 +169,17 @@ impl<'a> Editor<'a> {
     }
 
     pub fn changes_to_rhs(&self, block: BlockId) -> Changes<'_> {
-        Changes(self.near(block).into_iter().filter(|(_, change)| !change.is_to_matrix()).collect())
+        Changes::new(self.near(block).into_iter().filter(|(_, change)| !change.is_to_matrix()).collect())
     }
 
     /// A block's edited right-hand side. `ids` are its stored rows, and `past` their values [before a time step](Self::past).
     pub fn rhs(&self, block: BlockId, ids: &[u64], rhs: &[f64], past: Option<&[f64]>) -> Result<Slab<f64>> {
         ensure!(rhs.len() == ids.len(), "block {block}'s right-hand side does not fit its rows");
         let mut rhs = rhs.to_vec();
-        for (bounds, change) in self.near(block) {
-            for (value, _) in rhs.iter_mut().zip(ids).filter(|(_, id)| bounds.contains(**id)) {
-                match *change {
+        let changes = self.changes_to_rhs(block);
+        for (value, &id) in rhs.iter_mut().zip(ids) {
+            for change in changes.at(id) {
+                match change {
                     Change::Add(by) => *value += by,
                     Change::Scale(by) => *value *= by,
                     Change::Set(to) => *value = to,

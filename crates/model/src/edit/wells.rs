@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Bounds, Change, Editor};
+use super::{Bounds, Change, Changes, Editor};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct InactiveWells {
@@ -33,17 +33,15 @@ impl Editor<'_> {
 
     /// Given those of them that are inactive. `None` if they ask for nothing.
     pub fn inactive_wells(&self, unknowns: impl Iterator<Item = u64>) -> Option<InactiveWells> {
+        let edits = Changes::new(self.edits.iter().collect());
         let rate = |unknown| {
-            self.edits.iter().filter(|(at, _)| at.contains(unknown)).fold(
-                0.0,
-                |rate: f64, (at, change)| match *change {
-                    Change::Add(more) if is_column(at) => rate + more,
-                    Change::Set(to) if is_column(at) => to,
-                    Change::Set(_) => 0.0,
-                    Change::Scale(by) => rate * by,
-                    _ => rate,
-                },
-            )
+            edits.reaching(unknown).fold(0.0, |rate: f64, (at, change)| match *change {
+                Change::Add(more) if is_column(at) => rate + more,
+                Change::Set(to) if is_column(at) => to,
+                Change::Set(_) => 0.0,
+                Change::Scale(by) => rate * by,
+                _ => rate,
+            })
         };
         // JSON has no infinity.
         let wells = unknowns.map(|unknown| (unknown, rate(unknown).abs().min(f64::MAX)));
