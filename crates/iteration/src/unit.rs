@@ -103,8 +103,6 @@ pub struct Start {
     pub guess: Option<Slab<f64>>,
     /// The run is under way and this unit succeeds a lost one. So may some of its neighbours, or all of them.
     pub late: bool,
-    /// The guess is the result of this unit's last run, so it may keep its state. A neighbour that has moved has only the guess.
-    pub carries_on: bool,
     /// How often the tiers halve their steps from the start, since they ran away in earlier runs.
     pub halvings: u8,
     /// Present if the run is to put right the levels that no equation of an aquifer holds.

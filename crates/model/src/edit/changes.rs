@@ -79,7 +79,10 @@ mod tests {
             let tile = Tile { rows: row..row + height, columns: column..column + 1 + k % 5 };
             let span = grid.span(&tile);
             let unknowns = span.start + u64::from(k % 3)..span.end;
-            (Bounds { unknowns, cells: (!k.is_multiple_of(7)).then_some((grid, tile, k % 2..3)) }, Change::Add(k.into()))
+            (
+                Bounds { unknowns, cells: (!k.is_multiple_of(7)).then_some((grid, tile, k % 2..3)) },
+                Change::Add(k.into()),
+            )
         };
         let edits = Vec::from_iter((0..200).map(edit));
         let changes = Changes::new(edits.iter().collect());

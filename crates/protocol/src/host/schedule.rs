@@ -155,7 +155,6 @@ impl Host {
             self.shelf.patches.get(&BlobName { dataset: run.rows, block, hash: blobs.rows.0 })?.clone()
         };
         let patch = patch.or(shared).or_else(|| checked(id.block().zip(blobs.as_ref())?));
-        let carries_on = unit.is_some() && !resident.duty.late && run.carries_on == Some(resident.progress.run);
         let (RunOrder { run, method, aim, levelling, halvings, .. }, layout, late) =
             (run, layout.clone(), resident.duty.late);
         Some((
@@ -172,7 +171,6 @@ impl Host {
                 blobs,
                 last_step,
                 late,
-                carries_on,
                 halvings,
             })),
         ))

@@ -73,7 +73,6 @@ pub(super) struct Beginning {
     pub blobs: Option<BlockBlobs>,
     pub last_step: Option<LastStep>,
     pub late: bool,
-    pub carries_on: bool,
     pub halvings: u8,
 }
 
@@ -190,8 +189,7 @@ fn generate(&Make { dataset, block, ref recipe, .. }: &Make, layout: &Layout) ->
 
 impl Beginning {
     fn begin(self) -> Result<Begun, String> {
-        let Self { run, id, method, aim, levelling, layout, unit, patch, blobs, last_step, late, carries_on, halvings } =
-            self;
+        let Self { run, id, method, aim, levelling, layout, unit, patch, blobs, last_step, late, halvings } = self;
         let Some(BlockBlobs {
             rows: (patch_hash, rows),
             rhs: (rhs_hash, rhs),
@@ -206,7 +204,7 @@ impl Beginning {
                 return Err(format!("the {method} method has no such unit"));
             }
             let mut unit = unit.unwrap_or_else(|| Deferred::new(method.unit(layout, id, None)).into());
-            unit.begin(Start { late, carries_on, halvings, ..Start::default() });
+            unit.begin(Start { late, halvings, ..Start::default() });
             return Ok(Begun { run, unit, equations: None, inputs: None, step: None, aside: None, rhs_squared: 0.0 });
         };
         let patch = patch.map_or_else(|| open(rows.clone(), id, &layout), Ok)?;
@@ -246,7 +244,7 @@ impl Beginning {
         }
         // All blocks of a matrix have a remedy or none does, so they agree on whether to tell each other of their pins' levels.
         let may_have_pins = is_pinned && !layout.is_water_balance() && posed.patch.remedy.is_some();
-        (posed.start.halvings, posed.start.survey, posed.start.carries_on) = (halvings, survey, carries_on);
+        (posed.start.halvings, posed.start.survey) = (halvings, survey);
         posed.start.pumps = posed.patch.other_pumps().cloned();
         let Posed { patch, start, aside } = posed;
 

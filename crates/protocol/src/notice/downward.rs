@@ -109,8 +109,6 @@ pub(crate) struct RunOrder {
     /// The same in a step that has them in its right-hand side already. They only give the levels that no equation holds.
     pub sent_past: Option<DatasetId>,
     pub guess: Option<DatasetId>,
-    /// The track's last run, if the guess is its result. A unit that took part in it can carry on from where it is.
-    pub carries_on: Option<RunId>,
     pub aim: Aim,
     pub levelling: Option<Levelling>,
     /// How long the job had been running when this run began.
@@ -145,7 +143,6 @@ impl RunOrder {
             rhs,
             past: heads,
             guess: heads,
-            carries_on: None,
             sent_past: None,
             levelling: None,
             began_s: 0.0,

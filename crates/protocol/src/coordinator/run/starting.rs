@@ -101,16 +101,6 @@ impl Coordinator {
         let kept = kept.filter(|last| !self.tracks.is_spoilt(last));
         let setup = kept.map_or_else(|| SetupId(self.ledger.take_number()), |last| last.setup);
         let (run, guess) = (RunId(self.ledger.take_number()), strategy.guess().map(|guess| guess.id));
-        let is_plain = |aim, levelling: Option<_>| aim == Aim::Solution && levelling.is_none();
-        let is_its_result = |last: &RunOrder| {
-            let result = self.job(last.job).and_then(|job| job.result);
-            is_plain(last.aim, last.levelling)
-                && last.halvings == halvings
-                && result.is_some_and(|it| Some(it.id) == guess)
-        };
-        // A time step starts from a prediction.
-        let may_carry_on = is_plain(aim, levelling) && past.or(sent_past).is_none();
-        let carries_on = kept.filter(|last| may_carry_on && is_its_result(last)).map(|last| last.run);
         let order = RunOrder {
             track,
             is_vacant: false,
@@ -127,7 +117,6 @@ impl Coordinator {
             past,
             sent_past,
             guess,
-            carries_on,
             aim,
             levelling,
             began_s,
