@@ -36,7 +36,7 @@ An estimate for each kind of boundary was left out, because these forms of the r
 
 A body's length says little of [what it takes once parsed](bugs/N196-json-swelled-when-it-was-parsed.md). A limit on each list would miss the next route, so the brackets are counted, at 2 kB each.
 With 180,000 edits in a body, and ten such at once, a worker of 1,000 MB peaked at 373 MB for batches, and at 651 MB for jobs, whose blocks it was making too.
-Such a job was not acknowledged in 40 s, since each edit then visited every row of its block. So requests of up to 2,048 objects have a budget of their own, and do not wait behind it.
+Such a job was not acknowledged in 40 s, since each edit then visited every row of its block. (With an index of the edits, one on a cube of 343,000 unknowns took 5.6 s, on a crowded machine.) So requests of up to 2,048 objects have a budget of their own, and do not wait behind it.
 
 Long lists of jobs take turns. Of 2,000 requests at once for a list of 1 MB, 1,997 had timed out in etcd and 3 were answered.
 With a turn only round the archive's read, each that waited held its first read: 773 MB, and 82 answers. With the turn first, none was refused and 383 were answered before their clients left, after 12 s.
