@@ -61,12 +61,10 @@ struct Allowance {
 type Sizes = [u64; 3];
 
 /// `given` is a limit from the operator. Call it before the worker's threads are started.
-pub fn keep_within(given: Option<u64>) {
+pub fn keep_within(given: Option<u64>, threads: usize) {
     let [data, mapped] = [Resource::Data, Resource::As].map(|it| getrlimit(it).current.unwrap_or(u64::MAX));
     let limits = [limits::hard_limit(given), data, mapped];
-    if most(limits[0], 0) < SMALL_LIMIT_BYTES {
-        memory::share_one_heap();
-    }
+    memory::keep_one_heap(threads > 1 && most(limits[0], 0) >= SMALL_LIMIT_BYTES);
     if let Ok(statm) = File::open("/proc/self/statm") {
         _ = ALLOWANCE.set(Allowance { started: Instant::now(), statm, limits, commons: limits::commons() });
     }

@@ -82,8 +82,8 @@ impl NodeOptions {
 /// Checks the data folder, measures the machine and joins the cluster. Waits for as long as etcd cannot be reached.
 pub async fn start(options: NodeOptions) -> Result<Handle> {
     options.check()?;
-    allowance::keep_within(options.memory_bytes);
     let cores = Cores::claim(options.threads);
+    allowance::keep_within(options.memory_bytes, cores.most);
     let mut thread = ProtocolThread::spawn(cores.most)?;
     let width = cores.most.min((memory_limit(options.memory_bytes) / MEMORY_PER_CARRIER) as usize).max(1);
     let carriers = Carriers { runtime: thread.add_carriers(width)?, width };

@@ -1,18 +1,19 @@
 //! Keeping page faults off the job's clock.
 //!
 //! Touching a megabyte of new memory costs about 0.8 ms, and ten times that when a virtual machine must first get it
-//! from its host. So large arrays come from mimalloc, which keeps what is freed for a while. It asks for no huge pages:
-//! those are just what a guest hands back to its host. Small things stay with the system, to keep an idle worker small.
+//! from its host. So what is freed is kept for a while, and should be used again before anything new is.
 //!
-//! Near a limit on memory, what is kept is in the way, and so is the copy that mimalloc makes of an array that grows. A
-//! process then turns *thrifty* for good: all that is new comes from the system.
+//! A worker's threads free and take each other's arrays, load after load and job after job. So it keeps them all in [one
+//! heap](keep_one_heap) of the system's, which finds the best fit among all that is free. Any other command fills its memory
+//! once, and takes its large arrays from mimalloc, which can give it huge pages.
+//!
+//! Near a limit on memory, what is kept is in the way, and so is the copy of an array that grows. A process then turns
+//! *thrifty* for good: all that is new comes from the system, which gives back what is freed.
 
 use std::{
     alloc::{GlobalAlloc, Layout, System},
-    sync::atomic::{
-        AtomicBool,
-        Ordering::{Acquire, Release},
-    },
+    sync::atomic::{AtomicU8, AtomicUsize, Ordering::Relaxed},
+    time::{Duration, Instant},
 };
 
 use libmimalloc_sys::{
@@ -23,15 +24,24 @@ use rustix::process::{Resource, getrlimit};
 
 use super::allowance::make_room_for;
 
-/// Up to this size, mimalloc would set 4 MiB aside for each size and thread.
+/// Up to this size a block is taken without a look at the limits.
 const SMALL_BYTES: usize = 512 << 10;
+/// Up to this size, blocks are so many that threads would queue for one heap.
+const TINY_BYTES: usize = 16 << 10;
 /// Large blocks are kept four times as long.
 const KEEP_FREED_MS: libc::c_long = 5000;
 
 #[global_allocator]
 static ALLOCATOR: BySize = BySize;
 
-static IS_THRIFTY: AtomicBool = AtomicBool::new(false);
+static MANNER: AtomicU8 = AtomicU8::new(USUAL);
+const USUAL: u8 = 0;
+const ONE_HEAP: u8 = 1;
+const ONE_HEAP_BUT_FOR_THE_TINY: u8 = 2;
+const THRIFTY: u8 = 3;
+
+/// The sum of the large blocks that have been freed.
+static FREED_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 struct BySize;
 
@@ -41,12 +51,16 @@ fn is_small(size: usize) -> bool {
 
 /// Whether a new block comes from the system.
 fn goes_to_system(size: usize) -> bool {
-    is_small(size) || IS_THRIFTY.load(Acquire)
+    match MANNER.load(Relaxed) {
+        USUAL => is_small(size),
+        ONE_HEAP_BUT_FOR_THE_TINY => size > TINY_BYTES,
+        _ => true,
+    }
 }
 
-fn is_the_systems(block: *mut u8, size: usize) -> bool {
+fn is_the_systems(block: *mut u8) -> bool {
     // SAFETY: it takes any address.
-    is_small(size) || IS_THRIFTY.load(Acquire) && !unsafe { mi_any_heap_contains(block.cast()) }
+    !unsafe { mi_any_heap_contains(block.cast()) }
 }
 
 fn prepare_for(size: usize) {
@@ -65,8 +79,7 @@ fn noted(block: *mut u8, size: usize) -> *mut u8 {
     block
 }
 
-// SAFETY: a block is always freed with the size that it was last given. So a small one is the system's, and a large one is
-// mimalloc's unless the process has turned thrifty, in which case mimalloc is asked.
+// SAFETY: a block goes back to the allocator that it came from, since mimalloc is asked whose it is.
 unsafe impl GlobalAlloc for BySize {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let size = layout.size();
@@ -85,22 +98,21 @@ unsafe impl GlobalAlloc for BySize {
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        // SAFETY: as above.
-        unsafe {
-            if is_the_systems(block, layout.size()) {
-                System.dealloc(block, layout)
-            } else {
-                MiMalloc.dealloc(block, layout)
-            }
+        if !is_small(layout.size()) {
+            FREED_BYTES.fetch_add(layout.size(), Relaxed);
         }
+        // SAFETY: as above.
+        unsafe { if is_the_systems(block) { System.dealloc(block, layout) } else { MiMalloc.dealloc(block, layout) } }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         prepare_for(size.saturating_sub(layout.size()));
-        // SAFETY: as above. A block that changes allocator is copied into a new one, no further than the shorter's end.
+        // The system would hold the lock of its one heap while it copied.
+        let is_long_copy = size > layout.size() && !is_small(size) && MANNER.load(Relaxed) != THRIFTY;
+        // SAFETY: as above. A block that moves is copied into a new one, no further than the shorter's end.
         unsafe {
-            match (is_the_systems(block, layout.size()), goes_to_system(size)) {
-                (true, true) => noted(System.realloc(block, layout, size), size),
+            match (is_the_systems(block), goes_to_system(size)) {
+                (true, true) if !is_long_copy => noted(System.realloc(block, layout, size), size),
                 (false, false) => noted(MiMalloc.realloc(block, layout, size), size),
                 _ => {
                     let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
@@ -116,25 +128,57 @@ unsafe impl GlobalAlloc for BySize {
 }
 
 pub(super) fn be_thrifty() {
-    if !IS_THRIFTY.load(Acquire) {
-        IS_THRIFTY.store(true, Release);
+    if MANNER.swap(THRIFTY, Relaxed) != THRIFTY {
         // SAFETY: these take any values, and this is never called from within either allocator.
         unsafe {
             mi_collect(true);
             mi_option_set(mi_option_purge_delay, 0);
             #[cfg(all(target_os = "linux", target_env = "gnu"))]
-            libc::mallopt(libc::M_TRIM_THRESHOLD, 128 << 10);
+            for (option, value) in [(libc::M_TRIM_THRESHOLD, 128 << 10), (libc::M_MMAP_MAX, 1 << 16)] {
+                libc::mallopt(option, value);
+            }
         }
     }
 }
 
-/// The system gives each new thread a heap of its own, whose end [`give_back`] cannot reach. That comes to megabytes each.
-pub(super) fn share_one_heap() {
+/// For a worker, before it starts its threads. With a heap for each thread, or with mimalloc, its peak was 80 bytes a cell
+/// higher (journal/whole-machines.md). What it frees stays until a [`Sweeper`] gives it back.
+pub(super) fn keep_one_heap(is_crowded: bool) {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    // SAFETY: it only stores a number.
+    // SAFETY: these only store numbers.
     unsafe {
-        libc::mallopt(libc::M_ARENA_MAX, 1)
-    };
+        libc::mallopt(libc::M_ARENA_MAX, 1);
+        let manner = if is_crowded { ONE_HEAP_BUT_FOR_THE_TINY } else { ONE_HEAP };
+        if MANNER.compare_exchange(USUAL, manner, Relaxed, Relaxed).is_ok() {
+            libc::mallopt(libc::M_MMAP_MAX, 0);
+            libc::mallopt(libc::M_TRIM_THRESHOLD, -1);
+        }
+    }
+}
+
+/// Gives back what has been freed, once nearly all of that has lain for a while.
+pub(super) struct Sweeper {
+    looked_at: Instant,
+    freed_bytes: usize,
+}
+
+impl Sweeper {
+    const INTERVAL: Duration = Duration::from_secs(10);
+
+    pub fn new() -> Self {
+        Self { looked_at: Instant::now(), freed_bytes: 0 }
+    }
+
+    pub fn poll(&mut self) {
+        if self.looked_at.elapsed() >= Self::INTERVAL {
+            let lately = FREED_BYTES.swap(0, Relaxed);
+            (self.looked_at, self.freed_bytes) = (Instant::now(), self.freed_bytes.saturating_add(lately));
+            if lately < self.freed_bytes / 8 {
+                give_back();
+                self.freed_bytes = 0;
+            }
+        }
+    }
 }
 
 /// Returns to the kernel all the memory that has been freed.

@@ -17,6 +17,7 @@ use tokio::sync::mpsc::UnboundedSender;
 use super::{
     growth::{Growth, Note},
     limits,
+    memory::Sweeper,
 };
 use crate::{Result, error::Context};
 
@@ -89,7 +90,9 @@ fn keep_watch(
 ) {
     // Written in place and never synced: it has only to outlive the process.
     let file = File::options().create(true).write(true).truncate(false).open(folder.join(NOTE));
+    let mut sweeper = Sweeper::new();
     loop {
+        sweeper.poll();
         match notes.recv_timeout(SURVEY_INTERVAL) {
             Ok(note) => {
                 let text = serde_json::to_string(&notes.try_iter().last().unwrap_or(note)).expect("it has a JSON form");
