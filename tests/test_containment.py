@@ -144,6 +144,19 @@ def test_an_abort_in_a_unit_ends_its_job_after_a_few_deaths_and_for_good(cluster
     assert 2 <= cluster.deaths == deaths <= 2 * WORKERS
 
 
+@pytest.mark.parametrize(("how", "reason"), [("panic", "planted in slopes"), ("abort", "by SIGABRT")])
+def test_a_failure_on_one_thread_is_not_held_against_the_job_on_the_others(cluster, how, reason):
+    cluster.start = functools.partial(cluster.start, threads=4)
+    cluster.restart()
+    cluster.run("load", "basin:side=160", "--name", "slow", "--blocks", 24).json()
+    endless = {"model": "slow", "key": "endless", "method": "gauss-seidel", "rtol": 1e-30, "time_limit_s": 600}
+    beside = cluster.ask("POST", "/v1/jobs", endless)
+    (cluster.home / "defect").write_text(f"{how} slopes")
+    assert reason in cluster.end_of(model="chain", key="fails")["message"]
+    assert cluster.end_of(model="sound", key="after")["certified"]
+    assert cluster.insist("GET", f"/v1/jobs/{beside['id']}")[1]["state"] == "running"
+
+
 def test_the_deaths_of_a_job_that_cannot_be_committed_add_up_and_its_key_is_clean_after_a_deletion(cluster):
     """On one machine it runs, but is never committed. So each new coordinator gives it another number."""
     cluster.start = functools.partial(cluster.start, machine="one")

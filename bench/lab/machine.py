@@ -147,9 +147,10 @@ class Machine:
         tasks = Path(f"/proc/{self.process.pid}/task").iterdir() if self.alive else []
         return {task.name: self._proc(f"task/{task.name}/comm").strip() for task in tasks}
 
-    def cpu_seconds(self):
-        """The processor time of the service's present run, over its living threads."""
-        return sum(int((self._proc(f"task/{thread}/schedstat") or "0").split()[0]) for thread in self.threads()) / 1e9
+    def cpu_seconds(self, named=None):
+        """The processor time of the service's present run, over its living threads or those with this name."""
+        threads = [thread for thread, name in self.threads().items() if named in (None, name)]
+        return sum(int((self._proc(f"task/{thread}/schedstat") or "0").split()[0]) for thread in threads) / 1e9
 
     def cpu_seconds_ever(self):
         """The same with the threads that have ended, but only to a tick of the clock."""

@@ -113,7 +113,8 @@ impl Simulation {
 
     fn ending(&self) -> Ending {
         let (world, mut counts) = (self.world(), self.auditor().counts.clone());
-        counts.extend([("frames".into(), world.network.frames), ("tasks".into(), world.tasks)]);
+        counts.extend([("frames".into(), world.network.frames), ("tasks".into(), world.tasks.iter().sum())]);
+        counts.extend((world.tasks[1] > 0).then(|| ("express tasks".into(), world.tasks[1])));
         let (longest_stall, fingerprint) = (self.auditor().longest_stall, world.network.fingerprint);
         let statistics = Statistics { simulated: world.now, longest_stall, counts, fingerprint };
         Ending { statistics, setbacks: self.auditor().setbacks.values().cloned().collect() }

@@ -35,7 +35,7 @@ fn the_first_seeds_keep_every_promise() {
 #[test]
 fn and_so_do_workers_of_several_threads() {
     let seeds = |count| Vec::from_iter((FIRST_THREADED_SEED..).take(count));
-    assert_clean(simulate, seeds(40), &["reports recomputed", "workers drained", "jobs certified by tiers"]);
+    assert_clean(simulate, seeds(40), &["express tasks", "workers drained", "jobs certified by tiers"]);
     assert_clean(simulate_chain, seeds(10), &["steps acknowledged ahead of their past"]);
     assert_clean(simulate_sickness, seeds(10), &[]);
 }

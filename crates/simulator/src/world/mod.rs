@@ -58,7 +58,8 @@ pub(crate) struct World {
     /// When the latest fault healed, or will.
     pub calm_from: Duration,
     pub longest_fault: Duration,
-    pub tasks: u64,
+    /// How many ordinary ones there have been, and how many express.
+    pub tasks: [u64; 2],
     /// What each recipe that has been sent makes, block by block.
     pub recipes: BTreeMap<Bytes, Vec<Bytes>>,
     pub sightings: Vec<Sighting>,
@@ -78,6 +79,8 @@ pub(crate) struct Slot {
     pub slowdown: f64,
     /// It is this many times slower again, in its messages too, and never measures that.
     pub throttle: f64,
+    /// The next task of a unit takes this much longer.
+    pub next_step_stalls: Duration,
     /// It has been drained or destroyed, and will never start again.
     pub retired: bool,
     /// Its machine answers for it while it is down, by refusing connections.
@@ -170,6 +173,7 @@ impl World {
                 disk,
                 slowdown,
                 throttle: 1.0,
+                next_step_stalls: Duration::ZERO,
                 retired,
                 refuses,
                 process,

@@ -290,12 +290,13 @@ impl World {
             Output::Send { to, frame } => self.send_frame(node, Node::of(to), frame),
             Output::Compute(task) => {
                 let took = self.fleet.task.mul_f64(slot.slowdown * slot.throttle * self.dice.between(0.7, 1.3));
+                let took = took + task.0.unit.map_or(Duration::ZERO, |_| std::mem::take(&mut slot.next_step_stalls));
                 let rest = now.saturating_sub(process.task_ends.unwrap_or(now));
                 (process.longest_rest, process.task_ends) =
                     (process.longest_rest.max(rest), process.task_ends.max(Some(now + took)));
                 process.tasks[usize::from(task.0.is_express)] += 1;
                 assert!(process.tasks[0] <= process.threads && process.tasks[1] <= express_threads(process.threads));
-                self.tasks += 1;
+                self.tasks[usize::from(task.0.is_express)] += 1;
                 self.schedule(took, node, Some(life), Happening::Input(Input::Computed(task.run())));
             }
             Output::Save { name, bytes, mirror } => self.save(node, name, bytes, mirror.map(Node::of)),

@@ -17,6 +17,7 @@ mod slowness;
 mod storage;
 mod store;
 mod succession;
+mod threads;
 mod uploads;
 
 use std::{ops::Range, rc::Rc, time::Duration};
