@@ -82,7 +82,7 @@ impl NodeOptions {
 /// Checks the data folder, measures the machine and joins the cluster. Waits for as long as etcd cannot be reached.
 pub async fn start(options: NodeOptions) -> Result<Handle> {
     options.check()?;
-    let cores = Cores::claim(options.threads);
+    let cores = Cores::claim(options.threads, memory_limit(options.memory_bytes));
     allowance::keep_within(options.memory_bytes, cores.most);
     let mut thread = ProtocolThread::spawn(cores.most)?;
     let width = cores.most.min((memory_limit(options.memory_bytes) / MEMORY_PER_CARRIER) as usize).max(1);

@@ -20,6 +20,8 @@ const MEETING_PLACE: &str = "/sys/devices/system/cpu/online";
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 /// Far more than any machine has. It only keeps a slip of the hand from taking all memory.
 pub const MOST_THREADS: usize = 1024;
+/// Each thread may be making a block or setting one up, and no plan counts what that takes for the moment.
+const MEMORY_PER_THREAD: u64 = 128 << 20;
 
 pub struct Cores {
     /// What it may use if it is alone.
@@ -33,8 +35,9 @@ pub struct Cores {
 }
 
 impl Cores {
-    pub fn claim(given: Option<usize>) -> Self {
-        let most = given.unwrap_or_else(|| thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS));
+    pub fn claim(given: Option<usize>, memory_bytes: u64) -> Self {
+        let by_memory = (memory_bytes / MEMORY_PER_THREAD).clamp(1, MOST_THREADS as u64) as usize;
+        let most = given.unwrap_or_else(|| thread::available_parallelism().map_or(1, usize::from).min(by_memory));
         let allowed = allowed_cores();
         let number = |hash: Hash| i64::from(u32::from_le_bytes(hash.0.as_chunks().0[0]) >> 2);
         let first = number(Hash::of(format!("{allowed:?}").as_bytes())) << 32;
