@@ -237,8 +237,7 @@ impl Shelf {
             self.lineage = live.lineage.clone();
             out.push(Output::Remember(live.lineage.clone()));
         }
-        // Otherwise its coordinator does not trust the store yet.
-        let is_licence = live.horizon > 0;
+        let is_licence = live.is_trusted();
         self.first_heard = self.first_heard.or(is_licence.then(|| self.lineage.confirmations()));
         is_licence
     }

@@ -72,10 +72,7 @@ impl Lead {
                 |run: &RunOrder| orders.tracks.get(&run.track).is_some_and(|it| it.work.run.rank() >= run.rank());
             self.highest_runs.values().all(keeps_up) && orders.works().all(|work| is_known(work.run))
         };
-        // A worker that coordinates again may not have been heard from since its last term, however long ago that was.
-        let newest = (directory.coordinator)
-            .and_then(|holder| post.heard(holder.worker)?.orders.as_ref().filter(|orders| orders.term >= holder.term));
-        newest.filter(can_follow).or(self.planned.as_ref()).cloned()
+        directory.orders(post).filter(can_follow).or(self.planned.as_ref()).cloned()
     }
 
     /// A model that was loaded after the latest job is likely to be the next one's, so it stays in memory.

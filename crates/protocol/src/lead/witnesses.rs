@@ -46,7 +46,8 @@ impl Lead {
             coordinator,
             Notice::SiteWitnessed(SiteWitnessed { synced, heard, vouches, grown_at, roster, workers, veterans }),
         );
-        let count = if synced == SiteWitnessed::PASSED_OVER { 0 } else { synced };
+        let is_trusted = directory.orders(post).is_some_and(|orders| orders.live.is_trusted());
+        let count = if is_trusted && synced != SiteWitnessed::PASSED_OVER { synced } else { 0 };
         let report = SiteSynced { count, sites: directory.leads.keys().cloned().collect() };
         directory.leads.values().for_each(|lead| post.tell(lead.worker, Notice::SiteSynced(report.clone())));
     }

@@ -220,6 +220,11 @@ pub(crate) struct Live {
 }
 
 impl Live {
+    /// Whether its coordinator trusts the store not to be a backup. Until then it has no numbers to give out.
+    pub fn is_trusted(&self) -> bool {
+        self.horizon > 0
+    }
+
     /// Whether it is dead or in the archive.
     pub fn omits(&self, number: u64) -> bool {
         number < self.horizon && !self.numbers.contains(&number)

@@ -102,7 +102,7 @@ pub(crate) struct SiteWitnessed {
 /// What every lead tells every other, so that a client's own lead can tell when a confirmation has been witnessed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SiteSynced {
-    /// See [`SiteWitnessed::synced`]. It is 0 for a site that is passed over, which only the coordinator may do.
+    /// See [`SiteWitnessed::synced`]. It is 0 until the coordinator trusts the store, and for a site that only it may pass over.
     pub count: u64,
     /// All the sites that it knows of.
     pub sites: Vec<String>,

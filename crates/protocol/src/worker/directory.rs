@@ -1,10 +1,10 @@
 //! Who holds which seat, as far as this worker knows. Later terms replace earlier ones, so anyone may pass it on.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, Term, WorkerId, keys};
+use crate::{Entry, Term, WorkerId, keys, notice::Orders, post::Post};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Directory {
@@ -19,6 +19,12 @@ pub(crate) struct Holder {
 }
 
 impl Directory {
+    /// The present coordinator's. One that coordinates again may not have been heard from since its last term.
+    pub fn orders<'a>(&self, post: &'a Post) -> Option<&'a Arc<Orders>> {
+        let holder = self.coordinator?;
+        post.heard(holder.worker)?.orders.as_ref().filter(|orders| orders.term >= holder.term)
+    }
+
     /// Whether the cluster has never had another.
     pub fn has_one_site(&self) -> bool {
         self.leads.len() <= 1
