@@ -53,12 +53,29 @@ Strays are solved from the laws, with a cell's four sides in four lanes and a br
 The geometric mean fell from 45 to 42. The local solves were written anew at the same time, so we cannot say which change moved which figure. One hill stops at 5e-7 under both.
 In time steps, 14 models of `bench/regional` (seeds 14 to 20 and 35 to 41) took 237 sweeps for their worst steps, where they had taken 240. All were unaided, and passed the water balance.
 
+## On a quiet machine
+
+An AMD EPYC, with `dea0063c` and `83e304cd` in turns; medians of three rehearsals in 24 blocks, on a seed that nothing was tuned on. The later build has the frame's and the upper tiers' changes too.
+
+| ns an active cell | Before | After |
+| --- | --- | --- |
+| Province of 6.8 million: a sweep, with revisions | 84 | 53 |
+| Its set-up | 537 | 308 |
+| Its sweeps | 30 | **37** |
+| Basin of 6 million: a sweep | 27 | 20 |
+| Its set-up | 252 | 176 |
+| Its sweeps | 16 | 18 |
+
+**The aim was 20 ns for the province, and it is missed.** That province also takes more sweeps: 34 on a build with this page's changes and the upper tiers' cheaper cycle, and 37 on the later one.
+It gains tenfold where it had gained fifteenfold, after the switches have settled. Another province took 33.7 before, 33.7 with this page's changes alone, and 34.8 with that cycle and the new frame. So we suspect the cycle, but have not shown it.
+One coast of 133,000 cells in four blocks took 141 sweeps for 58, with this page's changes and the new local solves. We did not find why.
+
 ## Against the roof
 
-The pass reads 25 bytes a slot and about 125 for each cell with a water table and a drain, which is 77 bytes an active cell of the province. At 12 GB/s that is 6.4 ns. Scaled by 59 over 139, it takes about 12.
+The pass reads 25 bytes a slot and about 125 for each cell with a water table and a drain, which is 77 bytes an active cell of the province. At 12 GB/s that is 6.4 ns. It is three tenths of a sweep, or about 16 ns on the quiet machine, which is 2.5 times that roof. Most of the rest is the frame's.
 Turning the rows, with the fetching, is a third of that, the linear faces a fifth, the water table and the lists a quarter, and strays and slopes the rest.
 
-Set-up fell from 910 ns a cell to 450, nearly all of which is now the frame's. Fetching a row ahead while it reads the tile took that reading from 35 or 40 ns to 28.
+Set-up fell from 910 ns a cell to 450, with the frame's own gains. Fetching a row ahead while it reads the tile took that reading from 35 or 40 ns to 28.
 
 By `heaptrack`, the same rehearsal peaks at 260 bytes an active cell, overlap included. The tile has about 55, the frame 125, and the right-hand side 10. All that replaces the old forms is 16:
 slopes, anchors and staleness 8, and the right-hand side by layers and each column's neighbours 4 each. The rest is the tops, the patches' lists, and the rehearsal's own copies.
