@@ -25,6 +25,9 @@ the result back to see that it has the same terms.
 A job's forcing has its right-hand side, without the zeros, and its withdrawals from water tables. The host lays those over the patch, for the
 certificate and the method alike. `Repumped` and `EditedWells` are gone, with the models that they made.
 
+The first block looks for wells that lie in no tile, and held each well against every tile: some 4e8 comparisons a night at 8,000 blocks, by count. It now looks only at the
+tiles in the well's band of rows. That was not timed at full size.
+
 The rows still keep the withdrawals that they were loaded with. Without them an uploaded right-hand side, which is plain numbers, would silently switch off the
 wells of a water table. The price: two loads that differ only in such wells have different `matrix_hash`es.
 
@@ -61,6 +64,23 @@ twice in memory, which is dearer.
 
 A block that waits a second for the tiers relaxes plainly meanwhile. That expanded its rows and its terms, for good, so the peak depended on how long the slowest set-up took.
 It now reads the tile. Row numbers are listed only for the methods that index them.
+
+## Admission's estimate
+
+Six workers, 12 blocks, a million cells or so (the basin 2, the province 6), one run each to 1e-4. *Used* is what the workers grew by, for each stored row that admission counts.
+The new estimate's ratios are computed from these runs.
+
+| | Layers | Used, bytes | Old estimate over that | New |
+| --- | --- | --- | --- | --- |
+| Basin | 8 | 137 | 1.98 | 1.31 |
+| Wetland, province | 8 | 209, 200 | 1.72, 1.80 | 1.12, 1.17 |
+| `hills`, `globe` | 2 | 272, 255 | 2.29, 2.44 | 1.01, 1.08 |
+| `coast` | 6 | 266 | 1.46 | 0.90 |
+| `valleys`, `mountains` | 1, 3 | 830, 594 | 1.17, 0.85 | **0.40, 0.43** |
+| `delta`, `deep` | 9, 24 | 686, 579 | 0.51, 0.52 | **0.34, 0.39** |
+
+**The mark of 20% is missed for four families, and for the gallery's basin**, whose layout cannot be told from a matrix's. Sampled page faults show the four's memory spread over
+the frames' coarser levels and the upper tiers, and no expanded rows. `has_lenses` is false for all of them. An estimate would need a census of coarse points at the load.
 
 ## Not done
 

@@ -322,12 +322,19 @@ impl Aquifer {
     ) -> Result<BTreeMap<Cell, Vec<f64>>> {
         // A well that lies in no tile would be in nobody's window, so the first block looks for those.
         let seeks_strays = block.index() == 0 && layout.has_holes();
-        let tiles = layout.blocks.iter().filter_map(|block| block.tile.as_ref());
+        const BAND: u32 = 64;
+        let mut bands = BTreeMap::<u32, Vec<&Tile>>::new();
+        for tile in layout.blocks.iter().take_while(|_| seeks_strays).filter_map(|block| block.tile.as_ref()) {
+            (tile.rows.start / BAND..tile.rows.end.div_ceil(BAND))
+                .for_each(|band| bands.entry(band).or_default().push(tile));
+        }
+        let is_in_a_tile =
+            |y, x| bands.get(&(y / BAND)).is_some_and(|tiles| tiles.iter().any(|tile| tile.contains(y, x)));
         let mut found = BTreeMap::<_, Vec<_>>::new();
         for &(cell @ [y, x, _], rate) in wells {
             if window.contains(y, x) && is_active(cell) {
                 found.entry(cell).or_default().push(rate);
-            } else if window.contains(y, x) || (seeks_strays && !tiles.clone().any(|tile| tile.contains(y, x))) {
+            } else if window.contains(y, x) || (seeks_strays && !is_in_a_tile(y, x)) {
                 return Err(self.refuse(cell, "has a well, but is inactive"));
             }
         }

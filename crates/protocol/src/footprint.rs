@@ -9,12 +9,20 @@ use freewheel_model::{BlockId, Layout};
 /// A stored row has its number, its start and its right-hand side; an entry has a column and a value.
 const ROW_BYTES: f64 = 20.0;
 const ENTRY_BYTES: f64 = 12.0;
-/// A symmetric tile is stored as four numbers a cell. Most methods expand that to rows in memory.
+/// A cell of a symmetric grid on disk, as an aquifer's tile or as stencils. Most methods expand that to rows in memory.
 const STENCIL_BYTES: f64 = 50.0;
-/// A tile's terms are folded. We reckon with one water table, which takes this much in each column of cells.
+/// We reckon with one water table, which takes this much in each column of cells: in a tile, and as folded terms.
+const TABLE_COLUMN_BYTES: f64 = 100.0;
 const FOLDED_COLUMN_BYTES: f64 = 240.0;
-/// The nonlinear tiers keep this much more for each such column than the linear ones do, its terms included.
-const TANGENT_COLUMN_BYTES: f64 = 700.0;
+/// A cell under the tiers of a grid, which expand nothing: of a confined aquifer from Zarr, of any other linear grid (which may
+/// have come as a matrix, and is then held in two forms), and of a nonlinear one.
+///
+/// Ground that needs many coarse points takes up to three times as much, and no layout shows that (journal/stored-tiles.md).
+const CONFINED_BYTES: f64 = 150.0;
+const GRID_BYTES: f64 = 180.0;
+const NONLINEAR_BYTES: f64 = 220.0;
+/// The nonlinear tiers keep this much more for each column of cells.
+const TANGENT_COLUMN_BYTES: f64 = 110.0;
 /// The terms of any other nonlinear row, for each entry. It is also what a copy of the slopes takes, with room to spare.
 const TERM_BYTES: f64 = 24.0;
 /// A block keeps two lists of points for each neighbour and distance, however empty, and a few letters to and from each.
@@ -69,20 +77,21 @@ impl<'a> Footprint<'a> {
 
     /// The same for any unit that does as much work as so many rows.
     fn memory_for_rows(self, rows: f64, method: Method) -> u64 {
-        let (kept, working) = match self.layout.any_grid().filter(|_| method == Method::NonlinearTiers) {
-            Some(grid) => (
-                self.linear_row_bytes() + TANGENT_COLUMN_BYTES / f64::from(grid.layers),
-                working_bytes(Method::GridTiers),
-            ),
-            None => (self.row_bytes(), working_bytes(method)),
+        let Layout { origin, nonlinear, .. } = self.layout;
+        let bytes = match (method, self.layout.any_grid()) {
+            (Method::NonlinearTiers, Some(grid)) => NONLINEAR_BYTES + TANGENT_COLUMN_BYTES / f64::from(grid.layers),
+            (Method::GridTiers, Some(_)) if nonlinear.is_none() && origin.is_some() => CONFINED_BYTES,
+            (Method::GridTiers, Some(_)) if nonlinear.is_none() => GRID_BYTES,
+            _ => self.row_bytes() + self.entries_per_row * working_bytes(method),
         };
-        (rows * (kept + self.entries_per_row * working)) as u64
+        (rows * bytes) as u64
     }
 
     /// One copy of a block's rows and right-hand side.
     pub fn model_on_disk(self, block: BlockId) -> u64 {
-        let Layout { symmetric, nonlinear, .. } = self.layout;
-        let terms = if nonlinear.is_some() { FOLDED_COLUMN_BYTES } else { 0.0 };
+        let Layout { symmetric, nonlinear, origin, .. } = self.layout;
+        let terms = if origin.is_some() { TABLE_COLUMN_BYTES } else { FOLDED_COLUMN_BYTES };
+        let terms = if nonlinear.is_some() { terms } else { 0.0 };
         let tiled = self.layout.any_grid().filter(|_| *symmetric);
         let row_bytes = tiled.map_or(self.row_bytes(), |grid| STENCIL_BYTES + terms / f64::from(grid.layers));
         (self.stored_rows(block) * row_bytes) as u64
@@ -95,11 +104,7 @@ impl<'a> Footprint<'a> {
 
     fn row_bytes(self) -> f64 {
         let terms = if self.layout.nonlinear.is_some() { TERM_BYTES } else { 0.0 };
-        self.linear_row_bytes() + self.entries_per_row * terms
-    }
-
-    fn linear_row_bytes(self) -> f64 {
-        ROW_BYTES + self.entries_per_row * ENTRY_BYTES
+        ROW_BYTES + self.entries_per_row * (ENTRY_BYTES + terms)
     }
 
     /// Its own rows and its overlap. A block that is no tile is taken for a square of eight layers.
