@@ -228,14 +228,19 @@ def test_a_seal_is_not_trusted_for_what_a_night_or_a_field_leaves_unread(cluster
     assert b"multiplier has got other contents" in cluster.call("POST", "/v1/jobs", {"model": name, **member})[1]
 
 
-@pytest.mark.parametrize("made_by", ["edits", "a night"])
-def test_a_model_whose_rows_were_edited_is_not_assembled_anew_from_its_store(cluster, name, tmp_path, made_by):
-    load(cluster, name, write(valley().assign(convertible=made_by == "a night"), tmp_path / "valley.zarr"))
-    wall = {"edits": [{"column": [3, 6], "scale_couplings": 0.01}]}
-    night = {"stresses": write(valley(rate=-100.0)[STRESSES], tmp_path / "night.zarr")}
-    job = cluster.ask("POST", "/v1/jobs", {"model": name, **(wall if made_by == "edits" else night)})
+def test_a_model_whose_rows_were_edited_is_not_assembled_anew_from_its_store(cluster, name, tmp_path):
+    load(cluster, name, write(valley(), tmp_path / "valley.zarr"))
+    job = cluster.ask("POST", "/v1/jobs", {"model": name, "edits": [{"column": [3, 6], "scale_couplings": 0.01}]})
     as_stored, scaled = scenarios(cluster, job["model"], [{}, TIMES_ONE])
     assert as_stored["certified"] and "was made by edits or by a night's wells" in refusal(scaled)
+
+
+def test_a_nights_wells_in_a_water_table_leave_its_model_as_it_was_loaded(cluster, name, tmp_path):
+    load(cluster, name, write(valley().assign(convertible=True), tmp_path / "valley.zarr"))
+    (before,) = (line["observed"][0] for line in scenarios(cluster, name, [{}]))
+    night = write(valley(rate=-100.0)[STRESSES], tmp_path / "night.zarr")
+    job = cluster.run("submit", name, "--stresses", night, "--wait").json()
+    assert heads(scenarios(cluster, job["model"], [{}, TIMES_ONE])) == [before] * 2
 
 
 def test_a_conductivity_on_a_model_that_has_one_multiplies_both(cluster, name, tmp_path):

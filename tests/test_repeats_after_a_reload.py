@@ -41,7 +41,7 @@ def test_a_repeat_moves_its_job_although_the_worker_that_is_asked_has_not_seen_t
         assert (repeated["id"], repeated["model"]) == (job, twin)
 
 
-def test_a_night_with_a_model_of_its_own_can_be_repeated_after_a_reload(cluster, tmp_path):
+def test_a_night_with_other_wells_in_a_water_table_can_be_repeated_after_a_reload(cluster, tmp_path):
     load = ["load", write(valley := varied("table"), tmp_path / "valley.zarr"), "--blocks", 9]
     model = cluster.run(*load).json()["id"]
     stresses = write_stresses(with_a_new_well(valley, 1), tmp_path / "night.zarr")
