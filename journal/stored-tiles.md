@@ -68,19 +68,25 @@ It now reads the tile. Row numbers are listed only for the methods that index th
 ## Admission's estimate
 
 Six workers, 12 blocks, a million cells or so (the basin 2, the province 6), one run each to 1e-4. *Used* is what the workers grew by, for each stored row that admission counts.
-The new estimate's ratios are computed from these runs.
+The new estimate was fitted to these runs, and its ratios are from a second run, on a later build.
 
 | | Layers | Used, bytes | Old estimate over that | New |
 | --- | --- | --- | --- | --- |
-| Basin | 8 | 137 | 1.98 | 1.31 |
-| Wetland, province | 8 | 209, 200 | 1.72, 1.80 | 1.12, 1.17 |
-| `hills`, `globe` | 2 | 272, 255 | 2.29, 2.44 | 1.01, 1.08 |
-| `coast` | 6 | 266 | 1.46 | 0.90 |
-| `valleys`, `mountains` | 1, 3 | 830, 594 | 1.17, 0.85 | **0.40, 0.43** |
-| `delta`, `deep` | 9, 24 | 686, 579 | 0.51, 0.52 | **0.34, 0.39** |
+| Basin | 8 | 137 | 1.98 | 1.27 |
+| Wetland, province | 8 | 209, 200 | 1.72, 1.80 | 1.04, 1.14 |
+| `hills`, `globe` | 2 | 272, 255 | 2.29, 2.44 | 0.85, 1.01 |
+| `coast` | 6 | 266 | 1.46 | 0.92 |
+| `valleys`, `mountains` | 1, 3 | 830, 594 | 1.17, 0.85 | **0.41, 0.70** |
+| `delta`, `deep` | 9, 24 | 686, 579 | 0.51, 0.52 | **0.36, 0.42** |
 
 **The mark of 20% is missed for four families, and for the gallery's basin**, whose layout cannot be told from a matrix's. Sampled page faults show the four's memory spread over
 the frames' coarser levels and the upper tiers, and no expanded rows. `has_lenses` is false for all of them. An estimate would need a census of coarse points at the load.
+
+## Islands
+
+A pin is now one more boundary in the tile's lists, and no second patch. `freewheel solve` of 400 × 400 × 8 cells in 4 blocks, with and without 36 islands, peaks at
+368 and 299 MB if confined, and at 483 and 328 under a water table (medians of three). That is **23% and 47% more, where the mark was 5%.** Sampled page faults show no expanded rows.
+The likely causes, not separated: every block is made twice while `solve` still holds its first bytes, and a survey of the levels keeps arrays by cell.
 
 ## Not done
 
