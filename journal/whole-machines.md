@@ -54,6 +54,7 @@ system's heaps of single threads. Set-up took fresh pages while the load's lay i
 | **All in one heap of the system's** | **525** | 2,790; 290 |
 
 We had guessed that one pool for all sizes would do, whichever it was. mimalloc does not prefer what has been touched, and the system's best fit does. Blocks of up to 16 KiB stay with mimalloc where there are several threads, so that those do not queue for the heap.
+The heap is trimmed only after 20 s without a task.
 On the main job, with the stored tile, that took the peak from 348 bytes a cell to 309, and the time from 6.35 s to 5.92, which is within the scatter.
 
 ## What it gains
@@ -75,3 +76,10 @@ A site's two slow cores are in one of its two machines, as a quota of 2.4 cores.
 That is 8.5 times, where the machine's bandwidth grows 4.3 times. 32 threads take a third more sweeps than one. We take it that with three blocks a thread, blocks sweep again before the tiers above have answered. The bytes that a sweep moves were not counted.
 
 The profile of the protocol's thread is flat: on a smaller job a third of it was the kernel, with the lab's routing, 9% copying and 7% encryption. It goes by wakes, and we found no one thing to remove.
+
+## What is open
+
+**At full size, 10 to 14% of a machine's eight cores idled**, although 7.9 tasks were outstanding all through the sweeps. So it is not the schedule. The threads were either asleep on the worker's lock, or
+stacked on one core after a wake. The two were not told apart; `schedstat` of each thread would. The protocol's thread took 42% of a core there, and it decodes and copies letters under the lock.
+
+**One simulated seed in 4,790 with several threads was too slow** (`--sick`, 1000001467, on the code of `5256ed65`). An audit that runs down to the rounding floor took 66 s beside a crawling worker, for 24 s in peace. Its answer was right. The cause was not found.

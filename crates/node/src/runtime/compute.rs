@@ -16,7 +16,7 @@ use crossbeam_channel::{Receiver, Sender, unbounded};
 use freewheel_numerics::headroom::{self, HasRoom};
 use freewheel_protocol::{Computed, Input, Task, express_threads};
 
-use super::{allowance, scheduling, speed};
+use super::{allowance, memory, scheduling, speed};
 use crate::{
     Result,
     containment::{Suspect, contain},
@@ -118,6 +118,7 @@ impl ComputePool {
     pub fn note_begun(&mut self) {
         (self.busy, self.busy_until) = (self.busy(), Instant::now());
         self.outstanding += 1;
+        memory::HAS_WORKED.store(true, Relaxed);
         self.gauges.tasks_begun.fetch_add(1, Relaxed);
     }
 

@@ -12,7 +12,7 @@
 
 use std::{
     alloc::{GlobalAlloc, Layout, System},
-    sync::atomic::{AtomicU8, AtomicUsize, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -156,14 +156,18 @@ pub(super) fn keep_one_heap(is_crowded: bool) {
     }
 }
 
-/// Gives back what has been freed, once nearly all of that has lain for a while.
+/// Gives back what has been freed, once nearly all of that has lain for a while. A job would have to touch it anew, so
+/// none must be running.
 pub(super) struct Sweeper {
     looked_at: Instant,
     freed_bytes: usize,
 }
 
+/// Whether a task has begun since the [`Sweeper`] last looked.
+pub(super) static HAS_WORKED: AtomicBool = AtomicBool::new(false);
+
 impl Sweeper {
-    const INTERVAL: Duration = Duration::from_secs(10);
+    const INTERVAL: Duration = Duration::from_secs(20);
 
     pub fn new() -> Self {
         Self { looked_at: Instant::now(), freed_bytes: 0 }
@@ -173,7 +177,7 @@ impl Sweeper {
         if self.looked_at.elapsed() >= Self::INTERVAL {
             let lately = FREED_BYTES.swap(0, Relaxed);
             (self.looked_at, self.freed_bytes) = (Instant::now(), self.freed_bytes.saturating_add(lately));
-            if lately < self.freed_bytes / 8 {
+            if !HAS_WORKED.swap(false, Relaxed) && lately < self.freed_bytes / 8 {
                 give_back();
                 self.freed_bytes = 0;
             }

@@ -112,8 +112,8 @@ fn upper_units_have_a_brisk_worker_each_and_middle_blocks_are_near_their_childre
 }
 
 #[test]
-fn blocks_go_by_cores_but_none_to_a_machine_whose_many_cores_are_all_too_slow_for_one() {
-    let blocks_of = |blocks, fleet: [(f64, f64); 3]| {
+fn work_goes_by_cores_but_none_to_a_machine_whose_many_cores_are_all_too_slow_for_one() {
+    let weights_a_thread = |blocks, fleet: [(f64, f64); 3]| {
         let layout = Gallery::basin(1732, 1).layout(&SiteShare::equal(["a"]), Some(blocks)).unwrap();
         let mut placement = Placement::new(&layout, "a", Method::GridTiers, None);
         let candidate = |number: usize| {
@@ -127,12 +127,12 @@ fn blocks_go_by_cores_but_none_to_a_machine_whose_many_cores_are_all_too_slow_fo
             }
         };
         placement.settle(&[0, 1, 2].map(candidate), |_| Vec::new());
-        let is_on = |number, (unit, place): (&UnitId, &Place)| unit.tier == 0 && place.home == Some(worker(number));
-        [0, 1, 2].map(|number| placement.units.iter().filter(|&unit| is_on(number, unit)).count())
+        let on = |number| placement.units.values().filter(move |place| place.home == Some(worker(number)));
+        [0, 1, 2].map(|number| on(number).map(|place| place.weight).sum::<f64>() / fleet[number].0)
     };
-    let [small, middling, large] = blocks_of(56, [(2.0, 1.0), (4.0, 1.0), (8.0, 1.0)]);
-    assert!(small.abs_diff(8) <= 2 && middling.abs_diff(16) <= 2 && large.abs_diff(32) <= 2);
-    assert_eq!(blocks_of(6, [(4.0, 1.0), (4.0, 1.0), (32.0, 0.2)])[2], 0);
+    let weights = weights_a_thread(56, [(2.0, 1.0), (4.0, 1.0), (8.0, 1.0)]);
+    assert!(weights.iter().all(|weight| (weight / weights[0] - 1.0).abs() < 0.06), "{weights:?}");
+    assert_eq!(weights_a_thread(6, [(4.0, 1.0), (4.0, 1.0), (32.0, 0.2)])[2], 0.0);
 }
 
 #[test]
