@@ -50,7 +50,7 @@ Strays are solved from the laws, with a cell's four sides in four lanes and a br
 | Valleys | 56, 41, 53, 53 | 56, 29, 50, 26 |
 | Province, three seeds of 650,000 | 61, 46, 37 | 56, 44, 37 |
 
-The geometric mean fell from 45 to 42. The local solves were written anew at the same time, so we cannot say which change moved which figure. One hill stops at 5e-7 under both.
+The geometric mean fell from 45 to 42, and was 41 with the later changes to the tiers and the start. The local solves were written anew at the same time, so we cannot say which change moved which figure. One hill stops at 5e-7 under both.
 In time steps, 14 models of `bench/regional` (seeds 14 to 20 and 35 to 41) took 237 sweeps for their worst steps, where they had taken 240. All were unaided, and passed the water balance.
 
 ## On a quiet machine
