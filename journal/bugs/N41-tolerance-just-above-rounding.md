@@ -13,7 +13,7 @@ So every method stalled, and `gauss-seidel` had its thousand rounds, and a thous
 
 **Fix.** If the best residual is already below its own rounding, and would have to fall by more than a fifth, that last resort has twenty rounds. The job then ends, and names a tolerance that can be met. All four seeds end, and are clean.
 All but 95000209 still take one or two minutes of a core with their retrials, so they are in `make simulate` and not in CI.
-`--switches` 1007731046 is another of that sort. Its job goes down the ladder and ends, not certified, within 15 simulated seconds, and so did the two retrials that were watched.
+`--switches` 1007731046 is another of that sort. Its job goes down the ladder and ends, not certified, in 14 simulated seconds. Three retrials did so in 10 to 22, and the seed had not finished after four minutes.
 
 **Not done.** It was proposed to end the job at the first stall below rounding. That would refuse jobs that are certified now: with 1.05 times the bound on rounding, 10 of 14 jobs on seven models were certified, eight of them only after a step down.
 None was with 1.03 times, 13 were with 1.07, and all were by their first method with 1.15. So within about 15% of that bound, chance still decides by which method a job ends, and whether it is certified, with or without faults.
