@@ -82,7 +82,8 @@ def nights(site):
         site.run("fetch", job, "--out", site.folder / "x.npy", by=by)
         answers[job] = np.load(site.folder / "x.npy")
     site.stop(*names)
-    assert all(any((site.folder / "data" / machine / "2/blobs").iterdir()) for machine in MACHINES)
+    first, others = ({blob.name for blob in site.folder.glob(f"data/*/{slots}/blobs/*")} for slots in ("0", "[12]"))
+    assert others - first, "the first slots hold everything, so no takeover would be needed"
     return answers
 
 
