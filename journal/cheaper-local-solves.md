@@ -60,9 +60,24 @@ of what its news brought, the worst thousandth of the columns are solved for thr
 
 On 132 small models they gained only 2%.
 
+## The mark
+
+It is twice the province's time for a cell, or three times with one or two layers. **Three families meet it and four miss.** These are single runs of `bench/nightly --model FAMILY --no-resolve` on a quiet machine of 32 cores, at `874342c8`,
+which also has the stored tile and cheaper tops. Seed 1 had been tuned on at a hundredth of this size. Every answer was checked.
+
+| 24 to 31 million cells | Province | Coast | Globe | Hills | Mountains | Valleys | Deep | Delta |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Seconds before | 7.3 | 20 to 32 | 9 | 9 to 11 | 117 | 19 to 40 | 106 | 52 |
+| Seconds | 5.2 | 6.0 | 8.1 | 10.4 | 15.1 | 20.0 | 24.4 | 35.1 |
+| Times the province, for a cell | 1 | **1.2** | **1.2** | **2.0** | 3.0 | 3.9 | 4.4 | 6.5 |
+| Sweeps | 27 | 27 | 31 | 46 | 21 | 43 | 73 | 49 |
+| Bytes a cell | 390 | 427 | 526 | 512 | 437 | 659 | 592 | 743 |
+
+Of 168 new models of `bench/regional` (seeds from 41000, up to 60,000 cells), five were beyond rounding and all the others were certified unaided. The median was 19 sweeps, and the worst three 126, 57 and 49. That is too few to show 99.5%.
+
 ## Left undone
 
 - **A warm night is still no quicker on hills and the globe.** Its first step floods the lenses, and then their drains turn off a row at a time, as in a cold start with no opening. An opening that begins once a block has flooded is untried.
   One that always began would spoil a good guess.
-- Thin beds ([N177](bugs/N177-the-default-method-is-slow-on-some-thin-beds.md)) are slow even with every column in the region: each bed drains as a front that takes several of Newton's steps for a cell.
+- Thin beds ([N177](bugs/N177-the-default-method-is-slow-on-some-thin-beds.md)) are slow even with every column in the region: each bed drains as a slow front.
 - A region never shrinks within a run.

@@ -92,3 +92,12 @@ def test_an_aquifer_that_is_drawn_down_under_dry_layers_takes_few_more_sweeps_th
     assert outcome.verdict in ("unaided", "aided")
     with promised():
         assert outcome.sweeps <= 50
+
+
+@pytest.mark.xfail(raises=Breach, reason="N240: it reaches its floor and is not certified")
+def test_time_steps_on_high_hills_are_certified():
+    """The time limit only bounds the wait for the failure."""
+    outcome = attempt(FAMILIES["hills"](144, 20657), "steps", blocks=1, workers=2, time_limit=3)
+    assert outcome.verdict != "wrong"
+    with promised():
+        assert outcome.verdict == "unaided"

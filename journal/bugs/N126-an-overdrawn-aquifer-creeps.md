@@ -12,3 +12,4 @@ Tests: `tests/test_regional_models.py::test_an_aquifer_that_is_drawn_down_under_
 while it really follows the aquifer beneath. We did not prove it.
 
 **What was tried.** Momentum takes off up to 40%. [The journal](../local-solves.md#the-tier-above) has what did not help.
+[Cheaper local solves](../cheaper-local-solves.md) and the changes that came with them took the test's model to 43 to 49 sweeps, but `deep` at 26 million cells still takes 73.

@@ -12,4 +12,4 @@ In 12 blocks it was still at 0.4 after 73 sweeps. The only one that was tried at
     bench/other-terrains --seeds 107:108
     bench/other-terrains --seeds 307:308 --cells 200000 --ways cut
 
-**Cause.** Not traced.
+**Cause.** Every column is in the region of the local solves, and still each bed drains as a slow front. Why Newton's steps gain so little there is not traced.
