@@ -118,16 +118,30 @@ def test_a_series_raises_unless_all_is_certified():
 
 
 def test_edits_by_http_store_only_the_blocks_that_they_change_and_survive_a_machine(tmp_path):
-    def stored_bytes():
-        files = [file.stat() for file in cluster.folder.glob("*/**/blobs/*")]
-        return sum({file.st_ino: file.st_size for file in files}.values())
+    def copies():
+        """By worker, dataset, block and hash."""
+        found = {}
+        for file in cluster.folder.glob("*/data/blobs/*"):
+            with contextlib.suppress(FileNotFoundError):
+                found[file.parts[-4], *file.name.split("-")] = file.stat()
+        return found
+
+    def size(copies):
+        return sum({file.st_ino: file.st_size for file in copies.values()}.values())
 
     with LocalCluster(tmp_path, "--workers=9") as cluster:
         cluster.ask("POST", "/v1/models", {"name": "basin", "gallery": "basin:side=200", "blocks": 36})
-        whole, corner = stored_bytes(), {"row": [0, 5], "column": [0, 5]}
+        before, corner = copies(), {"row": [0, 5], "column": [0, 5]}
         edits = [corner | {"scale_couplings": 0.1}, corner | {"add": -1}]
         job = cluster.ask("POST", "/v1/jobs", {"model": "basin", "edits": edits, "key": "edited"})
-        assert stored_bytes() < 1.3 * whole
+        # Later numbers are those of the job's snapshots.
+        after = {name: file for name, file in copies().items() if int(name[1]) < job["id"]}
+        assert {block for block, _ in {name[2:] for name in after} - {name[2:] for name in before}} == {"0"}
+        files = {(worker, block, hash, file.st_ino) for (worker, _, block, hash), file in after.items()}
+        assert len(files) == len({file[:3] for file in files}), "a worker has written the same bytes twice"
+        # On a starved machine a worker may be set aside. It gets no new copies, so others must store what it has.
+        if not any(" aside, since " in log.read_text() for log in cluster.folder.glob("worker*/log")):
+            assert size(after) < 1.3 * size(before)
         cluster.kill(cluster.run("workers").json()["workers"][-1]["machine"])
         certified = cluster.run("watch", job["id"]).json()
 

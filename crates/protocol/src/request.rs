@@ -58,6 +58,8 @@ pub enum Request {
         /// Without its right-hand side.
         spec: Box<JobSpec>,
         recipe: Bytes,
+        /// Stands for the recipe where crashes are counted. Unlike that, it is the same in each try.
+        work: Hash,
     },
     /// Says that the job with this key is no longer to be anticipated: [`Reply::Done`].
     Withdraw(String),

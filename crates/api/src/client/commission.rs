@@ -91,7 +91,8 @@ impl<'a, const N: usize> Commission<'a, N> {
 
         let (recipe, datasets, homes) = (self.recipe, self.datasets, &self.homes);
         let order = |(home, blocks): (String, Vec<_>)| async move {
-            let making = Making { recipe: recipe.clone(), datasets: datasets.into(), blocks, asker: Suspect::asker() };
+            let (asker, head_start) = (Suspect::asker(), client.head_start.clone());
+            let making = Making { recipe: recipe.clone(), datasets: datasets.into(), blocks, asker, head_start };
             let call = Call::post("/v1/makings", &making).slow();
             let made: Made = homes.ask(&home, client.json_from(&home, &call)).await?;
             if !made.hashes.iter().map(Vec::len).eq(making.blocks.iter().map(|_| N)) {

@@ -79,6 +79,8 @@ const DEFAULT_PATIENCE: Duration = Duration::from_secs(60);
 pub struct Client {
     shared: Arc<Shared>,
     patience: Duration,
+    /// The one that was given to the submission in hand.
+    head_start: Option<String>,
 }
 
 struct Shared {
@@ -131,12 +133,16 @@ impl Client {
             detours: Default::default(),
             file_lists: Default::default(),
         };
-        Self { shared: Arc::new(shared), patience: DEFAULT_PATIENCE }
+        Self { shared: Arc::new(shared), patience: DEFAULT_PATIENCE, head_start: None }
     }
 
     /// How long to go on trying when nothing gets through.
     pub fn with_patience(self, patience: Duration) -> Self {
         Self { patience, ..self }
+    }
+
+    pub(crate) fn with_head_start(self, head_start: String) -> Self {
+        Self { head_start: Some(head_start), ..self }
     }
 
     fn is_embedded(&self) -> bool {

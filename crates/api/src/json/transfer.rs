@@ -127,6 +127,9 @@ pub struct Making {
     /// The same in all the tries of one submission. Crashes are counted against that, and no later one is refused for them.
     #[serde(default)]
     pub asker: u64,
+    /// The head start that may answer it. Unlike the asker, this differs in each try, since the store may have changed.
+    #[serde(default)]
+    pub head_start: Option<String>,
 }
 
 /// A worker's answer to a [`Making`].

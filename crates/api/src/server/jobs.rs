@@ -8,7 +8,6 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use freewheel_model::InactiveWells;
-use freewheel_node::containment::Suspect;
 use freewheel_protocol::{
     Catalog, Guess, JobId, JobOptions, JobSpec, JobState, KeyDigest, ModelRecord, Refusal, Reply, Request, Rhs, keys,
 };
@@ -188,11 +187,12 @@ async fn submit_night(gateway: &Arc<Gateway>, client: &Client, submission: Submi
     let on = async |model: Arc<ModelRecord>| {
         Model::from(&*model).check_time(&*gateway.layout(model.id).await?, submission.time_step)?;
         let spec = spec(gateway, Submission { stresses: None, ..submission.clone() }, &model).await.ok();
+        let head_start = fresh_key();
         let _anticipation = spec.zip(submission.forcing()?).filter(|_| gateway.is_served()).map(|(spec, forcing)| {
             let recipe = Recipe::Forced(Forced { model: model.id.0, forcing }, submission.edits.clone());
-            anticipate(gateway, spec, &recipe, Suspect::asker())
+            anticipate(gateway, spec, &recipe, &head_start)
         });
-        client.submit_edited(&Model::from(&*model), submission.clone()).await
+        client.clone().with_head_start(head_start).submit_edited(&Model::from(&*model), submission.clone()).await
     };
     let mut read = pin!(gateway.model_to_submit_on(&submission.model));
     let Some(recent) = gateway.recent_model(&submission.model).await else { return on(read.await?).await };

@@ -46,7 +46,7 @@ async fn make(
 }
 
 pub(super) async fn carry_out(gateway: Arc<Gateway>, client: Client, making: Making) -> Result<Made> {
-    let Making { recipe, datasets, blocks, asker } = making;
+    let Making { recipe, datasets, blocks, asker, .. } = making;
     // Another try has other datasets and perhaps other blocks, so its crashes are counted by its recipe and its asker.
     let suspect = Suspect::request(&[serde_json::json!(recipe).to_string().as_bytes(), &asker.to_le_bytes()]);
     let batch = Batch { gateway: &gateway, datasets, blocks };

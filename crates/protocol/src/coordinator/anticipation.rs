@@ -31,7 +31,14 @@ pub(super) struct Anticipation {
 
 impl Coordinator {
     /// Other jobs would fill the wait anyway, and must not give way to one that may never come.
-    pub(super) fn anticipate(&mut self, now: Time, spec: &JobSpec, recipe: &Bytes, sites: &Sites) -> Option<()> {
+    pub(super) fn anticipate(
+        &mut self,
+        now: Time,
+        spec: &JobSpec,
+        recipe: &Bytes,
+        work: Hash,
+        sites: &Sites,
+    ) -> Option<()> {
         let is_plain = spec.rhs == Rhs::Model && matches!(spec.guess, Guess::Zero | Guess::Result { .. });
         let is_idle = self.jobs().all(|job| job.state.has_ended());
         let is_new = self.has_key_at_hand(&spec.key) && self.job_with_key(&spec.key).is_none();
@@ -44,7 +51,7 @@ impl Coordinator {
         let draft = self.drafts.jobs.get_mut(&id)?;
         draft.needs.retain(|&dataset| dataset != draft.record.rhs.id);
         draft.needs.push(rhs.id);
-        (draft.record.rhs, draft.record.submission) = (rhs, Culprit::of_submission(spec, Hash::of(recipe)));
+        (draft.record.rhs, draft.record.submission) = (rhs, Culprit::of_submission(spec, work));
         let limit = spec.options.time_limit_s.and_then(|it| Duration::try_from_secs_f64(SHARE_OF_LIMIT * it).ok());
         let ends = now + limit.map_or(LIFETIME, |limit| limit.min(LIFETIME));
         draft.anticipation = Some(Anticipation { recipe: recipe.clone(), ends });

@@ -120,8 +120,8 @@ impl Coordinator {
             Request::DeleteModel(model) => self.delete_model(*model),
             Request::HoldName { request, number } => self.hold_name(*request, *number),
             Request::BeginUpload { key, model } => self.begin_upload(now, key, *model, sites),
-            Request::Anticipate { spec, recipe } => {
-                self.anticipate(now, spec, recipe, sites);
+            Request::Anticipate { spec, recipe, work } => {
+                self.anticipate(now, spec, recipe, *work, sites);
                 Ok(Some(Reply::Done))
             }
             Request::Withdraw(key) => {

@@ -226,7 +226,8 @@ impl Client {
         let (blobs, spec) = (order.problem.vector_blobs(rhs, true), JobSpec { guess, ..order.plain_spec(model) });
         let (recipe, mut world) = (Bytes::from(Hash::of(&blobs.concat()).to_string()), self.simulation.world());
         world.recipes.insert(recipe.clone(), blobs);
-        drop(world.call(node, Request::Anticipate { spec: spec.into(), recipe }, PATIENCE));
+        let work = Hash::of(&recipe);
+        drop(world.call(node, Request::Anticipate { spec: spec.into(), recipe, work }, PATIENCE));
     }
 
     /// Sends, once, each block that the cluster lacks. Whether all arrived shows in the answer to the next request.
