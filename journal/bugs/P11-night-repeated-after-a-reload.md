@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: the outside check of the promises at `9350df9`.
 
-Tests: `tests/test_repeats_after_a_reload.py::test_a_night_with_a_model_of_its_own_can_be_repeated_after_a_reload`, `tests/test_repeats_after_a_reload.py::test_an_edit_to_a_well_in_a_water_table_can_be_repeated_after_a_reload`
+Tests: `tests/test_repeats_after_a_reload.py::test_a_night_with_other_wells_in_a_water_table_can_be_repeated_after_a_reload`, `tests/test_repeats_after_a_reload.py::test_an_edit_to_a_well_in_a_water_table_can_be_repeated_after_a_reload`
 
 **How it showed.** A site is away, the model is loaded again, and the site returns. A night that moved a well in a water table is run again with its key, and is refused: "the model called valley+baeb… has other data, or is cut differently".
 

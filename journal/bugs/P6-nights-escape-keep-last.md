@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: the outside check of the promises at `9350df9`.
 
-Tests: `tests/test_repeats.py::test_nights_on_models_of_their_own_count_as_their_parents`, `tests/test_repeats.py::test_edited_wells_count_as_their_parents_and_no_other_job_or_model_goes`
+Tests: `tests/test_repeats.py::test_nights_with_other_wells_in_a_water_table_run_on_one_model`, `tests/test_repeats.py::test_edited_wells_count_as_their_parents_and_no_other_job_or_model_goes`
 
 **How it showed.** The nightly command runs on a valley whose wells pump from a water table and change each night. With `--keep-last 2`, five of five results stay, each with a whole model, and every night is told that there is no last job to start from.
 
