@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import random
+import re
 import shutil
 import subprocess
 import sys
@@ -140,8 +141,12 @@ def test_edits_by_http_store_only_the_blocks_that_they_change_and_survive_a_mach
         files = {(worker, block, hash, file.st_ino) for (worker, _, block, hash), file in after.items()}
         assert len(files) == len({file[:3] for file in files}), "a worker has written the same bytes twice"
         # On a starved machine a worker may be set aside. It gets no new copies, so others must store what it has.
-        if not any(" aside, since " in log.read_text() for log in cluster.folder.glob("worker*/log")):
-            assert size(after) < 1.3 * size(before)
+        logs = {log.parent.name: log.read_text() for log in cluster.folder.glob("worker*/log")}
+        aside = re.findall(r"set worker (\S+) aside", "".join(logs.values()))
+        sick = {worker for worker, log in logs.items() if any(f"has started id={it} " in log for it in aside)}
+        rehoused = {name[2:] for name in before if name[0] in sick}
+        counted = {name: file for name, file in after.items() if name in before or name[2:] not in rehoused}
+        assert size(counted) < 1.3 * size(before)
         cluster.kill(cluster.run("workers").json()["workers"][-1]["machine"])
         certified = cluster.run("watch", job["id"]).json()
 

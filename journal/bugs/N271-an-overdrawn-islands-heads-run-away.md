@@ -17,3 +17,10 @@ The job often ends with "some heads have run away", or steps down to `gauss-seid
 The later builds had six workers at three sites, and `dea0063c` had three at one. It depends on timing, so the test does not fail every time.
 
 **Cause.** Not found. The relative residual jumps from 0.4 to as much as 1e8 in both builds, presumably when the pin is let go and nothing holds the island until its well begins to fail.
+
+**What a second look found.** The run with the pin always converges, and leaves the 32 that the pin carries. The trouble is all in the next run, which lets it go.
+With three workers at one site, 3 jobs of 3 were certified, in about 100 sweeps. With six at three sites, 9 of 10 were within 3 s, in 470 to 1,040 sweeps, and three of those had started again.
+
+The rest is from reading, and is not confirmed. The island must fall 15 m, and nothing holds it but within a few decimetres of the level at which the well's cell is dry. Elsewhere its coarse problem is singular, so each move is as long as the trust region allows, and jumps that band from either side.
+
+**Not tried.** To anchor a body whose anchor gave water at the bottom of its first pumped cell, before it is let go, so that the free run starts within the band. That needs another round in `strategy/src/levelling.rs`, a way out where another well fails first, and a campaign on random islands.

@@ -13,4 +13,5 @@ Such a worker is sent nothing, so another had to store the block, and could not 
 
 **Wrong guesses.** That edited tiles were stored as fat stencils, and that the job's snapshots were being counted. The failed run had neither.
 
-**The fix.** The test now demands, always, that only the edited block has new contents and that no worker stores the same contents twice. The limit of 30% stays for every run in which no worker is set aside.
+**The fix.** The test now demands, always, that only the edited block has new contents and that no worker stores the same contents twice. The limit of 30% stays, and leaves out only the new copies of what lay on a worker that was set aside.
+A first version waived it for the whole run if any worker was. An independent review found that weaker, and asked for this form.
