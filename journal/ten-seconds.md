@@ -34,3 +34,30 @@ A top's step took 33 ms, but several took 0.7 to 1.3 s, to rebuild, even on the 
 
 A worker is now a machine, a block is stored as a tile, and the upper tiers cycle less. **Question:** does one protocol thread keep up with eight that compute, while every fourth machine is
 five times slower, and which of the costs above is then the largest? The lab cannot say: its rounds are too short for four tiers, its memory is not first touched at these machines' price, and its network is loopback.
+
+The build was `20c651af`, on the same model. These machines had an older processor than the first run's, and the 13 slow ones were given no blocks. The answers were not recomputed.
+
+| | Cold | Warm |
+| --- | --- | --- |
+| Seconds; sweeps | 51.8; 58 | 27.9; 34 |
+| Until the first sweep | 10.5 | 3.9, of which 3.1 made the night's forcing |
+| From the call to the answer | 4.5 | 2.8 |
+| Truth over estimate | 2.0 | 1.8 |
+
+The load took 37 s, memory peaked at 274 bytes a cell, and the disks held 135. **The job was no quicker.** We had expected a sweep of 25 ns a cell, and it took 52 of processor time, and 80 by the clock.
+
+| Of one machine's eight cores, while iterating | |
+| --- | --- |
+| 25% | The frames' cycles |
+| 17% | Balances and slopes, with their transposition |
+| 12% | The upper tiers |
+| 6% | The protocol's thread, which is 42% of its core. So it keeps up |
+| 7% | The tunnels between the machines |
+| 14% | Idle, although 7.9 tasks were outstanding |
+
+Set-up still took 1,000 ns a cell, where a job that kept its set-up took 150. Each machine touched about 8 GB for the first time in six seconds. Freezing took 150 ns, for want of touched memory too.
+
+## 3. Do one heap, opened drains and revisions in place show at full size?
+
+Since then a worker keeps its arrays in one heap, so that what a load frees serves the set-up. A cold start opens its drains, and a top takes new links without rebuilding.
+**Question:** what do those gain, and why is a seventh of the processor idle? Only these machines have the dear first touch and the tunnels, and only full size the long opening of the cold job.
