@@ -61,3 +61,22 @@ Set-up still took 1,000 ns a cell, where a job that kept its set-up took 150. Ea
 
 Since then a worker keeps its arrays in one heap, so that what a load frees serves the set-up. A cold start opens its drains, and a top takes new links without rebuilding.
 **Question:** what do those gain, and why is a seventh of the processor idle? Only these machines have the dear first touch and the tunnels, and only full size the long opening of the cold job.
+
+The build was `cc15397b`, on seed 27108502 and the newer processor. The warm answer was recomputed, and was the certified 1.75e-9. The cold one was not.
+
+| | Cold | Warm |
+| --- | --- | --- |
+| Seconds; sweeps | 45.7; 39 | 38.8; 34 |
+| Until the first sweep | 19.9 | 15.9 |
+| From then until the call | 22.0 | 18.3 |
+| From the call to the answer | 3.3 | 3.5 |
+
+The load took 32 s, and memory peaked at 269 bytes a cell. **Opening the drains took 58 sweeps to 39**, and once the blocks swept no step of a top took over 61 ms. A sweep still took 0.56 s.
+But set-up took 78 thread-seconds on the median worker, for 52 before. Three machines, whose host gave them under half of their speed, were set aside after 1.8 s, and their successors began
+from nothing, which cost ten seconds. The warm night went back to them. It stood still for five seconds while one made its forcing, ordered its run again at 9.4 s, and then moved their blocks once more.
+That stall fell on our sample of the threads, so the idle seventh is still unexplained.
+
+## 4. Did one heap make set-up dearer?
+
+The system's allocator grows its one heap in small steps, and touches each under its lock. **Question:** where first touch is dear, does growing it in large steps, or in huge pages, shorten set-up?
+That needs these machines, but only two for each trial, with the same 50 million cells on each.
