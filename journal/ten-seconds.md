@@ -80,3 +80,31 @@ That stall fell on our sample of the threads, so the idle seventh is still unexp
 
 The system's allocator grows its one heap in small steps, and touches each under its lock. **Question:** where first touch is dear, does growing it in large steps, or in huge pages, shorten set-up?
 That needs these machines, but only two for each trial, with the same 50 million cells on each.
+
+| Two machines, 100 million cells, no slow link; two trials each | Cold, s | Set-up, thread-seconds a machine | Idle in its first 5 s |
+| --- | --- | --- | --- |
+| As it is | 20.0, 22.9 | 67, 61 | 26%, 26% |
+| The heap grows by 256 MB | 19.6, 22.1 | 48, 66 | 7%, 14% |
+| That, in huge pages | 35.9, 36.0 | 146, 146 | 75%, 73% |
+
+The kernel's first touch of new pages was 33 to 46% of the whole machine in those seconds. Large steps leave less idle, but the job gains less than its scatter, so nothing was changed. **Only touching fewer bytes will shorten set-up here.**
+
+Even these two machines took 0.5 s a sweep, and 10.5 s for a warm night of 18. So neither the tiers nor the links are now the limit, but one machine's sweep:
+
+| On four of these machines | 1 thread | 4 | 8 |
+| --- | --- | --- | --- |
+| Reading memory, GB/s in all | 19 to 29 | 41 to 79 | 74 to 86 |
+| A sweep of the basin in `solve`, ns a cell | 14 to 19 | 15 to 23 | 21 to 27 |
+
+## What ten seconds would take
+
+At the rate of run 3, 41 quick machines have about 1,300 ns of a core for each cell, after the tunnels. They spend:
+
+| ns a cell, by the clock | Run 1 | Run 3 | For 10 s | By what |
+| --- | --- | --- | --- | --- |
+| Blocks' sweeps | 3,700 | 2,700 | 700 | 30 sweeps of 23 ns, for 39 of 70: fewer bytes and instructions in the frame, and scanning only the layers that switch |
+| Blocks' set-up | 980 | 1,650 | 250 | Half the bytes to touch, and no move that starts from nothing |
+| Upper tiers | 980 | 680 | 200 | |
+| Tally, gauging, freezing, beginning | 450 | 380 | 100 | Freezing into memory that has been touched. The tally itself fell from 204 to 95 |
+
+The 13 slow machines, which are 6% of the fleet's speed, get no blocks.
