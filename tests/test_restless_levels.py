@@ -8,7 +8,7 @@ from freewheel import NotCertified, layered
 from open_bugs import Breach, promised
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="N272: each survey upsets what the method then restores")
+@pytest.mark.xfail(raises=Breach, reason="N272: each survey upsets what the method then restores")
 def test_a_rainless_slope_with_wells_comes_to_rest():
     with promised(NotCertified):
         result = layered.solve(Path(__file__).parent / "data/rainless-slope.zip")

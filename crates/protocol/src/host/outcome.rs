@@ -122,5 +122,11 @@ impl Troupe {
         }
         let most_s = MOST_CREDIT_S * self.threads as f64;
         self.credit_s = self.credit_s.clamp(-most_s, most_s);
+        let lead_s = match done {
+            Done::Stepped(..) => self.lead_over_making_s + seconds,
+            Done::Made(..) => self.lead_over_making_s - seconds,
+            _ => self.lead_over_making_s,
+        };
+        self.lead_over_making_s = lead_s.clamp(-most_s, most_s);
     }
 }

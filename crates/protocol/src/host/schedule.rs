@@ -41,7 +41,8 @@ impl Host {
         }
         // A run's own right-hand side is wanted at once. Anything else can take turns with the sweeps.
         let is_wanted = |make: &Make| self.running().any(|troupe| make.dataset == troupe.work.run.rhs);
-        let making_first = self.briefing.makes.iter().any(is_wanted) || self.running().any(|it| it.credit_s >= 0.0);
+        let making_first =
+            self.briefing.makes.iter().any(is_wanted) || self.running().any(|it| it.lead_over_making_s >= 0.0);
         if let Some(work) = making_first.then(|| self.make(now, library)).flatten() {
             return Some((None, work));
         }

@@ -27,6 +27,8 @@ pub(super) struct Troupe {
     pub share: Share,
     /// Time spent on blocks less time spent on what goes ahead of them. It keeps either from starving the other.
     pub credit_s: f64,
+    /// By how much all its steps have had more time than the making of other jobs' data.
+    pub lead_over_making_s: f64,
     /// The latest snapshot, and when the schedule first saw it. Its patience runs from then.
     pub snapshot_heard: Option<(SnapshotNumber, Time)>,
     /// How many steps it has made, of any unit.
@@ -50,6 +52,7 @@ impl Troupe {
             shed: None,
             share: Share::default(),
             credit_s: 0.0,
+            lead_over_making_s: 0.0,
             snapshot_heard: None,
             turns: 0,
             idling: Idling::default(),
