@@ -181,6 +181,19 @@ and recomputed 1,728 results, 387 snapshots, 703 bounds and 426 budgets. **All w
 Of the 91 forgeries, 90 were caught, so the check exited 2. That of S11 was missed again: in `storm` 27108205 it put back job 1137, which had been alone on its model. The same forged record breaks S13, and in the next run's record the forgery breaks both.
 The mend of [N158's keys](bugs/N158-a-well-in-an-inactive-cell-was-passed-over.md) came after this run.
 
+**At `31f026e1`**, the same day, with threads and tiles, by a reviewer who wrote none of it: all 21 runs, once, with seeds 27108600 to 27108620, seven at a time on 20 cores under a load of up to 237.
+It had the same three adaptations, and one more: workers got `--threads 3` where the seed leaves 1 or 3 when divided by five, which was in eight runs. No limit or fault was changed.
+They had 255 faults, 921 jobs and 8,208 requests, and recomputed 812 results, 165 snapshots, 130 bounds and 235 budgets, which is about half the work of the last set.
+Twenty were clean, and all 91 forgeries were caught. **82 promises held, 1 broke, and none went unexercised. No answer was wrong, and nothing was lost.**
+
+| Broken | Runs | What happened | Bug |
+| --- | --- | --- | --- |
+| G39 | `stall` 27108603 | Two workers stood idle while etcd was paused. Their blocks had just moved to a third, which swept them | [N295](bugs/N295-idle-workers-while-etcd-was-paused.md): the check assumes that blocks stay. **The run counts as failed** |
+
+Ten scenarios that had run without that option were then run once each with it, on new seeds: `memory` 27108621, `coordinators` 27108623, `machines` 27108626, `relocation` 27108628, `drizzle` 27108631, `archive` 27108633,
+`full` 27108636, `blackout` 27108638, `reuse` 27108641 and `basins` 27108643. **All were clean**, with 147 faults and 675 jobs, and 597 results recomputed. So were `calm` 27108646, with the option, and `calm` 27108650, without.
+The check never has one worker take over the folders of several. The fix of N270 came after these runs.
+
 The list is kept as it was drawn up. A second reading of the documents at `9350df9` found these promises too, which it lacks, and which bind all the same:
 
 | Where | Promise |
@@ -415,3 +428,22 @@ An independent review read the changes from `c3f1440b` to `80b18ac0` in the clus
 | The limits of [N66](bugs/N66-two-crowded-stories-outlast-their-limits.md) | Slow work is held to its time in peace | **Weaker:** any crowd could have taken up to 1,000 s. **Mended:** the suite's lists of seeds are held to 400 s again. A job that takes 48 to 60 s in peace may still take a quarter more |
 | The simulator's operator | It deletes unclaimed files, and never helps a drain | **Weaker** on tidiness, as the product is by design. It acts only if all the garbage is in a doubt that the disks could not dispel, but takes the doubt's count of workers on trust. Stricter on drains |
 | The simulator's auditor | No needed dataset may be recorded as deleted | Stricter. Only the new story of a restore excuses a checkpoint |
+
+## Changes to the tests for format 6
+
+An independent review read, and did not run, every older test in `tests` and `crates/*/tests` that changed from `dea0063c` to `50b5f696`. No fault test lost a seed, a limit or a fault.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `test_nights` | With a water table, a night's matrix no longer has the hash of a fresh load. A refusal is worded anew | **Weaker**, as the product is by design: rows keep the wells that they were loaded with. The right-hand side's hash, the heads and the budget are compared as before |
+| `test_simulations` | Other wells leave one model, for three | Stricter |
+| `test_repeats`, `test_repeats_after_a_reload`, `test_changing_data` | Other wells make no model, and a conductivity after them is solved, not refused | As strict for new models. **But no test now has `--keep-last` or `--from-job last` meet a model that format 5 made for other wells**, or the refusal of a conductivity on one, though the code for both stays. Two such nights of `dea0063c` and three after an upgrade were tried by hand, and started from, and expired, the right jobs and models |
+| `test_series`, shared blocks | New copies of what lay on a worker that was set aside are left out of the 30% | As strict when none is, and two demands are new ([N286](bugs/N286-a-test-of-shared-blocks-failed-on-a-starved-machine.md)) |
+| `test_systemd`, `test_fleet` | One worker on each machine | As strict for the unit that is now shipped. Two workers of one machine are no longer drained together there |
+| `test_deploying`, Slurm | The second allocation has three workers, for six | Stricter, since they must take over folders. The same shape is no longer asked for twice |
+| `test_upgrading` | Format 5 as well | Stricter |
+| `nonlinear.rs`, a kind from outside | It was solved, and is now refused by `nonlinear-tiers` | **Weaker**, as the product is, and the changelog says so. Only the example's test still solves such a kind |
+| `batches.rs` | Deleted with the code that it tested | **Weaker**, soundly: `laws.rs` holds the new lanes to the scalar terms within rounding, and not to the bit |
+| `patches.rs`, `cuts.rs` | The sparse rows are expanded from the tile, and no longer made apart | **Weaker** as a comparison, but `gallery.rs` still holds the basin to its reference sums. Stricter on damaged bytes |
+| The rehearsal's prices | Each step of an upper unit costs half, since a cycle is now two | As strict for ordinary cycles. **Weaker** for steps that are still whole: set-up under a price by the row, a run's first cycle, cycles while settling, and Krylov's sums. No limit on time was lowered to match |
+| `seeds.rs`, N210 | An expected failure must pass | Stricter in form. The seed [no longer meets the case](bugs/N210-a-file-outlives-a-brief-coordinator.md) |
