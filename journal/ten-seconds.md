@@ -108,3 +108,8 @@ At the rate of run 3, 41 quick machines have about 1,300 ns of a core for each c
 | Tally, gauging, freezing, beginning | 450 | 380 | 100 | Freezing into memory that has been touched. The tally itself fell from 204 to 95 |
 
 The 13 slow machines, which are 6% of the fleet's speed, get no blocks.
+
+## 5. What does the loss of a whole machine cost?
+
+A lost worker is now 200 blocks and 13 GB, which its successors must touch anew. **Question:** is the cold answer right by the independent check, and what do a destroyed machine that hosts a top, and a site that is
+cut off for 5 s, cost at full size? The lab's machines have 16 blocks, and touch memory ten times as cheaply.
