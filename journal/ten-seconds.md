@@ -96,6 +96,24 @@ Even these two machines took 0.5 s a sweep, and 10.5 s for a warm night of 18. S
 | Reading memory, GB/s in all | 19 to 29 | 41 to 79 | 74 to 86 |
 | A sweep of the basin in `solve`, ns a cell | 14 to 19 | 15 to 23 | 21 to 27 |
 
+## 5. What does the loss of a whole machine cost?
+
+A lost worker is now 200 blocks and 13 GB, which its successors must touch anew. **Question:** is the cold answer right by the independent check, and what do a destroyed machine that hosts a top, and a site that is
+cut off for 5 s, cost at full size? The lab's machines have 16 blocks, and touch memory ten times as cheaply.
+
+The build was `1c942570`, on seed 27108503, which has 1,991,834,518 active cells. The three answers that were recomputed agreed with their certificates to three digits.
+
+| | Seconds | Sweeps | Until the first sweep | Recomputed |
+| --- | --- | --- | --- | --- |
+| Cold; one machine was set aside at 8.8 s | 39.9 | 37 | 15.3 | 1.25e-9 |
+| The next night, from those heads | 22.8 | 24 | 8.5 | 1.66e-9 |
+| Cold again, with the set-up kept | 25.6 | 36 | 1.6 | |
+| The same, with a site cut off from 13 s to 18 s. The coordinator changed too | 28.2 | 41 | 2.2 | |
+| The same, with a top's machine destroyed at 13 s | 30.8 | 44 | 1.9 | 2.77e-9 |
+
+So a cut costs 2.6 s, and the machine a fifth. The last snapshot took 4 to 9% of the compute. The load took 29 s, and memory peaked at 257 bytes a cell.
+The warm night again waited long for its first sweep, although the median worker had begun within 0.3 s. We did not trace that.
+
 ## What ten seconds would take
 
 At the rate of run 3, 41 quick machines have about 1,300 ns of a core for each cell, after the tunnels. They spend:
@@ -109,7 +127,17 @@ At the rate of run 3, 41 quick machines have about 1,300 ns of a core for each c
 
 The 13 slow machines, which are 6% of the fleet's speed, get no blocks.
 
-## 5. What does the loss of a whole machine cost?
+## In the lab, in turns with `c3f1440b`
 
-A lost worker is now 200 blocks and 13 GB, which its successors must touch anew. **Question:** is the cold answer right by the independent check, and what do a destroyed machine that hosts a top, and a site that is
-cut off for 5 s, cost at full size? The lab's machines have 16 blocks, and touch memory ten times as cheaply.
+`50b5f696` on 6 workers of 4 threads, and the old build on 24 of one. Seeds 27108701 to 03, on a quiet machine; every answer was checked.
+
+| | `c3f1440b` | Now | Ratio | Mark |
+| --- | --- | --- | --- | --- |
+| Province, cold, s | 7.45, 8.09, 7.89 | 4.58, 4.62, 4.37 | 0.58 | 0.33 |
+| Warm, s | 4.46, 10.54, 4.81 | 3.10, 2.91, 2.88 | 0.37 of the old cold | 0.25 |
+| Load, s | 4.68, 5.82, 5.59 | 3.75, 3.44, 3.75 | 0.67 | 0.42 |
+| Bytes a cell | 521, 534, 518 | 308, 317, 307 | | 220 |
+| Basin, s | 2.38, 2.53, 2.49 | 2.21, 2.16, 2.13 | 0.86 | |
+| Its bytes a cell | 288 | 201 to 204 | | 180 |
+
+`bench/nightly --workers 1000 --blocks 8000 --kill worker` had not loaded after 205 s in all three runs of the new build, and in two of the old, whose third certified in 88 s. No logs were kept, and the cause is not known.
