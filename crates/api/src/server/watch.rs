@@ -37,7 +37,8 @@ pub(super) fn events(
     first: impl Future<Output = Result<Job>> + Send + 'static,
     live: bool,
 ) -> Response {
-    let events = news(gateway, first, live).map(|news| {
+    // A submission is a large future, and each wrapper of the stream would copy it on the stack.
+    let events = news(gateway, first.boxed(), live).map(|news| {
         let event = match news {
             Ok(News::Job(job)) => Event::default().event("job").json_data(job),
             Ok(News::Estimate(estimate)) => Event::default().event("estimate").json_data(estimate),

@@ -56,6 +56,11 @@ impl Coordinator {
             Some((model, stored)) if is_same(stored, &model.gallery) && !model.is_outdated(stored) => {
                 (model.id, model.rows.id, model.rhs.id)
             }
+            Some((model, stored))
+                if model.gallery == *gallery && relocation::may_be_called_for(layout, stored, sites) =>
+            {
+                return Ok(None);
+            }
             Some((model, stored)) if model.gallery != *gallery || !relocation::is_called_for(layout, stored, sites) => {
                 return Err(name_is_taken(name));
             }

@@ -193,3 +193,11 @@ pub(super) fn is_called_for(layout: &Layout, stored: &Layout, sites: &Sites) -> 
     (layout == stored || layout.is_relocation_of(stored))
         && layout.sites.iter().zip(&stored.sites).all(|(to, from)| to == from || sites.is_absent(from))
 }
+
+/// Whether it waits only for a silent site to be found absent, as after a change of coordinator.
+pub(super) fn may_be_called_for(layout: &Layout, stored: &Layout, sites: &Sites) -> bool {
+    let is_silent = |name: &String| sites.0.get(name).is_some_and(|site| !site.reachable);
+    layout.is_relocation_of(stored)
+        && !is_called_for(layout, stored, sites)
+        && layout.sites.iter().zip(&stored.sites).all(|(to, from)| to == from || is_silent(from))
+}
