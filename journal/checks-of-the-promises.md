@@ -447,3 +447,13 @@ An independent review read, and did not run, every older test in `tests` and `cr
 | `patches.rs`, `cuts.rs` | The sparse rows are expanded from the tile, and no longer made apart | **Weaker** as a comparison, but `gallery.rs` still holds the basin to its reference sums. Stricter on damaged bytes |
 | The rehearsal's prices | Each step of an upper unit costs half, since a cycle is now two | As strict for ordinary cycles. **Weaker** for steps that are still whole: set-up under a price by the row, a run's first cycle, cycles while settling, and Krylov's sums. No limit on time was lowered to match |
 | `seeds.rs`, N210 | An expected failure must pass | Stricter in form. The seed [no longer meets the case](bugs/N210-a-file-outlives-a-brief-coordinator.md) |
+
+## `1c942570`, seeds 27108800 to 27108820
+
+An independent run of the same adapted copy: 82 promises held and one broke, and all 91 forgeries were caught. It had 270 faults, and recomputed 1,123 results. No answer was wrong, and nothing was lost.
+
+The breach was G39 again, in `stall` 27108803, as in N295: a worker's blocks had just been moved away, and the others swept them all through etcd's pause. The run counts as failed, and the check has yet to be made to follow the blocks.
+Both times `stall` had three threads a worker, so it has not run with the default. The copy also never starts or cancels a series without `?follows=`.
+
+With 36 threads on 4 cores, workers were set aside as slow 153 times in 8 runs, against 5 times in the 13 runs with default threads. That costs time. A likely cause is that a worker's vitals divide its processor time by its busy
+threads, so that one with more of them than its peers seems slow where cores are short.
