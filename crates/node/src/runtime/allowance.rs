@@ -64,7 +64,12 @@ type Sizes = [u64; 3];
 pub fn keep_within(given: Option<u64>, threads: usize) {
     let [data, mapped] = [Resource::Data, Resource::As].map(|it| getrlimit(it).current.unwrap_or(u64::MAX));
     let limits = [limits::hard_limit(given), data, mapped];
-    memory::keep_one_heap(threads > 1 && most(limits[0], 0) >= SMALL_LIMIT_BYTES);
+    let is_small = most(limits[0], 0) < SMALL_LIMIT_BYTES;
+    memory::keep_one_heap(threads > 1 && !is_small);
+    // Within the heap an array is copied to grow, and stays resident once freed. A small limit has no room for either.
+    if is_small {
+        memory::be_thrifty();
+    }
     if let Ok(statm) = File::open("/proc/self/statm") {
         _ = ALLOWANCE.set(Allowance { started: Instant::now(), statm, limits, commons: limits::commons() });
     }
