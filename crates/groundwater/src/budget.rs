@@ -71,6 +71,12 @@ impl Flow {
     }
 }
 
+impl std::ops::AddAssign for Flow {
+    fn add_assign(&mut self, Self { inflow, outflow }: Self) {
+        *self = Self { inflow: self.inflow + inflow, outflow: self.outflow + outflow };
+    }
+}
+
 impl fmt::Display for Exchange {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.serialize(f)

@@ -319,7 +319,7 @@ impl Aquifer {
         block: BlockId,
         window: &Tile,
         is_active: impl Fn(Cell) -> bool,
-    ) -> Result<BTreeMap<Cell, Vec<f64>>> {
+    ) -> Result<BTreeMap<Cell, Vec<(u32, f64)>>> {
         // A well that lies in no tile would be in nobody's window, so the first block looks for those.
         let seeks_strays = block.index() == 0 && layout.has_holes();
         const BAND: u32 = 64;
@@ -331,9 +331,9 @@ impl Aquifer {
         let is_in_a_tile =
             |y, x| bands.get(&(y / BAND)).is_some_and(|tiles| tiles.iter().any(|tile| tile.contains(y, x)));
         let mut found = BTreeMap::<_, Vec<_>>::new();
-        for &(cell @ [y, x, _], rate) in wells {
+        for (well, &(cell @ [y, x, _], rate)) in (0..).zip(wells) {
             if window.contains(y, x) && is_active(cell) {
-                found.entry(cell).or_default().push(rate);
+                found.entry(cell).or_default().push((well, rate));
             } else if window.contains(y, x) || (seeks_strays && !is_in_a_tile(y, x)) {
                 return Err(self.refuse(cell, "has a well, but is inactive"));
             }

@@ -2,23 +2,36 @@
 //!
 //! The flows that depend on heads are in its tile. The others change from job to job, and so are in its forcing.
 
+use std::{collections::BTreeMap, sync::Arc};
+
 use bytes::Bytes;
 use freewheel_model::{
-    Patch, Result, Slab, StoredRhs,
-    groundwater::{Budget, Exchange, Outlets},
+    Error, Patch, Result, Slab, StoredRhs,
+    groundwater::{Budget, Exchange, Flow, Outlets},
     kind::groundwater::FaceRule,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Intake, invalid};
+use crate::{Intake, invalid, sources::Sources};
 
-/// The parts of a right-hand side that change from job to job, over a block's own rows.
+/// The budget of some blocks.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Sources {
-    /// The recharge, the wells and the edits, but for withdrawals that can fail.
-    pub given: Budget,
-    /// What each row's cell had in storage before a time step, if the right-hand side includes that.
-    pub held: Vec<f64>,
+pub struct Account {
+    pub budget: Budget,
+    /// The part of each system in the flows that depend on heads. Any after the last that was met are left out.
+    pub systems: BTreeMap<Exchange, Vec<Flow>>,
+}
+
+/// One block of a job, decoded.
+pub(crate) struct Solved {
+    /// Under the job's forcing.
+    pub patch: Arc<Patch>,
+    /// Of its own rows.
+    pub heads: Slab<f64>,
+    pub rhs: StoredRhs,
+    pub sources: Sources,
+    /// What each own row's cell had in storage before a time step. It is empty in a steady model.
+    pub held: Slab<f64>,
 }
 
 /// One block's stored data in a job.
@@ -32,6 +45,39 @@ pub struct Vectors {
     pub loaded_rhs: Option<Bytes>,
 }
 
+impl Account {
+    pub fn merge(&mut self, other: Self) {
+        self.budget.merge(other.budget);
+        for (exchange, flows) in other.systems {
+            flows.into_iter().enumerate().for_each(|(system, flow)| *self.system(exchange, system) += flow);
+        }
+    }
+
+    fn system(&mut self, exchange: Exchange, system: usize) -> &mut Flow {
+        let flows = self.systems.entry(exchange).or_default();
+        flows.resize(flows.len().max(system + 1), Flow::default());
+        &mut flows[system]
+    }
+}
+
+impl Vectors {
+    pub(crate) fn open(self, intake: &Intake) -> Option<Solved> {
+        let Self { rows, heads, rhs, past, loaded_rhs } = self;
+        let own = |bytes| Slab::<f64>::from_bytes(bytes).filter(|heads| heads.len() == intake.own_rows);
+        let (heads, rhs) = (own(heads)?, StoredRhs::decode(rhs, intake.stored_rows)?);
+        let patch = Arc::new(Patch::decode(rows).ok()?).under(rhs.pumps.as_ref()).ok()?;
+        let known = loaded_rhs.map_or(Some(rhs.clone()), |loaded| StoredRhs::decode(loaded, intake.stored_rows))?;
+        let mut sources = Sources::decode(&known.annex?)?;
+        intake.account_for_edits(&known.values, &rhs.values, &mut sources);
+        let held = if let Some(past) = past { intake.holds(&own(past)?)? } else { sources.held.clone().into() };
+        Some(Solved { patch, heads, rhs, sources, held })
+    }
+
+    pub(crate) fn misfit() -> Error {
+        invalid!("the job's vectors do not fit its model; load the model again")
+    }
+}
+
 impl Intake {
     /// Whether a stored right-hand side says what it is made of. One that was edited or uploaded does not.
     pub fn explains(&self, rhs: &Bytes) -> bool {
@@ -39,9 +85,8 @@ impl Intake {
     }
 
     /// Of the block's own cells, by the rule under which the heads were found.
-    pub fn budget(&self, vectors: Vectors, rule: FaceRule) -> Result<Budget> {
-        self.account(vectors, rule)
-            .ok_or_else(|| invalid!("the job's vectors do not fit its model; load the model again"))
+    pub fn budget(&self, vectors: Vectors, rule: FaceRule) -> Result<Account> {
+        vectors.open(self).and_then(|solved| self.account(solved, rule)).ok_or_else(Vectors::misfit)
     }
 
     /// What is withdrawn from the water tables of the block's own cells under this forcing, and so can fail.
@@ -49,22 +94,23 @@ impl Intake {
         Outlets::of_pumps(patch, rhs.pumps.as_deref().unwrap_or(&self.pumps))
     }
 
-    fn account(&self, Vectors { rows, heads, rhs, past, loaded_rhs }: Vectors, rule: FaceRule) -> Option<Budget> {
-        let patch = Patch::decode(rows).ok()?;
-        let own = |bytes| Slab::<f64>::from_bytes(bytes).filter(|heads| heads.len() == self.own_rows);
-        let (heads, rhs) = (own(heads)?, StoredRhs::decode(rhs, self.stored_rows)?);
-        let known = loaded_rhs.map_or(Some(rhs.clone()), |loaded| StoredRhs::decode(loaded, self.stored_rows))?;
-        let Sources { given: mut budget, held } = postcard::from_bytes(&known.annex?).ok()?;
-        self.account_for_edits(&known.values, &rhs.values, &mut budget);
-        Outlets::of_tile(&patch).as_ref().unwrap_or(&self.outlets).account(&heads, rule, &mut budget)?;
-        self.pump_outlets(&patch, &rhs)?.account(&heads, rule, &mut budget)?;
-
-        let held = if let Some(past) = past { self.holds(&own(past)?)? } else { held.into() };
+    fn account(&self, Solved { patch, heads, rhs, sources, held }: Solved, rule: FaceRule) -> Option<Account> {
+        let mut account = Account { budget: sources.given, ..Account::default() };
+        if let Some((tile, withdrawals)) = patch.stored_tile() {
+            let head = |cell| heads.get(tile.point(cell) as usize).copied();
+            tile.for_each_gain(withdrawals, head, |it| account.system(it.exchange, it.system.into()).include(it.rate));
+            for (&exchange, flows) in &account.systems {
+                flows.iter().for_each(|&flow| *account.budget.0.entry(exchange).or_default() += flow);
+            }
+        } else {
+            self.outlets.account(&heads, rule, &mut account.budget)?;
+            self.pump_outlets(&patch, &rhs)?.account(&heads, rule, &mut account.budget)?;
+        }
         if !held.is_empty() {
-            let (flow, holds) = (budget.0.entry(Exchange::Storage).or_default(), self.holds(&heads)?);
+            let (flow, holds) = (account.budget.0.entry(Exchange::Storage).or_default(), self.holds(&heads)?);
             held.iter().zip(&*holds).for_each(|(before, now)| flow.include(before - now));
         }
-        Some(budget)
+        Some(account)
     }
 
     /// What each own row's cell has in storage at its head.
@@ -73,10 +119,10 @@ impl Intake {
     }
 
     /// The right-hand side of a fixed head is no flow, so a change to it is none either.
-    pub(crate) fn account_for_edits(&self, before: &[f64], after: &[f64], budget: &mut Budget) {
+    pub(crate) fn account_for_edits(&self, before: &[f64], after: &[f64], sources: &mut Sources) {
         for (point, (before, after)) in (0..).zip(before.iter().zip(after)).take(self.own_rows) {
             if after != before && self.fixed.binary_search(&point).is_err() {
-                budget.include(Exchange::Edits, after - before);
+                sources.edit(point, after - before);
             }
         }
     }

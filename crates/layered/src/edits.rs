@@ -3,13 +3,13 @@
 use bytes::Bytes;
 use freewheel_model::{Change, Changes, Layout, Result, StoredRhs, Supply, groundwater::Exchange};
 
-use crate::{Intake, Night, budget::Sources, intake::Role, invalid};
+use crate::{Intake, Night, intake::Role, invalid, sources::Sources};
 
 impl Intake {
     /// The night that a model was stored with, from its right-hand side.
     pub fn stored_night(&self, rhs: Bytes) -> Result<Night> {
         let night = StoredRhs::decode(rhs, self.stored_rows).and_then(|StoredRhs { values, annex, .. }| {
-            let sources: Sources = postcard::from_bytes(&annex?).ok()?;
+            let sources = Sources::decode(&annex?)?;
             Some(Night { rhs: values.to_vec(), sources, pumps: self.pumps.clone() })
         });
         night.ok_or_else(|| invalid!("the model's right-hand side does not fit its rows; load the model again"))
@@ -69,7 +69,7 @@ impl Intake {
             }
             pumps.extend(supply.withdrawals.into_iter().map(|(exchange, rate)| (point, exchange, rate)));
         }
-        self.account_for_edits(&before, &rhs, &mut sources.given);
+        self.account_for_edits(&before, &rhs, &mut sources);
         Ok(Night { rhs, sources, pumps })
     }
 }

@@ -10,7 +10,11 @@ use freewheel_model::{
 };
 use serde::Deserialize;
 
-use crate::{Aquifer, Stresses, budget::Sources, invalid, window::Cell};
+use crate::{
+    Aquifer, Stresses, invalid,
+    sources::{Items, Sources, Tap},
+    window::Cell,
+};
 
 /// The order of its fields is that of the annex.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -187,14 +191,23 @@ impl Intake {
                 }
             }
         }
+        let mut items = Items::default();
         for (cell @ [row, column, layer], rates) in wells {
             let above =
                 self.column(row, column)[..layer as usize].iter().filter(|&&role| role != Role::Inactive).count();
-            for rate in rates {
+            for (well, rate) in rates {
                 if !rate.is_finite() && self.role(cell) != Role::Fixed {
                     return Err(store.refuse(cell, "has wrong values for its wells: the rate must be finite"));
                 }
-                supply(cell, first_points[stored.index(row, column)] + above as u32, Exchange::Wells, rate)?;
+                let point = first_points[stored.index(row, column)] + above as u32;
+                supply(cell, point, Exchange::Wells, rate)?;
+                if (point as usize) < self.own_rows {
+                    items.wells.push(Tap {
+                        point,
+                        well,
+                        rate: if self.role(cell) == Role::Fixed { 0.0 } else { rate },
+                    });
+                }
             }
         }
         for &(point, rest) in &self.rest {
@@ -203,7 +216,8 @@ impl Intake {
         pumps.sort_by_key(|pump| pump.0);
         let given =
             [Exchange::Recharge, Exchange::Wells].into_iter().zip(given).filter_map(|(name, it)| Some((name, it?)));
-        Ok(Night { rhs, sources: Sources { given: Budget(given.collect()), held: Vec::new() }, pumps })
+        let items = self.is_of_tile.then_some(items);
+        Ok(Night { rhs, sources: Sources { given: Budget(given.collect()), held: Vec::new(), items }, pumps })
     }
 
     /// The point of the highest active cell under each of the `stored` places, unless those have other cells than the block.
@@ -225,7 +239,7 @@ impl Intake {
 
     /// A night's stored form. An older model's keeps its bytes, by which a step that is submitted again is known for the same.
     pub fn stored(&self, night: &Night) -> Bytes {
-        let annex = postcard::to_stdvec(&night.sources).expect("it is plain data");
+        let annex = night.sources.encode();
         if !self.is_of_tile && self.suits(night) {
             return StoredRhs::encode_as_format_5(&night.rhs, &annex);
         }

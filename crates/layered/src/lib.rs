@@ -36,6 +36,7 @@ mod pulse;
 mod reading;
 mod scaling;
 mod seal;
+mod sources;
 mod store;
 mod stresses;
 mod units;
@@ -44,7 +45,7 @@ mod window;
 
 pub use aquifer::{Aquifer, Summary};
 pub use axis::Axis;
-pub use budget::Vectors;
+pub use budget::{Account, Vectors};
 pub use export::{Export, ModelWriter, Record, Writer};
 pub use intake::{Intake, Night};
 pub use inventory::{Contents, Inventory, Seals};

@@ -121,5 +121,5 @@ async fn block_budget(State(gateway): Worker, Json(of): Json<BlockBudget>) -> Re
         }
         vectors.loaded_rhs = Some(gateway.blob(loaded.blob(block)).await?);
     }
-    blocking(move || Ok(Json(intake.budget(vectors, of.face_rule)?))).await
+    blocking(move || Ok(Json(intake.budget(vectors, of.face_rule)?.budget))).await
 }

@@ -7,6 +7,7 @@ use freewheel_numerics::Slab;
 
 use super::{
     Boundary, Columns, Evapotranspiration, FixedFace, HeldCell, NO_COLUMN, Role, Stores, Support, Tile, WaterTable,
+    flows::AXES,
 };
 use crate::{Cell, Exchange, Face, Flaw, Formulation, Stress, terms::Extent};
 
@@ -305,16 +306,18 @@ impl<G: Ground> Draft<'_, G> {
         let (at, cell) = (self.at(layer, column), (layer * self.count + column) as u32);
         let [north, west, east, south] =
             self.beside[column].map(|it| (it != NO_COLUMN).then_some((layer, it as usize)));
-        let [above, below] =
-            [-1, 1].map(|step| self.chain(at, step).next().map(|[.., layer]| (layer as usize, column)));
-        for (other, axis) in [north, west, above, below, east, south].into_iter().zip([0, 1, 2, 2, 1, 0]) {
+        let active =
+            |layer: usize| (self.roles[layer * self.count + column] != Role::Inactive).then_some((layer, column));
+        let (above, below) = ((0..layer).rev().find_map(active), (layer + 1..self.has_table.len()).find_map(active));
+        for (number, (other, axis)) in [north, west, above, below, east, south].into_iter().zip(AXES).enumerate() {
             let is_fixed = |&(layer, column): &(usize, usize)| self.roles[layer * self.count + column] == Role::Fixed;
             let Some(beyond) = other.filter(is_fixed).map(|(layer, column)| self.at(layer, column)) else { continue };
             let (own, other) = (self.known(at), self.known(beyond));
             let step = beyond[2] as i32 - at[2] as i32;
             let face = if axis == 2 { Face::between_layers(step, &own, &other) } else { self.side(axis, at, beyond) };
             let (conductance, head) = (face.conductance(&own, &other), other.fixed_head.expect("it is fixed"));
-            if conductance == 0.0 {
+            if conductance == 0.0 || axis == 2 && self.chain(at, step.signum()).next() != Some(beyond) {
+                bounds.add(Boundary::closed(cell, number));
                 continue;
             }
             bounds.is_tied_beneath |= step > 0;

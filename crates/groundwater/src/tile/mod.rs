@@ -11,6 +11,7 @@ mod assembly;
 pub mod balances;
 mod check;
 mod columns;
+mod flows;
 mod format;
 mod lists;
 mod rows;
@@ -19,6 +20,7 @@ use std::ops::Range;
 
 pub use assembly::{At, Ground, Presence};
 pub use columns::{Columns, NO_COLUMN};
+pub use flows::Gain;
 use freewheel_numerics::Slab;
 pub use lists::*;
 pub use rows::{Equation, Rows};

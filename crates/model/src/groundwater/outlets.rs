@@ -40,24 +40,6 @@ impl Outlets {
         Some(outlets)
     }
 
-    /// The boundaries of a block's own rows, if it is stored as a tile.
-    pub fn of_tile(patch: &Patch) -> Option<Self> {
-        let (mut outlets, (tile, _)) = (Self::default(), patch.stored_tile()?);
-        let boundaries =
-            tile.leaks.iter().chain(tile.boundaries.iter()).map(|it| (it.cell, Exchange::of(it.exchange), it.term()));
-        let ramps = tile.evapotranspiration.iter().map(|it| (it.cell, Some(Exchange::Evapotranspiration), it.term()));
-        let faces = tile.fixed_faces.iter().map(|it| (it.cell, Some(Exchange::FixedHeads), it.term(tile.is_upstream)));
-        for (cell, exchange, term) in boundaries.chain(ramps).chain(faces) {
-            let (point, [layer, column]) = (tile.point(cell as usize), tile.locate(cell as usize));
-            if (point as usize) < patch.own_rows() {
-                let extent =
-                    tile.table(layer).map_or(Extent::new(f64::NEG_INFINITY, 1.0), |table| table.extent(column));
-                outlets.push(point, exchange?, extent, term);
-            }
-        }
-        Some(outlets)
-    }
-
     /// Adds a term that leads to no free cell. `extent` is that of the row's own cell.
     fn push(&mut self, point: u32, exchange: Exchange, extent: Extent, term: Term) {
         let start = self.numbers.len();
