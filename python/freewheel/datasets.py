@@ -26,6 +26,8 @@ with needing("xarray"):
     import zarr
 
 GRID = ("y", "x", "layer", "time")
+ALIASES = {"lat": "y", "latitude": "y", "lon": "x", "longitude": "x"}
+NAMES = re.compile(r"(well|observation)(_name)?|(river|drain|general_head)_system")
 PACKING = {"scale_factor": 1.0, "add_offset": 0.0}
 
 
@@ -35,20 +37,28 @@ def opened(model: xr.Dataset | str | os.PathLike[str], scratch: Path) -> Iterato
     if isinstance(model, xr.Dataset):
         # The solver doubts whole times, which in a file may stand for durations. These do not.
         is_whole = "time" in model.indexes and model["time"].dtype.kind == "i"
-        yield model, _saved(model.assign_coords(time=model["time"].astype(float)) if is_whole else model, scratch)
+        store = _saved(model.assign_coords(time=model["time"].astype(float)) if is_whole else model, scratch)
+        yield _along_y_and_x(model), store
         return
     with contextlib.ExitStack() as afterwards:
         is_zarr = Path(model).is_dir() or Path(model).suffix == ".zip"
         try:
             raw = afterwards.enter_context(_zarr(Path(model)) if is_zarr else xr.open_dataset(model, decode_cf=False))
             labelled = raw.copy()
-            for axis in set(GRID) & set(raw.variables):
+            for axis in {*GRID, *ALIASES} & set(raw.variables):
                 # Zarr's version 2 has 0 here by default, and no axis can have a missing value.
                 labelled.variables[axis].attrs.pop("_FillValue", None)
             labelled = xr.decode_cf(labelled, decode_coords="all", decode_timedelta=False)
         except (OSError, TypeError, ValueError, zipfile.BadZipFile) as error:
             raise BadInput(f"cannot read {model} as Zarr or NetCDF: {error}") from error
-        yield labelled, os.fspath(model) if is_zarr else _saved(raw.set_coords(list(labelled.coords)), scratch)
+        # A classic file has text as arrays of letters.
+        names = {name: it for name, it in labelled.variables.items() if NAMES.fullmatch(str(name))}
+        store = os.fspath(model) if is_zarr else _saved(raw.assign(names).set_coords(list(labelled.coords)), scratch)
+        yield _along_y_and_x(labelled), store
+
+
+def _along_y_and_x(model: xr.Dataset) -> xr.Dataset:
+    return model.rename({alias: axis for alias, axis in ALIASES.items() if alias in model.dims and axis not in model})
 
 
 @contextlib.contextmanager
@@ -103,13 +113,21 @@ def _plain(name: Hashable, variable: xr.Variable, *, is_netcdf: bool) -> xr.Vari
     values, stored = np.asarray(variable.values), variable.encoding
     if name == "time" and variable.dims and values.dtype.kind == "m":
         return _numbered_times(variable)
+    if NAMES.fullmatch(str(name)) and values.dtype.kind not in "biuf":
+        names = [it.decode(errors="replace") if isinstance(it, bytes) else str(it) for it in values.flat]
+        return xr.Variable(variable.dims, np.array(names, dtype=object).reshape(values.shape))
+    if values.dtype.kind == "M" or (values.size and hasattr(values.flat[0], "calendar")):
+        # The solver reads dates as a file has them: numbers since some date.
+        kept = {key: it for key, it in variable.attrs.items() if key not in ("units", "calendar")}
+        variable = xr.conventions.encode_cf_variable(xr.Variable(variable.dims, values, kept))
+        values, stored = np.asarray(variable.values), {key: stored[key] for key in ("bounds",) if key in stored}
     if values.dtype == object:
         # Such as pandas' columns that may have gaps.
         values = np.where(pd.isna(values), np.nan, values)
         values = values.astype(float) if all(isinstance(it, Real | np.bool_) for it in values.flat) else values
     if values.dtype.kind not in "biuf":
         if name in GRID and variable.dims:
-            end = " above 0: the end of each step, in the unit that k is in"
+            end = " above 0: the end of each step, in the unit that k is in. Or give dates, with no time zone"
             raise BadInput(f"time must be rising numbers{end}" if name == "time" else f"{name} must hold plain numbers")
         # The solver knows the model's names, and refuses this if it stands for one of them.
         kept = {key: it for key, it in _plain_attributes(variable.attrs).items() if key not in (*PACKING, "units")}
@@ -117,6 +135,8 @@ def _plain(name: Hashable, variable: xr.Variable, *, is_netcdf: bool) -> xr.Vari
 
     source: dict[str, Any] = {"has_default_fill": is_netcdf and stored.get("_FillValue") is None}
     attributes = dict(variable.attrs)
+    if "bounds" in stored:
+        attributes["bounds"] = stored["bounds"]
     if hasattr(variable.data, "units"):
         # As pint's arrays have.
         attributes["units"] = variable.data.units

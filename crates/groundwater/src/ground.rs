@@ -112,10 +112,13 @@ impl Cell {
 
 impl Face {
     /// Between two rectangles in a row or a column. Each has its widths along y and along x, and `axis` counts likewise.
+    ///
+    /// On a globe the two differ in breadth. The face then has the mean, and each half cell resists by its own.
     #[inline]
     pub fn between_rectangles(axis: usize, own: [f64; 2], other: [f64; 2], wall: f64) -> Self {
         let direction = if axis == 0 { Direction::AlongY } else { Direction::AlongX };
-        Self { direction, size: own[1 - axis], distances: [own[axis] / 2.0, other[axis] / 2.0], wall }
+        let size = own[1 - axis].midpoint(other[1 - axis]);
+        Self { direction, size, distances: [own, other].map(|it| it[axis] / 2.0 * (size / it[1 - axis])), wall }
     }
 
     /// Between two cells of one column. The `step` from the own layer to the other's is positive downwards.

@@ -7,7 +7,7 @@ use std::{
 };
 
 use freewheel_model::{
-    BlockId, Census, Cutting, Error, Grid, Hash, Layout, Origin, Result, Slab, StatedUnits, Tile,
+    Census, Cutting, Error, Grid, Hash, Layout, Legend, Origin, Result, Slab, StatedUnits, Tile,
     groundwater::Formulation,
     has_lenses,
     kind::{Kind, Nonlinear, groundwater::Groundwater},
@@ -15,46 +15,16 @@ use freewheel_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Axis, Reading,
+    Axis, Dates, Reading,
     axis::{between, coordinate},
+    globe::Globe,
     invalid, memory,
     store::{Chunk, Field, Store, Variable, wide},
+    times::Times,
     units,
+    variables::{OF_CELLS, check_mask, check_variables, is_of_the_aquifer, is_stress},
     window::Cell,
 };
-
-const OF_COLUMNS: &[&str] = &["y", "x"];
-const OF_CELLS: &[&str] = &["y", "x", "layer"];
-const OF_COLUMNS_IN_TIME: &[&str] = &["y", "x", "time"];
-const OF_CELLS_IN_TIME: &[&str] = &["y", "x", "layer", "time"];
-const OF_WELLS_IN_TIME: &[&str] = &["well", "time"];
-const WELLS: [&str; 4] = ["well_y", "well_x", "well_layer", "well_rate"];
-/// Its four numbers as they are read, and then its cell and rate in a list that grows by doubling.
-const BYTES_PER_WELL: u64 = 80;
-
-/// Variables that come all together or not at all, and the dimensions along which they may vary.
-const VARIABLES: [(&[&str], &[&str]); 19] = [
-    (&["top"], OF_COLUMNS),
-    (&["bottom", "k"], OF_CELLS),
-    (&["k_vertical"], OF_CELLS),
-    (&["active"], OF_CELLS),
-    (&["convertible"], OF_CELLS),
-    (&["upstream_weighting"], &[]),
-    // It is accepted, but every dry cell seals whatever it says.
-    (&["dry_cells_seal"], &[]),
-    (&["initial_head"], OF_CELLS),
-    (&["specific_storage"], OF_CELLS),
-    (&["specific_yield"], OF_CELLS),
-    (&["recharge"], OF_COLUMNS_IN_TIME),
-    (&["evapotranspiration_rate", "evapotranspiration_surface", "evapotranspiration_depth"], OF_COLUMNS_IN_TIME),
-    (&["fixed_head"], OF_CELLS_IN_TIME),
-    (&["barrier_x"], OF_CELLS_IN_TIME),
-    (&["barrier_y"], OF_CELLS_IN_TIME),
-    (&["river_stage", "river_conductance", "river_bottom"], OF_CELLS_IN_TIME),
-    (&["drain_elevation", "drain_conductance"], OF_CELLS_IN_TIME),
-    (&["general_head", "general_head_conductance"], OF_CELLS_IN_TIME),
-    (&WELLS, OF_WELLS_IN_TIME),
-];
 
 pub struct Aquifer {
     pub(crate) store: Store,
@@ -62,8 +32,11 @@ pub struct Aquifer {
     pub x: Axis,
     /// The layers' numbers, from the top down.
     pub layers: Vec<f64>,
-    /// The end of each step. A steady model has none.
-    times: Vec<f64>,
+    /// Present if `y` and `x` are in degrees.
+    globe: Option<Globe>,
+    times: Times,
+    /// The model's own store, if this one is a night's that [needs it](Self::borrow_strata).
+    pub(crate) strata: Option<Store>,
     pub(crate) formulation: Formulation,
     /// Of the other stores that have been read for its sake: the fields that multiply its conductivities.
     pub(crate) fields_read: Mutex<Vec<Reading>>,
@@ -73,7 +46,9 @@ pub struct Aquifer {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Summary {
     pub grid: Grid,
+    /// The end of each step. A steady model has none.
     pub times: Vec<f64>,
+    pub dates: Option<Dates>,
     /// See [`Aquifer::rows_of_step`].
     pub rows_of_step: Vec<u32>,
     /// Whether it has a water table, drains, rivers or evapotranspiration.
@@ -85,6 +60,7 @@ pub struct Summary {
     /// What a model that is made from the store remembers of it.
     pub origin: Origin,
     pub units: Box<StatedUnits>,
+    pub legend: Box<Legend>,
     /// If the store is not sealed: the variables that lack some chunks, which are taken to hold only the fill value.
     pub gaps: Vec<String>,
 }
@@ -93,7 +69,11 @@ impl Aquifer {
     pub fn open(path: &str) -> Result<Self> {
         let store = Store::open(path, None)?;
         units::check(&store, &StatedUnits::default())?;
-        Self::of(store)
+        let aquifer = Self::of(store)?;
+        for it in aquifer.observations()? {
+            aquifer.place(&it).map_err(|claim| it.refuse("observation", claim))?;
+        }
+        Ok(aquifer)
     }
 
     /// The store of the model with this origin. If that was sealed, this must be a true copy of it.
@@ -122,7 +102,7 @@ impl Aquifer {
             if !has("specific_storage") || !has("initial_head") {
                 return Err(invalid!("a model with a time needs a specific_storage and an initial_head"));
             }
-            times(&store)?
+            Times::read(&store)?
         } else if let Some(name) =
             store.data().find(|name| store.get(name).is_some_and(|it| it.length("time").is_some()))
         {
@@ -131,7 +111,7 @@ impl Aquifer {
             .into_iter()
             .any(has)
         {
-            Vec::new()
+            Times::default()
         } else {
             return Err(invalid!(
                 "nothing holds the level of the water: give a fixed or general head, a river or a drain"
@@ -141,7 +121,8 @@ impl Aquifer {
         // Off by default: see `Formulation::Newton` in crates/groundwater/src/ground.rs.
         let is_newton = is_set("upstream_weighting")?;
         let formulation = if is_newton { Formulation::Newton } else { Formulation::Standard };
-        Ok(Self { store, y, x, layers, times, formulation, fields_read: Mutex::default() })
+        let globe = Globe::of(&store, [&y, &x], &StatedUnits::default())?;
+        Ok(Self { store, y, x, layers, globe, times, strata: None, formulation, fields_read: Mutex::default() })
     }
 
     /// A store of which only the recharge and the wells will be read, for the model with this origin.
@@ -155,20 +136,45 @@ impl Aquifer {
         let numbers_its_layers = store.get("layer").is_some_and(|layer| layer.length("layer").is_some());
         let layers = if numbers_its_layers { coordinate(&store, "layer")? } else { origin.layers.clone() };
         let (y, x) = (Axis::read(&store, "y")?, Axis::read(&store, "x")?);
-        let (times, formulation, fields_read) = Default::default();
-        let stresses = Self { store, y, x, layers, times, formulation, fields_read };
+        let (globe, (times, strata, formulation, fields_read)) =
+            (Globe::of(&store, [&y, &x], units)?, Default::default());
+        let mut stresses = Self { store, y, x, layers, globe, times, strata, formulation, fields_read };
         if !stresses.has_grid_of(origin) {
             return Err(invalid!(
-                "{path} has other coordinates y, x or layer than the model, or other widths dy or dx"
+                "{path} has other coordinates y, x or layer than the model, or other widths dy or dx, or degrees on another ellipsoid"
             ));
         }
-        Ok(stresses)
+        stresses.borrow_strata(origin).map(|()| stresses)
     }
 
     /// What has been read so far, of its own store and of any other.
     pub fn readings(&self) -> Result<Vec<Reading>> {
         let fields = self.fields_read.lock().expect("no holder panics").clone();
-        Ok(Vec::from_iter([Reading::of(&self.store, |_| true)?].into_iter().chain(fields)))
+        let strata = self.strata.as_ref().map(|_| self.reading_of_strata()).transpose()?;
+        Ok(Vec::from_iter([Reading::of(&self.store, |_| true)?].into_iter().chain(fields).chain(strata)))
+    }
+
+    /// Present if `time` is dates.
+    pub fn dates(&self) -> Option<Dates> {
+        self.times.dates.clone()
+    }
+
+    /// Whether `y` and `x` are latitude and longitude.
+    pub fn is_geographic(&self) -> bool {
+        self.globe.is_some()
+    }
+
+    /// The true lengths of a column along y and along x.
+    #[inline(always)]
+    pub fn widths(&self, [row, column]: [u32; 2]) -> [f64; 2] {
+        let [along_y, along_x] = self.globe.as_ref().map_or([1.0; 2], |globe| globe.degrees[row as usize]);
+        [along_y * self.y.widths[row as usize], along_x * self.x.widths[column as usize]]
+    }
+
+    #[inline(always)]
+    pub fn area(&self, place: [u32; 2]) -> f64 {
+        let [height, width] = self.widths(place);
+        height * width
     }
 
     pub fn grid(&self) -> Grid {
@@ -193,12 +199,13 @@ impl Aquifer {
         let (variables, plan, layers) = (self.hashes(), self.plan(), self.layers.clone());
         let origin =
             Origin { store, is_sealed, variables, plan, layers, step: None, after: None, multipliers: Vec::new() };
-        let (grid, times, has_mask) = (self.grid(), self.times.clone(), self.has("active"));
+        let (grid, times, has_mask) = (self.grid(), self.times.ends.clone(), self.has("active"));
         // A flaw in the conductivities is left for the load to find, and to report with its place.
         let has_lenses = has_lenses(grid, |window| self.conductivities(window)).unwrap_or(false);
         let (rows_of_step, nonlinear) = (self.rows_of_step(), has_water_table || switches);
         let units = units::stated(&self.store, &StatedUnits::default())?.into();
-        Ok(Summary { grid, times, rows_of_step, nonlinear, has_mask, has_lenses, origin, units, gaps })
+        let (dates, legend) = (self.dates(), Legend::new(self.systems()?, [&self.y.centres, &self.x.centres]).into());
+        Ok(Summary { grid, times, dates, rows_of_step, nonlinear, has_mask, has_lenses, origin, units, legend, gaps })
     }
 
     /// Those of a window's cells, in order of row number.
@@ -245,8 +252,9 @@ impl Aquifer {
 
     /// The hash of the cells' centres and widths.
     fn plan(&self) -> Hash {
-        let lists = [&self.y.centres, &self.y.widths, &self.x.centres, &self.x.widths];
-        Hash::of_list(&lists.map(|list| Hash::of(Slab::from(list.clone()).bytes())))
+        let lists = [&self.y.centres[..], &self.y.widths, &self.x.centres, &self.x.widths];
+        let lists = lists.into_iter().chain(self.globe.iter().map(|globe| &globe.ellipsoid[..]));
+        Hash::of_list(&Vec::from_iter(lists.map(|list| Hash::of(Slab::from(list.to_vec()).bytes()))))
     }
 
     /// The row, column and layer of the cell that holds a well.
@@ -270,7 +278,7 @@ impl Aquifer {
         let varies = self.store.variables().any(|it| is_of_the_aquifer(&it.name) && it.length("time").is_some());
         let mut firsts = BTreeMap::new();
         let duration = |step| self.duration(Some(step)).ok().flatten().map(f64::to_bits);
-        (0..self.times.len() as u32)
+        (0..self.times.ends.len() as u32)
             .map(|step| if varies { step } else { *firsts.entry(duration(step)).or_insert(step) })
             .collect()
     }
@@ -278,10 +286,8 @@ impl Aquifer {
     /// How long a step lasts. Only a steady model has none.
     pub(crate) fn duration(&self, step: Option<u32>) -> Result<Option<f64>> {
         match step.map(|step| step as usize) {
-            None if self.times.is_empty() => Ok(None),
-            Some(step) if step < self.times.len() => {
-                Ok(Some(self.times[step] - step.checked_sub(1).map_or(0.0, |before| self.times[before])))
-            }
+            None if self.times.ends.is_empty() => Ok(None),
+            Some(step) if step < self.times.ends.len() => Ok(Some(self.times.durations[step])),
             _ => Err(invalid!("the model's times have changed since it was loaded")),
         }
     }
@@ -311,57 +317,10 @@ impl Aquifer {
         Ok(())
     }
 
-    /// The rates of those wells that lie in a block's window, by cell. They must all be active.
-    pub(crate) fn wells_of(
-        &self,
-        wells: &[(Cell, f64)],
-        layout: &Layout,
-        block: BlockId,
-        window: &Tile,
-        is_active: impl Fn(Cell) -> bool,
-    ) -> Result<BTreeMap<Cell, Vec<(u32, f64)>>> {
-        // A well that lies in no tile would be in nobody's window, so the first block looks for those.
-        let seeks_strays = block.index() == 0 && layout.has_holes();
-        const BAND: u32 = 64;
-        let mut bands = BTreeMap::<u32, Vec<&Tile>>::new();
-        for tile in layout.blocks.iter().take_while(|_| seeks_strays).filter_map(|block| block.tile.as_ref()) {
-            (tile.rows.start / BAND..tile.rows.end.div_ceil(BAND))
-                .for_each(|band| bands.entry(band).or_default().push(tile));
-        }
-        let is_in_a_tile =
-            |y, x| bands.get(&(y / BAND)).is_some_and(|tiles| tiles.iter().any(|tile| tile.contains(y, x)));
-        let mut found = BTreeMap::<_, Vec<_>>::new();
-        for (well, &(cell @ [y, x, _], rate)) in (0..).zip(wells) {
-            if window.contains(y, x) && is_active(cell) {
-                found.entry(cell).or_default().push((well, rate));
-            } else if window.contains(y, x) || (seeks_strays && !is_in_a_tile(y, x)) {
-                return Err(self.refuse(cell, "has a well, but is inactive"));
-            }
-        }
-        Ok(found)
-    }
-
     pub(crate) fn refuse(&self, [row, column, layer]: Cell, claim: &str) -> Error {
         let (layer, y, x) =
             (self.layers[layer as usize], self.y.centres[row as usize], self.x.centres[column as usize]);
         invalid!("the cell at layer {layer}, y {y:?}, x {x:?} {claim}{}", self.store.note_of_lost_zeros())
-    }
-
-    /// Each well's cell and rate.
-    pub(crate) fn wells(&self, step: u32) -> Result<Vec<([u32; 3], f64)>> {
-        let variables: Vec<_> = WELLS.iter().filter_map(|name| self.store.get(name)).collect();
-        let Some(count) = variables.iter().map(|variable| variable.length("well")).max() else { return Ok(Vec::new()) };
-        memory::check_one("the list of wells", count.unwrap_or(1).saturating_mul(BYTES_PER_WELL))?;
-        let axes = [("well", 0..count.unwrap_or(1)), ("time", u64::from(step)..u64::from(step) + 1)];
-        if let Some(gap) = self.store.require("well_rate")?.gaps(&axes)?.next() {
-            return Err(perhaps_lost("well_rate", &gap));
-        }
-        let fields = variables.iter().map(|variable| variable.read(axes.clone())).collect::<Result<Vec<_>>>()?;
-        let well = |well| {
-            let [y, x, layer, rate] = std::array::from_fn(|variable| fields[variable].at([well, 0]));
-            Ok((self.locate(y, x, layer)?, rate))
-        };
-        (0..count.unwrap_or(1) as usize).map(well).collect()
     }
 }
 
@@ -394,59 +353,15 @@ impl Summary {
         };
         let nonlinear = self.nonlinear.then(|| Nonlinear { kind: Groundwater.name().into(), margin: 0.0 });
         let overlap = cutting.overlap.unwrap_or(tiled.overlap);
-        Ok(Layout { nonlinear, origin: Some(origin), overlap, has_lenses: self.has_lenses, ..tiled })
+        let legend = (*self.legend).clone();
+        Ok(Layout { nonlinear, origin: Some(origin), overlap, has_lenses: self.has_lenses, legend, ..tiled })
     }
 }
 
-pub(crate) fn is_stress(name: &str) -> bool {
-    name == "recharge" || WELLS.contains(&name)
-}
-
-/// Whether it is a variable that no night changes.
-pub(crate) fn is_of_the_aquifer(name: &str) -> bool {
-    !is_stress(name) && VARIABLES.iter().any(|(names, _)| names.contains(&name))
-}
-
-fn perhaps_lost(variable: &str, gap: &Chunk) -> Error {
+pub(crate) fn perhaps_lost(variable: &str, gap: &Chunk) -> Error {
     invalid!(
         "{variable} lacks its chunk {}, which may have been lost; copy the store again or, if its writer left the \
          chunk out because it is empty, run `freewheel seal` on the store",
         gap.file
     )
-}
-
-/// Whether a variable of this name is read as a part of a model.
-pub(crate) fn is_known(name: &str) -> bool {
-    ["dx", "dy"].contains(&name) || VARIABLES.iter().any(|(names, _)| names.contains(&name))
-}
-
-/// Other coordinates only label a model, but whoever gives one of these and no `active` expects it to be obeyed.
-fn check_mask(store: &Store) -> Result<()> {
-    let is_mask = |name: &&String| ["active", "ibound", "idomain", "mask"].contains(&name.to_lowercase().as_str());
-    match store.folder.variables.iter().find(is_mask).filter(|_| store.get("active").is_none()) {
-        Some(name) => Err(invalid!("the coordinate {name} would be ignored; rename it to active, or drop it")),
-        None => Ok(()),
-    }
-}
-
-/// Nothing may be ignored, not even a misspelt name.
-fn check_variables(store: &Store) -> Result<()> {
-    let unknown: Vec<_> = store.data().filter(|name| !is_known(name)).collect();
-    if !unknown.is_empty() {
-        let unknown = unknown.join(", ");
-        return Err(invalid!("not supported: the variables {unknown}; drop them, or see docs/python.md for names"));
-    }
-    for (names, axes) in VARIABLES.iter().filter(|(names, _)| names.iter().any(|name| store.get(name).is_some())) {
-        names.iter().try_for_each(|name| store.require(name)?.check_axes(axes))?;
-    }
-    Ok(())
-}
-
-fn times(store: &Store) -> Result<Vec<f64>> {
-    let (times, time) = (coordinate(store, "time")?, store.require("time")?);
-    let is_of_a_calendar = time.text("units").contains("since") || time.text("dtype").starts_with("timedelta");
-    if is_of_a_calendar || times[0] <= 0.0 || !times.is_sorted_by(|a, b| a < b) {
-        return Err(invalid!("time must be rising numbers above 0: the end of each step, in the unit that k is in"));
-    }
-    Ok(times)
 }

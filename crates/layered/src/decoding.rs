@@ -104,7 +104,9 @@ impl Decoding {
         let mut loses_zeros = false;
         match fill {
             Fill::OfVersion2(Some(0.0)) if markers.contains(&0.0) || ["layer", "y", "x"].contains(&name) => {}
-            Fill::OfVersion2(Some(0.0)) if MAY_BE_NONE.contains(&name) || name.starts_with("well_") => {
+            Fill::OfVersion2(Some(0.0))
+                if MAY_BE_NONE.contains(&name) || name.starts_with("well_") || name.starts_with("observation_") =>
+            {
                 doubt(
                     0.0,
                     "that is its fill value in a Zarr store of version 2",

@@ -11,7 +11,7 @@ use zarrs::storage::{
     byte_range::{ByteRange, ByteRangeIterator, InvalidByteRangeError},
 };
 
-use crate::{aquifer::is_known, description, invalid, location::Location, seal::Seal};
+use crate::{description, invalid, location::Location, seal::Seal, variables::is_known};
 
 pub(crate) struct Folder {
     pub location: Location,

@@ -8,7 +8,7 @@ use freewheel_model::{
     },
 };
 
-use crate::{Aquifer, scaling::Scaling, store::Field};
+use crate::{Aquifer, boundaries::Boundaries, scaling::Scaling, store::Field};
 
 pub(crate) struct Ground<'a> {
     aquifer: &'a Aquifer,
@@ -16,6 +16,7 @@ pub(crate) struct Ground<'a> {
     pub active: Field<4>,
     scaling: Scaling<'a>,
     fields: Fields,
+    boundaries: Boundaries,
     duration: Option<f64>,
 }
 
@@ -35,9 +36,8 @@ macro_rules! fields {
 }
 
 fields! {
-    top, bottom, k, fixed_head, k_vertical, convertible,
+    top, bottom, k, k_y, fixed_head, k_vertical, convertible,
     initial_head, specific_storage, specific_yield, barrier_x, barrier_y,
-    river_stage, river_conductance, river_bottom, drain_elevation, drain_conductance, general_head, general_head_conductance,
     evapotranspiration_rate, evapotranspiration_surface, evapotranspiration_depth,
 }
 
@@ -46,7 +46,8 @@ impl<'a> Ground<'a> {
         let (duration, active, scaling) =
             (aquifer.duration(step)?, aquifer.mask(tile)?, Scaling::read(aquifer, layout, tile)?);
         let fields = Fields::read(|name| aquifer.field(name, tile, step.unwrap_or(0)))?;
-        Ok(Self { aquifer, tile: tile.clone(), active, scaling, fields, duration })
+        let boundaries = Boundaries::read(aquifer, tile, step.unwrap_or(0))?;
+        Ok(Self { aquifer, tile: tile.clone(), active, scaling, fields, boundaries, duration })
     }
 
     pub fn has_initial_heads(&self) -> bool {
@@ -96,11 +97,12 @@ impl tile::Ground for Ground<'_> {
             return Err("has a negative barrier".into());
         }
         let (k, [height, width]) = (factor * at(&fields.k), self.widths([row, column]));
+        let or_k = |other| if Option::is_some(other) { factor * at(other) } else { k };
         Ok(Cell {
             top: self.top(cell),
             bottom: at(&fields.bottom),
             area: height * width,
-            k: [k, k, if fields.k_vertical.is_some() { factor * at(&fields.k_vertical) } else { k }],
+            k: [or_k(&fields.k_y), k, or_k(&fields.k_vertical)],
             is_convertible: convertible > 0.0,
             is_tied_to_confined: false,
             fixed_head: Some(at(&fields.fixed_head)).filter(|head| !head.is_nan()),
@@ -108,8 +110,8 @@ impl tile::Ground for Ground<'_> {
     }
 
     #[inline(always)]
-    fn widths(&self, [row, column]: [u32; 2]) -> [f64; 2] {
-        [self.aquifer.y.widths[row as usize], self.aquifer.x.widths[column as usize]]
+    fn widths(&self, place: [u32; 2]) -> [f64; 2] {
+        self.aquifer.widths(place)
     }
 
     #[inline(always)]
@@ -121,24 +123,12 @@ impl tile::Ground for Ground<'_> {
     #[inline(always)]
     fn stresses(&self, cell: At, is_surface: bool, mut meet: impl FnMut(Stress, u16)) {
         let (fields, at) = (&self.fields, |field| self.at(field, cell));
-        // The first variable of each kind of stress is NaN where there is none.
         let given = |field| Some(at(field)).filter(|value| !value.is_nan());
         if let Some(rate) = is_surface.then(|| given(&fields.evapotranspiration_rate)).flatten() {
             let (surface, depth) = (at(&fields.evapotranspiration_surface), at(&fields.evapotranspiration_depth));
             meet(Stress::Evapotranspiration { rate, surface, depth }, 0);
         }
-        if let Some(stage) = given(&fields.river_stage) {
-            meet(
-                Stress::River { stage, conductance: at(&fields.river_conductance), bottom: at(&fields.river_bottom) },
-                0,
-            );
-        }
-        if let Some(elevation) = given(&fields.drain_elevation) {
-            meet(Stress::Drain { elevation, conductance: at(&fields.drain_conductance) }, 0);
-        }
-        if let Some(head) = given(&fields.general_head) {
-            meet(Stress::GeneralHead { head, conductance: at(&fields.general_head_conductance) }, 0);
-        }
+        self.boundaries.meet(cell, &mut meet);
         if let Some(duration) = self.duration {
             let coefficient = at(&fields.specific_storage) * (self.top(cell) - at(&fields.bottom));
             let specific_yield = (at(&fields.convertible) > 0.0).then(|| at(&fields.specific_yield));

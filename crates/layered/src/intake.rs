@@ -13,6 +13,7 @@ use serde::Deserialize;
 use crate::{
     Aquifer, Stresses, invalid,
     sources::{Items, Sources, Tap},
+    wells::Well,
     window::Cell,
 };
 
@@ -152,7 +153,7 @@ impl Intake {
         block: BlockId,
         store: &Aquifer,
         step: u32,
-        wells: &[(Cell, f64)],
+        wells: &[Well],
     ) -> Result<Night> {
         let misfit = || invalid!("block {block} does not fit its layout; load the model again");
         let (grid, own) = layout.tile(block).ok_or_else(misfit)?;
@@ -186,7 +187,7 @@ impl Intake {
                 let depth =
                     depths.at([row - stored.rows.start, column - stored.columns.start, 0, 0].map(|at| at as usize));
                 if let Some(layer) = surface(row, column).filter(|_| !depth.is_nan()) {
-                    let area = store.y.widths[row as usize] * store.x.widths[column as usize];
+                    let area = store.area([row, column]);
                     supply([row, column, layer as u32], point, Exchange::Recharge, depth * area)?;
                 }
             }
@@ -197,7 +198,9 @@ impl Intake {
                 self.column(row, column)[..layer as usize].iter().filter(|&&role| role != Role::Inactive).count();
             for (well, rate) in rates {
                 if !rate.is_finite() && self.role(cell) != Role::Fixed {
-                    return Err(store.refuse(cell, "has wrong values for its wells: the rate must be finite"));
+                    let claim =
+                        format!("has wrong values for its wells: the rate of {} must be finite", store.a_well(well));
+                    return Err(store.refuse(cell, &claim));
                 }
                 let point = first_points[stored.index(row, column)] + above as u32;
                 supply(cell, point, Exchange::Wells, rate)?;

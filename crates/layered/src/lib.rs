@@ -15,7 +15,10 @@
 mod active;
 mod aquifer;
 mod axis;
+mod boreholes;
+mod boundaries;
 mod budget;
+mod calendar;
 mod chunks;
 mod decoding;
 mod description;
@@ -26,6 +29,7 @@ mod filters;
 mod floors;
 mod folder;
 mod formula;
+mod globe;
 mod ground;
 mod intake;
 mod inventory;
@@ -39,13 +43,17 @@ mod seal;
 mod sources;
 mod store;
 mod stresses;
+mod times;
 mod units;
 mod unpacking;
+mod variables;
+mod wells;
 mod window;
 
 pub use aquifer::{Aquifer, Summary};
 pub use axis::Axis;
 pub use budget::{Account, Vectors};
+pub use boreholes::{Borehole, Opening};
 pub use export::{Export, ModelWriter, Record, Writer};
 pub use intake::{Intake, Night};
 pub use inventory::{Contents, Inventory, Seals};
@@ -56,6 +64,7 @@ pub use pulse::{Occupation, Occupied, Pulse};
 pub use reading::{FileList, Reading};
 pub use seal::{Sealed, check_seal, seal};
 pub use stresses::Stresses;
+pub use times::Dates;
 pub use window::{Stored, Window};
 
 macro_rules! invalid {

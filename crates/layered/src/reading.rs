@@ -18,6 +18,8 @@ pub type FileList = Arc<BTreeMap<String, Hash>>;
 pub struct Reading {
     pub store: String,
     variables: BTreeMap<String, Seen>,
+    /// Whether the store's other variables may have changed or gone.
+    is_of_a_part: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,7 +39,11 @@ impl Reading {
             Some(seal) => (name, Seen::Sealed([seal.hash, seal.hash_without_strays()])),
             None => (name.clone(), Seen::Files(files.remove(&name).unwrap_or_default())),
         });
-        Ok(Self { store: folder.location.name.clone(), variables: variables.collect() })
+        Ok(Self { store: folder.location.name.clone(), variables: variables.collect(), is_of_a_part: false })
+    }
+
+    pub(crate) fn of_a_part(self) -> Self {
+        Self { is_of_a_part: true, ..self }
     }
 
     /// The hashes of the variables whose lists of files [`Self::check`] needs.
@@ -57,7 +63,8 @@ impl Reading {
             }
             _ => true,
         };
-        self.variables.keys().chain(acknowledged.keys()).find(has_changed).map_or(Ok(()), |name| {
+        let others = acknowledged.keys().filter(|_| !self.is_of_a_part);
+        self.variables.keys().chain(others).find(has_changed).map_or(Ok(()), |name| {
             Err(invalid!(
                 "the {name} of {} has changed since it was loaded or submitted; put it back, or load the store as a \
                  new model, or submit again if it holds another night",

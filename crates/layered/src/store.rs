@@ -13,12 +13,12 @@ use std::{
 use freewheel_model::Result;
 use serde_json::{Map, Value};
 use zarrs::{
-    array::{Array, ArrayMetadata, ArraySubset, FillValueMetadata},
+    array::{Array, ArrayBytes, ArrayMetadata, ArraySubset, FillValueMetadata},
     group::Group,
+    plugin::ExtensionName,
 };
 
 use crate::{
-    aquifer::is_known,
     chunks::RecentChunks,
     decoding::{Decoding, Fill},
     element::Element,
@@ -26,6 +26,7 @@ use crate::{
     folder::Folder,
     formula, invalid, memory,
     unpacking::register_codecs,
+    variables::{LABELS, is_known},
 };
 
 /// The limit for one chunk, even if it is a shard of which only a part is read.
@@ -33,6 +34,11 @@ const MOST_VALUES: usize = 1 << 30;
 
 /// The limit for the chunks of one variable that are listed at once.
 const MOST_CHUNKS: u64 = 1 << 26;
+
+/// Other names for the dimensions, in a store that has no `y` and no `x`.
+const ALIASES: [(&str, &str); 4] = [("lat", "y"), ("latitude", "y"), ("lon", "x"), ("longitude", "x")];
+/// A name as it is decoded, and as it is kept.
+const BYTES_PER_NAME: u64 = 100;
 
 pub(crate) struct Store {
     pub folder: Arc<Folder>,
@@ -95,7 +101,7 @@ impl Store {
             };
             let of_version_2 = || serde_json::from_value(array.attributes().get("_ARRAY_DIMENSIONS")?.clone()).ok();
             let named = array.dimension_names().clone().and_then(|names| names.into_iter().collect());
-            let dimensions: Vec<String> = named.or_else(of_version_2).unwrap_or_default();
+            let mut dimensions: Vec<String> = named.or_else(of_version_2).unwrap_or_default();
             // A map's projection is known by its own attributes, since arithmetic loses those that point to it.
             if is_projection(&array) {
                 labels.insert(name.clone());
@@ -104,6 +110,9 @@ impl Store {
                 return Err(unreadable(&format!("{name} does not name its dimensions; write it with xarray")));
             }
             labels.extend(listed_labels(array.attributes()).chain(dimensions.iter().cloned()));
+            for (alias, axis) in ALIASES.into_iter().filter(|(_, axis)| !folder.variables.contains(*axis)) {
+                dimensions.iter_mut().filter(|it| *it == alias).for_each(|it| *it = axis.into());
+            }
             let (recent, has_lost_zeros) = Default::default();
             let variable = Variable { name: name.clone(), dimensions, array, recent, has_lost_zeros };
             formula::check_has_no_chunks(&variable, &folder)?;
@@ -111,7 +120,8 @@ impl Store {
         }
         // To xarray a mask is often a coordinate, but it is no less a part of the model.
         labels.retain(|name| !is_known(name));
-        // Wells' names, say, may be of a type that only Python reads.
+        labels.extend(LABELS.map(String::from));
+        // A label may be of a type that only Python reads.
         match unopened.iter().find(|(name, _)| !labels.contains(name) || name == "time") {
             Some((name, why)) => Err(unreadable(&format!("{name}: {why}"))),
             None => Ok(Self { folder, variables, labels, attributes: group.attributes().clone() }),
@@ -119,7 +129,19 @@ impl Store {
     }
 
     pub fn get(&self, name: &str) -> Option<&Variable> {
-        self.variables.get(name)
+        let aliases =
+            ALIASES.iter().filter(|(_, axis)| *axis == name).filter_map(|(alias, _)| self.variables.get(*alias));
+        self.variables.get(name).or_else(|| aliases.into_iter().find(|it| it.dimensions == [name]))
+    }
+
+    /// What a variable calls so many places along a dimension. If the store lacks it, they are counted from 0.
+    pub fn names(&self, variable: &str, dimension: &str, count: u64) -> Result<Vec<String>> {
+        memory::check_one(format_args!("the names in {variable}"), count.saturating_mul(BYTES_PER_NAME))?;
+        let fits = |it: &&Variable| it.check_axes(&[dimension]).is_ok() && it.length(dimension).unwrap_or(1) == count;
+        match self.get(variable).filter(fits) {
+            Some(names) => names.names(count as usize).map_err(|why| invalid!("cannot read {variable}: {why}")),
+            None => Ok((0..count).map(|at| at.to_string()).collect()),
+        }
     }
 
     pub fn require(&self, name: &str) -> Result<&Variable> {
@@ -273,6 +295,31 @@ impl Variable {
             .map_or(0..u64::MAX, |(axis, all)| all.to_ranges()[axis].clone())
     }
 
+    /// All of it as text. A number is a name too, and none is missing.
+    fn names(&self, count: usize) -> Result<Vec<String>, Box<dyn std::error::Error>> {
+        let (kind, chunk) = (self.array.data_type(), self.chunk_values().max(count) as u64);
+        let size = kind.fixed_size().unwrap_or(BYTES_PER_NAME as usize).max(1);
+        memory::check_one("a chunk", chunk.saturating_mul(size as u64))?;
+        let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).trim_end_matches('\0').to_owned();
+        let wide_text = |bytes: &[u8]| {
+            let letters = bytes.as_chunks().0.iter().filter_map(|&it| char::from_u32(u32::from_ne_bytes(it)));
+            letters.take_while(|&it| it != '\0').collect()
+        };
+        Ok(match (self.array.retrieve_array_subset(&self.array.subset_all())?, Element::of_zarr(kind)) {
+            (ArrayBytes::Fixed(bytes), Some(number)) => {
+                bytes.chunks(size).map(|it| number.number(it).to_string()).collect()
+            }
+            (ArrayBytes::Fixed(bytes), _) if kind.name_v3().is_some_and(|name| name.contains("utf32")) => {
+                bytes.chunks(size).map(wide_text).collect()
+            }
+            (ArrayBytes::Fixed(bytes), _) => bytes.chunks(size).map(text).collect(),
+            (varying, _) => {
+                let (bytes, offsets) = varying.into_variable()?.into_parts();
+                offsets.windows(2).map(|ends| text(&bytes[ends[0]..ends[1]])).collect()
+            }
+        })
+    }
+
     fn chunk_values(&self) -> usize {
         let shape = self.array.chunk_shape(&vec![0; self.dimensions.len()]).unwrap_or_default();
         shape.iter().fold(1, |values, side| values.saturating_mul(side.get() as usize))
@@ -293,7 +340,10 @@ impl Variable {
         let element = Element::of_zarr(self.array.data_type());
         let element = element.ok_or_else(|| invalid!("{} must hold plain numbers", self.name))?;
         let fill = element.number(self.array.fill_value().as_ne_bytes());
+        // Zarr's version 2 has the fill value 0 by default, and neither a coordinate nor a date can be missing.
+        let is_complete = ALIASES.iter().any(|(alias, _)| *alias == self.name) || crate::units::is_dated(self);
         let fill = match self.array.metadata() {
+            ArrayMetadata::V2(_) if is_complete && fill == 0.0 => Fill::OfVersion2(None),
             ArrayMetadata::V2(it) => {
                 let is_number = !matches!(it.fill_value, FillValueMetadata::Null | FillValueMetadata::Bool(_));
                 Fill::OfVersion2(is_number.then_some(fill))
@@ -307,6 +357,31 @@ impl Variable {
 impl<const N: usize> Field<N> {
     pub fn constant(value: f64) -> Self {
         Self { values: vec![value], strides: [0; N] }
+    }
+
+    /// Visits each index within a shape whose value is not NaN.
+    pub fn for_each_given(&self, shape: [usize; N], mut visit: impl FnMut([usize; N], f64)) {
+        // Values that are consecutive are looked at together, and mostly passed over.
+        let along = (0..N).find(|&axis| self.strides[axis] == 1 && shape[axis] > 1);
+        let mut others = Vec::from_iter((0..N).filter(|&axis| Some(axis) != along));
+        others.sort_by_key(|&axis| self.strides[axis]);
+        let (length, mut index) = (along.map_or(1, |axis| shape[axis]), [0; N]);
+        for _ in 0..shape.iter().product::<usize>() / length {
+            let first = index.iter().zip(&self.strides).map(|(index, stride)| index * stride).sum::<usize>();
+            let run = &self.values[first..first + length];
+            if run.iter().fold(false, |any, value| any | !value.is_nan()) {
+                for (at, &value) in run.iter().enumerate().filter(|(_, value)| !value.is_nan()) {
+                    visit(std::array::from_fn(|axis| if Some(axis) == along { at } else { index[axis] }), value);
+                }
+            }
+            for &axis in &others {
+                index[axis] += 1;
+                if index[axis] < shape[axis] {
+                    break;
+                }
+                index[axis] = 0;
+            }
+        }
     }
 
     #[inline(always)]

@@ -5,10 +5,9 @@ use std::collections::BTreeMap;
 use freewheel_model::{Forcing, Hash, Layout, Origin, Result, StatedUnits};
 
 use crate::{
-    Aquifer, Reading,
-    aquifer::{is_of_the_aquifer, is_stress},
-    invalid,
-    window::Cell,
+    Aquifer, Reading, invalid,
+    variables::{is_of_the_aquifer, is_stress},
+    wells::Well,
 };
 
 const UNUSED_IF_STEADY: [&str; 3] = ["initial_head", "specific_storage", "specific_yield"];
@@ -17,7 +16,7 @@ pub struct Stresses {
     /// Only its coordinates and its stresses are read.
     pub(crate) store: Aquifer,
     pub(crate) step: u32,
-    pub(crate) wells: Vec<(Cell, f64)>,
+    pub(crate) wells: Vec<Well>,
 }
 
 impl Stresses {
@@ -49,7 +48,10 @@ impl Stresses {
         let origin =
             origin.ok_or_else(|| invalid!("only a steady model from Zarr can take another night's stresses"))?;
         let store = Aquifer::open_stresses(path, origin, units)?;
-        if let Some(name) = origin.variables.keys().find(|name| is_stress(name) && !store.has(name)) {
+        // A night may give layers for screens, or screens for layers.
+        let is_lacking =
+            |name: &&String| is_stress(name) && !store.has(if *name == "recharge" { name } else { "well_rate" });
+        if let Some(name) = origin.variables.keys().find(is_lacking) {
             return Err(invalid!("the model has {name}, but {path} has not; give all of its recharge and wells"));
         }
         Ok(store)

@@ -7,10 +7,11 @@ use freewheel_model::{Result, StatedUnit, StatedUnits};
 use serde_json::Value;
 
 use crate::{
-    aquifer::is_known,
     axis::coordinate,
+    calendar::DAY,
     invalid,
     store::{Store, Variable},
+    variables::is_known,
 };
 
 /// Each unit's size, and its spellings in the singular.
@@ -41,7 +42,6 @@ const TIMES: Units = &[
     (30.0 * DAY, &["month"]),
     (365.0 * DAY, &["a", "y", "yr", "year"]),
 ];
-const DAY: f64 = 86400.0;
 /// These are units only beside one of the other kind, as in `in/d`, `L/s` and `m/a`, but not in `L/T`.
 const VAGUE: [&str; 4] = ["in", "l", "a", "y"];
 
@@ -51,11 +51,16 @@ const GEOGRAPHIC: [&str; 7] =
 
 /// `of_model` are the units of the stored model, if this store is a night for one.
 pub(crate) fn check(store: &Store, of_model: &StatedUnits) -> Result<()> {
-    if let Some(axis) = ["y", "x"].into_iter().find(|axis| is_angle(store, axis)) {
-        return Err(invalid!(
-            "by its attributes or its map projection {axis} is in degrees, which are no lengths; reproject the model, as \
-             with `rio.reproject`, or correct the attribute units of {axis}"
-        ));
+    for [axis, other] in [["y", "x"], ["x", "y"]].into_iter().filter(|[axis, _]| is_angle(store, axis)) {
+        let units = store.require(axis)?.text("units").to_lowercase();
+        if !units.contains("deg") && ["radian", "arc"].iter().any(|word| units.contains(word)) {
+            return Err(invalid!("{axis} is in {units:?}; give latitude and longitude in degrees"));
+        } else if !is_angle(store, other) {
+            return Err(invalid!(
+                "by its attributes or its map projection {axis} is in degrees, but {other} is not; correct the attribute \
+                 units of one of them"
+            ));
+        }
     }
     stated(store, of_model)?;
     match Vec::from_iter(store.variables().filter(is_timed).filter(|it| unit_among(TIMES, it).is_some()))[..] {
@@ -80,7 +85,16 @@ fn is_read(it: &&Variable) -> bool {
 fn is_timed(it: &&Variable) -> bool {
     let is_named_so = ["k", "k_vertical", "recharge", "time"].contains(&it.name.as_str())
         || ["_rate", "_conductance"].iter().any(|end| it.name.ends_with(end));
-    is_named_so && is_read(it)
+    is_named_so && is_read(it) && !is_dated(it)
+}
+
+/// The unit in which dates are saved says nothing of the model's.
+pub(crate) fn is_dated(variable: &Variable) -> bool {
+    variable.text("units").contains("since")
+}
+
+pub(crate) fn seconds_in(unit: &str) -> Option<f64> {
+    size_in(TIMES, unit)
 }
 
 /// Until 2025.6 xarray saved durations as plain integers, in the largest unit up to days in which all are whole.
@@ -120,10 +134,14 @@ fn agreed<'a>(
 
 /// The size of the first of these that a variable's units mention. A length may have a factor: rioxarray's foot is `0.3048 metre`.
 fn unit_among(known: Units, variable: &Variable) -> Option<f64> {
+    size_in(known, variable.text("units"))
+}
+
+fn size_in(known: Units, units: &str) -> Option<f64> {
     let is_spelt = |word: &str, spellings: &[&str]| {
         spellings.contains(&word) || word.len() > 2 && word.strip_suffix('s').is_some_and(|it| spellings.contains(&it))
     };
-    let units = variable.text("units").to_lowercase().replace("s.l", "sea level");
+    let units = units.to_lowercase().replace("s.l", "sea level");
     let first = |known: Units, is_vague| {
         let mut words = units.split(|it: char| !it.is_alphabetic()).filter(|word| VAGUE.contains(word) == is_vague);
         words.find_map(|word| known.iter().find(|(_, spellings)| is_spelt(word, spellings))).map(|&(size, _)| size)
@@ -133,7 +151,7 @@ fn unit_among(known: Units, variable: &Variable) -> Option<f64> {
     first(known, false).or_else(|| first(others, false).and(first(known, true))).map(|size| factor * size)
 }
 
-fn is_angle(store: &Store, name: &str) -> bool {
+pub(crate) fn is_angle(store: &Store, name: &str) -> bool {
     let Some(axis) = store.get(name).filter(|axis| unit_among(LENGTHS, axis).is_none()) else { return false };
     let says = |key, words: &[&str]| words.iter().any(|word| axis.text(key).to_lowercase().contains(word));
     let is_geographic = |map: &Value| {
@@ -142,7 +160,8 @@ fn is_angle(store: &Store, name: &str) -> bool {
     };
     let keys = ["grid_mapping_name", "crs_wkt", "spatial_ref", "crs", "_CRS", "proj:code"];
     let mut maps = store.all_attributes().flat_map(|attributes| keys.map(|key| attributes.get(key))).flatten();
-    let is_named_so = ["standard_name", "long_name"].into_iter().any(|key| says(key, &["latitude", "longitude"]));
+    let is_named_so = axis.name != name
+        || ["standard_name", "long_name"].into_iter().any(|key| says(key, &["latitude", "longitude"]));
     // Names and projections outlive a conversion by hand, so they count only for numbers that could be degrees.
     let could_be = || coordinate(store, name).is_ok_and(|centres| centres.iter().all(|centre| centre.abs() <= 360.0));
     says("units", &["deg", "°", "radian", "arc"]) || (is_named_so || maps.any(is_geographic)) && could_be()

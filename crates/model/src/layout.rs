@@ -9,7 +9,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Grid, Hash, Result, SiteShare, Tile,
+    Grid, Hash, Legend, Result, SiteShare, Tile,
     error::{ensure, invalid},
     kind::{Kind, Nonlinear, groundwater::Groundwater},
 };
@@ -68,9 +68,10 @@ pub struct Layout {
     /// The site that holds each share of the blocks. A site is named twice if it has taken over the share of a lost one.
     pub sites: Vec<String>,
     /// A site's blocks are consecutive, and blocks with close ids tend to be close in the system.
-    ///
-    /// In format 4 one more byte follows this, which is not read.
     pub blocks: Vec<BlockInfo>,
+    /// Empty unless it has an `origin`. It must come last.
+    #[serde(default, deserialize_with = "Legend::if_stored")]
+    pub legend: Legend,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

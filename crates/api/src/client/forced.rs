@@ -56,7 +56,7 @@ impl Client {
             let found = self.contents_for(&submission, &layout, store).await?;
             Stresses::check_aquifer(origin, &found.as_known_to(origin))?;
             Ok(Approval {
-                sources: Sources::of_store(store, &found),
+                sources: Sources::of_model(&layout).and_store(store, &found),
                 stresses_hash: Some(Stresses::hash(&found.variables)),
             })
         };

@@ -37,9 +37,11 @@ impl Sources {
         Self(fields.map(|(path, hash)| (path, [("multiplier".into(), hash)].into())).chain(own).collect())
     }
 
-    pub fn of_store(path: &str, contents: &Contents) -> Self {
+    /// The same with another store, or with what the model's own holds by now.
+    pub fn and_store(mut self, path: &str, contents: &Contents) -> Self {
         let variables = contents.variables.iter().map(|(name, &hash)| (name.clone(), Some(hash)));
-        Self([(path.into(), variables.collect())].into())
+        self.0.insert(path.into(), variables.collect());
+        self
     }
 }
 

@@ -206,16 +206,18 @@ impl<G: Ground> Draft<'_, G> {
     fn join_sides(&mut self, layer: usize) {
         let first = layer * self.count;
         for column in (0..self.count).filter(|&column| self.roles[first + column].is_free()) {
-            let (at @ [row, x, _], [_, _, east, south]) = (self.at(layer, column), self.beside[column]);
+            let (at, [_, _, east, south]) = (self.at(layer, column), self.beside[column]);
             for (axis, other) in [(0, south as usize), (1, east as usize)] {
                 let is_open = other != NO_COLUMN as usize
                     && self.roles[first + other].is_free()
                     && (self.has_rows[column] || self.has_rows[other]);
+                let breadth = |column: usize| self.ground.widths(self.places[column])[1 - axis];
                 self.sides[axis][first + column] = if !is_open {
                     0.0
                 } else if self.ground.wall(axis, at) == 0.0 {
-                    let halves = &self.sides[axis];
-                    self.ground.widths([row, x])[1 - axis] / (halves[first + column] + halves[first + other])
+                    let ([near, far], [own, others]) =
+                        ([column, other].map(|it| self.sides[axis][first + it]), [column, other].map(breadth));
+                    own / (near + if own == others { far } else { far * (own / others) })
                 } else {
                     let beyond = self.at(layer, other);
                     self.side(axis, at, beyond).conductance(&self.known(at), &self.known(beyond))
@@ -243,7 +245,8 @@ impl<G: Ground> Draft<'_, G> {
                 let wall = self.ground.wall(axis, at);
                 if wall != 0.0 && self.sides[axis][layer * self.count + column] != 0.0 {
                     walls[axis].resize(self.count, 0.0);
-                    walls[axis][column] = wall / widths[1 - axis];
+                    walls[axis][column] =
+                        wall / self.side(axis, at, [row + 1 - axis as u32, x + axis as u32, at[2]]).size;
                 }
             }
         }

@@ -1,0 +1,148 @@
+//! The rivers, drains and general heads of a window. Each kind has any number of *systems*, and a cell may be in all of them.
+//!
+//! The arrays are mostly NaN, and a national model has some thirty. So they are read one at a time, and only what they give is kept.
+
+use std::collections::BTreeMap;
+
+use freewheel_model::{
+    Result, Tile,
+    groundwater::{Exchange, Stress},
+};
+
+use crate::{
+    Aquifer, invalid,
+    store::{Store, wide},
+    window::Cell,
+};
+
+/// Their names are stored with a model, which must stay small.
+const MOST_SYSTEMS: u64 = 1000;
+const LONGEST_NAME: usize = 100;
+const END: u32 = u32::MAX;
+
+pub(crate) struct Kind {
+    pub exchange: Exchange,
+    pub dimension: &'static str,
+    /// The first is NaN where there is none.
+    pub variables: &'static [&'static str],
+}
+
+pub(crate) const KINDS: [Kind; 3] = [
+    Kind {
+        exchange: Exchange::Rivers,
+        dimension: "river_system",
+        variables: &["river_stage", "river_conductance", "river_bottom"],
+    },
+    Kind {
+        exchange: Exchange::Drains,
+        dimension: "drain_system",
+        variables: &["drain_elevation", "drain_conductance"],
+    },
+    Kind {
+        exchange: Exchange::GeneralHeads,
+        dimension: "general_head_system",
+        variables: &["general_head", "general_head_conductance"],
+    },
+];
+
+pub(crate) struct Boundaries {
+    window: Tile,
+    /// By layer, row and column: each cell's first entry. It is empty if there are none.
+    firsts: Vec<u32>,
+    entries: Vec<Entry>,
+}
+
+struct Entry {
+    values: [f64; 3],
+    next: u32,
+    system: u16,
+    exchange: Exchange,
+}
+
+impl Kind {
+    /// Unless none of its variables lies along its dimension.
+    fn count(&self, store: &Store) -> Result<Option<u16>> {
+        match self.variables.iter().filter_map(|name| store.get(name)?.length(self.dimension)).max() {
+            Some(count) if count > MOST_SYSTEMS => {
+                Err(invalid!("{} has {count} systems, and the limit is {MOST_SYSTEMS}", self.dimension))
+            }
+            count => Ok(count.map(|count| count as u16)),
+        }
+    }
+
+    fn names(&self, store: &Store) -> Result<Vec<String>> {
+        let Some(count) = self.count(store)? else { return Ok(Vec::new()) };
+        let (names, dimension) = (store.names(self.dimension, self.dimension, count.into())?, self.dimension);
+        if names.iter().any(|name| name.len() > LONGEST_NAME) {
+            return Err(invalid!("a name in {dimension} is longer than {LONGEST_NAME} bytes"));
+        }
+        match names.iter().enumerate().find(|&(at, name)| names[..at].contains(name)) {
+            Some((_, name)) => Err(invalid!("{dimension} has {name:?} twice; give each system a name of its own")),
+            None => Ok(names),
+        }
+    }
+}
+
+impl Aquifer {
+    /// The names of the systems of each kind that has such a dimension.
+    pub fn systems(&self) -> Result<BTreeMap<Exchange, Vec<String>>> {
+        let all = KINDS.iter().map(|kind| Ok((kind.exchange, kind.names(&self.store)?)));
+        all.filter(|names| !matches!(names, Ok((_, names)) if names.is_empty())).collect()
+    }
+}
+
+impl Boundaries {
+    pub fn read(aquifer: &Aquifer, window: &Tile, step: u32) -> Result<Self> {
+        let (store, layers) = (&aquifer.store, aquifer.layers.len());
+        let mut all = Self { window: window.clone(), firsts: Vec::new(), entries: Vec::new() };
+        let (shape @ [rows, columns, ..], mut cells) =
+            ([window.rows.len(), window.columns.len(), layers, 1, 1], Vec::new());
+        // Backwards, since each entry goes before the others of its cell.
+        for kind in KINDS.iter().rev().filter(|kind| aquifer.has(kind.variables[0])) {
+            for system in (0..kind.count(store)?.unwrap_or(1)).rev() {
+                let read = |name, layers: std::ops::Range<u32>| {
+                    let (time, system) = (wide(&(step..step + 1)), u64::from(system)..u64::from(system) + 1);
+                    let [y, x, layer] = [&window.rows, &window.columns, &layers].map(wide);
+                    let axes = [("y", y), ("x", x), ("layer", layer), ("time", time), (kind.dimension, system)];
+                    store.require(name)?.read(axes)
+                };
+                let (first, exchange) = (all.entries.len(), kind.exchange);
+                cells.clear();
+                read(kind.variables[0], 0..layers as u32)?.for_each_given(shape, |[row, column, layer, ..], level| {
+                    all.firsts.resize(rows * columns * layers, END);
+                    let head = &mut all.firsts[(layer * rows + row) * columns + column];
+                    let next = std::mem::replace(head, all.entries.len() as u32);
+                    all.entries.push(Entry { values: [level, 0.0, 0.0], next, system, exchange });
+                    cells.push([row, column, layer].map(|at| at as u32));
+                });
+                let met = || cells.iter().map(|&[_, _, layer]| layer);
+                let Some((highest, lowest)) = met().min().zip(met().max()) else { continue };
+                for (value, name) in kind.variables.iter().enumerate().skip(1) {
+                    let field = read(name, highest..lowest + 1)?;
+                    for (entry, &[row, column, layer]) in all.entries[first..].iter_mut().zip(&cells) {
+                        entry.values[value] = field.at([row, column, layer - highest, 0, 0].map(|at| at as usize));
+                    }
+                }
+            }
+        }
+        Ok(all)
+    }
+
+    /// Calls `meet` with each boundary of a cell and its system: rivers, then drains, then general heads.
+    #[inline(always)]
+    pub fn meet(&self, [row, column, layer]: Cell, mut meet: impl FnMut(Stress, u16)) {
+        let cell = layer as usize * self.window.area() as usize + self.window.index(row, column);
+        let mut at = self.firsts.get(cell).copied().unwrap_or(END);
+        while let Some(&Entry { values: [level, conductance, bottom], next, system, exchange }) =
+            self.entries.get(at as usize)
+        {
+            let stress = match exchange {
+                Exchange::Rivers => Stress::River { stage: level, conductance, bottom },
+                Exchange::Drains => Stress::Drain { elevation: level, conductance },
+                _ => Stress::GeneralHead { head: level, conductance },
+            };
+            meet(stress, system);
+            at = next;
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! A model's time steps, from numbers or from dates.
+
+use freewheel_model::Result;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    axis::coordinate,
+    calendar::{Calendar, DAY},
+    invalid,
+    store::{Store, Variable},
+    units,
+};
+
+/// CF's names for the units that have one length in every calendar.
+const UNITS: [(&str, f64); 7] = [
+    ("days", DAY),
+    ("hours", 3600.0),
+    ("minutes", 60.0),
+    ("seconds", 1.0),
+    ("milliseconds", 1e-3),
+    ("microseconds", 1e-6),
+    ("nanoseconds", 1e-9),
+];
+/// A date's year has sixteen bits.
+const LAST_DAY: f64 = 65_000.0 * 360.0;
+
+/// All in the unit that `k` is in. A steady model has no steps.
+#[derive(Default)]
+pub(crate) struct Times {
+    /// From the start of the first step.
+    pub ends: Vec<f64>,
+    /// Steps between dates that are equally far apart have the very same.
+    pub durations: Vec<f64>,
+    pub dates: Option<Dates>,
+}
+
+/// The attributes by which CF's conventions make dates of a model's times.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Dates {
+    /// Such as `days since 2020-01-01T00:00:00`.
+    pub units: String,
+    pub calendar: String,
+}
+
+/// What [`Dates`] say. The numbers are seconds.
+#[derive(Clone, Copy)]
+struct Clock {
+    calendar: Calendar,
+    epoch: f64,
+    tick: f64,
+}
+
+impl Dates {
+    /// A time as ISO 8601 has it.
+    pub fn at(&self, time: f64) -> String {
+        self.clock().map_or_else(|| time.to_string(), |clock| clock.calendar.format(clock.seconds(time)))
+    }
+
+    fn clock(&self) -> Option<Clock> {
+        let ((unit, epoch), calendar) = (self.units.split_once(" since ")?, Calendar::named(&self.calendar)?);
+        Some(Clock { calendar, epoch: calendar.parse(epoch)?, tick: units::seconds_in(unit).filter(|&it| it <= DAY)? })
+    }
+}
+
+impl Clock {
+    fn of(variable: &Variable) -> Result<Self> {
+        let calendar = Some(variable.text("calendar")).filter(|it| !it.is_empty()).unwrap_or("standard");
+        let (name, units) = (&variable.name, variable.text("units"));
+        Dates { units: units.into(), calendar: calendar.into() }.clock().ok_or_else(|| {
+            invalid!(
+                "{name} must be dates as xarray saves them, in units such as \"days since 2020-01-31\" and one of CF's \
+                 calendars, but has {units:?} and {calendar:?}"
+            )
+        })
+    }
+
+    fn seconds(self, ticks: f64) -> f64 {
+        self.epoch + convert(ticks, self.tick, 1.0)
+    }
+
+    fn ticks(self, seconds: f64) -> f64 {
+        convert(seconds - self.epoch, 1.0, self.tick)
+    }
+
+    /// One step before the first of these ticks, if they are a whole number of months apart, or evenly.
+    fn before(self, ticks: &[f64]) -> Option<f64> {
+        let (&first, &second, calendar) = (ticks.first()?, ticks.get(1)?, self.calendar);
+        // The ends of months are a day before their starts.
+        let by_months = |shift: f64| {
+            let [one, two] = [first, second].map(|it| self.seconds(it) + shift);
+            let [[year, month, day], next] = [one, two].map(|it| calendar.date(it.div_euclid(DAY) as i64));
+            let months = 12 * (next[0] - year) + next[1] - month;
+            let at =
+                |step: i64| calendar.day([year, month + step * months, day]) as f64 * DAY + one.rem_euclid(DAY) - shift;
+            let fits = (0..).zip(ticks).all(|(step, &it)| (self.seconds(it) - at(step)).abs() < 1e-3);
+            (months > 0 && day <= 28 && fits).then(|| self.ticks(at(-1)))
+        };
+        let is_even = ticks.windows(2).all(|pair| ((pair[1] - pair[0]) / (second - first) - 1.0).abs() < 1e-6);
+        by_months(DAY).or_else(|| by_months(0.0)).or(is_even.then_some(first - (second - first)))
+    }
+}
+
+/// Between two of the units, each of which is a whole number of any smaller one.
+fn convert(time: f64, from: f64, to: f64) -> f64 {
+    if from >= to { time * (from / to).round() } else { time / (to / from).round() }
+}
+
+impl Times {
+    pub fn read(store: &Store) -> Result<Self> {
+        let (ends, time) = (coordinate(store, "time")?, store.require("time")?);
+        if units::is_dated(time) {
+            return Self::of_dates(store, time, ends);
+        } else if time.text("dtype").starts_with("timedelta") || ends[0] <= 0.0 || !ends.is_sorted_by(|a, b| a < b) {
+            return Err(invalid!(
+                "time must be rising numbers above 0: the end of each step, in the unit that k is in. Or give dates"
+            ));
+        }
+        Ok(Self { durations: steps(0.0, &ends).collect(), ends, dates: None })
+    }
+
+    fn of_dates(store: &Store, time: &Variable, mut ends: Vec<f64>) -> Result<Self> {
+        let stated = units::stated(store, &Default::default())?.time.map(|unit| unit.size);
+        let (name, unit) = UNITS.into_iter().find(|&(_, size)| Some(size) == stated).ok_or_else(|| {
+            invalid!(
+                "time must be rising numbers unless k says which unit it is in, from seconds to days; for dates, give k an \
+                 attribute units, such as \"m/d\""
+            )
+        })?;
+        let (clock, mut start) = (Clock::of(time)?, None);
+        if let Some(bounds) = store.get(time.text("bounds")) {
+            let sides = bounds.dimensions.iter().find(|it| *it != "time").map_or("", String::as_str);
+            let field = bounds.read([("time", 0..ends.len() as u64), (sides, 0..2)])?;
+            // By CF they are in the units of time, unless they have their own.
+            let own = if units::is_dated(bounds) { Clock::of(bounds)? } else { clock };
+            let at = |step, side| clock.ticks(own.seconds(field.at([step, side])));
+            if !(1..ends.len()).all(|step| at(step, 0) == at(step - 1, 1)) {
+                return Err(invalid!("in {}, each step must begin where the one before it ends", bounds.name));
+            }
+            (start, ends) = (Some(at(0, 0)), (0..ends.len()).map(|step| at(step, 1)).collect());
+        } else if let Some(given) = store.get("start_time") {
+            let own = Clock::of(given)?;
+            let seconds = Some(own.seconds(given.list("", 1)?[0])).filter(|it| (0.0..LAST_DAY * DAY).contains(it));
+            let seconds = seconds.and_then(|it| clock.calendar.parse(&own.calendar.format(it)));
+            start =
+                Some(clock.ticks(seconds.ok_or_else(|| invalid!("start_time is no date in the calendar of time"))?));
+        }
+        let is_date = |&ticks: &f64| (0.0..LAST_DAY * DAY).contains(&clock.seconds(ticks));
+        if !start.iter().chain(&ends).all(is_date) || !start.iter().chain(&ends).is_sorted_by(|a, b| a < b) {
+            return Err(invalid!("time must be rising dates, all after any start_time: each is the end of its step"));
+        }
+        let start = start.or_else(|| clock.before(&ends).filter(is_date)).ok_or_else(|| {
+            invalid!(
+                "each date in time is the end of a step, and they do not tell when the first begins; give that date, \
+                 which is that of initial_head, as start_time"
+            )
+        })?;
+        let units = format!("{name} since {}", clock.calendar.format(clock.seconds(start)));
+        let calendar = Some(time.text("calendar")).filter(|it| !it.is_empty()).unwrap_or("standard").into();
+        Ok(Self {
+            durations: steps(start, &ends).map(|ticks| convert(ticks, clock.tick, unit)).collect(),
+            ends: ends.iter().map(|end| convert(end - start, clock.tick, unit)).collect(),
+            dates: Some(Dates { units, calendar }),
+        })
+    }
+}
+
+fn steps(start: f64, ends: &[f64]) -> impl Iterator<Item = f64> {
+    ends.iter().scan(start, |before, &end| Some(end - std::mem::replace(before, end)))
+}
