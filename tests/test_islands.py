@@ -29,7 +29,7 @@ def test_an_island_with_no_water_is_warned_of(physics, recwarn):
     layered.solve(still(active).assign(physics))
     assert not recwarn
     active[:, 15] = False
-    with pytest.warns(RuntimeWarning, match=r"in 384 of the active .* one group, .* layer 1 at y\[16\], x\[0\]"):
+    with pytest.warns(RuntimeWarning, match=r"in 384 of the active .* one group, .* layer 1, y 1280.0, x 0.0"):
         layered.solve(still(active).assign(physics))
 
 

@@ -5,8 +5,8 @@ import pandas as pd
 import pytest
 import xarray as xr
 
-from freewheel import BadInput, layered
-from polder import modflows_heads, polder
+from freewheel import BadInput, NotCertified, layered
+from polder import modflows_heads, polder, shares
 from valley import through, valley, write
 
 pytestmark = pytest.mark.filterwarnings("ignore:The data type", "ignore:numpy.ndarray size changed")
@@ -103,6 +103,35 @@ def test_a_nights_screens_are_shared_by_the_aquifer_that_was_loaded(connected, t
     write(model.assign(k=model.k * model.layer), tmp_path / "m.zarr", seal=seal)
     with pytest.raises(BadInput, match=r"the k of .* has changed"):
         layered.night(name, stresses, connected)
+
+
+def test_an_observation_is_the_mean_over_its_screen(connected, tmp_path):
+    model = polder(dated=True)
+    result = layered.solve(model, cluster=connected)
+    means = [result["head"].values[:, :, row, column] @ parts for row, column, parts in shares(model, "observation")]
+    assert result.observation_head.sel(observation=["B1", "B2"]).values.T == near(np.array(means))
+    last = layered.simulate(write(model, tmp_path / "observed.zarr", seal=True), connected)[-1]
+    assert (last.time, last.date) == (91, "2020-03-31T00:00:00")
+    assert last.observation_head.sel(observation="B2").item() == near(means[1][-1])
+    x, y, nan = model.x.values[[10, 0, 10]], model.y.values[[2, 13, 2]], np.nan
+    found = last.at_wells(x=x, y=y, layer=[nan, nan, 3], screen_top=[0, 5, nan], screen_bottom=[-45, 0, nan])
+    assert found.values == near([means[0][-1], nan, result["head"].values[-1, 2, 2, 10]])
+
+
+def test_a_screen_that_is_partly_dry_is_one_well_that_falls_short(connected, tmp_path):
+    model = polder()
+    model["bottom"][0, 2, 9], model["well_screen_top"][0] = 8.5, 9.0
+    model["k_vertical"][0, 2, 9], model["k"][0, 2, 9], model["recharge"][2, 9] = 1.0, 1e4, 0.0
+    lack = 900 * next(shares(model, "well"))[2][0]
+    with pytest.warns(RuntimeWarning, match='1 well ran dry.*"north" at layer 1, y 399500.0, x 102375.0 got .* of 900'):
+        assert layered.solve(model).well_shortfall.sel(well=["north", "south"]).values == pytest.approx([lack, 0])
+        (state,) = layered.simulate(write(model, tmp_path / "dry.zarr", seal=True), connected)
+    assert [(it.name, it.well) for it in state.shortfall.wells] == [("north", 0)]
+
+
+def test_a_job_that_fails_says_where():
+    with pytest.raises(NotCertified, match=r"largest in the cell at layer \d, y 39\d+\.0, x 10\d+\.0"):
+        layered.solve(polder(), rtol=1e-17)
 
 
 POLDER = polder()

@@ -55,8 +55,8 @@ def solve(
 
     Returns:
         `head`, with the model's coordinates and NaN where a cell is inactive; `inflow` and `outflow` by kind of
-        `boundary`; `well_shortfall`, which is how much less each `well` got than it asked for; and the certified
-        `residual` and `relative_residual`.
+        `boundary`; `well_shortfall`, which is how much less each `well` got than it asked for; `observation_head`;
+        and the certified `residual` and `relative_residual`.
     """
     name = f"layered-{uuid.uuid4().hex[:12]}"
     with temporary_files() as files, datasets.opened(model, files.folder) as (dataset, store):
@@ -81,7 +81,7 @@ def solve(
                 cluster._discard(lambda stored: stored.name.startswith(name))
         command.run("floors", store, files.folder / "floors")
         floors = np.fromfile(files.folder / "floors").reshape([dataset.sizes[axis] for axis in AXES])
-        results = [_result(dataset, floors, step, line) for step, line in enumerate(lines)]
+        results = [_result(dataset, floors, line) for line in lines]
         if "time" not in dataset.dims:
             return results[0]
         return xr.concat(results, dataset["time"], join="outer", fill_value={"inflow": 0.0, "outflow": 0.0})
@@ -117,6 +117,8 @@ class State:
     certificate: Certificate
     job: Job = field(repr=False)
     cluster: Cluster = field(repr=False)
+    date: str | None = None
+    """Its `time` as ISO 8601 has it, if the model has dates."""
 
     @functools.cached_property
     def budget(self) -> xr.Dataset:
@@ -147,19 +149,34 @@ class State:
         return xr.DataArray(heads, {axis: found[axis] for axis in AXES}, name="head").transpose("layer", "y", "x")
 
     def at_wells(
-        self, *, x: ArrayLike, y: ArrayLike, layer: ArrayLike, names: Sequence[str] | None = None
+        self,
+        *,
+        x: ArrayLike,
+        y: ArrayLike,
+        layer: ArrayLike | None = None,
+        screen_top: ArrayLike | None = None,
+        screen_bottom: ArrayLike | None = None,
+        names: Sequence[str] | None = None,
     ) -> xr.DataArray:
-        """The head in the cell that holds each well, along a dimension `well`."""
-        places = map(arrays.plain, ("x", "y", "layer"), (x, y, layer))
-        wells = np.column_stack(np.broadcast_arrays(*map(np.atleast_1d, places)))
-        if not wells.size:
+        """Along a dimension `well`: the head in each well's cell, or the mean over its screen by transmissivity."""
+        given = {"x": x, "y": y, "layer": layer, "screen_top": screen_top, "screen_bottom": screen_bottom}
+        columns = {key: np.atleast_1d(arrays.plain(key, it)) for key, it in given.items() if it is not None}
+        rows = np.column_stack(np.broadcast_arrays(*columns.values())).tolist()
+        if not rows:
             raise BadInput("no wells were given")
+        wells = [{key: it for key, it in zip(columns, row, strict=True) if key in "xy" or it == it} for row in rows]
+        for well, name in zip(wells, () if names is None else names, strict=False):
+            well["name"] = str(name)
         with temporary_files() as files:
-            listed = files.json("wells", [dict(zip(("x", "y", "layer"), it, strict=True)) for it in wells.tolist()])
-            found = self.cluster._run("heads", self.cluster._number(self.job), wells=listed)
-        coordinates = {axis: ("well", found[axis]) for axis in AXES}
-        heads = xr.DataArray(np.array(found["head"], dtype=float), coordinates, "well", "head")
+            found = self.cluster._run("heads", self.cluster._number(self.job), wells=files.json("wells", wells))
+        heads = _at_wells(found, "well")
         return heads if names is None else heads.assign_coords(well=list(names))
+
+    @functools.cached_property
+    def observation_head(self) -> xr.DataArray:
+        """The head at each of the model's own observations."""
+        found = self.cluster._run("heads", self.cluster._number(self.job), observations=True)
+        return _at_wells(found, "observation").assign_coords(observation=found.get("name", []))
 
 
 # `keep` is off by default: see `Plan::keep` in crates/api/src/json/simulation.rs.
@@ -210,7 +227,7 @@ def simulate(
         time_limit=time_limit_s,
         method=method,
     )
-    return [State(it["time"], job.certified(), job, cluster) for it in lines for job in [Job.from_json(it)]]
+    return [State(it["time"], job.certified(), job, cluster, it.get("date")) for it in lines for job in [Job.from_json(it)]]
 
 
 # For the job's options that are off by default, see `Submission` in crates/api/src/json/submission.rs.
@@ -265,7 +282,7 @@ def _simulate(
     return lines
 
 
-def _result(dataset: xr.Dataset, floors: Any, step: int, line: dict[str, Any]) -> xr.Dataset:
+def _result(dataset: xr.Dataset, floors: Any, line: dict[str, Any]) -> xr.Dataset:
     """`floors` are the heads below which the cells are dry, and NaN where they are inactive."""
     maps = {name for name, it in dataset.items() if not it.dims and {"crs_wkt", "grid_mapping_name"} & set(it.attrs)}
     dataset = dataset.set_coords(maps | {"dy", "dx"} & set(dataset.variables))
@@ -277,24 +294,28 @@ def _result(dataset: xr.Dataset, floors: Any, step: int, line: dict[str, Any]) -
         warnings.warn(message, RuntimeWarning, stacklevel=4)
     residuals = {"residual": line["absolute_residual"], "relative_residual": line["relative_residual"]}
     result = _budget(line["budget"]).assign(head=heads.transpose("layer", "y", "x"), **residuals)
-    return result.assign(well_shortfall=_well_shortfall(dataset, step, line)) if "well_rate" in dataset else result
+    if "observations" in line:
+        result["observation_head"] = _along("observation", dataset, line["observations"]["head"])
+    return result.assign(well_shortfall=_well_shortfall(dataset, line)) if "well_rate" in dataset else result
 
 
-def _well_shortfall(dataset: xr.Dataset, step: int, line: dict[str, Any]) -> xr.DataArray:
-    """The solver knows a well by its cell, and all that pump from one cell lack the same part of their rates."""
-    now = dataset.isel(time=step, missing_dims="ignore", drop=True)
-    rates, *places = xr.broadcast(*(now[f"well_{it}"].reset_coords(drop=True).compute() for it in ("rate", *AXES)))
-    lacks = {it.unknown: 1 - it.got / it.asked for it in Shortfall.from_json(line.get("shortfall")).wells}
-    if not lacks:
-        return xr.DataArray(np.zeros(rates.shape), rates.coords, rates.dims)
-    indices = [
-        _holding(now, axis, at) if f"d{axis}" in now else now.indexes[axis].get_indexer(at, method="nearest")
-        for axis, at in zip(AXES[:2], (it.values.ravel() for it in places), strict=False)
-    ]
-    layers = now.indexes["layer"].get_indexer(places[2].values.ravel())
-    cells = np.ravel_multi_index((*indices, layers), [now.sizes[axis] for axis in AXES])
-    parts = np.reshape([lacks.get(cell, 0.0) for cell in np.ravel(cells)], rates.shape)
-    return xr.DataArray(np.maximum(-rates.values, 0) * parts, rates.coords, rates.dims)
+def _well_shortfall(dataset: xr.Dataset, line: dict[str, Any]) -> xr.DataArray:
+    lacks = np.zeros(dataset.sizes.get("well", 1))
+    for well in Shortfall.from_json(line.get("shortfall")).wells:
+        lacks[well.well] = well.asked - well.got
+    return _along("well", dataset, lacks)
+
+
+def _along(table: str, dataset: xr.Dataset, values: ArrayLike) -> xr.DataArray:
+    """A value for each row of the table of wells or of observations. A table of one row need have no dimension."""
+    labels = {name: it.variable.compute() for name, it in dataset.coords.items() if it.dims == (table,)}
+    found = xr.DataArray(np.array(values, dtype=float), labels, table)
+    return found if table in dataset.dims else found.squeeze()
+
+
+def _at_wells(found: dict[str, Any], dimension: str) -> xr.DataArray:
+    coordinates = {axis: (dimension, found[axis]) for axis in AXES}
+    return xr.DataArray(np.array(found["head"], dtype=float), coordinates, dimension, "head")
 
 
 def _budget(budget: dict[str, Any]) -> xr.Dataset:

@@ -91,6 +91,11 @@ class ShortWell:
     boundary: Literal["wells", "edits"]
     asked: float
     got: float
+    well: int | None = None
+    """Its place along a layered model's dimension `well`."""
+    name: str | None = None
+    place: str | None = None
+    """Its layer, y and x."""
 
 
 @dataclass(frozen=True)

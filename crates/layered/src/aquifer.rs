@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
-    sync::Mutex,
+    sync::{Mutex, OnceLock, atomic::AtomicBool},
 };
 
 use freewheel_model::{
@@ -37,6 +37,9 @@ pub struct Aquifer {
     times: Times,
     /// The model's own store, if this one is a night's that [needs it](Self::borrow_strata).
     pub(crate) strata: Option<Store>,
+    pub(crate) has_read_strata: AtomicBool,
+    /// Once one has been asked for. It is empty if the wells have none.
+    pub(crate) well_names: OnceLock<Vec<String>>,
     pub(crate) formulation: Formulation,
     /// Of the other stores that have been read for its sake: the fields that multiply its conductivities.
     pub(crate) fields_read: Mutex<Vec<Reading>>,
@@ -122,7 +125,8 @@ impl Aquifer {
         let is_newton = is_set("upstream_weighting")?;
         let formulation = if is_newton { Formulation::Newton } else { Formulation::Standard };
         let globe = Globe::of(&store, [&y, &x], &StatedUnits::default())?;
-        Ok(Self { store, y, x, layers, globe, times, strata: None, formulation, fields_read: Mutex::default() })
+        let (strata, has_read_strata, well_names, fields_read) = Default::default();
+        Ok(Self { store, y, x, layers, globe, times, strata, has_read_strata, well_names, formulation, fields_read })
     }
 
     /// A store of which only the recharge and the wells will be read, for the model with this origin.
@@ -136,9 +140,10 @@ impl Aquifer {
         let numbers_its_layers = store.get("layer").is_some_and(|layer| layer.length("layer").is_some());
         let layers = if numbers_its_layers { coordinate(&store, "layer")? } else { origin.layers.clone() };
         let (y, x) = (Axis::read(&store, "y")?, Axis::read(&store, "x")?);
-        let (globe, (times, strata, formulation, fields_read)) =
+        let (globe, (times, strata, has_read_strata, well_names, formulation, fields_read)) =
             (Globe::of(&store, [&y, &x], units)?, Default::default());
-        let mut stresses = Self { store, y, x, layers, globe, times, strata, formulation, fields_read };
+        let mut stresses =
+            Self { store, y, x, layers, globe, times, strata, has_read_strata, well_names, formulation, fields_read };
         if !stresses.has_grid_of(origin) {
             return Err(invalid!(
                 "{path} has other coordinates y, x or layer than the model, or other widths dy or dx, or degrees on another ellipsoid"
@@ -150,7 +155,7 @@ impl Aquifer {
     /// What has been read so far, of its own store and of any other.
     pub fn readings(&self) -> Result<Vec<Reading>> {
         let fields = self.fields_read.lock().expect("no holder panics").clone();
-        let strata = self.strata.as_ref().map(|_| self.reading_of_strata()).transpose()?;
+        let strata = if self.strata.is_some() { self.reading_of_strata()? } else { None };
         Ok(Vec::from_iter([Reading::of(&self.store, |_| true)?].into_iter().chain(fields).chain(strata)))
     }
 
@@ -255,13 +260,6 @@ impl Aquifer {
         let lists = [&self.y.centres[..], &self.y.widths, &self.x.centres, &self.x.widths];
         let lists = lists.into_iter().chain(self.globe.iter().map(|globe| &globe.ellipsoid[..]));
         Hash::of_list(&Vec::from_iter(lists.map(|list| Hash::of(Slab::from(list.to_vec()).bytes()))))
-    }
-
-    /// The row, column and layer of the cell that holds a well.
-    pub fn locate(&self, y: f64, x: f64, layer: f64) -> Result<[u32; 3]> {
-        let layer_index = self.layers.iter().position(|&label| label == layer);
-        let found = || Some([self.y.holding(y)?, self.x.holding(x)?, layer_index? as u32]);
-        found().ok_or_else(|| invalid!("the well at layer {layer}, y {y:?}, x {x:?} is outside the grid"))
     }
 
     /// The rows, columns and layers whose coordinates lie between these ends, which may come in either order.

@@ -1,6 +1,6 @@
 //! Tables of wells and of observations: where each lies, and how a screen is shared among the cells that it is open to.
 
-use std::{collections::BTreeMap, fmt};
+use std::{collections::BTreeMap, fmt, sync::atomic::Ordering::Relaxed};
 
 use freewheel_model::{Error, Origin, Result, Tile};
 
@@ -81,9 +81,10 @@ impl Aquifer {
         Ok(taps)
     }
 
-    /// What the shares of screens have been found from so far.
-    pub fn reading_of_strata(&self) -> Result<Reading> {
-        Reading::of(self.strata.as_ref().unwrap_or(&self.store), |name| STRATA.contains(&name)).map(Reading::of_a_part)
+    /// What the shares of screens have been found from so far, if there were any.
+    pub fn reading_of_strata(&self) -> Result<Option<Reading>> {
+        let reading = || Reading::of(self.strata.as_ref().unwrap_or(&self.store), |name| STRATA.contains(&name));
+        self.has_read_strata.load(Relaxed).then(|| reading().map(Reading::of_a_part)).transpose()
     }
 
     /// A night's store need not say where the layers lie, so its screens are shared by the model's own.
@@ -111,6 +112,7 @@ impl Aquifer {
         for (field, name) in fields.iter_mut().zip(STRATA) {
             *field = store.get(name).map(|variable| variable.read(axes.clone())).transpose()?;
         }
+        self.has_read_strata.store(true, Relaxed);
         Ok(Some(Strata { window, fields }))
     }
 
@@ -174,7 +176,7 @@ impl Aquifer {
         self.store.names(&self.naming(kind), kind, self.length_of(kind))
     }
 
-    fn naming(&self, kind: &str) -> String {
+    pub(crate) fn naming(&self, kind: &str) -> String {
         Some(format!("{kind}_name")).filter(|name| self.has(name)).unwrap_or(kind.into())
     }
 }

@@ -37,7 +37,7 @@ impl Intake {
             let withdrawals = own_pumps.map(|(_, exchange, rate)| (exchange, rate)).collect();
             let mut supply = Supply::new(given, withdrawals, role == Role::Convertible);
             for change in changes.at(id) {
-                let refuse = |why| Err(invalid!("`{}` reaches unknown {id}, which {why}", change.name()));
+                let refuse = |why| Err(invalid!("`{}` reaches {}, which {why}", change.name(), layout.name_of(id)));
                 match (role, change) {
                     (Role::Fixed, Change::Set(_)) => {
                         return refuse(

@@ -205,6 +205,7 @@ impl Intake {
                 let point = first_points[stored.index(row, column)] + above as u32;
                 supply(cell, point, Exchange::Wells, rate)?;
                 if (point as usize) < self.own_rows {
+                    items.names.extend(store.well_name(well)?.map(|name| (well, name.into())));
                     items.wells.push(Tap {
                         point,
                         well,

@@ -52,8 +52,8 @@ mod window;
 
 pub use aquifer::{Aquifer, Summary};
 pub use axis::Axis;
-pub use budget::{Account, Vectors};
 pub use boreholes::{Borehole, Opening};
+pub use budget::{Account, Vectors};
 pub use export::{Export, ModelWriter, Record, Writer};
 pub use intake::{Intake, Night};
 pub use inventory::{Contents, Inventory, Seals};
@@ -65,6 +65,7 @@ pub use reading::{FileList, Reading};
 pub use seal::{Sealed, check_seal, seal};
 pub use stresses::Stresses;
 pub use times::Dates;
+pub use wells::FailingWell;
 pub use window::{Stored, Window};
 
 macro_rules! invalid {

@@ -2,9 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use freewheel_model::{BlockId, Error, Layout, Result, Tile};
+use freewheel_model::{
+    BlockId, Error, Layout, Result, Tile,
+    groundwater::{Exchange, Withdrawal},
+};
 
-use crate::{Aquifer, aquifer::perhaps_lost, boreholes::Reach, store::wide, window::Cell};
+use crate::{
+    Aquifer,
+    aquifer::perhaps_lost,
+    boreholes::Reach,
+    sources::{Items, Sources, Tap},
+    store::wide,
+    window::Cell,
+};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Well {
@@ -20,6 +30,14 @@ impl Aquifer {
     /// From `well_name` or the coordinate `well`. With neither, the wells are counted from 0.
     pub fn well_names(&self) -> Result<Vec<String>> {
         self.names_in("well")
+    }
+
+    /// Of the one at this place in the table, unless they have none.
+    pub(crate) fn well_name(&self, at: u32) -> Result<Option<&str>> {
+        if self.well_names.get().is_none() {
+            _ = self.well_names.set(if self.has(&self.naming("well")) { self.well_names()? } else { Vec::new() });
+        }
+        Ok(self.well_names.get().and_then(|names| names.get(at as usize)).map(String::as_str))
     }
 
     /// In the order of their table.
@@ -79,6 +97,41 @@ impl Aquifer {
     /// What a message calls the one at this place in the table.
     pub(crate) fn a_well(&self, at: u32) -> String {
         self.name_in("well", at as usize).map_or("a well".into(), |name| format!("the well {name:?}"))
+    }
+}
+
+/// A well that got less than it asked for.
+pub struct FailingWell {
+    /// Of the whole well. The point is that of the highest cell that fell short.
+    pub withdrawal: Withdrawal,
+    /// Its place in the table, unless it is an edit or was stored in format 6 or earlier.
+    pub well: Option<u32>,
+    pub name: Option<String>,
+}
+
+impl FailingWell {
+    /// From the withdrawals of a block that fell short, and the annex of the forcing that has them.
+    pub fn all(short: Vec<Withdrawal>, annex: Option<&[u8]>) -> Vec<Self> {
+        let Items { wells, names, .. } = annex.and_then(|annex| Sources::decode(annex)?.items).unwrap_or_default();
+        let (mut by_point, mut totals) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, f64>::new());
+        for tap in wells.into_iter().filter(|tap| tap.rate < 0.0) {
+            by_point.entry(tap.point).or_default().push(tap);
+            *totals.entry(tap.well).or_default() -= tap.rate;
+        }
+        let (mut known, mut others) = (BTreeMap::new(), Vec::new());
+        for withdrawal @ Withdrawal { point, boundary, asked, got } in short {
+            let taps = by_point.get_mut(&point).filter(|_| boundary == Exchange::Wells);
+            let is_it = |tap: &Tap| (tap.rate + asked).abs() <= 1e-9 * asked;
+            let Some(Tap { well, .. }) = taps.and_then(|taps| Some(taps.remove(taps.iter().position(is_it)?))) else {
+                others.push(Self { withdrawal, well: None, name: None });
+                continue;
+            };
+            let whole =
+                known.entry(well).or_insert(Withdrawal { asked: totals[&well], got: totals[&well], ..withdrawal });
+            whole.got = (whole.got - asked).max(0.0) + got;
+        }
+        let named = |(well, withdrawal)| Self { withdrawal, well: Some(well), name: names.get(&well).cloned() };
+        known.into_iter().map(named).chain(others).collect()
     }
 }
 

@@ -3,7 +3,7 @@
 //! A job that goes well never pays for this. The matrix is looked at after the first sign of trouble, while the run goes on.
 
 use freewheel_certificate::{Demand, Dominance, Norm, Quantity, Residual};
-use freewheel_model::inspection::Island;
+use freewheel_model::{Layout, inspection::Island};
 
 /// A residual that stalls within this factor of its rounding bound was stopped by rounding.
 const AT_THE_FLOOR: f64 = 100.0;
@@ -47,14 +47,14 @@ impl Diagnosis {
         self.dominance().is_some() && !self.is_unpromising(false)
     }
 
-    pub fn singularity(&self) -> Option<String> {
+    pub fn singularity(&self, layout: &Layout) -> Option<String> {
         let (island, others) = self.islands().split_first()?;
         let more = if others.is_empty() { String::new() } else { format!(", and {} more like it", others.len()) };
-        Some(format!("the system is singular, with {}{more}; fix a value there", describe(island)))
+        Some(format!("the system is singular, with {}{more}; fix a value there", describe(island, layout)))
     }
 
     /// An island's sources have nowhere to go, so they stay in its residuals.
-    pub fn inconsistency(&self, demands: &[Demand]) -> Option<String> {
+    pub fn inconsistency(&self, demands: &[Demand], layout: &Layout) -> Option<String> {
         let closed = self.islands().iter().filter(|island| island.columns_sum_to_zero);
         closed.flat_map(|island| demands.iter().map(move |demand| (island, demand))).find_map(|(island, demand)| {
             let (rows, source) = (island.rows as f64, island.source);
@@ -69,14 +69,14 @@ impl Diagnosis {
                 format!(
                     "the system is singular and inconsistent: it has {}, and its sources sum to {source:.3e}, so no \
                      residual can be below {least:.1e}; balance them, or fix a value there",
-                    describe(island)
+                    describe(island, layout)
                 )
             })
         })
     }
 
     /// What to tell the user of a job on which every method has failed.
-    pub fn likely_cause(&self, best: Option<Residual>, is_nonlinear: bool) -> String {
+    pub fn likely_cause(&self, best: Option<Residual>, layout: &Layout) -> String {
         if let Some(best) =
             best.filter(|best| best.norm <= AT_THE_FLOOR * best.rounding_bound && best.relative_to_rhs() < 1e-2)
         {
@@ -85,7 +85,7 @@ impl Diagnosis {
                 "the likely cause is rounding in float64, which allows a relative residual of about {least:.0e}"
             );
         }
-        if is_nonlinear {
+        if layout.nonlinear.is_some() {
             return "the equations may have no solution. In an aquifer, wells in confined cells may take more than can reach them"
                 .into();
         }
@@ -93,7 +93,7 @@ impl Diagnosis {
             return "the system may be singular or far from diagonally dominant, which `freewheel inspect` would show"
                 .into();
         };
-        self.singularity().unwrap_or_else(|| match row_ratio.min(column_ratio) {
+        self.singularity(layout).unwrap_or_else(|| match row_ratio.min(column_ratio) {
             ..OUTWEIGHED => {
                 "the matrix is diagonally dominant, so the likely cause is a part of it that is singular or \
                              nearly so"
@@ -107,6 +107,6 @@ impl Diagnosis {
     }
 }
 
-fn describe(Island { rows, first_row, .. }: &Island) -> String {
-    format!("a part of {rows} rows, the first of them row {first_row}, that is tied to no boundary")
+fn describe(Island { rows, first_row, .. }: &Island, layout: &Layout) -> String {
+    format!("a part of {rows} rows, the first of them {}, that is tied to no boundary", layout.name_of(*first_row))
 }

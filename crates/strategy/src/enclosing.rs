@@ -166,7 +166,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
                 self.news.push("went back to solving, since fences need a finer answer to stand close enough".into());
                 (self.chances.needs_finest_centre, self.findings.enclosing) = (true, None);
             }
-            Some((above, found)) => return self.reject_centre(shortfall(found, above)),
+            Some((above, found)) => return self.reject_centre(shortfall(&self.layout, found, above)),
         }
         self.reconsider()
     }
@@ -187,15 +187,15 @@ fn is_within(enclosure: Enclosure, limit: Option<f64>) -> bool {
     limit.is_some_and(|limit| 1.001 * enclosure.radius <= limit)
 }
 
-fn shortfall(found: Option<Enclosure>, above: Clearance) -> String {
+fn shortfall(layout: &freewheel_model::Layout, found: Option<Enclosure>, above: Clearance) -> String {
     match found {
         Some(Enclosure { radius, .. }) => {
             format!("rounding in float64 keeps them too far apart; {}", hopeless::advice_on_error(radius))
         }
         None => format!(
-            "the equation of row {} may jump near the answer, or rise with another unknown, as it does in groundwater \
+            "the equation of {} may jump near the answer, or rise with another unknown, as it does in groundwater \
              where the head drops by more than the water is deep",
-            above.least_reaching_row
+            layout.name_of(above.least_reaching_row)
         ),
     }
 }

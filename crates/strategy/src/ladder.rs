@@ -78,8 +78,11 @@ impl<V: Copy + PartialEq> Strategy<V> {
             );
         }
         if let Some(best) = self.findings.best {
-            why +=
-                &format!(". The best relative residual was {:.1e}, largest in row {}", best.relative(), best.worst_row);
+            why += &format!(
+                ". The best relative residual was {:.1e}, largest in {}",
+                best.relative(),
+                self.layout.name_of(best.worst_row)
+            );
             if let Some(equilibrated) = best.equilibrated.filter(|_| self.awaits_small_rows()) {
                 why += &format!(
                     ", but {:.1e} with each row divided by its largest entry",
@@ -162,7 +165,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         }
         let method = self.stage.method;
         let Some(&next) = self.methods_left().first() else {
-            let mut advice = self.diagnosis.likely_cause(self.findings.best, self.layout.nonlinear.is_some());
+            let mut advice = self.diagnosis.likely_cause(self.findings.best, &self.layout);
             if let Some(radius) = self.chances.tailoring.radius {
                 advice += &format!("; {}", hopeless::advice_on_error(radius));
             }

@@ -290,7 +290,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         // Heads that have run away make their own rounding, so it is not blamed before the matrix has been looked at.
         let is_too_soon = matches!((&verdict, &self.diagnosis), (Verdict::Hopeless(_), Diagnosis::Wanted));
         let verdict = if is_too_soon && residual.may_have_run_away() { Verdict::CarryOn } else { verdict };
-        self.diagnosis.inconsistency(demands).map_or(verdict, Verdict::Hopeless)
+        self.diagnosis.inconsistency(demands, &self.layout).map_or(verdict, Verdict::Hopeless)
     }
 }
 

@@ -18,7 +18,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
     /// What a snapshot of the matrix showed.
     pub fn handle_matrix(&mut self, dominance: Dominance, islands: Vec<Island>) -> Next {
         self.diagnosis = Diagnosis::Known { dominance, islands };
-        match self.diagnosis.singularity().filter(|_| !dominance.is_nonlinear) {
+        match self.diagnosis.singularity(&self.layout).filter(|_| !dominance.is_nonlinear) {
             _ if !self.needs_amplification() => Next::CarryOn,
             Some(why) => Next::GiveUp(format!("no bound on the error can be proved: {why}")),
             None => self.seek_amplification(dominance),

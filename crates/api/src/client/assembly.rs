@@ -111,8 +111,7 @@ pub(super) fn warn_of_islands(layout: &Layout, islands: &[LoosePiece]) -> Option
     // Those that are drained would take water well enough.
     let islands = Vec::from_iter(islands.iter().filter(|island| !island.is_drained()));
     let (largest, cells) = (islands.first()?, islands.iter().map(|island| island.cells).sum::<u64>());
-    let [row, column, layer] = largest.first_cell;
-    let layer = layout.origin.as_ref()?.layers.get(layer as usize)?;
+    let place = layout.origin.as_ref().map(|_| layout.describe(largest.first_cell))?;
     let groups = if islands.len() == 1 {
         "one group, which".into()
     } else {
@@ -120,7 +119,7 @@ pub(super) fn warn_of_islands(layout: &Layout, islands: &[LoosePiece]) -> Option
     };
     Some(format!(
         "nothing holds the level of the water in {cells} of the active cells, so they will stay near their \
-         initial_head, or there will be no solution if they get water. They lie in {groups} begins in layer {layer} at y[{row}], x[{column}]. \
+         initial_head, or there will be no solution if they get water. They lie in {groups} begins at {place}. \
          Give them a boundary, or make them inactive"
     ))
 }

@@ -15,6 +15,7 @@ mod edited;
 mod export;
 mod failover;
 mod forced;
+mod heads;
 mod holders;
 mod homes;
 mod inspect;

@@ -1,22 +1,16 @@
-//! Reading a layered model's result in a hydrologist's terms: heads with their coordinates, the water budget, and the wells that fell short.
+//! Reading a layered model's result in a hydrologist's terms: the water budget, and the wells that fell short.
 
-use freewheel_model::{Span, Zone, groundwater::Budget};
+use freewheel_model::groundwater::Budget;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{
-    Call, Client, Progress, Reader,
-    assembly::{origin, reopen_grid},
-    transport::parse,
-};
+use super::{Call, Client, Progress, Reader, assembly::origin, transport::parse};
 use crate::{
     Result,
-    json::{BlockBudget, BlockShortfall, Heads, Job, Selection, Shortfall, Which},
+    json::{BlockBudget, BlockShortfall, Job, Shortfall, Which},
 };
 
 /// Each takes a round trip and a few milliseconds, so only the client's sockets limit this.
 const PARTS_AT_ONCE: usize = 256;
-/// Keeps a request well within what a worker accepts.
-const WELLS_AT_ONCE: usize = 50_000;
 
 impl Client {
     /// The wells of a job's result that got less than they asked for, if there are any.
@@ -26,22 +20,6 @@ impl Client {
         }
         let shortfall = self.reader(job.id, Which::default()).await?.shortfall(Shortfall::MOST_LISTED).await?;
         Ok(Some(shortfall).filter(|it| it.count > 0))
-    }
-
-    pub async fn heads(&self, job: u64, selection: &Selection) -> Result<Heads> {
-        let ask = |selection: &Selection| self.ask(Call::post(format!("/v1/jobs/{job}/heads"), selection).slow());
-        if selection.wells.is_empty() {
-            return ask(selection).await;
-        }
-        let mut all = Heads::default();
-        for wells in selection.wells.chunks(WELLS_AT_ONCE) {
-            let Heads { y, x, layer, head } = ask(&Selection { wells: wells.into(), ..*selection }).await?;
-            all.y.extend(y);
-            all.x.extend(x);
-            all.layer.extend(layer);
-            all.head.extend(head);
-        }
-        Ok(all)
     }
 }
 
@@ -81,7 +59,7 @@ impl Reader {
         let can_dry =
             self.layout.is_water_balance() && self.layout.nonlinear.is_some() && self.job.failing_cells() != Some(0);
         let parts: Vec<_> = self.layout.block_ids().filter(|_| can_dry).map(part).collect();
-        let inactive = self.inactive_wells.as_ref().map(|wells| Shortfall::of_inactive(wells, self.layout.grid));
+        let inactive = self.inactive_wells.as_ref().map(|wells| Shortfall::of_inactive(wells, &self.layout));
         let (mut parts, mut all) = (stream::iter(parts).buffered(PARTS_AT_ONCE), inactive.unwrap_or_default());
         while let Some(part) = parts.try_next().await? {
             all.merge(part);
@@ -90,29 +68,5 @@ impl Reader {
             }
         }
         Ok(all.listing(most))
-    }
-
-    /// To be called where the store can be read.
-    pub(crate) async fn heads(&self, selection: Selection) -> Result<Heads> {
-        let aquifer = reopen_grid(origin(&self.layout)?).await?;
-        let windows = selection.windows(&aquifer)?;
-        let span = |range: &std::ops::Range<u32>| Some(Span::Between(range.start.into(), range.end.into()));
-        let zone = |[rows, columns, layers]: &[_; 3]| Zone {
-            row: span(rows),
-            column: span(columns),
-            layer: span(layers),
-            unknown: None,
-        };
-        let head = self.zones(&Vec::from_iter(windows.iter().map(zone))).await?;
-        let mut heads = Heads { head, ..Heads::default() };
-        for window in windows {
-            let coordinates = [&aquifer.y.centres, &aquifer.x.centres, &aquifer.layers];
-            for ((found, all), range) in
-                [&mut heads.y, &mut heads.x, &mut heads.layer].into_iter().zip(coordinates).zip(window)
-            {
-                found.extend(&all[range.start as usize..range.end as usize]);
-            }
-        }
-        Ok(heads)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use freewheel_layered::{Aquifer, Seals};
+use freewheel_layered::{Aquifer, Borehole, Opening, Seals};
 use freewheel_model::{Origin, Tile, kind::groundwater::FaceRule, limit};
 use freewheel_protocol::BlobName;
 use serde::{Deserialize, Serialize};
@@ -55,14 +55,24 @@ pub struct Selection {
     #[schema(nullable = false)]
     pub layer: Option<[f64; 2]>,
     pub wells: Vec<Well>,
+    /// Whether the model's own table of observations comes before those.
+    pub observations: bool,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+/// It has a `layer`, or the elevations of a screen. The head in a screen is the mean of its cells', by transmissivity.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Well {
     pub x: f64,
     pub y: f64,
-    pub layer: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub layer: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub screen_top: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub screen_bottom: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
 }
 
 /// The coordinates are those of cells' centres: along each side of a window, or one of each for each well.
@@ -70,7 +80,11 @@ pub struct Well {
 pub struct Heads {
     pub y: Vec<f64>,
     pub x: Vec<f64>,
+    /// Of a screen, that with the largest share.
     pub layer: Vec<f64>,
+    /// One for each well.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub name: Vec<Option<String>>,
     /// In a window, by y, then x, then layer. Null where a cell is inactive.
     pub head: Vec<Option<f64>>,
 }
@@ -87,20 +101,32 @@ pub struct BlockBudget {
 }
 
 impl Selection {
-    /// The rows, columns and layers of the window, or of each well.
-    pub(crate) fn windows(&self, aquifer: &Aquifer) -> Result<Vec<[Range<u32>; 3]>> {
-        let Self { y, x, layer, wells } = self;
-        if wells.is_empty() {
-            let window = aquifer.between([y, x, layer].map(|ends| ends.unwrap_or([f64::MIN, f64::MAX])));
-            let is_empty = window.iter().any(Range::is_empty);
-            return if is_empty {
-                Err(Error::invalid("no cell has its centre in that window"))
-            } else {
-                Ok(vec![window])
-            };
-        } else if y.or(*x).or(*layer).is_some() {
-            return Err(Error::invalid("give a window or wells, not both"));
+    /// The rows, columns and layers of the window, unless it is of wells.
+    pub(crate) fn window(&self, aquifer: &Aquifer) -> Result<Option<[Range<u32>; 3]>> {
+        let Self { y, x, layer, ref wells, observations } = *self;
+        if observations || !wells.is_empty() {
+            return y.or(x).or(layer).map_or(Ok(None), |_| Err(Error::invalid("give a window or wells, not both")));
         }
-        wells.iter().map(|well| Ok(aquifer.locate(well.y, well.x, well.layer)?.map(|at| at..at + 1))).collect()
+        let window = aquifer.between([y, x, layer].map(|ends| ends.unwrap_or([f64::MIN, f64::MAX])));
+        if window.iter().any(Range::is_empty) {
+            return Err(Error::invalid("no cell has its centre in that window"));
+        }
+        Ok(Some(window))
+    }
+
+    pub(crate) fn boreholes(&self, aquifer: &Aquifer) -> Result<Vec<Borehole>> {
+        let observed = if self.observations { aquifer.observations()? } else { Vec::new() };
+        observed.into_iter().map(Ok).chain(self.wells.iter().map(Well::borehole)).collect()
+    }
+}
+
+impl Well {
+    pub fn borehole(&self) -> Result<Borehole> {
+        let with = |opening| Borehole { name: self.name.clone(), y: self.y, x: self.x, opening };
+        let [top, bottom] = [self.screen_top, self.screen_bottom].map(|end| end.unwrap_or(f64::NAN));
+        match self.layer.map(|layer| with(Opening::Layer(layer))) {
+            Some(well) if !top.max(bottom).is_nan() => Err(well.refuse("well", "has both a layer and a screen").into()),
+            well => Ok(well.unwrap_or_else(|| with(Opening::Screen { top, bottom }))),
+        }
     }
 }

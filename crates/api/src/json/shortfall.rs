@@ -1,6 +1,6 @@
 //! The wells that got less than they asked for, because their cells ran dry or are inactive.
 
-use freewheel_model::{Grid, InactiveWells, groundwater::Exchange};
+use freewheel_model::{InactiveWells, Layout, groundwater::Exchange};
 use freewheel_protocol::BlobName;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -16,9 +16,14 @@ pub struct Shortfall {
     pub wells: Vec<ShortWell>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ShortWell {
-    /// The number of its cell.
+    /// Its place along the model's dimension `well`, from 0, and its name there.
+    pub well: Option<u32>,
+    pub name: Option<String>,
+    /// Its cell in a layered model's own terms, such as `layer 2, y 450.0, x 50.0`.
+    pub place: Option<String>,
+    /// The number of its cell: of a screen's, the highest that fell short.
     pub unknown: u64,
     /// On a layered model, these three count from 0, as in a zone.
     pub row: Option<u32>,
@@ -49,8 +54,8 @@ impl Shortfall {
         Self { count: wells.len() as u64, total: wells.iter().fold(0.0, |sum, it| sum + it.lack()), wells }
     }
 
-    pub(crate) fn of_inactive(&InactiveWells { count, total, ref listed }: &InactiveWells, grid: Option<Grid>) -> Self {
-        let well = |&(unknown, asked)| ShortWell::new(grid, unknown, Exchange::Edits, asked, 0.0);
+    pub(crate) fn of_inactive(&InactiveWells { count, total, ref listed }: &InactiveWells, layout: &Layout) -> Self {
+        let well = |&(unknown, asked)| ShortWell::new(layout, unknown, Exchange::Edits, asked, 0.0);
         Self { count, total, wells: listed.iter().map(well).collect() }
     }
 
@@ -69,9 +74,20 @@ impl Shortfall {
 }
 
 impl ShortWell {
-    pub(crate) fn new(grid: Option<Grid>, unknown: u64, boundary: Exchange, asked: f64, got: f64) -> Self {
-        let [row, column, layer] = grid.map_or([None; 3], |grid| <[u32; 3]>::from(grid.cell(unknown)).map(Some));
-        Self { unknown, row, column, layer, boundary, asked, got }
+    pub(crate) fn new(layout: &Layout, unknown: u64, boundary: Exchange, asked: f64, got: f64) -> Self {
+        let [row, column, layer] = layout.grid.map_or([None; 3], |grid| <[u32; 3]>::from(grid.cell(unknown)).map(Some));
+        Self {
+            well: None,
+            name: None,
+            place: layout.place_of(unknown),
+            unknown,
+            row,
+            column,
+            layer,
+            boundary,
+            asked,
+            got,
+        }
     }
 
     pub fn lack(&self) -> f64 {

@@ -12,7 +12,7 @@ use utoipa_axum::routes;
 
 use super::{Gateway, Routes, Worker};
 use crate::{
-    Client, Error, Progress, Result, blocking,
+    Client, Error, Progress, ReadBy, Result, blocking,
     json::{BlockBudget, CountCells, Heads, Selection, Store, TakeInventory, Which},
 };
 
@@ -83,7 +83,7 @@ async fn heads(
 ) -> Result<Json<Heads>> {
     let reader = client.reader(job, Which::default()).await?;
     let _turn = gateway.selections.acquire().await;
-    Ok(Json(reader.heads(selection).await?))
+    Ok(Json(reader.heads(selection, ReadBy::Workers).await?))
 }
 
 /// A layered model's water budget: an `inflow` and an `outflow` for each kind of boundary.

@@ -4,6 +4,7 @@ use axum::{
     Extension, Json,
     extract::{Path, State},
 };
+use freewheel_layered::FailingWell;
 use freewheel_model::{
     Patch, Slab, StoredRhs,
     groundwater::{Outlets, Withdrawal},
@@ -47,9 +48,10 @@ async fn block_shortfall(State(gateway): Worker, Json(of): Json<BlockShortfall>)
         let patch = Patch::decode(rows)?;
         let rhs = StoredRhs::decode(rhs, patch.stored_rows()).ok_or_else(misfit)?;
         let of_matrix = || Outlets::of_pumps(&patch, &patch.pumps());
-        intake.map_or_else(of_matrix, |intake| intake.pump_outlets(&patch, &rhs)).ok_or_else(misfit)
+        let pumps = intake.as_ref().map_or_else(of_matrix, |intake| intake.pump_outlets(&patch, &rhs));
+        Ok((pumps.ok_or_else(misfit)?, intake.and(rhs.annex)))
     });
-    let pumps = pumps.await?;
+    let (pumps, annex) = pumps.await?;
     if pumps == Outlets::default() {
         return Ok(Json(Shortfall::default()));
     }
@@ -58,10 +60,11 @@ async fn block_shortfall(State(gateway): Worker, Json(of): Json<BlockShortfall>)
     if short.is_empty() {
         return Ok(Json(Shortfall::default()));
     }
+    let short = FailingWell::all(short, annex.as_deref());
     let ids = gateway.outline(of.rows).await?.ids;
-    let well = |Withdrawal { point, boundary, asked, got }| {
+    let well = |FailingWell { withdrawal: Withdrawal { point, boundary, asked, got }, well, name }| {
         let unknown = *ids.get(point as usize).ok_or_else(misfit)?;
-        Ok(ShortWell::new(layout.grid, unknown, boundary, asked, got))
+        Ok(ShortWell { well, name, ..ShortWell::new(&layout, unknown, boundary, asked, got) })
     };
     Ok(Json(Shortfall::of(short.into_iter().map(well).collect::<Result<_>>()?).listing(of.most)))
 }

@@ -35,12 +35,16 @@ pub struct Heads {
     /// One layer or a range, as the model numbers them
     #[arg(long, value_name = "FROM:TO", value_parser = ends, allow_hyphen_values = true)]
     layer: Option<[f64; 2]>,
-    /// The cell that holds this place. May be repeated
+    /// The cell that holds this place, or with X,Y,TOP,BOTTOM a screen. May be repeated
     #[arg(long, value_name = "X,Y,LAYER", value_parser = well, allow_hyphen_values = true, conflicts_with_all = ["x", "y", "layer"])]
     well: Vec<Well>,
-    /// The same for any number of them, in a JSON list such as [{"x": 2000, "y": 500, "layer": 2}]
+    /// The same for any number of them, in a JSON list such as [{"x": 2000, "y": 500, "layer": 2}]. Each may have a
+    /// "name", and a "screen_top" and "screen_bottom" in place of its layer
     #[arg(long, value_name = "FILE", conflicts_with_all = ["x", "y", "layer", "well"])]
     wells: Option<PathBuf>,
+    /// The model's own table of observations
+    #[arg(long, conflicts_with_all = ["x", "y", "layer"])]
+    observations: bool,
     #[command(flatten)]
     connection: Connection,
 }
@@ -59,8 +63,11 @@ fn ends(text: &str) -> std::result::Result<[f64; 2], &'static str> {
 
 fn well(text: &str) -> std::result::Result<Well, &'static str> {
     match numbers(text, ',').as_deref() {
-        Some(&[x, y, layer]) => Ok(Well { x, y, layer }),
-        _ => Err("write it as X,Y,LAYER, such as 2000,500,2"),
+        Some(&[x, y, layer]) => Ok(Well { x, y, layer: Some(layer), ..Well::default() }),
+        Some(&[x, y, top, bottom]) => {
+            Ok(Well { x, y, screen_top: Some(top), screen_bottom: Some(bottom), ..Well::default() })
+        }
+        _ => Err("write it as X,Y,LAYER, such as 2000,500,2, or for a screen as X,Y,TOP,BOTTOM"),
     }
 }
 
@@ -70,9 +77,9 @@ impl Heads {
         if let Some(file) = self.wells.filter(|_| wells.is_empty()) {
             return Err(Failure::bad_input(format!("{} lists no wells", file.display())));
         }
-        let selection = Selection { x: self.x, y: self.y, layer: self.layer, wells };
+        let selection = Selection { x: self.x, y: self.y, layer: self.layer, wells, observations: self.observations };
         let heads = self.connection.client()?.heads(self.job, &selection).await?;
-        output.result(&heads, || display::heads(&heads, selection.wells.is_empty()));
+        output.result(&heads, || display::heads(&heads));
         Ok(Exit::Done)
     }
 }

@@ -21,6 +21,9 @@ use crate::{
     exit::{Exit, Failure, Result},
 };
 
+/// More observations than this are left to `--json` and to `heads --observations`.
+const MOST_SHOWN: usize = 20;
+
 /// Solve a layered groundwater model in Zarr, steady or through its times
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -88,11 +91,15 @@ pub struct Simulate {
 #[derive(Serialize)]
 struct State<'a> {
     time: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    date: Option<String>,
     #[serde(flatten)]
     job: &'a Job,
     budget: Option<json::Budget>,
     #[serde(skip_serializing_if = "Option::is_none")]
     shortfall: Option<json::Shortfall>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    observations: Option<json::Heads>,
     out: Option<PathBuf>,
     warning: Option<&'a str>,
 }
@@ -139,15 +146,28 @@ impl Simulate {
         let hear = async |step: usize, job: &Job| {
             heard.push(step);
             let time = times.get(step).copied();
-            let name = time.map_or("steady state".into(), |time| format!("time {time}"));
+            let date = model.summary.dates.as_ref().zip(time).map(|(dates, time)| dates.at(time));
+            let name = date.clone().or(time.map(|time| format!("time {time}"))).unwrap_or("steady state".into());
             let warning = display::joined(warnings.borrow().clone());
-            let mut state = State { time, job, budget: None, shortfall: None, out: None, warning: warning.as_deref() };
+            let mut state = State {
+                time,
+                date,
+                observations: None,
+                job,
+                budget: None,
+                shortfall: None,
+                out: None,
+                warning: warning.as_deref(),
+            };
             if job.certified {
                 let reader = client.reader(job.id, Which::default()).await?;
                 if !self.no_budget {
                     state.budget = Some(reader.budget(&Progress::default()).await?);
                 }
                 state.shortfall = shortfall::find(&client, &name, job).await?;
+                if model.origin.variables.contains_key("observation_x") {
+                    state.observations = Some(client.observed_heads(job.id, model.read_by).await?);
+                }
                 state.out = match &destination {
                     Some(store) => {
                         known.borrow_mut()[step] = KnownAs::Vector(reader.hash());
@@ -165,6 +185,12 @@ impl Simulate {
             let text = || {
                 display::member(&name, job, &[])
                     + &state.budget.as_ref().map(display::budget).unwrap_or_default()
+                    + &state
+                        .observations
+                        .as_ref()
+                        .filter(|it| it.head.len() <= MOST_SHOWN)
+                        .map(display::heads)
+                        .unwrap_or_default()
                     + &display::largest_shortfalls(state.shortfall.as_ref())
             };
             steps.aside(|| output.result(&state, text));

@@ -26,7 +26,10 @@ pub fn largest_shortfalls(shortfall: Option<&Shortfall>) -> String {
 
 /// In one line.
 pub fn short_wells(Shortfall { count, total, wells }: &Shortfall) -> String {
-    let worst = |it: &ShortWell| format!("; the one at {} got {} of {}", place(it), rate(it.got), rate(it.asked));
+    let worst = |it: &ShortWell| {
+        let the_one = if it.name.is_some() { "" } else { "the one at " };
+        format!("; {the_one}{} got {} of {}", place(it), rate(it.got), rate(it.asked))
+    };
     let worst = wells.first().map(worst).unwrap_or_default();
     format!("{} ran dry, and got {} less than was asked for{worst}", many(*count, "well"), rate(*total))
 }
@@ -38,12 +41,13 @@ fn wells(wells: &[ShortWell]) -> String {
     table(["  WELL THAT RAN DRY", "BOUNDARY", ">ASKED", ">GOT", ">SHORTFALL"], wells.iter().map(row))
 }
 
-/// As `fetch --zone` takes it.
+/// With no coordinates, its cell is given as `fetch --zone` takes it.
 fn place(well: &ShortWell) -> String {
-    match (well.row, well.column, well.layer) {
+    let cell = well.place.clone().unwrap_or_else(|| match (well.row, well.column, well.layer) {
         (Some(row), Some(column), Some(layer)) => format!("row={row},column={column},layer={layer}"),
         _ => format!("unknown={}", well.unknown),
-    }
+    });
+    well.name.as_ref().map(|name| format!("{name:?} at {cell}")).unwrap_or(cell)
 }
 
 fn rate(rate: f64) -> String {

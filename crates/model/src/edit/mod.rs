@@ -162,7 +162,11 @@ impl<'a> Editor<'a> {
             }
             row[diagonal] += self.step.as_ref().map_or(0.0, |rates| rates.at(ids[point]));
             let is_sound = row[diagonal] != 0.0 && row.iter().all(|value| value.is_finite());
-            ensure!(is_sound, "the edits leave row {} with no diagonal, or with an entry out of range", ids[point]);
+            ensure!(
+                is_sound,
+                "the edits leave {} with no diagonal, or with an entry out of range",
+                self.layout.name_of(ids[point])
+            );
         }
         let remedy = patch.remedy.as_ref().map(|remedy| remedy.keeping(|at| self.keeps_pin(patch, remedy, at)));
         Ok((values != *given.values || remedy != patch.remedy).then(|| Patch { remedy, ..patch.with_values(values) }))
@@ -196,7 +200,9 @@ impl<'a> Editor<'a> {
             rhs.iter_mut().zip(ids).zip(past).for_each(|((value, &id), past)| *value += rates.at(id) * past);
         }
         match rhs.iter().position(|value| !value.is_finite()) {
-            Some(at) => Err(invalid!("the edits make the right-hand side of row {} {}", ids[at], rhs[at])),
+            Some(at) => {
+                Err(invalid!("the edits make the right-hand side of {} {}", self.layout.name_of(ids[at]), rhs[at]))
+            }
             None => Ok(rhs.into()),
         }
     }
