@@ -55,7 +55,8 @@ def polder(seed=0, *, rows=14, columns=18, dated=False, degrees=False):
     model["observation_screen_top"], model["observation_screen_bottom"] = 0.0, ("observation", [-45.0, -20.0])
     if dated:
         model = model.assign_coords(time=pd.date_range("2020-01-31", periods=3, freq="ME"))
-        model = model.assign(initial_head=5.0, specific_storage=1e-4, specific_yield=0.15)
+        # Under a water table, the versions of MODFLOW differ in what specific storage means.
+        model = model.assign(initial_head=5.0, specific_storage=1e-4 * ~model.convertible, specific_yield=0.15)
         model["well_rate"] = model.well_rate * draw(0.5, 1.5, "time")
         model["river_stage"] = model.river_stage + draw(0, 1, "time", "river_system")
     if degrees:

@@ -9,7 +9,7 @@ from freewheel import BadInput, NotCertified, layered
 from polder import modflows_heads, polder, shares
 from valley import through, valley, write
 
-pytestmark = pytest.mark.filterwarnings("ignore:The data type", "ignore:numpy.ndarray size changed")
+pytestmark = pytest.mark.filterwarnings("ignore:The data type", "ignore:numpy.ndarray size", "ignore:1 cells have")
 WELLS = ["well_y", "well_x", "well_rate", "well_screen_top", "well_screen_bottom"]
 
 
@@ -31,14 +31,17 @@ def test_a_model_with_everything_has_modflows_heads(libmf6, connected, tmp_path,
     assert np.squeeze([state.window() for state in states]) == near(expected)
 
 
-@pytest.mark.parametrize("form", ["zarr 2", "NETCDF4", "NETCDF3_64BIT", "lat and lon"])
+@pytest.mark.parametrize(
+    "form", ["zarr 2", "zarr 2, bytes", "bytes", "objects", "NETCDF4", "NETCDF3_64BIT", "lat and lon"]
+)
 def test_names_dates_and_degrees_are_read_as_each_writer_saves_them(tmp_path, form):
     model, path = polder(dated=True, degrees=True), tmp_path / ("m.nc" if "CDF" in form else "m.zarr")
 
     def save(it):
         if form == "lat and lon":
             it = it.assign_coords(y=it.y.values, x=it.x.values).rename(y="lat", x="lon")
-        version = 2 if form == "zarr 2" else 3
+        it = it.assign_coords(well=it.well.values.astype("S" if "bytes" in form else "O" if form == "objects" else "U"))
+        version = 2 if "zarr 2" in form else 3
         it.to_netcdf(path, format=form) if "CDF" in form else write(it, path, seal=True, zarr_format=version)
         return path
 

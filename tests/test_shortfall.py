@@ -13,6 +13,7 @@ from support import freewheel
 from valley import STRESSES, write
 
 SCREEN = {"row": 9, "column": 12, "layer": 0}
+NAMED = {"well": 0, "name": "upper", "place": "layer 1, y 1000.0, x 1200.0"}
 DRY_SCREEN = SCREEN | {"unknown": (9 * 20 + 12) * 3, "boundary": "wells", "asked": 1500, "got": 0}
 ANOTHER = {"row": 3, "column": 4, "layer": 0}
 
@@ -43,7 +44,7 @@ def cluster(tmp_path_factory):
 
 
 def test_a_dataset_has_each_wells_shortfall_at_each_time():
-    with pytest.warns(RuntimeWarning, match="1 well ran dry.*row=9,column=12,layer=0 got 0.0 of 1500.0"):
+    with pytest.warns(RuntimeWarning, match='1 well ran dry.*"upper" at layer 1, y 1000.0, x 1200.0 got 0.0 of 1500.0'):
         assert layered.solve(plain()).well_shortfall.to_series().to_dict() == {"upper": 1500, "lower": 0}
     with pytest.warns(RuntimeWarning, match="time 2: 1 well"):
         assert layered.solve(days()).well_shortfall.values.tolist() == [[0, 0], [700, 0]]
@@ -60,7 +61,7 @@ def test_wells_that_share_a_failing_cell_share_what_reaches_it():
 
 
 def test_the_command_and_the_api_list_a_short_well_once_though_blocks_overlap(cluster):
-    listed, store = {"count": 1, "total": 1500, "wells": [DRY_SCREEN]}, cluster.home / "plain.zarr"
+    listed, store = {"count": 1, "total": 1500, "wells": [DRY_SCREEN | NAMED]}, cluster.home / "plain.zarr"
     for words in (["solve", store], ["simulate", store, "--here"], ["submit", "plain", "--wait"]):
         job = (outcome := cluster.run(*words)).json()
         assert (job["shortfall"], job["failing_cells"]) == (listed, 1) and "1 well ran dry" in outcome.stderr
@@ -68,7 +69,7 @@ def test_the_command_and_the_api_list_a_short_well_once_though_blocks_overlap(cl
         cluster.run("shortfall", job["id"]).json() == cluster.ask("POST", f"/v1/jobs/{job['id']}/shortfall") == listed
     )
     assert cluster.run("budget", job["id"]).json()["wells"]["outflow"] == 3000 - listed["total"]
-    assert "row=9,column=12,layer=0" in freewheel("solve", store).stdout
+    assert '"upper" at layer 1, y 1000.0, x 1200.0' in freewheel("solve", store).stdout
 
 
 def test_a_night_on_which_no_well_fails_says_nothing(cluster, tmp_path):

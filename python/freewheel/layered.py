@@ -227,7 +227,9 @@ def simulate(
         time_limit=time_limit_s,
         method=method,
     )
-    return [State(it["time"], job.certified(), job, cluster, it.get("date")) for it in lines for job in [Job.from_json(it)]]
+    return [
+        State(it["time"], job.certified(), job, cluster, it.get("date")) for it in lines for job in [Job.from_json(it)]
+    ]
 
 
 # For the job's options that are off by default, see `Submission` in crates/api/src/json/submission.rs.

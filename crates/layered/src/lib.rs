@@ -35,6 +35,7 @@ mod intake;
 mod inventory;
 mod location;
 mod memory;
+mod names;
 mod partial;
 mod pulse;
 mod reading;

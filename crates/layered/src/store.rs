@@ -13,9 +13,8 @@ use std::{
 use freewheel_model::Result;
 use serde_json::{Map, Value};
 use zarrs::{
-    array::{Array, ArrayBytes, ArrayMetadata, ArraySubset, FillValueMetadata},
+    array::{Array, ArrayMetadata, ArraySubset, FillValueMetadata},
     group::Group,
-    plugin::ExtensionName,
 };
 
 use crate::{
@@ -24,7 +23,7 @@ use crate::{
     element::Element,
     filters,
     folder::Folder,
-    formula, invalid, memory,
+    formula, invalid, memory, names,
     unpacking::register_codecs,
     variables::{LABELS, is_known},
 };
@@ -37,8 +36,6 @@ const MOST_CHUNKS: u64 = 1 << 26;
 
 /// Other names for the dimensions, in a store that has no `y` and no `x`.
 const ALIASES: [(&str, &str); 4] = [("lat", "y"), ("latitude", "y"), ("lon", "x"), ("longitude", "x")];
-/// A name as it is decoded, and as it is kept.
-const BYTES_PER_NAME: u64 = 100;
 
 pub(crate) struct Store {
     pub folder: Arc<Folder>,
@@ -51,7 +48,7 @@ pub(crate) struct Store {
 pub(crate) struct Variable {
     pub name: String,
     pub dimensions: Vec<String>,
-    array: Array<Folder>,
+    pub array: Array<Folder>,
     recent: RecentChunks,
     /// Whether a zero has been read that [may not be missing](Decoding::loses_zeros).
     has_lost_zeros: AtomicBool,
@@ -88,7 +85,8 @@ impl Store {
         let (mut variables, mut labels) = (BTreeMap::new(), BTreeSet::from_iter(listed_labels(group.attributes())));
         let mut unopened = Vec::new();
         let open = |name: &str| {
-            let array = Array::open(folder.clone(), &format!("/{name}")).map_err(|why| why.to_string())?;
+            let array = Array::open(folder.clone(), &format!("/{name}"))
+                .or_else(|why| names::open(&folder, name).ok_or(why.to_string()))?;
             filters::check_order(&serde_json::to_value(array.metadata()).unwrap_or_default()).map(|()| array)
         };
         for (name, opened) in folder.location.for_each(&folder.variables, open) {
@@ -132,16 +130,6 @@ impl Store {
         let aliases =
             ALIASES.iter().filter(|(_, axis)| *axis == name).filter_map(|(alias, _)| self.variables.get(*alias));
         self.variables.get(name).or_else(|| aliases.into_iter().find(|it| it.dimensions == [name]))
-    }
-
-    /// What a variable calls so many places along a dimension. If the store lacks it, they are counted from 0.
-    pub fn names(&self, variable: &str, dimension: &str, count: u64) -> Result<Vec<String>> {
-        memory::check_one(format_args!("the names in {variable}"), count.saturating_mul(BYTES_PER_NAME))?;
-        let fits = |it: &&Variable| it.check_axes(&[dimension]).is_ok() && it.length(dimension).unwrap_or(1) == count;
-        match self.get(variable).filter(fits) {
-            Some(names) => names.names(count as usize).map_err(|why| invalid!("cannot read {variable}: {why}")),
-            None => Ok((0..count).map(|at| at.to_string()).collect()),
-        }
     }
 
     pub fn require(&self, name: &str) -> Result<&Variable> {
@@ -295,32 +283,7 @@ impl Variable {
             .map_or(0..u64::MAX, |(axis, all)| all.to_ranges()[axis].clone())
     }
 
-    /// All of it as text. A number is a name too, and none is missing.
-    fn names(&self, count: usize) -> Result<Vec<String>, Box<dyn std::error::Error>> {
-        let (kind, chunk) = (self.array.data_type(), self.chunk_values().max(count) as u64);
-        let size = kind.fixed_size().unwrap_or(BYTES_PER_NAME as usize).max(1);
-        memory::check_one("a chunk", chunk.saturating_mul(size as u64))?;
-        let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).trim_end_matches('\0').to_owned();
-        let wide_text = |bytes: &[u8]| {
-            let letters = bytes.as_chunks().0.iter().filter_map(|&it| char::from_u32(u32::from_ne_bytes(it)));
-            letters.take_while(|&it| it != '\0').collect()
-        };
-        Ok(match (self.array.retrieve_array_subset(&self.array.subset_all())?, Element::of_zarr(kind)) {
-            (ArrayBytes::Fixed(bytes), Some(number)) => {
-                bytes.chunks(size).map(|it| number.number(it).to_string()).collect()
-            }
-            (ArrayBytes::Fixed(bytes), _) if kind.name_v3().is_some_and(|name| name.contains("utf32")) => {
-                bytes.chunks(size).map(wide_text).collect()
-            }
-            (ArrayBytes::Fixed(bytes), _) => bytes.chunks(size).map(text).collect(),
-            (varying, _) => {
-                let (bytes, offsets) = varying.into_variable()?.into_parts();
-                offsets.windows(2).map(|ends| text(&bytes[ends[0]..ends[1]])).collect()
-            }
-        })
-    }
-
-    fn chunk_values(&self) -> usize {
+    pub fn chunk_values(&self) -> usize {
         let shape = self.array.chunk_shape(&vec![0; self.dimensions.len()]).unwrap_or_default();
         shape.iter().fold(1, |values, side| values.saturating_mul(side.get() as usize))
     }
