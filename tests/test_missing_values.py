@@ -221,8 +221,12 @@ def test_degrees_are_not_taken_for_lengths(tmp_path, name, attributes):
     model = in_degrees().assign_coords(crs=0)
     model[name].attrs |= attributes
     for given in (model, write(model, tmp_path / "m.zarr")):
-        with pytest.raises(BadInput, match="is in degrees, which are no lengths; reproject"):
-            layered.solve(given)
+        if name in "yx":
+            with pytest.raises(BadInput, match=f"{name} is in degrees, but . is not"):
+                layered.solve(given)
+        else:
+            rain = layered.solve(given).inflow.sel(boundary="recharge")
+            assert rain == pytest.approx(1e-3 * 11 * 12 * 1105.743 * 1113.195, rel=1e-5)
 
 
 def test_units_that_are_stated_must_agree():

@@ -86,7 +86,7 @@ def test_an_edit_cannot_set_a_fixed_head(connected, tmp_path, physics):
     (first,) = layered.simulate(store, connected, name=name)
     assert first.window().isel(y=55, x=20, layer=0) == pytest.approx(24)
     for stresses in [None, store]:
-        with pytest.raises(BadInput, match=f"unknown {(55 * 60 + 20) * 3}, which is a fixed head"):
+        with pytest.raises(BadInput, match=r"layer 1, y 320.0, x 1363.98\d+, which is a fixed head"):
             connected.submit(name, stresses=stresses, edits=[fixed | {"set": 26}])
     connected.watch(connected.submit(name, edits=[fixed | {"column": 22, "set": 0}])).certified()
 
@@ -128,7 +128,7 @@ def test_stresses_that_do_not_fit_are_refused_by_name(connected, tmp_path):
         (stresses.assign_coords(layer=[3, 4, 5]), "other coordinates"),
         (stresses.assign(recharge=model.recharge.expand_dims(time=[1, 2])), "recharge varies along time"),
         (stresses.assign(well_x=30, well_y=0, well_layer=1), "has a well, but is inactive"),
-        (stresses.assign(well_rate=("well", [np.inf, 1])), "its wells: the rate must be finite"),
+        (stresses.assign(well_rate=("well", [np.inf, 1])), "its wells: the rate of a well must be finite"),
     ]:
         wrong.to_zarr(path, mode="w", consolidated=False)
         with pytest.raises(BadInput, match=complaint):

@@ -33,7 +33,10 @@ pub(crate) fn open(folder: &Arc<Folder>, name: &str) -> Option<Array<Folder>> {
     };
     let mut array = read("zarr.json").or_else(|| read(".zarray"))?;
     if let Some(kind) = array["dtype"].as_str().map(|kind| kind.replace("|S", "|V")) {
-        array["fill_value"] = if kind.contains('U') { json!("") } else { Value::Null };
+        array["fill_value"] = match kind.strip_prefix("|V") {
+            Some(length) => json!(vec![0; length.parse::<u16>().ok()?.into()]),
+            None => json!(""),
+        };
         (array["dtype"], array["attributes"]) = (json!(kind), read(".zattrs")?);
     } else if array["data_type"]["name"] == "null_terminated_bytes" {
         let length = u16::try_from(array["data_type"]["configuration"]["length_bytes"].as_u64()?).ok()?;
