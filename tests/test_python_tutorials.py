@@ -25,6 +25,7 @@ def script(page):
         ("tutorials/scipy.md", "the job is not certified", []),
         ("tutorials/modflow.md", "5200.0 out", ["valley.hds", "heads.png"]),
         ("python.md", "north", ["heads.nc"]),
+        ("models.md", "2024-03-31", []),
         ("library.md", "direct", []),
         ("nonlinear.md", "[0 0 0]", []),
         ("series.md", "well and wall", []),

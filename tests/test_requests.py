@@ -270,11 +270,12 @@ def test_a_free_cell_whose_only_neighbour_is_fixed_at_zero_is_not_taken_for_inac
 def test_an_edits_well_in_a_cell_that_does_not_exist_is_listed_as_getting_nothing(cluster, state, saved, tmp_path):
     here, lost = cluster.python, HOLE | {"add": -100}
     well = HOLE | {"unknown": 2 * SIDE + 9, "boundary": "edits", "asked": 100, "got": 0}
+    well |= {"well": None, "name": None, "place": "layer 1, y 250.0, x 950.0"}
     listed, wall = {"count": 1, "total": 100, "wells": [well]}, {"column": (5, 7), "scale_couplings": 0.5}
     for edits in [lost], [PUMP, {"unknown": well["unknown"], "set": 50}, {"scale": 2}], [wall, lost]:
         run = cluster.run("submit", "holed", "--edits", saved(edits), "--wait")
         job = run.json()
-        assert job["shortfall"] == listed and "row=2,column=9,layer=0 got 0.0 of 100.0" in run.stderr
+        assert job["shortfall"] == listed and "layer 1, y 250.0, x 950.0 got 0.0 of 100.0" in run.stderr
         assert cluster.run("shortfall", job["id"]).json() == listed
         assert cluster.ask("POST", f"/v1/jobs/{job['id']}/shortfall") == listed
     steps = series.steps("holed", 1.0, [1.0, 1.0], [[lost], [PUMP]], cluster=here)
