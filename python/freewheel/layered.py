@@ -164,7 +164,9 @@ class State:
         rows = np.column_stack(np.broadcast_arrays(*columns.values())).tolist()
         if not rows:
             raise BadInput("no wells were given")
-        wells = [{key: it for key, it in zip(columns, row, strict=True) if key in "xy" or it == it} for row in rows]
+        wells = [dict(zip(columns, row, strict=True)) for row in rows]
+        if layer is not None and screen_top is not None:
+            wells = [{key: it for key, it in well.items() if str(it) != "nan"} for well in wells]
         for well, name in zip(wells, () if names is None else names, strict=False):
             well["name"] = str(name)
         with temporary_files() as files:
