@@ -18,7 +18,7 @@ pub enum ReadBy {
 #[derive(Clone, Debug)]
 pub struct Layered {
     pub origin: Origin,
-    pub summary: Summary,
+    pub summary: Box<Summary>,
     pub read_by: ReadBy,
 }
 
@@ -26,7 +26,7 @@ impl Layered {
     /// Opens a store that this process can read. So can its workers, if they are threads of it.
     pub async fn here(store: String, read_by: ReadBy) -> Result<Self> {
         let summary = blocking(move || Ok(Aquifer::open(&store)?.summary()?)).await?;
-        Ok(Self { origin: summary.origin.clone(), summary, read_by })
+        Ok(Self { origin: summary.origin.clone(), summary: summary.into(), read_by })
     }
 }
 
@@ -34,6 +34,6 @@ impl Client {
     /// Has a worker open a store, which all the workers must find by this path.
     pub async fn layered(&self, store: String) -> Result<Layered> {
         let summary: Summary = self.ask(Call::post("/v1/stores", &Store { path: store })).await?;
-        Ok(Layered { origin: summary.origin.clone(), summary, read_by: ReadBy::Workers })
+        Ok(Layered { origin: summary.origin.clone(), summary: summary.into(), read_by: ReadBy::Workers })
     }
 }
