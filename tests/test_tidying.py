@@ -142,17 +142,32 @@ def test_a_batch_has_ended_when_its_command_returns(cluster, name, tmp_path):
         cluster.ask("DELETE", f"/v1/batches/{batch['id']}")
 
 
-def test_a_note_from_a_cluster_that_has_been_wiped_deletes_no_job_of_the_new_one(cluster, name, tmp_path):
-    cluster.run("load", write(valley(), tmp_path / "valley.zarr"), "--name", name).json()
-    unsound = {"conductivity": [{"field": write(field(-1.0), tmp_path / "field.zarr")}]}
-    members, before = [{"edits": [WELL | {"add": -100}]}, unsound], set(cluster.home.glob("series/*"))
-    noted = scenarios(cluster, name, members, "--discard")[0]["id"]
-    other = cluster.run("submit", name, "--wait", "--key", name).json()["id"]
-    # A new cluster gives out the same numbers again, to other jobs.
-    [notes] = set(cluster.home.glob("series/*")) - before
-    notes.write_text(notes.read_text().replace(f'{{"id":{noted},', f'{{"id":{other},'))
-    assert scenarios(cluster, name, members, "--discard")[0]["id"] == other
-    assert other in stored(cluster, name)[0]
+def test_discarded_members_are_told_again_by_the_cluster_and_do_not_hold_their_model(cluster, name, tmp_path):
+    model = cluster.run("load", write(valley(), tmp_path / "valley.zarr"), "--name", name).json()["id"]
+    members = [{"edits": [WELL | {"add": -rate}]} for rate in (100, 200)]
+    first, again = (scenarios(cluster, name, members, "--discard") for _ in range(2))
+    assert [(it["id"], it["observed"]) for it in again] == [(it["id"], it["observed"]) for it in first]
+    assert not (cluster.home / "series").exists()
+    assert model not in [batch["model"] for batch in cluster.ask("GET", "/v1/batches")]
+    cluster.ask("DELETE", f"/v1/jobs/{first[0]['from_job']}")
+    cluster.ask("DELETE", f"/v1/models/{model}")
+
+
+def test_steps_go_on_without_their_client(cluster, basin, tmp_path):
+    command = "series", basin, steps_file(tmp_path / "year.json", [MONTH, PUMPED] * 3)
+    path = f"/v1/batches/{cluster.run(*command, '--detach').json()['id']}"
+    batch = wait_until(lambda: (it := cluster.ask("GET", path))["state"] == "finished" and it, "the steps to end")
+    lines = cluster.run(*command).lines
+    assert [line["id"] for line in lines] == [member["job"] for member in batch["members"]]
+    assert [line["from_job"] for line in lines[1:]] == [line["id"] for line in lines[:-1]]
+
+
+def test_steps_that_are_too_large_for_one_plan_follow_each_other_all_the_same(cluster, basin, tmp_path):
+    crowded = MONTH | {"edits": [{"row": 5, "column": 7, "layer": 3, "add": -500 / 8000}] * 8000}
+    lines = cluster.run("series", basin, steps_file(tmp_path / "large.json", [crowded] * 3)).lines
+    plain = cluster.run("series", basin, steps_file(tmp_path / "plain.json", [PUMPED] * 3)).lines
+    assert [line["name"] for line in lines] == ["0", "1", "2"]
+    np.testing.assert_allclose([it["observed"] for it in lines], [it["observed"] for it in plain], atol=1e-3)
 
 
 def test_the_sweep_for_a_batchs_earlier_attempts_takes_no_certified_job(cluster, basin):

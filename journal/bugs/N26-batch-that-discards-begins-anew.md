@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: the test that kills commands and repeats them.
 
-Tests: `tests/test_interruptions.py::test_a_command_that_is_killed_and_repeated_does_what_it_does_in_peace`, `tests/test_tidying.py::test_a_batch_that_discards_solves_again_only_the_member_that_failed`, `tests/test_tidying.py::test_a_note_from_a_cluster_that_has_been_wiped_deletes_no_job_of_the_new_one`
+Tests: `tests/test_interruptions.py::test_a_command_that_is_killed_and_repeated_does_what_it_does_in_peace`, `tests/test_tidying.py::test_a_batch_that_discards_solves_again_only_the_member_that_failed`, `tests/test_tidying.py::test_discarded_members_are_told_again_by_the_cluster_and_do_not_hold_their_model`
 
 **How it showed.** That test kills twenty forms of `submit`, `series` and `simulate`, and repeats them. Both forms of `series --discard` on scenarios solved their first member a second time.
 By reading, a repeat that found the batch still running gave no values for the deleted members, and ended with 3.

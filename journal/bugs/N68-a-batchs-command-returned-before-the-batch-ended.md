@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: CI.
 
-Tests: `tests/test_tidying.py::test_a_batch_has_ended_when_its_command_returns`, `tests/test_tidying.py::test_a_note_from_a_cluster_that_has_been_wiped_deletes_no_job_of_the_new_one`
+Tests: `tests/test_tidying.py::test_a_batch_has_ended_when_its_command_returns`, `tests/test_tidying.py::test_discarded_members_are_told_again_by_the_cluster_and_do_not_hold_their_model`
 
 **How it showed.** The second test failed once in CI. It runs a batch with `--discard` twice, and the second run had no job for a member that the first had deleted.
 

@@ -12,7 +12,7 @@ pub mod json;
 mod server;
 
 pub use client::{
-    Access, Afterwards, Among, Client, Cut, Destination, JobName, KnownAs, Layered, Progress, ReadBy, Reader, Series,
+    Access, Afterwards, Among, Client, Cut, Destination, Heard, KnownAs, Layered, Progress, ReadBy, Reader, Series,
     SeriesRun, Source, TimeSlot, Vectors,
 };
 pub use error::{Error, ErrorKind, Result};

@@ -158,6 +158,9 @@ pub enum Output {
     Delete(BlobName),
     /// Best effort. What is made comes back as [`Input::Saved`].
     Commission(Commission),
+    /// All the chores that are wanted now. Begin the new ones, drop those that are no longer listed, and
+    /// [say](Request::EndChore) how each has ended, until that is answered.
+    Chores(Arc<[crate::Chore]>),
     /// Keep this on the disk for the next start, unless a longer one is there, and answer [`Input::Remembered`]. If the
     /// write fails, say [`Input::SaveFailed`] and go on trying.
     Remember(Arc<Lineage>),

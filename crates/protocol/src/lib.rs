@@ -26,6 +26,7 @@ mod notice;
 mod post;
 mod request;
 mod room;
+mod series;
 mod worker;
 
 pub use catalog::*;
@@ -39,4 +40,5 @@ pub use memory_store::MemoryStore;
 pub use post::{Class, Freshness, MAX_FRAME_BYTES, pieces_of};
 pub use request::*;
 pub use room::{Pool, Room, name_bytes};
+pub use series::*;
 pub use worker::Worker;

@@ -11,8 +11,8 @@ use freewheel_model::{BlockId, Forcing, Gallery, Hash, InactiveWells, Layout, St
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Dataset, DatasetId, Derivation, Freshness, JobId, JobRecord, KeyDigest, Manifest, Membership, ModelId, ModelRecord,
-    SeriesId, SeriesRecord, SeriesSpec, SeriesState, WorkerId,
+    ChoreId, ChoreOutcome, Dataset, DatasetId, Derivation, Freshness, JobId, JobRecord, KeyDigest, Manifest,
+    Membership, ModelId, ModelRecord, SeriesId, SeriesNews, SeriesRecord, SeriesRequest, WorkerId,
 };
 
 /// The most blocks that a model may have, so that its layout and hashes fit in one write to the store.
@@ -77,29 +77,40 @@ pub enum Request {
     DeleteUnclaimed {
         follows: u64,
     },
-    /// Waits until the series is recorded: [`Reply::Series`]. Its members are then to be submitted.
-    BeginSeries {
-        spec: SeriesSpec,
-        /// As for a load.
-        follows: Option<u64>,
-    },
-    /// Stores the extract of a member of a batch that has ended, or else says why it has no job: [`Reply::Done`].
-    NoteMember {
-        member: Membership,
-        attempt: u32,
-        /// `None` if it was refused.
-        job: Option<JobId>,
-        extract: String,
-    },
-    /// Deletes the record and the extracts of a batch that is over, but not its jobs: [`Reply::Done`].
-    DeleteBatch(SeriesId),
-    /// Ends an attempt at a series, which cancels its members, or only changes its note: [`Reply::Series`].
-    UpdateSeries {
+    /// Waits until the series is recorded: [`Reply::Series`].
+    BeginSeries(Box<SeriesRequest>),
+    /// Waits until this attempt, or a later one, has ended or has news of the member `from`: [`Reply::SeriesNews`].
+    WatchSeries {
         series: SeriesId,
         attempt: u32,
-        state: SeriesState,
-        note: Option<String>,
+        from: u32,
     },
+    /// Says how a [chore](crate::Chore) has ended: [`Reply::Done`].
+    EndChore {
+        series: SeriesId,
+        chore: ChoreId,
+        outcome: ChoreOutcome,
+    },
+    /// Deletes a member's job with the models that only it needed, and keeps what its reader saw: [`Reply::Done`].
+    DiscardMember {
+        member: Membership,
+        job: JobId,
+        extract: Option<String>,
+    },
+    /// Says that an attempt has been read to its end: [`Reply::Done`].
+    Collected {
+        series: SeriesId,
+        attempt: u32,
+        /// Whether what earlier attempts have left is to be deleted.
+        discards: bool,
+    },
+    /// Ends an attempt at a series, and waits until its members have ended: [`Reply::Series`].
+    CancelSeries {
+        series: SeriesId,
+        attempt: u32,
+    },
+    /// Deletes a batch that is over, with its jobs, its extracts and its models: [`Reply::Done`].
+    DeleteBatch(SeriesId),
     /// Waits until every worker that is well and in reach has synced a [`Lineage`](crate::Lineage) with so many
     /// confirmations, and enough machines of each site: [`Reply::Done`]. Each of them will then refuse a backup of the
     /// store that has fewer, and the rest wait for them.
@@ -127,6 +138,7 @@ impl Request {
         !matches!(
             self,
             Self::Witness(_)
+                | Self::EndChore { .. }
                 | Self::Anticipate { .. }
                 | Self::Withdraw(_)
                 | Self::Cluster
@@ -246,6 +258,7 @@ pub enum Reply {
     Uploads { rhs: DatasetId, guess: DatasetId },
     Job(Box<JobRecord>),
     Series(Arc<SeriesRecord>),
+    SeriesNews(SeriesNews),
     Cluster(ClusterView),
     Losses(Vec<Loss>),
     Workers(Vec<WorkerView>, Vec<LinkView>),

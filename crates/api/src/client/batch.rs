@@ -1,35 +1,25 @@
 //! Starting a batch, and hearing how each of its members has ended.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use axum::http::Method;
-use freewheel_protocol::SeriesId;
-use futures::future::try_join_all;
-use tokio::time::sleep;
+use freewheel_model::Zone;
+use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{Afterwards, Call, Client};
+use super::{Call, Client, following::Follower};
 use crate::{
     Error, ErrorKind, Result,
-    json::{Batch, BatchMember, BatchPlan, Extract, Job, JobState, MemberKey, SimulationState, owner_named},
+    json::{Batch, BatchMember, BatchPlan, Extract, Job, JobState, SimulationState, Which},
 };
 
-const POLL_INTERVAL: Duration = Duration::from_millis(30);
-const MOST_READ_AT_ONCE: usize = 32;
+const MOST_READ_AT_ONCE: usize = 8;
 
-/// The latest that was noted of each member, by its place.
-#[derive(Default)]
-struct Notes(BTreeMap<u32, Extract>);
-
-impl Notes {
-    fn of(&self, index: usize, member: Option<BatchMember>) -> Option<&Extract> {
-        let note = self.0.get(&(index as u32))?;
-        match member? {
-            BatchMember { job: Some(job), .. } => note.job.as_ref().is_some_and(|noted| noted.id == job),
-            // It was spared.
-            BatchMember { outcome, .. } => outcome == Some(JobState::Converged),
-        }
-        .then_some(note)
-    }
+/// A member that has ended, or is known never to.
+pub struct Heard<'a> {
+    pub name: String,
+    pub extract: &'a Extract,
+    /// Whether its job is still there.
+    pub is_stored: bool,
 }
 
 impl Client {
@@ -62,141 +52,149 @@ impl Client {
         self.delete(format!("/v1/batches/{id}")).await.map(|()| batch)
     }
 
-    /// Starts a batch and follows it. `notes` are what earlier runs heard before they deleted it, which is not solved again.
+    /// Starts a batch and follows it. A member that an earlier run has discarded is told from its extract, if the caller
+    /// `has_saved` all else that it wants of it. Returns the last member's job, if that is certified.
     pub(super) async fn run_batch<E: From<Error>>(
         &self,
         plan: &BatchPlan,
-        afterwards: Afterwards,
-        notes: Vec<Extract>,
-        mut hear: impl AsyncFnMut(&str, &Extract) -> Result<(), E>,
-    ) -> Result<(), E> {
-        let notes =
-            Notes(notes.into_iter().filter_map(|it| Some((MemberKey::of(it.job.as_ref()?)?.index, it))).collect());
-        let earlier = if notes.0.is_empty() { None } else { self.batch_with_plan(plan).await? };
-        let has_answer = |(index, member): (usize, &Option<BatchMember>)| {
-            let is_stored =
-                |it: BatchMember| it.outcome == Some(JobState::Converged) && (it.has_extract || !it.is_deleted);
-            member.is_some_and(is_stored) || notes.of(index, *member).is_some()
+        observe: &[Zone],
+        has_saved: impl Fn(&str, &Job) -> bool,
+        hear: impl AsyncFnMut(Heard<'_>) -> Result<(), E>,
+    ) -> Result<Option<u64>, E> {
+        let mut batch = self.start_batch(plan).await?;
+        let is_discarded =
+            |it: &BatchMember| it.is_deleted && it.outcome == Some(JobState::Converged) && plan.keep_only.is_empty();
+        let discarded = (0..).zip(&batch.members).filter_map(|(index, it)| Some((index, it.filter(is_discarded)?)));
+        let recall = async |(index, member): (u32, BatchMember)| {
+            let extract = if member.has_extract && plan.discards { self.extract(batch.id, index).await? } else { None };
+            let is_whole = |it: &Extract| it.job.as_ref().is_some_and(|job| has_saved(&plan.name_of(index), job));
+            Ok::<_, Error>((member.job, extract.filter(is_whole)))
         };
-        let batch = match earlier {
-            Some(batch) if batch.members.iter().enumerate().all(has_answer) => batch,
-            // A batch goes with the last of its jobs.
-            None if notes.0.len() == plan.members.len() => {
-                for ((index, member), note) in plan.members.iter().enumerate().zip(notes.0.values()) {
-                    hear(&member.name(index), note).await?;
-                }
-                let keys = notes.0.values().filter_map(|note| MemberKey::of(note.job.as_ref()?));
-                let (batch, attempt) = keys.map(|key| (key.series, key.attempt)).max().expect("a batch has members");
-                return Ok(self.discard_remains(batch, attempt).await?);
-            }
-            _ => {
-                let spared = notes.0.keys().copied().filter(|_| plan.keep_only.is_empty()).collect();
-                self.start_batch(&BatchPlan { spared, ..plan.clone() }).await?
-            }
-        };
-        self.follow_with_notes(batch, plan, afterwards, &notes, hear).await
-    }
-
-    async fn batch_with_plan(&self, plan: &BatchPlan) -> Result<Option<Batch>> {
-        for batch in self.batches().await?.into_iter().rev().filter(|batch| batch.members.len() == plan.members.len()) {
-            match self.batch_plan(batch.id).await {
-                Ok(its) if its.series_name() == plan.series_name() => return Ok(Some(batch)),
-                Ok(_) | Err(Error { kind: ErrorKind::NotFound, .. }) => {}
-                Err(error) => return Err(error),
-            }
+        let recalled: BTreeMap<_, _> =
+            stream::iter(discarded).map(recall).buffered(4 * MOST_READ_AT_ONCE).try_collect().await?;
+        let again = Vec::from_iter(recalled.iter().filter_map(|(job, extract)| job.filter(|_| extract.is_none())));
+        if !again.is_empty() {
+            batch = self.start_batch(&BatchPlan { again, ..plan.clone() }).await?;
         }
-        Ok(None)
+        let mut follower = self.follower(batch.id, batch.attempt);
+        let read = async |index, member: Option<BatchMember>| match member.and_then(|it| recalled.get(&it.job)?.clone())
+        {
+            Some(extract) => Ok((extract, false)),
+            None => self.read_member(batch.id, index, member, observe).await,
+        };
+        let last = self.hear_members(&mut follower, plan, read, hear).await?;
+        if plan.discards || plan.is_awaited {
+            follower.say_collected(plan.discards).await?;
+        }
+        Ok(last)
     }
 
-    /// Tells `hear` of every member, in order, as each has ended or is known never to.
+    /// Tells `hear` of every member, in order. Time steps that are to be discarded wait for the command that does that.
     pub async fn follow_batch<E: From<Error>>(
         &self,
         batch: Batch,
         plan: &BatchPlan,
-        hear: impl AsyncFnMut(&str, &Extract) -> Result<(), E>,
+        hear: impl AsyncFnMut(Heard<'_>) -> Result<(), E>,
     ) -> Result<(), E> {
-        self.follow_with_notes(batch, plan, Afterwards::Keep, &Notes::default(), hear).await
+        let read = async |index, member| self.read_member(batch.id, index, member, &plan.keep_only).await;
+        let keeping = BatchPlan { discards: false, ..plan.clone() };
+        self.hear_members(&mut self.follower(batch.id, batch.attempt), &keeping, read, hear).await.map(drop)
     }
 
-    async fn follow_with_notes<E: From<Error>>(
+    /// Time steps stop at one that is not certified.
+    async fn hear_members<E: From<Error>>(
         &self,
-        mut batch: Batch,
+        follower: &mut Follower<'_>,
         plan: &BatchPlan,
-        afterwards: Afterwards,
-        notes: &Notes,
-        mut hear: impl AsyncFnMut(&str, &Extract) -> Result<(), E>,
-    ) -> Result<(), E> {
-        let mut heard = 0;
-        loop {
-            let is_settled = |member: &&Option<BatchMember>| {
-                let is_final = |it: BatchMember| it.outcome.is_some() && (plan.keep_only.is_empty() || it.has_extract);
-                batch.state != SimulationState::Running || member.is_some_and(is_final)
-            };
-            let settled = batch.members[heard..].iter().take_while(is_settled).take(MOST_READ_AT_ONCE);
-            let reads =
-                Vec::from_iter((heard..).zip(settled).map(|(index, &it)| self.extract(batch.id, index, it, notes)));
-            let is_waiting = reads.is_empty();
-            for extract in try_join_all(reads).await? {
-                let (member, later) = (&plan.members[heard], &plan.members[heard + 1..]);
-                hear(&member.name(heard), &extract).await?;
-                // A spared member has no job here. Its note may be from another cluster, whose numbers mean other jobs.
-                let has_job = batch.members[heard].is_some_and(|it| it.job.is_some());
-                if let Some(job) = extract.job.filter(|_| has_job && afterwards == Afterwards::Discard) {
-                    let is_needed = |difference| later.iter().any(|other| member.shares_model_with(other, difference));
-                    self.discard(&job, &owner_named(SeriesId(batch.id)), is_needed).await?;
+        read: impl AsyncFn(u32, Option<BatchMember>) -> Result<(Extract, bool)>,
+        mut hear: impl AsyncFnMut(Heard<'_>) -> Result<(), E>,
+    ) -> Result<Option<u64>, E> {
+        let stops_at_bad_input = plan.has_steps() || self.is_embedded() && plan.keep_only.is_empty();
+        let (mut last, mut read_steps) = (None, Vec::new());
+        'members: while follower.index < plan.length() {
+            let mut members = vec![(follower.index, follower.next().await?)];
+            while !follower.ready.is_empty() && follower.index < plan.length() {
+                members.push((follower.index, follower.next().await?));
+            }
+            let mut extracts = stream::iter(&members).map(|&(index, it)| read(index, it)).buffered(MOST_READ_AT_ONCE);
+            for &(index, member) in &members {
+                let (extract, is_stored) = extracts.next().await.expect("each member has one")?;
+                let failure = follower.obstacle.clone().filter(|_| follower.state == SimulationState::Failed);
+                match (member, &extract.refusal) {
+                    (None, _) if let Some(failure) = failure.filter(|_| stops_at_bad_input) => {
+                        return Err(failure.into());
+                    }
+                    (Some(BatchMember { job: None, .. }), Some(why)) if stops_at_bad_input => {
+                        return Err(why.clone().into());
+                    }
+                    _ => hear(Heard { name: plan.name_of(index), extract: &extract, is_stored }).await?,
                 }
-                heard += 1;
-            }
-            if heard == batch.members.len() {
-                self.wait_for_end(&batch).await;
-                if afterwards == Afterwards::Discard {
-                    self.discard_remains(batch.id, batch.attempt).await?;
+                last = extract.job.as_ref().filter(|job| job.certified).map(|job| job.id);
+                if last.is_none() && plan.has_steps() {
+                    break 'members;
                 }
-                return Ok(());
-            } else if is_waiting {
-                sleep(POLL_INTERVAL).await;
-                batch = self.batch(batch.id).await?;
+                // A step is needed until the next has been solved.
+                let is_needed = plan.has_steps() || !(index + 1).is_multiple_of(plan.steps_per_member());
+                let job = extract.job.as_ref().map(|job| job.id).filter(|_| plan.discards && is_stored);
+                let own = job.map(|job| (index, job, extract));
+                let mut done = std::mem::take(&mut read_steps);
+                if is_needed { &mut read_steps } else { &mut done }.extend(own);
+                for (index, job, extract) in done {
+                    follower.discard(index, job, Some(extract)).await?;
+                }
             }
         }
+        follower.await_end().await?;
+        Ok(last)
     }
 
-    /// A batch ends a moment after its last member. Until then it cannot be deleted or run again, nor can its start be deleted.
-    ///
-    /// Every member has been heard, so nothing is amiss if the batch has gone, or cannot be asked for.
-    async fn wait_for_end(&self, batch: &Batch) {
-        let is_running = |latest: &Batch| (latest.attempt, latest.state) == (batch.attempt, SimulationState::Running);
-        while is_running(batch) && self.batch(batch.id).await.is_ok_and(|latest| is_running(&latest)) {
-            sleep(POLL_INTERVAL).await;
-        }
-    }
-
-    /// Deletes what a batch leaves besides its members: the jobs of the attempts before this one, and models that no job uses.
-    pub(crate) async fn discard_remains(&self, batch: u64, attempt: u32) -> Result<()> {
-        if attempt > 0 {
-            // A certified one still has its place, and goes only once it has been read.
-            let earlier = |job: Job| {
-                let is_earlier = MemberKey::of(&job).is_some_and(|it| it.series == batch && it.attempt < attempt);
-                (is_earlier && job.state.has_ended() && !job.certified).then_some(job.id)
-            };
-            for job in self.pick_jobs_after(batch, earlier).await? {
-                self.discard_job(job).await?;
-            }
-        }
-        self.discard_models_of(&owner_named(SeriesId(batch))).await
-    }
-
-    async fn extract(&self, batch: u64, index: usize, member: Option<BatchMember>, notes: &Notes) -> Result<Extract> {
-        let lacking = |why: &str| Ok(Extract { refusal: Some(Error::not_found(why)), ..Extract::default() });
-        match member {
-            _ if let Some(note) = notes.of(index, member) => Ok(note.clone()),
-            Some(BatchMember { has_extract: true, .. }) => {
-                self.ask(Call::get(format!("/v1/batches/{batch}/extracts/{index}"))).await
-            }
+    /// Also returns whether its job is stored.
+    async fn read_member(
+        &self,
+        batch: u64,
+        index: u32,
+        member: Option<BatchMember>,
+        observe: &[Zone],
+    ) -> Result<(Extract, bool)> {
+        let lacking = |why: &str| Extract { refusal: Some(Error::not_found(why)), ..Extract::default() };
+        let extract = match member {
+            None => Some(lacking("the batch was ended before its turn")),
+            Some(BatchMember { has_extract: true, .. }) => self.extract(batch, index).await?,
             Some(BatchMember { job: Some(job), is_deleted: false, .. }) => {
-                Ok(Extract { job: Some(self.status(job).await?), ..Extract::default() })
+                match async { self.observe(self.status(job).await?, observe).await }.await {
+                    // Another reader has just discarded it.
+                    Err(Error { kind: ErrorKind::NotFound, .. }) => self.extract(batch, index).await?,
+                    extract => return Ok((extract?, true)),
+                }
             }
-            Some(_) => lacking("its job has been deleted; run the batch again once it has ended"),
-            None => lacking("the batch was ended before its turn"),
+            Some(BatchMember { job: None, outcome: Some(JobState::NotCertified), .. }) => {
+                Some(lacking("the step before it has failed"))
+            }
+            Some(_) => None,
+        };
+        Ok((
+            extract.unwrap_or_else(|| lacking("its job has been deleted; run the batch again once it has ended")),
+            false,
+        ))
+    }
+
+    /// What is told of a member's job that has ended.
+    pub(crate) async fn observe(&self, job: Job, zones: &[Zone]) -> Result<Extract> {
+        let values = async {
+            match (job.certified, zones) {
+                (false, _) => Ok(None),
+                (true, []) => Ok(Some(Vec::new())),
+                _ => self.reader(job.id, Which::default()).await?.zones(zones).await.map(Some),
+            }
+        };
+        let (values, shortfall) = tokio::try_join!(values, self.shortfall_of(&job))?;
+        Ok(Extract { job: Some(job), values, shortfall, refusal: None })
+    }
+
+    async fn extract(&self, batch: u64, index: u32) -> Result<Option<Extract>> {
+        match self.ask(Call::get(format!("/v1/batches/{batch}/extracts/{index}"))).await {
+            Err(Error { kind: ErrorKind::NotFound, .. }) => Ok(None),
+            extract => extract.map(Some),
         }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A derived model is found again by its name, so that has the hash of all that it is made from. A name or a path may mean
 //! other data tomorrow, so the parent counts by its number and a store by its hash. The series that it is for counts too.
-//! So no two series share a model, and each deletes only those whose records say that they are its own.
+//! So no two series share a model, and the coordinator deletes with a member only those that its series owns.
 
 use freewheel_model::{Hash, Layout, Origin, StatedUnits};
 use freewheel_protocol::{Derivation, Difference, ModelId};
@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use super::{Client, assembly::origin};
 use crate::{
     Error, ErrorKind, Result,
-    json::{BeginLoad, Job, Model, Submission},
+    json::{BeginLoad, Model, Submission},
 };
 
 /// What a model is to be stored as.
@@ -122,43 +122,6 @@ impl Client {
         let Some(job) = self.job_with_key(key).await? else { return Ok(None) };
         let is_of_wells = |it: Derivation| it.difference == Difference::Wells && it.parent.0 == parent;
         Ok(self.derivation_of(job.model).await?.is_some_and(is_of_wells).then_some(job.model))
-    }
-
-    /// Deletes a job of the series `owner`, and the models that were made for it, down to one that `is_needed` again.
-    pub(crate) async fn discard(&self, job: &Job, owner: &str, is_needed: impl Fn(Difference) -> bool) -> Result<()> {
-        self.discard_job(job.id).await?;
-        let is_needless = |it: &Derivation| it.owner.as_deref() == Some(owner) && !is_needed(it.difference);
-        let mut model = job.model;
-        while let Some(derivation) = self.derivation_of(model).await?.filter(is_needless) {
-            if !self.discard_model(model).await? {
-                break;
-            }
-            model = derivation.parent.0;
-        }
-        Ok(())
-    }
-
-    /// Deletes whatever models of a series no job uses.
-    pub(crate) async fn discard_models_of(&self, owner: &str) -> Result<()> {
-        for model in self.models().await? {
-            if model.derivation.is_some_and(|it| it.owner.as_deref() == Some(owner)) {
-                self.discard_model(model.id).await?;
-            }
-        }
-        Ok(())
-    }
-
-    pub(crate) async fn discard_job(&self, job: u64) -> Result<()> {
-        self.delete(format!("/v1/jobs/{job}")).await
-    }
-
-    /// Returns whether it has gone.
-    async fn discard_model(&self, model: u64) -> Result<bool> {
-        match self.delete(format!("/v1/models/{model}")).await {
-            // Another job still uses it.
-            Err(Error { kind: ErrorKind::Conflict, .. }) => Ok(false),
-            outcome => outcome.map(|()| true),
-        }
     }
 
     async fn derivation_of(&self, model: u64) -> Result<Option<Derivation>> {

@@ -1,9 +1,11 @@
 //! Finding the job that `--from-job last` means.
 
-use super::{Client, trail::is_key_of_a_start};
+use freewheel_protocol::{Membership, Start};
+
+use super::Client;
 use crate::{
-    Error, ErrorKind, Result,
-    json::{Job, JobPage, MemberKey, SimulationState},
+    Result,
+    json::{Job, JobPage, SimulationState},
 };
 
 /// The jobs among which the last is sought.
@@ -25,9 +27,9 @@ impl Client {
             .iter()
             .filter_map(|other| (other.derivation.as_ref()?.stands_in_for()?.0 == model.id).then_some(other.id));
         let models = Vec::from_iter(stand_ins.chain([model.id]));
-        let counts = |job: &Job| match (MemberKey::of(job), among) {
-            (member, Among::Single) => member.is_none() && !is_key_of_a_start(&job.key),
-            (member, _) => member.is_none_or(|it| !running.contains(&it.series)),
+        let counts = |job: &Job| match (Membership::of_key(&job.key), among) {
+            (member, Among::Single) => member.is_none() && !Start::is_key_of_an_origin(&job.key),
+            (member, _) => member.is_none_or(|(place, _)| !running.contains(&place.series.0)),
         };
         loop {
             let page = self.jobs(JobPage { before, after: Some(model.id), ..JobPage::default() }).await?;
@@ -36,13 +38,6 @@ impl Client {
             if last.is_some() || before.is_none() {
                 return Ok(last.map(|job| job.id));
             }
-        }
-    }
-
-    pub async fn has_job(&self, job: u64) -> Result<bool> {
-        match self.status(job).await {
-            Err(Error { kind: ErrorKind::NotFound, .. }) => Ok(false),
-            found => found.map(|_| true),
         }
     }
 

@@ -14,6 +14,7 @@ mod drain;
 mod edited;
 mod export;
 mod failover;
+mod following;
 mod forced;
 mod heads;
 mod holders;
@@ -24,6 +25,7 @@ mod layered;
 mod load;
 mod map;
 mod numbering;
+mod origin;
 mod patience;
 mod pinning;
 mod points;
@@ -32,7 +34,6 @@ mod scaled;
 mod series;
 mod simulation;
 mod submit;
-mod trail;
 mod transport;
 mod upload;
 mod verify;
@@ -47,6 +48,7 @@ use std::{
 pub use access::Access;
 pub(crate) use assembly::Assembly;
 use axum::http::Method;
+pub use batch::Heard;
 use call::Call;
 pub use cutting::Cut;
 pub use export::{Destination, KnownAs, TimeSlot};
@@ -61,7 +63,6 @@ pub(crate) use points::MOST_VALUES;
 pub use read::Reader;
 pub(crate) use scaled::multipliers;
 pub use series::{Afterwards, Series, SeriesRun};
-pub use simulation::JobName;
 pub use submit::Vectors;
 pub(crate) use submit::fresh_key;
 pub(crate) use transport::FROM_A_WORKER;
@@ -86,6 +87,7 @@ pub struct Client {
 
 struct Shared {
     transport: Transport,
+    embedded: Option<Arc<Gateway>>,
     endpoints: Vec<String>,
     /// Counts the endpoints given up on, and so picks the one in use.
     failovers: AtomicUsize,
@@ -115,19 +117,21 @@ impl Client {
     /// `endpoints` are workers' addresses, such as `https://10.1.0.5:7401`, the nearest first.
     pub fn new(endpoints: Vec<String>, access: &Access) -> Self {
         let url = |api: &String| format!("https://{}", api.trim().trim_start_matches("https://").trim_end_matches('/'));
-        Self::over(Transport::tls(access), endpoints.iter().map(url).collect())
+        Self::over(Transport::tls(access), None, endpoints.iter().map(url).collect())
     }
 
     /// A client of a worker in this process, which stops when it and its clones are dropped.
     pub fn embedded(worker: Handle) -> Self {
         let (endpoint, threads) = (worker.config().api.clone(), worker.threads());
-        Self::over(Transport::Embedded { router: router(Gateway::new(worker, None)), threads }, vec![endpoint])
+        let gateway = Gateway::new(worker, None);
+        Self::over(Transport::Embedded { router: router(gateway.clone()), threads }, Some(gateway), vec![endpoint])
     }
 
-    fn over(transport: Transport, endpoints: Vec<String>) -> Self {
+    fn over(transport: Transport, embedded: Option<Arc<Gateway>>, endpoints: Vec<String>) -> Self {
         assert!(!endpoints.is_empty(), "a client has a worker to ask");
         let shared = Shared {
             transport,
+            embedded,
             endpoints,
             failovers: 0.into(),
             endpoint_search: Default::default(),
@@ -146,7 +150,7 @@ impl Client {
         Self { head_start: Some(head_start), ..self }
     }
 
-    fn is_embedded(&self) -> bool {
+    pub fn is_embedded(&self) -> bool {
         matches!(self.shared.transport, Transport::Embedded { .. })
     }
 
@@ -200,17 +204,6 @@ impl Client {
 
     pub async fn jobs(&self, page: JobPage) -> Result<Vec<Job>> {
         self.ask(Call::get("/v1/jobs").query(page)).await
-    }
-
-    /// Goes through all jobs that are newer than this job, model or series.
-    async fn pick_jobs_after<T>(&self, after: u64, pick: impl Fn(Job) -> Option<T>) -> Result<Vec<T>> {
-        let (mut picked, mut page) = (Vec::new(), JobPage { after: Some(after), ..JobPage::default() });
-        loop {
-            let jobs = self.jobs(page).await?;
-            let Some(first) = jobs.first() else { return Ok(picked) };
-            page.before = Some(first.id);
-            picked.extend(jobs.into_iter().filter_map(&pick));
-        }
     }
 
     pub async fn job_with_key(&self, key: &str) -> Result<Option<Job>> {

@@ -1,35 +1,22 @@
 //! Solving a layered model, steady or through its times.
 //!
-//! A cluster whose workers can read the store takes the steps by itself, and the client only follows them. The client
-//! takes them if its workers are its own threads, or if it must send them the blocks.
-
-use std::time::Duration;
+//! The coordinator takes the steps, and the client follows them. If the workers cannot read the store, the client also sends
+//! each step once the one before it is certified.
 
 use axum::http::Method;
 use freewheel_model::{Layout, Origin};
-use freewheel_protocol::{Difference, SeriesId};
+use freewheel_protocol::{Difference, Membership, SeriesId};
 use serde_json::json;
-use tokio::time::sleep;
 
 use super::{
-    Afterwards, Call, Client, Cut, Layered, Progress, ReadBy, Source, Transport,
+    Afterwards, Call, Client, Cut, Layered, Progress, ReadBy, Source,
     derived::{Label, origin_to_assemble},
     escaped,
-    trail::Trail,
 };
 use crate::{
     Error, ErrorKind, Result,
-    json::{Job, Model, Plan, Simulation, SimulationState, Submission, owner_named},
+    json::{Job, JobState, Model, Plan, Sent, Simulation, SimulationState, Submission},
 };
-
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
-
-/// What is still known of a job that has been deleted.
-#[derive(Clone, Debug)]
-pub enum JobName {
-    Number(u64),
-    Key(String),
-}
 
 impl Client {
     pub async fn simulations(&self) -> Result<Vec<Simulation>> {
@@ -44,10 +31,13 @@ impl Client {
     /// Stores a transient model, and returns once the cluster has undertaken to solve it.
     pub async fn start_simulation(&self, model: &Layered, plan: &Plan, warn: impl FnMut(String)) -> Result<Simulation> {
         let first = self.load_first_step(model, plan).await?;
-        first.warning.into_iter().for_each(warn);
-        let each = Submission { model: first.id.to_string(), ..plan.each.clone() };
-        self.ask(Call::post("/v1/simulations", &Plan { each, keep: plan.keep.clone() }).query(self.follows().await?))
-            .await
+        first.warning.clone().into_iter().for_each(warn);
+        self.begin_simulation(&first, plan.clone()).await
+    }
+
+    async fn begin_simulation(&self, first: &Model, mut plan: Plan) -> Result<Simulation> {
+        plan.each.model = first.id.to_string();
+        self.ask(Call::post("/v1/simulations", &plan).query(self.follows().await?)).await
     }
 
     /// Finds the steady state, or the state at each time. `hear` is told of each step that is kept, with its number, and
@@ -55,23 +45,40 @@ impl Client {
     ///
     /// A step's job may have been deleted before it is heard of, by an earlier run or by anybody. `can_spare` is asked whether
     /// the caller can do without it, and is given the layout, which says what data was loaded. If not, the steps are taken
-    /// anew if the client takes them, and otherwise this fails.
+    /// anew if the client sends them, and otherwise this fails.
     pub async fn simulate<E: From<Error>>(
         &self,
         model: &Layered,
         plan: &Plan,
         afterwards: Afterwards,
         warn: impl FnMut(String),
-        can_spare: impl Fn(usize, &JobName, &Layout) -> bool,
-        hear: impl AsyncFnMut(usize, &Job) -> Result<(), E>,
+        can_spare: impl Fn(usize, u64, &Layout) -> bool,
+        mut hear: impl AsyncFnMut(usize, &Job) -> Result<(), E>,
     ) -> Result<(), E> {
-        let is_remote = model.read_by == ReadBy::Workers && matches!(self.shared.transport, Transport::Tls { .. });
-        if is_remote && !model.summary.times.is_empty() {
-            self.follow_simulation(self.start_simulation(model, plan, warn).await?, model, afterwards, can_spare, hear)
-                .await
-        } else {
-            self.take_steps(model, plan, afterwards, warn, can_spare, hear).await
+        let first = self.load_first_step(model, plan).await?;
+        first.warning.clone().into_iter().for_each(warn);
+        let (steps, discards) = (model.summary.times.len(), afterwards == Afterwards::Discard);
+        if steps == 0 {
+            return hear(0, &self.run_once(Submission { model: first.id.to_string(), ..plan.each.clone() }).await?)
+                .await;
         }
+        let sent = (model.read_by == ReadBy::Client).then_some(Sent { steps: steps as u32, discards });
+        let (mut simulation, layout) =
+            tokio::try_join!(self.begin_simulation(&first, Plan { sent, ..plan.clone() }), self.layout(first.id))?;
+        let can_spare = |step, job| step + 1 < steps && can_spare(step, job, &layout);
+        if sent.is_some() {
+            let mut follower = self.follower(simulation.id, simulation.attempt);
+            for (step, &job) in simulation.certified.iter().enumerate() {
+                if follower.next().await?.is_some_and(|it| it.is_deleted)
+                    && plan.keeps(step, steps)
+                    && !can_spare(step, job)
+                {
+                    simulation = self.begin_simulation(&first, Plan { sent, again: vec![job], ..plan.clone() }).await?;
+                    break;
+                }
+            }
+        }
+        self.follow_simulation(&first, &simulation, discards, can_spare, hear).await
     }
 
     async fn load_first_step(&self, model: &Layered, plan: &Plan) -> Result<Model> {
@@ -83,146 +90,79 @@ impl Client {
 
     async fn follow_simulation<E: From<Error>>(
         &self,
-        mut simulation: Simulation,
-        model: &Layered,
-        afterwards: Afterwards,
-        can_spare: impl Fn(usize, &JobName, &Layout) -> bool,
+        first: &Model,
+        simulation: &Simulation,
+        discards: bool,
+        can_spare: impl Fn(usize, u64) -> bool,
         mut hear: impl AsyncFnMut(usize, &Job) -> Result<(), E>,
     ) -> Result<(), E> {
-        let (attempt, steps, name) = (simulation.attempt, simulation.steps as usize, simulation.name.clone());
-        let (owner, mut seen, mut before, mut missed) = (owner_named(SeriesId(simulation.id)), 0, None, Vec::new());
-        let layout = self.layout(simulation.model).await?;
-        loop {
-            for (step, &id) in simulation.certified.iter().enumerate().skip(seen) {
-                let job = match simulation.plan.keeps(step, steps) {
-                    true => self.status(id).await,
-                    false => continue,
-                };
-                let job = match job {
-                    Err(Error { kind: ErrorKind::NotFound, .. }) => {
-                        let is_spared = step + 1 < steps && can_spare(step, &JobName::Number(id), &layout);
-                        missed.extend((!is_spared).then_some(step));
-                        continue;
-                    }
-                    job => job?,
-                };
-                // This comes first, since hearing of the last step may finish a store, after which no run follows.
-                if afterwards == Afterwards::Discard {
-                    if let Some(done) = before.replace(id) {
-                        self.discard_step(&owner, done, &model.summary.rows_of_step[step..]).await?;
-                    }
-                    // An earlier run may have been interrupted between a job and its model.
-                    if step + 1 == steps {
-                        self.discard_models_of(&owner).await?;
-                    }
-                }
-                hear(step, &job).await?;
+        let (Simulation { name, plan, .. }, steps) = (simulation, simulation.steps as usize);
+        let mut follower = self.follower(simulation.id, simulation.attempt);
+        let (mut jobs, mut read, mut missed) = (Vec::new(), None, Vec::new());
+        for step in 0..steps {
+            if plan.sent.is_some() && step >= simulation.certified.len() {
+                self.send_step(first, simulation, step as u32, jobs.last().copied()).await?;
             }
-            seen = simulation.certified.len();
-            match (simulation.state, simulation.failed_job, simulation.error) {
-                (SimulationState::Running, ..) => sleep(POLL_INTERVAL).await,
-                (SimulationState::Finished, ..) if missed.is_empty() => return Ok(()),
-                (SimulationState::Finished, ..) => return Err(deleted_unread(&simulation.certified, &missed).into()),
-                (_, Some(job), _) => return hear(seen, &self.status(job).await?).await,
-                (SimulationState::Failed, _, Some(error)) => {
-                    return Err(Error::new(error.kind, format!("step {seen}: {error}")).into());
-                }
-                _ => {
+            let member = follower.next().await?;
+            let id = match (member.and_then(|it| it.job.zip(it.outcome)), follower.state, follower.obstacle.clone()) {
+                _ if follower.attempt != simulation.attempt => {
                     return Err(
-                        Error::unavailable(format!("the simulation of {name} was cancelled at step {seen}")).into()
+                        Error::conflict(format!("the simulation of {name} was stopped, and started again")).into()
                     );
                 }
-            }
-            simulation = self.ask(Call::get(format!("/v1/simulations/{}", simulation.model))).await?;
-            if simulation.attempt != attempt {
-                return Err(Error::conflict(format!("the simulation of {name} was stopped, and started again")).into());
-            }
-        }
-    }
-
-    async fn take_steps<E: From<Error>>(
-        &self,
-        model: &Layered,
-        plan: &Plan,
-        afterwards: Afterwards,
-        warn: impl FnMut(String),
-        can_spare: impl Fn(usize, &JobName, &Layout) -> bool,
-        mut hear: impl AsyncFnMut(usize, &Job) -> Result<(), E>,
-    ) -> Result<(), E> {
-        let (first, steps) = (self.load_first_step(model, plan).await?, model.summary.times.len().max(1));
-        first.warning.clone().into_iter().for_each(warn);
-        let usual = Submission { model: first.id.to_string(), ..plan.each.clone() };
-        let stays = |step: usize| step + 1 == steps || afterwards == Afterwards::Keep && plan.keeps(step, steps);
-        let mut trail = None;
-        if !(0..steps).all(stays) {
-            let identity = json!([usual, first.matrix_hash, first.rhs_hash, plan.keep, afterwards == Afterwards::Keep]);
-            let trail = trail.insert(Trail::new(&identity));
-            self.take_up(trail, first.id).await?;
-            let layout = self.layout(first.id).await?;
-            let is_missed = |step| {
-                plan.keeps(step, steps)
-                    && !trail.left.contains_key(&step)
-                    && !can_spare(step, &JobName::Key(trail.key(step)), &layout)
-            };
-            if (0..trail.left.keys().last().copied().unwrap_or(0)).any(is_missed) {
-                self.begin_anew(trail, stays).await?;
-            }
-        }
-        let mut left = trail.as_mut().map(|trail| std::mem::take(&mut trail.left)).unwrap_or_default();
-        let mut before: Option<(usize, u64)> = None;
-        for step in 0..steps {
-            let job = match left.remove(&step) {
-                Some(job) => job,
-                None if !left.is_empty() => continue,
-                None => {
-                    let from_job = before.map(|(_, job)| job);
-                    let time_step = model.summary.times.get(step).map(|_| step as u32);
-                    let mut submission = Submission { from_job, time_step, ..usual.clone() };
-                    if let Some(trail) = &trail {
-                        submission = trail.claim(step, submission);
-                    }
-                    if step > 0 && model.read_by == ReadBy::Client {
-                        submission.model = self.send_step(&first, step as u32, &submission).await?.id.to_string();
-                    }
-                    self.run_once("", submission).await?
+                (Some((job, JobState::Converged)), ..) => job,
+                (None, SimulationState::Failed, Some(error)) => {
+                    return Err(Error::new(error.kind, format!("step {step}: {error}")).into());
+                }
+                (None, ..) | (_, SimulationState::Cancelled, _) => {
+                    return Err(
+                        Error::unavailable(format!("the simulation of {name} was cancelled at step {step}")).into()
+                    );
+                }
+                (Some((job, _)), ..) => {
+                    follower.await_end().await?;
+                    return hear(step, &self.status(job).await?).await;
                 }
             };
-            if plan.keeps(step, steps) || !job.certified {
-                hear(step, &job).await?;
+            jobs.push(id);
+            let job = match plan.keeps(step, steps) {
+                true => self.status(id).await,
+                false => continue,
+            };
+            if let Err(Error { kind: ErrorKind::NotFound, .. }) = job {
+                missed.extend((!can_spare(step, id)).then_some(step));
+                continue;
             }
-            if !job.certified {
-                break;
+            if let Some((step, job)) = read.replace((step as u32, id)).filter(|_| discards) {
+                follower.discard(step, job, None).await?;
             }
-            let done = before.replace((step, job.id)).filter(|&(step, _)| !stays(step));
-            if let Some(((_, done), trail)) = done.zip(trail.as_ref()) {
-                let later = if model.read_by == ReadBy::Workers { &model.summary.rows_of_step[step..] } else { &[] };
-                self.discard_step(&trail.owner, done, later).await?;
+            // Hearing of the last step may finish a store, after which no run follows.
+            if step + 1 == steps {
+                follower.await_end().await?;
             }
+            hear(step, &job?).await?;
         }
-        // An earlier run may have been interrupted between a job and its model.
-        if let Some(trail) = trail {
-            self.discard_models_of(&trail.owner).await?;
+        follower.await_end().await?;
+        if discards {
+            follower.say_collected(true).await?;
         }
-        Ok(())
+        if missed.is_empty() { Ok(()) } else { Err(deleted_unread(&jobs, &missed).into()) }
     }
 
     /// A step that the client sends is a model of its own, though rows that have not changed are not stored again.
-    async fn send_step(&self, first: &Model, step: u32, submission: &Submission) -> Result<Model> {
-        let layout = self.layout(first.id).await?;
-        let origin =
-            Origin { step: Some(step), after: submission.from_job, ..origin_to_assemble(first, &layout)?.clone() };
-        let label = Label::derived(first, submission, Difference::Step(step), &json!(origin));
-        let layout = Layout { origin: Some(origin), ..(*layout).clone() };
-        self.store_layered(&label, layout, ReadBy::Client, &Progress::default()).await
-    }
-
-    /// Deletes a step's job, and any model that was made for it, unless it has the rows of one of these later steps.
-    pub(crate) async fn discard_step(&self, owner: &str, job: u64, later_rows: &[u32]) -> Result<()> {
-        let job = match self.status(job).await {
-            Err(Error { kind: ErrorKind::NotFound, .. }) => return Ok(()),
-            job => job?,
-        };
-        self.discard(&job, owner, |it| matches!(it, Difference::Step(first) if later_rows.contains(&first))).await
+    async fn send_step(&self, first: &Model, simulation: &Simulation, step: u32, from_job: Option<u64>) -> Result<()> {
+        let place = Membership { series: SeriesId(simulation.id), index: step };
+        let (key, member, time_step) = (Some(place.key(simulation.attempt)), Some(place), Some(step));
+        let mut submission = Submission { key, member, time_step, from_job, ..simulation.plan.each.clone() };
+        if from_job.is_some() {
+            let layout = self.layout(first.id).await?;
+            let origin = Origin { step: Some(step), after: from_job, ..origin_to_assemble(first, &layout)?.clone() };
+            let label = Label::derived(first, &submission, Difference::Step(step), &json!(origin));
+            let layout = Layout { origin: Some(origin), ..(*layout).clone() };
+            submission.model =
+                self.store_layered(&label, layout, ReadBy::Client, &Progress::default()).await?.id.to_string();
+        }
+        self.submit_stored(&submission).await.map(drop)
     }
 }
 

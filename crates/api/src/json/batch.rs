@@ -1,23 +1,24 @@
-//! A batch: many scenarios on one model, which the cluster sees to its end by itself.
+//! A batch: many scenarios or time steps on one model, which the cluster sees to its end by itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use freewheel_model::{Edit, Editor, Hash, Layout, Zone, whole_number};
-use freewheel_protocol::{self as protocol, Difference, SeriesRecord, SeriesSpec};
+use freewheel_protocol::{Difference, SeriesRecord, SeriesSpec};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use utoipa::ToSchema;
 
-use super::{Conductivity, EDITION, Job, JobState, Model, SeriesPlan, Shortfall, SimulationState, Submission};
+use super::{Conductivity, Job, JobState, Model, Shortfall, SimulationState, Submission};
 use crate::{Error, Result, client::multipliers};
 
 /// What is asked for.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct BatchPlan {
     /// The model, the tolerances and other options of every member, and the job from whose result they all start.
     pub each: Submission,
-    /// Each has any of `name`, `edits`, `conductivity`, `night` and `stresses`, as a submission does.
+    /// Each has any of `name`, `edits`, `conductivity`, `night` and `stresses`, as a submission does. If each has a
+    /// `duration`, they are time steps, and each starts from the one before.
     #[schema(value_type = Vec<Object>)]
     pub members: Vec<Scenario>,
     /// If there are any, only the values in these zones are kept of each result, with its certificate.
@@ -44,6 +45,20 @@ pub struct BatchPlan {
     /// as certified and deleted, with no job. It is the same batch whichever they are.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub spared: Vec<u32>,
+    /// For time steps, the capacity of each zone.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<Object>)]
+    pub storage: Vec<freewheel_model::Capacity>,
+    /// The caller will discard each member that it has read, and is content with the extracts of those that have been.
+    /// Time steps then wait for their reader, and share no job with any that are kept.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub discards: bool,
+    /// The jobs of members that are to be solved again, though they have been certified.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub again: Vec<u64>,
+    /// Time steps `from_last` keep their start until the caller has said that they are collected.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_awaited: bool,
 }
 
 /// One member of a batch, or one time step. Its changes are to the model as it was stored, and not to the member before.
@@ -59,7 +74,7 @@ pub struct Scenario {
     #[serde(deserialize_with = "whole_number")]
     pub night: Option<u32>,
     pub stresses: Option<String>,
-    /// The length of a time step. A member of a batch has none.
+    /// The length of a time step. A scenario has none.
     pub duration: Option<f64>,
 }
 
@@ -102,25 +117,6 @@ pub struct Extract {
     pub shortfall: Option<Shortfall>,
     /// Why it has no job, or no values.
     pub refusal: Option<Error>,
-}
-
-/// What the key of a member's job says. A job whose place a later attempt has filled anew is known by nothing else.
-#[derive(Clone, Copy)]
-pub(crate) struct MemberKey {
-    pub series: u64,
-    pub attempt: u32,
-    pub index: u32,
-}
-
-impl MemberKey {
-    pub fn of(job: &Job) -> Option<Self> {
-        let ["series", series, attempt, "member", index] = Vec::from_iter(job.key.split('-'))[..] else { return None };
-        Some(Self { series: series.parse().ok()?, attempt: attempt.parse().ok()?, index: index.parse().ok()? })
-    }
-
-    pub fn text(self) -> String {
-        format!("series-{}-{}-member-{}", self.series, self.attempt, self.index)
-    }
 }
 
 impl Scenario {
@@ -182,13 +178,6 @@ impl BatchPlan {
         ALWAYS.max(most.saturating_sub(values) / 6)
     }
 
-    /// The same for every plan that asks for the same batch.
-    pub(crate) fn series_name(&self) -> String {
-        let each = Submission { from_job: self.each.from_job.filter(|_| !self.from_last), ..self.each.clone() };
-        let asked = SeriesPlan::Batch(Self { each, spared: Vec::new(), ..self.clone() });
-        format!("batch {EDITION}-{:.32}", Hash::of(asked.text().as_bytes()))
-    }
-
     pub(crate) fn check(&self, model: &Model, layout: &Layout) -> Result<()> {
         model.check_axes(layout, self.keep_only.iter().copied())?;
         self.each.tolerance().map_err(Error::invalid)?;
@@ -198,8 +187,8 @@ impl BatchPlan {
             Err(Error::invalid(format!("a series must have from 1 to {} members", SeriesSpec::MOST_MEMBERS)))
         } else if json!(self.each) != json!(Submission { from_job: self.each.from_job, ..self.each.options_only() }) {
             Err(Error::invalid("all members of a batch share only a model, tolerances, options and `from_job`"))
-        } else if self.members.iter().any(|member| member.duration.is_some()) {
-            Err(Error::invalid("no member of a batch has a `duration`"))
+        } else if let Err(flaw) = self.check_steps(model, layout) {
+            Err(flaw)
         } else if self.spared.iter().any(|&index| index as usize >= self.members.len() || !self.keep_only.is_empty()) {
             Err(Error::invalid("`spared` must have places of members, from 0, and cannot go with `keep_only`"))
         } else if kept > Self::MOST_VALUES_KEPT {
@@ -216,19 +205,13 @@ impl BatchPlan {
 
 impl From<&SeriesRecord> for Batch {
     fn from(series: &SeriesRecord) -> Self {
-        let member = |protocol::Member { job, outcome, is_deleted, has_extract }| BatchMember {
-            job: Some(job.0).filter(|_| job != protocol::Member::REFUSED.job),
-            outcome: outcome.map(Into::into),
-            is_deleted,
-            has_extract,
-        };
         Self {
             id: series.id.0,
             model: series.model().0,
             state: series.state.into(),
             attempt: series.spec.attempt,
-            obstacle: series.note.as_ref().and_then(|note| serde_json::from_str(note).ok()),
-            members: series.members.iter().map(|place| place.map(member)).collect(),
+            obstacle: series.note.as_deref().map(super::series::error_in),
+            members: series.members.iter().map(|place| place.map(Into::into)).collect(),
         }
     }
 }

@@ -1,5 +1,6 @@
 //! A transient model's passage through its times, which the cluster sees to by itself.
 
+use freewheel_model::Hash;
 use freewheel_protocol::{self as protocol, ModelRecord, SeriesRecord, SeriesSpec};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -9,7 +10,7 @@ use super::{SeriesPlan, Submission};
 use crate::{Error, Result};
 
 /// What is asked for.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Plan {
     /// The model, and the tolerance and other options of every step.
@@ -19,6 +20,20 @@ pub struct Plan {
     // It is off by default because it deletes results. Turn it on for a long run of which only some times are wanted.
     // Its gain was not measured.
     pub keep: Option<Vec<u32>>,
+    /// Present if the caller submits each step, since the workers cannot read the store. Such a simulation is not listed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sent: Option<Sent>,
+    /// Jobs of deleted steps that are wanted after all. If the simulation has one of them, it begins anew.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub again: Vec<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Sent {
+    pub steps: u32,
+    /// Whether the caller deletes each step that it has read. It then shares none with a caller that does not.
+    pub discards: bool,
 }
 
 /// A simulation as it was committed. Each step is an ordinary job, with its own certificate.
@@ -83,13 +98,18 @@ impl Plan {
         }
     }
 
+    /// A model has one simulation at a time, besides those that clients send.
+    pub(crate) fn series_name(&self, model: &ModelRecord) -> String {
+        let asked = |_| format!(", sent as {:.16}", Hash::of(json!(self).to_string().as_bytes()));
+        Simulation::series_name(model) + &self.sent.map(asked).unwrap_or_default()
+    }
+
     pub fn keeps(&self, step: usize, steps: usize) -> bool {
         step + 1 >= steps || self.keep.as_ref().is_none_or(|keep| keep.contains(&(step as u32)))
     }
 }
 
 impl Simulation {
-    /// A model has one simulation at a time.
     pub(crate) fn series_name(model: &ModelRecord) -> String {
         format!("the simulation of model {}", model.id)
     }
@@ -100,7 +120,7 @@ impl Simulation {
         };
         let certified = Vec::from_iter(series.certified().map(|member| member.job.0));
         let state = SimulationState::from(series.state);
-        let error = series.note.as_ref().and_then(|note| serde_json::from_str(note).ok());
+        let error = series.note.as_deref().map(super::series::error_in);
         let next = series.member(certified.len() as u32).filter(|_| state == SimulationState::Failed);
         Ok(Self {
             id: series.id.0,

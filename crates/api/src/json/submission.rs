@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use freewheel_certificate::{Norm, Tolerance};
 use freewheel_iteration::Method;
 use freewheel_model::{Edit, Forcing, Gallery, Hash, InactiveWells, Layout, Span, TimeStep, limit, whole_number};
-use freewheel_protocol::{Membership, Priority, SeriesId};
+use freewheel_protocol::{Derivation, Membership, Priority};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -43,9 +43,6 @@ pub struct Submission {
     /// The job's place in a simulation. The cluster fills it in.
     #[schema(value_type = Option<Object>)]
     pub member: Option<Membership>,
-    /// For a job of a series that the client runs: that series, whose own any model that is made for the job will be.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub owner: Option<String>,
     /// By path, the hash that the store of its `stresses` or of a `field` must have. A series fills it in.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schema(value_type = Object)]
@@ -152,15 +149,10 @@ pub struct Conductivity {
     pub field: Option<String>,
 }
 
-/// What the models that are made for a batch or a simulation call it.
-pub(crate) fn owner_named(series: SeriesId) -> String {
-    format!("series {series}")
-}
-
 impl Submission {
     /// The series that it is of, if that may delete what is made for it.
     pub(crate) fn owner(&self) -> Option<String> {
-        self.member.map(|member| owner_named(member.series)).or(self.owner.clone())
+        self.member.map(|member| Derivation::owner_named(member.series))
     }
 
     pub fn tolerance(&self) -> Result<Tolerance, String> {

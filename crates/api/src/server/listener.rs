@@ -27,7 +27,7 @@ use super::{
     Gateway,
     admission::{Admission, Seat},
     anticipation::take_commissions,
-    feeder::feed_series,
+    chores::do_chores,
     guard, page,
     pauses::{Arrival, Pauses},
     relay, router,
@@ -72,7 +72,7 @@ impl Server {
     pub async fn serve(&self, listener: TcpListener) {
         tokio::select! {
             () = self.accept(listener) => {}
-            () = feed_series(self.gateway.clone(), self.client.clone()) => {}
+            () = do_chores(self.gateway.clone(), self.client.clone()) => {}
             () = take_commissions(self.gateway.clone(), self.client.clone()) => {}
             () = self.gateway.handle.stay_on_the_roster() => {}
             // The pause lets the answer out.

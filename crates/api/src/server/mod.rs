@@ -4,9 +4,9 @@ mod admission;
 mod anticipation;
 mod batches;
 mod blocks;
+mod chores;
 mod cluster;
 mod exports;
-mod feeder;
 mod follows;
 mod gateway;
 mod guard;
@@ -23,6 +23,7 @@ mod pauses;
 mod queries;
 mod ranges;
 mod relay;
+mod series;
 mod shortfall;
 mod simulations;
 mod starts;
@@ -33,6 +34,7 @@ mod watch;
 use std::sync::Arc;
 
 use axum::{Router, extract::DefaultBodyLimit, http::StatusCode, middleware};
+pub(crate) use chores::do_chores;
 pub(crate) use gateway::Gateway;
 pub use listener::Server;
 use utoipa::openapi::{
@@ -71,6 +73,7 @@ fn routes() -> Routes {
         jobs::routes(),
         by_name(simulations::routes()),
         by_name(batches::routes()),
+        series::routes(),
         vectors::routes(),
         blocks::routes(),
         uploads::routes(),

@@ -1,6 +1,6 @@
 //! Routes that start, report on and cancel simulations.
 //!
-//! A simulation is a [series](SeriesRecord) whose members are a model's time steps. The [feeder](super::feeder) submits them.
+//! A simulation is a [series](SeriesRecord) whose members are a model's time steps.
 
 use std::sync::Arc;
 
@@ -8,12 +8,12 @@ use axum::{
     Json,
     extract::{Path, Query, State},
 };
-use freewheel_protocol::{Catalog, ModelRecord, Reply, Request, SeriesRecord, SeriesSpec, SeriesState, keys};
+use freewheel_protocol::{Catalog, JobId, ModelRecord, SeriesRecord, SeriesRequest, SeriesSpec, SeriesState, keys};
 use utoipa_axum::routes;
 
-use super::{Gateway, Routes, Worker, gateway::ask};
+use super::{Gateway, Routes, Worker};
 use crate::{
-    Error, ErrorKind, Result,
+    Error, Result,
     client::rows_of_step,
     json::{Follows, Plan, SeriesPlan, Simulation},
 };
@@ -38,38 +38,26 @@ async fn start(
     Query(Follows { follows }): Query<Follows>,
     Json(mut plan): Json<Plan>,
 ) -> Result<Json<Simulation>> {
-    let (model, old) = gateway.model_and_simulation(&plan.each.model).await?;
+    let (model, catalog) = tokio::try_join!(gateway.model(&plan.each.model), gateway.read(keys::SERIES))?;
     gateway.check_same_model(&plan.each.model, &model, follows).await?;
     plan.each.model = model.id.to_string();
-    let steps = rows_of_step(&*gateway.layout(model.id).await?).await?.len();
-    plan.check(steps)?;
-    let plan = SeriesPlan::Simulation(plan).text();
-    // An earlier format wrote the same plan in other words.
-    let same = old.as_ref().filter(|old| SeriesPlan::of(old).is_ok_and(|it| it.text() == plan));
-    let spec = SeriesSpec {
-        name: Simulation::series_name(&model),
-        attempt: old.as_ref().map_or(0, |old| old.spec.attempt + 1),
-        model: model.id,
-        plan: same.map_or(plan, |old| old.spec.plan.clone()),
-        length: steps as u32,
-        is_chain: true,
-        start: None,
-        method: None,
-        spared: Vec::new(),
+    let steps = match &plan.sent {
+        Some(sent) => sent.steps as usize,
+        None => rows_of_step(&*gateway.layout(model.id).await?).await?.len(),
     };
-    if let Some(old) = old {
-        let has_last_step = old.certified().last().is_some_and(|last| !last.is_deleted);
-        match (old.state, old.spec.is_same_work(&spec)) {
-            (SeriesState::Running, false) => {
-                let advice = format!("{} is being simulated with other options; cancel that first", model.name);
-                return Err(Error::conflict(advice));
-            }
-            (SeriesState::Running, true) => return Simulation::of(&old, &model).map(Json),
-            (SeriesState::Finished, true) if has_last_step => return Simulation::of(&old, &model).map(Json),
-            _ => {}
-        }
+    plan.check(steps)?;
+    let (again, name) = (std::mem::take(&mut plan.again), plan.series_name(&model));
+    let (old, plan) = (catalog.series.values().find(|series| series.spec.name == name), SeriesPlan::Simulation(plan));
+    // An earlier format wrote the same plan in other words.
+    let same = old.filter(|old| SeriesPlan::of(old).is_ok_and(|it| it.text() == plan.text()));
+    if same.is_none() && old.is_some_and(|old| old.state == SeriesState::Running) {
+        let advice = format!("{} is being simulated with other options; cancel that first", model.name);
+        return Err(Error::conflict(advice));
     }
-    Simulation::of(&*gateway.begin_series(spec, follows).await?, &model).map(Json)
+    let text = same.map_or_else(|| plan.text(), |old| old.spec.plan.clone());
+    let spec = SeriesSpec::new(name, model.id, text, steps as u32, true, plan.conduct(!gateway.is_served()));
+    let request = SeriesRequest { again: again.into_iter().map(JobId).collect(), ..SeriesRequest::new(spec, follows) };
+    Simulation::of(&*gateway.begin_series(request).await?, &model).map(Json)
 }
 
 /// The latest simulation of a model, read linearizably.
@@ -93,7 +81,7 @@ async fn cancel_simulation(
         (found, Some(_)) => found?,
     };
     tokio::try_join!(gateway.check_same_model(&name, &model, follows), gateway.check_same_attempt(&series, follows))?;
-    Simulation::of(&*gateway.update_series(&series, SeriesState::Cancelled, None).await?, &model).map(Json)
+    Simulation::of(&*gateway.cancel_series(&series).await?, &model).map(Json)
 }
 
 fn simulation_in<'a>(catalog: &'a Catalog, model: &ModelRecord) -> Option<&'a Arc<SeriesRecord>> {
@@ -103,29 +91,8 @@ fn simulation_in<'a>(catalog: &'a Catalog, model: &ModelRecord) -> Option<&'a Ar
 
 impl Gateway {
     async fn simulation(&self, name: &str) -> Result<(Arc<ModelRecord>, Arc<SeriesRecord>)> {
-        let (model, series) = self.model_and_simulation(name).await?;
-        Ok((model, series.ok_or_else(|| Error::not_found(format!("model {name} has not been simulated")))?))
-    }
-
-    async fn model_and_simulation(&self, name: &str) -> Result<(Arc<ModelRecord>, Option<Arc<SeriesRecord>>)> {
         let (model, catalog) = tokio::try_join!(self.model(name), self.read(keys::SERIES))?;
         let series = simulation_in(&catalog, &model).cloned();
-        Ok((model, series))
-    }
-
-    /// If somebody else has begun it first, the error is a passing one: whoever asks again reads it afresh.
-    pub(super) async fn begin_series(&self, spec: SeriesSpec, follows: Option<u64>) -> Result<Arc<SeriesRecord>> {
-        let begun = ask!(self, Request::BeginSeries { spec, follows }, Reply::Series(series) => series);
-        begun.map_err(|error| if error.kind == ErrorKind::Conflict { Error::unavailable(error) } else { error })
-    }
-
-    pub(super) async fn update_series(
-        &self,
-        series: &SeriesRecord,
-        state: SeriesState,
-        note: Option<String>,
-    ) -> Result<Arc<SeriesRecord>> {
-        let request = Request::UpdateSeries { series: series.id, attempt: series.spec.attempt, state, note };
-        ask!(self, request, Reply::Series(series) => series)
+        Ok((model, series.ok_or_else(|| Error::not_found(format!("model {name} has not been simulated")))?))
     }
 }

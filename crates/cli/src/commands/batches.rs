@@ -46,9 +46,8 @@ impl Batches {
             }
             Some(id) => {
                 let (batch, plan) = tokio::try_join!(client.batch(id), client.batch_plan(id))?;
-                let mut hearer =
-                    Hearer::new(&client, &plan.keep_only, None, self.table.as_deref(), Instant::now(), output)?;
-                client.follow_batch(batch, &plan, async |name, it| hearer.hear(name, it).await).await?;
+                let mut hearer = Hearer::new(&client, None, self.table.as_deref(), Instant::now(), output)?;
+                client.follow_batch(batch, &plan, async |it| hearer.hear(it).await).await?;
                 return hearer.finish();
             }
         };

@@ -6,26 +6,26 @@ use std::{
 };
 
 use freewheel_api::{
-    Client, Error, JobName,
+    Client, Error, Heard,
     json::{Extract, Job, Shortfall, Which},
 };
-use freewheel_model::{Hash, Zone};
+use freewheel_model::Hash;
 use serde::Serialize;
 
-use super::{notes::Notes, options::Keeping, shortfall, table::Table};
+use super::{options::Keeping, shortfall, table::Table};
 use crate::{
-    connection::home,
     display::{self, Output},
     exit::{Exit, Result},
 };
 
+type HasSaved<'a> = dyn Fn(&str, u64, Hash) -> bool + 'a;
+
 pub struct Hearer<'a> {
     client: &'a Client,
-    observe: &'a [Zone],
     keeping: Option<&'a Keeping>,
+    /// By the receipts that the folder had at first.
+    has_saved: Option<Box<HasSaved<'a>>>,
     table: Option<Table>,
-    /// Of the members that it has heard, by name, if their jobs are deleted.
-    notes: Option<Notes<(String, Extract)>>,
     started: Instant,
     output: Output,
     exit: Exit,
@@ -53,64 +53,40 @@ impl<'a> Hearer<'a> {
     /// The table is begun at once, so that a wrong path costs no work.
     pub fn new(
         client: &'a Client,
-        observe: &'a [Zone],
         keeping: Option<&'a Keeping>,
         table: Option<&Path>,
         started: Instant,
         output: Output,
     ) -> Result<Self> {
         let table = table.map(Table::begin).transpose()?;
-        Ok(Self { client, observe, keeping, table, notes: None, started, output, exit: Exit::Done })
+        let has_saved = keeping.map(|keeping| Box::new(keeping.has_saved()) as Box<HasSaved>);
+        Ok(Self { client, keeping, has_saved, table, started, output, exit: Exit::Done })
     }
 
-    /// Has it note each member from now on. Returns what earlier runs of this series noted, as far as their files are still there.
-    pub fn take_up_notes(&mut self, series: &str) -> Vec<Extract> {
-        let notes = self.notes.insert(Notes::at(home().join("series").join(series))).read();
-        let has_saved = self.keeping.map(Keeping::has_saved);
-        let is_whole = |name: &str, job: &Job| {
-            let is_saved = |heads| has_saved.as_ref().is_none_or(|has| has(name, &JobName::Number(job.id), heads));
-            vector_hash(job).is_some_and(is_saved)
-        };
-        notes
-            .into_iter()
-            .filter(|(name, note)| note.job.as_ref().is_some_and(|job| is_whole(name, job)))
-            .map(|(_, note)| note)
-            .collect()
-    }
-
-    fn note(&mut self, name: &str, job: &Job, observed: &[Option<f64>], shortfall: Option<Shortfall>) -> Result<()> {
-        let Some(notes) = &self.notes else { return Ok(()) };
-        self.keeping.zip(vector_hash(job)).map_or(Ok(()), |(keeping, heads)| keeping.sign(name, job, heads))?;
-        let note = Extract { job: Some(job.clone()), values: Some(observed.into()), shortfall, refusal: None };
-        if let Err(why) = notes.add(&(name.into(), note)) {
-            display::warn(format!(
-                "cannot write {}: {why}. Run again, this series will begin anew",
-                notes.path.display()
-            ));
-            self.notes = None;
-        }
-        Ok(())
-    }
-
-    pub async fn hear(&mut self, name: &str, Extract { job, values, shortfall, refusal }: &Extract) -> Result<()> {
-        let (mut observed, mut out) = (values.clone().unwrap_or_default(), None);
-        let saving = self.keeping.filter(|keeping| keeping.out.is_some());
-        match job.as_ref().filter(|job| job.certified) {
-            None => self.exit = Exit::NotCertified,
-            Some(job) if values.is_none() && (saving.is_some() || !self.observe.is_empty()) => {
-                let reader = self.client.reader(job.id, Which::default()).await?;
-                observed = reader.zones(self.observe).await?;
-                if let Some(keeping) = saving {
-                    out = keeping.save(name, &reader).await?;
+    pub async fn hear(&mut self, Heard { name, extract, is_stored }: Heard<'_>) -> Result<()> {
+        let (name, Extract { job, values, shortfall, refusal }) = (name.as_str(), extract);
+        let (observed, shortfall, mut out) = (values.clone().unwrap_or_default(), shortfall.clone(), None);
+        match (job.as_ref().filter(|job| job.certified), self.keeping.filter(|keeping| keeping.out.is_some())) {
+            (None, _) => self.exit = Exit::NotCertified,
+            (Some(job), Some(keeping)) if is_stored => {
+                out = keeping.save(name, &self.client.reader(job.id, Which::default()).await?).await?;
+                if keeping.discard && !self.client.is_embedded() {
+                    keeping.sign(name, job, vector_hash(job))?;
                 }
             }
-            // Values that come with a member are from a note or an extract. A note's file is there already.
-            Some(_) => out = saving.and_then(|keeping| keeping.file(name)),
-        }
-        let mut shortfall = shortfall.clone();
-        if let Some(job) = job.as_ref().filter(|job| job.certified && values.is_none()) {
-            shortfall = self.client.shortfall_of(job).await?;
-            self.note(name, job, &observed, shortfall.clone())?;
+            // An earlier run has written its file, or else another has just discarded it.
+            (Some(job), Some(keeping)) => {
+                let has_saved = self.has_saved.as_ref().expect("it has a folder");
+                if !has_saved(name, job.id, vector_hash(job)) && !keeping.has_saved()(name, job.id, vector_hash(job)) {
+                    return Err(Error::not_found(format!(
+                        "job {} was deleted before it was read; run this again",
+                        job.id
+                    ))
+                    .into());
+                }
+                out = keeping.file(name);
+            }
+            (Some(_), None) => {}
         }
         shortfall.iter().for_each(|it| shortfall::warn(&format!("member {name:?}"), it));
         let wall_s = self.started.elapsed().as_secs_f64();
@@ -130,8 +106,8 @@ impl<'a> Hearer<'a> {
     }
 }
 
-fn vector_hash(job: &Job) -> Option<Hash> {
-    job.report.map(|report| report.residual.vector_hash)
+pub fn vector_hash(job: &Job) -> Hash {
+    job.report.map(|report| report.residual.vector_hash).unwrap_or_default()
 }
 
 impl Outcome<'_> {

@@ -13,7 +13,6 @@ mod jobs;
 mod layered;
 mod models;
 mod modflow;
-mod notes;
 mod options;
 mod results;
 mod seal;

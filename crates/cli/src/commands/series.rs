@@ -2,10 +2,13 @@
 
 use std::{mem::ManuallyDrop, path::PathBuf, time::Instant};
 
-use freewheel_api::{Client, Cut, json::Submission};
+use freewheel_api::{
+    Client, Cut, Heard,
+    json::{Job, Submission},
+};
 
 use super::{
-    hearer::Hearer,
+    hearer::{Hearer, vector_hash},
     options::{Form, FromJob, InputOptions, JobOptions, Keeping, read_json, store_path},
     solve::embedded,
 };
@@ -33,8 +36,8 @@ scale, set, add_diagonal and scale_couplings. A scenario on a model from Zarr ma
 "conductivity": [{"layer": 2, "factor": 0.5}] or "stresses", and one from the gallery a "night".
 With "keep_only_observed": true, a cluster keeps nothing else of each result.
 
-A cluster sees scenarios to their end, whatever becomes of this command. Run again, a series goes
-on where it stopped: --discard spares its origin and its last step.
+A cluster sees a series to its end, whatever becomes of this command, and the same command collects it.
+Steps with --discard wait for the command, and spare their origin and their last step.
 The exit status is 0 if every job is certified and 3 if not."#)]
 pub struct Series {
     /// The model's name or number. With --here, what `solve` takes
@@ -57,7 +60,7 @@ pub struct Series {
     /// Write a row for each member, with its outcome and the values that are observed
     #[arg(long, value_name = "FILE.CSV")]
     table: Option<PathBuf>,
-    /// Return once the cluster has undertaken the scenarios. `freewheel batches` follows them
+    /// Return once the cluster has undertaken the series. `freewheel batches` follows it
     #[arg(long, conflicts_with_all = ["here", "table", "out", "discard"])]
     detach: bool,
     #[command(flatten)]
@@ -87,40 +90,32 @@ impl Series {
         } else {
             (ManuallyDrop::new(self.connection.client()?), usual)
         };
-        let mut hearer =
-            Hearer::new(&client, &series.observe, Some(&self.keeping), self.table.as_deref(), started, output)?;
+        let mut hearer = Hearer::new(&client, Some(&self.keeping), self.table.as_deref(), started, output)?;
         let from_job = if let Some(FromJob::Number(job)) = self.from_job { Some(job) } else { None };
         let (usual, from_last) = (Submission { from_job, ..usual }, matches!(self.from_job, Some(FromJob::Last)));
-        let mut lost = None;
-        loop {
-            let run = client.open_series(usual.clone(), from_last, &series, self.keeping.afterwards(self.here)).await?;
-            run.warning.iter().for_each(display::warn);
-            if let Some(origin) = run.origin.as_ref().filter(|origin| !origin.certified) {
-                let why = origin.message.as_ref().map(|why| format!(": {why}")).unwrap_or_default();
-                let failure =
-                    Failure::failed(format!("job {}, from which the series starts, is not certified{why}", origin.id));
-                return Err(Failure { exit: Exit::NotCertified, ..failure });
-            } else if self.detach {
-                let batch = client.start_series(run).await?;
-                let id = batch.id;
-                output.result(&batch, || {
-                    display::done(format!("Batch {id} is under way. Follow it with `freewheel batches {id}`."))
-                });
-                return Ok(Exit::Done);
-            }
-            let notes = run.name_for_notes().filter(|_| !self.here).map(|name| hearer.take_up_notes(name));
-            // The last job may be deleted before the first step holds on to it, and another is then sought.
-            let mut unheld = run.starts_from().filter(|&job| from_last && lost != Some(job));
-            let hear = async |name: &str, member: &_| {
-                unheld = None;
-                hearer.hear(name, member).await
-            };
-            match (client.series(run, notes.unwrap_or_default(), hear).await, unheld) {
-                (Ok(()), _) => return hearer.finish(),
-                (Err(Failure { exit: Exit::BadInput, .. }), Some(job)) if !client.has_job(job).await? => lost = unheld,
-                (Err(failure), _) => return Err(failure),
-            }
+        let run = client.open_series(usual, from_last, &series, self.keeping.afterwards(self.here)).await?;
+        run.warning.iter().for_each(display::warn);
+        if let Some(origin) = run.origin.as_ref().filter(|origin| !origin.certified) {
+            let why = origin.message.as_ref().map(|why| format!(": {why}")).unwrap_or_default();
+            let failure =
+                Failure::failed(format!("job {}, from which the series starts, is not certified{why}", origin.id));
+            return Err(Failure { exit: Exit::NotCertified, ..failure });
+        } else if self.detach {
+            let batch = client.start_series(run).await?;
+            let id = batch.id;
+            output.result(&batch, || {
+                display::done(format!("Batch {id} is under way. Follow it with `freewheel batches {id}`."))
+            });
+            return Ok(Exit::Done);
         }
+        let (has_saved, mut is_first) = (self.keeping.has_saved(), true);
+        let hear = async |member: Heard<'_>| {
+            let first = member.extract.job.as_ref().filter(|_| std::mem::take(&mut is_first));
+            first.and_then(|job| run.warning_of_start(job)).iter().for_each(display::warn);
+            hearer.hear(member).await
+        };
+        client.series(&run, |name: &str, job: &Job| has_saved(name, job.id, vector_hash(job)), hear).await?;
+        hearer.finish()
     }
 
     /// Its stores are named as the workers must be told them.

@@ -3,7 +3,7 @@
 use std::{cell::RefCell, mem::ManuallyDrop, path::PathBuf};
 
 use freewheel_api::{
-    Cut, JobName, KnownAs, Layered, Progress, ReadBy, Source, TimeSlot,
+    Cut, KnownAs, Layered, Progress, ReadBy, Source, TimeSlot,
     json::{self, Job, Plan, Which},
 };
 use freewheel_model::{Hash, Layout};
@@ -131,6 +131,7 @@ impl Simulate {
         let plan = Plan {
             each: usual,
             keep: self.keep.clone().or(self.keep_every.map(every)).or(self.keep_last.then(Vec::new)),
+            ..Plan::default()
         };
         if self.detach {
             if times.is_empty() {
@@ -202,10 +203,8 @@ impl Simulate {
         };
         // A store knows which steps it has, and cannot be finished without all.
         let has_saved = self.keeping.has_saved();
-        let can_spare = |step: usize, job: &JobName, layout: &Layout| {
-            if let JobName::Number(job) = job {
-                known.borrow_mut()[step] = KnownAs::Job(*job);
-            }
+        let can_spare = |step: usize, job: u64, layout: &Layout| {
+            known.borrow_mut()[step] = KnownAs::Job(job);
             destination.is_some() || has_saved(&step.to_string(), job, content(layout, &plan))
         };
         client.simulate(&model, &plan, self.keeping.afterwards(self.here), warn, can_spare, hear).await?;

@@ -10,7 +10,7 @@ use std::{
 };
 
 use freewheel_protocol::{
-    Commission, Config, Input, Lineage, Output, Refusal, Reply, Request, RequestId, RunningSeries, Task, Worker,
+    Chore, Commission, Config, Input, Lineage, Output, Refusal, Reply, Request, RequestId, Task, Worker,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -37,7 +37,6 @@ pub enum Command {
         patience: Duration,
         reply: oneshot::Sender<Result<Reply, Refusal>>,
     },
-    RunningSeries(oneshot::Sender<Vec<RunningSeries>>),
     /// From a computing thread that has left it to the protocol's.
     Collect(Finished),
     /// A computing thread has left something to do.
@@ -90,6 +89,7 @@ pub fn launch(
 ) -> Result<Handle> {
     let (services, threads) = (Arc::new(services), Arc::default());
     let (commands, life) = (mpsc::unbounded_channel(), watch::channel(Life::Working));
+    let chores = tokio::sync::watch::channel(Arc::default());
     let commissions = mpsc::channel(WAITING_COMMISSIONS);
     let driver = Arc::new_cyclic(|driver: &Weak<Mutex<Driver>>| {
         let (driver, runtime, mail) = (driver.clone(), thread.runtime.clone(), commands.0.clone());
@@ -115,6 +115,7 @@ pub fn launch(
             requests_made: 0,
             life: life.0,
             commissions: commissions.0,
+            chores: chores.0,
         })
     });
     driver.lock().unwrap().compute.resize(config.threads)?;
@@ -130,6 +131,7 @@ pub fn launch(
         thread,
         witnessed: 0.into(),
         commissions: commissions.1.into(),
+        chores: chores.1,
         threads,
     })))
 }
@@ -150,6 +152,7 @@ struct Driver {
     requests_made: u64,
     life: watch::Sender<Life>,
     commissions: mpsc::Sender<Commission>,
+    chores: tokio::sync::watch::Sender<Arc<[Chore]>>,
 }
 
 async fn drive(driver: Arc<Mutex<Driver>>, mut inbox: Inbox, mut commands: mpsc::UnboundedReceiver<Command>) {
@@ -273,7 +276,6 @@ impl Driver {
                 self.replies.insert(id, reply);
                 self.handle(Input::Request { id, request: *request, patience });
             }
-            Command::RunningSeries(reply) => drop(reply.send(self.worker.running_series())),
             Command::Collect(finished) => self.collect(finished),
             Command::Look => {}
             Command::Drain => self.handle(Input::Drain),
@@ -300,6 +302,7 @@ impl Driver {
             Output::Recheck(name) => detach(async move { services.shelf.recheck(name).await }),
             Output::Copy { name, to } => detach(async move { services.offer(to, name, None).await }),
             Output::Delete(name) => detach(services.shelf.delete(name)),
+            Output::Chores(chores) => drop(self.chores.send(chores)),
             Output::Commission(commission) => drop(self.commissions.try_send(commission)),
             Output::Remember(lineage) => {
                 services.shelf.remember(lineage).unwrap_or_else(|error| self.obey(Command::Fail(error)));

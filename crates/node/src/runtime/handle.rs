@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use freewheel_model::Hash;
 use freewheel_protocol::{
-    BlobName, Catalog, Commission, Config, Outcome, Refusal, Registration, Reply, Request, RunningSeries, Transaction,
+    BlobName, Catalog, Chore, Commission, Config, Outcome, Refusal, Registration, Reply, Request, Transaction,
     WorkerId, keys,
 };
 use tokio::{
@@ -50,6 +50,7 @@ pub(super) struct Running {
     pub witnessed: AtomicU64,
     pub threads: Arc<AtomicUsize>,
     pub commissions: Mutex<mpsc::Receiver<Commission>>,
+    pub chores: tokio::sync::watch::Receiver<Arc<[Chore]>>,
 }
 
 impl Handle {
@@ -95,11 +96,9 @@ impl Handle {
         self.0.commissions.lock().await.recv().await
     }
 
-    /// If this worker is the coordinator, the series that are running. No other worker is asked.
-    pub async fn running_series(&self) -> Vec<RunningSeries> {
-        let (reply, replied) = oneshot::channel();
-        self.0.commands.send(Command::RunningSeries(reply)).ok();
-        replied.await.unwrap_or_default()
+    /// What this worker wants done for the series that it conducts, while it is the coordinator.
+    pub fn chores(&self) -> tokio::sync::watch::Receiver<Arc<[Chore]>> {
+        self.0.chores.clone()
     }
 
     /// The records under these key prefixes, read linearizably and all at one revision.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, JobRecord, ModelId};
+use crate::{Catalog, JobRecord, ModelId, ModelRecord, SeriesId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -36,6 +36,16 @@ pub enum Difference {
 }
 
 impl Derivation {
+    /// What the models that are made for a series call it.
+    pub fn owner_named(series: SeriesId) -> String {
+        format!("series {series}")
+    }
+
+    /// Its owner, unless that was a series which a client of format 6 or earlier ran by itself.
+    pub fn series(&self) -> Option<SeriesId> {
+        self.owner.as_ref()?.strip_prefix("series ")?.parse().ok().map(SeriesId)
+    }
+
     /// The model as whose its jobs count, for `keep_last` and for a start from the last job, if that is not itself.
     ///
     /// Other wells are only another right-hand side to the user, who cannot tell when they need rows of their own.
@@ -45,7 +55,18 @@ impl Derivation {
     }
 }
 
+impl ModelRecord {
+    /// The series that owns it.
+    pub fn series(&self) -> Option<SeriesId> {
+        self.derivation.as_ref()?.series()
+    }
+}
+
 impl Catalog {
+    pub(crate) fn models_of(&self, series: SeriesId) -> impl Iterator<Item = ModelId> {
+        self.models.values().filter(move |model| model.series() == Some(series)).map(|model| model.id)
+    }
+
     /// Whether the job is a time step of any kind, and so cannot do without its guess: that is its past, and all that
     /// tells the level of a part that stores no water.
     pub(crate) fn is_step_from_its_guess(&self, job: &JobRecord) -> bool {

@@ -37,7 +37,11 @@ impl ArchiveIndex {
     }
 
     pub(crate) fn contains(&self, id: JobId) -> bool {
-        self.jobs().rev().any(|job| job.id == id)
+        self.get(id).is_some()
+    }
+
+    pub(crate) fn get(&self, id: JobId) -> Option<&ArchivedJob> {
+        self.jobs().rfind(|job| job.id == id)
     }
 
     pub fn with_key(&self, key: &str) -> Option<JobId> {

@@ -39,10 +39,10 @@ impl Catalog {
             if old.zip(new).is_some_and(|(old, new)| Arc::ptr_eq(old, new)) {
                 continue;
             }
-            writes.extend(old.filter(|old| !old.spec.is_chain && new.is_none()).map(|_| (keys::plan(id), None)));
+            writes.extend(old.filter(|old| old.spec.is_batch() && new.is_none()).map(|_| (keys::plan(id), None)));
             let old = old.filter(|_| !before.unpaged.contains(&id));
             let [old_head, new_head] =
-                [old, new].map(|series| series.map(|it| (&it.spec, it.state, &it.note, it.moved_to)));
+                [old, new].map(|series| series.map(|it| (&it.spec, it.state, &it.note, it.moved_to, it.is_awaited)));
             if new.is_none() || old_head != new_head {
                 let head = new.map(|series| json(&SeriesRecord { members: Vec::new(), ..SeriesRecord::clone(series) }));
                 writes.push((keys::series(id), head));
@@ -70,7 +70,7 @@ impl SeriesRecord {
     /// The most that storing all of it takes.
     pub(crate) fn most_stored_bytes(&self) -> usize {
         const MOST_ROW_BYTES: usize = 52;
-        self.spec.plan.len() + MOST_ROW_BYTES * self.members.iter().flatten().count()
+        2 * self.spec.plan.len() + self.spec.inputs.len() + MOST_ROW_BYTES * self.members.iter().flatten().count()
     }
 }
 
@@ -92,11 +92,20 @@ mod tests {
             is_chain: true,
             start: None,
             method: None,
-            spared: Vec::new(),
+            conduct: None,
+            inputs: String::new(),
         };
         let member = |at| Member { job: JobId(at as u64 + 1), outcome, is_deleted: false, has_extract: false };
         let members = (0..length as usize).map(|at| (at < certified).then(|| member(at))).collect();
-        SeriesRecord { id: ID, spec, state: SeriesState::Running, note: None, members, moved_to: None }
+        SeriesRecord {
+            id: ID,
+            spec,
+            state: SeriesState::Running,
+            note: None,
+            members,
+            moved_to: None,
+            is_awaited: false,
+        }
     }
 
     /// Writes as a coordinator does, checks what is read back, and returns how many bytes were written.

@@ -36,7 +36,9 @@ pub use records::{
     ModelRecord, Registration, Report,
 };
 use serde::Serialize;
-pub use series::{Member, Membership, RunningSeries, SeriesRecord, SeriesSpec, SeriesState, Start};
+pub use series::{
+    Conduct, Keep, Making, Member, MemberInput, Membership, SeriesRecord, SeriesSpec, SeriesState, Start,
+};
 pub use tombstones::{Change, KeyDigest, Tombstone};
 
 use crate::{DatasetId, Entry, JobId, ModelId, SeriesId};

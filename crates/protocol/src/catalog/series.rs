@@ -4,12 +4,15 @@
 //! acknowledges a member fills its place, and the write that ends it notes the outcome there. So no member is lost or
 //! solved twice, even after its job has been deleted.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
 use freewheel_iteration::Method;
 use serde::{Deserialize, Serialize};
 
-use crate::{JobId, JobState, ModelId, SeriesId};
+use crate::{JobId, JobState, ModelId, SeriesId, SeriesNews};
+
+/// A reader is told of so many members at a time.
+const MOST_NEWS: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SeriesRecord {
@@ -23,16 +26,9 @@ pub struct SeriesRecord {
     /// The twin of its model on which a batch goes on, since a site went away during this attempt.
     #[serde(default)]
     pub moved_to: Option<ModelId>,
-}
-
-/// What the coordinator tells whoever submits the members of a series.
-#[derive(Clone, Debug)]
-pub struct RunningSeries {
-    pub record: Arc<SeriesRecord>,
-    /// The members of a batch that lack blocks. Submitting one again restores its own, or moves it after its batch.
-    pub paused: Vec<u32>,
-    /// If it is waiting for an absent site: which, and what can be done.
-    pub obstacle: Option<String>,
+    /// Whoever began this attempt has yet to read it to its end.
+    #[serde(default)]
+    pub is_awaited: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,21 +44,65 @@ pub struct SeriesSpec {
     pub length: u32,
     /// Whether each member after the first is a time step from the result of the one before.
     pub is_chain: bool,
-    /// What the plan of a batch has all members start from.
+    /// What the members of a batch start from, or the first step of a chain. It is fixed when the series is begun.
     #[serde(default)]
     pub start: Option<Start>,
     /// The method that the plan of a batch asks for, which a twin may have no room for.
     #[serde(default)]
     pub method: Option<Method>,
-    /// The members of a batch that this attempt need not solve, since their answers are kept elsewhere. It is not recorded.
+    /// Up to format 6 it was not recorded.
     #[serde(default)]
-    pub spared: Vec<u32>,
+    pub conduct: Option<Conduct>,
+    /// The API's account of the data that a simulation reads, by which it can grow. The protocol never reads it.
+    #[serde(default)]
+    pub inputs: String,
+}
+
+/// All that the coordinator must know of a plan.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Conduct {
+    pub making: Making,
+    /// How many members may be unfinished at once.
+    pub window: u32,
+    /// Each scenario of a batch is so many members in a row, which are its time steps.
+    pub steps: u32,
+    pub keep: Keep,
+    /// Whether a member counts against the window until its reader has discarded it, so that results never pile up.
+    pub is_paced: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Making {
+    /// A member needs no other to be made. The blocks of a time step add the water of its past by themselves.
+    Ahead,
+    /// Each step is made from the certified result before it.
+    InTurn,
+    /// The same, but by a client, since the workers cannot read its data.
+    Sent,
+}
+
+/// What stays of the members that have ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Keep {
+    All,
+    /// These, and the latest.
+    Steps(BTreeSet<u32>),
+    Extracts,
+}
+
+/// The result that a member starts from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MemberInput {
+    Origin(Option<JobId>),
+    Member(u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Start {
     pub job: JobId,
-    /// Whether their tolerance is relative to the residual of its result. If not, that only saves time.
+    /// Whether it is the past of a step, or a tolerance is relative to its residual. If not, it only saves time.
     pub is_needed: bool,
 }
 
@@ -97,22 +137,77 @@ pub struct Membership {
     pub index: u32,
 }
 
+impl Membership {
+    /// The place and the attempt that a job's key names.
+    pub fn of_key(key: &str) -> Option<(Self, u32)> {
+        let ["series", series, attempt, "member", index] = Vec::from_iter(key.split('-'))[..] else { return None };
+        Some((Self { series: SeriesId(series.parse().ok()?), index: index.parse().ok()? }, attempt.parse().ok()?))
+    }
+
+    /// That of the job which this attempt submits.
+    pub fn key(self, attempt: u32) -> String {
+        format!("series-{}-{attempt}-member-{}", self.series, self.index)
+    }
+}
+
+impl Start {
+    /// That of a job which is solved only for series to start from, by the hash of what it asks for.
+    pub fn key_of_an_origin(asked: freewheel_model::Hash) -> String {
+        format!("series-{asked:.32}")
+    }
+
+    /// A later try has a dot and its number after that.
+    pub fn is_key_of_an_origin(key: &str) -> bool {
+        let hash = key.strip_prefix("series-").and_then(|rest| rest.split('.').next());
+        hash.is_some_and(|hash| hash.len() == 32 && hash.bytes().all(|digit| digit.is_ascii_hexdigit()))
+    }
+}
+
 impl SeriesSpec {
     /// Keeps the record well within what one write to the store may hold.
     pub const MOST_MEMBERS: u32 = 20_000;
     pub const MOST_PLAN_BYTES: usize = 768 << 10;
     pub const MOST_EXTRACT_BYTES: usize = 64 << 10;
 
+    pub fn new(name: String, model: ModelId, plan: String, length: u32, is_chain: bool, conduct: Conduct) -> Self {
+        let (conduct, inputs) = (Some(conduct), String::new());
+        Self { name, attempt: 0, model, plan, length, is_chain, start: None, method: None, conduct, inputs }
+    }
+
     /// As the catalog has it.
     pub(crate) fn as_recorded(&self) -> Self {
-        let plan = if self.is_chain { self.plan.clone() } else { String::new() };
-        Self { name: self.name.clone(), plan, spared: Vec::new(), ..*self }
+        let plan = if self.is_batch() { String::new() } else { self.plan.clone() };
+        Self { name: self.name.clone(), plan, conduct: self.conduct.clone(), inputs: self.inputs.clone(), ..*self }
     }
 
     /// Whether the two ask for the same members, at whatever attempt.
     pub fn is_same_work(&self, other: &Self) -> bool {
-        // An earlier version did not record the start or the method, on which a batch's name depends anyway.
-        *self == Self { attempt: self.attempt, start: self.start, method: self.method, ..other.clone() }
+        let [own, theirs] = [self, other].map(|it| (&it.name, it.model, &it.plan, it.length, it.is_chain));
+        own == theirs
+    }
+
+    pub fn making(&self) -> Making {
+        self.conduct.as_ref().map_or(Making::Ahead, |conduct| conduct.making)
+    }
+
+    /// How many members in a row follow from each other.
+    pub fn steps(&self) -> u32 {
+        if self.is_chain { self.length } else { self.conduct.as_ref().map_or(1, |conduct| conduct.steps) }.max(1)
+    }
+
+    /// Whether its plan lists its members, as scenarios or as steps. Any other series is a simulation, and follows a store.
+    pub fn is_batch(&self) -> bool {
+        !self.is_chain || self.making() == Making::InTurn
+    }
+
+    /// Whether it stands still while no client follows it.
+    pub fn needs_its_client(&self) -> bool {
+        self.conduct.as_ref().is_some_and(|it| it.is_paced || it.making == Making::Sent)
+    }
+
+    /// Whether any extracts that it has are the answers that were asked for, and not just what a reader has left.
+    pub(crate) fn keeps_extracts(&self) -> bool {
+        self.conduct.as_ref().is_none_or(|conduct| conduct.keep == Keep::Extracts)
     }
 }
 
@@ -131,10 +226,41 @@ impl SeriesRecord {
         self.members.iter().map_while(|member| member.filter(Member::is_certified))
     }
 
-    /// The places that have no job, among the first `window` that have no outcome.
-    pub fn vacancies(&self, window: usize) -> impl Iterator<Item = u32> {
-        let open = (0..).zip(&self.members).filter(|(_, member)| member.is_none_or(|it| it.outcome.is_none()));
-        open.take(window).filter(|(_, member)| member.is_none()).map(|(index, _)| index)
+    pub fn input_of(&self, index: u32) -> MemberInput {
+        let before = index.checked_sub(1).filter(|_| !index.is_multiple_of(self.spec.steps()));
+        before.map_or(MemberInput::Origin(self.spec.start.map(|start| start.job)), MemberInput::Member)
+    }
+
+    pub fn key_of(&self, index: u32) -> String {
+        Membership { series: self.id, index }.key(self.spec.attempt)
+    }
+
+    /// The members from this one on of which nothing more will be known.
+    pub fn news(&self, from: u32) -> SeriesNews {
+        let state = if self.is_over() { self.state } else { SeriesState::Running };
+        let is_final = |it: Member| {
+            it.outcome.is_some()
+                && (it.has_extract || it.is_deleted || !self.spec.keeps_extracts() || self.spec.is_chain)
+        };
+        let members = self.members.iter().copied().skip(from as usize).take(MOST_NEWS);
+        let members = members.take_while(|it| state != SeriesState::Running || it.is_some_and(is_final)).collect();
+        SeriesNews { attempt: self.spec.attempt, state, note: self.note.clone(), members }
+    }
+
+    /// What its user calls it.
+    pub(crate) fn title(&self) -> String {
+        if self.spec.is_batch() { format!("batch {}", self.id) } else { self.spec.name.clone() }
+    }
+
+    pub(crate) fn has_all_outcomes(&self) -> bool {
+        self.members.iter().rev().all(|member| member.is_some_and(|it| it.outcome.is_some()))
+    }
+
+    /// Whether it is a finished batch of which nothing is left that its user asked to keep.
+    pub fn is_spent(&self) -> bool {
+        let is_gone =
+            |it: &Member| it.is_deleted && !(it.has_extract && (self.spec.keeps_extracts() || !it.is_certified()));
+        self.spec.is_batch() && self.state == SeriesState::Finished && self.members.iter().flatten().rev().all(is_gone)
     }
 
     /// Whether it has ended, and so has every job that it had.
@@ -147,13 +273,10 @@ impl Member {
     /// One that could not even be made into a job. No job has the number 0.
     pub const REFUSED: Self =
         Self { job: JobId(0), outcome: Some(JobState::NotCertified), is_deleted: true, has_extract: true };
-    /// One whose answer is [kept elsewhere](SeriesSpec::spared).
+    /// A time step of a scenario whose step before it has failed.
+    pub const UNREACHED: Self = Self { has_extract: false, ..Self::REFUSED };
+    /// One whose answer is [kept elsewhere](crate::SeriesRequest::spared).
     pub const SPARED: Self = Self { outcome: Some(JobState::Converged), has_extract: false, ..Self::REFUSED };
-
-    /// Whether it was certified, and its result or an extract of it is still there.
-    pub fn has_answer(&self) -> bool {
-        self.is_certified() && (!self.is_deleted || self.has_extract)
-    }
 
     pub fn is_certified(&self) -> bool {
         self.outcome == Some(JobState::Converged)

@@ -50,7 +50,7 @@ impl Change<'_> {
     }
 
     fn describe(self) -> String {
-        let series = |spec: &SeriesSpec| if spec.is_chain { spec.name.clone() } else { "this batch".into() };
+        let series = |spec: &SeriesSpec| if spec.is_batch() { "this batch".into() } else { spec.name.clone() };
         match self {
             Self::ModelDeleted(name) | Self::GalleryModelDeleted(name, _) => {
                 format!("a model called {name} has been deleted")

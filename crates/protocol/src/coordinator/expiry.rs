@@ -95,7 +95,7 @@ impl Coordinator {
         true
     }
 
-    fn counted_as(&self, model: ModelId) -> ModelId {
+    pub(super) fn counted_as(&self, model: ModelId) -> ModelId {
         let derivation = self.ledger.agreed.models.get(&model).and_then(|model| model.derivation.as_deref());
         derivation.and_then(Derivation::stands_in_for).unwrap_or(model)
     }

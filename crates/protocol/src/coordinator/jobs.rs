@@ -7,8 +7,7 @@ use super::{
     sites::Sites,
 };
 use crate::{
-    Catalog, DatasetId, Guess, JobId, JobRecord, JobSpec, JobState, ModelId, ModelRecord, Refusal, Reply, Rhs,
-    SeriesState, Time,
+    Catalog, DatasetId, Guess, JobId, JobRecord, JobSpec, JobState, ModelId, ModelRecord, Refusal, Reply, Rhs, Time,
 };
 
 impl Coordinator {
@@ -146,16 +145,7 @@ impl Coordinator {
         if job.is_some_and(|job| !job.state.has_ended()) {
             return Err(Refusal::Conflict(format!("job {id} has not ended; cancel it first")));
         }
-        let chain = job.and_then(|job| self.chain_that_needs(job));
-        if let Some(chain) = chain.filter(|chain| chain.state == SeriesState::Running) {
-            return Err(Refusal::Conflict(format!("{} has yet to go on from job {id}", chain.spec.name)));
-        }
-        if let Some(batch) = self.batch_that_needs(id) {
-            return Err(Refusal::Conflict(format!(
-                "the `reduction` of batch {} is measured from job {id}; wait for that batch to end, or cancel it",
-                batch.id
-            )));
-        }
+        self.check_unneeded(id)?;
         let has = |catalog: &Catalog| catalog.jobs.contains_key(&id) || catalog.archive.contains(id);
         if has(&self.ledger.wanted) {
             // A member's place tells a late repeat by itself.

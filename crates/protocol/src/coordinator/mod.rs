@@ -9,7 +9,6 @@
 mod admission;
 mod anticipation;
 mod archiving;
-mod batches;
 mod calling;
 mod conclusion;
 mod drafts;
@@ -45,14 +44,14 @@ use ledger::Ledger;
 use queue::Crowding;
 use requests::Waiting;
 use run::Run;
+use series::Conductor;
 use sites::{LastWell, Sites};
 use tombstones::Burials;
 use tracks::Tracks;
 use trust::Trust;
 
 use crate::{
-    Catalog, Config, Incarnation, JobId, Outcome, Refusal, Reply, RequestId, SeriesId, Term, Time, TransactionId,
-    WorkerId,
+    Catalog, Config, Incarnation, JobId, Outcome, Refusal, Reply, RequestId, Term, Time, TransactionId, WorkerId,
     post::{Errand, Post},
     worker::{Directory, Outputs},
 };
@@ -84,8 +83,7 @@ pub(crate) struct Coordinator {
     tracks: Tracks,
     crowding: Crowding,
     expiry: Expiry,
-    /// Those that wait for an absent site, each with advice.
-    stranded_series: BTreeMap<SeriesId, String>,
+    conductor: Conductor,
 }
 
 impl Coordinator {
@@ -113,7 +111,7 @@ impl Coordinator {
             tracks: Tracks::default(),
             crowding: Crowding::default(),
             expiry: Expiry::default(),
-            stranded_series: BTreeMap::new(),
+            conductor: Conductor::default(),
         }
     }
 
@@ -148,8 +146,9 @@ impl Coordinator {
             self.tend_runs(now, &sites);
             self.tend_series();
         }
+        self.conduct_series(now);
         self.expire_results(now);
-        self.forget_empty_batches();
+        self.forget_spent_batches();
         self.sweep_tombstones(now);
         self.archive_old_jobs(now, &sites);
         self.dispel_doubts(directory, post);

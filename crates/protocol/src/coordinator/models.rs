@@ -12,7 +12,8 @@ use super::{
     sites::Sites,
 };
 use crate::{
-    Change, DatasetId, Derivation, MAX_BLOCKS, Manifest, ModelId, ModelRecord, Refusal, Reply, SeriesRecord, Time,
+    Change, DatasetId, Derivation, MAX_BLOCKS, Manifest, ModelId, ModelRecord, Refusal, Reply, SeriesRecord,
+    SeriesState, Time,
 };
 
 impl Coordinator {
@@ -39,6 +40,11 @@ impl Coordinator {
             return Err(Refusal::Invalid(format!(
                 "the layout has blocks at site {site}, which has never had a worker"
             )));
+        }
+        if let Some(owner) = derivation.as_ref().and_then(|it| it.series())
+            && !self.series(owner).is_ok_and(|series| series.state == SeriesState::Running)
+        {
+            return Err(Refusal::Conflict(format!("series {owner} has ended, and needs no more models")));
         }
         sites.check_presence(layout)?;
         let is_same = |other_layout: &Layout, other_gallery: &Option<Gallery>| {
@@ -147,22 +153,27 @@ impl Coordinator {
                 job.id
             )));
         }
-        let has_answers =
-            |batch: &SeriesRecord| !batch.is_over() || batch.members.iter().flatten().any(|it| it.has_extract);
-        let mut batches = self.ledger.wanted.series.values().filter(|it| it.spec.model == id && !it.spec.is_chain);
+        let is_at_work = |it: &SeriesRecord| match it.spec.needs_its_client() {
+            true => it.members.iter().flatten().any(|member| member.outcome.is_none()),
+            false => !it.is_over(),
+        };
+        let has_answers = |it: &SeriesRecord| {
+            is_at_work(it) || it.spec.keeps_extracts() && it.members.iter().flatten().any(|it| it.has_extract)
+        };
+        let mut batches = self.ledger.wanted.series.values().filter(|it| it.spec.model == id && it.spec.is_batch());
         let moved = || self.ledger.wanted.series.values().find(|it| it.moved_to == Some(id) && !it.is_over());
         if let Some(batch) = batches.find(|batch| has_answers(batch)).or_else(moved) {
             return Err(Refusal::Conflict(format!("batch {} uses this model; delete it first", batch.id)));
         }
         // A simulation's steps may all be on models that were derived from this one.
-        if self.ledger.wanted.series.values().any(|it| it.spec.model == id && !it.is_over()) {
+        if self.ledger.wanted.series.values().any(|it| it.spec.model == id && is_at_work(it)) {
             return Err(Refusal::Conflict(format!(
                 "a simulation uses this model; cancel it first, with `freewheel simulations --cancel {id}`"
             )));
         }
         for series in Vec::from_iter(self.ledger.wanted.series.values().filter(|it| it.spec.model == id).cloned()) {
             // There may be more of them than one write can delete.
-            if !self.ledger.has_room() {
+            if !(self.drop_extracts(series.id, |_| true) && self.ledger.has_room()) {
                 return Ok(None);
             }
             self.ledger.delete_series(series.id);

@@ -52,7 +52,8 @@ impl Coordinator {
     /// Whether it could go on without its site, given its own vectors. It cannot if its equations or its tolerance depend on
     /// all of an earlier result. The first step of a chain stays with the others.
     pub(super) fn may_move(&self, job: &JobRecord) -> bool {
-        let is_of_a_chain = self.place_of(job).is_some_and(|(series, _)| series.spec.is_chain);
+        let is_of_a_chain =
+            self.place_of(job).is_some_and(|(series, _)| series.spec.is_chain || series.spec.steps() > 1);
         let is_step = self.ledger.wanted.is_step_from_its_guess(job);
         let needs_a_result = is_step || job.from_job.is_some() && job.needs_its_guess();
         !(job.state.has_ended() || is_of_a_chain || needs_a_result)

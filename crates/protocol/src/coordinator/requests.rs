@@ -41,7 +41,7 @@ impl Coordinator {
             let request = waiting.errand.request.as_ref().expect("only requests wait");
             let is_current = self.ledger.writes_confirmed > waiting.writes_before;
             let is_new_work =
-                matches!(request, Request::BeginLoad { .. } | Request::Submit(_) | Request::BeginSeries { .. });
+                matches!(request, Request::BeginLoad { .. } | Request::Submit(_) | Request::BeginSeries(_));
             if let Some((_, refusal)) = refused.iter().find(|(refused, _)| refused == request) {
                 waiting.reply.get_or_insert(Err(refusal.clone()));
             } else if is_new_work && !is_current && self.ledger.check_room_in_store().is_err() {
@@ -63,6 +63,8 @@ impl Coordinator {
             let is_timeless = matches!(
                 request,
                 Request::Watch { .. }
+                    | Request::WatchSeries { .. }
+                    | Request::EndChore { .. }
                     | Request::Witness(_)
                     | Request::Cluster
                     | Request::Losses { .. }
@@ -133,14 +135,13 @@ impl Coordinator {
             Request::Cancel(job) => self.cancel(*job),
             Request::DeleteUnclaimed { follows } => self.delete_unclaimed(*follows),
             Request::DeleteJob(job) => self.delete_job(*job),
-            Request::NoteMember { member, attempt, job, extract } => {
-                self.note_extract(*member, *attempt, *job, extract)
-            }
+            Request::BeginSeries(request) => self.begin_series(request),
+            Request::WatchSeries { series, attempt, from } => self.watch_series(*series, *attempt, *from),
+            Request::EndChore { series, chore, outcome } => self.hear_of_chore(now, *series, *chore, outcome),
+            Request::DiscardMember { member, job, extract } => self.discard_member(*member, *job, extract.as_deref()),
+            Request::Collected { series, attempt, discards } => self.note_collection(*series, *attempt, *discards),
+            Request::CancelSeries { series, attempt } => self.cancel_series(*series, *attempt),
             Request::DeleteBatch(series) => self.delete_batch(*series),
-            Request::BeginSeries { spec, follows } => self.begin_series(spec, *follows),
-            Request::UpdateSeries { series, attempt, state, note } => {
-                self.update_series(*series, *attempt, *state, note)
-            }
             Request::Witness(count) => Ok((sites.witnessed() >= *count).then_some(Reply::Done)),
             Request::Cluster => {
                 // The first is the one whose blocks the leads tell of.

@@ -46,6 +46,8 @@ struct Running {
     host: Host,
     lead: Option<Lead>,
     coordinator: Option<Coordinator>,
+    /// As its driver was last told them.
+    chores: Arc<[crate::Chore]>,
 
     directory: Directory,
     lead_seat: Seat,
@@ -119,12 +121,6 @@ impl Worker {
         }
     }
 
-    /// The series that are running, as they have been committed, if this worker is the coordinator.
-    pub fn running_series(&self) -> Vec<crate::RunningSeries> {
-        let Stage::Running(running) = &self.0 else { return Vec::new() };
-        running.coordinator.as_ref().map_or_else(Vec::new, Coordinator::running_series)
-    }
-
     /// The jobs that have a run, acknowledged or not, if this worker is the coordinator.
     pub fn jobs_with_runs(&self) -> Vec<crate::JobRecord> {
         let Stage::Running(running) = &self.0 else { return Vec::new() };
@@ -161,6 +157,7 @@ impl Running {
             host: std::mem::replace(&mut start.host, Host::new(&config, Vec::new(), Lineage::default())),
             lead: None,
             coordinator: None,
+            chores: Arc::default(),
             directory: Directory::default(),
             lead_seat: Seat::new(keys::lead_seat(&config.site)),
             coordinator_seat: Seat::new(keys::COORDINATOR_SEAT.into()),
@@ -253,6 +250,11 @@ impl Running {
             for errand in coordinator.poll(now, &self.directory, &mut self.post, &mut self.out) {
                 self.pass_on(now, errand);
             }
+        }
+        let chores = self.coordinator.iter().flat_map(Coordinator::chores);
+        if !chores.clone().map(|chore| chore.id).eq(self.chores.iter().map(|chore| chore.id)) {
+            self.chores = chores.cloned().collect();
+            self.out.push(Output::Chores(self.chores.clone()));
         }
     }
 

@@ -201,9 +201,10 @@ impl Auditor {
             removed.retain(|key| *key != keys::job(id));
             self.count("jobs archived");
         }
-        removed.iter().try_for_each(|key| self.judge_removal(key))?;
         entries.extend(world.store.contents.read(keys::SERIES));
         let written = Catalog::decode(&entries).map_err(|error| Promise::Durable.broken(error.to_string()))?;
+        self.allow_for_series(&written, world);
+        removed.iter().try_for_each(|key| self.judge_removal(key))?;
         self.filed.retain(|dataset| !written.manifests.contains_key(dataset));
         self.catalog.manifests.extend(written.manifests);
         self.catalog.models.extend(written.models.clone());
@@ -228,7 +229,9 @@ impl Auditor {
             self.amplified_at.entry(model.id).or_insert(world.now);
         }
         self.judge_queue(&started, world)?;
-        self.catalog.series.values().try_for_each(|series| self.judge_series(series))?;
+        self.catalog.series.values().try_for_each(|series| self.judge_series(series, world))?;
+        let orphan = self.catalog.jobs.values().find(|job| !self.catalog.models.contains_key(&job.model));
+        require!(Durable, orphan.is_none(), "job {:?} has lost its model", orphan.map(|job| job.id));
         self.judge_filing(&removed, world)?;
         let deletions =
             Catalog::decode(&world.store.contents.read(keys::DELETIONS)).expect("they can be read").deletions;
@@ -241,13 +244,12 @@ impl Auditor {
 
     fn judge_removal(&mut self, key: &str) -> Result<(), Breach> {
         let (kind, number) = key.split_at(key.rfind('/').map_or(0, |slash| slash + 1));
-        let mut number = number.parse().expect("only numbered entries are removed");
+        let number = number.parse().expect("only numbered entries are removed");
         match kind {
             keys::MANIFESTS => drop(self.filed.insert(DatasetId(number))),
             keys::JOBS | keys::ARCHIVED_JOBS => drop(self.catalog.jobs.remove(&JobId(number))),
-            keys::TOMBSTONES | keys::DELETIONS => return Ok(()),
-            // It goes with its model.
-            keys::SERIES => number = self.catalog.series.remove(&SeriesId(number)).map_or(0, |it| it.spec.model.0),
+            keys::TOMBSTONES | keys::DELETIONS | keys::PLANS | keys::EXTRACTS => return Ok(()),
+            keys::SERIES => return self.judge_removal_of_series(SeriesId(number)),
             _ => drop(self.catalog.models.remove(&ModelId(number))),
         }
         require!(Durable, kind == keys::MANIFESTS || self.deleted.contains(&number), "{key} was removed unasked");
@@ -287,7 +289,7 @@ impl Auditor {
                 let residual = job.report.map(|report| report.residual.relative());
                 format!("job {id} is {state:?} by {method}, at a residual of {residual:?}: {message:?}")
             }
-            None => "no job is running and the story has not ended".into(),
+            None => format!("no job is running and the story has not ended; the series are {:?}", self.catalog.series),
         }
     }
 }

@@ -12,8 +12,8 @@ use std::{
 use bytes::Bytes;
 use freewheel_model::{Forcing, Hash, Slab};
 use freewheel_protocol::{
-    BlobName, ClusterView, Dataset, DatasetId, Guess, JobId, JobOptions, JobRecord, JobSpec, JobState, Manifest,
-    Membership, ModelId, Refusal, Reply, Request, Rhs, SeriesRecord, SeriesSpec, SeriesState, Upload,
+    BlobName, ClusterView, Dataset, DatasetId, Derivation, Guess, JobId, JobOptions, JobRecord, JobSpec, JobState,
+    Manifest, Membership, ModelId, Refusal, Reply, Request, Rhs, Upload,
 };
 use futures::future::{Either, select};
 pub use problem::Problem;
@@ -93,6 +93,14 @@ impl Client {
     }
 
     pub async fn load(&self, problem: &Rc<Problem>) -> Result<ModelId, Breach> {
+        self.try_to_load(problem, None).await?.map_err(|refusal| unexpected("a load", Err(refusal)))
+    }
+
+    pub(crate) async fn try_to_load(
+        &self,
+        problem: &Rc<Problem>,
+        derivation: Option<Arc<Derivation>>,
+    ) -> Result<Result<ModelId, Refusal>, Breach> {
         self.simulation.auditor().expect_model(problem, self.simulation.now());
         let (Problem { name, layout, gallery, .. }, asked_at) = (&**problem, self.simulation.now());
         let follows = Some(self.simulation.world().store.version());
@@ -102,11 +110,12 @@ impl Client {
                 name: name.clone(),
                 layout: layout.clone(),
                 gallery: gallery.clone(),
-                derivation: None,
+                derivation: derivation.clone(),
                 follows,
             };
             let (model, rows, rhs) = match self.ask(begin).await? {
                 Ok(Reply::Loading { model, rows, rhs }) => (model, rows, rhs),
+                Err(refusal) => return Ok(Err(refusal)),
                 other => return Err(unexpected("a load", other)),
             };
             let mut uploaded = None;
@@ -115,9 +124,15 @@ impl Client {
                 uploaded = Some((rows, self.upload(problem, rhs, problem.vector_blobs(&problem.rhs, true)).await?));
             }
             match self.ask_once(Request::FinishLoad { model, uploaded }).await? {
+                // Its series may delete it at any moment.
+                Ok(Reply::Model(record))
+                    if derivation.is_some() && !self.simulation.auditor().catalog.models.contains_key(&record.id) =>
+                {
+                    return Ok(Ok(record.id));
+                }
                 Ok(Reply::Model(record)) => {
                     let world = self.simulation.world();
-                    return self.simulation.auditor().judge_load(record.id, asked_at, &world).map(|()| record.id);
+                    return self.simulation.auditor().judge_load(record.id, asked_at, &world).map(|()| Ok(record.id));
                 }
                 Err(Refusal::Unavailable | Refusal::UploadExpired | Refusal::Storage(_)) => {}
                 other => return Err(unexpected("the end of a load", other)),
@@ -146,11 +161,37 @@ impl Client {
         self.simulation.auditor().expect_job(order, self.simulation.now());
         let mut manifest = None;
         loop {
-            match self.ask_once(Request::Submit(self.specify(model, order, manifest.clone()).await?)).await? {
+            let spec = self.specify(model, order, manifest.clone()).await?;
+            match self.ask_once(Request::Submit(spec.map_err(|refusal| unexpected("an upload", Err(refusal)))?)).await?
+            {
                 Ok(Reply::Job(job)) => return Ok(Ok(*job)),
                 Err(Refusal::ManifestWanted(guess)) => manifest = self.filed_manifest(&order.problem, guess).await?,
                 Err(Refusal::Unavailable | Refusal::UploadExpired) => {}
                 Err(Refusal::Storage(_)) => _ = self.load(&order.problem).await?,
+                Err(refusal) => return Ok(Err(refusal)),
+                other => return Err(unexpected("a submission", other)),
+            }
+        }
+    }
+
+    /// One try. A time step may be told its past, instead of waiting for it.
+    pub(crate) async fn submit_member(
+        &self,
+        model: ModelId,
+        order: &Rc<Order>,
+        from_job: Option<JobId>,
+    ) -> Result<Result<JobRecord, Refusal>, Breach> {
+        self.simulation.auditor().expect_job(order, self.simulation.now());
+        let mut manifest = None;
+        loop {
+            let mut spec = match self.specify(model, order, None).await? {
+                Ok(spec) => spec,
+                Err(refusal) => return Ok(Err(refusal)),
+            };
+            spec.guess = from_job.map_or(spec.guess, |job| Guess::Result { job, manifest: manifest.take() });
+            match self.ask_once(Request::Submit(spec)).await? {
+                Ok(Reply::Job(job)) => return Ok(Ok(*job)),
+                Err(Refusal::ManifestWanted(guess)) => manifest = self.filed_manifest(&order.problem, guess).await?,
                 Err(refusal) => return Ok(Err(refusal)),
                 other => return Err(unexpected("a submission", other)),
             }
@@ -175,25 +216,40 @@ impl Client {
     }
 
     /// Uploads whatever vectors the order has.
-    async fn specify(&self, model: ModelId, order: &Order, manifest: Option<Manifest>) -> Result<JobSpec, Breach> {
+    async fn specify(
+        &self,
+        model: ModelId,
+        order: &Order,
+        manifest: Option<Manifest>,
+    ) -> Result<Result<JobSpec, Refusal>, Breach> {
         let (Order { key, problem, member, .. }, mut spec) = (order, order.plain_spec(model));
         let upload = async |vector: &[f64], is_rhs| {
             let dataset = match self.ask(Request::BeginUpload { key: key.clone(), model }).await? {
                 Ok(Reply::Uploads { rhs, guess }) => [guess, rhs][usize::from(is_rhs)],
+                Err(refusal) => return Ok(Err(refusal)),
                 other => return Err(unexpected("an upload", other)),
             };
-            Ok(Upload { dataset, manifest: self.upload(problem, dataset, problem.vector_blobs(vector, is_rhs)).await? })
+            Ok(Ok(Upload {
+                dataset,
+                manifest: self.upload(problem, dataset, problem.vector_blobs(vector, is_rhs)).await?,
+            }))
         };
         self.anticipate(model, order);
         match &order.rhs {
-            Source::File(vector) => spec.rhs = Rhs::Uploaded(upload(vector, true).await?),
+            Source::File(vector) => match upload(vector, true).await? {
+                Ok(upload) => spec.rhs = Rhs::Uploaded(upload),
+                Err(refusal) => return Ok(Err(refusal)),
+            },
             Source::Night(night) => {
                 spec.rhs = Rhs::Gallery(problem.on_night(*night).expect("it is from the gallery").0)
             }
             _ => {}
         }
         match &order.guess {
-            Source::File(vector) => spec.guess = Guess::Uploaded(upload(vector, false).await?),
+            Source::File(vector) => match upload(vector, false).await? {
+                Ok(upload) => spec.guess = Guess::Uploaded(upload),
+                Err(refusal) => return Ok(Err(refusal)),
+            },
             Source::ResultOf(job) => spec.guess = Guess::Result { job: *job, manifest },
             Source::Predecessor => {
                 let (Rhs::Uploaded(forcing), Some(member)) = (spec.rhs, member) else { panic!("a step has both") };
@@ -201,7 +257,7 @@ impl Client {
             }
             _ => {}
         }
-        Ok(spec)
+        Ok(Ok(spec))
     }
 
     /// Most right-hand sides that are sent stand for nights, whose recipes go ahead of them. Some of those make another vector.
@@ -291,7 +347,7 @@ impl Client {
     }
 
     /// Whether some block of it is on no disk any more. That takes more faults than the promises allow.
-    fn is_destroyed(&self, vector: Dataset) -> bool {
+    pub(crate) fn is_destroyed(&self, vector: Dataset) -> bool {
         let (names, world) = (self.simulation.auditor().names(vector.id), self.simulation.world());
         names.iter().any(|name| !world.nodes().any(|node| world[node].disk.synced.contains_key(name)))
     }
@@ -319,22 +375,6 @@ impl Client {
                 Err(Refusal::Stale(_)) => {}
                 other => return Err(unexpected("the deletion of what is unclaimed", other)),
             }
-        }
-    }
-
-    pub async fn begin_series(&self, spec: &SeriesSpec) -> Result<Arc<SeriesRecord>, Breach> {
-        let follows = Some(self.simulation.world().store.version());
-        match self.ask(Request::BeginSeries { spec: spec.clone(), follows }).await? {
-            Ok(Reply::Series(series)) if series.spec == *spec => Ok(series),
-            other => Err(unexpected("the start of a series", other)),
-        }
-    }
-
-    pub async fn end_series(&self, series: &SeriesRecord, state: SeriesState) -> Result<(), Breach> {
-        let request = Request::UpdateSeries { series: series.id, attempt: series.spec.attempt, state, note: None };
-        match self.ask(request).await? {
-            Ok(Reply::Series(series)) if series.is_over() && series.state == state => Ok(()),
-            other => Err(unexpected("the end of a series", other)),
         }
     }
 

@@ -110,6 +110,8 @@ pub(crate) enum Cue {
     Committed,
     /// A seat has changed hands.
     Elected,
+    /// A coordinator wants other chores done.
+    Chores,
 }
 
 enum Event {

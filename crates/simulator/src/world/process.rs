@@ -33,6 +33,7 @@ pub(super) struct Process {
     longest_rest: Duration,
     /// As they were last given, and when that was.
     vitals: (Vitals, Duration),
+    chores: std::sync::Arc<[freewheel_protocol::Chore]>,
 }
 
 struct Clock {
@@ -106,6 +107,7 @@ impl World {
             threads,
             longest_rest,
             vitals: (Vitals::default(), now),
+            chores: Default::default(),
         });
         let delay = self.dice.seconds(0.001, 0.05);
         self.wake(node, delay);
@@ -283,6 +285,10 @@ impl World {
         *vitals
     }
 
+    pub fn chores(&self, node: Node) -> std::sync::Arc<[freewheel_protocol::Chore]> {
+        self[node].process.as_ref().map(|process| process.chores.clone()).unwrap_or_default()
+    }
+
     fn carry_out(&mut self, node: Node, life: Life, output: Output) {
         let (now, slot) = (self.now, &mut self.slots[usize::from(node.0)]);
         let Some(process) = &mut slot.process else { return };
@@ -312,6 +318,10 @@ impl World {
                     let name = freewheel_protocol::BlobName { dataset, block, hash: freewheel_model::Hash::of(&bytes) };
                     self.upload(node, name, bytes, mirror.map(Node::of));
                 }
+            }
+            Output::Chores(chores) => {
+                process.chores = chores;
+                self.give(super::Cue::Chores);
             }
             Output::Delete(name) => self.delete(node, name),
             Output::Remember(lineage) if lineage.has_forked_from(&slot.disk.lineage) => {

@@ -2,16 +2,13 @@
 
 use std::{fs::File, path::PathBuf};
 
-use freewheel_api::{Afterwards, JobName, Progress, Reader, json::Job};
+use freewheel_api::{Afterwards, Progress, Reader, json::Job};
 use freewheel_layered::is_at_object_store;
 use freewheel_model::{Hash, VectorWriter, create_folder};
 use serde::{Deserialize, Serialize};
 
 use super::check_folder_name;
-use crate::{
-    commands::notes::Notes,
-    exit::{Context, Failure, Result},
-};
+use crate::exit::{Context, Failure, Result};
 
 #[derive(clap::Args)]
 pub struct Keeping {
@@ -24,15 +21,14 @@ pub struct Keeping {
     // was not measured, and no page of the journal is about the choice;
     // journal/bugs/B1-a-series-deleted-anothers-results.md says what it may delete.
     #[arg(long)]
-    discard: bool,
+    pub discard: bool,
 }
 
 /// Says whose result a file in the folder is, which its name cannot: another run may have written there too.
 #[derive(Serialize, Deserialize)]
 struct Receipt {
     job: u64,
-    key: String,
-    /// Tells the job from any of another cluster, which may have the same number and key.
+    /// Tells the job from any of another cluster, which may have the same number.
     content: Hash,
     file: Hash,
 }
@@ -70,26 +66,31 @@ impl Keeping {
     pub fn sign(&self, name: &str, job: &Job, content: Hash) -> Result<()> {
         let Some((path, receipts)) = self.file(name).zip(self.receipts()) else { return Ok(()) };
         let file = File::open(&path).and_then(Hash::of_stream).trying_to(format_args!("read {}", path.display()))?;
-        let receipt = Receipt { job: job.id, key: job.key.clone(), content, file };
-        receipts.add(&receipt).trying_to(format_args!("write {}", receipts.path.display()))
+        let receipt = Receipt { job: job.id, content, file };
+        let add = |mut file: File| {
+            // The line is begun, and not ended, so that it stands apart from one that was torn.
+            std::io::Write::write_all(&mut file, format!("\n{}", serde_json::json!(receipt)).as_bytes())?;
+            file.sync_data()
+        };
+        let added = File::options().create(true).append(true).open(&receipts).and_then(add);
+        added.trying_to(format_args!("write {}", receipts.display()))
     }
 
     /// Tells whether the folder has a job's result under some name, as it was signed for. So it does if there is no folder.
-    pub fn has_saved(&self) -> impl Fn(&str, &JobName, Hash) -> bool {
-        let receipts = self.receipts().map(|receipts| receipts.read()).unwrap_or_default();
+    pub fn has_saved(&self) -> impl Fn(&str, u64, Hash) -> bool {
+        let lines = self.receipts().and_then(|path| std::fs::read(path).ok()).unwrap_or_default();
+        let receipts =
+            lines.split(|&byte| byte == b'\n').filter_map(|line| serde_json::from_slice::<Receipt>(line).ok());
+        let files = std::collections::BTreeMap::from_iter(receipts.map(|it| ((it.job, it.content), it.file)));
         move |name, job, content| {
             let Some(path) = self.file(name) else { return true };
-            let is_its = |receipt: &&Receipt| match job {
-                JobName::Number(number) => receipt.job == *number,
-                JobName::Key(key) => receipt.key == *key,
-            };
-            let is_intact =
-                |receipt: &Receipt| File::open(path).and_then(Hash::of_stream).is_ok_and(|it| it == receipt.file);
-            receipts.iter().filter(|receipt| receipt.content == content).rfind(is_its).is_some_and(is_intact)
+            let is_intact = |&file: &Hash| File::open(path).and_then(Hash::of_stream).is_ok_and(|it| it == file);
+            files.get(&(job, content)).is_some_and(is_intact)
         }
     }
 
-    fn receipts(&self) -> Option<Notes<Receipt>> {
-        Some(Notes::at(self.out.as_ref()?.join(".freewheel-receipts")))
+    /// Lines of JSON that are only ever added to.
+    fn receipts(&self) -> Option<PathBuf> {
+        Some(self.out.as_ref()?.join(".freewheel-receipts"))
     }
 }

@@ -1,0 +1,159 @@
+//! Does the [chores](Chore) of this worker's coordinator: whatever a series needs that takes its plan.
+//!
+//! Nothing is decided here. The coordinator says when each is wanted, and what follows from its outcome.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use freewheel_node::containment::{Suspect, contain_future};
+use freewheel_protocol::{
+    Chore, ChoreFailure, ChoreOutcome, ChoreWork, Difference, Gravity, JobId, Membership, ModelId, Refusal, Reply,
+    Request, SeriesId, keys,
+};
+use quick_cache::sync::Cache;
+use serde_json::json;
+use tokio::task::{AbortHandle, JoinSet};
+
+use super::{
+    Gateway,
+    gateway::{PATIENCE, ask},
+};
+use crate::{
+    Client, Error, ErrorKind, Result,
+    client::rows_of_step,
+    json::{Extract, Job, SeriesPlan, Submission},
+};
+
+struct Hand {
+    gateway: Arc<Gateway>,
+    client: Client,
+    /// By series and attempt.
+    plans: Cache<(SeriesId, u32), Arc<SeriesPlan>>,
+}
+
+/// Never returns. Dropping it stops whatever is under way.
+pub(crate) async fn do_chores(gateway: Arc<Gateway>, client: Client) {
+    let (mut wanted, mut tasks) = (gateway.handle.chores(), JoinSet::new());
+    let (hand, mut begun) = (Arc::new(Hand { gateway, client, plans: Cache::new(256) }), BTreeMap::new());
+    wanted.mark_changed();
+    while wanted.changed().await.is_ok() {
+        let (chores, mut former) = (wanted.borrow_and_update().clone(), std::mem::take(&mut begun));
+        for chore in chores.iter() {
+            let task = former.remove(&chore.id).unwrap_or_else(|| tasks.spawn(hand.clone().see_to(chore.clone())));
+            begun.insert(chore.id, task);
+        }
+        former.values().for_each(AbortHandle::abort);
+        while tasks.try_join_next().is_some() {}
+    }
+    tasks.abort_all();
+    std::future::pending().await
+}
+
+impl Hand {
+    async fn see_to(self: Arc<Self>, chore: Chore) {
+        // The same for every coordinator, so that the crashes of one are counted by the next.
+        let suspect = Suspect::request(&[format!("{} {} {:?}", chore.series, chore.attempt, chore.work).as_bytes()]);
+        let outcome = async { contain_future(suspect, self.carry_out(&chore)).await? }.await;
+        let outcome = outcome.unwrap_or_else(|error| failure(gravity(&error, &chore.work), error));
+        let report = Request::EndChore { series: chore.series, chore: chore.id, outcome };
+        while self.gateway.handle.request(report.clone(), PATIENCE).await == Err(Refusal::Unavailable) {
+            tokio::task::yield_now().await;
+        }
+    }
+
+    async fn carry_out(&self, chore: &Chore) -> Result<ChoreOutcome> {
+        let read = async { SeriesPlan::of(&*self.gateway.series(chore.series, &[keys::plan]).await?).map(Arc::new) };
+        let plan = match self.plans.get_or_insert_async(&(chore.series, chore.attempt), read).await {
+            Err(error) if gravity(&error, &chore.work) != Gravity::Passing => {
+                return Ok(failure(Gravity::Fatal, error));
+            }
+            plan => plan?,
+        };
+        match &chore.work {
+            ChoreWork::Make { index, key, from_job } => self.make(chore, &plan, *index, key, *from_job).await,
+            ChoreWork::Read { job, .. } => self.read(chore, &plan, *job).await,
+            ChoreWork::Describe => Ok(ChoreOutcome::Described(plan.conduct(false))),
+        }
+    }
+
+    async fn make(
+        &self,
+        chore: &Chore,
+        plan: &SeriesPlan,
+        index: u32,
+        key: &str,
+        from_job: Option<JobId>,
+    ) -> Result<ChoreOutcome> {
+        let (member, model) = (Some(Membership { series: chore.series, index }), chore.model.to_string());
+        let submission = Submission { key: Some(key.into()), member, model, ..plan.member(index, from_job) };
+        let job = match self.client.submit_stored(&submission).await {
+            // A model that it would have shared may just have gone with an earlier member.
+            Err(Error { kind: ErrorKind::NotFound, .. }) => self.client.submit_stored(&submission).await,
+            job => job,
+        }?;
+        let (mut model, mut needs) = (ModelId(job.model), Vec::new());
+        while let Some(record) = self.gateway.numbered_model(model).await.ok()
+            && let Some(derivation) = record.derivation.as_ref().filter(|it| it.series() == Some(chore.series))
+        {
+            needs.push((model, self.last_to_share(chore, plan, index, derivation.difference).await.unwrap_or(index)));
+            model = derivation.parent;
+        }
+        Ok(ChoreOutcome::Made(needs))
+    }
+
+    /// The last member that can use a model which was made for this one.
+    async fn last_to_share(&self, chore: &Chore, plan: &SeriesPlan, index: u32, difference: Difference) -> Option<u32> {
+        let last = match plan {
+            SeriesPlan::Batch(plan) => {
+                let (own, steps) = (plan.scenario(index), plan.steps_per_member() as usize);
+                let shares = |other| own.shares_model_with(other, difference) && own.duration == other.duration;
+                plan.members.iter().rposition(shares).map(|last| (last + 1) * steps - 1)
+            }
+            SeriesPlan::Simulation(_) => {
+                let rows = rows_of_step(&*self.gateway.layout(chore.model).await.ok()?).await.ok()?;
+                rows.iter().rposition(|&first| difference == Difference::Step(first))
+            }
+        };
+        last.map(|last| last as u32)
+    }
+
+    async fn read(&self, chore: &Chore, plan: &SeriesPlan, job: JobId) -> Result<ChoreOutcome> {
+        let SeriesPlan::Batch(plan) = plan else { return Err(Error::invalid("only a batch has extracts")) };
+        let job = Job::from(&*self.gateway.job(job.0).await?);
+        // The batch must not wait for the site that it has left. The job stays, like any whose result is there.
+        let has_moved = plan.each.model != chore.model.to_string();
+        if job.certified && has_moved && self.is_at_an_absent_site(ModelId(job.model)).await? {
+            return Err(Error::conflict(format!("the result of job {} is at a site that is absent", job.id)));
+        }
+        let job = Job { history: Vec::new(), events: Vec::new(), ..job };
+        let mut extract = self.client.observe(job, &plan.keep_only).await?;
+        let room = plan.room_for_wells(extract.values.as_ref().map_or(0, Vec::len));
+        extract.shortfall = extract.shortfall.map(|it| it.listing(room));
+        Ok(ChoreOutcome::Read(json!(extract).to_string()))
+    }
+
+    async fn is_at_an_absent_site(&self, model: ModelId) -> Result<bool> {
+        let layout = self.gateway.layout(model).await?;
+        let sites = ask!(self.gateway, Request::Cluster, Reply::Cluster(cluster) => cluster.sites)?;
+        Ok(sites.iter().any(|site| site.absent && layout.sites.contains(&site.name)))
+    }
+}
+
+fn gravity(error: &Error, work: &ChoreWork) -> Gravity {
+    match error.kind {
+        // Workers refuse one another's token while it is being changed, which says nothing of the member.
+        ErrorKind::Unavailable | ErrorKind::UploadExpired | ErrorKind::Storage | ErrorKind::Unauthorized => {
+            Gravity::Passing
+        }
+        ErrorKind::TooLarge => Gravity::NoRoom,
+        // That of a submission is one member's failure. No other has a member to fail with it.
+        ErrorKind::Defect if !matches!(work, ChoreWork::Make { .. }) => Gravity::Fatal,
+        _ => Gravity::Lasting,
+    }
+}
+
+fn failure(gravity: Gravity, mut error: Error) -> ChoreOutcome {
+    const MOST_MESSAGE_BYTES: usize = 2500;
+    error.message.truncate(error.message.floor_char_boundary(MOST_MESSAGE_BYTES));
+    let (note, extract) = (json!(error), json!(Extract { refusal: Some(error), ..Extract::default() }));
+    ChoreOutcome::Failed(ChoreFailure { gravity, note: note.to_string(), extract: extract.to_string() })
+}

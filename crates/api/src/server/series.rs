@@ -1,0 +1,87 @@
+//! Routes for whoever reads the members of a batch or a simulation, one after another.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    Json,
+    extract::{Path, Query, State},
+};
+use freewheel_protocol::{
+    JobId, Membership, Refusal, Reply, Request, SeriesId, SeriesRecord, SeriesRequest, SeriesSpec, keys,
+};
+use serde_json::json;
+use utoipa_axum::routes;
+
+use super::{Gateway, Routes, Worker, gateway::ask};
+use crate::{
+    Error, Result,
+    json::{Collected, Discard, Members, MembersWanted},
+};
+
+/// How long a reader is kept waiting for news, before it is told that there is none.
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
+
+pub(super) fn routes() -> Routes {
+    Routes::new().routes(routes!(members)).routes(routes!(discard_member)).routes(routes!(collected))
+}
+
+/// The next members of a batch or a simulation that have ended. It waits a little for the first.
+#[utoipa::path(get, path = "/v1/series/{series}/members", tag = "jobs", params(("series" = u64, Path), MembersWanted),
+    responses((status = 200, body = Members)))]
+async fn members(
+    State(gateway): Worker,
+    Path(series): Path<u64>,
+    Query(MembersWanted { attempt, from }): Query<MembersWanted>,
+) -> Result<Json<Members>> {
+    let series = SeriesId(series);
+    match gateway.handle.request(Request::WatchSeries { series, attempt, from }, LONGEST_WAIT).await {
+        Ok(Reply::SeriesNews(news)) => Ok(Json(news.into())),
+        Ok(_) | Err(Refusal::Unavailable) => Ok(Json(gateway.series(series, &[]).await?.news(from).into())),
+        Err(refusal) => Err(refusal.into()),
+    }
+}
+
+/// Deletes a member's job, with any model that only it needed. The latest of a run of time steps stays.
+#[utoipa::path(post, path = "/v1/series/{series}/members/{member}/discard", tag = "jobs",
+    params(("series" = u64, Path), ("member" = u32, Path)), responses((status = 200, description = "Deleted")))]
+async fn discard_member(
+    State(gateway): Worker,
+    Path((series, index)): Path<(u64, u32)>,
+    Json(Discard { job, extract }): Json<Discard>,
+) -> Result<Json<()>> {
+    let (member, extract) = (Membership { series: SeriesId(series), index }, extract.map(|it| json!(it).to_string()));
+    let extract = extract.filter(|it| it.len() <= SeriesSpec::MOST_EXTRACT_BYTES);
+    ask!(gateway, Request::DiscardMember { member, job: JobId(job), extract }, Reply::Done => Json(()))
+}
+
+/// Says that an attempt has been read to its end.
+#[utoipa::path(post, path = "/v1/series/{series}/collected", tag = "jobs", params(("series" = u64, Path)),
+    responses((status = 200, description = "Noted")))]
+async fn collected(
+    State(gateway): Worker,
+    Path(series): Path<u64>,
+    Json(Collected { attempt, discards }): Json<Collected>,
+) -> Result<Json<()>> {
+    ask!(gateway, Request::Collected { series: SeriesId(series), attempt, discards }, Reply::Done => Json(()))
+}
+
+impl Gateway {
+    /// Its record, read together with these other entries of it.
+    pub(super) async fn series(&self, id: SeriesId, more: &[fn(SeriesId) -> String]) -> Result<Arc<SeriesRecord>> {
+        let keys = more.iter().map(|key| key(id)).chain([keys::series(id)]).collect();
+        let series = self.read_together(keys).await?.series.remove(&id);
+        series.ok_or_else(|| Error::not_found(format!("there is no batch {id}")))
+    }
+
+    pub(super) async fn begin_series(&self, request: SeriesRequest) -> Result<Arc<SeriesRecord>> {
+        let most = SeriesSpec::MOST_PLAN_BYTES;
+        if self.is_served() && request.spec.plan.len() > most {
+            return Err(Error::invalid(format!("the plan of a series may have {most} bytes at most")));
+        }
+        ask!(self, Request::BeginSeries(request.into()), Reply::Series(series) => series)
+    }
+
+    pub(super) async fn cancel_series(&self, series: &SeriesRecord) -> Result<Arc<SeriesRecord>> {
+        ask!(self, Request::CancelSeries { series: series.id, attempt: series.spec.attempt }, Reply::Series(it) => it)
+    }
+}
