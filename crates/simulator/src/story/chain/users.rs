@@ -57,7 +57,7 @@ impl Plot {
         let (id, attempt, mut from, mut read) = (series.id, series.spec.attempt, 0, None);
         loop {
             let news = match client.ask(Request::WatchSeries { series: id, attempt, from }).await? {
-                Ok(Reply::SeriesNews(news)) if news.attempt == attempt => news,
+                Ok(Reply::SeriesNews(news)) if news.attempt == attempt || !self.is_chain => news,
                 Ok(Reply::SeriesNews(_)) => return Ok((series, false)),
                 // It has gone with the last of its jobs.
                 Err(Refusal::NotFound(_)) => return Ok((series, true)),
