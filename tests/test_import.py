@@ -15,7 +15,7 @@ import xarray as xr
 from flopy import mf6, utils
 
 import modflow_cases
-from freewheel import BadInput, layered, modflow
+from freewheel import BadInput, layered, modflow, solve
 from lab.build import program
 
 
@@ -72,9 +72,20 @@ SEASONS = dict(
     rcha=dict(recharge={0: 1e-3, 2: 0.0}),
 )
 SPUN_UP = SEASONS | dict(sto=dict(ss=1e-3, steady_state={0: True}, transient={1: True}))
+CASES = {
+    "steady": {},
+    "transient": SEASONS,
+    "spun up": SPUN_UP,
+    "steady between": SEASONS | dict(sto=dict(ss=1e-3, transient={0: True, 2: True}, steady_state={1: True})),
+    "several steady states": dict(periods=[(1.0, 1, 1.0)] * 2, rcha=dict(recharge={0: 1e-3, 1: 2e-3})),
+    "anisotropy": dict(npf=dict(k=1.0, k22=[5.0, 0.2, 9.0], angle1=[0, 90, 35], icelltype=[1, 0, 0], perched=True)),
+    "drains at two levels": dict(drn=[((0, 1, 3), 19.0, 20.0), ((0, 1, 3), 18.0, 20.0)]),
+    "deep recharge": dict(rch=dict(stress_period_data=[((1, 2, 2), 1e-2)], filename="deep.rch")),
+}
 
 
-@pytest.mark.parametrize("changes", [{}, SEASONS, SPUN_UP], ids=["steady", "transient", "spun up"])
+@pytest.mark.filterwarnings("ignore:recharge beneath")
+@pytest.mark.parametrize("changes", CASES.values(), ids=CASES)
 def test_the_store_has_modflows_heads_and_the_folder_is_left_as_it_was(libmf6, tmp_path, changes):
     subprocess.run(["mf6"], cwd=valley(tmp_path, **changes), check=True, stdout=subprocess.DEVNULL)
     before = {file: file.read_bytes() for file in tmp_path.iterdir()}
@@ -86,6 +97,33 @@ def test_the_store_has_modflows_heads_and_the_folder_is_left_as_it_was(libmf6, t
     with xr.open_zarr(tmp_path / "store.zarr", consolidated=False) as store:
         assert store.x[0] == 1000 + store.dx[0] / 2 and store.y[-1] == pytest.approx(5000 + store.dy[-1] / 2)
         assert "time" not in store.river_stage.dims
+        assert list(store.get("drain_system", [])) == ["DRN_0", "DRN_0 (2)"] * ("drn" in changes)
+
+
+@pytest.mark.parametrize("newton", [None, "NEWTON"])
+def test_a_steady_model_on_triangles_becomes_an_aquifer_with_modflows_heads(libmf6, tmp_path, newton):
+    made, random = mf6.MFSimulation(sim_ws=tmp_path, verbosity_level=0), np.random.default_rng(3)
+    mf6.ModflowTdis(made)
+    mf6.ModflowIms(made, outer_dvclose=1e-10, inner_dvclose=1e-11, outer_maximum=200, linear_acceleration="bicgstab")
+    flow = mf6.ModflowGwf(made, modelname="valley", newtonoptions=newton)
+    corners = 100 * np.indices((5, 5)).reshape(2, -1).T + random.uniform(-20, 20, (25, 2)).round()
+    rings = [at + np.array(it) for at in range(19) if at % 5 < 4 for it in ([0, 1, 6], [0, 6, 5])]
+    cells = [(at, *corners[ring].mean(axis=0), 3, *ring) for at, ring in enumerate(rings)]
+    plan = dict(ncpl=32, nvert=25, vertices=[(at, *it) for at, it in enumerate(corners)], cell2d=cells)
+    mf6.ModflowGwfdisv(flow, nlay=2, **plan, top=30.0, botm=[5.0, -20.0], idomain=1 - np.eye(2, 32, 9, int))
+    mf6.ModflowGwfnpf(flow, k=random.lognormal(1, 1, (2, 32)), k22=0.7, angle1=25.0, k33=0.1, icelltype=[1, 0])
+    mf6.ModflowGwfic(flow, strt=20.0)
+    mf6.ModflowGwfchd(flow, stress_period_data=[((0, 0), 18.0)])
+    mf6.ModflowGwfwel(flow, stress_period_data=[((1, 20), -40.0)])
+    mf6.ModflowGwfriv(flow, stress_period_data=[((0, 30), 23.0, 4.0, 22.5), ((0, 30), 21.0, 9.0, 10.0)])
+    mf6.ModflowGwfhfb(flow, stress_period_data=[((1, 20), (1, 21), 1e-3)])
+    mf6.ModflowGwfrcha(flow, recharge=1e-3)
+    mf6.ModflowGwfoc(flow, head_filerecord="valley.hds", saverecord=[("head", "all")])
+    made.write_simulation(silent=True)
+    subprocess.run(["mf6"], cwd=tmp_path, check=True, stdout=subprocess.DEVNULL)
+    theirs = utils.HeadFile(tmp_path / "valley.hds").get_data().ravel()
+    modflow.to_zarr(tmp_path, tmp_path / "mesh")
+    assert solve(tmp_path / "mesh").x == pytest.approx(np.where(theirs < 1e29, theirs, 0), abs=1e-5)
 
 
 def test_cells_that_are_dry_at_the_start_are_left_out_as_in_modflow(libmf6, tmp_path):
@@ -123,25 +161,19 @@ def test_it_warns_of_confined_cells_beside_convertible_ones_under_newton(libmf6,
     assert any("older versions of MODFLOW" in str(it.message) for it in heard) == is_mixed
 
 
-TWO_PERIODS, STORAGE = [(1.0, 1, 1.0)] * 2, dict(iconvert=[1, 0, 0], sy=0.1)
 WELL = dict(
     nmawwells=1, packagedata=[(0, 0.1, -30.0, 20.0, "thiem", 1)], connectiondata=[(0, 0, (2, 2, 2), 0, -30, 0, 0)]
 )
 REFUSED = {
     "ALTERNATIVE_CELL_AVERAGING in NPF; PERCHED": dict(
-        npf=dict(alternative_cell_averaging="amt-hmk", cvoptions=[("dewatered",)], perched=True)
+        npf=dict(alternative_cell_averaging="amt-hmk", cvoptions=[("dewatered",)], perched=True, icelltype=1)
     ),
-    "K22": dict(npf=dict(k=1.0, k22=2.0)),
     "the package MAW": dict(maw=WELL),
     "AUTO_FLOW_REDUCE in WEL": dict(wel=dict(auto_flow_reduce=0.1, stress_period_data=[((0, 1, 5), -3.0)])),
     "segments in EVT": dict(evt=dict(nseg=2, stress_period_data=[((0, 2, 2), 25.0, 1e-3, 6.0, 0.5, 0.2)])),
-    "DRN_0 in a cell that has another": dict(drn=[((0, 1, 3), 19.0, 20.0), ((0, 1, 3), 18.0, 20.0)]),
-    "RCH_\\d beneath the highest": dict(rch=[((1, 2, 2), 1e-3)]),
     "negative HYDCHR": dict(hfb=[((2, 1, 4), (2, 1, 3), -0.5)]),
     "beside an ICELLTYPE other than 0 or 1": dict(npf=dict(k=1.0, icelltype=[2, 0, 0])),
     "ICONVERT": dict(sto=dict(transient={0: True})),
-    "steady period after": dict(periods=TWO_PERIODS, sto=STORAGE | dict(steady_state={1: True}, transient={0: True})),
-    "several steady states": dict(periods=TWO_PERIODS, rcha=dict(recharge={0: 1e-3, 1: 2e-3})),
 }
 
 

@@ -21,6 +21,8 @@ const UNITS: [(&str, f64); 7] = [
     ("microseconds", 1e-6),
     ("nanoseconds", 1e-9),
 ];
+/// How long a steady step lasts. Its storage is then lost in rounding, and is still a finite multiple of any other step's.
+const FOR_EVER: f64 = (1_u128 << 80) as f64;
 /// A date's year has sixteen bits.
 const LAST_DAY: f64 = 65_000.0 * 360.0;
 
@@ -107,6 +109,16 @@ fn convert(time: f64, from: f64, to: f64) -> f64 {
 
 impl Times {
     pub fn read(store: &Store) -> Result<Self> {
+        let mut times = Self::of_coordinate(store)?;
+        if let Some(flags) = store.get("transient") {
+            for (duration, flag) in times.durations.iter_mut().zip(flags.list("time", times.ends.len() as u64)?) {
+                *duration = if flag > 0.0 { *duration } else { FOR_EVER };
+            }
+        }
+        Ok(times)
+    }
+
+    fn of_coordinate(store: &Store) -> Result<Self> {
         let (ends, time) = (coordinate(store, "time")?, store.require("time")?);
         if units::is_dated(time) {
             return Self::of_dates(store, time, ends);

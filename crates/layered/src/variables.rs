@@ -28,6 +28,7 @@ const VARIABLES: &[(&[&str], &[&str])] = &[
     (&["initial_head"], OF_CELLS),
     (&["specific_storage"], OF_CELLS),
     (&["specific_yield"], OF_CELLS),
+    (&["transient"], &["time"]),
     (&["recharge"], OF_COLUMNS_IN_TIME),
     (&["evapotranspiration_rate", "evapotranspiration_surface", "evapotranspiration_depth"], OF_COLUMNS_IN_TIME),
     (&["fixed_head"], OF_CELLS_IN_TIME),
@@ -50,7 +51,10 @@ pub(crate) fn is_stress(name: &str) -> bool {
 
 /// Whether it is a variable that no night changes.
 pub(crate) fn is_of_the_aquifer(name: &str) -> bool {
-    !is_stress(name) && !name.starts_with("observation_") && VARIABLES.iter().any(|(names, _)| names.contains(&name))
+    !is_stress(name)
+        && !name.starts_with("observation_")
+        && name != "transient"
+        && VARIABLES.iter().any(|(names, _)| names.contains(&name))
 }
 
 /// Whether a variable of this name is read as a part of a model.

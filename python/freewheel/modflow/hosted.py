@@ -109,7 +109,7 @@ def to_zarr(
 
     That certifies the nonlinear equations. Under the standard formulation MODFLOW first solves a model that has a water table,
     and the store is made to give its heads. With `own_equations` it does not, and cells that dry stay in the model.
-    `simulation` and `library` are as for `run`.
+    `simulation` and `library` are as for `run`. A steady model on DISV or DISU becomes a folder for `freewheel.solve`.
 
     Raises:
         BadInput: The model is wrong, or has something that a layered model cannot say. The message names it.

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use freewheel_model::Result;
 use serde_json::{Value, json};
 use zarrs::{
-    array::{Array, ArraySubset},
+    array::{Array, ArraySubset, Element},
     storage::{ListableStorageTraits, ReadableStorageTraits, store::MemoryStore},
 };
 
@@ -36,6 +36,15 @@ impl ModelWriter {
         self.write_chunks(name, &self.describe(name, dimensions)?, None, values)
     }
 
+    /// A coordinate of text.
+    pub fn write_names(&self, dimension: &str, names: Vec<String>) -> Result<()> {
+        let mut description = array(&[dimension], &[names.len() as u32], &[names.len() as u32]);
+        (description["data_type"], description["fill_value"]) = (json!("string"), json!(""));
+        description["codecs"] = json!([{ "name": "vlen-utf8", "configuration": {} }]);
+        self.location.write(&format!("{dimension}/{DESCRIPTION}"), description.to_string())?;
+        self.write_chunks(dimension, &description, None, &names)
+    }
+
     /// A variable that also varies along `time`, one step after another.
     pub fn write_in_time(&self, name: &str, dimensions: &[&str], of_step: impl Fn(usize) -> Vec<f64>) -> Result<()> {
         let description = self.describe(name, &[&["time"], dimensions].concat())?;
@@ -47,7 +56,7 @@ impl ModelWriter {
         let shape = Vec::from_iter(dimensions.iter().map(|&dimension| self.sizes[dimension]));
         let chunk = Vec::from_iter(dimensions.iter().zip(&shape).map(|(&dimension, &size)| match dimension {
             "y" | "x" if dimensions.len() > 1 => size.min(CHUNK_SIDE),
-            "time" if dimensions.len() > 1 => 1,
+            _ if dimensions.len() > 1 && (dimension == "time" || dimension.ends_with("_system")) => 1,
             _ => size,
         }));
         let mut description = array(dimensions, &shape, &chunk);
@@ -58,7 +67,7 @@ impl ModelWriter {
     }
 
     /// All of a variable, or one step of it. As in an export, `zarrs` only encodes the chunks.
-    fn write_chunks(&self, name: &str, description: &Value, step: Option<u64>, values: &[f64]) -> Result<()> {
+    fn write_chunks(&self, name: &str, description: &Value, step: Option<u64>, values: &[impl Element]) -> Result<()> {
         let write = || -> Result<(), Box<dyn std::error::Error>> {
             let memory = Arc::new(MemoryStore::new());
             let array = Array::new_with_metadata(memory.clone(), "/", serde_json::from_value(description.clone())?)?;

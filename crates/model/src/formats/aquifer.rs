@@ -2,15 +2,16 @@
 //!
 //! docs/groundwater.md lists the columns. Only `cells` and `faces` must be there.
 
-use std::path::Path;
+use std::{collections::BTreeMap, fs::File, path::Path};
 
-use super::npz::{Archive, members_of};
+use super::npz::{Archive, members_of, write_members};
 use crate::{
-    Result,
+    Error, Result, Slab,
     error::{ensure, invalid},
     groundwater::{Cell, Connection, Direction, Face, Formulation, Storage, Stress, Unstructured},
     kind::index_below,
     storage::read_file,
+    sync_name,
 };
 
 const MEMBERS: [&str; 10] = [
@@ -41,6 +42,24 @@ impl Unstructured {
             read(&Archive::open(bytes, &MEMBERS, "numpy.savez", 1)?)
         };
         read().map_err(|error| error.within(path.display()))
+    }
+
+    /// Makes a folder that has these tables, each with its number of columns, and syncs them.
+    pub fn save(folder: &Path, formulation: &str, tables: BTreeMap<&str, (usize, Vec<f64>)>) -> Result<()> {
+        let (path, word) = (folder.join(Self::FILE), format!("|S{}", formulation.len()));
+        let table = |(name, (columns, all)): (_, (usize, Vec<f64>))| {
+            (name, [all.len() / columns, columns].map(|it| it as u64), Slab::from(all))
+        };
+        let tables = Vec::from_iter(tables.into_iter().map(table));
+        let mut members =
+            Vec::from_iter(tables.iter().map(|(name, shape, all)| (*name, "<f8", &shape[..], &all.bytes()[..])));
+        members.push(("formulation", &word, &[], formulation.as_bytes()));
+        let write = || {
+            let file = std::fs::create_dir(folder).and_then(|()| File::create_new(&path))?;
+            write_members(&members, file.try_clone()?)?;
+            file.sync_all().and_then(|()| sync_name(&path))
+        };
+        write().map_err(|cause| Error::Io { path, cause })
     }
 }
 

@@ -8,6 +8,8 @@ use super::{Model, Refusals};
 use crate::Result;
 
 pub(super) struct Ground {
+    /// Whether its grid is DIS. Each layer of any other is one row, with no centres or widths.
+    pub is_layered: bool,
     /// Layers, rows and columns.
     pub shape: [usize; 3],
     /// The cell of each node.
@@ -22,11 +24,14 @@ pub(super) struct Ground {
     pub active: Vec<f64>,
     /// By node.
     pub k: Vec<f64>,
+    k22: Vec<f64>,
+    /// From x to the axis of `k`, in radians.
+    angle: Vec<f64>,
     pub k_vertical: Vec<f64>,
     pub convertible: Vec<f64>,
     pub initial_head: Vec<f64>,
     pub area: Vec<f64>,
-    thickness: Vec<f64>,
+    pub thickness: Vec<f64>,
 }
 
 /// By node.
@@ -36,9 +41,10 @@ pub(super) struct Storage {
 }
 
 impl Ground {
-    pub fn read(model: Model, refusals: &mut Refusals) -> Result<Self> {
-        let shape = ["NLAY", "NROW", "NCOL"].map(|size| model.integer(&format!("DIS/{size}")) as usize);
-        let (nodes, all) = (model.integer("DIS/NODES") as usize, shape.iter().product());
+    pub fn read(model: Model) -> Result<Self> {
+        let [layers, rows, nodes, all] =
+            ["NLAY", "NROW", "NODES", "NODESUSER"].map(|size| model.integer(&format!("DIS/{size}")).max(1) as usize);
+        let shape = [layers, rows, all / layers / rows];
         let mut cells = Vec::from_iter(0..all);
         let mut active = vec![1.0; all];
         if nodes < all {
@@ -54,14 +60,13 @@ impl Ground {
                 Ok(k.clone())
             }
         };
-        let (k22, k_vertical) = (other_k("K22")?, other_k("K33")?);
-        if k22 != k {
-            refusals.add("K22 other than K in NPF");
-        }
+        let (k22, k_vertical, is_layered) = (other_k("K22")?, other_k("K33")?, model.has("DIS/DELR"));
+        let angle = if model.integer("NPF/IANGLE1") != 0 { model.array("NPF/ANGLE1")? } else { vec![0.0; nodes] };
         // A rotated grid keeps its own coordinates, from its lower left corner.
         let place = |name| model.array::<f64>(&format!("DIS/{name}")).map(|value| value[0]);
         let [left, lower] = if place("ANGROT")? == 0.0 { [place("XORIGIN")?, place("YORIGIN")?] } else { [0.0; 2] };
-        let (heights, widths) = (model.array::<f64>("DIS/DELC")?, model.array("DIS/DELR")?);
+        let sides = |name| if is_layered { model.array::<f64>(name) } else { Ok(Vec::new()) };
+        let (heights, widths) = (sides("DIS/DELC")?, sides("DIS/DELR")?);
         let (tops, bottoms) = (model.array::<f64>("DIS/TOP")?, model.array::<f64>("DIS/BOT")?);
         // An inactive cell's bottom matters only as the top of an active one.
         let (layer, mut levels) = (shape[1] * shape[2], vec![f64::NAN; all + shape[1] * shape[2]]);
@@ -69,6 +74,7 @@ impl Ground {
             (levels[cell], levels[cell + layer]) = (tops[node], bottoms[node]);
         }
         Ok(Self {
+            is_layered,
             shape,
             cells,
             y: [centres(lower + heights.iter().sum::<f64>(), -1.0, &heights), heights],
@@ -78,6 +84,8 @@ impl Ground {
             top: levels,
             active,
             k,
+            k22,
+            angle,
             k_vertical,
             convertible: model.array::<i32>("NPF/ICELLTYPE")?.into_iter().map(|kind| f64::from(kind != 0)).collect(),
             initial_head: model.array("IC/STRT")?,
@@ -123,6 +131,16 @@ impl Ground {
         self.cells.binary_search(&(self.cells[node] + step)).ok()
     }
 
+    /// The conductivity in the direction at this angle from x, as MODFLOW takes it from the ellipse without XT3D.
+    pub fn k_towards(&self, node: usize, angle: f64) -> f64 {
+        let ((sine, cosine), k, k22) = ((angle - self.angle[node]).sin_cos(), self.k[node], self.k22[node]);
+        if k == k22 || sine == 0.0 { k } else { (cosine * cosine / k + sine * sine / k22).recip() }
+    }
+
+    pub fn k_along(&self, node: usize, axis: usize) -> f64 {
+        self.k_towards(node, [std::f64::consts::FRAC_PI_2, 0.0][axis])
+    }
+
     /// Along those two axes.
     pub fn widths(&self, node: usize) -> [f64; 2] {
         let [_, row, column] = self.place(node);
@@ -156,9 +174,11 @@ impl Ground {
         self.initial_head = heads.iter().enumerate().map(|(node, head)| head.max(self.extent(node).bottom)).collect();
     }
 
-    pub fn is_highest_in_its_column(&self, node: usize) -> bool {
+    /// Whether a layered model would give its recharge and evapotranspiration to a cell above this one.
+    pub fn is_buried(&self, node: usize) -> bool {
         let layer = self.shape[1] * self.shape[2];
-        (self.cells[node] % layer..self.cells[node]).step_by(layer).all(|above| self.active[above] <= 0.0)
+        self.is_layered
+            && (self.cells[node] % layer..self.cells[node]).step_by(layer).any(|above| self.active[above] > 0.0)
     }
 }
 

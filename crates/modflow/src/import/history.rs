@@ -1,7 +1,7 @@
 //! Leads MODFLOW through its time steps, and records the stresses of each.
 //!
-//! A layered model is either one steady state or all transient. But most transient models begin with a steady period, to
-//! find their initial heads. So MODFLOW solves such a *spin-up* for us, with certified linear solves.
+//! Most transient models begin with a steady period, to find their initial heads. MODFLOW solves such a *spin-up* for us, with
+//! certified linear solves. Any other steady step is a step of the store.
 
 use super::{
     Follower, Ground, Model, Refusals, Stresses, following, islands, matching::match_flows, stresses::Package,
@@ -10,8 +10,11 @@ use crate::{Error, Library, Result, stand_in};
 
 #[derive(Default)]
 pub(super) struct History {
-    /// The end of each transient step, since the end of any spin-up.
+    /// The end of each step, since the end of any spin-up. One steady state has none.
     pub times: Vec<f64>,
+    pub is_transient: Vec<bool>,
+    /// The last heads, if MODFLOW was followed to them.
+    pub solved: Option<Vec<f64>>,
     /// The stresses, from each step at which they change.
     pub changes: Vec<(usize, Stresses)>,
     pub spin_up_until: Option<f64>,
@@ -31,21 +34,18 @@ impl History {
         mut follower: Option<Follower>,
         refusals: &mut Refusals,
     ) -> Result<Self> {
-        let (mut history, mut steady_until) = (Self::default(), None);
+        // Of the steady steps at the start: whether all have the first one's stresses, and whether they have the same wet cells.
+        let (mut history, mut first, mut has_one_state, mut other_cells) = (Self::default(), None, true, Ok(()));
         let may_turn_transient = model.integer("INSTO") != 0 && model.variables.value::<i32>("TDIS/NPER")? > 1;
         while !library.has_ended()? {
             library.prepare_time_step()?;
             let (is_steady, time) = (model.integer("ISS") != 0, model.variables.value::<f64>("TDIS/TOTIM")?);
-            if is_steady && !history.times.is_empty() {
-                refusals.add("a steady period after a transient one");
-                break;
-            } else if is_steady {
-                steady_until = Some(time);
-            } else if history.times.is_empty() {
-                (history.spin_up_until, history.changes) = (steady_until, Vec::new());
+            if !is_steady && !history.has_storage() {
+                (history.spin_up_until, history.changes) = (history.times.last().copied(), Vec::new());
+                (history.times, history.is_transient, history.is_matched) = Default::default();
             }
 
-            let is_spin_up = is_steady && may_turn_transient;
+            let is_spin_up = is_steady && may_turn_transient && !history.has_storage();
             let is_solved = match &mut follower {
                 Some(follower) => follower.solve_step(ground)?,
                 None if is_spin_up => solve_steady_step(library)?,
@@ -58,21 +58,25 @@ impl History {
             let status = model.array::<i32>("IBOUND")?;
             if follower.is_some() && !history.times.is_empty() {
                 let what = "cells dry or wet again after the first time step, which a store cannot say";
-                following::refuse(ground, |node| ground.is_wet(node) != (status[node] != 0), what, "")?;
+                let outcome = following::refuse(ground, |node| ground.is_wet(node) != (status[node] != 0), what, "");
+                if history.has_storage() { outcome? } else { other_cells = other_cells.and(outcome) }
             }
             ground.keep(|node| status[node] != 0);
-            if is_spin_up || is_steady && is_solved && follower.is_some() {
+            if is_spin_up || is_steady && !history.has_storage() && is_solved && follower.is_some() {
                 ground.begin_at(&model.array("X")?);
             }
 
             let mut stresses = Stresses::read(model, ground, packages, follower.is_none(), refusals)?;
+            if is_steady && !history.has_storage() {
+                has_one_state &= *first.get_or_insert_with(|| stresses.clone()) == stresses;
+            }
             if let Some(Follower { solved, .. }) = follower.as_ref().filter(|_| is_solved) {
                 // The remaining steps may take long to solve.
                 refusals.check()?;
-                match is_steady {
-                    true => islands::refuse_if_cut_off(model, ground, &stresses, solved)?,
-                    false => history.is_matched |= match_flows(ground, solved, &mut stresses),
+                if is_steady {
+                    islands::refuse_if_cut_off(model, ground, &stresses, solved)?;
                 }
+                history.is_matched |= match_flows(ground, solved, &mut stresses);
             }
             if history.changes.last().is_none_or(|(_, last)| *last != stresses) {
                 if !is_spin_up {
@@ -81,19 +85,29 @@ impl History {
                 }
                 history.changes.push((history.times.len(), stresses));
             }
-            history.times.extend((!is_steady).then(|| time - steady_until.unwrap_or(0.0)));
+            history.times.push(time - history.spin_up_until.unwrap_or(0.0));
+            history.is_transient.push(!is_steady);
         }
-        if history.times.is_empty() && history.changes.len() > 1 {
-            refusals.add("several steady states");
+        if !history.has_storage() && has_one_state {
+            history.changes.drain(..history.changes.len() - 1);
+            (history.times, history.is_transient, history.changes[0].0) = Default::default();
+        } else if !history.has_storage() {
+            other_cells?;
         }
-        match (follower, &mut history.changes[..]) {
-            (None, _) => ground.keep(|_| true),
-            (Some(follower), [(_, stresses)]) if history.times.is_empty() && !history.has_unsolved_step => {
-                history.is_matched = match_flows(ground, &follower.solved, stresses);
-            }
-            _ => {}
+        if !ground.is_layered && !history.times.is_empty() {
+            refusals.add("anything but one steady state on a DISV or DISU grid");
+        } else if ![0.0].iter().chain(&history.times).is_sorted_by(|a, b| a < b) {
+            refusals.add("a period of no length");
+        }
+        match follower {
+            None => ground.keep(|_| true),
+            Some(follower) => history.solved = Some(follower.solved).filter(|_| !history.has_unsolved_step),
         }
         Ok(history)
+    }
+
+    pub fn has_storage(&self) -> bool {
+        self.is_transient.contains(&true)
     }
 }
 

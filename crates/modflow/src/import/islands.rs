@@ -3,7 +3,12 @@
 //! If their flows balance, any level solves their equations. MODFLOW leaves them near their initial heads, but a steady
 //! store has no way to ask for that, so one cell of each such island gets a fixed head. No water passes through it.
 
-use super::{Ground, Model, Stresses, following, stresses::Kind};
+use std::collections::BTreeSet;
+
+use super::{
+    Ground, Model, Refusals, Stresses, following,
+    stresses::{Kind, barriers},
+};
 use crate::Result;
 
 /// Gains and losses balance if they differ by no more than this part of them, which is under the usual tolerance.
@@ -12,10 +17,11 @@ const BALANCE: f64 = 1e-9;
 /// Returns whether there was any such island. One that does not balance has no solution, and is left to say so.
 pub(super) fn anchor(model: Model, ground: &Ground, stresses: &mut Stresses) -> Result<bool> {
     let mut anchors = Vec::new();
-    for part in parts(model, ground, stresses)? {
+    for part in parts(model, ground)? {
         let at = |kind, node| stresses.at(kind, node).map(|values| values[0]);
-        let holders = [Kind::FixedHead, Kind::GeneralHead, Kind::Drain, Kind::River, Kind::Evapotranspiration];
-        let is_held = part.iter().any(|&node| holders.iter().any(|&kind| at(kind, node).is_some()));
+        let is_passive = |kind| matches!(kind, Kind::Well | Kind::Recharge | Kind::BarrierX | Kind::BarrierY);
+        let mut holders = stresses.0.iter().filter(|&(&kind, _)| !is_passive(kind));
+        let is_held = holders.any(|(_, nodes)| part.iter().any(|node| nodes.contains_key(node)));
         let gains = |node| [at(Kind::Well, node), at(Kind::Recharge, node).map(|rate| rate * ground.area[node])];
         let flows = || part.iter().flat_map(|&node| gains(node)).flatten();
         if is_held || flows().sum::<f64>().abs() > BALANCE * flows().map(f64::abs).sum::<f64>() {
@@ -38,7 +44,7 @@ pub(super) fn anchor(model: Model, ground: &Ground, stresses: &mut Stresses) -> 
 pub(super) fn refuse_if_cut_off(model: Model, ground: &Ground, stresses: &Stresses, heads: &[f64]) -> Result<()> {
     let (starts, neighbours) = (model.array::<i32>("CON/IA")?, model.array::<i32>("CON/JA")?);
     let mut is_adrift = vec![false; heads.len()];
-    for part in parts(model, ground, stresses)? {
+    for part in parts(model, ground)? {
         if part.len() > 1 && !part.iter().any(|&node| stresses.hold(node, heads[node])) {
             part.into_iter().for_each(|node| is_adrift[node] = true);
         }
@@ -51,13 +57,10 @@ pub(super) fn refuse_if_cut_off(model: Model, ground: &Ground, stresses: &Stress
 }
 
 /// The sets of wet nodes that are joined to each other, by MODFLOW's own connections.
-fn parts(model: Model, ground: &Ground, stresses: &Stresses) -> Result<Vec<Vec<usize>>> {
+fn parts(model: Model, ground: &Ground) -> Result<Vec<Vec<usize>>> {
     let (starts, neighbours) = (model.array::<i32>("CON/IA")?, model.array::<i32>("CON/JA")?);
-    let is_sealed = |first: usize, second: usize| {
-        let ([layer, row, _], [other_layer, other_row, _]) = (ground.place(first), ground.place(second));
-        let barriers = stresses.0.get(if row == other_row { &Kind::BarrierX } else { &Kind::BarrierY });
-        layer == other_layer && barriers.and_then(|it| it.get(&first)).is_some_and(|values| values[0] == 0.0)
-    };
+    let sealed = barriers(model, ground, &mut Refusals::default())?.into_iter().filter(|&(_, barrier)| barrier == 0.0);
+    let sealed = BTreeSet::from_iter(sealed.map(|(nodes, _)| nodes));
     let (mut is_seen, mut parts) =
         (Vec::from_iter((0..ground.cells.len()).map(|node| !ground.is_wet(node))), Vec::new());
     for first in 0..is_seen.len() {
@@ -68,7 +71,7 @@ fn parts(model: Model, ground: &Ground, stresses: &Stresses) -> Result<Vec<Vec<u
         while let Some(&node) = part.get(done) {
             let row = &neighbours[starts[node] as usize - 1..starts[node + 1] as usize - 1];
             for other in row.iter().map(|&other| other as usize - 1) {
-                if !is_seen[other] && !is_sealed(node.min(other), node.max(other)) {
+                if !is_seen[other] && !sealed.contains(&[node.min(other), node.max(other)]) {
                     is_seen[other] = true;
                     part.push(other);
                 }

@@ -14,11 +14,12 @@ use super::{Ground, Stresses, stresses::Kind};
 /// Returns whether anything had to change.
 pub(super) fn match_flows(ground: &Ground, heads: &[f64], stresses: &mut Stresses) -> bool {
     let mut has_changed = false;
-    for (axis, kind) in [Kind::BarrierY, Kind::BarrierX].into_iter().enumerate() {
+    for (axis, kind) in [Kind::BarrierY, Kind::BarrierX].into_iter().enumerate().filter(|_| ground.is_layered) {
         for first in (0..heads.len()).filter(|&node| ground.is_wet(node)) {
             let Some(second) = ground.next(first, axis).filter(|&node| ground.is_wet(node)) else { continue };
             let given = stresses.at(kind, first).map_or(f64::INFINITY, |values| values[0]);
-            if let Some(barrier) = barrier(ground, heads, [first, second], axis, given) {
+            let halves = [first, second].map(|node| ground.widths(node)[axis] / 2.0 / ground.k_along(node, axis));
+            if let Some(barrier) = barrier(ground, heads, [first, second], halves, given) {
                 stresses.0.entry(kind).or_default().insert(first, [barrier, 0.0, 0.0]);
                 has_changed = true;
             }
@@ -36,7 +37,14 @@ pub(super) fn match_flows(ground: &Ground, heads: &[f64], stresses: &mut Stresse
 }
 
 /// The conductivity over thickness that a face needs in place of the `given` one, if it is past its peak.
-fn barrier(ground: &Ground, heads: &[f64], nodes: [usize; 2], axis: usize, given: f64) -> Option<f64> {
+/// `near` and `far` are the distances to it over the conductivities.
+pub(super) fn barrier(
+    ground: &Ground,
+    heads: &[f64],
+    nodes: [usize; 2],
+    [near, far]: [f64; 2],
+    given: f64,
+) -> Option<f64> {
     let (levels, extents) = (nodes.map(|node| heads[node]), nodes.map(|node| ground.extent(node)));
     let [one, other] = [0, 1].map(|side| (levels[side] - extents[side].bottom).min(extents[side].thickness));
     let drop = (levels[0] - levels[1]).abs();
@@ -44,7 +52,6 @@ fn barrier(ground: &Ground, heads: &[f64], nodes: [usize; 2], axis: usize, given
     if drop <= one.min(other) || given == 0.0 {
         return None;
     }
-    let [near, far] = nodes.map(|node| ground.widths(node)[axis] / 2.0 / ground.k[node]);
     let modflows = drop / (near / one + far / other + 2.0 / given / (one + other));
     let mut terms = Vec::new();
     Term::Cell(extents[0]).write(&mut terms);

@@ -1,4 +1,4 @@
-//! Turns a MODFLOW model into a layered model in Zarr, which a whole cluster can solve with a certificate of its nonlinear
+//! Turns a MODFLOW model into a layered model in Zarr or an aquifer on any grid, which a whole cluster can solve with a certificate of its nonlinear
 //! equations.
 //!
 //! Nothing here parses MODFLOW's input. MODFLOW reads it, in a copy of the folder, and is led through its time steps.
@@ -10,6 +10,7 @@ mod ground;
 mod history;
 mod islands;
 mod matching;
+mod mesh;
 mod scope;
 mod scratch;
 mod store;
@@ -17,6 +18,7 @@ mod stresses;
 
 use std::{collections::BTreeSet, path::Path};
 
+use freewheel_model::groundwater::Unstructured;
 use serde::Serialize;
 
 pub(crate) use self::scratch::remove as remove_scratch;
@@ -25,6 +27,8 @@ use crate::{Error, Library, Result, library::Variables, stand_in};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Imported {
+    /// If not, the folder has an aquifer on any grid, and no Zarr.
+    pub is_layered: bool,
     /// Layers, rows and columns.
     pub shape: [usize; 3],
     pub active: usize,
@@ -39,15 +43,19 @@ pub struct Imported {
 
 /// All that cannot be carried over, so that the user hears of it at once.
 #[derive(Default)]
-struct Refusals(BTreeSet<String>);
+struct Refusals {
+    all: BTreeSet<String>,
+    /// That is carried over, with a caution.
+    has_recharge_as_wells: bool,
+}
 
 impl Refusals {
     fn add(&mut self, what: impl Into<String>) {
-        self.0.insert(what.into());
+        self.all.insert(what.into());
     }
 
     fn check(&self) -> Result<()> {
-        let all = Vec::from_iter(self.0.iter().map(String::as_str)).join("; ");
+        let all = Vec::from_iter(self.all.iter().map(String::as_str)).join("; ");
         let advice = "`freewheel modflow` runs any simulation, in MODFLOW itself";
         if all.is_empty() { Ok(()) } else { Err(Error::BadInput(format!("not supported: {all}. {advice}"))) }
     }
@@ -100,25 +108,48 @@ pub fn import(library: &Library, folder: &Path, store: &Path, own_equations: boo
     let packages = stresses::packages(model, &mut refusals);
     scope::check_options(model, &mut refusals);
     refusals.check()?;
-    let mut ground = Ground::read(model, &mut refusals)?;
+    let mut ground = Ground::read(model)?;
+    if !ground.is_layered && store.extension().is_some_and(|it| it.eq_ignore_ascii_case("zarr")) {
+        refusals.add("a DISV or DISU grid in Zarr; give a name without .zarr, for a folder with aquifer.npz");
+        refusals.check()?;
+    }
     let follows = ground.may_lose_cells() && !own_equations;
     let follower = follows.then(|| Follower::new(library, model)).transpose()?;
     stand_in::begin(library, None)?;
     let mut history = History::read(library, model, &mut ground, &packages, follower, &mut refusals)?;
-    let storage = (!history.times.is_empty()).then(|| ground.storage(model, &mut refusals)).transpose()?;
+    let storage = history.has_storage().then(|| ground.storage(model, &mut refusals)).transpose()?;
     refusals.check()?;
     confinement::check()?;
     let is_anchored = match &mut history.changes[..] {
-        [(_, stresses)] if history.times.is_empty() => islands::anchor(model, &ground, stresses)?,
+        [(_, stresses)] if history.times.is_empty() && ground.is_layered => islands::anchor(model, &ground, stresses)?,
         _ => false,
     };
 
-    store::write(&store, &ground, storage, &history)?;
+    if ground.is_layered {
+        store::write(&store, |draft| store::write_variables(draft, &ground, storage, &history, &packages))?;
+    } else {
+        let (tables, is_matched) =
+            mesh::tables(model, &ground, &history.changes[0].1, history.solved.as_deref(), &mut refusals)?;
+        history.is_matched |= is_matched;
+        refusals.check()?;
+        let formulation = if ground.is_newton { "newton" } else { "standard" };
+        store::write(&store, |draft| Unstructured::save(Path::new(draft), formulation, tables))?;
+    }
     let (shape, active, mut cautions) = (ground.shape, ground.cells.len(), cautions(model, &ground, &history, follows));
     cautions.extend(is_anchored.then_some(
         "nothing holds the level of some cells, so one of each group has been fixed at their initial heads",
     ));
-    Ok(Imported { shape, active, time_steps: history.times.len(), spin_up_until: history.spin_up_until, cautions })
+    cautions.extend(
+        refusals.has_recharge_as_wells.then_some("recharge beneath the highest active cell is among the store's wells"),
+    );
+    Ok(Imported {
+        is_layered: ground.is_layered,
+        shape,
+        active,
+        time_steps: history.times.len(),
+        spin_up_until: history.spin_up_until,
+        cautions,
+    })
 }
 
 fn cautions(model: Model, ground: &Ground, history: &History, follows: bool) -> Vec<&'static str> {

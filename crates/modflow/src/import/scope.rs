@@ -4,7 +4,7 @@ use super::{Model, Refusals};
 use crate::{Result, library::Variables};
 
 /// Integers that MODFLOW leaves at 0 unless the model has the thing named.
-const BEYOND_US: [(&str, &str); 17] = [
+const BEYOND_US: [(&str, &str); 16] = [
     ("INBUY", "the package BUY"),
     ("INCSUB", "the package CSUB"),
     ("INGNC", "the package GNC"),
@@ -12,7 +12,6 @@ const BEYOND_US: [(&str, &str); 17] = [
     ("INVSC", "the package VSC"),
     ("NPF/IXT3D", "XT3D in NPF"),
     ("NPF/ICELLAVG", "ALTERNATIVE_CELL_AVERAGING in NPF"),
-    ("NPF/IPERCHED", "PERCHED in NPF"),
     ("NPF/IVARCV", "VARIABLECV in NPF"),
     ("NPF/ITHICKSTRT", "THICKSTRT in NPF"),
     ("NPF/IANGLE2", "ANGLE2 in NPF"),
@@ -37,8 +36,8 @@ pub(super) fn the_flow_model<'a>(variables: &'a Variables, refusals: &mut Refusa
 
 pub(super) fn check_options(model: Model, refusals: &mut Refusals) {
     BEYOND_US.iter().filter(|(flag, _)| model.integer(flag) != 0).for_each(|(_, name)| refusals.add(*name));
-    if !model.has("DIS/DELR") {
-        refusals.add(if model.has("DIS/NCPL") { "a DISV grid" } else { "a DISU grid" });
+    if model.integer("NPF/IPERCHED") != 0 && may_be_perched(model).unwrap_or(true) {
+        refusals.add("PERCHED in NPF, with a convertible cell beneath another");
     }
     if model.variables.value("TDIS/INATS").unwrap_or(0) != 0 {
         refusals.add("ATS6 in TDIS");
@@ -48,4 +47,16 @@ pub(super) fn check_options(model: Model, refusals: &mut Refusals) {
     {
         refusals.add("an exchange");
     }
+}
+
+/// `PERCHED` acts only on the top of a convertible cell.
+fn may_be_perched(model: Model) -> Result<bool> {
+    let [starts, neighbours, faces, kinds, types] =
+        ["CON/IA", "CON/JA", "CON/JAS", "CON/IHC", "NPF/ICELLTYPE"].map(|it| model.array::<i32>(it));
+    let (starts, neighbours, faces, kinds) = (starts?, neighbours?, faces?, kinds?);
+    let is_covered = |node: usize| {
+        let mut entries = starts[node] as usize..starts[node + 1] as usize - 1;
+        entries.any(|at| neighbours[at] as usize <= node && kinds[faces[at] as usize - 1] == 0)
+    };
+    Ok(types?.into_iter().enumerate().any(|(node, kind)| kind != 0 && is_covered(node)))
 }

@@ -9,30 +9,34 @@ use std::{
 use freewheel_layered::{ModelWriter, seal};
 use freewheel_model::sync_name;
 
-use super::{Ground, History, ground::Storage, stresses::Kind};
+use super::{
+    Ground, History,
+    ground::Storage,
+    stresses::{Kind, Package},
+};
 use crate::{Error, Result, interruption};
 
 const OF_CELLS: &[&str] = &["layer", "y", "x"];
 const OF_COLUMNS: &[&str] = &["y", "x"];
 
 /// The store appears whole, or not at all.
-pub(super) fn write(path: &Path, ground: &Ground, storage: Option<Storage>, history: &History) -> Result<()> {
+pub(super) fn write(path: &Path, fill: impl FnOnce(&str) -> freewheel_model::Result<()>) -> Result<()> {
     let failed = |error: &dyn std::fmt::Display| Error::Failed(format!("cannot write {}: {error}", path.display()));
     let _writing = interruption::defer();
     let beside = tempfile::tempdir_in(path.parent().unwrap_or(path)).map_err(|error| failed(&error))?;
     let draft = beside.path().join("store");
     let draft = draft.to_str().ok_or_else(|| failed(&"its path is not UTF-8"))?;
-    let written = write_variables(draft, ground, storage, history).and_then(|()| seal(draft));
-    written.map_err(|error| failed(&error))?;
+    fill(draft).map_err(|error| failed(&error))?;
     interruption::check().map_err(|error| failed(&error))?;
     fs::rename(draft, path).and_then(|()| sync_name(path)).map_err(|error| failed(&error))
 }
 
-fn write_variables(
+pub(super) fn write_variables(
     path: &str,
     ground: &Ground,
     storage: Option<Storage>,
     history: &History,
+    packages: &[Package],
 ) -> freewheel_model::Result<()> {
     let History { times, changes, .. } = history;
     let kinds = BTreeSet::from_iter(changes.iter().flat_map(|(_, stresses)| stresses.0.keys().copied()));
@@ -40,7 +44,12 @@ fn write_variables(
         changes.iter().filter_map(|(_, it)| it.0.get(&Kind::Well)).flat_map(|it| it.keys().copied()),
     );
     let [layers, rows, columns] = ground.shape;
-    let sizes = [("layer", layers), ("y", rows), ("x", columns), ("well", wells.len()), ("time", times.len())];
+    let kinds = Vec::from_iter(kinds);
+    let groups = Vec::from_iter(kinds.chunk_by(|one, other| one.variables() == other.variables()));
+    let dimension =
+        |systems: &[Kind]| systems[0].system().filter(|_| systems.len() > 1).map(|(dimension, _)| dimension);
+    let mut sizes = vec![("layer", layers), ("y", rows), ("x", columns), ("well", wells.len()), ("time", times.len())];
+    sizes.extend(groups.iter().filter_map(|systems| Some((dimension(systems)?, systems.len()))));
     let store = ModelWriter::create(path, &sizes, &["dy", "dx"])?;
 
     store.write("layer", &["layer"], &Vec::from_iter((1..=layers).map(|layer| layer as f64)))?;
@@ -54,12 +63,20 @@ fn write_variables(
     if ground.active.iter().any(|&active| active != 1.0) {
         store.write("active", OF_CELLS, &ground.active)?;
     }
-    let mut by_node =
-        vec![("k", &ground.k), ("k_vertical", &ground.k_vertical), ("initial_head", &ground.initial_head)];
+    let [k_y, k] = [0, 1].map(|axis| Vec::from_iter((0..ground.cells.len()).map(|node| ground.k_along(node, axis))));
+    let mut by_node = vec![("k", &k), ("k_vertical", &ground.k_vertical), ("initial_head", &ground.initial_head)];
+    by_node.extend((k_y != k).then_some(("k_y", &k_y)));
+    if !times.is_empty() {
+        store.write("time", &["time"], times)?;
+    }
+    if history.is_transient.contains(&false) {
+        store.write("transient", &["time"], &Vec::from_iter(history.is_transient.iter().map(|&it| f64::from(it))))?;
+    }
     by_node.extend(ground.convertible.contains(&1.0).then_some(("convertible", &ground.convertible)));
     if let Some(Storage { specific_storage, specific_yield }) = &storage {
-        store.write("time", &["time"], times)?;
         by_node.extend([("specific_storage", specific_storage), ("specific_yield", specific_yield)]);
+    } else if !times.is_empty() {
+        ["specific_storage", "specific_yield"].into_iter().try_for_each(|name| store.write(name, &[], &[0.0]))?;
     }
     for (name, values) in by_node {
         let empty = if name == "convertible" { 0.0 } else { f64::NAN };
@@ -75,35 +92,40 @@ fn write_variables(
         store.write("well_x", &["well"], &along(2, &|column| ground.x[0][column]))?;
     }
     let none = BTreeMap::new();
-    for kind in kinds {
-        let at_step =
-            |step| changes[changes.partition_point(|&(first, _)| first <= step) - 1].1.0.get(&kind).unwrap_or(&none);
-        let dimensions = if kind == Kind::Well {
-            &["well"]
-        } else if kind.is_areal() {
-            OF_COLUMNS
-        } else {
-            OF_CELLS
-        };
-        for (at, (name, _)) in kind.variables().iter().enumerate() {
-            let entries = |step| at_step(step).iter().map(move |(&node, values)| (node, values[at]));
-            let values = |step| match kind {
-                Kind::Well => {
-                    wells.iter().map(|node| at_step(step).get(node).map_or(0.0, |values| values[0])).collect()
-                }
-                Kind::Recharge => spread(ground, rows * columns, 0.0, entries(step)),
-                Kind::Evapotranspiration => spread(ground, rows * columns, f64::NAN, entries(step)),
-                _ => spread(ground, ground.active.len(), f64::NAN, entries(step)),
+    let at_step =
+        |kind, step| changes[changes.partition_point(|&(first, _)| first <= step) - 1].1.0.get(&kind).unwrap_or(&none);
+    for systems in groups {
+        let mut dimensions = Vec::from_iter(dimension(systems));
+        if let [dimension] = dimensions[..] {
+            let name = |(_, (package, repeat)): (_, (usize, usize))| match &packages[package].name {
+                name if repeat == 0 => name.clone(),
+                name => format!("{name} ({})", repeat + 1),
             };
-            // Steps can share their rows and their set-up only if no boundary varies along time.
-            if changes.iter().all(|&(step, _)| entries(step).eq(entries(0))) {
-                store.write(name, dimensions, &values(0))?;
+            store.write_names(dimension, Vec::from_iter(systems.iter().filter_map(|kind| kind.system()).map(name)))?;
+        }
+        dimensions.extend(match systems[0] {
+            Kind::Well => &["well"],
+            kind if kind.is_areal() => OF_COLUMNS,
+            _ => OF_CELLS,
+        });
+        for (at, (name, _)) in systems[0].variables().iter().enumerate() {
+            let entries = |kind, step| at_step(kind, step).iter().map(move |(&node, values)| (node, values[at]));
+            let of_system = |kind, step| match kind {
+                Kind::Well => wells.iter().map(|node| at_step(kind, step).get(node).map_or(0.0, |it| it[0])).collect(),
+                Kind::Recharge => spread(ground, rows * columns, 0.0, entries(kind, step)),
+                Kind::Evapotranspiration => spread(ground, rows * columns, f64::NAN, entries(kind, step)),
+                _ => spread(ground, ground.active.len(), f64::NAN, entries(kind, step)),
+            };
+            let values = |step| Vec::from_iter(systems.iter().flat_map(|&kind| of_system(kind, step)));
+            // What does not vary along time is read only once.
+            if changes.iter().all(|&(step, _)| systems.iter().all(|&kind| entries(kind, step).eq(entries(kind, 0)))) {
+                store.write(name, &dimensions, &values(0))?;
             } else {
-                store.write_in_time(name, dimensions, values)?;
+                store.write_in_time(name, &dimensions, values)?;
             }
         }
     }
-    Ok(())
+    seal(path).map(drop)
 }
 
 /// From nodes to the first `length` cells: those of all layers, or of one layer for the whole of each column.

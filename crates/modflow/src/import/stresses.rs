@@ -12,24 +12,46 @@ use crate::{Error, Result};
 pub(super) enum Kind {
     FixedHead,
     Well,
-    GeneralHead,
-    Drain,
-    River,
+    GeneralHead(System),
+    Drain(System),
+    River(System),
     Recharge,
     Evapotranspiration,
     BarrierX,
     BarrierY,
 }
 
+/// A package's place in the list of them, and how many of its boundaries at other levels come before this one in a cell.
+pub(super) type System = (usize, usize);
+
 impl Kind {
+    /// The store's dimension for it, and which it is along that.
+    pub fn system(self) -> Option<(&'static str, System)> {
+        match self {
+            Self::GeneralHead(system) => Some(("general_head_system", system)),
+            Self::Drain(system) => Some(("drain_system", system)),
+            Self::River(system) => Some(("river_system", system)),
+            _ => None,
+        }
+    }
+
+    /// Where a package's boundary goes if its cell has one of this system already.
+    fn next_system(mut self) -> Option<Self> {
+        let (Self::GeneralHead((_, repeat)) | Self::Drain((_, repeat)) | Self::River((_, repeat))) = &mut self else {
+            return None;
+        };
+        *repeat += 1;
+        Some(self)
+    }
+
     /// The variables of the store, and the arrays of MODFLOW's package that they come from.
     pub fn variables(self) -> &'static [(&'static str, &'static str)] {
         match self {
             Self::FixedHead => &[("fixed_head", "HEAD")],
             Self::Well => &[("well_rate", "Q")],
-            Self::GeneralHead => &[("general_head", "BHEAD"), ("general_head_conductance", "COND")],
-            Self::Drain => &[("drain_elevation", "ELEV"), ("drain_conductance", "COND")],
-            Self::River => &[("river_stage", "STAGE"), ("river_conductance", "COND"), ("river_bottom", "RBOT")],
+            Self::GeneralHead(_) => &[("general_head", "BHEAD"), ("general_head_conductance", "COND")],
+            Self::Drain(_) => &[("drain_elevation", "ELEV"), ("drain_conductance", "COND")],
+            Self::River(_) => &[("river_stage", "STAGE"), ("river_conductance", "COND"), ("river_bottom", "RBOT")],
             Self::Recharge => &[("recharge", "RECHARGE")],
             Self::Evapotranspiration => &[
                 ("evapotranspiration_surface", "SURFACE"),
@@ -51,9 +73,9 @@ impl Kind {
         match self {
             Self::Well => first,
             Self::Recharge => first * area,
-            Self::GeneralHead => second * (first - head),
-            Self::Drain => second * (first - head).min(0.0),
-            Self::River => second * (first - head.max(third)),
+            Self::GeneralHead(_) => second * (first - head),
+            Self::Drain(_) => second * (first - head).min(0.0),
+            Self::River(_) => second * (first - head.max(third)),
             Self::Evapotranspiration if head >= first => -second * area,
             Self::Evapotranspiration => -second * area * (1.0 - (first - head) / third).max(0.0),
             Self::FixedHead | Self::BarrierX | Self::BarrierY => 0.0,
@@ -65,8 +87,8 @@ impl Kind {
         use groundwater::Stress::*;
         match self {
             Self::Well | Self::Recharge => Well { rate: first }.check(),
-            Self::GeneralHead | Self::Drain => GeneralHead { head: first, conductance: second }.check(),
-            Self::River => River { stage: first, conductance: second, bottom: third }.check(),
+            Self::GeneralHead(_) | Self::Drain(_) => GeneralHead { head: first, conductance: second }.check(),
+            Self::River(_) => River { stage: first, conductance: second, bottom: third }.check(),
             Self::Evapotranspiration => Evapotranspiration { surface: first, rate: second, depth: third }.check(),
             Self::FixedHead | Self::BarrierX | Self::BarrierY => Ok(()),
         }
@@ -82,7 +104,7 @@ impl Kind {
 type Stress = (usize, [f64; 3]);
 
 pub(super) struct Package {
-    name: String,
+    pub name: String,
     kind: Kind,
 }
 
@@ -90,18 +112,20 @@ pub(super) struct Package {
 pub(super) fn packages(model: Model, refusals: &mut Refusals) -> Vec<Package> {
     let names =
         model.variables.owners_of("/NODELIST").filter_map(|path| path.strip_prefix(model.name)?.strip_prefix('/'));
-    let package = |name: &str| {
+    let mut packages = Vec::new();
+    for name in names {
+        let system = (packages.len(), 0);
         let (has, integer) = (|it| model.has(&format!("{name}/{it}")), |it| model.integer(&format!("{name}/{it}")));
         // The older versions keep all values in the columns of one array, and then only their number tells.
         let columns = if has("CONDINPUT") && has("AUXVAR_IDM") { 0 } else { integer("NCOLBND") };
         let kind = match () {
             _ if has("IBUDGETOUT") => None,
             _ if has("IFLOWRED") => Some(Kind::Well),
-            _ if has("IAUXDDRNCOL") => Some(Kind::Drain),
+            _ if has("IAUXDDRNCOL") => Some(Kind::Drain(system)),
             _ if has("RECHARGE") || has("INIRCH") => Some(Kind::Recharge),
             _ if has("NSEG") => Some(Kind::Evapotranspiration),
-            _ if has("RBOT") || columns == 3 => Some(Kind::River),
-            _ if has("BHEAD") || columns == 2 => Some(Kind::GeneralHead),
+            _ if has("RBOT") || columns == 3 => Some(Kind::River(system)),
+            _ if has("BHEAD") || columns == 2 => Some(Kind::GeneralHead(system)),
             _ if has("RATECHDIN") || columns == 1 => Some(Kind::FixedHead),
             _ => None,
         };
@@ -113,13 +137,13 @@ pub(super) fn packages(model: Model, refusals: &mut Refusals) -> Vec<Package> {
             (kind.is_some() && has("PETM0"), "SURF_RATE_SPECIFIED in"),
         ];
         options.iter().filter(|(is_given, _)| *is_given).for_each(|(_, what)| refusals.add(format!("{what} {name}")));
-        kind.filter(|&kind| kind != Kind::FixedHead).map(|kind| Package { name: name.into(), kind })
-    };
-    names.filter_map(package).collect()
+        packages.extend(kind.filter(|&kind| kind != Kind::FixedHead).map(|kind| Package { name: name.into(), kind }));
+    }
+    packages
 }
 
 /// For each kind, the values at each node that has it.
-#[derive(Default, PartialEq)]
+#[derive(Clone, Default, PartialEq)]
 pub(super) struct Stresses(pub BTreeMap<Kind, BTreeMap<usize, [f64; 3]>>);
 
 impl Stresses {
@@ -144,14 +168,22 @@ impl Stresses {
                     continue;
                 } else if let Err(advice) = kind.check(values) {
                     refusals.add(format!("some values of {name} ({advice})"));
-                } else if kind.is_areal() && !ground.is_highest_in_its_column(node) {
+                } else if *kind == Kind::Recharge && ground.is_buried(node) {
+                    stresses.add(Kind::Well, node, [values[0] * ground.area[node], 0.0, 0.0]);
+                    refusals.has_recharge_as_wells = true;
+                } else if kind.is_areal() && ground.is_buried(node) {
                     refusals.add(format!("{name} beneath the highest active cell of a column"));
-                } else if !stresses.add(*kind, node, values) {
+                } else if !std::iter::successors(Some(*kind), |it| it.next_system())
+                    .any(|kind| stresses.add(kind, node, values))
+                {
                     refusals.add(format!("{name} in a cell that has another such boundary, at another level"));
                 }
             }
         }
-        stresses.add_barriers(model, ground, refusals)?;
+        for ([first, second], value) in barriers(model, ground, refusals)? {
+            let is_along_x = ground.place(first)[1] == ground.place(second)[1];
+            stresses.add(if is_along_x { Kind::BarrierX } else { Kind::BarrierY }, first, [value, 0.0, 0.0]);
+        }
         Ok(stresses)
     }
 
@@ -162,9 +194,9 @@ impl Stresses {
     /// Whether a node's head is fixed, or what it gains would change if it rose from this head.
     pub fn hold(&self, node: usize, head: f64) -> bool {
         let holds = |kind, [level, _, third]: [f64; 3]| match kind {
-            Kind::FixedHead | Kind::GeneralHead => true,
-            Kind::Drain => head > level,
-            Kind::River => head > third,
+            Kind::FixedHead | Kind::GeneralHead(_) => true,
+            Kind::Drain(_) => head > level,
+            Kind::River(_) => head > third,
             Kind::Evapotranspiration => (level - third..level).contains(&head),
             Kind::Well | Kind::Recharge | Kind::BarrierX | Kind::BarrierY => false,
         };
@@ -188,37 +220,37 @@ impl Stresses {
         };
         match kind {
             Kind::BarrierX | Kind::BarrierY => old[0] = (old[0].recip() + new[0].recip()).recip(),
-            Kind::GeneralHead => *old = [(old[0] * old[1] + new[0] * new[1]) / (old[1] + new[1]), old[1] + new[1], 0.0],
+            Kind::GeneralHead(_) => {
+                *old = [(old[0] * old[1] + new[0] * new[1]) / (old[1] + new[1]), old[1] + new[1], 0.0]
+            }
             _ if (0..3).all(|at| at == kind.amount() || old[at] == new[at]) => old[kind.amount()] += new[kind.amount()],
             _ => return false,
         }
         true
     }
+}
 
-    fn add_barriers(&mut self, model: Model, ground: &Ground, refusals: &mut Refusals) -> Result<()> {
-        let count = model.integer("HFB/NHFB") as usize;
-        if model.integer("INHFB") == 0 || count == 0 {
-            return Ok(());
-        }
-        let (ones, others) = (model.array::<i32>("HFB/NODEN")?, model.array::<i32>("HFB/NODEM")?);
-        let types = model.array::<i32>("NPF/ICELLTYPE")?;
-        for ((one, other), value) in ones.into_iter().zip(others).zip(model.array::<f64>("HFB/HYDCHR")?).take(count) {
-            // A barrier belongs to the first of its two cells.
-            let [first, second] = [one.min(other), one.max(other)].map(|node| node as usize - 1);
-            let ([layer, row, _], [other_layer, other_row, _]) = (ground.place(first), ground.place(second));
-            if layer != other_layer {
-                refusals.add("a barrier between layers in HFB");
-            } else if value < 0.0 {
-                refusals.add("a negative HYDCHR in HFB");
-            } else if !ground.is_newton && [first, second].iter().any(|&node| !matches!(types[node], 0 | 1)) {
-                // HFB knows no other types. Later versions have by now turned a negative one into 1.
-                refusals
-                    .add("a barrier in HFB beside an ICELLTYPE other than 0 or 1, which MODFLOW misreads (make it 1)");
-            }
-            self.add(if row == other_row { Kind::BarrierX } else { Kind::BarrierY }, first, [value, 0.0, 0.0]);
-        }
-        Ok(())
+/// Each barrier's two nodes, in order, and its conductivity over its thickness.
+pub(super) fn barriers(model: Model, ground: &Ground, refusals: &mut Refusals) -> Result<Vec<([usize; 2], f64)>> {
+    let count = model.integer("HFB/NHFB") as usize;
+    if model.integer("INHFB") == 0 || count == 0 {
+        return Ok(Vec::new());
     }
+    let (ones, others) = (model.array::<i32>("HFB/NODEN")?, model.array::<i32>("HFB/NODEM")?);
+    let types = model.array::<i32>("NPF/ICELLTYPE")?;
+    let barrier = |((one, other), value): ((i32, i32), f64)| {
+        let nodes @ [first, second] = [one.min(other), one.max(other)].map(|node| node as usize - 1);
+        if ground.place(first)[0] != ground.place(second)[0] {
+            refusals.add("a barrier between layers in HFB");
+        } else if value < 0.0 {
+            refusals.add("a negative HYDCHR in HFB");
+        } else if !ground.is_newton && nodes.iter().any(|&node| !matches!(types[node], 0 | 1)) {
+            // HFB knows no other types. Later versions have by now turned a negative one into 1.
+            refusals.add("a barrier in HFB beside an ICELLTYPE other than 0 or 1, which MODFLOW misreads (make it 1)");
+        }
+        (nodes, value)
+    };
+    Ok(ones.into_iter().zip(others).zip(model.array("HFB/HYDCHR")?).take(count).map(barrier).collect())
 }
 
 impl Package {

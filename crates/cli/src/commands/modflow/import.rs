@@ -15,6 +15,7 @@ use crate::{
 Examples:
   freewheel import valley/ valley.zarr
   freewheel simulate valley.zarr --here    With a certificate of the nonlinear equations
+  freewheel import voronoi/ mesh/          A steady model on DISV or DISU, for `freewheel solve mesh/`
 
 MODFLOW's own library reads the model, in a temporary copy of the folder. What a layered model cannot say is refused by name.")]
 pub struct Import {
@@ -44,8 +45,13 @@ impl Import {
             let spin_up =
                 |until| display::hint(format!("Its time 0 is MODFLOW's {until}, where the steady periods end."));
             let done = display::done(format!(
-                "{} is written and sealed: {}, {when}.",
+                "{} is {}: {}, {when}.",
                 self.store.display(),
+                if imported.is_layered {
+                    "written and sealed"
+                } else {
+                    "written as aquifer.npz, for `solve` or `load`"
+                },
                 many(imported.active as u64, "active cell")
             ));
             done + &imported.spin_up_until.map(spin_up).unwrap_or_default()
