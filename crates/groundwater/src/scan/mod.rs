@@ -54,6 +54,7 @@ pub struct Scan<'a> {
     tile: &'a Tile,
     window: &'a Window,
     lists: Lists<'a>,
+    depth: usize,
     /// The row that comes next, and the two before it.
     row: u32,
     strips: [Strip; 2],
@@ -64,9 +65,25 @@ pub struct Scan<'a> {
 
 impl<'a> Scan<'a> {
     pub fn new(tile: &'a Tile, window: &'a Window, withdrawals: &'a Withdrawals) -> Self {
-        let strip = || Strip { columns: 0..0, layers: (0..tile.layers).map(|_| Line::default()).collect() };
+        Self::down_to(tile.layers, tile, window, withdrawals)
+    }
+
+    /// Of all the layers, or only those down to the window's [switching depth](Window::switching_depth). Its strips then have one
+    /// more line, with only heads.
+    pub fn down_to(depth: usize, tile: &'a Tile, window: &'a Window, withdrawals: &'a Withdrawals) -> Self {
+        let strip =
+            || Strip { columns: 0..0, layers: (0..tile.layers.min(depth + 1)).map(|_| Line::default()).collect() };
         let (lists, strips) = (Lists::new(tile, window, withdrawals), [strip(), strip()]);
-        Self { tile, window, lists, row: window.rows.start, strips, faces: Faces::default(), falling: Vec::new() }
+        Self {
+            tile,
+            window,
+            lists,
+            depth,
+            row: window.rows.start,
+            strips,
+            faces: Faces::default(),
+            falling: Vec::new(),
+        }
     }
 
     /// Takes the heads of the window's next row, which `load` must set to finite numbers in every cell, and returns the row before
@@ -82,6 +99,10 @@ impl<'a> Scan<'a> {
         &mut self.strips[0]
     }
 
+    pub fn depth(&self) -> usize {
+        self.depth
+    }
+
     /// The row that comes next.
     pub fn row(&self) -> u32 {
         self.row
@@ -91,7 +112,7 @@ impl<'a> Scan<'a> {
     pub fn want(&self, ahead: &mut Ahead) {
         let (tile, [next, columns]) = (self.tile, [0, 1].map(|step| self.window.columns(self.row + step)));
         let (roles, east, south, below) = (&*tile.roles, &*tile.east, &*tile.south, &*tile.below);
-        for first in (0..tile.layers).map(|layer| tile.layer(layer).start) {
+        for first in (0..self.depth).map(|layer| tile.layer(layer).start) {
             let cells = &shifted(&columns, first);
             ahead.want(roles, cells);
             ahead.want(south, &shifted(&next, first));
@@ -107,15 +128,15 @@ impl<'a> Scan<'a> {
     }
 
     fn take_row(&mut self) {
-        let Self { tile, window, lists, row, strips: [former, strip], faces, falling } = self;
+        let Self { tile, window, lists, depth, row, strips: [former, strip], faces, falling } = self;
         let (columns, count, runs) = (strip.columns.clone(), strip.columns.len(), window.runs_into(*row));
         let cells = |layer: usize, columns: &Range<usize>| shifted(columns, layer * tile.columns.len());
-        for layer in (1..tile.layers).rev() {
+        for layer in (1..*depth).rev() {
             let (upper, lower) = strip.layers.split_at_mut(layer);
             fill_gaps(&mut upper[layer - 1].heads, &lower[0].heads, &tile.roles[cells(layer - 1, &columns)]);
         }
         zeros(falling, count);
-        for layer in 0..tile.layers {
+        for layer in 0..*depth {
             let (own, north) = (cells(layer, &columns), cells(layer, &former.columns));
             let table = tile.table(layer);
             let [line, under @ ..] = &mut strip.layers[layer..] else { unreachable!("there is a line for each layer") };

@@ -13,6 +13,8 @@ pub struct Window {
     pub rows: Range<u32>,
     /// The layers that have a water table, or any cell with terms.
     pub switching: Vec<usize>,
+    /// So many layers from the top include those, and no water leaves them through an inactive cell.
+    pub switching_depth: usize,
     columns: Vec<Range<usize>>,
     runs: Vec<Vec<Run>>,
     /// That of the cell of each of the tile's boundaries.
@@ -47,8 +49,10 @@ impl Window {
             }
         }
         let has_terms = |layer: usize| tile.roles[tile.layer(layer)].iter().max() >= Some(&(Role::Confined as u8));
-        let switching = (0..tile.layers).filter(|&layer| tile.table(layer).is_some() || has_terms(layer)).collect();
-        Self { rows, switching, columns, runs, weakest_links: weakest_links(tile, beside) }
+        let switching =
+            Vec::from_iter((0..tile.layers).filter(|&layer| tile.table(layer).is_some() || has_terms(layer)));
+        let switching_depth = switching.last().map_or(0, |&deepest| clean_cut(tile, deepest + 1));
+        Self { rows, switching, switching_depth, columns, runs, weakest_links: weakest_links(tile, beside) }
     }
 
     /// Those in one row of the whole grid.
@@ -60,6 +64,21 @@ impl Window {
     pub(super) fn runs_into(&self, row: u32) -> &[Run] {
         self.runs.get(row.wrapping_sub(self.rows.start) as usize).map_or(&[], Vec::as_slice)
     }
+}
+
+/// The least depth from this one on, through which water passes only between active cells.
+fn clean_cut(tile: &Tile, least: usize) -> usize {
+    let mut passes = vec![false; tile.columns.len()];
+    let is_clean = |&depth: &usize| {
+        let (roles, mut is_clean) = (&tile.roles[tile.layer(depth - 1).start..], true);
+        let (below, under) = (&tile.below[tile.layer(depth - 1)], &roles[passes.len()..]);
+        for (((passes, &below), &upper), &lower) in passes.iter_mut().zip(below).zip(roles).zip(under) {
+            *passes = (below > 0.0) | (*passes & (upper == Role::Inactive as u8));
+            is_clean &= !*passes | (upper.min(lower) != Role::Inactive as u8);
+        }
+        is_clean && depth >= least
+    };
+    (1..tile.layers).find(is_clean).unwrap_or(tile.layers)
 }
 
 fn weakest_links(tile: &Tile, beside: &[[u32; 4]]) -> Vec<f32> {

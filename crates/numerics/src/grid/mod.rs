@@ -17,10 +17,11 @@ mod network;
 #[cfg(test)]
 mod tests;
 
-pub use frame::{Amendment, CoarseMatrix, Frame, Shape, Slopes, Take};
+pub use cycle::Slopes;
+pub use frame::{CoarseMatrix, Frame, Shape, Take};
 pub use network::{Cell, Place, Plan, ReadColumn};
 
-/// Compiles functions for the [instructions](network::in_lanes) that suit their width `N`. Nothing in them fuses a product with a
+/// Compiles functions for the [instructions](network::needs_avx2) that suit their width `N`. Nothing in them fuses a product with a
 /// sum or changes an order of summation, so all machines get the same bits.
 macro_rules! vectorised {
     ($(
@@ -29,19 +30,29 @@ macro_rules! vectorised {
     )*) => {$(
         $(#[$attribute])*
         $visibility fn $name<$(const $constant: usize),+> $parameters $(-> $result)? {
-            $crate::grid::network::in_lanes::<N, _>(#[inline(always)] move || $body)
+            // These are declared here so that a profile shows the function's name.
+            #[cfg_attr(target_arch = "x86_64", target_feature(enable = "avx2"))]
+            #[inline(never)]
+            unsafe fn with_avx2<R>(work: impl FnOnce() -> R) -> R {
+                work()
+            }
+            #[inline(never)]
+            fn plainly<R>(work: impl FnOnce() -> R) -> R {
+                work()
+            }
+            let work = $crate::grid::once(#[inline(always)] move || $body);
+            // SAFETY: only a processor with AVX2 is given a width that needs it.
+            if const { $crate::grid::network::needs_avx2(N) } { unsafe { with_avx2(work) } } else { plainly(work) }
         }
     )*};
 }
 use vectorised;
 
-/// The body with a `count` that is a constant, if it is one of the `usual` ones. Wide columns are loops enough in themselves.
-macro_rules! knowing {
-    ($count:ident, [$($usual:literal),*], $body:expr) => {
-        $(if const { N <= 16 } && $count == $usual { let $count: usize = $usual; $body } else)* { $body }
-    };
+/// A closure may have attributes only as an argument.
+#[inline(always)]
+fn once<R, F: FnOnce() -> R>(work: F) -> F {
+    work
 }
-use knowing;
 
 /// The body once for each of some numbers, which are then constants. Wide columns would take too long to compile so.
 macro_rules! written_out {

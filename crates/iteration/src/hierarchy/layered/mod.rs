@@ -60,8 +60,9 @@ impl Layered {
         let neighbours = Vec::from_iter(patch.neighbours.iter().map(|neighbour| geometry.shape(neighbour.block)));
         let (tile, withdrawals) = patch.tile(geometry.grid)?;
         let (cells, plan, columns) = Cells::new(tile, withdrawals, shape.clone());
+        let layers = [cells.tile.layers, cells.window.switching.last().map_or(0, |deepest| deepest + 1)];
         let mut read = cells.reader();
-        let frame = Frame::new(shape, plan, cells.tile.layers, &neighbours, &mut |column, cells| {
+        let frame = Frame::new(shape, plan, layers, &neighbours, &mut |column, cells| {
             read(columns[column] as usize, cells);
             true
         })?;

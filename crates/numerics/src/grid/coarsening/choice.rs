@@ -257,7 +257,7 @@ impl<const N: usize> Chooser<'_, N> {
         }
         written_out!([SIDES[0], SIDES[1], SIDES[2], SIDES[3]], |(direction, ends)| {
             let (k, conductance) = (a.beside(i)[direction] as usize, a.towards(i, direction));
-            let (parents, theirs) = self.p.rows().entries(k);
+            let (parents, theirs) = self.p.entries(k);
             for end in 0..2 {
                 weights.parents[ends[end]].column = parents[end] as usize;
                 weights.parents[ends[end]].pull += conductance * theirs[end];

@@ -94,7 +94,6 @@ vectorised! {
         for (i, &[row, column]) in a.plan.places.iter().enumerate() {
             stencils.fetch_links(i + ahead);
             stencils.fetch_upright(i + ahead);
-            elements.coarsening.p.rows().fetch(i & !63, ahead + (i & 63));
             let is_regular = |direction: usize| status[stencils.beside(i)[direction] as usize] == Status::Regular;
             let is_void = |direction: usize| stencils.beside(i)[direction] as usize == a.len();
             let (is_level, is_upright) = (row & within == 0, column & within == 0);
@@ -122,10 +121,10 @@ vectorised! {
     /// Leaves the element in the room.
     fn sum_element<const N: usize>(elements: &mut Elements<N>, i: usize, upright: [Column<N>; 2]) {
         let Elements { coarsening: Coarsening { p, deficits, .. }, present, room, parents, links } = elements;
-        let (own, weights) = p.rows().entries(i);
+        let (own, weights) = p.entries(i);
         // A link's other end may have parents that this column has not.
         own.clone_into(parents);
-        for &parent in links.iter().flat_map(|&(j, _)| p.rows().entries(j).0) {
+        for &parent in links.iter().flat_map(|&(j, _)| p.entries(j).0) {
             if !parents.contains(&parent) {
                 parents.push(parent);
             }
@@ -135,7 +134,7 @@ vectorised! {
         let mut element = Element::new(parents.len(), room);
         element.add_upright(weights, |k| present[own[k] as usize].ones(), deficits.get(i), upright[0], upright[1]);
         for &(j, conductance) in &*links {
-            let (their_parents, their_weights) = p.rows().entries(j);
+            let (their_parents, their_weights) = p.entries(j);
             for (k, parent) in parents.iter().enumerate() {
                 let (ours, theirs) = (weights.get(k).unwrap_or(&Column::ZERO), their_parents.iter().position(|it| it == parent));
                 element.differences[k] = *ours - *theirs.map_or(&Column::ZERO, |at| &their_weights[at]);
@@ -170,7 +169,7 @@ fn add_any_column<const N: usize>(
 ) {
     sum_element(elements, i, upright);
     let Elements { coarsening, room, parents, .. } = elements;
-    let (element, own) = (Element::new(parents.len(), room), coarsening.p.rows().parents_of(i));
+    let (element, own) = (Element::new(parents.len(), room), coarsening.p.parents_of(i));
     for (k, &a) in parents.iter().enumerate() {
         sum.add_upright(a as usize, element.ground[k], element.below[k]);
         for (l, &b) in parents[..k].iter().enumerate() {
@@ -201,7 +200,7 @@ impl<'a, const N: usize> Elements<'a, N> {
     /// A link is added by the end with more parents, which usually include the other end's.
     #[inline(always)]
     fn take_links(&mut self, i: usize, links: impl Iterator<Item = (usize, Column<N>)>) {
-        let p = self.coarsening.p.rows();
+        let p = &self.coarsening.p;
         self.links.clear();
         for link @ (j, _) in links {
             if (p.parents_of(j), j) < (p.parents_of(i), i) {
@@ -218,7 +217,7 @@ impl<'a, const N: usize> Elements<'a, N> {
         a: Stencils<N, D>,
         i: usize,
     ) -> ([usize; P], [Column<N>; P]) {
-        let (parents, weights) = self.coarsening.p.rows().entries(i);
+        let (parents, weights) = self.coarsening.p.entries(i);
         let (parents, weights) =
             (std::array::from_fn(|k| parents[k] as usize), weights.as_array().expect("it is regular"));
         let present = parents.map(|parent| self.present[parent]);
@@ -229,7 +228,7 @@ impl<'a, const N: usize> Elements<'a, N> {
     /// A corner whose neighbours add all its links.
     #[inline(always)]
     fn add_corner<const D: usize>(&self, whole: &mut Whole<N>, a: Stencils<N, D>, i: usize) {
-        whole.add_upright(self.coarsening.p.rows().entries(i).0[0] as usize, a.ground[i], a.below[i]);
+        whole.add_upright(self.coarsening.p.entries(i).0[0] as usize, a.ground[i], a.below[i]);
     }
 
     /// A side with a regular square or nothing on either flank, with its links to its ends.
@@ -254,7 +253,7 @@ impl<'a, const N: usize> Elements<'a, N> {
         let mut element = Element::new(4, &mut room);
         let (parents, weights) = self.begin::<D, 4>(&mut element, a, i);
         let side = |k: usize| a.beside(i)[SIDES[k].0] as usize;
-        let weights_of = |k: usize| p.rows().entries(side(k)).1;
+        let weights_of = |k: usize| p.entries(side(k)).1;
         written_out!([0, 1, 2, 3], |k| {
             element.differences.copy_from_slice(&weights);
             written_out!([0, 1], |end| element.differences[SIDES[k].1[end]] -= weights_of(k)[end]);

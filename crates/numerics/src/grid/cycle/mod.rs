@@ -5,8 +5,12 @@ mod bottom;
 mod finest;
 mod level;
 mod multigrid;
+mod runs;
+mod transfer;
 
 pub(crate) use bottom::Bottom;
+pub use finest::Slopes;
 pub(crate) use finest::{Finest, Restricted};
 pub(crate) use level::Level;
 pub(crate) use multigrid::{Multigrid, Stage};
+pub(crate) use transfer::{Reach, Selection, Transfer};

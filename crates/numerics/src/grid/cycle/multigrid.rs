@@ -1,12 +1,12 @@
 //! A W-cycle over the levels below the finest.
 
-use super::{Bottom, Level};
-use crate::grid::{coarsening::Interpolation, network::Column};
+use super::{Bottom, Level, Transfer};
+use crate::grid::network::Column;
 
 pub(crate) struct Stage<const N: usize> {
     pub level: Level<N>,
     /// The interpolation from the next coarser level.
-    pub p: Interpolation<N>,
+    pub p: Transfer<N>,
 }
 
 pub(crate) struct Multigrid<const N: usize> {
@@ -32,7 +32,7 @@ impl<const N: usize> Multigrid<N> {
 
     /// Restricts a vector from the first level to the bottom one. The `b` of every level but the first is spoilt.
     pub fn restrict_to_bottom<'a>(&'a mut self, first: &'a [Column<N>]) -> &'a [Column<N>] {
-        let (mut fine, mut above) = (first, None::<&Interpolation<N>>);
+        let (mut fine, mut above) = (first, None::<&Transfer<N>>);
         let levels = self.stages.iter_mut().map(|stage| (&mut stage.level, Some(&stage.p)));
         for (level, p) in levels.chain([(&mut self.bottom.level, None)]) {
             if let Some(above) = std::mem::replace(&mut above, p) {
@@ -65,7 +65,7 @@ fn cycle<const N: usize>(stages: &mut [Stage<N>], bottom: &mut Bottom<N>, has_gu
     p.restrict_all(&mut first(coarser, bottom).b, &level.b);
     cycle(coarser, bottom, has_guess);
     let Level { x, b, .. } = first(coarser, bottom);
-    level.begin(p, x, b);
+    level.begin(p, x, Some(b));
     cycle(coarser, bottom, false);
     level.finish(p, &first(coarser, bottom).x);
 }

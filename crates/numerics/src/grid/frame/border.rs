@@ -23,7 +23,7 @@ pub(super) struct Border<const N: usize>(Vec<Outlet<N>>);
 
 impl<const N: usize> Border<N> {
     /// The interpolations go from the finest level to the coarsest.
-    pub fn new(shape: &Shape, a: &Network<N>, interpolations: &[&Interpolation<N>]) -> Self {
+    pub fn new(shape: &Shape, a: &Network<N>, interpolations: &[Interpolation<N>]) -> Self {
         let (places, mut outlets) = (&a.plan.places, Vec::new());
         // Of a face's two cells, the later is the one on the line.
         for later in shape.near_border(places, 0) {
@@ -39,10 +39,10 @@ impl<const N: usize> Border<N> {
         Self(outlets)
     }
 
-    pub fn add_outflow(&self, coarsest: &mut [[f64; N]], a: &Network<N>, x: &[[f64; N]]) {
+    pub fn add_outflow(&self, coarsest: &mut [[f64; N]], edges: &[Column<N>], x: &[[f64; N]]) {
         for &Outlet { inside, outside, edge, coarse, weights } in &self.0 {
             for layer in 0..N {
-                let conductance = a.edges[edge].0[layer] * weights.0[layer];
+                let conductance = edges[edge].0[layer] * weights.0[layer];
                 coarsest[coarse][layer] += f64::from(conductance) * (x[inside][layer] - x[outside][layer]);
             }
         }
@@ -50,7 +50,7 @@ impl<const N: usize> Border<N> {
 }
 
 /// One row of the product of the interpolations.
-fn ancestors<const N: usize>(interpolations: &[&Interpolation<N>], column: usize) -> Vec<(usize, Column<N>)> {
+fn ancestors<const N: usize>(interpolations: &[Interpolation<N>], column: usize) -> Vec<(usize, Column<N>)> {
     interpolations.iter().fold(vec![(column, Column::ONE)], |row, p| {
         let mut coarser: Vec<(usize, Column<N>)> = Vec::new();
         for (child, weight) in row {

@@ -3,7 +3,7 @@
 use super::Shape;
 use crate::grid::{
     coarsening::{Interpolation, Keep, Rim, coarsen, galerkin},
-    cycle::{Bottom, Level, Multigrid, Stage},
+    cycle::{Bottom, Level, Multigrid, Stage, Transfer},
     network::{Layers, Network},
 };
 
@@ -19,7 +19,9 @@ pub(super) struct Choices {
 
 pub(super) struct Descent<const N: usize> {
     /// To the finest level.
-    pub p: Interpolation<N>,
+    pub p: Transfer<N>,
+    /// From the finest level down, before they were rounded.
+    pub interpolations: Vec<Interpolation<N>>,
     pub coarser: Multigrid<N>,
     /// The tile's part of the coarsest level's conductances on its border. What lies there must be
     /// shared between two tiles just as the residual is, or one would move a lens there for what the other had already mended.
@@ -31,6 +33,7 @@ pub(super) struct Descent<const N: usize> {
 impl Choices {
     pub fn descend<const N: usize>(&mut self, finest: &Network<N>, shape: &Shape) -> Descent<N> {
         let (mut networks, mut interpolations, mut on_border) = (Vec::new(), Vec::new(), None);
+        let mut transfers = Vec::new();
         let (mut origins, mut coarser_present) = (Vec::from_iter(0..finest.len() as u32), None::<Vec<_>>);
         for depth in 0..shape.depth() {
             let (a, present) = (networks.last().unwrap_or(finest), coarser_present.as_ref().unwrap_or(&self.present));
@@ -47,6 +50,7 @@ impl Choices {
                 self.stays.push(vec![false; a.len()]);
                 coarsening.kept.iter().for_each(|&i| self.stays[depth][i as usize] = true);
             }
+            transfers.push(Transfer::new(&a.plan, present, &coarsening, shape));
             origins = coarsening.kept.iter().map(|&i| origins[i as usize]).collect();
             let present = Vec::from_iter(coarsening.kept.iter().map(|&i| present[i as usize]));
             on_border = Some(galerkin::on_border(a, on_border.as_ref(), &coarsening, &present, shape));
@@ -58,9 +62,9 @@ impl Choices {
         let (coarsest, on_border) = networks.pop().zip(on_border).expect("a frame has a coarser level");
         let is_private = |&i: &usize| !self.on_lines[origins[i] as usize] && !shape.touches(coarsest.plan.places[i]);
         let private = (0..coarsest.len()).filter(is_private).collect();
-        let bottom = Bottom::new(Level::new(coarsest), private);
-        let p = interpolations.remove(0);
-        let stages = networks.into_iter().zip(interpolations).map(|(a, p)| Stage { level: Level::new(a), p }).collect();
-        Descent { p, coarser: Multigrid { stages, bottom }, on_border, origins }
+        let bottom = Bottom::new(coarsest, private);
+        let p = transfers.remove(0);
+        let stages = networks.into_iter().zip(transfers).map(|(a, p)| Stage { level: Level::new(&a), p }).collect();
+        Descent { p, interpolations, coarser: Multigrid { stages, bottom }, on_border, origins }
     }
 }

@@ -4,70 +4,61 @@
 //! with *extra* ground then follows its parents only as far as its links outweigh that, so its weights are scaled down, and
 //! what the extra ground draws from it is lumped onto its parents, as their own extra ground. The links stay as they are.
 //!
-//! A column that changes takes back from its parents the very numbers that it gave them, and gives new ones. The parents keep
-//! their sums in double precision, so next to nothing is left behind when a drain switches off.
+//! The parents of a column that has changed sum theirs afresh, so nothing is left behind when a drain switches off.
 
 use crate::grid::{
-    Shape,
-    coarsening::{Interpolation, Rim},
-    cycle::{Finest, Multigrid, Restricted, Stage},
-    network::{
-        BATCH, Column, Network, Sparse, Stencils,
-        compass::{EIGHT, FOUR},
-        solve_ladders,
-    },
+    coarsening::Rim,
+    cycle::{Finest, Level, Multigrid, Reach, Restricted, Stage},
+    network::{BATCH, Column, Shallow, Sparse, fetch, solve_batch},
     vectorised,
 };
 
-/// Weights are scaled in place, so they must never reach zero.
-const LEAST_SCALE: f32 = 1e-9;
-
 pub(super) struct Grounding<const N: usize> {
-    finest: Ledger<N>,
+    /// The ground that the finest level was built with.
+    pub built: Shallow<N>,
+    /// Which of its columns have changed since they were last carried down.
+    pub has_changed: Vec<bool>,
     /// From fine to coarse.
     coarser: Vec<Ledger<N>>,
     /// The ground that was built into the tile's part of the coarsest level, on its border.
     on_border: Vec<Column<N>>,
 }
 
-/// A column's extra ground: all of it, and the part that comes from the tile's own cells.
-type Extra<const N: usize> = [Column<N>; 2];
-
-/// What one level keeps.
+/// What a coarser level keeps.
 struct Ledger<const N: usize> {
-    /// The ground that it was built with.
     built: Sparse<N>,
-    /// What its weights have been scaled by.
-    scales: Vec<Column<N>>,
-    /// On a coarser level, the [`Extra`] that each column has been given.
-    sums: Vec<[[f64; N]; 2]>,
-    /// Which columns have changed since they were last carried down.
-    has_changed: Vec<bool>,
-    /// On a coarser level, those columns and what they had then.
-    changed: Vec<(usize, Extra<N>)>,
+    /// Of the weights by which the finer level followed it then.
+    shortfalls: Sparse<N>,
+    /// The extra ground that comes from the overlap, and that from the tile's own cells.
+    extra: [Shallow<N>; 2],
+}
+
+/// How far some columns follow their parents, as that is found a batch at a time.
+struct Scales<const N: usize> {
+    /// Where each of the level's columns is among them, counting from 1. It is 0 for the others, and for the void.
+    numbers: Vec<u32>,
+    found: Vec<Column<N>>,
+    /// The ladders that wait, and how many they are.
+    ladders: [[Column<N>; BATCH]; 3],
+    waiting: usize,
 }
 
 impl<const N: usize> Grounding<N> {
-    pub fn new(finest: &Network<N>, coarser: &Multigrid<N>, on_border: &Rim<N>) -> Self {
-        let levels = coarser.stages.iter().map(|stage| &stage.level.a).chain([&coarser.bottom.level.a]);
-        let with_sums = |a: &Network<N>| Ledger { sums: vec![[[0.0; N]; 2]; a.len()], ..Ledger::new(a) };
+    pub fn new(built: Shallow<N>, finest: &Finest<N>, coarser: &Multigrid<N>, on_border: &Rim<N>) -> Self {
+        let grounds =
+            coarser.stages.iter().map(|it| ground_of(&it.level)).chain([Sparse::of(&coarser.bottom.a.ground)]);
+        let transfers = [&finest.p].into_iter().chain(coarser.stages.iter().map(|stage| &stage.p));
+        let ledgers = grounds.zip(transfers).map(|(ground, p)| Ledger {
+            extra: [(); 2].map(|()| Shallow::zero(ground.len(), built.depth)),
+            shortfalls: p.shortfalls(),
+            built: ground,
+        });
+        let columns = built.values.chunks(built.depth).zip(finest.ground.values.chunks(built.depth));
         Self {
-            finest: Ledger::new(finest),
-            coarser: levels.map(with_sums).collect(),
+            has_changed: columns.take(finest.runs.len()).map(|(then, now)| then.iter().ne(now)).collect(),
+            coarser: ledgers.collect(),
             on_border: on_border.columns.iter().map(|own| own.ground).collect(),
-        }
-    }
-
-    /// The ground that the finest level was built with.
-    pub fn into_built(self) -> Vec<Column<N>> {
-        (0..self.finest.built.len()).map(|i| self.finest.built.get(i)).collect()
-    }
-
-    /// To be told before the ground of one of the finest level's columns changes.
-    #[inline]
-    pub fn note(&mut self, finest: &Finest<N>, i: usize) {
-        if !std::mem::replace(&mut self.finest.has_changed[i], true) {
-            take_back(&self.finest, finest, &mut self.coarser[0], i);
+            built,
         }
     }
 
@@ -78,130 +69,142 @@ impl<const N: usize> Grounding<N> {
         (finest, r): (&mut Finest<N>, &[Column<N>]),
         (coarser, own_residual): (&mut Multigrid<N>, &mut [Column<N>]),
         on_border: &mut Rim<N>,
-        (stays, shape): (&[Vec<bool>], &Shape),
+        stays: &[Vec<bool>],
     ) {
-        let restricted = [&mut coarser.first().b[..], own_residual];
-        follow_finest(&mut self.finest, finest, &stays[0], &mut self.coarser[0], (r, shape), restricted);
+        let mut reach = follow_finest(self, finest, &stays[0], r, [&mut coarser.first().b[..], own_residual]);
         for (depth, stage) in coarser.stages.iter_mut().enumerate() {
             let [ledger, below, ..] = &mut self.coarser[depth..] else { unreachable!("the bottom is no stage") };
-            follow_stage(ledger, stage, &stays[depth + 1], below);
+            reach = follow_stage(ledger, &reach, stage, &stays[depth + 1], below);
         }
-        let bottom = self.coarser.last_mut().expect("there is a bottom level");
-        coarser.bottom.set_ground((0..bottom.built.len()).map(|i| bottom.built.get(i) + bottom.extra(i)[0]).collect());
-        for (own, &built) in on_border.columns.iter_mut().zip(&self.on_border) {
-            own.ground = built + bottom.extra(own.column)[1];
-        }
-        bottom.take_changed();
+        let bottom = self.coarser.last().expect("there is a bottom level");
+        coarser.bottom.set_ground(present_ground(bottom, &Vec::from_iter(0..bottom.built.len())));
+        follow_on_border(bottom, &self.on_border, on_border);
     }
 }
 
 impl<const N: usize> Ledger<N> {
-    fn new(a: &Network<N>) -> Self {
-        let (scales, has_changed) = (vec![Column::ONE; a.len()], vec![false; a.len()]);
-        Self { built: Sparse::of(&a.ground), scales, sums: Vec::new(), changed: Vec::new(), has_changed }
-    }
-
-    fn take_changed(&mut self) -> Vec<(usize, Extra<N>)> {
-        self.has_changed.fill(false);
-        std::mem::take(&mut self.changed)
-    }
-
+    /// The `sums` are numbered as the reach has them.
     #[inline(always)]
-    fn extra_on_finest(&self, finest: &Finest<N>, i: usize) -> Extra<N> {
-        let extra = (finest.a.ground[i] - self.built.get(i)).max(Column::ZERO);
-        [extra, if finest.is_own[i] { extra } else { Column::ZERO }]
-    }
-
-    #[inline(always)]
-    fn extra(&self, i: usize) -> Extra<N> {
-        let [all, own] = &self.sums[i];
-        [Column::by_layer(|k| all[k] as f32).max(Column::ZERO), Column::by_layer(|k| own[k] as f32).max(Column::ZERO)]
-    }
-
-    /// What some columns' weights must be multiplied by, now that they have this extra ground.
-    #[inline(always)]
-    fn rescale<const D: usize>(
-        &mut self,
-        a: Stencils<N, D>,
-        stays: &[bool],
-        batch: &[(usize, Extra<N>)],
-    ) -> [Column<N>; BATCH] {
-        let (mut ladders, mut factors) = ([[Column::ZERO; 3]; BATCH], [Column::ONE; BATCH]);
-        for (ladder, &(i, [extra, _])) in ladders.iter_mut().zip(batch) {
-            let links = a.sideways(i);
-            *ladder = [links + extra, a.below[i], links];
+    fn set_extra(&mut self, reach: &Reach, sums: &[[Column<N>; 2]]) {
+        for (&i, sums) in reach.columns.iter().zip(&sums[1..]) {
+            self.extra[0].set(i, sums[0]);
+            self.extra[1].set(i, sums[1]);
         }
-        solve_ladders(ladders[..batch.len()].as_flattened_mut(), 3);
-        for (k, &(i, [extra, _])) in batch.iter().enumerate().filter(|(_, (i, _))| !stays[*i]) {
-            let scale =
-                if Column::ZERO.falls_below(extra) { ladders[k][2].max(Column([LEAST_SCALE; N])) } else { Column::ONE };
-            factors[k] = scale / std::mem::replace(&mut self.scales[i], scale);
-        }
-        factors
+    }
+}
+
+impl<const N: usize> Scales<N> {
+    fn new(columns: usize, most: usize) -> Self {
+        let (numbers, found) = (vec![0; columns + 1], Vec::with_capacity(most + BATCH));
+        Self { numbers, found, ladders: [[Column::ZERO; BATCH]; 3], waiting: 0 }
     }
 
-    /// Gives the parents here of a finer column its extra ground, or with a `sign` of −1 takes that back.
     #[inline(always)]
-    fn give(&mut self, p: &Interpolation<N>, i: usize, extra: Extra<N>, sign: f32) {
-        if !Column::ZERO.falls_below(extra[0] + extra[1]) {
-            return;
-        }
-        let extra = [extra[0] * sign, extra[1] * sign];
-        for (parent, weight) in p.row(i) {
-            if !std::mem::replace(&mut self.has_changed[parent], true) {
-                self.changed.push((parent, self.extra(parent)));
-            }
-            for (sums, extra) in self.sums[parent].iter_mut().zip(extra) {
-                (weight * extra).add_to(sums);
-            }
+    fn add(&mut self, i: usize, links: Column<N>, extra: Column<N>, below: Column<N>) {
+        // With no extra ground it follows wholly, even if it has no links.
+        let links = if Column::ZERO.falls_below(extra) { links } else { Column::ONE };
+        let k = self.waiting % BATCH;
+        (self.ladders[0][k], self.ladders[1][k], self.ladders[2][k]) = (links + extra, below, links);
+        (self.numbers[i], self.waiting) = ((self.found.len() + k + 1) as u32, k + 1);
+        if self.waiting == BATCH {
+            find_scales(self);
         }
     }
 }
 
 vectorised! {
-    fn take_back<const N: usize>(ledger: &Ledger<N>, finest: &Finest<N>, below: &mut Ledger<N>, i: usize) {
-        below.give(&finest.p, i, ledger.extra_on_finest(finest, i), -1.0);
+    fn ground_of<const N: usize>(level: &Level<N>) -> Sparse<N> {
+        let mut ground = Sparse::zero(level.x.len() - 1);
+        for i in 0..ground.len() {
+            ground.set(i, level.upright(i)[1]);
+        }
+        ground.shrink_to_fit();
+        ground
+    }
+
+    fn present_ground<const N: usize>(ledger: &Ledger<N>, columns: &[usize]) -> Vec<Column<N>> {
+        let (others, own, mut ground) = (ledger.extra[0].view(), ledger.extra[1].view(), Vec::with_capacity(columns.len()));
+        for &i in columns {
+            ground.push(ledger.built.get(i) + (others.get(i) + own.get(i)));
+        }
+        ground
+    }
+
+    fn follow_on_border<const N: usize>(bottom: &Ledger<N>, built: &[Column<N>], on_border: &mut Rim<N>) {
+        for (own, &built) in on_border.columns.iter_mut().zip(built) {
+            own.ground = built + bottom.extra[1].view().get(own.column);
+        }
+    }
+
+    fn find_scales<const N: usize>(scales: &mut Scales<N>) {
+        let [tied, below, links] = &mut scales.ladders;
+        solve_batch(tied, below, links, |_| ());
+        scales.found.extend_from_slice(&links[..std::mem::take(&mut scales.waiting)]);
     }
 
     fn follow_finest<const N: usize>(
-        ledger: &mut Ledger<N>,
+        grounding: &mut Grounding<N>,
         finest: &mut Finest<N>,
         stays: &[bool],
-        below: &mut Ledger<N>,
-        (r, shape): (&[Column<N>], &Shape),
+        r: &[Column<N>],
         restricted: Restricted<N>,
-    ) {
-        let changed = Vec::from_iter((0..stays.len()).filter(|&i| std::mem::take(&mut ledger.has_changed[i])));
-        let mut batch = Vec::with_capacity(BATCH);
-        for columns in changed.chunks(BATCH) {
-            batch.clear();
-            for &i in columns {
-                batch.push((i, ledger.extra_on_finest(finest, i)));
-            }
-            let factors = ledger.rescale(finest.a.stencils::<FOUR>(), stays, &batch);
-            for (&(i, extra), &factors) in batch.iter().zip(&factors) {
-                if finest.is_own[i] || !shape.is_on_ring(finest.a.plan.places[i]) {
-                    finest.p.rows().restrict(i, r[i] * factors - r[i], restricted[usize::from(finest.is_own[i])]);
+    ) -> Reach {
+        let Grounding { built, has_changed, coarser, .. } = grounding;
+        let (ground, built, ahead) = (finest.ground.view(), built.view(), 2 * finest.runs.widest);
+        let mut scales = Scales::new(stays.len(), has_changed.iter().filter(|&&it| it).count());
+        for run in finest.runs.all().iter().filter(|run| has_changed[run.columns()].iter().fold(false, |any, &it| any | it)) {
+            let [held, of_west, of_north] = finest.edges_of(run);
+            for (k, i) in run.columns().enumerate().filter(|&(_, i)| has_changed[i]) {
+                fetch(held, k + ahead);
+                fetch(&finest.below, i + ahead);
+                if !stays[i] {
+                    let links = (held[k][0] + of_west[k][0]) + (held[k][1] + of_north[k][1]);
+                    scales.add(i, links, (ground.get(i) - built.get(i)).max(Column::ZERO), finest.below[i]);
                 }
-                finest.p.scale(i, factors);
-                below.give(&finest.p, i, extra, 1.0);
             }
         }
+        find_scales(&mut scales);
+        let reach = finest.p.reach(&Vec::from_iter(has_changed.iter().map(|&it| u32::from(it)).chain([0])));
+        has_changed.fill(false);
+        finest.p.scale(&reach.selection, &coarser[0].shortfalls, &scales.numbers, &scales.found);
+
+        let (numbers, mut sums) = (&reach.numbers[..], vec![[Column::ZERO; 2]; reach.columns.len() + 1]);
+        finest.p.restrict_some(
+            &reach.selection,
+            #[inline(always)] |i| (ground.get(i) - built.get(i)).max(Column::ZERO),
+            #[inline(always)] |i, part, share| sums[numbers[i] as usize][part] += share,
+        );
+        coarser[0].set_extra(&reach, &sums);
+        for &i in &reach.columns {
+            (restricted[0][i], restricted[1][i]) = (Column::ZERO, Column::ZERO);
+        }
+        finest.p.restrict_some(
+            &reach.selection,
+            #[inline(always)] |i| { fetch(r, i + ahead); r[i.min(r.len() - 1)] },
+            #[inline(always)] |i, part, share| restricted[part][if numbers[i] == 0 { numbers.len() - 1 } else { i }] += share,
+        );
+        reach
     }
 
-    fn follow_stage<const N: usize>(ledger: &mut Ledger<N>, stage: &mut Stage<N>, stays: &[bool], below: &mut Ledger<N>) {
-        let mut changed = ledger.take_changed();
-        for batch in changed.chunks_mut(BATCH) {
-            for (i, extra) in &mut *batch {
-                below.give(&stage.p, *i, std::mem::replace(extra, ledger.extra(*i)), -1.0);
-                stage.level.a.ground[*i] = ledger.built.get(*i) + extra[0];
-            }
-            let factors = ledger.rescale(stage.level.a.stencils::<EIGHT>(), stays, batch);
-            for (&(i, extra), &factors) in batch.iter().zip(&factors) {
-                stage.p.scale(i, factors);
-                below.give(&stage.p, i, extra, 1.0);
-            }
+    fn follow_stage<const N: usize>(ledger: &Ledger<N>, changed: &Reach, stage: &mut Stage<N>, stays: &[bool], below: &mut Ledger<N>) -> Reach {
+        let (Stage { level, p }, extra) = (stage, [ledger.extra[0].view(), ledger.extra[1].view()]);
+        let links = level.set_ground(&changed.columns, &present_ground(ledger, &changed.columns));
+        let mut scales = Scales::new(stays.len(), links.len());
+        for (&i, &links) in changed.columns.iter().zip(&links).filter(|&(&i, _)| !stays[i]) {
+            scales.add(i, links, extra[0].get(i) + extra[1].get(i), level.upright(i)[0]);
         }
-        stage.level.factor(changed.iter().map(|&(i, _)| i));
+        find_scales(&mut scales);
+        let reach = p.reach(&changed.numbers);
+        p.scale(&reach.selection, &below.shortfalls, &scales.numbers, &scales.found);
+        let mut sums = vec![[Column::ZERO; 2]; reach.columns.len() + 1];
+        for (part, extra) in std::hint::black_box(&extra[..]).iter().enumerate() {
+            p.restrict_some(
+                &reach.selection,
+                #[inline(always)] |i| extra.get(i),
+                #[inline(always)] |i, _, share| sums[reach.numbers[i] as usize][part] += share,
+            );
+        }
+        below.set_extra(&reach, &sums);
+        reach
     }
 }

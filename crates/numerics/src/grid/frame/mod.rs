@@ -18,19 +18,20 @@ mod coarse_matrix;
 mod descent;
 mod drift;
 mod grounding;
+mod inlets;
 mod levels;
 mod points;
 mod ring;
 mod set_up;
 mod shape;
 
-pub use amendment::Amendment;
 pub use coarse_matrix::CoarseMatrix;
 pub use shape::Shape;
 
 use self::{drift::Drift, levels::AnyLevels, points::Points, ring::Ring};
 #[cfg(doc)]
 use super::Plan;
+use super::Slopes;
 
 /// Given `x`, sets `b − A x` in the slot of every unknown that is not on the ring.
 pub trait Residual: FnOnce(&[f64], &mut [f32]) {}
@@ -39,15 +40,6 @@ impl<F: FnOnce(&[f64], &mut [f32])> Residual for F {}
 /// Takes the true equations of one row of the grid, while it is in the cache. It is called for every row that the frame reaches, in
 /// order, once `x` has been corrected as far as two rows further on. It sets that row's slots of `r`, and may change its slopes.
 pub type Take<'a> = &'a mut dyn FnMut(u32, &mut [f64], &mut [f32], Slopes);
-
-/// The finest level's conductances, none of them negative. Only the smoother follows a change, until the coarser levels are asked to.
-pub struct Slopes<'a> {
-    /// By slot.
-    pub ground: &'a mut [f32],
-    pub below: &'a mut [f32],
-    /// For each column, its slots' conductances to the east, and then those to the south.
-    pub level: &'a mut [f32],
-}
 
 pub struct Frame {
     shape: Shape,
@@ -110,26 +102,39 @@ impl Frame {
         } else {
             self.levels.follow_ring(&mut self.r);
         }
-        let residual_squared = self.levels.cycle(&news, &mut self.x, &mut self.r);
-        self.drift.note_sweep(residual_squared);
-        self.coarse = self.points.values(&self.x);
-        residual_squared
+        self.cycle(Some(&news), true, None)
     }
 
     /// A [sweep](Self::sweep) that takes every residual afresh.
     pub fn sweep_afresh(&mut self, u: &[f64], take: Take) -> f64 {
         let news = self.news(u);
         self.place_ring();
-        self.take_after(Some(&news), take)
+        self.cycle(Some(&news), false, Some(take))
     }
 
-    /// The same with no cycle.
+    /// One that takes only some afresh. The others follow the cycle, and `take` must see to it that they follow its own changes of `x`.
+    pub fn sweep_partly_afresh(&mut self, u: &[f64], take: Take) -> f64 {
+        let news = self.news(u);
+        self.place_ring();
+        self.cycle(Some(&news), true, Some(take))
+    }
+
+    /// Whether the next sweep should take every residual afresh.
+    pub fn has_drifted(&self) -> bool {
+        self.drift.is_too_large()
+    }
+
+    /// Takes every residual afresh, with no cycle.
     pub fn take_afresh(&mut self, take: Take) -> f64 {
-        self.take_after(None, take)
+        self.cycle(None, false, Some(take))
     }
 
-    fn take_after(&mut self, news: Option<&[f32]>, take: Take) -> f64 {
-        let residual_squared = self.levels.take(news, &mut self.x, &mut self.r, take);
+    fn cycle(&mut self, news: Option<&[f32]>, follows: bool, take: Option<Take>) -> f64 {
+        if !follows {
+            self.drift = Drift::among_switches();
+        }
+        let residual_squared = self.levels.cycle(news, &mut self.x, &mut self.r, follows, take);
+        self.drift.note_sweep(residual_squared);
         self.coarse = self.points.values(&self.x);
         residual_squared
     }

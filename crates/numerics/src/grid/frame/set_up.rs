@@ -5,6 +5,7 @@ use super::{
     border::Border,
     descent::{Choices, Descent},
     drift::Drift,
+    inlets::Inlets,
     levels::Levels,
     points::Points,
     ring::{Follower, Ring},
@@ -28,11 +29,17 @@ impl Frame {
         [1, 2, 4, 8, 12, 16, 24, 32, 48, Self::MOST_LAYERS].into_iter().find(fits).unwrap_or(layers)
     }
 
-    /// `None` as soon as a column cannot be read.
+    /// Of its `layers`, so many from the top are `switching`: their ground may come to change. `None` as soon as a column cannot be read.
     ///
     /// # Panics
     /// If there are too many layers.
-    pub fn new(shape: Shape, plan: Plan, layers: usize, neighbours: &[Shape], read: ReadColumn) -> Option<Self> {
+    pub fn new(
+        shape: Shape,
+        plan: Plan,
+        [layers, switching]: [usize; 2],
+        neighbours: &[Shape],
+        read: ReadColumn,
+    ) -> Option<Self> {
         let build = match Self::width(layers) {
             1 => build::<1>,
             2 => build::<2>,
@@ -46,11 +53,17 @@ impl Frame {
             Self::MOST_LAYERS => build::<{ Self::MOST_LAYERS }>,
             _ => panic!("a frame cannot have {layers} layers"),
         };
-        build(shape, plan, neighbours, read)
+        build(shape, plan, switching, neighbours, read)
     }
 }
 
-fn build<const N: usize>(shape: Shape, plan: Plan, neighbours: &[Shape], read: ReadColumn) -> Option<Frame> {
+fn build<const N: usize>(
+    shape: Shape,
+    plan: Plan,
+    switching: usize,
+    neighbours: &[Shape],
+    read: ReadColumn,
+) -> Option<Frame> {
     let find = plan.finder(&shape);
     let mut survey = Survey::<N>::read(plan, &shape, read)?;
     // Each stage takes a few numbers for every slot.
@@ -59,26 +72,23 @@ fn build<const N: usize>(shape: Shape, plan: Plan, neighbours: &[Shape], read: R
     expect_floats(4);
     let (on_lines, betweens) = lines::choose(&survey, &find, &shape, neighbours);
     let mut choices = Choices { present: std::mem::take(&mut survey.present), on_lines, stays: Vec::new() };
-    let Descent { p, mut coarser, on_border, origins } = choices.descend(&survey.a, &shape);
+    let Descent { p, interpolations, mut coarser, on_border, origins } = choices.descend(&survey.a, &shape);
     let points = Points::new(&survey, &origins, coarser.bottom.private());
     let ring = ring(&survey, betweens, &origins, &points, &shape, neighbours);
 
     let a = survey.a;
-    let interpolations = Vec::from_iter([&p].into_iter().chain(coarser.stages.iter().map(|stage| &stage.p)));
     expect_floats(2);
     let border = Border::new(&shape, &a, &interpolations);
-    let inlets =
-        a.plan.ring().flat_map(|outside| a.edges_of(outside).map(move |(inside, edge)| [outside, inside, edge]));
-    let inlets = inlets.filter(|&[_, inside, _]| !shape.is_on_ring(a.plan.places[inside])).collect();
-    let is_own = a.plan.places.iter().map(|&place| shape.owns(place)).collect();
-    let (finest, own_residual) = (Finest { widest: a.plan.widest(), a, p, is_own }, coarser.first().b.clone());
+    drop(interpolations);
+    let inlets = Inlets::new(&a, &p, &shape);
+    let (finest, own_residual) = (Finest::new(a, p, &shape, switching), coarser.first().b.clone());
     expect_floats(3);
     Some(Frame {
         x: vec![0.0; slots],
         r: vec![0.0; slots],
         drift: Drift::default(),
         coarse: vec![0.0; points.cells.len()],
-        matrix: CoarseMatrix::new(&coarser.bottom.level.a, &on_border, &shape, &points),
+        matrix: CoarseMatrix::new(&coarser.bottom.a, &on_border, &shape, &points),
         levels: Box::new(Levels {
             finest,
             coarser,

@@ -70,6 +70,79 @@ impl<const N: usize> Column<N> {
         Self::by_layer(|layer| if self.0[layer] > other.0[layer] { self.0[layer] } else { other.0[layer] })
     }
 
+    /// Two columns of whole numbers under 2¹⁶, in the bits of one.
+    #[inline(always)]
+    pub fn paired(self, other: Self) -> Self {
+        in_vectors!(
+            self,
+            other,
+            |a, b| _mm256_castsi256_ps(_mm256_or_si256(
+                _mm256_cvttps_epi32(a),
+                _mm256_slli_epi32::<16>(_mm256_cvttps_epi32(b))
+            )),
+            _mm_castsi128_ps(_mm_or_si128(_mm_cvttps_epi32(a), _mm_slli_epi32::<16>(_mm_cvttps_epi32(b))))
+        );
+        Self::by_layer(|layer| f32::from_bits(self.0[layer] as u32 | (other.0[layer] as u32) << 16))
+    }
+
+    /// The reverse of [`paired`](Self::paired).
+    #[inline(always)]
+    pub fn unpaired(self) -> [Self; 2] {
+        [self.bits::<0>(), self.bits::<16>()]
+    }
+
+    /// The sixteen from this one up, as a number.
+    #[inline(always)]
+    fn bits<const FIRST: i32>(self) -> Self {
+        in_vectors!(
+            self,
+            Self([f32::from_bits(0xFFFF); N]),
+            |a, b| _mm256_cvtepi32_ps(_mm256_and_si256(
+                _mm256_srli_epi32::<FIRST>(_mm256_castps_si256(a)),
+                _mm256_castps_si256(b)
+            )),
+            _mm_cvtepi32_ps(_mm_and_si128(_mm_srli_epi32::<FIRST>(_mm_castps_si128(a)), _mm_castps_si128(b)))
+        );
+        Self::by_layer(|layer| f32::from((self.0[layer].to_bits() >> FIRST) as u16))
+    }
+
+    /// Two columns of any numbers that are not negative, in the bits of one. Each is rounded to its upper sixteen, as a bfloat16.
+    #[inline(always)]
+    pub fn shortened(self, other: Self) -> Self {
+        let upper = |number: f32| number.to_bits().wrapping_add(0x8000) & 0xFFFF_0000;
+        Self::by_layer(|layer| f32::from_bits(upper(self.0[layer]) | upper(other.0[layer]) >> 16))
+    }
+
+    /// The reverse of [`shortened`](Self::shortened).
+    #[inline(always)]
+    pub fn lengthened(self) -> [Self; 2] {
+        [self.upper::<0>(), self.upper::<16>()]
+    }
+
+    /// The upper sixteen bits, once they have been shifted up by so many.
+    #[inline(always)]
+    fn upper<const SHIFT: i32>(self) -> Self {
+        in_vectors!(
+            self,
+            Self([f32::from_bits(0xFFFF_0000); N]),
+            |a, b| _mm256_and_ps(_mm256_castsi256_ps(_mm256_slli_epi32::<SHIFT>(_mm256_castps_si256(a))), b),
+            _mm_and_ps(_mm_castsi128_ps(_mm_slli_epi32::<SHIFT>(_mm_castps_si128(a))), b)
+        );
+        Self::by_layer(|layer| f32::from_bits(self.0[layer].to_bits() << SHIFT & 0xFFFF_0000))
+    }
+
+    #[inline(always)]
+    pub fn sqrt(self) -> Self {
+        in_vectors!(self, self, |a, _b| _mm256_sqrt_ps(a), _mm_sqrt_ps(a));
+        Self::by_layer(|layer| self.0[layer].sqrt())
+    }
+
+    /// To the nearest whole number, from 0 to 2²³.
+    #[inline(always)]
+    pub fn rounded(self) -> Self {
+        (self + Self([8_388_608.0; N])) - Self([8_388_608.0; N])
+    }
+
     /// Safe to divide by.
     #[inline(always)]
     pub fn nonzero(self) -> Self {

@@ -38,7 +38,7 @@ vectorised! {
         let mut factors = [*tied, *below];
         eliminate::<N, 1>(&mut factors, 2);
         for inflows in inflows {
-            *inflows = substituted(*below, factors[0], *inflows);
+            [*inflows] = substituted(&[*below], &[factors[0]], [*inflows]);
         }
     }
 }
@@ -51,29 +51,80 @@ pub(crate) fn heads<const N: usize>(tied: Column<N>, below: Column<N>, inflows: 
     ladder[2]
 }
 
-/// The same from pivots that were kept. Both substitutions are prefix sums, which take log₂ N vector steps.
+/// The same from pivots that were kept. Both substitutions are prefix sums, which take log₂ N vector steps. Each step waits for the
+/// last, so `K` ladders take them together.
 #[inline(always)]
 #[allow(unused_assignments, reason = "the last step needs no further ratios")]
-pub(crate) fn substituted<const N: usize>(
-    below: Column<N>,
-    inverse_pivots: Column<N>,
-    mut sums: Column<N>,
-) -> Column<N> {
+pub(crate) fn substituted<const N: usize, const K: usize>(
+    below: &[Column<N>; K],
+    inverse_pivots: &[Column<N>; K],
+    mut sums: [Column<N>; K],
+) -> [Column<N>; K] {
+    macro_rules! each {
+        (|$k:ident| $body:expr) => { each!([0, 1, 2, 3], |$k| $body) };
+        ([$($each:literal),*], |$k:ident| $body:expr) => { $(if const { $each < K } { let $k = $each % K; $body; })* };
+    }
     // Written out, so that each shift is a shuffle that is known when compiling. A loop would go through memory.
     macro_rules! over {
         ($($steps:literal),*) => {
-            let mut ratios = below * inverse_pivots;
+            let mut ratios = *below;
+            each!(|k| ratios[k] = below[k] * inverse_pivots[k]);
             $(if const { $steps < N } {
-                (sums, ratios) = (sums + (ratios * sums).lowered($steps), ratios * ratios.raised($steps));
+                each!(|k| sums[k] += (ratios[k] * sums[k]).lowered($steps));
+                each!(|k| ratios[k] = ratios[k] * ratios[k].raised($steps));
             })*
-            (sums, ratios) = (sums * inverse_pivots, below * inverse_pivots);
+            each!(|k| (sums[k], ratios[k]) = (sums[k] * inverse_pivots[k], below[k] * inverse_pivots[k]));
             $(if const { $steps < N } {
-                (sums, ratios) = (sums + ratios * sums.raised($steps), ratios * ratios.raised($steps));
+                each!(|k| sums[k] += ratios[k] * sums[k].raised($steps));
+                each!(|k| ratios[k] = ratios[k] * ratios[k].raised($steps));
             })*
         };
     }
+    const { assert!(K <= 4) };
     over!(1, 2, 4, 8, 16, 32);
     sums
+}
+
+/// Turns a whole batch's inflows into heads. Something else may be done `meanwhile` for each layer, since most of this is waiting.
+#[inline(always)]
+pub(crate) fn solve_batch<const N: usize>(
+    tied: &[Column<N>; BATCH],
+    below: &[Column<N>; BATCH],
+    inflows: &mut [Column<N>; BATCH],
+    meanwhile: impl Fn(usize),
+) {
+    if const { needs_avx2(N) } {
+        return solve_together(tied, below, inflows, meanwhile);
+    }
+    (0..N).for_each(meanwhile);
+    for ((tied, below), inflows) in tied.as_chunks().0.iter().zip(below.as_chunks().0).zip(inflows.as_chunks_mut().0) {
+        solve_together::<N, 4>(tied, below, inflows, |_| ());
+    }
+}
+
+#[inline(always)]
+fn solve_together<const N: usize, const L: usize>(
+    tied: &[Column<N>; L],
+    below: &[Column<N>; L],
+    inflows: &mut [Column<N>; L],
+    meanwhile: impl Fn(usize),
+) {
+    let all = std::array::from_fn::<_, L, _>(|lane| lane);
+    let (tied, mut ratios, mut sums) = (across(tied, &all), across(below, &all), across(inflows, &all));
+    let [mut from_above, mut carried] = [Column([-0.0; L]); 2];
+    for layer in 0..N {
+        meanwhile(layer);
+        let (below, sum) = (ratios[layer], sums[layer] + carried);
+        let pivot = (tied[layer] + below).nonzero() + from_above;
+        let inverse = Column::ONE / pivot;
+        // The head is zero in a cell that is absent, or tied to nothing.
+        (ratios[layer], sums[layer]) = (below * inverse, sum * (inverse * Column([TINY; L]).less_than(pivot)));
+        (from_above, carried) = ((tied[layer] + from_above) * ratios[layer], sum * ratios[layer]);
+    }
+    for layer in (1..N).rev() {
+        sums[layer - 1] += ratios[layer - 1] * sums[layer];
+    }
+    put_back(&sums, inflows, &all);
 }
 
 /// At most `L` ladders.

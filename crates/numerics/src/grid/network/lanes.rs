@@ -18,26 +18,6 @@ pub(crate) fn can_run(width: usize) -> bool {
     true
 }
 
-/// Runs some work on columns of width `N`. It must be inlined into this, or each of its instructions becomes a call.
-#[inline(always)]
-pub(crate) fn in_lanes<const N: usize, R>(work: impl FnOnce() -> R) -> R {
-    #[cfg(target_arch = "x86_64")]
-    if const { needs_avx2(N) } {
-        #[target_feature(enable = "avx2")]
-        #[inline(never)]
-        fn with_avx2<R>(work: impl FnOnce() -> R) -> R {
-            work()
-        }
-        // SAFETY: only a processor with AVX2 is given a width that needs it.
-        return unsafe { with_avx2(work) };
-    }
-    #[inline(never)]
-    fn plainly<R>(work: impl FnOnce() -> R) -> R {
-        work()
-    }
-    if const { needs_avx2(N) } { unreachable!() } else { plainly(work) }
-}
-
 /// How many layers a vector holds in columns of a width, if they are written in vectors.
 pub(super) const fn lanes(width: usize) -> usize {
     if needs_avx2(width) { 8 } else { 4 }

@@ -13,16 +13,19 @@ mod lanes;
 mod layers;
 mod plan;
 mod reading;
+mod shallow;
 mod sparse;
 mod stencil;
 
 pub(crate) use column::{Column, TINY};
-pub(crate) use ladder::{BATCH, heads, solve_ladder, solve_ladders, substituted};
-pub(crate) use lanes::{can_run, in_lanes};
+pub(crate) use ladder::{BATCH, heads, solve_batch, solve_ladder, solve_ladders, substituted};
+pub(crate) use lanes::{can_run, needs_avx2};
 pub(crate) use layers::Layers;
+pub(crate) use plan::Band;
 pub use plan::{Place, Plan};
 pub(crate) use reading::Survey;
 pub use reading::{Cell, ReadColumn};
+pub(crate) use shallow::Shallow;
 pub(crate) use sparse::Sparse;
 pub(crate) use stencil::Stencils;
 
@@ -64,9 +67,10 @@ pub(crate) fn fetch_bytes<T>(start: *const T, bytes: usize) {
 }
 
 #[derive(Clone, Copy, Default)]
-struct Link {
-    to: u32,
-    edge: u32,
+pub(crate) struct Link {
+    pub from: u32,
+    pub to: u32,
+    pub edge: u32,
 }
 
 pub(crate) struct Network<const N: usize> {
@@ -87,15 +91,22 @@ pub(crate) struct Network<const N: usize> {
 impl<const N: usize> Network<N> {
     /// With no conductances yet.
     fn unfilled(plan: Plan, directions: usize, beside: Vec<u32>) -> Self {
-        let [below, ground] = [(); 2].map(|()| Vec::with_capacity(plan.places.len()));
-        let edges = Vec::with_capacity(beside.len() / 2);
+        let [edges, below, ground] = Default::default();
         Self { plan, directions, beside, starts: Vec::new(), listed: Vec::new(), edges, below, ground }
+    }
+
+    /// The same for the finest level.
+    pub fn finest(plan: Plan) -> Self {
+        let beside = plan.neighbours::<{ compass::FOUR }>();
+        Self::unfilled(plan, compass::FOUR, beside)
     }
 
     /// A coarser level whose conductances are all zero. Its links must then be [listed](Self::list).
     pub fn zero(plan: Plan) -> Self {
         let beside = plan.neighbours::<{ compass::EIGHT }>();
         let mut a = Self::unfilled(plan, compass::EIGHT, beside);
+        // The listed edges follow, and are usually far fewer than the columns.
+        a.edges.reserve_exact(a.beside.len() / 2 + a.plan.places.len() / 2);
         a.edges.resize(a.beside.len() / 2, Column::ZERO);
         [&mut a.below, &mut a.ground].into_iter().for_each(|it| it.resize(a.plan.places.len(), Column::ZERO));
         a
@@ -109,12 +120,17 @@ impl<const N: usize> Network<N> {
         for (edge, &[a, b]) in (self.edges.len() as u32..).zip(ends) {
             for (from, to) in [(a, b), (b, a)] {
                 let next = &mut starts[from as usize + 1];
-                self.listed[std::mem::replace(next, *next + 1) as usize] = Link { to, edge };
+                self.listed[std::mem::replace(next, *next + 1) as usize] = Link { from, to, edge };
             }
         }
         self.starts = starts;
         self.edges.reserve_exact(edges.len());
         self.edges.extend_from_slice(edges);
+    }
+
+    /// The neighbours in each direction, where each column's listed links start, and those.
+    pub fn structure(&self) -> (&[u32], &[u32], &[Link]) {
+        (&self.beside, &self.starts, &self.listed)
     }
 
     /// This is also the number of the void.

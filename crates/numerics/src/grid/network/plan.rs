@@ -16,9 +16,9 @@ pub struct Plan {
     pub(crate) spacing: u32,
 }
 
-/// A band's columns: the two colours of a chessboard, and then those on the ring, which hold boundary values.
+/// A band's columns: the two colours of a chessboard, the extra ones between its lines, and then those on the ring, which hold boundary values.
 #[derive(Clone, Copy)]
-pub(crate) struct Band([u32; 4]);
+pub(crate) struct Band([u32; 5]);
 
 impl Band {
     #[inline]
@@ -28,17 +28,22 @@ impl Band {
 
     #[inline]
     pub fn free(self) -> Range<usize> {
-        self.0[0] as usize..self.0[2] as usize
+        self.0[0] as usize..self.0[3] as usize
     }
 
     #[inline]
     pub fn ring(self) -> Range<usize> {
+        self.colour(3)
+    }
+
+    #[inline]
+    pub fn extra(self) -> Range<usize> {
         self.colour(2)
     }
 
     #[inline]
     pub fn all(self) -> Range<usize> {
-        self.0[0] as usize..self.0[3] as usize
+        self.0[0] as usize..self.0[4] as usize
     }
 }
 
@@ -54,13 +59,14 @@ impl Plan {
         let level = spacing.ilog2();
         let first = shape.reach()[0].start() >> level;
         let groups = Vec::from_iter(places.iter().map(|&place @ [row, column]| {
-            let colour = if shape.is_on_ring(place) { 2 } else { ((row >> level) + (column >> level) + 1) % 2 };
-            3 * ((row >> level) - first) + colour
+            let is_extra = (row | column) & (spacing - 1) != 0;
+            let colour = if is_extra { 2 } else { ((row >> level) + (column >> level) + 1) % 2 };
+            4 * ((row >> level) - first) + if shape.is_on_ring(place) { 3 } else { colour }
         }));
-        let mut starts = vec![0_u32; 3 * ((shape.reach()[0].end() >> level) - first + 1) as usize + 1];
+        let mut starts = vec![0_u32; 4 * ((shape.reach()[0].end() >> level) - first + 1) as usize + 1];
         groups.iter().for_each(|&group| starts[group as usize + 1] += 1);
         (1..starts.len()).for_each(|group| starts[group] += starts[group - 1]);
-        let bands = starts.array_windows().step_by(3).copied().map(Band).collect();
+        let bands = starts.array_windows().step_by(4).copied().map(Band).collect();
         let mut ordered = vec![[0; 2]; places.len()];
         let number = |(&place, group): (&Place, u32)| {
             let next = &mut starts[group as usize];
@@ -102,7 +108,7 @@ impl Plan {
     /// It is empty if there is no such band.
     #[inline(always)]
     pub(crate) fn band(&self, number: usize) -> Band {
-        self.bands.get(number).copied().unwrap_or(Band([self.places.len() as u32; 4]))
+        self.bands.get(number).copied().unwrap_or(Band([self.places.len() as u32; 5]))
     }
 
     /// The most columns in any band.

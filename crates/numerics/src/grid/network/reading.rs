@@ -1,8 +1,6 @@
 //! The finest level, from the cells that the caller describes.
 
-use std::ops::Range;
-
-use super::{Column, Layers, Network, Plan, compass::*};
+use super::{BATCH, Column, Layers, Network, Plan, compass::*};
 use crate::grid::{Shape, vectorised};
 
 /// One cell's conductances, none of them negative. All are zero if the cell is absent.
@@ -36,9 +34,10 @@ pub(crate) struct Survey<const N: usize> {
 
 impl<const N: usize> Survey<N> {
     pub fn read(plan: Plan, shape: &Shape, read: ReadColumn) -> Option<Self> {
-        let (columns, beside) = (plan.places.len(), plan.neighbours::<FOUR>());
+        let (columns, mut a) = (plan.places.len(), Network::finest(plan));
+        [a.edges, a.below, a.ground] = [2 * (columns + 1), columns + BATCH, columns].map(Vec::with_capacity);
         let [present, unknowns] = [(); 2].map(|()| Vec::with_capacity(columns));
-        let (a, on_lines) = (Network::unfilled(plan, FOUR, beside), Vec::with_capacity(columns));
+        let on_lines = Vec::with_capacity(columns);
         let sideways = Vec::with_capacity(3 * columns / shape.spacing as usize);
         let mut survey = Self { a, present, unknowns, sideways, on_lines };
         fill(&mut survey, shape, read).then_some(survey)
@@ -79,34 +78,5 @@ vectorised! {
         }
         a.edges.extend([Column::ZERO; 2]);
         true
-    }
-}
-
-impl<const N: usize> Network<N> {
-    /// Once some columns have been written to, closes their faces to the void, and puts their ground back as it was `before`.
-    /// The new ground is listed instead, where it differs.
-    pub fn review(&mut self, columns: Range<usize>, before: &[Column<N>], changes: &mut Vec<(usize, Column<N>)>) {
-        let void = self.len() as u32;
-        for (i, before) in columns.zip(before) {
-            if bytemuck::bytes_of(&self.ground[i]) != bytemuck::bytes_of(before) {
-                changes.push((i, std::mem::replace(&mut self.ground[i], *before)));
-            }
-            for way in [EAST, SOUTH] {
-                if self.beside[FOUR * i + way] == void {
-                    self.edges[2 * i + way / 2] = Column::ZERO;
-                }
-            }
-        }
-    }
-
-    /// Sets one cell's conductances on the finest level.
-    #[inline(always)]
-    pub fn replace(&mut self, i: usize, layer: usize, cell: Cell) {
-        (self.ground[i].0[layer], self.below[i].0[layer]) = (cell.ground, cell.below);
-        for (way, face) in [(EAST, cell.east), (SOUTH, cell.south)] {
-            if self.beside[FOUR * i + way] as usize != self.len() {
-                self.edges[2 * i + way / 2].0[layer] = face;
-            }
-        }
     }
 }

@@ -4,14 +4,15 @@ use super::Column;
 use crate::grid::vectorised;
 
 pub(crate) struct Sparse<const N: usize> {
-    /// Where each is among the values. The first of those is zero.
+    /// Where each is among the values. The first of those is zero. This is empty while all are.
     places: Vec<u32>,
     values: Vec<Column<N>>,
+    columns: usize,
 }
 
 impl<const N: usize> Sparse<N> {
     pub fn zero(columns: usize) -> Self {
-        Self { places: vec![0; columns], values: vec![Column::ZERO] }
+        Self { places: Vec::new(), columns, values: vec![Column::ZERO] }
     }
 
     pub fn of(dense: &[Column<N>]) -> Self {
@@ -21,18 +22,23 @@ impl<const N: usize> Sparse<N> {
     }
 
     pub fn len(&self) -> usize {
-        self.places.len()
+        self.columns
+    }
+
+    pub fn shrink_to_fit(&mut self) {
+        self.values.shrink_to_fit();
     }
 
     #[inline(always)]
     pub fn get(&self, i: usize) -> Column<N> {
-        self.values[self.places[i] as usize]
+        self.values[self.places.get(i).map_or(0, |&place| place as usize)]
     }
 
     /// Each may be set once, and must not be negative.
     #[inline(always)]
     pub fn set(&mut self, i: usize, value: Column<N>) {
         if Column::ZERO.falls_below(value) {
+            self.places.resize(self.columns, 0);
             self.places[i] = self.values.len() as u32;
             self.values.push(value);
         }

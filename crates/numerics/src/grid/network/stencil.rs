@@ -1,6 +1,6 @@
-//! A network as its kernels read it: with its number of directions known when compiling, and no index checked twice.
+//! A network as set-up reads it: with its number of directions known when compiling, and no index checked twice.
 
-use super::{Column, Link, Network, compass::FOUR, fetch, fetch_bytes};
+use super::{Column, Network, compass::FOUR, fetch, fetch_bytes};
 use crate::grid::written_out;
 
 #[derive(Clone, Copy)]
@@ -8,7 +8,6 @@ pub(crate) struct Stencils<'a, const N: usize, const D: usize> {
     /// Without the void's.
     beside: &'a [[u32; D]],
     starts: &'a [u32],
-    listed: &'a [Link],
     edges: &'a [Column<N>],
     pub below: &'a [Column<N>],
     pub ground: &'a [Column<N>],
@@ -22,7 +21,6 @@ impl<const N: usize> Network<N> {
         Stencils {
             beside: &self.beside.as_chunks().0[..len],
             starts: if D == FOUR { &[] } else { &self.starts[..=len] },
-            listed: &self.listed,
             edges: &self.edges,
             below: &self.below[..len],
             ground: &self.ground[..len],
@@ -64,65 +62,14 @@ impl<'a, const N: usize, const D: usize> Stencils<'a, N, D> {
         fetch(self.ground, i);
     }
 
-    /// Visits each neighbour's heads, and the conductance to it. Column `j` is at `j & mask` in `x`, and so is the void.
-    #[inline(always)]
-    pub fn visit(&self, i: usize, x: &[Column<N>], mask: usize, mut visit: impl FnMut(Column<N>, Column<N>)) {
-        assert!(x.len() > mask.min(self.beside.len()));
-        let beside = self.beside(i);
-        // SAFETY: no neighbour comes after the void, so its place is no more than either the mask or the void's number.
-        let heads = |direction: usize| unsafe { x.get_unchecked(beside[direction] as usize & mask) };
-        written_out!([0, 1, 2, 3], |direction| visit(*heads(direction), self.towards(i, direction)));
-        if D > FOUR {
-            written_out!([4, 5, 6, 7], |direction| visit(*heads(direction), self.towards(i, direction)));
-        }
-        if self.has_listed_links(i) {
-            for link in &self.listed[self.starts[i] as usize..self.starts[i + 1] as usize] {
-                visit(x[link.to as usize & mask], self.edges[link.edge as usize]);
-            }
-        }
-    }
-
-    /// The sum of a column's links.
+    /// The sum of a column's links, if it has no listed ones.
     #[inline(always)]
     pub fn sideways(&self, i: usize) -> Column<N> {
         let mut sum = Column::ZERO;
-        self.visit(
-            i,
-            &[Column::ZERO],
-            0,
-            #[inline(always)]
-            |_, conductance| sum += conductance,
-        );
+        written_out!([0, 1, 2, 3], |direction| sum += self.towards(i, direction));
+        if D > FOUR {
+            written_out!([4, 5, 6, 7], |direction| sum += self.towards(i, direction));
+        }
         sum
-    }
-
-    /// A column's [ladder](super::solve_ladders), with `b` and what its neighbours' heads add to that as the inflow.
-    #[inline(always)]
-    pub fn ladder(&self, i: usize, mut b: Column<N>, x: &[Column<N>], mask: usize) -> [Column<N>; 3] {
-        let mut tied = self.ground[i];
-        self.visit(
-            i,
-            x,
-            mask,
-            #[inline(always)]
-            |heads, conductance| (tied, b) = (tied + conductance, b + conductance * heads),
-        );
-        [tied, self.below[i], b]
-    }
-
-    /// One column of `A x`.
-    #[inline(always)]
-    pub fn outflow(&self, i: usize, x: &[Column<N>], mask: usize) -> Column<N> {
-        let here = x[i & mask];
-        let downwards = self.below[i] * (here - here.raised(1));
-        let mut outflow = self.ground[i] * here + (downwards - downwards.lowered(1));
-        self.visit(
-            i,
-            x,
-            mask,
-            #[inline(always)]
-            |heads, conductance| outflow += conductance * (here - heads),
-        );
-        outflow
     }
 }

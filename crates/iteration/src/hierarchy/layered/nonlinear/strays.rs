@@ -22,8 +22,8 @@ pub(super) struct Strays<'a> {
     cells: &'a Cells,
     local: &'a LocalSolves,
     singles: Singles<'a>,
-    /// The layers and columns of those in the row before, which are yet to be solved.
-    restrained: Vec<(usize, usize)>,
+    /// The layers and columns of those in the row before, which are yet to be solved, and where the cycle left them.
+    restrained: Vec<(usize, usize, f64)>,
     /// Room for one row: a layer's heads, which of its cells have strayed, and down to which layer each column has.
     heads: Vec<f64>,
     marks: Vec<bool>,
@@ -38,18 +38,25 @@ impl<'a> Strays<'a> {
     }
 
     /// Restrains those of one row, and then solves those of the row before, whose neighbours have now all been restrained.
-    pub fn advance(&mut self, row: u32, x: &mut [f64], tangents: &Tangents) {
+    /// The residuals of the cells under them follow, as far as `r` has any.
+    pub fn advance(&mut self, row: u32, x: &mut [f64], r: &mut [f32], tangents: &Tangents) {
         let waiting = self.restrained.len();
         self.restrain(row, x, tangents);
         for at in 0..waiting {
-            let (layer, column) = self.restrained[at];
+            let (layer, column, _) = self.restrained[at];
             let (cell, slot) = (self.equation(layer, column, x), self.cells.slot(layer, column));
             x[slot] = cell.solve(x[slot], self.cells.b(layer, column));
             if self.is_loose(layer, column, x) {
                 self.balance_stack(layer, column, &cell, x);
             }
         }
-        self.restrained.drain(..waiting);
+        let (below, count) = (&*self.cells.tile.below, self.cells.beside.len());
+        for (layer, column, left) in self.restrained.drain(..waiting) {
+            let slot = self.cells.slot(layer, column);
+            r.get_mut(slot + 1)
+                .into_iter()
+                .for_each(|r| *r += (below[layer * count + column] * (x[slot] - left)) as f32);
+        }
     }
 
     /// The cells above a stray go with it. A column's cells are tied far more to each other than to those beside them, so one
@@ -81,8 +88,8 @@ impl<'a> Strays<'a> {
             for (layer, anchors) in tangents.anchors().take_while(|&(layer, _)| layer < depth.into()) {
                 if cells.role(layer, column).has_terms() {
                     let head = &mut x[cells.slot(layer, column)];
+                    restrained.push((layer, column, *head));
                     *head = singles.restrain(layer, column, anchors[column], *head);
-                    restrained.push((layer, column));
                 }
             }
         }
