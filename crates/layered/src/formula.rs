@@ -33,5 +33,13 @@ pub(crate) fn values(variable: &Variable, formula: &str, window: &ArraySubset) -
     let [rows, columns] = [rows, columns].map(|range| range.start as u32..range.end as u32);
     let values =
         (fits && !window.is_empty()).then(|| province.variable(&variable.name, &Tile { rows, columns })).flatten();
+    let values = values.map(|all| match (ranges.get(2), province.shape()[2] as usize) {
+        (Some(layers), depth) if layers.end - layers.start < depth as u64 => all
+            .chunks_exact(depth)
+            .flat_map(|column| &column[layers.start as usize..layers.end as usize])
+            .copied()
+            .collect(),
+        _ => all,
+    });
     values.filter(|values| values.len() == window.num_elements_usize()).ok_or_else(misfit)
 }
