@@ -505,12 +505,15 @@ def test_requests_that_ask_for_too_much_are_refused_and_kill_nobody(small_worker
         "grid": layout["grid"],
         "chunk": 8,
         "is_by_site": False,
+        "content": "Flows",
     }
-    order = {"export": export | {"times": []}, "model": job["model"], "nonce": 0, "part": "begin"}
+    order = {"export": export | {"when": {"Along": []}}, "model": job["model"], "nonce": 0, "part": "begin"}
     assert "at least one time" in refusal("/v1/exports", order)
     for group in ([square(16)], [square(8)] * 50_000):
         part = {"chunks": {"job": job["id"], "snapshot": job["snapshot"], "state": 0, "groups": [group]}}
-        assert "must be a chunk" in refusal("/v1/exports", order | {"export": export | {"times": None}, "part": part})
+        assert "must be a chunk" in refusal(
+            "/v1/exports", order | {"export": export | {"when": "Steady"}, "part": part}
+        )
 
     blobs = {
         it: {"dataset": vector[it]["dataset"], "block": 0, "hash": vector[it]["blocks"][0]} for it in ("rows", "values")

@@ -3,6 +3,7 @@
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
+from flow_models import national
 from lab.build import tool
 from local_cluster import LocalCluster
 
@@ -49,6 +50,25 @@ def test_a_certified_job_shows_its_certificate_and_its_heads(cluster, page):
     expect(page.locator("#certificate")).to_contain_text(job["vector_hash"][:16])
     assert page.locator("#heads canvas").evaluate(COLOURS) > 100
     assert cluster.token not in page.url
+
+
+def test_a_layered_job_shows_its_coordinates_and_its_budget_by_system(cluster, page, tmp_path):
+    model = national(2, side=40)[0].sortby("y").sortby("x").isel(river_system=[0])
+    model.assign_coords(river_system=["<i>Rhine</i>"], layer=10 * model.layer).to_zarr(tmp_path / "land.zarr")
+    job = cluster.run("simulate", tmp_path / "land.zarr").json()
+    other = cluster.run("submit", "<b>basin</b>", "--wait").json()["id"]
+    page.goto(cluster.run("page").json()["url"] + f"&job={job['id']}")
+    row = page.locator("#budget tr", has_text="<i>Rhine</i>").locator("td")
+    shown = [float(row.nth(at).inner_text().replace(",", "")) for at in (1, 2)]
+    assert shown == pytest.approx([job["budget"]["rivers"][way] for way in ("inflow", "outflow")], abs=0.5)
+    expect(page.locator("#layer option").first).to_have_text("layer 10")
+    expect(page.locator("#heads .axis.x")).to_have_text("600125x609875")
+    page.locator("#heads canvas").scroll_into_view_if_needed()
+    box = page.locator("#heads canvas").bounding_box()
+    page.mouse.move(box["x"] + 3, box["y"] + 3)
+    expect(page.locator("#heads .readout")).to_contain_text("at y 5707900, x 600125.")
+    page.locator(f"#jobs a[href='#job={other}']").click()
+    expect(page.locator("#water")).to_be_hidden()
 
 
 def test_one_jobs_heads_are_never_drawn_under_anothers_name(cluster, page):

@@ -177,21 +177,26 @@ def test_a_name_that_promises_another_format_is_refused_and_nothing_is_written(
     cluster, state, saved, tmp_path, extension
 ):
     plan, out = saved({"scenarios": [{}]}), tmp_path / f"heads.{extension}"
+    maps = [["fetch", state.job.id], ["solve", "basin:side=8"], ["simulate", cluster.home / "valley.zarr"]]
+    magic = {"nc": b"CDF", "TIF": b"II*"}.get(extension)
+    for words in maps if magic else ():
+        cluster.run(*words, "--out", out).json()
+        assert out.read_bytes().startswith(magic)
+        out.unlink()
     for words in [
-        ["fetch", state.job.id, "--out"],
+        *([*words, "--out"] for words in maps if not magic),
         ["fetch", state.job.id, "--zone", "row=1", "--out"],
-        ["solve", "basin:side=8", "--out"],
         ["gallery", "basin:side=8", "--out"],
         ["series", "valley", plan, "--out"],
         ["series", "valley", plan, "--table"],
-        ["simulate", cluster.home / "valley.zarr", "--out"],
         ["import", tmp_path],
     ]:
         assert f"cannot write {out} as" in refusal(cluster.run(*words, out).json(BAD_INPUT)), words
     with pytest.raises(BadInput, match=f"cannot write {out} as"):
         modflow.solve(tmp_path, hds=out)
-    for words in (["solve", "basin:side=8"], ["series", "valley", plan]):
-        assert "as .zarr" in refusal(cluster.run(*words, "--out", f"{tmp_path}/heads.zarr/").json(BAD_INPUT))
+    assert "as .zarr" in refusal(
+        cluster.run("series", "valley", plan, "--out", f"{tmp_path}/heads.zarr/").json(BAD_INPUT)
+    )
     assert list(tmp_path.iterdir()) == [plan]
 
 

@@ -22,6 +22,7 @@ from .cluster import Cluster
 from .errors import BadInput
 from .extras import needing
 from .files import temporary_files
+from .flows import Paths, Zones, budget, chosen, paths, zone_budget, zone_budgets, zones_file
 from .progress import Count
 from .records import Certificate, Job, Model, Shortfall
 
@@ -34,10 +35,15 @@ Ends = float | tuple[float, float] | EllipsisType
 
 
 # For the job's options that are off by default, see `Submission` in crates/api/src/json/submission.rs.
+# `flows` is off by default: see `Outputs::flows` in crates/cli/src/commands/options/outputs.rs.
 # With a `cluster` the model is sent from here: see `Simulate::send` in crates/cli/src/commands/simulate.rs.
 def solve(
     model: xr.Dataset | str | os.PathLike[str],
     *,
+    flows: bool = False,
+    variables: Sequence[str] | None = None,
+    zones: Zones | None = None,
+    files: Paths | None = None,
     rtol: float | None = None,
     atol: float = 0.0,
     max_error: float | None = None,
@@ -50,6 +56,10 @@ def solve(
 
     Args:
         model: A dataset, a Zarr folder or its zip file, or a NetCDF file. It is read on this machine.
+        flows: Also return every flow, `water_table` and `dry`, which docs/flows.md lists.
+        variables: Also return only these of them.
+        zones: Also return their budgets, as `State.zone_budget` does, with `zone_` before each inflow and outflow.
+        files: Also write these, as `State.to_files` does.
         rtol, atol, max_error, time_limit_s, method: For each step, as for `freewheel.solve`.
         cluster: Solve there, and leave nothing behind.
 
@@ -59,8 +69,10 @@ def solve(
         and the certified `residual` and `relative_residual`.
     """
     name = f"layered-{uuid.uuid4().hex[:12]}"
-    with temporary_files() as files, datasets.opened(model, files.folder) as (dataset, store):
-        options = {"here": not cluster, "send": bool(cluster), "discard": True, "out": files.folder / "heads"}
+    with temporary_files() as scratch, datasets.opened(model, scratch.folder) as (dataset, store):
+        maps = [str(scratch.folder / "flows.nc")] if flows or variables else []
+        options = {"here": not cluster, "send": bool(cluster), "discard": True, "out": scratch.folder / "heads"}
+        options |= {"also": paths(files) + maps, "zones": zones_file(zones, scratch.folder), **chosen(flows, variables)}
         try:
             run, steps = cluster._run if cluster else command.run, dataset.sizes.get("time", 1)
             lines = _simulate(
@@ -79,12 +91,18 @@ def solve(
         finally:
             if cluster:
                 cluster._discard(lambda stored: stored.name.startswith(name))
-        command.run("floors", store, files.folder / "floors")
-        floors = np.fromfile(files.folder / "floors").reshape([dataset.sizes[axis] for axis in AXES])
+        command.run("floors", store, scratch.folder / "floors")
+        floors = np.fromfile(scratch.folder / "floors").reshape([dataset.sizes[axis] for axis in AXES])
         results = [_result(dataset, floors, line) for line in lines]
-        if "time" not in dataset.dims:
-            return results[0]
-        return xr.concat(results, dataset["time"], join="outer", fill_value={"inflow": 0.0, "outflow": 0.0})
+        if zones is not None:
+            pairs = zip(results, zone_budgets([line["zones"] for line in lines]), strict=True)
+            results = [xr.merge(pair, compat="override", join="outer", fill_value=0.0) for pair in pairs]
+        result = results[0]
+        if "time" in dataset.dims:
+            result = xr.concat(results, dataset["time"], join="outer", fill_value=0.0)
+        for found in map(xr.load_dataset, maps):
+            result = result.assign({name: _unlabelled(it, result) for name, it in found.items() if name != "head"})
+        return result
 
 
 # A store has no seal by default: see `Seal` in crates/cli/src/commands/seal.rs.
@@ -122,8 +140,14 @@ class State:
 
     @functools.cached_property
     def budget(self) -> xr.Dataset:
-        """`inflow` and `outflow` by kind of `boundary`. The workers sum it from what they hold, and need no store."""
-        return _budget(self.cluster._run("budget", self.cluster._number(self.job)))
+        """`inflow` and `outflow` by kind of `boundary`, and `river_inflow` and the like by system. No store is read."""
+        return budget(self.cluster._run("budget", self.cluster._number(self.job)))
+
+    def zone_budget(self, zones: Zones) -> xr.Dataset:
+        """The same for each `zone`, and the `border_flow` that crosses from each `from_zone` to each `to_zone`."""
+        with temporary_files() as files:
+            job, path = self.cluster._number(self.job), zones_file(zones, files.folder)
+            return zone_budget(self.cluster._run("budget", job, zones=path))
 
     @functools.cached_property
     def shortfall(self) -> Shortfall:
@@ -131,15 +155,43 @@ class State:
         return self.cluster.shortfall(self.job)
 
     # `by_site` is off by default: see `ZarrOutput::by_site` in crates/cli/src/commands/options/zarr_output.rs.
-    def to_zarr(self, store: str | os.PathLike[str], *, chunk: int | None = None, by_site: bool = False) -> None:
+    # `flows` is off by default: see `Outputs::flows` in crates/cli/src/commands/options/outputs.rs.
+    def to_zarr(
+        self,
+        store: str | os.PathLike[str],
+        *,
+        flows: bool = False,
+        variables: Sequence[str] | None = None,
+        chunk: int | None = None,
+        by_site: bool = False,
+    ) -> None:
         """Has the workers write `head` with its coordinates, to a new store that `xarray.open_zarr` reads.
 
         Args:
             store: A path or an `s3://` address, as the workers see it, which ends in `.zarr`.
+            flows: Write every flow too, `water_table` and `dry`, which docs/flows.md lists.
+            variables: Write only these.
             chunk: The rows and columns of each chunk. The default is 128.
             by_site: Whether the sites share no storage, so that each is to write its own chunks to its own.
         """
-        self.cluster._run("fetch", self.cluster._number(self.job), out=_zarr_name(store), chunk=chunk, by_site=by_site)
+        job, wanted = self.cluster._number(self.job), chosen(flows, variables)
+        self.cluster._run("fetch", job, out=_zarr_name(store), chunk=chunk, by_site=by_site, **wanted)
+
+    # `flows` is off by default: see `Outputs::flows` in crates/cli/src/commands/options/outputs.rs.
+    def to_files(
+        self, files: Paths, *, flows: bool = False, variables: Sequence[str] | None = None, x: Ends = ..., y: Ends = ...
+    ) -> None:
+        """Writes one file or several on this machine, each in the format that its name ends in.
+
+        Args:
+            files: NetCDF (`.nc`), GeoTIFF (`.tif`), or MODFLOW's heads (`.hds`), budget (`.cbc`) or grid (`.grb`).
+            flows, variables: What NetCDF and GeoTIFF get, as for `to_zarr`.
+            x, y: The ends of a window, as for `window`.
+        """
+        if not (names := paths(files)):
+            raise BadInput("no files were given")
+        spans = {axis: _span(axis, ends) for axis, ends in {"y": y, "x": x}.items() if ends is not ...}
+        self.cluster._run("fetch", self.cluster._number(self.job), also=names, **chosen(flows, variables) | spans)
 
     def window(self, *, x: Ends = ..., y: Ends = ..., layer: Ends = ...) -> xr.DataArray:
         """The heads of the cells whose centres lie between these ends, which are included. NaN where inactive."""
@@ -183,6 +235,7 @@ class State:
 
 # `keep` is off by default: see `Plan::keep` in crates/api/src/json/simulation.rs.
 # `by_site` is off by default: see `ZarrOutput::by_site` in crates/cli/src/commands/options/zarr_output.rs.
+# `flows` is off by default: see `Outputs::flows` in crates/cli/src/commands/options/outputs.rs.
 # For the job's options that are off by default, see `Submission` in crates/api/src/json/submission.rs.
 def simulate(
     store: str | os.PathLike[str],
@@ -191,6 +244,9 @@ def simulate(
     name: str | None = None,
     keep: Iterable[int] | None = None,
     out: str | os.PathLike[str] | None = None,
+    files: Paths | None = None,
+    flows: bool = False,
+    variables: Sequence[str] | None = None,
     chunk: int | None = None,
     by_site: bool = False,
     rtol: float | None = None,
@@ -209,6 +265,8 @@ def simulate(
     Args:
         keep: The steps whose heads stay stored and are returned, counted from 0, besides the last. The default is all.
         out, chunk, by_site: A new store to which the workers write those steps along `time`, as for `State.to_zarr`.
+        files: Files on this machine that get those steps, as for `State.to_files`.
+        flows, variables: What is written, as there.
     """
     keep = None if keep is None else list(keep)
     lines = _simulate(
@@ -221,6 +279,8 @@ def simulate(
         keep_last=keep == [],
         no_budget=True,
         out=None if out is None else _zarr_name(out),
+        also=paths(files),
+        **chosen(flows, variables),
         chunk=chunk,
         by_site=by_site,
         rtol=rtol,
@@ -297,7 +357,7 @@ def _result(dataset: xr.Dataset, floors: Any, line: dict[str, Any]) -> xr.Datase
         message = f"{dry} cells have heads below their bottoms; water hardly enters them from the side without upstream_weighting"
         warnings.warn(message, RuntimeWarning, stacklevel=4)
     residuals = {"residual": line["absolute_residual"], "relative_residual": line["relative_residual"]}
-    result = _budget(line["budget"]).assign(head=heads.transpose("layer", "y", "x"), **residuals)
+    result = budget(line["budget"]).assign(head=heads.transpose("layer", "y", "x"), **residuals)
     if "observations" in line:
         result["observation_head"] = _along("observation", dataset, line["observations"]["head"])
     return result.assign(well_shortfall=_well_shortfall(dataset, line)) if "well_rate" in dataset else result
@@ -322,9 +382,10 @@ def _at_wells(found: dict[str, Any], dimension: str) -> xr.DataArray:
     return xr.DataArray(np.array(found["head"], dtype=float), coordinates, dimension, "head")
 
 
-def _budget(budget: dict[str, Any]) -> xr.Dataset:
-    flows = {way: ("boundary", [flow[way] for flow in budget.values()]) for way in ("inflow", "outflow")}
-    return xr.Dataset(flows, {"boundary": np.array(list(budget), dtype=object)})
+def _unlabelled(found: xr.DataArray, result: xr.Dataset) -> xr.Variable:
+    """It is to have the model's own coordinates, and its projection by the model's own name."""
+    attributes = {key: it for key, it in found.attrs.items() if key != "grid_mapping" or it in result.coords}
+    return xr.Variable(found.dims, found.values, attributes)
 
 
 def _holding(result: xr.Dataset, axis: str, places: Any) -> Any:

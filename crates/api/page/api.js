@@ -10,15 +10,15 @@ export class Refusal extends Error {
 export const keepToken = (token) => sessionStorage.setItem("token", token.trim());
 export const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));
 
-async function call(path, signal) {
+async function call(path, signal, method) {
   const headers = { Authorization: `Bearer ${sessionStorage.getItem("token")}` };
-  const response = await fetch(`/v1/${path}`, { headers, signal });
+  const response = await fetch(`/v1/${path}`, { headers, signal, method });
   if (!response.ok) throw new Refusal((await response.json()).error);
   return response;
 }
 
 /** A worker that is paused must not leave the page looking live. */
-export const get = async (path, limitMs = 10_000) => (await call(path, AbortSignal.timeout(limitMs))).json();
+export const get = async (path, limitMs = 10_000, method = "GET") => (await call(path, AbortSignal.timeout(limitMs), method)).json();
 
 /** Server-sent events as [name, value]. EventSource cannot send a token. */
 export async function* events(path, signal) {

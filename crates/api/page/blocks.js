@@ -2,6 +2,7 @@
 
 import { byId, duration, html, scientific, show } from "./dom.js";
 import { HEAT, MapFrame, colour, spread } from "./map.js";
+import { Plan } from "./plan.js";
 
 const SITE_COLOURS = ["#6aaed6", "#f0b35f", "#7cc49a", "#c79bd3", "#e88c86", "#b5b56a", "#8f9fd8", "#b0b0b0"];
 const [UNKNOWN, MISSING] = ["#8894a040", "#d2322b"];
@@ -30,7 +31,7 @@ export class BlockMap {
   constructor(layout) {
     const grid = layout.grid ?? layout.underlying;
     [this.layout, this.rectangles] = [layout, rectangles(grid, layout.blocks)];
-    this.frame = new MapFrame(byId("blocks"), grid ? grid.columns / grid.rows : 1, (x, y) => this.describe(x, y));
+    this.frame = new MapFrame(byId("blocks"), grid ? grid.columns / grid.rows : 1, new Plan(layout), (x, y) => this.describe(x, y));
     byId("shade").onchange = () => this.paint();
   }
 
@@ -79,7 +80,8 @@ export class BlockMap {
     const low = from ?? Math.min(lowest, highest - least);
     const high = Math.max(highest, low + least);
     this.frame.setScale(HEAT, label(low), label(high));
-    const notes = [this.job?.state !== "running" && "As last seen.", caption, figures.includes(NaN) && "Grey blocks have yet to sweep."];
+    const grey = this.job?.state === "running" ? "Grey blocks have yet to sweep." : "Grey blocks sent no figures in time.";
+    const notes = [this.job?.state !== "running" && "As last seen.", caption, figures.includes(NaN) && grey];
     this.frame.setCaption(notes.filter(Boolean).join(" "));
     return (id) => (Number.isNaN(figures[id]) ? UNKNOWN : `rgb(${colour(HEAT, (figures[id] - low) / (high - low))})`);
   }

@@ -1,8 +1,10 @@
 // One layer of a certified result. The workers sample it where it lies, so only the picture travels.
 
 import { get } from "./api.js";
-import { byId, count, faint, html, show } from "./dom.js";
+import { BudgetTable } from "./budget.js";
+import { byId, faint, html, show } from "./dom.js";
 import { MapFrame, WATER, colour, spread } from "./map.js";
+import { Plan } from "./plan.js";
 
 /** A larger result is read only when someone asks, since every block of it comes off a disk. */
 const MOST_UNASKED_BLOCKS = 1000;
@@ -12,15 +14,17 @@ const CONTOURS = 14;
 export class HeadMap {
   requests = 0;
 
-  constructor({ grid, blocks }, job) {
-    Object.assign(this, { grid, job, large: blocks.length > MOST_UNASKED_BLOCKS });
+  constructor(layout, job) {
+    const { grid, blocks } = layout;
+    Object.assign(this, { grid, job, plan: new Plan(layout), budget: new BudgetTable(layout, job), large: blocks.length > MOST_UNASKED_BLOCKS });
     const layers = Array.from({ length: Math.min(grid?.layers ?? 0, MOST_LAYERS_LISTED) }, (_, layer) => layer);
-    show(byId("layer"), layers.map((layer) => html("option", { value: layer }, `layer ${layer + 1}`)));
+    show(byId("layer"), layers.map((layer) => html("option", { value: layer }, this.plan.layer(layer))));
     byId("layer").onchange = () => this.read();
   }
 
   close() {
     this.requests++;
+    this.budget.close();
     // The list is shared by all jobs, and would go on drawing this one's heads under the next one's name.
     Object.assign(byId("layer"), { onchange: null, hidden: true });
   }
@@ -38,19 +42,20 @@ export class HeadMap {
   async read() {
     const request = ++this.requests;
     if (!byId("heads").querySelector("canvas")) show(byId("heads"), faint("Sampling the result…"));
+    this.budget.read();
     try {
       const map = await get(`jobs/${this.job}/map?layer=${byId("layer").value}`, 300_000);
-      if (request === this.requests) paint(map);
+      if (request === this.requests) paint(map, this.plan);
     } catch (error) {
       if (request === this.requests) show(byId("heads"), faint(`The result cannot be read now: ${error.message}`));
     }
   }
 }
 
-function paint({ rows, columns, stride, values }) {
-  const frame = new MapFrame(byId("heads"), columns / rows, (x, y) => {
+function paint({ rows, columns, stride, values }, plan) {
+  const frame = new MapFrame(byId("heads"), columns / rows, plan, (x, y) => {
     const [row, column] = [Math.floor(Math.max(y, 0) * rows), Math.floor(Math.max(x, 0) * columns)];
-    return `${values[row * columns + column]?.toPrecision(6) ?? "Inactive"} at row ${count(row * stride)}, column ${count(column * stride)}.`;
+    return `${values[row * columns + column]?.toPrecision(6) ?? "Inactive"} at ${plan.place(row * stride, column * stride)}.`;
   });
   const [low, high] = spread(values);
   const share = (at) => (values[at] - low) / (high - low || 1);

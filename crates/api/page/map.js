@@ -21,14 +21,16 @@ export function spread(values) {
 
 export class MapFrame {
   /** `describe` is given a place as shares of the width and the height. */
-  constructor(holder, aspect, describe) {
+  constructor(holder, aspect, plan, describe) {
     this.canvas = html("canvas");
     this.canvas.style.aspectRatio = Math.min(Math.max(aspect, 0.8), 4);
     [this.scale, this.readout] = [html("div", { class: "scale" }), html("p", { class: "readout" })];
     this.canvas.onpointermove = ({ offsetX, offsetY, target }) =>
       this.say(describe(Math.min(offsetX / target.clientWidth, 0.9999), Math.min(offsetY / target.clientHeight, 0.9999)));
     this.canvas.onpointerleave = () => this.say(null);
-    show(holder, this.canvas, this.scale, this.readout);
+    const axis = (name) => html("div", { class: `axis ${name}` }, plan.marks(name).map((mark) => html("span", {}, mark)));
+    if (plan.isKnown) this.canvas.style.transform = plan.transform;
+    show(holder, plan.isKnown ? html("div", { class: "axes" }, axis("y"), this.canvas, axis("x")) : this.canvas, this.scale, this.readout);
   }
 
   say(pointed) {

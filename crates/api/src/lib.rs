@@ -12,8 +12,8 @@ pub mod json;
 mod server;
 
 pub use client::{
-    Access, Afterwards, Among, Client, Cut, Destination, Heard, KnownAs, Layered, Progress, ReadBy, Reader, Series,
-    SeriesRun, Source, TimeSlot, Vectors,
+    Access, Afterwards, Among, Chart, Client, Cut, Destination, FileOrder, FileWriter, Heard, KnownAs, Layered,
+    Progress, ReadBy, Reader, Series, SeriesRun, Source, TimeSlot, Vectors,
 };
 pub use error::{Error, ErrorKind, Result};
 use freewheel_layered::Pulse;

@@ -34,7 +34,7 @@ pub struct Aquifer {
     pub layers: Vec<f64>,
     /// Present if `y` and `x` are in degrees.
     globe: Option<Globe>,
-    times: Times,
+    pub(crate) times: Times,
     /// The model's own store, if this one is a night's that [needs it](Self::borrow_strata).
     pub(crate) strata: Option<Store>,
     pub(crate) has_read_strata: AtomicBool,

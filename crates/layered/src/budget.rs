@@ -53,7 +53,14 @@ impl Account {
         }
     }
 
-    fn system(&mut self, exchange: Exchange, system: usize) -> &mut Flow {
+    /// Adds the flows of its systems to its budget.
+    pub(crate) fn add_systems(&mut self) {
+        for (&exchange, flows) in &self.systems {
+            flows.iter().for_each(|&flow| *self.budget.0.entry(exchange).or_default() += flow);
+        }
+    }
+
+    pub(crate) fn system(&mut self, exchange: Exchange, system: usize) -> &mut Flow {
         let flows = self.systems.entry(exchange).or_default();
         flows.resize(flows.len().max(system + 1), Flow::default());
         &mut flows[system]
@@ -99,9 +106,7 @@ impl Intake {
         if let Some((tile, withdrawals)) = patch.stored_tile() {
             let head = |cell| heads.get(tile.point(cell) as usize).copied();
             tile.for_each_gain(withdrawals, head, |it| account.system(it.exchange, it.system.into()).include(it.rate));
-            for (&exchange, flows) in &account.systems {
-                flows.iter().for_each(|&flow| *account.budget.0.entry(exchange).or_default() += flow);
-            }
+            account.add_systems();
         } else {
             self.outlets.account(&heads, rule, &mut account.budget)?;
             self.pump_outlets(&patch, &rhs)?.account(&heads, rule, &mut account.budget)?;

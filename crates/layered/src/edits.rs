@@ -1,7 +1,7 @@
 //! Edits to a layered model's recharge and wells, which its [`Intake`] can tell from the rest of its right-hand side.
 
 use bytes::Bytes;
-use freewheel_model::{Change, Changes, Layout, Result, StoredRhs, Supply, groundwater::Exchange};
+use freewheel_model::{Change, Changes, Layout, Result, StoredRhs, Supply};
 
 use crate::{Intake, Night, intake::Role, invalid, sources::Sources};
 
@@ -64,8 +64,7 @@ impl Intake {
                 *b = supply.given + rest;
             }
             for &(exchange, rate) in supply.made_good.iter().filter(|_| (point as usize) < self.own_rows) {
-                sources.given.include(Exchange::Edits, rate);
-                sources.given.include(exchange, -rate);
+                sources.make_good((point, exchange, rate));
             }
             pumps.extend(supply.withdrawals.into_iter().map(|(exchange, rate)| (point, exchange, rate)));
         }

@@ -39,6 +39,7 @@ mod names;
 mod partial;
 mod pulse;
 mod reading;
+pub mod results;
 mod scaling;
 mod seal;
 mod sources;

@@ -78,7 +78,7 @@ fn read_field(aquifer: &Aquifer, multiplier: &Multiplier, path: &str, window: &T
 }
 
 /// Either may have been saved in single precision.
-fn are_same(one: &[f64], other: &[f64]) -> bool {
+pub(crate) fn are_same(one: &[f64], other: &[f64]) -> bool {
     let rounds_to = |fine: &[f64], rough: &[f64]| fine.iter().map(|&it| f64::from(it as f32)).eq(rough.iter().copied());
     one == other || rounds_to(one, other) || rounds_to(other, one)
 }

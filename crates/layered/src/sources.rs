@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use freewheel_model::groundwater::{Budget, Exchange};
+use freewheel_model::{
+    Pump,
+    groundwater::{Budget, Exchange},
+};
 use serde::{Deserialize, Serialize};
 
 /// The parts of a right-hand side that change from job to job, over a block's own rows.
@@ -25,6 +28,8 @@ pub(crate) struct Items {
     pub names: BTreeMap<u32, String>,
     /// What edits have added to each row's right-hand side.
     pub edits: Vec<(u32, f64)>,
+    /// What they have taken off withdrawals. The budget has both the withdrawal and the edit.
+    pub made_good: Vec<Pump>,
 }
 
 /// What one well asks of one cell.
@@ -47,6 +52,13 @@ impl Sources {
     pub fn decode(annex: &[u8]) -> Option<Self> {
         let ((given, held), rest) = postcard::take_from_bytes(annex).ok()?;
         Some(Self { given, held, items: if rest.is_empty() { None } else { Some(postcard::from_bytes(rest).ok()?) } })
+    }
+
+    /// Notes that an edit has given an own row so much of what is withdrawn from it.
+    pub fn make_good(&mut self, pump @ (_, exchange, rate): Pump) {
+        self.given.include(Exchange::Edits, rate);
+        self.given.include(exchange, -rate);
+        self.items.iter_mut().for_each(|items| items.made_good.push(pump));
     }
 
     /// Notes that an edit has added so much to an own row's right-hand side.

@@ -50,7 +50,7 @@ pub use edit::{
 };
 pub use error::{Error, Result};
 pub use fixed_point::Links;
-pub use formats::{Columns, Vector, VectorWriter};
+pub use formats::{Columns, Shaped, Vector, VectorWriter};
 pub use freewheel_numerics::Slab;
 pub use gallery::{Climate, Flow, Gallery, Province, Web};
 pub use grid::{Grid, Stencil, Tile};

@@ -1,4 +1,4 @@
-//! Having the workers write a grid's heads as Zarr. The client only says who writes what, and gets back hashes.
+//! Having the workers write a grid's result as Zarr. The client only says who writes what, and gets back hashes.
 //!
 //! Each chunk goes to the site that has most of its cells, and there to the home of the block that has most. So all that
 //! crosses between sites is the lesser part of each chunk that lies on a border between them.
@@ -9,15 +9,18 @@ use std::{
     time::Instant,
 };
 
-use freewheel_layered::{Export, Record, Writer};
-use freewheel_model::{BlockId, Hash, Layout, Slab, Tile};
+use freewheel_layered::{
+    Export, Record, Writer,
+    results::{Content, WellFlows, When},
+};
+use freewheel_model::{BlockId, Hash, Layout, Tile};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
 use serde_json::{Map, Value, json};
 
 use super::{Call, Progress, Reader, transport::parse};
 use crate::{
     Error, Result, blocking,
-    json::{ExportOrder, ExportPart, GetPieces, Piece, Written},
+    json::{ExportOrder, ExportPart, Written},
 };
 
 /// No bulk passes through the client, so only its sockets limit this.
@@ -27,13 +30,14 @@ const GROUPS_PER_ORDER: usize = 32;
 /// While one group is being compressed, another is read and a third written.
 const GROUPS_AT_ONCE: usize = 3;
 
-/// Where and how heads are to be written.
+/// Where and how a result is to be written.
 #[derive(Clone, Debug)]
 pub struct Destination {
     /// A path or an `s3://` address, as the workers see it.
     pub store: String,
     /// The rows and columns of a chunk.
     pub chunk: u32,
+    pub content: Content,
     /// Whether each site has a place of its own by that name, which is to get only its own chunks.
     // Off by default: see `ZarrOutput::by_site` in crates/cli/src/commands/options/zarr_output.rs.
     pub is_by_site: bool,
@@ -80,10 +84,7 @@ struct Place {
 impl Reader {
     /// Writes this vector as a store of its own, or as one time of a store, which is finished with its last.
     pub async fn export(&self, to: &Destination, slot: Option<TimeSlot>, progress: &Progress) -> Result<()> {
-        let is_tiled = self.layout.block_ids().all(|block| self.layout.tile(block).is_some());
-        let grid = self.layout.grid.filter(|_| is_tiled);
-        let grid = grid.ok_or(Error::invalid("only the heads of a layered grid can be written as Zarr"))?;
-        self.check_axes("fetch its result as a .npy, and give that your grid's shape").await?;
+        let grid = self.grid_for(&to.content).await?;
         let earlier = slot.iter().flat_map(|slot| slot.earlier.iter().copied());
         let known = Vec::from_iter(earlier.chain([KnownAs::Vector(self.hash())]));
         let (identity, times, state) = match slot {
@@ -93,7 +94,10 @@ impl Reader {
             None => (json!([self.job.id, self.hash()]), None, 0),
         };
         let token = Hash::of(json!([identity, times, to.chunk, to.is_by_site]).to_string().as_bytes());
-        let export = Export { store: to.store.clone(), token, grid, chunk: to.chunk, times, is_by_site: to.is_by_site };
+        let Destination { store, chunk, content, is_by_site } = to.clone();
+        let token = if content.is_heads() { token } else { Hash::of(json!([token, content]).to_string().as_bytes()) };
+        let when = times.map_or_else(|| self.when(), When::Along);
+        let export = Export { store, token, grid, chunk, when, content, is_by_site };
 
         let places = match self.left_to_finish(&export).await? {
             Some(places) => places,
@@ -156,12 +160,15 @@ impl Reader {
             return Err(Error::conflict("the model's blocks do not cover its active cells exactly once"));
         }
         let chunks = BTreeMap::from_iter(by_nonce.values().flat_map(|written| written.chunks.clone()));
+        let mut wells = WellFlows::default();
+        by_nonce.values().for_each(|written| wells.merge(written.wells.clone()));
         // Sites that share a place have one nonce, and one record.
         let places = BTreeMap::from_iter(places.iter().map(|place| (place.nonce, place.block)));
         let record = |(nonce, block)| {
             let others = by_nonce.iter().filter(|&(&other, _)| other != nonce);
             let elsewhere = BTreeSet::from_iter(others.flat_map(|(_, written)| written.chunks.keys().cloned()));
-            let record = Record { attributes: self.provenance(), chunks: chunks.clone(), elsewhere };
+            let record =
+                Record { attributes: self.provenance(), chunks: chunks.clone(), elsewhere, wells: wells.clone() };
             self.order(block, export, nonce, ExportPart::Record { state, vector: self.hash(), record })
         };
         try_join_all(Vec::from_iter(places.into_iter().map(record))).await.map(drop)
@@ -242,7 +249,7 @@ impl Reader {
     }
 
     /// The job and its certificate, as attributes.
-    fn provenance(&self) -> Map<String, Value> {
+    pub(super) fn provenance(&self) -> Map<String, Value> {
         let job = &self.job;
         let mut attributes = json!({
             "job": job.id, "model": job.model, "snapshot": self.snapshot(), "vector_hash": self.hash(),
@@ -287,11 +294,7 @@ impl Reader {
         if Instant::now() > until {
             return Ok(Written { left: vec![chunks], ..Written::default() });
         }
-        let meets = |&block: &BlockId| {
-            self.layout.tile(block).is_some_and(|(_, tile)| chunks.iter().any(|it| it.intersection(tile).area() > 0))
-        };
-        let pieces = Vec::from_iter(self.layout.block_ids().filter(meets).map(|block| self.pieces(block, &chunks)));
-        let pieces = try_join_all(pieces).await?;
+        let (pieces, layout) = (self.pieces(writer.content(), &chunks).await?, self.layout.clone());
         blocking(move || {
             let mut written = Written::default();
             for (at, chunk) in chunks.iter().enumerate() {
@@ -299,27 +302,13 @@ impl Reader {
                     written.left.push(chunks[at..].into());
                     break;
                 }
-                let cells = pieces.iter().flat_map(|of_block| of_block[at].0.iter().zip(&*of_block[at].1));
-                written.cells += pieces.iter().map(|of_block| of_block[at].0.len() as u64).sum::<u64>();
-                written.chunks.extend(writer.write_chunk(chunk, cells.map(|(&id, &head)| (id, head)))?);
+                written.cells += pieces[at].iter().map(|piece| piece.cells).sum::<u64>();
+                written.wells.merge(WellFlows::of(&pieces[at]));
+                written.chunks.extend(writer.write_chunk(chunk, &pieces[at], &layout.legend)?);
             }
             Ok(written)
         })
         .await
-    }
-
-    /// A tile's unknowns and values in each window. They are picked out where it lies, so only they travel.
-    async fn pieces(&self, block: BlockId, windows: &[Tile]) -> Result<Vec<(Slab<u64>, Slab<f64>)>> {
-        let [rows, values] = [&self.rows, &self.values].map(|it| it.pinned().blob(block));
-        let (grid, _) = self.layout.tile(block).expect("only a tile meets a window");
-        let call = Call::post("/v1/pieces", &GetPieces { grid, rows, values, windows: windows.into() }).slow();
-        let (wanted, unknowns) = (windows.len(), self.layout.unknowns);
-        let accept = move |bytes: bytes::Bytes| {
-            let pieces = postcard::from_bytes::<Vec<Piece>>(&bytes).ok().filter(|pieces| pieces.len() == wanted)?;
-            let open = |Piece(runs, values)| runs.ids(unknowns).zip(Slab::from_bytes(values));
-            pieces.into_iter().map(|piece| open(piece).filter(|(ids, values)| ids.len() == values.len())).collect()
-        };
-        self.rows.ask_home_first(block, &call, accept).await
     }
 }
 

@@ -14,6 +14,7 @@ mod drain;
 mod edited;
 mod export;
 mod failover;
+mod files;
 mod following;
 mod forced;
 mod heads;
@@ -27,6 +28,7 @@ mod map;
 mod numbering;
 mod origin;
 mod patience;
+mod pieces;
 mod pinning;
 mod points;
 mod read;
@@ -39,6 +41,7 @@ mod upload;
 mod verify;
 mod watch;
 mod water;
+mod zones;
 
 use std::{
     sync::{Arc, atomic::AtomicUsize},
@@ -52,6 +55,7 @@ pub use batch::Heard;
 use call::Call;
 pub use cutting::Cut;
 pub use export::{Destination, KnownAs, TimeSlot};
+pub use files::{Chart, FileOrder, FileWriter};
 pub(crate) use forced::rows_of_step;
 use freewheel_model::Layout;
 use freewheel_node::Handle;

@@ -1,12 +1,13 @@
 //! Reading a layered model's result in a hydrologist's terms: the water budget, and the wells that fell short.
 
-use freewheel_model::groundwater::Budget;
+use freewheel_layered::Account;
+use freewheel_model::BlockId;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{Call, Client, Progress, Reader, assembly::origin, transport::parse};
 use crate::{
     Result,
-    json::{BlockBudget, BlockShortfall, Job, Shortfall, Which},
+    json::{BlockBudget, BlockShortfall, Budget, Job, Shortfall, Which},
 };
 
 /// Each takes a round trip and a few milliseconds, so only the client's sockets limit this.
@@ -27,25 +28,25 @@ impl Reader {
     /// Each block's part is summed where it lies, from what is stored with it. The model's store is not read.
     pub async fn budget(&self, progress: &Progress) -> Result<Budget> {
         origin(&self.layout)?;
-        let part = async |block| -> Result<Budget> {
-            let [rows, rhs, heads] = [&self.rows, &self.rhs, &self.values].map(|it| it.pinned().blob(block));
-            let past = self.past.as_ref().map(|past| past.pinned().blob(block));
-            let call = Call::post(
-                "/v1/budgets",
-                &BlockBudget { model: self.model, rows, rhs, heads, past, face_rule: self.face_rule },
-            )
-            .slow();
+        let part = async |block| -> Result<Account> {
+            let call = Call::post("/v1/budgets", &self.stored(block)).slow();
             self.rows.ask_home_first(block, &call, |bytes| parse(&bytes).ok()).await
         };
         let parts: Vec<_> = self.layout.block_ids().map(part).collect();
         // In order, so that the sums are the same to the bit each time.
-        let (mut parts, mut budget, mut done) = (stream::iter(parts).buffered(PARTS_AT_ONCE), Budget::default(), 0);
+        let (mut parts, mut budget, mut done) = (stream::iter(parts).buffered(PARTS_AT_ONCE), Account::default(), 0);
         while let Some(part) = parts.try_next().await? {
             budget.merge(part);
             done += 1;
             progress.0(done, self.layout.blocks.len());
         }
-        Ok(budget)
+        Ok(Budget::of(budget, &self.layout.legend))
+    }
+
+    pub(super) fn stored(&self, block: BlockId) -> BlockBudget {
+        let [rows, rhs, heads] = [&self.rows, &self.rhs, &self.values].map(|it| it.pinned().blob(block));
+        let past = self.past.as_ref().map(|past| past.pinned().blob(block));
+        BlockBudget { model: self.model, rows, rhs, heads, past, face_rule: self.face_rule }
     }
 
     /// Lists at most so many. Each block's are found where it lies, so only they travel.

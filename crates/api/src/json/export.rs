@@ -1,9 +1,9 @@
-//! What a client asks of the workers that write heads as Zarr.
+//! What a client asks of the workers that write a result as Zarr.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use freewheel_layered::{Export, Record};
+use freewheel_layered::{Export, Record, results::WellFlows};
 use freewheel_model::{Grid, Hash, Tile};
 use freewheel_protocol::BlobName;
 use serde::{Deserialize, Serialize};
@@ -54,6 +54,7 @@ pub enum ExportPart {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Written {
     pub chunks: BTreeMap<String, Hash>,
+    pub wells: WellFlows,
     /// The active cells in those.
     pub cells: u64,
     /// The groups of chunks for which there was no time, and which are to be ordered again.
@@ -75,11 +76,12 @@ pub struct GetPieces {
 
 /// A tile's unknowns in one window, and their values.
 #[derive(Serialize, Deserialize)]
-pub struct Piece(pub Runs, pub Bytes);
+pub struct Picked(pub Runs, pub Bytes);
 
 impl Written {
     pub fn merge(&mut self, other: Self) {
         self.chunks.extend(other.chunks);
+        self.wells.merge(other.wells);
         self.cells += other.cells;
         self.left.extend(other.left);
     }

@@ -1,4 +1,4 @@
-//! The routes by which workers write heads as Zarr, and give each other the pieces of chunks.
+//! The routes by which workers write a result as Zarr, and give each other the pieces of chunks.
 
 use std::{
     collections::BTreeSet,
@@ -7,8 +7,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use axum::{Extension, Json, body::Body, extract::State};
+use axum::{
+    Extension, Json,
+    body::Body,
+    extract::{DefaultBodyLimit, State},
+};
 use freewheel_model::{Slab, Tile};
+use freewheel_node::MAX_BLOB_BYTES;
 use freewheel_protocol::ModelId;
 use futures::{FutureExt, TryFutureExt};
 use utoipa_axum::routes;
@@ -16,7 +21,7 @@ use utoipa_axum::routes;
 use super::{Gateway, Routes, Worker, blocks::row_ids, guard::still_contained};
 use crate::{
     Client, Error, Result, blocking,
-    json::{ExportOrder, ExportPart, Extent, GetPieces, Piece, Runs, Which, Written},
+    json::{ExportOrder, ExportPart, Extent, GetPieces, Picked, Runs, Which, Written},
 };
 
 /// After this long an order begins no more chunks, and gives the rest back. So other orders get a turn, and a worker's death
@@ -24,10 +29,11 @@ use crate::{
 const SHIFT: Duration = Duration::from_secs(5);
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(export)).routes(routes!(pieces))
+    // A state's record lists every chunk of every variable, and every well.
+    Routes::new().routes(routes!(export)).layer(DefaultBodyLimit::max(MAX_BLOB_BYTES)).routes(routes!(pieces))
 }
 
-/// Does one part of writing heads as Zarr. The bodies are private to a release of Freewheel.
+/// Does one part of writing a result as Zarr. The bodies are private to a release of Freewheel.
 #[utoipa::path(post, path = "/v1/exports", tag = "transfer",
     request_body(content = Object, content_type = "application/json"),
     responses((status = 200, content_type = "application/octet-stream", body = String)))]
@@ -100,7 +106,7 @@ async fn pieces(State(gateway): Worker, Json(get): Json<GetPieces>) -> Result<Ve
             let (ids, values): (Vec<_>, Vec<_>) = lines.flatten().map(|at| (ids[at], values[at])).unzip();
             // So no answer is larger than the block.
             left = left.checked_sub(ids.len()).ok_or_else(|| Error::invalid("the windows must not overlap"))?;
-            Ok(Piece(Runs::of(&ids), Slab::from(values).bytes().clone()))
+            Ok(Picked(Runs::of(&ids), Slab::from(values).bytes().clone()))
         };
         postcard::to_stdvec(&get.windows.iter().map(piece).collect::<Result<Vec<_>>>()?).map_err(Error::invalid)
     })

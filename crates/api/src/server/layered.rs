@@ -1,11 +1,13 @@
 //! Routes for layered models, which read this worker's view of their Zarr stores.
 
+use std::sync::Arc;
+
 use axum::{
     Extension, Json,
     extract::{Path, State},
 };
-use freewheel_layered::{Aquifer, Inventory, Summary, Vectors};
-use freewheel_model::{Layout, groundwater::Budget};
+use freewheel_layered::{Account, Aquifer, Intake, Inventory, Summary, Vectors};
+use freewheel_model::Layout;
 use freewheel_protocol::ModelId;
 use futures::{FutureExt, future::OptionFuture};
 use utoipa_axum::routes;
@@ -13,7 +15,7 @@ use utoipa_axum::routes;
 use super::{Gateway, Routes, Worker};
 use crate::{
     Client, Error, Progress, ReadBy, Result, blocking,
-    json::{BlockBudget, CountCells, Heads, Selection, Store, TakeInventory, Which},
+    json::{BlockBudget, Budget, CountCells, Heads, Selection, Store, TakeInventory, Which},
 };
 
 pub(super) fn routes() -> Routes {
@@ -102,24 +104,27 @@ async fn budget(
 /// One block's part in a water budget.
 #[utoipa::path(post, path = "/v1/budgets", tag = "transfer",
     request_body(content = Object, content_type = "application/json"), responses((status = 200, body = Object)))]
-async fn block_budget(State(gateway): Worker, Json(of): Json<BlockBudget>) -> Result<Json<Budget>> {
+async fn block_budget(State(gateway): Worker, Json(of): Json<BlockBudget>) -> Result<Json<Account>> {
     let _turn = gateway.makings.acquire().await;
-    let past = OptionFuture::from(of.past.map(|past| gateway.blob(past))).map(Option::transpose);
-    let (intake, rows, rhs, heads, past) = tokio::try_join!(
-        gateway.intake(of.rows),
-        gateway.blob(of.rows),
-        gateway.blob(of.rhs),
-        gateway.blob(of.heads),
-        past
-    )?;
-    let mut vectors = Vectors { rows, heads, rhs, past, loaded_rhs: None };
-    if !intake.explains(&vectors.rhs) {
-        let model = gateway.numbered_model(ModelId(of.model)).await?;
-        let (loaded, block) = (gateway.pinned(model.rhs, model.id).await?, of.rows.block);
-        if block.index() >= loaded.blocks.len() {
-            return Err(Error::invalid(format!("the model has no block {block}")));
+    let (intake, vectors) = gateway.vectors(&of).await?;
+    blocking(move || Ok(Json(intake.budget(vectors, of.face_rule)?))).await
+}
+
+impl Gateway {
+    /// All that one block's flows follow from.
+    pub(super) async fn vectors(&self, of: &BlockBudget) -> Result<(Arc<Intake>, Vectors)> {
+        let past = OptionFuture::from(of.past.map(|past| self.blob(past))).map(Option::transpose);
+        let (intake, rows, rhs, heads, past) =
+            tokio::try_join!(self.intake(of.rows), self.blob(of.rows), self.blob(of.rhs), self.blob(of.heads), past)?;
+        let mut vectors = Vectors { rows, heads, rhs, past, loaded_rhs: None };
+        if !intake.explains(&vectors.rhs) {
+            let model = self.numbered_model(ModelId(of.model)).await?;
+            let (loaded, block) = (self.pinned(model.rhs, model.id).await?, of.rows.block);
+            if block.index() >= loaded.blocks.len() {
+                return Err(Error::invalid(format!("the model has no block {block}")));
+            }
+            vectors.loaded_rhs = Some(self.blob(loaded.blob(block)).await?);
         }
-        vectors.loaded_rhs = Some(gateway.blob(loaded.blob(block)).await?);
+        Ok((intake, vectors))
     }
-    blocking(move || Ok(Json(intake.budget(vectors, of.face_rule)?.budget))).await
 }

@@ -7,6 +7,7 @@ mod blocks;
 mod chores;
 mod cluster;
 mod exports;
+mod flows;
 mod follows;
 mod gateway;
 mod guard;
@@ -81,6 +82,7 @@ fn routes() -> Routes {
         layered::routes(),
         shortfall::routes(),
         exports::routes(),
+        flows::routes(),
     ];
     parts.into_iter().fold(Routes::with_openapi(<Description as utoipa::OpenApi>::openapi()), Routes::merge)
 }

@@ -19,6 +19,8 @@ const FILES: &[(&str, &str)] = files![
     "map.js",
     "blocks.js",
     "heads.js",
+    "plan.js",
+    "budget.js",
     "cluster.js"
 ];
 

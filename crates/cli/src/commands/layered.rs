@@ -1,15 +1,25 @@
 //! Reading a groundwater model's result in its own terms: heads at places, and a water budget.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
-use freewheel_api::json::{Selection, Well, Which};
+use freewheel_api::{
+    Chart,
+    json::{self, Selection, Well, Which},
+};
+use freewheel_layered::results::Zones;
 use freewheel_model::{
     Vector,
     groundwater::{Account, Unstructured},
 };
 
 use crate::{
-    commands::{blocking, options::read_json},
+    commands::{
+        blocking,
+        options::{ends, numbers, read_json},
+    },
     connection::Connection,
     display::{self, Output, Steps},
     exit::{Exit, Failure, Result},
@@ -49,18 +59,6 @@ pub struct Heads {
     connection: Connection,
 }
 
-fn numbers(text: &str, separator: char) -> Option<Vec<f64>> {
-    text.split(separator).map(|number| number.trim().parse().ok().filter(|it: &f64| it.is_finite())).collect()
-}
-
-fn ends(text: &str) -> std::result::Result<[f64; 2], &'static str> {
-    match numbers(text, ':').as_deref() {
-        Some(&[only]) => Ok([only; 2]),
-        Some(&[from, to]) => Ok([from, to]),
-        _ => Err("write it as FROM:TO, such as 1500:2500"),
-    }
-}
-
 fn well(text: &str) -> std::result::Result<Well, &'static str> {
     match numbers(text, ',').as_deref() {
         Some(&[x, y, layer]) => Ok(Well { x, y, layer: Some(layer), ..Well::default() }),
@@ -90,11 +88,15 @@ impl Heads {
 Examples:
   freewheel budget 17
   freewheel budget 17 --json | jq .rivers.outflow
+  freewheel budget 17 --zones provinces.npy
   freewheel budget --aquifer valley/ --heads x.npy")]
 pub struct Budget {
     /// The number of a job on a layered model
     #[arg(required_unless_present = "aquifer", conflicts_with = "aquifer")]
     job: Option<u64>,
+    /// Give one for each zone of this array of whole numbers, by y and x or by layer too: a .npy file or a Zarr store
+    #[arg(long, value_name = "ARRAY", conflicts_with = "aquifer")]
+    zones: Option<PathBuf>,
     /// Instead of a job, a folder with aquifer.npz. This needs no cluster
     #[arg(long, value_name = "FOLDER", requires = "heads")]
     aquifer: Option<PathBuf>,
@@ -110,14 +112,26 @@ impl Budget {
         if let Some(job) = self.job {
             let client = self.connection.client()?;
             let reader = client.reader(job, Which::default()).await?;
+            if let Some(path) = self.zones {
+                let zones = open_zones(&path, reader.chart().await?).await?;
+                let budgets = reader.zone_budgets(&zones, &Steps::new("summing").progress()).await?;
+                output.result(&budgets, || display::zone_budgets(&budgets));
+                return Ok(Exit::Done);
+            }
             let budget = reader.budget(&Steps::new("summing").progress()).await?;
             output.result(&budget, || display::budget(&budget));
         } else if let Some((folder, heads)) = self.aquifer.zip(self.heads) {
             let account = blocking(move || account(&folder, &heads)).await?;
-            output.result(&account, || display::budget(&account.budget));
+            let whole = freewheel_layered::Account { budget: account.budget.clone(), ..Default::default() };
+            output.result(&account, || display::budget(&json::Budget::of(whole, &Default::default())));
         }
         Ok(Exit::Done)
     }
+}
+
+pub async fn open_zones(path: &Path, chart: Chart<'_>) -> Result<Arc<Zones>> {
+    let (path, frame) = (path.to_string_lossy().into_owned(), chart.frame().await?);
+    blocking(move || Ok(Arc::new(Zones::open(&path, frame)?))).await
 }
 
 fn account(folder: &Path, heads: &Path) -> Result<Account> {

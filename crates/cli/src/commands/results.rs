@@ -6,7 +6,7 @@ use freewheel_api::{ErrorKind, Reader, json::Which};
 use freewheel_model::{VectorWriter, Zone};
 use serde_json::json;
 
-use super::options::{ZarrOutput, check_extension, read_json};
+use super::options::{Outputs, check_extension, read_json};
 use crate::{
     connection::Connection,
     display::{self, Output, Steps, count},
@@ -42,6 +42,9 @@ impl Choice {
 Examples:
   freewheel fetch 17 --out heads.npy
   freewheel fetch 17 --out s3://results/heads.zarr   The workers write it, with coordinates
+  freewheel fetch 17 --flows --out /data/flows.zarr
+  freewheel fetch 17 --variables water_table,dry --out map.tif
+  freewheel fetch 17 --out w.hds --also w.cbc --also w.dis.grb --x 0:5000 --y 0:5000
   freewheel fetch 17 --range 1000:1008          Prints rows 1000 to 1007
   freewheel fetch 17 --zone row=0:100,column=50:90,layer=3 --out window.npy
   freewheel fetch 18 --uncertified --out best.npy
@@ -62,11 +65,11 @@ pub struct Fetch {
     /// The same for any number of them, in a JSON list such as [{"row": [0, 100], "column": 7}]
     #[arg(long, value_name = "FILE", conflicts_with_all = ["range", "zone"])]
     zones: Option<PathBuf>,
-    /// Where to write the values: NAME.npy, or a store NAME.zarr that the workers write [default: print them]
+    /// Where to write the values: NAME.npy, a store NAME.zarr that the workers write, or any file that --also takes [default: print them]
     #[arg(long, value_name = "X.NPY")]
     out: Option<PathBuf>,
     #[command(flatten)]
-    zarr: ZarrOutput,
+    outputs: Outputs,
     #[command(flatten)]
     connection: Connection,
 }
@@ -82,12 +85,15 @@ impl Fetch {
     const MOST_PRINTED: u64 = 1_000_000;
 
     pub async fn run(self, output: Output) -> Result {
-        let destination = self.zarr.destination(self.out.as_deref())?;
+        let writing = self.outputs.writing(self.out.clone())?;
         let zones = self.zones.as_deref().map(read_json).transpose()?.or(Some(self.zone).filter(|it| !it.is_empty()));
-        if destination.is_some() && (self.witness || self.range.is_some() || zones.is_some()) {
-            return Err(Failure::bad_input("a Zarr store gets all of a job's heads: no --range, --zone or --witness"));
+        if writing.is_layered() && (self.witness || self.range.is_some() || zones.is_some()) {
+            self.out.iter().filter(|_| writing.store.is_none()).try_for_each(|out| check_extension(out, "npy"))?;
+            return Err(Failure::bad_input(
+                "a Zarr store gets all of a job's heads, and a map's file a window by --x and --y: no --range, --zone or --witness",
+            ));
         }
-        self.out.iter().filter(|_| destination.is_none()).try_for_each(|out| check_extension(out, "npy"))?;
+        writing.plain.iter().try_for_each(|out| check_extension(out, "npy"))?;
         let reader = self.choice.reader(self.witness, &self.connection).await?;
         let (start, end) = self.range.unwrap_or_default();
         let range = start..end.unwrap_or(reader.layout().unknowns);
@@ -102,22 +108,27 @@ impl Fetch {
         if !certified && !self.witness {
             display::warn(format!("snapshot {snapshot} is not a certified result"));
         }
-        match self.out {
+        let files = Vec::from_iter(writing.files.iter().flat_map(|order| &order.files).map(|(path, _)| path.clone()));
+        match self.out.or(files.first().cloned()) {
             Some(path) => {
-                match (destination, chosen) {
-                    (Some(store), _) => reader.export(&store, None, &Steps::new("writing").progress()).await?,
-                    (None, Some(values)) => {
+                writing.write(&reader).await?;
+                match (&writing.plain, chosen) {
+                    (None, _) => {}
+                    (_, Some(values)) => {
                         let file = VectorWriter::create(&path, length)?;
                         file.write(&Vec::from_iter(0..length), &values).and_then(|()| file.finish())?;
                     }
-                    (None, None) => {
+                    (_, None) => {
                         let file = VectorWriter::create(&path, length)?;
                         reader.save(range, file, &Steps::new("fetching").progress()).await?;
                     }
                 }
                 fetched["out"] = path.to_string_lossy().into();
                 output.result(&fetched, || {
-                    display::done(format!("Wrote {} values to {}.", count(length), path.display()))
+                    let others = files.iter().filter(|it| **it != path).map(|it| format!(", {}", it.display()));
+                    let what =
+                        if writing.is_layered() { String::new() } else { format!("{} values to ", count(length)) };
+                    display::done(format!("Wrote {what}{}{}.", path.display(), String::from_iter(others)))
                 });
             }
             None if length > Self::MOST_PRINTED => {

@@ -6,12 +6,14 @@ use freewheel_api::{
     Cut, KnownAs, Layered, Progress, ReadBy, Source, TimeSlot,
     json::{self, Job, Plan, Which},
 };
+use freewheel_layered::results::When;
 use freewheel_model::{Hash, Layout};
 use serde::Serialize;
 use serde_json::json;
 
 use super::{
-    options::{JobOptions, Keeping, ZarrOutput, open_layered, usual_name},
+    layered::open_zones,
+    options::{JobOptions, Keeping, Outputs, open_layered, usual_name},
     shortfall,
     solve::embedded,
 };
@@ -31,6 +33,7 @@ Examples:
   freewheel simulate /data/valley.zarr              The workers read it, each its own windows
   freewheel simulate valley.zarr --send             They cannot reach it, so it is sent from here
   freewheel simulate valley.zarr --here --out heads/
+  freewheel simulate valley.zarr --here --flows --out flows.nc --zones provinces.npy
   freewheel simulate s3://models/valley.zarr --out s3://results/heads.zarr
   freewheel simulate /data/years.zarr --detach --keep-every 12
 
@@ -55,7 +58,7 @@ pub struct Simulate {
     #[arg(long, conflicts_with = "here")]
     send: bool,
     /// Return as soon as the cluster has undertaken the time steps
-    #[arg(long, conflicts_with_all = ["here", "send", "out", "discard"])]
+    #[arg(long, conflicts_with_all = ["here", "send", "out", "discard", "also", "zones"])]
     detach: bool,
     /// Keep and report only these steps, counted from 0, and the last [default: all]
     // Off by default: see `Plan::keep` in crates/api/src/json/simulation.rs.
@@ -75,6 +78,9 @@ pub struct Simulate {
     // where their steps took 28.4, in one run on a busy machine (journal/files-to-files.md).
     #[arg(long)]
     no_budget: bool,
+    /// Also give a budget for each zone of this array, as `budget --zones` does
+    #[arg(long, value_name = "ARRAY")]
+    zones: Option<PathBuf>,
     /// What to call the model [default: after the folder]
     #[arg(long)]
     name: Option<String>,
@@ -83,7 +89,7 @@ pub struct Simulate {
     #[command(flatten)]
     keeping: Keeping,
     #[command(flatten)]
-    zarr: ZarrOutput,
+    outputs: Outputs,
     #[command(flatten)]
     connection: Connection,
 }
@@ -96,6 +102,8 @@ struct State<'a> {
     #[serde(flatten)]
     job: &'a Job,
     budget: Option<json::Budget>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    zones: Vec<json::ZoneBudget>,
     #[serde(skip_serializing_if = "Option::is_none")]
     shortfall: Option<json::Shortfall>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -105,11 +113,13 @@ struct State<'a> {
 }
 
 impl Simulate {
-    pub async fn run(self, output: Output) -> Result {
+    pub async fn run(mut self, output: Output) -> Result {
         if self.job.x0.is_some() {
             return Err(Failure::bad_input("a layered model takes no --x0"));
         }
-        let destination = self.zarr.destination(self.keeping.out.as_deref())?;
+        let writing = self.outputs.writing(self.keeping.out.take())?;
+        let destination = writing.store;
+        self.keeping.out = writing.plain;
         match destination {
             Some(_) if self.send => return Err(Failure::bad_input("with --send the workers cannot write Zarr")),
             Some(_) => {}
@@ -142,6 +152,18 @@ impl Simulate {
             return Ok(Exit::Done);
         }
 
+        let (chart, mut files, mut zones) = (model.chart(&client), None, None);
+        if let Some(path) = &self.zones {
+            zones = Some(open_zones(path, chart).await?);
+        }
+        if let Some(order) = &writing.files {
+            let kept = (0..times.len()).filter(|&step| plan.keeps(step, times.len())).map(|step| times[step]);
+            files = Some(
+                chart
+                    .begin_files(order, if times.is_empty() { When::Steady } else { When::Along(kept.collect()) })
+                    .await?,
+            );
+        }
         let (mut exit, steps) = (Exit::Done, Steps::new("solving"));
         let (mut heard, known) = (Vec::new(), RefCell::new(vec![KnownAs::Unknown; times.len().max(1)]));
         let hear = async |step: usize, job: &Job| {
@@ -156,6 +178,7 @@ impl Simulate {
                 observations: None,
                 job,
                 budget: None,
+                zones: Vec::new(),
                 shortfall: None,
                 out: None,
                 warning: warning.as_deref(),
@@ -164,6 +187,12 @@ impl Simulate {
                 let reader = client.reader(job.id, Which::default()).await?;
                 if !self.no_budget {
                     state.budget = Some(reader.budget(&Progress::default()).await?);
+                }
+                if let Some(zones) = &zones {
+                    state.zones = reader.zone_budgets(zones, &Progress::default()).await?;
+                }
+                if let Some(files) = &mut files {
+                    files.add(&reader).await?;
                 }
                 state.shortfall = shortfall::find(&client, &name, job).await?;
                 if model.origin.variables.contains_key("observation_x") {
@@ -186,6 +215,7 @@ impl Simulate {
             let text = || {
                 display::member(&name, job, &[])
                     + &state.budget.as_ref().map(display::budget).unwrap_or_default()
+                    + &display::zone_budgets(&state.zones)
                     + &state
                         .observations
                         .as_ref()
@@ -205,9 +235,13 @@ impl Simulate {
         let has_saved = self.keeping.has_saved();
         let can_spare = |step: usize, job: u64, layout: &Layout| {
             known.borrow_mut()[step] = KnownAs::Job(job);
-            destination.is_some() || has_saved(&step.to_string(), job, content(layout, &plan))
+            writing.files.is_none()
+                && (destination.is_some() || has_saved(&step.to_string(), job, content(layout, &plan)))
         };
         client.simulate(&model, &plan, self.keeping.afterwards(self.here), warn, can_spare, hear).await?;
+        if let Some(files) = files.filter(|_| exit == Exit::Done) {
+            files.finish().await?;
+        }
         let kept = (0..heard.last().copied().unwrap_or(0)).filter(|&step| plan.keeps(step, times.len()));
         let passed_over = Vec::from_iter(kept.filter(|step| heard.binary_search(step).is_err()));
         if let Some(first) = passed_over.first() {

@@ -3,18 +3,19 @@
 use std::{mem::ManuallyDrop, path::PathBuf, time::Instant};
 
 use freewheel_api::{Client, Cut, Source, Vectors, json::Which};
+use freewheel_layered::results::When;
 use freewheel_model::{VectorWriter, default_blocks};
 
 use super::{
     columns::ColumnJobs,
     cores,
     following::{Follower, TimedJob},
-    options::{InputOptions, JobOptions, check_extension, open_vector},
+    options::{InputOptions, JobOptions, Outputs, Writing, check_extension, open_vector},
     shortfall,
 };
 use crate::{
     display::{self, Output, Steps},
-    exit::{Exit, Result},
+    exit::{Exit, Failure, Result},
 };
 
 /// Solve a system on this machine, with no service
@@ -37,7 +38,7 @@ pub struct Solve {
     /// How many threads to compute on [default: one a core, or fewer for a small system]
     #[arg(long, visible_alias = "workers", value_name = "N")]
     threads: Option<usize>,
-    /// Where to write the result, if it is certified
+    /// Where to write the result, if it is certified. A layered model's may go to NAME.zarr, or to any file that --also takes
     #[arg(long, value_name = "X.NPY")]
     out: Option<PathBuf>,
     /// If it is not certified, write the best vector that was kept all the same
@@ -48,16 +49,20 @@ pub struct Solve {
     // Off by default: see `Live::live` in crates/api/src/server/jobs.rs.
     #[arg(long)]
     live: bool,
+    #[command(flatten)]
+    outputs: Outputs,
 }
 
 impl Solve {
     pub async fn run(self, output: Output) -> Result {
         const MODEL: &str = "system";
         let (started, submission) = (Instant::now(), self.job.submission(MODEL)?);
-        self.out.iter().try_for_each(|out| check_extension(out, "npy"))?;
+        let mut writing = self.outputs.writing(self.out.clone())?;
+        writing.plain.iter().try_for_each(|out| check_extension(out, "npy"))?;
         freewheel_node::try_huge_pages();
         let steps = Steps::new("reading");
         if let Some((source, columns)) = self.input.open_with_columns().await? {
+            check_grid(&writing, &source)?;
             let (client, cut) = (embedded(&source, self.input.cut(), self.threads)?, self.input.cut());
             let x0 = open_vector(self.job.x0, columns.rows).await?;
             client.load(MODEL, source, cut, &steps.begin("cutting")).await?;
@@ -66,12 +71,18 @@ impl Solve {
             return jobs.solve(self.out.as_deref(), output).await;
         }
         let source = self.input.open(None).await?;
+        check_grid(&writing, &source)?;
         let (unknowns, cut) = (source.unknowns(), self.input.cut());
         let rhs = self.input.rhs.filter(|_| matches!(source, Source::Gallery(_)));
         let vectors = Vectors { rhs: open_vector(rhs, unknowns).await?, x0: open_vector(self.job.x0, unknowns).await? };
         let read_s = started.elapsed().as_secs_f64();
 
         let client = embedded(&source, cut, self.threads)?;
+        let mut files = None;
+        if let (Some(order), Source::Layered(model)) = (&writing.files, &source) {
+            files = Some(model.chart(&client).begin_files(order, When::Steady).await?);
+            writing.files = None;
+        }
         let solve = async {
             let model = client.load(MODEL, source, cut, &steps.begin("cutting")).await?;
             drop(steps);
@@ -82,15 +93,22 @@ impl Solve {
             Ok((client.run(submission, &vectors, live, |news| follower.hear(news)).await?, loaded_s))
         };
         // Reserving the file takes a while, so it is done meanwhile. A wrong path still ends the command at once.
-        let create = reserve(self.out.clone(), unknowns);
+        let create = reserve(writing.plain.clone(), unknowns);
         let (file, (job, loaded_s)) = tokio::try_join!(create, solve)?;
         let solved_s = started.elapsed().as_secs_f64();
 
         let is_written = job.certified || (self.uncertified && job.checkpoint.is_some());
-        if let Some(file) = file.filter(|_| is_written) {
+        if is_written && (self.out.is_some() || files.is_some() || writing.is_layered()) {
             let reader =
                 client.reader(job.id, Which { uncertified: Some(self.uncertified), ..Which::default() }).await?;
-            reader.save(0..unknowns, file, &Steps::new("writing").progress()).await?;
+            if let Some(file) = file {
+                reader.save(0..unknowns, file, &Steps::new("writing").progress()).await?;
+            }
+            if let Some(mut files) = files {
+                files.add(&reader).await?;
+                files.finish().await?;
+            }
+            writing.write(&reader).await?;
         }
         if self.uncertified && !is_written {
             display::warn("no vector was good enough to keep, so nothing was written");
@@ -105,6 +123,16 @@ impl Solve {
             display::verdict(&solved.timed.job, Some(solved.timed.wall_s), written) + &solved.timed.short_wells()
         });
         Ok(Exit::after(&solved.timed.job))
+    }
+}
+
+/// Before any work is done.
+fn check_grid(writing: &Writing, source: &Source) -> Result<()> {
+    match source {
+        Source::System(_) if writing.is_layered() => Err(Failure::bad_input(
+            "cannot write a matrix's result as a map: this writes .npy, so give a name that ends in that",
+        )),
+        _ => Ok(()),
     }
 }
 

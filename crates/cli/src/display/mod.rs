@@ -22,7 +22,7 @@ pub use progress::{Descent, Steps};
 pub use reports::{ahead, estimate, loss, member, refused, status, verdict, verification};
 use serde::Serialize;
 pub use shortfall::{largest_shortfalls, short_wells, shortfall};
-pub use water::{budget, heads};
+pub use water::{budget, heads, zone_budgets};
 
 use crate::exit::{Exit, Failure};
 

@@ -1,14 +1,33 @@
 //! Heads and water budgets.
 
-use freewheel_api::json::{Budget, Heads};
+use freewheel_api::json::{Budget, Heads, ZoneBudget};
 
 use super::table::table;
 
-pub fn budget(Budget(flows): &Budget) -> String {
-    let (inflow, outflow) = flows.values().fold((0.0, 0.0), |sum, flow| (sum.0 + flow.inflow, sum.1 + flow.outflow));
-    let rows = flows.iter().map(|(kind, flow)| (kind.to_string(), flow.inflow, flow.outflow));
+pub fn budget(budget: &Budget) -> String {
+    balance("  BOUNDARY", budget, Vec::new())
+}
+
+pub fn zone_budgets(budgets: &[ZoneBudget]) -> String {
+    let of_zone = |ZoneBudget { zone, boundaries, zones }: &ZoneBudget| {
+        let others = zones.iter().map(|(other, flow)| (format!("zone {other}"), flow.inflow, flow.outflow));
+        balance(&format!("  ZONE {zone}"), boundaries, others.collect())
+    };
+    Vec::from_iter(budgets.iter().map(of_zone)).join("\n")
+}
+
+fn balance(title: &str, Budget(lines): &Budget, others: Vec<(String, f64, f64)>) -> String {
+    let flows = lines.values().map(|it| (it.inflow, it.outflow)).chain(others.iter().map(|it| (it.1, it.2)));
+    let (inflow, outflow) = flows.fold((0.0, 0.0), |sum, flow| (sum.0 + flow.0, sum.1 + flow.1));
+    let rows = lines.iter().flat_map(|(kind, line)| {
+        let systems = line
+            .systems
+            .iter()
+            .map(|it| (format!("  {}", it.name.replace(char::is_control, " ")), it.inflow, it.outflow));
+        [(kind.to_string(), line.inflow, line.outflow)].into_iter().chain(systems)
+    });
     let row = |(kind, inflow, outflow)| [format!("  {kind}"), format!("{inflow:.6e}"), format!("{outflow:.6e}")];
-    table(["  BOUNDARY", ">INFLOW", ">OUTFLOW"], rows.chain([("all".into(), inflow, outflow)]).map(row))
+    table([title, ">INFLOW", ">OUTFLOW"], rows.chain(others).chain([("all".into(), inflow, outflow)]).map(row))
 }
 
 pub fn heads(Heads { y, x, layer, name, head }: &Heads) -> String {

@@ -1,48 +1,72 @@
-//! The arrays of an export, described under xarray's conventions.
+//! The arrays of an export, described under xarray's conventions, and their chunks.
 
-use freewheel_model::{Grid, Layout, Result};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freewheel_model::{Result, Slab};
 use serde_json::{Value, json};
+use zarrs::{
+    array::{Array, ArrayBytes, CodecOptions},
+    storage::{ReadableStorageTraits, store::MemoryStore},
+};
 
-use crate::Aquifer;
+use crate::{
+    invalid,
+    results::{Label, Values, Variable},
+};
 
-/// Each one's name, dimension and values. A grid that did not come from Zarr has its cells counted from 0.
-pub(super) fn coordinates(layout: &Layout, grid: Grid) -> Result<Vec<(&'static str, &'static str, Vec<f64>)>> {
-    let Some(origin) = &layout.origin else {
-        let counted = |(name, length): (_, u32)| (name, name, (0..length).map(f64::from).collect());
-        return Ok([("layer", grid.layers), ("y", grid.rows), ("x", grid.columns)].map(counted).into());
+/// The description of a label, and the name and the contents of its one chunk.
+pub(super) fn label(Label { dimensions, values, attributes, .. }: Label) -> (Value, String, Vec<u8>) {
+    let (names, shape): (Vec<_>, Vec<_>) = dimensions.into_iter().map(|(name, length)| (name, length as u32)).unzip();
+    let mut description = array(&names, &shape, &shape);
+    description["attributes"] = attributes.into();
+    let bytes = match values {
+        Values::Numbers(values) => values.iter().flat_map(|value| value.to_le_bytes()).collect(),
+        Values::Integers(values) => {
+            (description["data_type"], description["fill_value"]) = ("int64".into(), 0.into());
+            values.iter().flat_map(|value| value.to_le_bytes()).collect()
+        }
+        Values::Texts(texts) => {
+            (description["data_type"], description["fill_value"]) = ("string".into(), "".into());
+            description["codecs"] = json!([{ "name": "vlen-utf8", "configuration": {} }]);
+            let count = |count: usize| (count as u32).to_le_bytes().into_iter();
+            count(texts.len()).chain(texts.iter().flat_map(|text| count(text.len()).chain(text.bytes()))).collect()
+        }
     };
-    let Aquifer { y, x, layers, .. } = Aquifer::reopen_grid(origin)?;
-    let (y, x) = ([("y", "y", y.centres), ("dy", "y", y.widths)], [("x", "x", x.centres), ("dx", "x", x.widths)]);
-    Ok([("layer", "layer", layers)].into_iter().chain(y).chain(x).collect())
+    (description, format!("c{}", "/0".repeat(shape.len())), bytes)
 }
 
-/// By rioxarray's name.
-pub(super) const PROJECTION: &str = "spatial_ref";
-
-/// The description of the model's map projection, if it has one. It is all attributes, and has no chunk.
-pub(super) fn projection(layout: &Layout) -> Result<Option<Value>> {
-    let aquifer = layout.origin.as_ref().map(Aquifer::reopen_grid).transpose()?;
-    Ok(aquifer.and_then(|aquifer| {
-        let (mut description, mut attributes) = (array(&[], &[], &[]), aquifer.store.projection()?.clone());
-        attributes.retain(|key, _| !key.starts_with('_'));
-        attributes.insert("coordinates".into(), PROJECTION.into());
-        (description["data_type"], description["fill_value"]) = ("int64".into(), 0.into());
-        description["attributes"] = attributes.into();
-        Some(description)
-    }))
-}
-
-/// The description of a coordinate, and its one chunk.
-pub(super) fn list(name: &str, dimension: &str, values: Vec<f64>) -> (Value, Vec<u8>) {
-    let mut description = array(&[dimension], &[values.len() as u32], &[values.len() as u32]);
-    if name == "layer" && values.iter().all(|&value| value as i64 as f64 == value) {
-        (description["data_type"], description["fill_value"]) = ("int64".into(), 0.into());
-        return (description, values.iter().flat_map(|&value| (value as i64).to_le_bytes()).collect());
-    } else if name != dimension {
-        // This makes xarray take the widths for coordinates, and not for data.
-        description["attributes"] = json!({ "coordinates": name });
+/// The description of a variable, without its attributes.
+pub(super) fn raster(variable: Variable, dimensions: &[&str], shape: &[u32], chunk: &[u32]) -> Value {
+    let (mut description, mut size) = (array(dimensions, shape, chunk), 8);
+    if variable == Variable::Dry {
+        (description["data_type"], description["fill_value"], size) = ("bool".into(), false.into(), 1);
+    } else if !variable.fill().is_nan() {
+        description["fill_value"] = variable.fill().into();
     }
-    (description, values.iter().flat_map(|value| value.to_le_bytes()).collect())
+    let blosc = json!({ "cname": "lz4", "clevel": 5, "shuffle": "shuffle", "typesize": size, "blocksize": 0 });
+    description["codecs"] = json!([description["codecs"][0], { "name": "blosc", "configuration": blosc }]);
+    description
+}
+
+/// A chunk's file, unless it holds only the fill value. `zarrs` would write it neither durably nor to an object store.
+pub(super) fn encode(variable: Variable, values: Vec<f64>) -> Result<Option<Bytes>> {
+    let shape = [values.len() as u32];
+    let bytes = match variable {
+        Variable::Dry => values.iter().map(|&flag| flag as u8).collect(),
+        _ => Slab::from(values).bytes().clone(),
+    };
+    let encode = || -> Result<_, Box<dyn std::error::Error>> {
+        let (memory, description) = (Arc::new(MemoryStore::new()), raster(variable, &["cell"], &shape, &shape));
+        let array = Array::new_with_metadata(memory.clone(), "/", serde_json::from_value(description)?)?;
+        array.store_chunk_opt(
+            &[0],
+            ArrayBytes::from(&bytes[..]),
+            &CodecOptions::default().with_concurrent_target(1),
+        )?;
+        Ok(memory.get(&array.chunk_key(&[0]))?)
+    };
+    encode().map_err(|why| invalid!("cannot encode a chunk: {why}"))
 }
 
 /// The description of an array of doubles.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use freewheel_model::{Error, Hash, Result};
 use serde_json::{Value, json};
 
-use super::{DESCRIPTION, HEAD};
+use super::DESCRIPTION;
 use crate::{
     invalid,
     location::{DRAFT, Listing, Location, SCAFFOLDING, is_at_object_store, random},
@@ -112,9 +112,9 @@ impl Claim {
         Err(self.lost())
     }
 
-    /// Writes the description of the whole, which makes it a store. `seal` is the hash of the file that seals the heads,
+    /// Writes the description of the whole, which makes it a store. `seal` is the hash of the file that seals a `variable`,
     /// and `vectors` are those from which the states were written.
-    pub fn finish(&self, mut root: Value, seal: Hash, vectors: &[Hash]) -> Result<()> {
+    pub fn finish(&self, mut root: Value, (variable, seal): (&str, Hash), vectors: &[Hash]) -> Result<()> {
         root["attributes"][TOKEN_ATTRIBUTE] = json!(self.token);
         let root = root.to_string();
         let hash = Hash::of(root.as_bytes());
@@ -125,7 +125,7 @@ impl Claim {
         let is_taken_over = |(state, &vector)| Ok(self.state(state)?.is_some_and(|it| it.vector != vector));
         self.take_back(DESCRIPTION, hash, || {
             let taken_over = vectors.iter().enumerate().map(is_taken_over).collect::<Result<Vec<_>>>()?;
-            Ok(!taken_over.contains(&true) && self.location.hash(&format!("{HEAD}/{SEAL_FILE}"))? == Some(seal))
+            Ok(!taken_over.contains(&true) && self.location.hash(&format!("{variable}/{SEAL_FILE}"))? == Some(seal))
         })?;
         Err(self.lost())
     }

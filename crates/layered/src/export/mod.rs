@@ -1,4 +1,4 @@
-//! Writing heads as a Zarr store of version 3, which xarray opens, from many processes at once.
+//! Writing a result as a Zarr store of version 3, which xarray opens, from many processes at once.
 //!
 //! 1. One process [begins](Export::begin) the store, by staking a [claim] to its place.
 //! 2. For each [state] one process [says which vector](Export::open) it is written from.
@@ -17,25 +17,18 @@ mod state;
 #[cfg(test)]
 mod tests;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
-use arrays::{PROJECTION, array, coordinates, list, projection};
 use claim::Claim;
-use freewheel_model::{Grid, Hash, Layout, Result, Slab, Tile};
+use freewheel_model::{Grid, Hash, Layout, Legend, Result, Tile};
 pub use model::ModelWriter;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 pub use state::Record;
-use zarrs::{
-    array::{Array, ArrayBytes, CodecOptions},
-    storage::{ReadableStorageTraits, store::MemoryStore},
-};
 
 use crate::{
     invalid, memory,
+    results::{Content, Frame, Label, Piece, Variable, WellFlows, When},
     seal::{SEAL_FILE, Seal, files_of},
 };
 
@@ -49,10 +42,10 @@ pub struct Export {
     /// The same for every attempt at this export, and for no other.
     pub token: Hash,
     pub grid: Grid,
-    /// A chunk has so many rows and columns, all layers, and one time.
+    /// A chunk has so many rows and columns, all layers, one time and one system.
     pub chunk: u32,
-    /// The time of each state. Without them there is one state, and no dimension for it.
-    pub times: Option<Vec<f64>>,
+    pub when: When,
+    pub content: Content,
     /// Whether each site writes to a place of its own, which then has only that site's chunks.
     // Off by default: see `ZarrOutput::by_site` in crates/cli/src/commands/options/zarr_output.rs.
     pub is_by_site: bool,
@@ -70,7 +63,7 @@ impl Export {
     /// Takes up an unfinished store of this export, and refuses to touch anything else. Returns the nonce of its claim.
     pub fn begin(&self, layout: &Layout) -> Result<u64> {
         // So that a model's store which has lost its coordinates fails now, and not after all the work.
-        Ok(Claim::stake(&self.store, self.token, || coordinates(layout, self.grid).map(drop))?.nonce)
+        Ok(Claim::stake(&self.store, self.token, || self.frame(layout).map(drop))?.nonce)
     }
 
     /// Whether this export has finished its store here, and the nonce of its claim, or 0 if none stands. Changes nothing.
@@ -109,6 +102,10 @@ impl Export {
         claim.release()
     }
 
+    fn frame(&self, layout: &Layout) -> Result<Frame> {
+        Frame::read(layout.origin.as_ref(), self.grid, layout.legend.clone())
+    }
+
     fn claim(&self, nonce: u64) -> Result<Claim> {
         Claim::of(&self.store, self.token, nonce)
     }
@@ -130,20 +127,24 @@ impl Export {
                 self.store
             ));
         }
-        let mut lists = coordinates(layout, self.grid)?;
-        lists.extend(self.times.clone().map(|times| ("time", "time", times)));
-
-        let mut descriptions = Map::from_iter([(HEAD.into(), self.description())]);
-        let mut files = BTreeMap::from([(HEAD, BTreeMap::from_iter(records.iter().flat_map(|it| it.chunks.clone())))]);
-        for (name, dimension, values) in lists {
-            let (description, bytes) = list(name, dimension, values);
-            descriptions.insert(name.into(), description);
-            files.insert(name, [("c/0".into(), claim.write(name, "c/0", bytes)?)].into());
+        let (frame, mut files) = (self.frame(layout)?, BTreeMap::<&str, BTreeMap<String, Hash>>::new());
+        for ((name, file), &hash) in records.iter().flat_map(|it| &it.chunks).map(|(path, hash)| (split(path), hash)) {
+            files.entry(name).or_default().insert(file.into(), hash);
         }
-        if let Some(description) = projection(layout)? {
-            descriptions[HEAD]["attributes"]["grid_mapping"] = PROJECTION.into();
-            descriptions.insert(PROJECTION.into(), description);
-            files.insert(PROJECTION, BTreeMap::new());
+        let found = files.keys().map(|name| name.parse().map_err(|_| invalid!("an export has no variable {name}")));
+        let rasters = self.content.variables(layout.origin.as_ref(), found.collect::<Result<Vec<_>>>()?);
+        let mut descriptions =
+            Map::from_iter(rasters.iter().map(|&it| (it.name().into(), self.description(it, &frame))));
+        files = rasters.iter().map(|it| (it.name(), files.remove(it.name()).unwrap_or_default())).collect();
+
+        let mut wells = WellFlows::default();
+        records.iter().for_each(|record| wells.merge(record.wells.clone()));
+        let rates = Vec::from_iter(records.iter().flat_map(|record| record.wells.along(&wells)));
+        let table = (!rates.is_empty()).then(|| Label::by_well(&self.when, &wells, rates));
+        for label @ Label { name, .. } in frame.labels(&rasters, &self.when, &wells).into_iter().chain(table) {
+            let (description, file, bytes) = arrays::label(label);
+            descriptions.insert(name.into(), description);
+            files.insert(name, [(file.clone(), claim.write(name, &file, bytes)?)].into());
         }
         let variables = BTreeSet::from_iter(descriptions.keys().cloned());
         let mut seals = BTreeMap::new();
@@ -154,7 +155,7 @@ impl Export {
         self.check_whole(claim, &variables, &records)?;
 
         let mut attributes = records[0].attributes.clone();
-        for (name, value) in attributes.iter_mut().filter(|_| self.times.is_some()) {
+        for (name, value) in attributes.iter_mut().filter(|_| self.when.dimension().is_some()) {
             *value = records.iter().map(|record| record.attributes.get(name).cloned().unwrap_or_default()).collect();
         }
         if self.is_by_site {
@@ -166,19 +167,24 @@ impl Export {
         let root = json!({
             "zarr_format": 3, "node_type": "group", "attributes": attributes, "consolidated_metadata": consolidated,
         });
-        claim.finish(root, seals[HEAD], &vectors)
+        claim.finish(root, (rasters[0].name(), seals[rasters[0].name()]), &vectors)
     }
 
     /// The place must have each chunk that was written to it, and nothing that a reader would take for another.
     fn check_whole(&self, claim: &Claim, variables: &BTreeSet<String>, records: &[Record]) -> Result<()> {
-        let (store, mut found) = (&self.store, files_of(&claim.location, HEAD)?);
+        let (store, mut found) = (&self.store, BTreeSet::new());
+        for name in variables.iter().filter(|name| name.parse::<Variable>().is_ok()) {
+            let chunks = files_of(&claim.location, name)?.into_iter().filter(|file| file.starts_with("c/"));
+            found.extend(chunks.map(|file| format!("{name}/{file}")));
+        }
         for Record { chunks, elsewhere, .. } in records {
-            if let Some(chunk) = chunks.keys().find(|&chunk| !found.remove(chunk) && !elsewhere.contains(chunk)) {
-                return Err(invalid!("{store} lacks {HEAD}/{chunk}, which was written; run the command again"));
+            for (chunk, (name, file)) in chunks.keys().map(|chunk| (chunk, split(chunk))) {
+                if !found.remove(&format!("{name}/{file}")) && !elsewhere.contains(chunk) {
+                    return Err(invalid!("{store} lacks {name}/{file}, which was written; run the command again"));
+                }
             }
         }
-        let chunks = found.into_iter().filter(|file| file.starts_with("c/")).map(|file| format!("{HEAD}/{file}"));
-        match chunks.chain(&claim.location.top()?.folders - variables).next() {
+        match found.into_iter().chain(&claim.location.top()?.folders - variables).next() {
             Some(stray) => {
                 Err(invalid!("{store} has {stray}, which is not this export's; remove that, and run it again"))
             }
@@ -197,9 +203,9 @@ impl Export {
 
     /// Refuses a description that no client of ours would send, or whose chunks do not fit in memory.
     pub fn check(&self) -> Result<()> {
-        if self.chunk == 0 || self.states() == 0 {
+        if self.chunk == 0 || self.states() == 0 || self.content == Content::Only(Vec::new()) {
             return Err(invalid!(
-                "an export must have chunks of at least one cell, and at least one time if it has times"
+                "an export must have chunks of at least one cell, a variable, and at least one time if it has times"
             ));
         }
         let cells = self.chunk_shape().iter().fold(1_u64, |cells, &side| cells.saturating_mul(side.into()));
@@ -212,7 +218,7 @@ impl Export {
     }
 
     pub fn states(&self) -> usize {
-        self.times.as_ref().map_or(1, Vec::len)
+        self.when.states()
     }
 
     /// By layer, row and column.
@@ -220,55 +226,53 @@ impl Export {
         [self.grid.layers, self.chunk.min(self.grid.rows), self.chunk.min(self.grid.columns)]
     }
 
-    /// One entry for each dimension of the heads, given those for time, layer, row and column.
-    fn by_dimension<T>(&self, time: T, others: [T; 3]) -> Vec<T> {
-        self.times.as_ref().map(|_| time).into_iter().chain(others).collect()
-    }
-
-    fn description(&self) -> Value {
-        let blosc = json!({ "cname": "lz4", "clevel": 5, "shuffle": "shuffle", "typesize": 8, "blocksize": 0 });
-        let Grid { rows, columns, layers } = self.grid;
-        let (shape, chunk) = (
-            self.by_dimension(self.states() as u32, [layers, rows, columns]),
-            self.by_dimension(1, self.chunk_shape()),
-        );
-        let mut description = array(&self.by_dimension("time", ["layer", "y", "x"]), &shape, &chunk);
-        description["codecs"] = json!([description["codecs"][0], { "name": "blosc", "configuration": blosc }]);
-        description["attributes"] = json!({ "long_name": "hydraulic head" });
+    fn description(&self, variable: Variable, frame: &Frame) -> Value {
+        let dimension = |(name, length): (&'static str, usize)| match name {
+            "y" | "x" => (name, length as u32, self.chunk.min(length as u32)),
+            "layer" => (name, length as u32, length as u32),
+            _ => (name, length as u32, 1),
+        };
+        let (names, shape, chunk): (Vec<_>, Vec<_>, Vec<_>) =
+            frame.dimensions(variable, &self.when).into_iter().map(dimension).collect();
+        let mut description = arrays::raster(variable, &names, &shape, &chunk);
+        description["attributes"] = frame.attributes(variable).into();
         description
     }
 }
 
-impl Writer {
-    /// Writes a chunk from its active cells' unknowns and heads. Returns its file and hash, unless it has none.
-    pub fn write_chunk(&self, chunk: &Tile, cells: impl Iterator<Item = (u64, f64)>) -> Result<Option<(String, Hash)>> {
-        let Self { export, claim, state, vector } = self;
-        let [layers, rows, columns] = export.chunk_shape().map(|length| length as usize);
-        let mut heads = vec![f64::NAN; layers * rows * columns];
-        for (unknown, head) in cells {
-            let (row, column, layer) = export.grid.cell(unknown);
-            if !chunk.contains(row, column) {
-                return Err(invalid!("row {unknown} is not in the chunk for which it was sent"));
-            }
-            let [row, column] = [row - chunk.rows.start, column - chunk.columns.start].map(|index| index as usize);
-            heads[(layer as usize * rows + row) * columns + column] = head;
-        }
-        let place = [0, chunk.rows.start / export.chunk, chunk.columns.start / export.chunk].map(u64::from);
-        let indices = export.by_dimension(*state as u64, place);
+/// A recorded chunk's variable, and its path within that.
+fn split(path: &str) -> (&str, &str) {
+    path.split_once('/').filter(|&(name, _)| name != "c").unwrap_or((HEAD, path))
+}
 
-        // `zarrs` only encodes it, since it would write neither durably nor to an object store.
-        let encode = || -> Result<_, Box<dyn std::error::Error>> {
-            let (memory, description) = (Arc::new(MemoryStore::new()), serde_json::from_value(export.description())?);
-            let array = Array::new_with_metadata(memory.clone(), "/", description)?;
-            let (heads, options) = (Slab::from(heads), CodecOptions::default().with_concurrent_target(1));
-            array.store_chunk_opt(&indices, ArrayBytes::from(&heads.bytes()[..]), &options)?;
-            let key = array.chunk_key(&indices);
-            Ok(memory.get(&key)?.map(|bytes| (key.as_str().to_owned(), bytes)))
+impl Writer {
+    pub fn content(&self) -> &Content {
+        &self.export.content
+    }
+
+    /// Writes a chunk of each variable that its pieces have. Returns their files and hashes, but for any that would be empty.
+    pub fn write_chunk(&self, chunk: &Tile, pieces: &[Piece], legend: &Legend) -> Result<Vec<(String, Hash)>> {
+        let Self { export, claim, state, vector } = self;
+        let ([layers, rows, columns], [top, left]) = (export.chunk_shape(), [chunk.rows.start, chunk.columns.start]);
+        let canvas = Tile { rows: top..top + rows, columns: left..left + columns };
+        let named = |(variable, system): (Variable, u16)| {
+            (variable, variable.systems().is_some_and(|it| !legend.systems(it).is_empty()).then_some(system))
         };
-        let Some((file, bytes)) = encode().map_err(|why| invalid!("cannot encode a chunk: {why}"))? else {
-            return Ok(None);
-        };
-        let hash = claim.write_while(HEAD, &file, bytes, || claim.is_writing(*state, *vector))?;
-        Ok(Some((file, hash)))
+        let mut written = Vec::new();
+        for (variable, system) in BTreeSet::from_iter(pieces.iter().flat_map(Piece::variables).map(named)) {
+            let Some(bytes) = arrays::encode(variable, Piece::paint(pieces, variable, system, &canvas, layers))? else {
+                continue;
+            };
+            let leading = [
+                export.when.dimension().map(|_| *state as u32),
+                system.map(u32::from),
+                variable.has_layers().then_some(0),
+            ];
+            let indices = leading.into_iter().flatten().chain([top, left].map(|at| at / export.chunk));
+            let file = indices.fold("c".to_owned(), |file, index| format!("{file}/{index}"));
+            let hash = claim.write_while(variable.name(), &file, bytes, || claim.is_writing(*state, *vector))?;
+            written.push((format!("{}/{file}", variable.name()), hash));
+        }
+        Ok(written)
     }
 }

@@ -10,18 +10,20 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
 use super::claim::Claim;
-use crate::invalid;
+use crate::{invalid, results::WellFlows};
 
 /// What has been written of one state.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Record {
     /// What the store will say of where the state came from.
     pub attributes: Map<String, Value>,
-    /// By their paths within the variable.
+    /// By their paths within the store. Format 6 had only heads, and left out their folder.
     pub chunks: BTreeMap<String, Hash>,
     /// Those of them that other sites wrote, to places of their own.
     #[serde(default)]
     pub elsewhere: BTreeSet<String>,
+    #[serde(default)]
+    pub wells: WellFlows,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -14,7 +14,7 @@ fn stake(store: &str, token: Hash) -> Claim {
 }
 
 fn nothing() -> Record {
-    Record { attributes: Default::default(), chunks: Default::default(), elsewhere: Default::default() }
+    Record::default()
 }
 
 #[test]
@@ -66,7 +66,7 @@ fn a_state_is_taken_over_and_its_earlier_writers_are_fenced_off() {
 fn a_store_is_finished_with_a_state_or_that_is_taken_over_and_never_both() {
     let folder = tempfile::tempdir().unwrap();
     let (claim, [earlier, later]) = (stake(folder.path().to_str().unwrap(), MINE), [Hash([3; 32]), Hash([4; 32])]);
-    let finish = |vector| claim.finish(serde_json::json!({}), MINE, &[vector]);
+    let finish = |vector| claim.finish(serde_json::json!({}), (HEAD, MINE), &[vector]);
     assert!(claim.open_state(0, earlier).unwrap());
     claim.record_state(0, earlier, nothing()).unwrap();
     assert!(claim.open_state(0, later).unwrap());

@@ -9,6 +9,7 @@ mod npz;
 mod numbers;
 mod petsc;
 pub(crate) mod process;
+mod shaped;
 pub(crate) mod terms;
 mod text;
 mod vector;
@@ -21,6 +22,7 @@ pub use columns::Columns;
 pub(crate) use links::{read as read_links, write as write_links};
 pub(crate) use npz::write as write_npz;
 pub(crate) use numbers::Numbers;
+pub use shaped::Shaped;
 pub use vector::Vector;
 pub use writer::VectorWriter;
 

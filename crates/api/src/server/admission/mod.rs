@@ -34,6 +34,9 @@ use crate::{Error, Result, client::FROM_A_WORKER, json::Onward};
 /// A request or an answer up to this size is covered by its connection's seat.
 const SMALL_BYTES: usize = 64 << 10;
 
+/// The routes that may be posted as much as a block.
+const BULKY: [&str; 4] = ["/v1/checks", "/v1/exports", "/v1/flows", "/v1/zone-budgets"];
+
 pub(super) struct Admission {
     seats: Seats,
     uploads: Uploads,
@@ -67,7 +70,7 @@ impl Admission {
     async fn serve_client(&self, seat: &Seat, request: Request, router: Router) -> Result<Response> {
         self.seats.take(seat)?;
         let (mut head, body) = request.into_parts();
-        let takes_a_block = head.method == Method::PUT || head.uri.path() == "/v1/checks";
+        let takes_a_block = head.method == Method::PUT || BULKY.contains(&head.uri.path());
         let (body, _held) = if head.uri.path() == Onward::PATH || body.is_end_stream() {
             (body, None)
         } else {

@@ -5,6 +5,7 @@ mod job;
 mod keeping;
 mod names;
 mod origin;
+mod outputs;
 mod zarr_output;
 
 pub use input::*;
@@ -12,4 +13,5 @@ pub use job::JobOptions;
 pub use keeping::Keeping;
 pub use names::{check_extension, check_folder_name};
 pub use origin::FromJob;
+pub use outputs::{Outputs, Writing, ends, numbers};
 pub use zarr_output::ZarrOutput;

@@ -1,4 +1,4 @@
-//! How heads are written, if `--out` names a Zarr store.
+//! How a result is written, if `--out` names a Zarr store.
 
 use std::path::Path;
 
@@ -36,6 +36,11 @@ impl ZarrOutput {
             return if is_misplaced { Err(Failure::bad_input(advice)) } else { Ok(None) };
         };
         let chunk = self.chunk.unwrap_or(USUAL_CHUNK);
-        Ok(Some(Destination { store: store_path(store)?, chunk, is_by_site: self.by_site }))
+        Ok(Some(Destination {
+            store: store_path(store)?,
+            chunk,
+            content: Default::default(),
+            is_by_site: self.by_site,
+        }))
     }
 }

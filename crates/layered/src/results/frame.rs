@@ -1,0 +1,259 @@
+//! Where and when a result lies, as the coordinates and attributes that xarray and CF's conventions expect.
+
+use freewheel_model::{Grid, Legend, Origin, Result, Tile};
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value, json};
+
+use super::{Variable, WellFlows};
+use crate::{Aquifer, Dates, axis::between, boundaries::KINDS, invalid};
+
+/// By rioxarray's name.
+const PROJECTION: &str = "spatial_ref";
+/// Of a grid in degrees that names no other.
+const WGS_84: &str = concat!(
+    r#"GEOGCS["WGS 84",DATUM["WGS_1984",SPHEROID["WGS 84",6378137,298.257223563]],PRIMEM["Greenwich",0],"#,
+    r#"UNIT["degree",0.0174532925199433],AXIS["Latitude",NORTH],AXIS["Longitude",EAST],AUTHORITY["EPSG","4326"]]"#
+);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Frame {
+    pub layers: Vec<f64>,
+    /// Along y and along x.
+    pub centres: [Vec<f64>; 2],
+    /// Likewise. A grid that did not come from Zarr has none.
+    pub(super) widths: Option<[Vec<f64>; 2]>,
+    pub(super) projection: Option<Map<String, Value>>,
+    pub is_geographic: bool,
+    /// The end of each of the model's steps.
+    pub(super) times: Vec<f64>,
+    pub(super) dates: Option<Dates>,
+    pub legend: Legend,
+}
+
+/// The times that an output holds.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum When {
+    #[default]
+    Steady,
+    /// One of the model's steps, with no dimension for it.
+    Step(u32),
+    Along(Vec<f64>),
+}
+
+/// A small array that goes with the variables: a coordinate, the projection, or the table of wells.
+pub(crate) struct Label {
+    pub name: &'static str,
+    pub dimensions: Vec<(&'static str, usize)>,
+    pub values: Values,
+    pub attributes: Map<String, Value>,
+}
+
+pub(crate) enum Values {
+    Numbers(Vec<f64>),
+    Integers(Vec<i64>),
+    Texts(Vec<String>),
+}
+
+impl When {
+    pub fn states(&self) -> usize {
+        if let Self::Along(times) = self { times.len() } else { 1 }
+    }
+
+    pub(crate) fn dimension(&self) -> Option<(&'static str, usize)> {
+        matches!(self, Self::Along(_)).then(|| ("time", self.states()))
+    }
+}
+
+impl Frame {
+    /// A grid that did not come from Zarr has its cells counted from 0.
+    pub fn read(origin: Option<&Origin>, grid: Grid, legend: Legend) -> Result<Self> {
+        let Some(origin) = origin else {
+            let counted = |length: u32| (0..length).map(f64::from).collect();
+            return Ok(Self {
+                layers: counted(grid.layers),
+                centres: [grid.rows, grid.columns].map(counted),
+                ..Self::default()
+            });
+        };
+        let aquifer = Aquifer::reopen_grid(origin)?;
+        let (is_geographic, dates, times) = (aquifer.is_geographic(), aquifer.dates(), aquifer.times.ends.clone());
+        let usual = || attributes(json!({ "grid_mapping_name": "latitude_longitude", "crs_wkt": WGS_84 }));
+        let projection = aquifer.store.projection().cloned().or_else(|| is_geographic.then(usual));
+        let Aquifer { y, x, layers, .. } = aquifer;
+        let (centres, widths) = ([y.centres, x.centres], Some([y.widths, x.widths]));
+        Ok(Self { layers, centres, widths, projection, is_geographic, times, dates, legend })
+    }
+
+    pub fn grid(&self) -> Grid {
+        let [rows, columns] = self.centres.each_ref().map(|centres| centres.len() as u32);
+        Grid { rows, columns, layers: self.layers.len() as u32 }
+    }
+
+    /// The cells whose centres lie between these ends, along y and along x.
+    pub fn window(&self, ends: [Option<[f64; 2]>; 2]) -> Result<Tile> {
+        let [rows, columns] =
+            [0, 1].map(|axis| between(&self.centres[axis], ends[axis].unwrap_or([f64::MIN, f64::MAX])));
+        Some(Tile { rows, columns })
+            .filter(|it| it.area() > 0)
+            .ok_or_else(|| invalid!("no cell has its centre in that window"))
+    }
+
+    pub(super) fn within(self, window: &Tile) -> Self {
+        let cut = |[y, x]: [Vec<f64>; 2]| {
+            [(y, &window.rows), (x, &window.columns)].map(|(all, it)| all[it.start as usize..it.end as usize].to_vec())
+        };
+        Self { centres: cut(self.centres), widths: self.widths.map(cut), ..self }
+    }
+
+    /// The time of each state. A steady one has none.
+    pub(super) fn times_of(&self, when: &When) -> Vec<f64> {
+        match when {
+            When::Steady => Vec::new(),
+            When::Step(step) => self.times.get(*step as usize).copied().into_iter().collect(),
+            When::Along(times) => times.clone(),
+        }
+    }
+
+    /// A time as a date, if the model has dates.
+    pub(super) fn moment(&self, time: f64) -> String {
+        self.dates.as_ref().map_or_else(|| time.to_string(), |dates| dates.at(time))
+    }
+
+    /// Its projection as well-known text, or as `EPSG:28992`.
+    pub(super) fn crs(&self) -> Option<&str> {
+        let projection = self.projection.as_ref()?;
+        ["crs_wkt", "spatial_ref", "epsg_code", "EPSG_code"].into_iter().find_map(|key| projection.get(key)?.as_str())
+    }
+
+    /// Whether y must be turned round to run from north to south, and x to run from west to east.
+    pub(super) fn flips(&self) -> [bool; 2] {
+        let [y, x] = &self.centres;
+        [y.first() < y.last(), x.first() > x.last()]
+    }
+
+    pub(super) fn widths(&self, axis: usize) -> Vec<f64> {
+        self.widths.as_ref().map_or_else(|| vec![1.0; self.centres[axis].len()], |widths| widths[axis].clone())
+    }
+
+    /// The least y or x of any cell's edge.
+    pub(super) fn lower_edge(&self, axis: usize) -> f64 {
+        let edges = self.centres[axis].iter().zip(self.widths(axis)).map(|(centre, width)| centre - width / 2.0);
+        edges.fold(f64::INFINITY, f64::min)
+    }
+
+    /// The dimension of a variable's systems and their names, if it has one.
+    pub(crate) fn systems(&self, variable: Variable) -> Option<(&'static str, &[String])> {
+        let kind = KINDS.iter().find(|kind| Some(kind.exchange) == variable.systems())?;
+        Some((kind.dimension, self.legend.systems(kind.exchange))).filter(|(_, names)| !names.is_empty())
+    }
+
+    pub(crate) fn dimensions(&self, variable: Variable, when: &When) -> Vec<(&'static str, usize)> {
+        let systems = self.systems(variable).map(|(dimension, names)| (dimension, names.len()));
+        let layers = variable.has_layers().then_some(("layer", self.layers.len()));
+        let plan = [("y", self.centres[0].len()), ("x", self.centres[1].len())];
+        [when.dimension(), systems, layers].into_iter().flatten().chain(plan).collect()
+    }
+
+    pub(crate) fn attributes(&self, variable: Variable) -> Map<String, Value> {
+        let mut all = attributes(json!({ "long_name": variable.long_name() }));
+        all.extend(self.projection.as_ref().map(|_| ("grid_mapping".into(), PROJECTION.into())));
+        all
+    }
+
+    /// All that label these variables, and these wells.
+    pub(crate) fn labels(&self, variables: &[Variable], when: &When, wells: &WellFlows) -> Vec<Label> {
+        let is_whole = self.layers.iter().all(|&layer| f64::from(layer as i32) == layer);
+        let layers = match is_whole {
+            true => Values::Integers(self.layers.iter().map(|&layer| layer as i64).collect()),
+            false => Values::Numbers(self.layers.clone()),
+        };
+        let mut labels = vec![Label::new("layer", Some("layer"), layers, Map::new())];
+        for (axis, [name, width]) in [["y", "dy"], ["x", "dx"]].into_iter().enumerate() {
+            labels.push(Label::new(name, Some(name), Values::Numbers(self.centres[axis].clone()), self.of_axis(axis)));
+            let widths = self.widths.as_ref().map(|widths| Values::Numbers(widths[axis].clone()));
+            labels.extend(widths.map(|widths| Label::new(width, Some(name), widths, Map::new())));
+        }
+        if let Some(times) = Some(self.times_of(when)).filter(|times| !times.is_empty()) {
+            let dimension = when.dimension().map(|(name, _)| name);
+            labels.push(Label::new("time", dimension, Values::Numbers(times), attributes(json!(self.dates))));
+        }
+        if let Some(mut projection) = self.projection.clone() {
+            // That of a window, or of a store that was cut after it was read, would misplace the map.
+            projection.retain(|key, _| !key.starts_with('_') && key != "GeoTransform");
+            labels.push(Label::new(PROJECTION, None, Values::Integers(vec![0]), projection));
+        }
+        for (name, names) in variables.iter().filter_map(|&variable| self.systems(variable)) {
+            if labels.iter().all(|label| label.name != name) {
+                labels.push(Label::new(name, Some(name), Values::Texts(names.into()), Map::new()));
+            }
+        }
+        if !wells.rates.is_empty() {
+            let names = Vec::from_iter(
+                wells.rates.keys().map(|well| wells.names.get(well).cloned().unwrap_or_else(|| well.to_string())),
+            );
+            labels.push(Label::new("well", Some("well"), Values::Texts(names), Map::new()));
+        }
+        labels
+    }
+
+    /// GDAL finds a map's axes by these.
+    fn of_axis(&self, axis: usize) -> Map<String, Value> {
+        let letter = ["Y", "X"][axis];
+        let [name, units] = [["latitude", "degrees_north"], ["longitude", "degrees_east"]][axis];
+        let projected = format!("projection_{}_coordinate", letter.to_lowercase());
+        attributes(match self.projection {
+            _ if self.is_geographic => json!({ "axis": letter, "standard_name": name, "units": units }),
+            Some(_) => json!({ "axis": letter, "standard_name": projected }),
+            None => Value::Null,
+        })
+    }
+}
+
+impl Label {
+    pub const BY_WELL: &str = "flow_by_well";
+
+    fn new(
+        name: &'static str,
+        dimension: Option<&'static str>,
+        values: Values,
+        mut attributes: Map<String, Value>,
+    ) -> Self {
+        if dimension != Some(name) {
+            // This makes xarray take it for a coordinate, and not for data.
+            attributes.insert("coordinates".into(), name.into());
+        }
+        let dimensions = dimension.map(|dimension| (dimension, values.len())).into_iter().collect();
+        Self { name, dimensions, values: values.into_given(), attributes }
+    }
+
+    /// What each of some wells gives in each state in turn.
+    pub fn by_well(when: &When, wells: &WellFlows, rates: Vec<f64>) -> Self {
+        Self {
+            name: Self::BY_WELL,
+            dimensions: when.dimension().into_iter().chain([("well", wells.rates.len())]).collect(),
+            values: Values::Numbers(rates),
+            attributes: attributes(json!({ "long_name": "inflow from each well" })),
+        }
+    }
+}
+
+impl Values {
+    fn len(&self) -> usize {
+        match self {
+            Self::Numbers(values) => values.len(),
+            Self::Integers(values) => values.len(),
+            Self::Texts(values) => values.len(),
+        }
+    }
+
+    /// Systems and wells may have had numbers for names.
+    fn into_given(self) -> Self {
+        let Self::Texts(names) = &self else { return self };
+        let number = |name: &String| name.parse::<i32>().ok().filter(|it| it.to_string() == *name).map(i64::from);
+        names.iter().map(number).collect::<Option<_>>().map_or(self, Self::Integers)
+    }
+}
+
+fn attributes(object: Value) -> Map<String, Value> {
+    if let Value::Object(map) = object { map } else { Map::new() }
+}

@@ -1,0 +1,127 @@
+//! What can be written of a result, by name.
+
+use std::{collections::BTreeSet, str::FromStr};
+
+use freewheel_model::{Origin, groundwater::Exchange};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Variable {
+    Head,
+    WaterTable,
+    Dry,
+    FlowY,
+    FlowX,
+    FlowDown,
+    /// What a kind of boundary gives each cell.
+    Gain(Exchange),
+    Support,
+}
+
+/// Which variables are wanted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Content {
+    /// All that the model has.
+    Flows,
+    Only(Vec<Variable>),
+}
+
+use Variable::*;
+
+/// Each one's name and meaning, and the variable that a model must have for it to be among its flows.
+#[rustfmt::skip]
+const VARIABLES: [(Variable, &str, &str, &str); 16] = [
+    (Head, "head", "hydraulic head", "k"),
+    (WaterTable, "water_table", "head in the highest cell that is not dry", "k"),
+    (Dry, "dry", "whether the cell is dry", "k"),
+    (FlowY, "flow_y", "flow to the next cell along y", "k"),
+    (FlowX, "flow_x", "flow to the next cell along x", "k"),
+    (FlowDown, "flow_down", "flow to the next active cell beneath", "k"),
+    (Gain(Exchange::FixedHeads), "fixed_head_flow", "inflow that holds a fixed head", "fixed_head"),
+    (Gain(Exchange::Recharge), "recharge_flow", "inflow from recharge", "recharge"),
+    (Gain(Exchange::Wells), "well_flow", "inflow from wells", "well_rate"),
+    (Gain(Exchange::Rivers), "river_flow", "inflow from rivers", "river_stage"),
+    (Gain(Exchange::Drains), "drain_flow", "inflow from drains", "drain_elevation"),
+    (Gain(Exchange::GeneralHeads), "general_head_flow", "inflow from general heads", "general_head"),
+    (Gain(Exchange::Storage), "storage_flow", "inflow from storage", "specific_storage"),
+    (Gain(Exchange::Evapotranspiration), "evapotranspiration_flow", "inflow from evapotranspiration", "evapotranspiration_rate"),
+    (Gain(Exchange::Edits), "edit_flow", "inflow from a scenario's edits", ""),
+    (Support, "support_flow", "inflow that holds up the head of a dry cell", "convertible"),
+];
+
+impl Variable {
+    /// By axis.
+    pub const FACES: [Self; 3] = [FlowY, FlowX, FlowDown];
+
+    pub fn name(self) -> &'static str {
+        self.entry().1
+    }
+
+    pub fn long_name(self) -> &'static str {
+        self.entry().2
+    }
+
+    pub fn has_layers(self) -> bool {
+        self != WaterTable
+    }
+
+    /// The boundary along whose systems it lies, if the model names any.
+    pub fn systems(self) -> Option<Exchange> {
+        if let Gain(exchange) = self { Some(exchange) } else { None }
+    }
+
+    /// Its value where no block gives it one.
+    pub fn fill(self) -> f64 {
+        if matches!(self, Head | WaterTable) { f64::NAN } else { 0.0 }
+    }
+
+    fn entry(self) -> (Self, &'static str, &'static str, &'static str) {
+        VARIABLES.into_iter().find(|entry| entry.0 == self).expect("all are listed")
+    }
+}
+
+impl FromStr for Variable {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        let found = VARIABLES.into_iter().find(|entry| entry.1 == name);
+        found.map(|entry| entry.0).ok_or_else(|| format!("choose from {}", VARIABLES.map(|entry| entry.1).join(", ")))
+    }
+}
+
+impl Default for Content {
+    fn default() -> Self {
+        Self::Only(vec![Head])
+    }
+}
+
+impl Content {
+    /// Then no block's rows need be read.
+    pub fn is_heads(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub fn has(&self, variable: Variable) -> bool {
+        if let Self::Only(wanted) = self { wanted.contains(&variable) } else { true }
+    }
+
+    /// Whether a block needs the heads around it.
+    pub fn has_faces(&self) -> bool {
+        [FlowY, FlowX, FlowDown, Gain(Exchange::FixedHeads)].into_iter().any(|it| self.has(it))
+    }
+
+    /// Those to be written for this model, given those that its blocks have `found`.
+    pub fn variables(&self, origin: Option<&Origin>, found: impl IntoIterator<Item = Variable>) -> Vec<Variable> {
+        let mut seen = BTreeSet::new();
+        if let Self::Only(wanted) = self {
+            return wanted.iter().copied().filter(|&it| seen.insert(it)).collect();
+        }
+        let is_had = |&(variable, .., cause): &(Variable, &str, &str, &str)| {
+            origin.is_some_and(|it| {
+                it.variables.contains_key(cause) && (variable != Gain(Exchange::Storage) || it.step.is_some())
+            })
+        };
+        seen.extend(VARIABLES.into_iter().filter(is_had).map(|entry| entry.0).chain(found));
+        seen.into_iter().collect()
+    }
+}

@@ -1,0 +1,39 @@
+# Flows, zone budgets and other programs' files
+
+## The problem
+
+Tried as a new user would, a regional model gave back heads and one budget. To get a river's baseflow one had to write the equations again in NumPy.
+Flows are five times the bytes of the heads, so they cannot cross sites. And they must be the certificate's own terms, or a balance would not close.
+
+## One piece, many outputs
+
+A block turns its tile, its forcing and its heads into a *piece*: dense arrays for heads and faces, and lists for boundaries, in a window. Zarr's chunks, the zone sums and
+the three kinds of file are all made from pieces. So there is one place that knows the laws, and it calls the same inlined functions as the solver's pass.
+
+A face needs the head beyond it. Whoever asks for a piece first fetches the *rims* of the neighbouring tiles and sends those along, so a block's route waits for no other worker.
+
+## What the stored equations had forgotten
+
+| Forgotten | Options | Chosen |
+| --- | --- | --- |
+| Which part of `b` is recharge, and which wells | Read the night's store again, which may have been written over. Store recharge too, which doubles a forcing. List the wells and edits, and subtract | The last. Recharge is then out by a rounding of the cell's other terms, and less than eight of those counts as none |
+| Which face a fixed head lies beyond | A face number in two lists, which changes every stored tile with a fixed head. Match by the head's value. Walk the faces in assembly's order | The walk. It is wrong only past a closed face, such as a barrier of 0 or an inactive cell in between, so assembly now leaves an entry with no conductance there. Matching by value fails where a whole coast has one head |
+| The cells' tops and bottoms | Store them: 8 bytes a cell | Only MODFLOW's files need them, so they are read from the store, and its hashes are checked |
+
+Flows between two fixed heads are in no equation, and the tile has no conductance for them. They are 0, as MODFLOW-2005 has them.
+
+## Writers
+
+| Format | Considered | Chosen |
+| --- | --- | --- |
+| NetCDF | The `netcdf` crate needs HDF5's C library on every machine. Python's writers would leave the command without the format | `netcdf3`, in pure Rust. It has no compression |
+| GeoTIFF | GDAL, likewise | `tiff`, with the geographic tags set by hand |
+| MODFLOW's | FloPy, which the command cannot call | Written here |
+
+`netcdf3` looks a variable up by equality, attributes and all. With a `_FillValue` of NaN it failed with "Unexpected", so there is none. It also never flushes the writer that it is given.
+
+## Checking against MODFLOW
+
+- `mf6` did not converge on a steady Newton model in degrees. Our twin puts the cells' true sizes in their properties, so its cells are tiny, and pseudo-transient continuation then moved a head by 0.16 mm an iteration. More damping, the first guess, changed nothing. `NO_PTC` cured it.
+- MODFLOW 6.2.1, which CI has, stores water elastically under a water table by another law. Against that version the models have none there.
+- One well seemed to be out by 0.4% of the total. It lay in a fixed head, where it does nothing in either program: the check had compared it with its rate.
