@@ -117,7 +117,7 @@ impl Cluster {
             }
             Output::Reply(_, reply) => self.answered(reply),
             Output::Check(_) | Output::Recheck(_) | Output::Remember(..) | Output::Drained | Output::StoreRolledBack => {}
-            Output::Commission(_) | Output::Chores(_) => {}
+            Output::Commission(_) | Output::Chores(_) | Output::Replicate(_) => {}
             Output::StoreUnreadable(entry) => panic!("{entry}"),
         }
     }

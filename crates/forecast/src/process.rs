@@ -185,7 +185,7 @@ impl Process {
             Output::Delete(name) => drop(self.blobs.remove(&name)),
             Output::Transact(id, transaction) => self.departures.push((now, Departure::Transaction(id, transaction))),
             Output::Reply(id, reply) => self.departures.push((now, Departure::Reply(id, Box::new(reply)))),
-            Output::Check(_) | Output::Remember(..) => {} // nothing fails here
+            Output::Check(_) | Output::Remember(..) | Output::Replicate(_) => {} // nothing fails here
             _ => unreachable!("nothing gives cause for it"),
         }
     }

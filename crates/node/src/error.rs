@@ -36,7 +36,7 @@ pub enum Error {
     #[error(
         "etcd no longer holds the records that this worker's data belongs to, so carrying on would delete that data; \
          check the prefix and the etcd addresses, and that no member was added to them, or start etcd from its own folders. \
-         Empty the data folder only to give that data up and start afresh"
+         If those are lost, run `freewheel restore`. Empty the data folder only to give that data up and start afresh"
     )]
     StoreReplaced,
     #[error(
@@ -46,10 +46,12 @@ pub enum Error {
     TwoStores(SocketAddr, SocketAddr),
     #[error(
         "etcd has forgotten something that it confirmed, as if restored from a backup, so carrying on would delete data \
-         or give out numbers again; nothing was deleted. Start etcd from its newer folders, or empty every folder to start afresh. \
+         or give out numbers again; nothing was deleted. Start etcd from its newer folders, or run `freewheel restore`. \
          If etcd has its newest folders again, and this worker ran on the backup meanwhile, remove only its lineage.json"
     )]
     StoreRolledBack,
+    #[error("etcd has been restored, or is being, since this worker started; nothing was deleted, so start it again")]
+    StoreRestored,
     #[error(
         "etcd's entry {} is not in a format that this build reads; nothing was deleted, so use the build that wrote it",
         .0.0

@@ -3,6 +3,7 @@
 //! [`start`] runs a worker of a cluster, and [`start_embedded`] runs one in this process with none of those
 //! services. Either way, all that the rest of the program sees of a worker is its [`Handle`].
 
+mod catalog_file;
 mod checkup;
 pub mod containment;
 mod credentials;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlobName, Computed, Culprit, Lineage, Refusal, Reply, Request, RequestId, Room, Task, TransactionId,
+    BlobName, Computed, Culprit, Lineage, Mark, Refusal, Reply, Request, RequestId, Room, Task, TransactionId,
     UnreadableEntry, WorkerId, keys,
 };
 
@@ -59,7 +59,7 @@ impl Config {
             writes,
             reads: [keys::SEATS, keys::LINEAGE].iter().chain(roster).copied().map(String::from).collect(),
             otherwise: vec![key],
-            may_lag: false,
+            ..Transaction::default()
         }
     }
 }
@@ -88,6 +88,12 @@ pub enum Input {
     Lost(BlobName),
     /// A lineage with so many confirmations is synced on this worker's disk.
     Remembered(u64),
+    /// This is how far the replica of the catalog on its disk goes. Given at its start, and once for each
+    /// [`Output::Replicate`]. A worker that is never given any keeps no replica.
+    Replicated {
+        mark: Mark,
+        has_failed: bool,
+    },
     /// A blob could not be read, whoever tried. Its file is kept, since that says nothing of what is in it.
     Unreadable(BlobName),
     /// A write failed, and not for want of room. What the disk holds may have gone too.
@@ -164,6 +170,8 @@ pub enum Output {
     /// Keep this on the disk for the next start, unless a longer one is there, and answer [`Input::Remembered`]. If the
     /// write fails, say [`Input::SaveFailed`] and go on trying.
     Remember(Arc<Lineage>),
+    /// Answer [`Input::Replicated`]. One is outstanding at a time.
+    Replicate(ReplicaWrite),
     Transact(TransactionId, Transaction),
     Reply(RequestId, Result<Reply, Refusal>),
     Drained,
@@ -172,6 +180,20 @@ pub enum Output {
     /// Nobody of this build can coordinate. End the worker, so that the operator hears why.
     StoreUnreadable(UnreadableEntry),
 }
+
+/// A crash leaves the replica at some version that it had, and at the last that was answered or a later one.
+#[derive(Debug)]
+pub enum ReplicaWrite {
+    /// Brings the replica to this version.
+    Append(Writes, Mark),
+    /// Adds to a draft, or begins one anew. Nothing need be synced.
+    Draft { writes: Writes, is_first: bool },
+    /// Brings the draft to this version, and puts it in the replica's place.
+    Replace(Writes, Mark),
+}
+
+/// Keys with their new values. `None` deletes the entry, or all that are beneath a key which ends in a slash.
+pub type Writes = Vec<(String, Option<Bytes>)>;
 
 /// Blocks of a dataset to make and save, from a recipe that only [its sender](Request::Anticipate) and the driver understand.
 #[derive(Debug)]
@@ -187,10 +209,12 @@ pub struct Commission {
 pub struct Transaction {
     /// A key, and the revision at which it must last have been written. 0 means that it must be absent.
     pub guard: Option<(String, u64)>,
-    /// Made only if the guard holds. `None` deletes. No key appears twice.
-    pub writes: Vec<(String, Option<Bytes>)>,
+    /// Made only if the guard holds. No entry is touched twice.
+    pub writes: Writes,
     /// Key prefixes, read after the writes if the guard holds.
     pub reads: Vec<String>,
+    /// Read after those.
+    pub page: Option<Page>,
     /// Key prefixes, read if it does not.
     pub otherwise: Vec<String>,
     /// Reads may be answered by the nearest member alone, as of any revision no older than the last that this worker saw.
@@ -202,6 +226,43 @@ impl Transaction {
     pub fn forgetting(workers: impl IntoIterator<Item = WorkerId>) -> Self {
         let entries = workers.into_iter().map(|worker| (keys::worker(worker), None));
         Self { writes: entries.chain([(keys::DEPARTURE.into(), Some(Bytes::new()))]).collect(), ..Self::default() }
+    }
+}
+
+/// The first `limit` entries with a prefix, beginning at the key `from`.
+#[derive(Clone, Debug)]
+pub struct Page {
+    pub prefix: &'static str,
+    pub from: String,
+    pub limit: u32,
+}
+
+impl Page {
+    /// An entry may have most of a megabyte, and a limit can be given only in entries.
+    pub const FIRST: u32 = 16;
+    pub const GROWTH: u32 = 8;
+
+    pub(crate) fn first_of(prefix: &'static str) -> Self {
+        Self { prefix, from: prefix.into(), limit: Self::FIRST }
+    }
+
+    /// How many entries to ask for after some with values of these lengths.
+    pub fn next_limit(lengths: impl ExactSizeIterator<Item = usize>) -> u32 {
+        const LONGEST: u32 = 256;
+        const BYTES: usize = 4 << 20;
+        let (count, largest) = (lengths.len() as u32, lengths.max().unwrap_or(0));
+        ((BYTES / largest.max(1)) as u32).min(Self::GROWTH * count).clamp(1, LONGEST)
+    }
+
+    /// The next, unless these entries were the last.
+    pub(crate) fn after(self, entries: &[Entry]) -> Option<Self> {
+        let from = format!("{}\0", entries.get(self.limit as usize - 1)?.key);
+        Some(Self { from, limit: Self::next_limit(entries.iter().map(|entry| entry.value.len())), ..self })
+    }
+
+    /// After a failure, since large entries may follow small ones.
+    pub(crate) fn shrink(&mut self) {
+        self.limit = self.limit.div_ceil(Self::GROWTH);
     }
 }
 

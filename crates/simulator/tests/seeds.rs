@@ -2,8 +2,8 @@
 
 use freewheel_simulator::{
     Breach, FIRST_THREADED_SEED, Statistics, VARIED_EVERY, simulate, simulate_chain, simulate_crowd,
-    simulate_failing_disks, simulate_hollows, simulate_repair, simulate_restore, simulate_series, simulate_sickness,
-    simulate_switches,
+    simulate_failing_disks, simulate_hollows, simulate_lost_store, simulate_repair, simulate_restore, simulate_series,
+    simulate_sickness, simulate_switches,
 };
 
 /// Runs them on two threads, and checks that they did not pass for want of these things to judge.
@@ -43,6 +43,13 @@ fn and_so_do_workers_of_several_threads() {
 #[test]
 fn a_backup_that_is_accepted_costs_no_file_and_gives_no_number_twice() {
     assert_clean(simulate_restore, (0..24).collect(), &["backups accepted"]);
+}
+
+#[test]
+fn a_store_that_is_lost_is_restored_with_all_that_clients_were_told() {
+    let having =
+        ["stores restored from a replica", "stores restored from a backup", "sites passed over for their disks"];
+    assert_clean(simulate_lost_store, (0..24).collect(), &having);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The commands. Each is its arguments, its help, and a `run`.
 
+mod backup;
 mod batches;
 mod cluster;
 mod columns;
@@ -68,6 +69,8 @@ pub enum Command {
     Workers(cluster::Workers),
     Drain(cluster::Drain),
     Forget(cluster::Forget),
+    Backup(backup::Backup),
+    Restore(backup::Restore),
     Doctor(doctor::Doctor),
     /// Print the workers and the credentials that a command would use. The Python package asks that once, and keeps it
     #[command(hide = true)]
@@ -119,6 +122,8 @@ impl Command {
             Self::Workers(command) => command.run(output).await,
             Self::Drain(command) => command.run(output).await,
             Self::Forget(command) => command.run(output).await,
+            Self::Backup(command) => command.run(output).await,
+            Self::Restore(command) => command.run(output).await,
             Self::Doctor(command) => command.run(output).await,
             Self::Page(command) => command.run(output).await,
             Self::Floors(command) => command.run().await,

@@ -1,5 +1,6 @@
 //! A whole cluster on this machine: etcd and workers as separate processes, with real sockets, TLS and disks.
 
+mod existing;
 mod folder;
 mod plan;
 mod process;
@@ -11,6 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+pub use existing::LocalCluster;
 pub use folder::is_anothers;
 use freewheel_node::{Credentials, etcd};
 use plan::Plan;
@@ -80,15 +82,9 @@ impl Up {
         let credentials = folder::credentials(&address.credentials)?;
 
         let steps = Steps::new("starting");
-        let freewheel = env::current_exe().trying_to("find this program")?;
         let mut newcomers = Newcomers(Vec::new());
         start_etcd(&folder, &plan.members, &credentials, &mut newcomers).await?;
-        for worker in &plan.workers {
-            let process = Process::new(&folder, &worker.machine);
-            newcomers
-                .start(&process, &freewheel, plan.arguments(worker, &process.data(), &address.credentials))
-                .await?;
-        }
+        start_workers(&folder, &plan, &address, &mut newcomers).await?;
         let members = Vec::from_iter(plan.members.iter().map(|member| member.client));
         let room = async { Ok(etcd::make_room(&credentials, &members).await?) };
         tokio::try_join!(wait_for_workers(&address, &plan, &newcomers.0, &steps), room)?;
@@ -154,6 +150,15 @@ async fn start_etcd(
     Ok(())
 }
 
+async fn start_workers(folder: &Path, plan: &Plan, address: &Address, newcomers: &mut Newcomers) -> Result<()> {
+    let freewheel = env::current_exe().trying_to("find this program")?;
+    for worker in &plan.workers {
+        let process = Process::new(folder, &worker.machine);
+        newcomers.start(&process, &freewheel, plan.arguments(worker, &process.data(), &address.credentials)).await?;
+    }
+    Ok(())
+}
+
 /// The processes that this command started. They are killed if it fails or is interrupted.
 struct Newcomers(Vec<Process>);
 
@@ -203,25 +208,13 @@ pub struct Down {
 
 impl Down {
     async fn run(self, output: Output) -> Result {
-        let current = Address::remembered().and_then(|address| Some(address.credentials.parent()?.to_owned()));
-        let folder = self.dir.or(current.clone()).unwrap_or_else(|| home().join("cluster"));
-        let folder = folder.canonicalize().unwrap_or(folder);
-        let no_cluster = || Failure::bad_input(format!("there is no cluster in {}; give --dir", folder.display()));
-        let plan = Plan::load(&folder)?.ok_or_else(no_cluster)?;
-        folder::check_was_made_by_us(&folder)?;
-        let _alone = folder::lock(&folder).await?;
-
-        // Whatever was acknowledged is synced, so there is nothing to wait for, and nobody to hand over to.
-        let names = plan.workers.iter().map(|worker| &worker.machine).chain(plan.members.iter().map(|it| &it.name));
-        let running: Vec<_> = names.map(|name| Process::new(&folder, name)).filter(Process::is_running).collect();
-        running.iter().for_each(Process::kill);
-        for process in &running {
-            process.ended().await?;
-        }
-        if current.as_ref() == Some(&folder) {
+        let cluster = LocalCluster::find(self.dir)?;
+        let (_alone, folder) = (folder::lock(&cluster.folder).await?, &cluster.folder);
+        let stopped = cluster.stop().await?;
+        if LocalCluster::current().as_ref() == Some(folder) {
             Address::forget()?;
         }
-        output.result(&json!({ "dir": folder, "stopped": running.len() }), || {
+        output.result(&json!({ "dir": folder, "stopped": stopped }), || {
             display::done(format!("The cluster is down. Its data stays in {}.", folder.display()))
         });
         Ok(Exit::Done)

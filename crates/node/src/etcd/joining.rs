@@ -38,7 +38,7 @@ impl Etcd {
         if expected.is_none() {
             let is_founded = insist(&gateway, &txn).await.entries(&prefix).next().is_some();
             check_members(credentials, members, is_founded).await?;
-            txn = swap(&key, Compare::written_at(&key, 0), random());
+            txn = swap(&key, Compare::written_at(&key, 0), Identity { cluster: random(), format: FORMAT, epoch: None });
         }
         let (mut identity, mut revision) = match identity_after(&gateway, &prefix, &txn, expected).await {
             Err(Error::StoreReplaced) => return Err(why_replaced(credentials, members).await),
@@ -46,7 +46,7 @@ impl Etcd {
         };
         if identity.format < FORMAT {
             check_records(&gateway, &prefix).await?;
-            let raise = swap(&key, Compare::holds(&key, identity.to_string().into()), identity.cluster);
+            let raise = swap(&key, Compare::holds(&key, identity.to_string().into()), identity);
             (identity, revision) = identity_after(&gateway, &prefix, &raise, Some(identity.cluster)).await?;
         }
         let (credentials, members) = (credentials.clone(), members.to_vec());
@@ -83,8 +83,8 @@ pub(super) async fn why_replaced(credentials: &Credentials, members: &[SocketAdd
 }
 
 /// Gives the store this build's format if `condition` holds, and reads its identity either way.
-fn swap(key: &str, condition: Compare, cluster: Hash) -> Txn {
-    let put = Operation::put(key, Identity { cluster, format: FORMAT }.to_string().into());
+fn swap(key: &str, condition: Compare, identity: Identity) -> Txn {
+    let put = Operation::put(key, Identity { format: FORMAT, ..identity }.to_string().into());
     Txn { compare: vec![condition], success: vec![put, Operation::get(key)], failure: vec![Operation::get(key)] }
 }
 
@@ -92,7 +92,7 @@ fn swap(key: &str, condition: Compare, cluster: Hash) -> Txn {
 async fn identity_after(gateway: &Gateway, prefix: &str, txn: &Txn, expected: Option<Hash>) -> Result<(Identity, u64)> {
     let response = insist(gateway, txn).await;
     let revision = response.header.revision;
-    let found = response.entries(prefix).next().and_then(|entry| Identity::parse(&entry.value));
+    let found = identity::unless_restoring(response.entries(prefix).next())?;
     let found = found.filter(|found| expected.is_none_or(|expected| expected == found.cluster));
     let found = found.ok_or(Error::StoreReplaced)?;
     format::check(found.format, "etcd").map(|()| (found, revision))
@@ -103,7 +103,7 @@ async fn check_records(gateway: &Gateway, prefix: &str) -> Result<()> {
     for kind in keys::RECORDS.map(|kind| format!("{prefix}{kind}")) {
         let mut from = kind.clone();
         loop {
-            let txn = Txn { success: vec![Operation::get_page(&kind, &from, PAGE)], ..Txn::default() };
+            let txn = Txn { success: vec![Operation::get_page(&kind, &from, false, PAGE)], ..Txn::default() };
             let page: Vec<Entry> = insist(gateway, &txn).await.entries(prefix).collect();
             Catalog::decode(&page).map_err(Error::StoreUnreadable)?;
             let Some(last) = page.get(PAGE as usize - 1) else { break };

@@ -34,34 +34,44 @@ impl Compare {
 #[derive(Serialize)]
 pub enum Operation {
     #[serde(rename = "request_range")]
-    Range { key: Base64, range_end: Base64, serializable: bool, limit: u32 },
+    Range {
+        key: Base64,
+        range_end: Base64,
+        serializable: bool,
+        limit: u32,
+        /// Whether what the limit leaves out is to be [read afterwards](super::paging).
+        #[serde(skip)]
+        reads_on: bool,
+    },
     #[serde(rename = "request_put")]
     Put { key: Base64, value: Base64 },
     #[serde(rename = "request_delete_range")]
-    Delete { key: Base64 },
+    Delete { key: Base64, range_end: Base64 },
 }
 
 impl Operation {
     pub fn get(key: &str) -> Self {
-        Self::Range { key: key.into(), range_end: Base64::default(), serializable: false, limit: 0 }
+        Self::Range { key: key.into(), range_end: Base64::default(), serializable: false, limit: 0, reads_on: false }
     }
 
     /// A transaction whose reads are all `serializable` is answered without a word to the other members.
     pub fn get_prefix(prefix: &str, serializable: bool, limit: u32) -> Self {
-        Self::Range { key: prefix.into(), range_end: Base64::beyond(prefix), serializable, limit }
+        Self::Range { key: prefix.into(), range_end: Base64::beyond(prefix), serializable, limit, reads_on: true }
     }
 
     /// The first `limit` entries with this prefix, beginning at the key `from`.
-    pub fn get_page(prefix: &str, from: &str, limit: u32) -> Self {
-        Self::Range { key: from.into(), range_end: Base64::beyond(prefix), serializable: false, limit }
+    pub fn get_page(prefix: &str, from: &str, serializable: bool, limit: u32) -> Self {
+        Self::Range { key: from.into(), range_end: Base64::beyond(prefix), serializable, limit, reads_on: false }
     }
 
     pub fn put(key: &str, value: Bytes) -> Self {
         Self::Put { key: key.into(), value: Base64(value) }
     }
 
+    /// A key that ends in a slash stands for all that are beneath it.
     pub fn delete(key: &str) -> Self {
-        Self::Delete { key: key.into() }
+        let range_end = if key.ends_with('/') { Base64::beyond(key) } else { Base64::default() };
+        Self::Delete { key: key.into(), range_end }
     }
 }
 

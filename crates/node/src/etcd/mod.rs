@@ -11,10 +11,12 @@ mod leadership;
 mod member;
 pub(crate) mod messages;
 mod paging;
+mod restoring;
 mod roll_call;
 mod space;
 #[cfg(test)]
 mod tests;
+mod translation;
 
 use std::{
     net::SocketAddr,
@@ -32,13 +34,13 @@ use identity::Identity;
 pub(crate) use joining::JOIN_GAP;
 use leadership::Leadership;
 pub use member::{Member, check_newcomer, replace_member};
-use messages::{Compare, Operation, Txn, TxnResponse};
-use paging::FIRST_PAGE;
+use messages::{Operation, Txn, TxnResponse};
+pub use restoring::{Contents, Records, read_backup};
 use space::Upkeep;
 pub(crate) use space::is_half_full;
 pub use space::make_room;
 
-use crate::{Credentials, NodeOptions, Result, format};
+use crate::{Credentials, Error, NodeOptions, Result, format};
 
 /// A linearizable read through one member, on a new connection. It must find this cluster's identity.
 pub(crate) async fn time_a_read(options: NodeOptions, cluster: Hash, member: SocketAddr) -> Result<Duration, String> {
@@ -82,6 +84,11 @@ impl Etcd {
         self.identity.cluster
     }
 
+    /// What a worker shows its peers. It changes with a restore, after which terms and incarnations begin again.
+    pub fn epoch(&self) -> Hash {
+        self.identity.epoch.unwrap_or(self.identity.cluster)
+    }
+
     /// At this worker's last measurement, which only a coordinator makes.
     pub fn was_short_of_space(&self) -> bool {
         self.upkeep.space().is_some_and(|space| space.is_short())
@@ -93,7 +100,8 @@ impl Etcd {
         let writes = !transaction.writes.is_empty();
         let (repeat, _steady) =
             if writes { (Repeat::Never, Some(self.leadership.steady().await)) } else { (Repeat::Harmless, None) };
-        let response = match self.gateway.transact_in_pages(&self.translate(transaction), repeat).await {
+        let txn = translation::translate(&self.prefix, Some(self.identity), transaction);
+        let response = match self.gateway.transact_in_pages(&txn, repeat).await {
             Ok(response) => response,
             Err(error) => {
                 tracing::warn!("no answer from etcd: {error}");
@@ -104,9 +112,12 @@ impl Etcd {
         let mut entries = response.entries(&self.prefix);
         if !held {
             let found = entries.next().filter(|entry| entry.key == identity::KEY);
-            let found = found.and_then(|entry| Identity::parse(&entry.value));
+            let found = identity::unless_restoring(found)?;
             if let Some(found) = found.filter(|found| found.cluster == self.identity.cluster) {
                 format::check(found.format, "etcd")?;
+                if found.epoch != self.identity.epoch {
+                    return Err(Error::StoreRestored);
+                }
             }
             if found != Some(self.identity) {
                 return Err(joining::why_replaced(&self.credentials, &self.members).await);
@@ -127,24 +138,5 @@ impl Etcd {
             }
         }
         Ok(Some(Outcome { held, revision, entries: entries.collect(), space: self.upkeep.space() }))
-    }
-
-    fn translate(&self, Transaction { guard, writes, reads, otherwise, may_lag }: &Transaction) -> Txn {
-        let full = |key: &str| format!("{}{key}", self.prefix);
-        let read = |prefix: &String| Operation::get_prefix(&full(prefix), *may_lag, FIRST_PAGE);
-        let write = |(key, value): &(String, Option<_>)| match value.clone() {
-            Some(value) => Operation::put(&full(key), value),
-            None => Operation::delete(&full(key)),
-        };
-        let ours = Compare::holds(&full(identity::KEY), self.identity.to_string().into());
-        let guard = guard.iter().map(|(key, revision)| Compare::written_at(&full(key), *revision));
-        Txn {
-            compare: [ours].into_iter().chain(guard).collect(),
-            success: writes.iter().map(write).chain(reads.iter().map(read)).collect(),
-            failure: [Operation::get_prefix(&full(identity::KEY), *may_lag, 1)]
-                .into_iter()
-                .chain(otherwise.iter().map(read))
-                .collect(),
-        }
     }
 }

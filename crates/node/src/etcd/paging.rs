@@ -4,23 +4,19 @@
 //! only the first few entries of each range. The rest are read afterwards at that transaction's revision, which gives
 //! just what one answer would have held.
 
+use freewheel_protocol::Page;
+
 use super::{
     gateway::{Failure, Gateway, Repeat},
     messages::{Base64, Operation, Range, Txn, TxnResponse},
 };
-
-/// An entry may have most of a megabyte, and a limit can be given only in entries.
-pub const FIRST_PAGE: u32 = 16;
-const LONGEST_PAGE: u32 = 256;
-const GROWTH: u32 = 8;
-const PAGE_BYTES: usize = 4 << 20;
 
 impl Gateway {
     pub async fn transact_in_pages(&self, txn: &Txn, repeat: Repeat) -> Result<TxnResponse, Failure> {
         let mut response: TxnResponse = self.call("kv/txn", txn, repeat).await?;
         let operations = if response.succeeded { &txn.success } else { &txn.failure };
         for (operation, answer) in operations.iter().zip(&mut response.responses) {
-            if let Operation::Range { range_end, .. } = operation {
+            if let Operation::Range { range_end, reads_on: true, .. } = operation {
                 self.read_on(&mut answer.response_range, range_end, response.header.revision).await?;
             }
         }
@@ -44,7 +40,7 @@ impl Gateway {
                     read.kvs.extend(page.kvs);
                 }
                 // Large entries may follow small ones.
-                Err(_) if limit > 1 => limit = limit.div_ceil(GROWTH),
+                Err(_) if limit > 1 => limit = limit.div_ceil(Page::GROWTH),
                 Err(failure) => return Err(failure),
             }
         }
@@ -53,6 +49,5 @@ impl Gateway {
 }
 
 fn next_limit(page: &Range) -> u32 {
-    let largest = page.kvs.iter().map(|pair| pair.value.0.len()).max().unwrap_or(0);
-    ((PAGE_BYTES / largest.max(1)) as u32).min(GROWTH * page.kvs.len() as u32).clamp(1, LONGEST_PAGE)
+    Page::next_limit(page.kvs.iter().map(|pair| pair.value.0.len()))
 }

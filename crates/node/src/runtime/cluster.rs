@@ -22,7 +22,7 @@ use crate::{
     containment::{Recalled, recall_crashes},
     credentials::random,
     error::Context,
-    etcd::Etcd,
+    etcd::{Etcd, Records},
     storage::{Folder, Shelf, off_thread},
     transport::{self, Carriers, Transport},
 };
@@ -137,7 +137,12 @@ async fn open_services(options: NodeOptions, carriers: Carriers) -> Result<(Work
     let socket = transport::bind(listen).trying_to(format_args!("listen on {listen}"))?;
     let id = WorkerId(advertise.unwrap_or(socket.local_addr().trying_to("find the worker's own address")?));
 
-    let etcd = Arc::new(Etcd::join(&credentials, &etcd, &prefix, folder.store_identity()).await?);
+    let etcd = loop {
+        match Etcd::join(&credentials, &etcd, &prefix, folder.store_identity()).await {
+            Err(Error::StoreRestored) => Records::take_part(&options, id, &folder).await?,
+            joined => break Arc::new(joined?),
+        }
+    };
     belonging::check(&folder, &site, &etcd).await?;
     let mut record = belonging::record_of(&folder, id, &etcd).await?;
     let (inbox, identity) = (Inbox::new(), etcd.identity());
@@ -148,7 +153,7 @@ async fn open_services(options: NodeOptions, carriers: Carriers) -> Result<(Work
     let folder = Arc::into_inner(folder).expect("it has been given back");
     let shelf = Arc::new(off_thread(move || Shelf::on_disk(folder, completions)).await?);
     let transport =
-        Transport::new(id, &site, identity, &credentials, shelf.clone(), inbox.senders.frames.clone(), carriers);
+        Transport::new(id, &site, etcd.epoch(), &credentials, shelf.clone(), inbox.senders.frames.clone(), carriers);
     transport.listen(socket, &credentials).trying_to(format_args!("listen on {listen}"))?;
     let (etcd, store) = (etcd.clone(), Store::Etcd(etcd));
     tokio::spawn(async move { inheritance.settle(id, record, &etcd).await.map_err(|error| tracing::warn!("{error}")) });

@@ -307,6 +307,7 @@ impl Driver {
             Output::Remember(lineage) => {
                 services.shelf.remember(lineage).unwrap_or_else(|error| self.obey(Command::Fail(error)));
             }
+            Output::Replicate(write) => detach(async move { services.shelf.replicate(write).await }),
             Output::Transact(id, transaction) => {
                 let (completions, commands) = (self.completions.clone(), self.commands.clone());
                 detach(async move {

@@ -149,8 +149,13 @@ impl Handle {
     }
 
     pub(super) async fn transact(&self, transaction: Transaction) -> Result<Outcome, Refusal> {
+        let alarm = self.0.commands.clone();
         self.with_services(|services| async move {
             let outcome = services.store.transact(transaction).await;
+            // A worker that holds no seat would otherwise never start again, and a restore would wait for it.
+            if let Err(error @ Error::StoreRestored) = &outcome {
+                alarm.send(Command::Fail(error.clone())).ok();
+            }
             outcome.map_err(|error| Refusal::Storage(error.to_string()))?.ok_or(Refusal::Unavailable)
         })
         .await

@@ -6,7 +6,10 @@ use std::{
     fs::{self, File},
     io::{self, ErrorKind},
     path::{Path, PathBuf},
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use freewheel_model::{BlockId, Packed};
@@ -18,6 +21,7 @@ use super::{
     parcel,
     queue::Queue,
     reading::{Reading, Trust, is_of_the_process},
+    replica::Replica,
 };
 use crate::{Result, error::Context};
 
@@ -31,13 +35,15 @@ pub struct Disk {
     pub has_failed: AtomicBool,
     pub folder: Folder,
     pub queue: Queue,
+    pub(super) replica: Mutex<Replica>,
 }
 
 impl Disk {
     pub fn open(folder: Folder) -> Result<Self> {
         let blobs = folder.path().join(BLOBS);
         let directory = File::open(&blobs).trying_to(format_args!("use {}", blobs.display()))?;
-        Ok(Self { blobs, directory, has_failed: false.into(), folder, queue: Queue::new() })
+        let replica = Replica::open(folder.path(), folder.store_identity().unwrap_or_default()).into();
+        Ok(Self { blobs, directory, has_failed: false.into(), folder, queue: Queue::new(), replica })
     }
 
     /// The blobs that match their hashes, and those that cannot be read. What a crash left half written, or has rotted

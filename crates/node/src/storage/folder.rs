@@ -16,7 +16,7 @@ use freewheel_model::Hash;
 use freewheel_protocol::Lineage;
 use serde::{Deserialize, Serialize};
 
-use super::{blobs_in, disk::file_name, label::Label, spare::Spare};
+use super::{blobs_in, disk::file_name, label::Label, replica, spare::Spare};
 use crate::{
     Error, Result,
     credentials::random,
@@ -119,7 +119,9 @@ impl Folder {
     /// Removes what a worker keeps here, and the folder if that is all. The label goes after all that it describes.
     pub fn dissolve(self, notes: &[&str]) -> Result<()> {
         let blobs = blobs_in(&self.path)?.into_iter().map(|name| Path::new(BLOBS).join(file_name(name)));
-        for file in blobs.chain(notes.iter().chain(&[SPARE, LINEAGE, LABEL]).map(PathBuf::from)) {
+        for file in blobs
+            .chain(notes.iter().chain(&[replica::DRAFT, replica::REPLICA, SPARE, LINEAGE, LABEL]).map(PathBuf::from))
+        {
             match fs::remove_file(self.path.join(file)) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 removed => removed.trying_to(format_args!("empty {}", self.path.display()))?,

@@ -14,7 +14,7 @@ use super::{
     folder::BLOBS,
     parcel,
 };
-use crate::{Result, error::Context};
+use crate::{Result, catalog_file, error::Context};
 
 impl Folder {
     /// Afterwards it knows as much of the store's history as either did. They must be of the same one.
@@ -35,6 +35,12 @@ impl Folder {
             give().trying_to(format_args!("take over {}", from.display()))?;
         }
         File::open(&to).and_then(|folder| folder.sync_all()).trying_to(format_args!("write to {}", to.display()))?;
+        let [from, to] = [other, self].map(Self::replica_path);
+        let version = |path| catalog_file::scan(path, |_| Ok(())).ok().flatten().map(|extent| extent.mark.version);
+        if version(&from) > version(&to) {
+            let taken = put(&from, &to).and_then(|()| File::open(self.path())?.sync_all());
+            taken.trying_to(format_args!("take over {}", from.display()))?;
+        }
         let lineage = other.lineage()?;
         if lineage.confirmations() > self.lineage()?.confirmations() { self.remember(&lineage) } else { Ok(()) }
     }

@@ -14,6 +14,7 @@ mod label;
 mod parcel;
 mod queue;
 mod reading;
+mod replica;
 mod spare;
 #[cfg(test)]
 pub mod tests;
@@ -80,6 +81,7 @@ impl Shelf {
         let disk = Arc::new(Disk::open(folder)?);
         let (sound, unreadable) = disk.scrub()?;
         let held = Mutex::new(sound.into_iter().map(|name| (name, Place::Disk(disk.clone()))).collect());
+        worker.send(disk.replica.lock().unwrap().news()).ok();
         let shelf = Self { held, disk: Some(disk), history, ..Self::in_memory(worker) };
         unreadable.into_iter().for_each(|name| shelf.doubt(name, Trust::None));
         Ok(shelf)

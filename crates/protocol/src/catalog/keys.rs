@@ -45,6 +45,10 @@ pub(crate) const DEPARTURE: &str = "departure";
 pub(crate) const SITES: &str = "site/";
 /// What tells how the roster has grown, together with the seats.
 pub(crate) const ROSTER: [&str; 2] = [WORKERS, SITES];
+/// How far a [restore](crate::Restore) has got, what each worker has offered to it, and a sign that an upload goes on.
+pub(crate) const RESTORE_PLAN: &str = "restore/plan";
+pub(crate) const OFFERS: &str = "restore/offer/";
+pub(crate) const RESTORE_PROGRESS: &str = "restore/progress";
 
 pub fn job(id: JobId) -> String {
     format!("{JOBS}{:020}", id.0)
@@ -101,6 +105,10 @@ pub(crate) fn lead_seat(site: &str) -> String {
 
 pub(crate) fn site(name: &str) -> String {
     format!("{SITES}{name}")
+}
+
+pub(crate) fn offer(id: WorkerId) -> String {
+    format!("{OFFERS}{id}")
 }
 
 pub fn worker(id: WorkerId) -> String {

@@ -12,6 +12,8 @@ use crate::{Catalog, DatasetId, Outcome};
 
 /// A lineage travels in every briefing, so only the latest reigns are named.
 const MOST_REIGNS: usize = 32;
+/// More confirmations than a worker that missed a restore can have heard of beyond the others.
+const LEAP: u64 = 1_000_000_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
@@ -28,12 +30,35 @@ struct Reign {
     to: u64,
 }
 
+/// One version of the catalog, in one history. The default is the start of them all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    pub version: u64,
+    /// That of the reign which wrote it.
+    token: u64,
+}
+
 impl Lineage {
+    /// One that includes every history, since it has forgotten all that is not far beyond the `latest` version that is known.
+    /// No store from before includes it in turn.
+    pub(crate) fn after_a_restore(latest: u64, token: u64) -> Self {
+        let from = latest + LEAP;
+        Self { reigns: vec![Reign { token, from, to: from + 1 }] }
+    }
+
     /// Whether this history went through `earlier`. Of two that have forked, neither includes the other.
     pub fn includes(&self, earlier: &Self) -> bool {
-        let Some(last) = earlier.reigns.last() else { return true };
-        let is_forgotten = self.reigns.first().is_some_and(|first| last.to <= first.from);
-        is_forgotten || self.reigns.iter().any(|reign| reign.token == last.token && reign.to >= last.to)
+        self.has(earlier.mark())
+    }
+
+    pub fn has(&self, Mark { version, token }: Mark) -> bool {
+        let is_forgotten = version <= self.reigns.first().map_or(0, |first| first.from);
+        is_forgotten || self.reigns.iter().any(|reign| reign.token == token && reign.to >= version)
+    }
+
+    /// Where it ends.
+    pub fn mark(&self) -> Mark {
+        self.reigns.last().map_or_else(Mark::default, |last| Mark { version: last.to, token: last.token })
     }
 
     /// How many confirmations there have been in this history.

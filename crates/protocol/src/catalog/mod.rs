@@ -6,6 +6,7 @@
 //! the workers' disks, and a line in the [`ArchiveIndex`] is all that a coordinator keeps of it.
 
 mod deletions;
+mod delta;
 mod derivation;
 mod index;
 mod joining;
@@ -24,13 +25,14 @@ use std::{
 
 use bytes::Bytes;
 pub use deletions::Deletions;
+pub(crate) use delta::{Delta, Deltas};
 pub use derivation::{Derivation, Difference};
 use freewheel_model::Layout;
 pub use index::{ArchiveIndex, ArchivedJob};
 pub use joining::Joining;
 pub(crate) use joining::alone_until;
-pub use lineage::Lineage;
-pub use numbers::{Doubt, Numbers};
+pub use lineage::{Lineage, Mark};
+pub use numbers::{Doubt, Numbers, SiteRecord};
 pub use records::{
     Checkpoint, Dataset, Enclosing, Event, FolderRecord, FormerModel, JobRecord, JobState, Manifest, Milestone,
     ModelRecord, Registration, Report,
@@ -151,6 +153,13 @@ impl Catalog {
         writes
     }
 
+    /// The same for a replica, which has had none of them since it had these deletions, or has some that are not known.
+    pub(crate) fn accounts_for_replicas(&self, had: Option<Arc<Deletions>>) -> crate::Writes {
+        let unknown = had.is_none().then(|| (keys::DELETIONS.into(), None));
+        let before = Self { deletions: had.unwrap_or_default(), ..Self::default() };
+        unknown.into_iter().chain(self.accounts_since(&before)).collect()
+    }
+
     /// Counts one more confirmation by the reign with this token, and returns the write that records it.
     pub(crate) fn confirm(&mut self, token: u64) -> (String, Option<Bytes>) {
         Arc::make_mut(&mut self.lineage).add_confirmation(token);
@@ -158,7 +167,7 @@ impl Catalog {
     }
 }
 
-fn json(record: &impl Serialize) -> Bytes {
+pub(crate) fn json(record: &impl Serialize) -> Bytes {
     serde_json::to_vec(record).expect("records have a JSON form").into()
 }
 

@@ -1,10 +1,11 @@
 //! Which numbers have been reserved, and which of those are still *open*: neither in the catalog nor recorded as deleted.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
 use super::Catalog;
+use crate::WorkerId;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Numbers {
@@ -16,6 +17,16 @@ pub struct Numbers {
     pub workers: Option<u32>,
     /// The oldest first.
     pub doubts: Vec<Doubt>,
+    /// Every site that has had a lead. The roster and the seats are no part of the catalog, and a restore needs this much of them.
+    #[serde(default)]
+    pub sites: BTreeMap<String, SiteRecord>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiteRecord {
+    pub lead: WorkerId,
+    /// How many are on the roster.
+    pub machines: u32,
 }
 
 /// The numbers that a coordinator left open. Their data was abandoned, unless this store is a backup, and that

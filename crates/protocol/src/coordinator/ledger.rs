@@ -15,8 +15,9 @@ use bytes::Bytes;
 
 use super::numbering::Numbering;
 use crate::{
-    ArchivedJob, Catalog, Dataset, DatasetId, JobId, JobRecord, Manifest, Outcome, Output, Refusal, SeriesId,
-    StoreSpace, Term, Transaction, TransactionId, UnreadableEntry, keys, name_bytes, worker::Outputs,
+    ArchivedJob, Catalog, Dataset, DatasetId, Deletions, Delta, Deltas, JobId, JobRecord, Manifest, Outcome, Output,
+    Refusal, SeriesId, StoreSpace, Term, Transaction, TransactionId, UnreadableEntry, keys, name_bytes,
+    worker::Outputs,
 };
 
 /// No one step of the coordinator takes more numbers than this.
@@ -46,6 +47,9 @@ pub(super) struct Ledger {
     changes: usize,
     /// Entries for the next write that are not kept in memory.
     attachments: BTreeMap<String, Option<Bytes>>,
+    /// Its latest confirmations, for the workers' replicas, and the deletions as of the last.
+    pub deltas: Deltas,
+    replicated_deletions: Option<Arc<Deletions>>,
     pub writes_begun: u64,
     pub writes_confirmed: u64,
     pub numbering: Numbering,
@@ -84,6 +88,8 @@ impl Ledger {
             must_confirm: false,
             changes: 0,
             attachments: BTreeMap::new(),
+            deltas: Deltas::default(),
+            replicated_deletions: None,
             writes_begun: 0,
             writes_confirmed: 0,
             numbering,
@@ -248,19 +254,25 @@ impl Ledger {
         self.changes = 0;
 
         let mut writes = self.wanted.changes_since(&self.agreed);
+        writes.extend(std::mem::take(&mut self.attachments));
         // Even a report: a backup without it would show a client an earlier one again.
         if std::mem::take(&mut self.must_confirm) || self.numbering.is_short() || !writes.is_empty() {
             writes.push(self.wanted.confirm(self.token));
         }
         self.numbering.prepare(&self.agreed, &mut self.wanted, in_use);
+        let [from, to] = [&self.agreed, &self.wanted].map(|catalog| catalog.lineage.mark());
+        if from != to {
+            let had = self.replicated_deletions.replace(self.wanted.deletions.clone());
+            let writes = [writes.clone(), self.wanted.accounts_for_replicas(had)].concat();
+            self.deltas.insert(Arc::new(Delta { term: self.term, from, to, writes }));
+        }
         writes.extend(self.wanted.accounts_since(&self.agreed));
         self.wanted.note_paging(&self.agreed);
-        writes.extend(std::mem::take(&mut self.attachments));
         writes.push((keys::RESERVATION.into(), Some(Bytes::new())));
         let guard = Some((keys::RESERVATION.into(), self.revision));
         let reads = std::mem::take(&mut self.to_recall).into_iter().map(keys::archived_job).collect();
         let otherwise = vec![keys::SEATS.into()];
-        let id = out.transact(|_| Transaction { guard, writes, reads, otherwise, may_lag: false });
+        let id = out.transact(|_| Transaction { guard, writes, reads, otherwise, ..Transaction::default() });
         self.writing = Some((id, self.wanted.clone()));
         self.writes_begun += 1;
     }

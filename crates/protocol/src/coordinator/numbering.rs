@@ -6,11 +6,16 @@
 //!
 //! What the coordinator before it left open is [in doubt](Doubt), until the workers show that the store is no backup.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
 
 use freewheel_model::Hash;
 
-use crate::{Catalog, DatasetId, Doubt, Numbers};
+use crate::{Catalog, DatasetId, Doubt, Numbers, SiteRecord};
 
 const RESERVED_AT_ONCE: u64 = 100;
 /// The start of 2026, in Unix time.
@@ -40,11 +45,12 @@ impl Numbering {
     pub fn take_over(catalog: &Catalog, revision: u64, unix_time: Duration, token: u64) -> Self {
         let reserved = catalog.reserved_below(revision);
         let unrecorded = || Numbers { open: Vec::from_iter([0..reserved; 1]), ..Numbers::default() };
-        let Numbers { open, workers, mut doubts, .. } = catalog.numbers.as_deref().cloned().unwrap_or_else(unrecorded);
+        let Numbers { open, workers, mut doubts, sites, .. } =
+            catalog.numbers.as_deref().cloned().unwrap_or_else(unrecorded);
         doubts.extend((!catalog.is_new()).then(|| Doubt { version: catalog.version(), workers, numbers: open }));
         doubts.drain(..doubts.len().saturating_sub(MOST_DOUBTS));
         let first = if catalog.is_new() { reserved } else { first_number(reserved, unix_time, token) };
-        let record = Numbers { reserved_below: first, open: Vec::new(), workers, doubts };
+        let record = Numbers { reserved_below: first, open: Vec::new(), workers, doubts, sites };
         Self { first, free: 0..0, record, wants_a_write: false }
     }
 
@@ -63,6 +69,12 @@ impl Numbering {
     pub fn note_roster(&mut self, workers: u32) {
         self.wants_a_write |= self.record.workers.replace(workers) != Some(workers);
         self.record.doubts.iter_mut().for_each(|doubt| _ = doubt.workers.get_or_insert(workers));
+    }
+
+    /// Returns whether any site's number of machines has changed.
+    pub fn note_sites(&mut self, sites: BTreeMap<String, SiteRecord>) -> bool {
+        let before = std::mem::replace(&mut self.record.sites, sites);
+        before.values().map(|site| site.machines).ne(self.record.sites.values().map(|site| site.machines))
     }
 
     /// Has the numbers of these doubts recorded as deleted.

@@ -46,7 +46,10 @@ impl Coordinator {
         }
         let guesses = self.jobs().filter(|job| !job.state.has_ended()).filter_map(|job| Some((job.guess?.id, job.id)));
         let recalled_by: BTreeMap<_, _> = guesses.filter(|(guess, _)| archive.datasets.contains_key(guess)).collect();
-        for lead in sites.0.values().map(|site| site.lead) {
+        for (lead, replicated) in sites.0.values().map(|site| (site.lead, site.replicated)) {
+            for delta in replicated.into_iter().flat_map(|version| self.ledger.deltas.beyond(version)) {
+                post.tell(lead, Notice::Delta(delta.clone()));
+            }
             for (&model, (_, layout)) in &layouts {
                 post.tell(lead, Notice::Layout(model, Arc::clone(layout)));
             }

@@ -8,7 +8,7 @@ use crate::{
     Culprit, DatasetId, JobId, Manifest, Refusal, RunId, SiteView, SnapshotNumber, Time, WorkerId,
     defect::Defects,
     name_blocks,
-    notice::{Progress, RunOrder, SiteState, SiteWitnessed, Storage, Tallied},
+    notice::{Progress, RunOrder, SiteState, Storage, Tallied, Witnessing},
     post::Post,
     worker::Directory,
 };
@@ -39,7 +39,9 @@ pub(super) struct Site {
     pub round_trip: Duration,
     progress: Option<Arc<[Progress]>>,
     /// `None` if it is not waited for.
-    witnessed: Option<u64>,
+    witnessed: Option<Witnessing>,
+    /// How far its best replica of the catalog goes, if it keeps any.
+    pub replicated: Option<u64>,
 }
 
 impl Sites {
@@ -67,13 +69,12 @@ impl Sites {
             }
             let (is_absent, is_stuck) = (now >= last.heard_at + ABSENCE, now >= last.stored_at + LASTING_TROUBLE);
             let is_about_to_report = now < last.heard_at + REPORTING && !post.is_silent(now, lead.worker, 1);
-            let synced = heard.and_then(|heard| heard.site_witnessed.as_ref()).map_or(0, |it| it.synced);
-            let witnessed =
-                ((reachable || is_about_to_report) && synced != SiteWitnessed::PASSED_OVER).then_some(synced);
-            (
-                name.clone(),
-                Site { lead: lead.worker, state, reachable, is_absent, is_stuck, round_trip, progress, witnessed },
-            )
+            let report = heard.and_then(|heard| heard.site_witnessed.as_ref());
+            let witnessed = (reachable || is_about_to_report).then(|| report.map(|it| it.synced).unwrap_or_default());
+            let (lead, replicated) = (lead.worker, report.and_then(|it| it.replicated));
+            let site =
+                Site { lead, state, reachable, is_absent, is_stuck, round_trip, progress, witnessed, replicated };
+            (name.clone(), site)
         });
         Self(sites.collect())
     }
@@ -101,9 +102,9 @@ impl Sites {
         layout.sites.iter().find(|site| !self.0.get(*site).is_some_and(|site| site.reachable)).map(String::as_str)
     }
 
-    /// How many confirmations every site in reach has on its disks.
+    /// How many confirmations the sites in reach have on enough disks.
     pub fn witnessed(&self) -> u64 {
-        self.0.values().filter_map(|site| site.witnessed).min().unwrap_or(0)
+        Witnessing::by_all(self.0.values().filter_map(|site| site.witnessed))
     }
 
     pub fn machines(&self) -> u32 {

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use super::{Coordinator, requests::Answer, sites::Sites};
 use crate::{
-    Refusal, Reply, Time,
+    Refusal, Reply, SiteRecord, Time,
     notice::SiteWitnessed,
     post::{Errand, Post},
-    worker::Directory,
+    worker::{Directory, Holder},
 };
 
 /// The workers of a cluster seldom start further apart than this.
@@ -43,15 +43,27 @@ impl Coordinator {
     /// A worker that had heard of a later version would have refused this store. So nothing was confirmed after a doubt if
     /// all the workers of its time have accepted the store with the disks they had, or half of them have never stopped.
     pub(super) fn dispel_doubts(&mut self, directory: &Directory, post: &Post) {
-        if let Some((_, workers)) = witnesses(directory, post).filter_map(|site| site.roster).max() {
-            self.ledger.numbering.note_roster(workers.max(witnesses(directory, post).map(|site| site.workers).sum()));
-        }
+        self.note_roster(directory, post);
         self.ledger.numbering.dispel(|doubt| {
             let of_sites = || witnesses(directory, post).filter_map(|site| site.veterans.get(&doubt.version));
             let running: u32 = of_sites().map(|it| it.never_stopped).sum();
             let present: u32 = of_sites().map(|it| it.with_their_disks).sum();
             doubt.workers.is_some_and(|workers| present >= workers || 2 * running >= workers)
         });
+    }
+
+    fn note_roster(&mut self, directory: &Directory, post: &Post) {
+        let rosters = witnesses(directory, post).filter_map(|site| site.roster.as_ref());
+        let Some(roster) = rosters.max_by_key(|roster| roster.revision) else { return };
+        let numbering = &mut self.ledger.numbering;
+        numbering.note_roster(roster.workers.max(witnesses(directory, post).map(|site| site.workers).sum()));
+        let record = |(name, lead): (&String, &Holder)| {
+            (name.clone(), SiteRecord { lead: lead.worker, machines: roster.machines.get(name).copied().unwrap_or(0) })
+        };
+        // Only a confirmation reaches the replicas, by which a restore knows whom to wait for.
+        if numbering.note_sites(directory.leads.iter().map(record).collect()) {
+            self.ledger.outdate_backups();
+        }
     }
 
     pub(super) fn delete_unclaimed(&mut self, follows: u64) -> Answer {

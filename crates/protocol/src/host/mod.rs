@@ -145,6 +145,11 @@ impl Host {
         &self.shelf.lineage
     }
 
+    /// Whether its lineage is, since it started, that of a coordinator which trusts the store.
+    pub fn has_had_trusted_orders(&self) -> bool {
+        self.shelf.witness().heard > 0
+    }
+
     /// A reply to one of its clients has told of this history.
     pub fn note_reply(&mut self, lineage: Arc<Lineage>, out: &mut Outputs) {
         self.shelf.note_reply(&lineage);

@@ -5,14 +5,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::members::{Member, Members};
-use crate::{Joining, Outcome, Registration, WorkerId, catalog::alone_until};
+use crate::{Joining, Outcome, Registration, WorkerId, catalog::alone_until, notice::RosterCount};
 
 /// By the roster as it was last read.
 #[derive(Default)]
 pub(super) struct Growth {
-    revision: u64,
-    /// At all sites. One that has had several addresses counts once.
-    workers: u32,
+    count: RosterCount,
     alone_until: Option<u64>,
     joinings: BTreeMap<WorkerId, Joining>,
     /// When each of the site's machines joined.
@@ -32,9 +30,12 @@ impl Growth {
         let mut machines_joined_at = Vec::from_iter(machines.values().copied());
         machines_joined_at.sort_unstable();
         let folders = BTreeSet::from_iter(roster.iter().map(|it| (&it.machine, it.folder.id.ok_or(it.id))));
+        let mut count = RosterCount { revision: read.revision, workers: folders.len() as u32, ..Default::default() };
+        for (site, _) in BTreeSet::from_iter(roster.iter().map(|it| (&it.site, &it.machine))) {
+            *count.machines.entry(site.clone()).or_default() += 1;
+        }
         Self {
-            workers: folders.len() as u32,
-            revision: read.revision,
+            count,
             alone_until: alone_until(roster, &read.entries),
             joinings: at_site().filter_map(|worker| Some((worker.id, worker.joining?))).collect(),
             machines,
@@ -42,13 +43,12 @@ impl Growth {
         }
     }
 
-    /// The revision at which it was read, and how many workers it has.
-    pub fn roster(&self) -> Option<(u64, u32)> {
-        (self.workers > 0).then_some((self.revision, self.workers))
+    pub fn roster(&self) -> Option<&RosterCount> {
+        (self.count.workers > 0).then_some(&self.count)
     }
 
     pub fn is_older_than(&self, revision: u64) -> bool {
-        self.revision < revision
+        self.count.revision < revision
     }
 
     /// While one machine may start alone, a worker that joins at any site can change that. One that returns without a
@@ -66,7 +66,7 @@ impl Growth {
     /// Whether a member has joined since. It may have been forgotten in between, which the roster would not show.
     fn is_stale(&self, members: &Members) -> bool {
         let is_unknown = |id, member: &Member| self.joinings.get(id) != member.profile.joining.as_ref();
-        members.alive.iter().any(|(id, member)| member.incarnation.0 > self.revision && is_unknown(id, member))
+        members.alive.iter().any(|(id, member)| member.incarnation.0 > self.count.revision && is_unknown(id, member))
     }
 
     /// An empty disk has nothing to take back. Nor has one that has had no news since it joined, if the roster was long

@@ -25,6 +25,7 @@ mod planning;
 mod quarantine;
 mod release;
 mod repair;
+mod replicas;
 mod room;
 mod summary;
 mod views;
@@ -106,6 +107,10 @@ pub(crate) struct Lead {
     room: SiteRoom,
     attendance: Attendance,
     growth: Growth,
+    /// The members that keep a replica of the catalog.
+    replicating: BTreeSet<WorkerId>,
+    /// A version that the site's disks have yet to witness, and since when.
+    unwitnessed: Option<(u64, Time)>,
     losses: Losses,
     curator: Curator,
     /// When it first saw the horizon that its receipts answer, and whether one is withheld until a holder has answered.
@@ -156,6 +161,8 @@ impl Lead {
             room: SiteRoom::default(),
             attendance: Attendance::default(),
             growth: Growth::default(),
+            replicating: BTreeSet::new(),
+            unwitnessed: None,
             losses: Losses::default(),
             curator: Curator::default(),
             roll_called_at: now,
@@ -216,7 +223,7 @@ impl Lead {
             self.keep_watch(now, beat, directory, post);
         }
         if let Some(coordinator) = directory.coordinator {
-            self.report_witnesses(coordinator.worker, directory, post);
+            self.report_witnesses(now, coordinator.worker, directory, post);
         }
         if self.reduce(post) {
             (self.plan_is_stale, self.next_plan) = (true, now);

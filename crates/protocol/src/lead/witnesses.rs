@@ -4,52 +4,91 @@
 //! client is told only what enough machines have synced, and after a stop of the whole cluster the coordinator
 //! [trusts](crate::coordinator) the store only once one of any such machines must have started, and so accepted it.
 //! A backup from before the roster [grew](super::growth) needs fewer machines, so a disk from that time is waited for.
+//!
+//! The version must also be in the site's [replicas](super::replicas). A site that has been unable to meet all this for a
+//! while is passed over, just as one that is out of reach is, as long as another site meets it.
 
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    time::Duration,
 };
 
 use super::Lead;
 use crate::{
-    WorkerId,
-    notice::{Notice, SiteSynced, SiteWitnessed, Veterans, Witnessed},
+    Time, WorkerId,
+    notice::{Notice, SiteSynced, SiteWitnessed, Veterans, Witnessed, Witnessing},
     post::Post,
     worker::Directory,
 };
 
 /// A disk that has lately kept its worker waiting for so long is not waited for.
 const SLOW_DISK_S: f64 = 1.0;
+/// A site is *overdue* once a version has waited for it this long.
+const OVERDUE: Duration = Duration::from_secs(2);
 /// A machine is a witness although so many of its workers are not. So more must have started for it to count as present.
 const SPARED_WORKERS: usize = 1;
 
 /// Whether every site has said that it has so many confirmations. To do without a site is for the coordinator to decide.
 pub(crate) fn have_all_witnessed(count: u64, directory: &Directory, post: &Post) -> bool {
     let leads = BTreeSet::from_iter(directory.leads.values().map(|lead| lead.worker));
-    let has_witnessed = |&lead: &WorkerId| {
+    let report_of = |&lead: &WorkerId| {
         let report = post.heard(lead).and_then(|heard| heard.site_synced.as_ref());
-        report.is_some_and(|it| it.count >= count && it.sites.iter().eq(directory.leads.keys()))
+        report.filter(|it| it.sites.iter().eq(directory.leads.keys())).map(|it| it.count).unwrap_or_default()
     };
     // An address may have passed to the lead of another site.
-    !leads.is_empty() && leads.len() == directory.leads.len() && leads.iter().all(has_witnessed)
+    leads.len() == directory.leads.len() && Witnessing::by_all(leads.iter().map(report_of)) >= count.max(1)
 }
 
 impl Lead {
-    pub(super) fn report_witnesses(&mut self, coordinator: WorkerId, directory: &Directory, post: &mut Post) {
+    pub(super) fn report_witnesses(
+        &mut self,
+        now: Time,
+        coordinator: WorkerId,
+        directory: &Directory,
+        post: &mut Post,
+    ) {
         let is_only_site = directory.has_one_site();
         let Some(heard) = self.witnesses(post).map(|it| it.heard).max() else { return };
         let vouches = heard > 0 || (self.would_know_a_backup(is_only_site, post) && !self.attendance.is_a_bystander());
-        let synced = if self.mustering.is_empty() { self.synced_enough(heard, is_only_site, post) } else { 0 };
-        let (grown_at, roster, veterans) = (self.growth.grown_at(), self.growth.roster(), self.veterans(post));
-        let workers = self.enrolled(post);
-        post.tell(
-            coordinator,
-            Notice::SiteWitnessed(SiteWitnessed { synced, heard, vouches, grown_at, roster, workers, veterans }),
-        );
+        let mut synced = Witnessing::default();
+        if self.mustering.is_empty() {
+            self.direct_replicas(post);
+            synced = self.witnessing(now, heard, is_only_site, post);
+        }
+        let report = SiteWitnessed {
+            synced,
+            replicated: self.best_replica(post),
+            heard,
+            vouches,
+            grown_at: self.growth.grown_at(),
+            roster: self.growth.roster().cloned(),
+            workers: self.enrolled(post),
+            veterans: self.veterans(post),
+        };
+        post.tell(coordinator, Notice::SiteWitnessed(report));
         let is_trusted = directory.orders(post).is_some_and(|orders| orders.live.is_trusted());
-        let count = if is_trusted && synced != SiteWitnessed::PASSED_OVER { synced } else { 0 };
+        let count = if is_trusted { synced } else { Witnessing::default() };
         let report = SiteSynced { count, sites: directory.leads.keys().cloned().collect() };
         directory.leads.values().for_each(|lead| post.tell(lead.worker, Notice::SiteSynced(report.clone())));
+    }
+
+    fn witnessing(&mut self, now: Time, heard: u64, is_only_site: bool, post: &Post) -> Witnessing {
+        let lineages = self.synced_enough(is_only_site, post);
+        let (once, twice) = self.reach_of_replicas(post).map_or((u64::MAX, u64::MAX), |it| (it.once, it.twice));
+        let in_full = lineages.secured.min(twice);
+        self.unwitnessed.take_if(|&mut (version, _)| in_full >= version);
+        self.unwitnessed = self.unwitnessed.or((in_full < heard).then_some((heard, now)));
+        let is_a_sick_bystander = self.attendance.is_a_bystander() && lineages.awaited == u64::MAX;
+        match is_a_sick_bystander || self.unwitnessed.is_some_and(|(_, since)| now >= since + OVERDUE) {
+            true => Witnessing { secured: lineages.secured.min(once), ..lineages },
+            false => Witnessing { awaited: in_full, secured: in_full },
+        }
+    }
+
+    pub(super) fn has_a_prompt_disk(&self, id: WorkerId, post: &Post) -> bool {
+        let pulse = post.heard(id).and_then(|heard| heard.pulse.as_ref());
+        !self.members.aside.contains_key(&id) && pulse.is_none_or(|pulse| pulse.disk_lately_s < SLOW_DISK_S)
     }
 
     fn would_know_a_backup(&self, is_only_site: bool, post: &Post) -> bool {
@@ -59,7 +98,7 @@ impl Lead {
 
     /// A worker is counted before it has orders, or it could later stand in for another that knew more.
     fn enrolled(&self, post: &Post) -> u32 {
-        let read_at = self.growth.roster().map_or(0, |(revision, _)| revision);
+        let read_at = self.growth.roster().map_or(0, |roster| roster.revision);
         let has_joined_since = |id: &&WorkerId| {
             self.attendance.roster().is_none_or(|roster| !roster.contains_key(id))
                 && (self.members.alive.contains_key(id) || post.incarnation_of(**id).is_some_and(|it| it.0 > read_at))
@@ -85,12 +124,8 @@ impl Lead {
         self.members.alive.keys().filter_map(|&id| post.heard(id)?.witnessed)
     }
 
-    /// How many confirmations are on every disk that is well, and on so many machines that no restart can miss them all.
-    fn synced_enough(&self, heard: u64, is_only_site: bool, post: &Post) -> u64 {
-        let is_prompt = |id: WorkerId| {
-            let pulse = post.heard(id).and_then(|heard| heard.pulse.as_ref());
-            !self.members.aside.contains_key(&id) && pulse.is_none_or(|pulse| pulse.disk_lately_s < SLOW_DISK_S)
-        };
+    /// How many confirmations are in the lineage of every disk that is well, and of so many that no restart can miss them all.
+    fn synced_enough(&self, is_only_site: bool, post: &Post) -> Witnessing {
         let (mut machines, mut on_well_disks) = (BTreeMap::<_, Vec<_>>::new(), u64::MAX);
         let mut not_blank = BTreeMap::<_, Vec<_>>::new();
         for (&id, member) in &self.members.alive {
@@ -98,7 +133,7 @@ impl Lead {
             machines.entry(&member.profile.machine).or_default().push(synced);
             let unless_blank = if self.growth.is_blank(member, synced) { u64::MAX } else { synced };
             not_blank.entry(&member.profile.machine).or_default().push(unless_blank);
-            if member.profile.trouble.is_none() && is_prompt(id) {
+            if member.profile.trouble.is_none() && self.has_a_prompt_disk(id, post) {
                 on_well_disks = on_well_disks.min(synced);
             }
         }
@@ -112,8 +147,8 @@ impl Lead {
         let on_awaited_disks = on_well_disks.min(self.growth.limit(&self.members, not_blank).unwrap_or(u64::MAX));
         if self.attendance.is_a_bystander() {
             // Even a sick disk will do once it has caught up, since there may be no other in reach.
-            let on_sick_disks = if counts[0] < heard { SiteWitnessed::PASSED_OVER } else { counts[0] };
-            return if on_awaited_disks < u64::MAX { on_awaited_disks } else { on_sick_disks };
+            let secured = if on_awaited_disks < u64::MAX { on_awaited_disks } else { counts[0] };
+            return Witnessing { awaited: on_awaited_disks, secured };
         }
         let enrolled = self.attendance.roster().map_or(0, |roster| BTreeSet::from_iter(roster.values()).len());
         let enough = match counts.len() {
@@ -123,7 +158,7 @@ impl Lead {
             // Of a pair one will do where there are other sites, since the other may not then start alone.
             _ => 1,
         };
-        on_awaited_disks.min(counts[enough - 1])
+        Witnessing { awaited: on_well_disks, secured: on_awaited_disks.min(counts[enough - 1]) }
     }
 
     /// Whether most of the machines on the roster are present, or one of a pair if there is no other site.

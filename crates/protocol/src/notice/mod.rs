@@ -21,7 +21,7 @@ use freewheel_model::Layout;
 use serde::{Deserialize, Serialize};
 pub(crate) use upward::*;
 
-use crate::{DatasetId, Manifest, ModelId, TrackId, worker::Directory};
+use crate::{DatasetId, Delta, Deltas, Manifest, ModelId, Term, TrackId, worker::Directory};
 
 macro_rules! notices {
     ($($variant:ident $field:ident: $content:ty,)*) => {
@@ -31,6 +31,7 @@ macro_rules! notices {
             Layout(ModelId, Arc<Layout>),
             /// It is needed `since` that number was given out: its own, or that of a job which starts from the archive.
             Manifest { dataset: DatasetId, since: u64, manifest: Manifest },
+            Delta(Arc<Delta>),
         }
 
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -38,6 +39,8 @@ macro_rules! notices {
             $($variant,)*
             Layout(ModelId),
             Manifest(DatasetId, u64),
+            /// Versions take these places in turn, so that no more can pile up for a peer that is away.
+            Delta(u64),
         }
 
         /// The notices that stand from one peer.
@@ -52,6 +55,7 @@ macro_rules! notices {
                     $(Self::$variant(_) => Topic::$variant,)*
                     Self::Layout(model, _) => Topic::Layout(*model),
                     Self::Manifest { dataset, since, .. } => Topic::Manifest(*dataset, *since),
+                    Self::Delta(delta) => Topic::Delta(delta.to.version % Deltas::MOST),
                 }
             }
 
@@ -61,6 +65,7 @@ macro_rules! notices {
                     $(Self::$variant(content) => heard.$field = Some(content),)*
                     Self::Layout(model, layout) => library.shelve_layout(model, layout),
                     Self::Manifest { dataset, since, manifest } => library.shelve_manifest(dataset, since, manifest),
+                    Self::Delta(delta) => library.deltas.insert(delta),
                 }
             }
         }
@@ -80,18 +85,21 @@ notices! {
     Pulse pulse: Pulse,
     Tallied tallied: Arc<[Tallied]>,
     Witnessed witnessed: Witnessed,
+    Replicate replicate: Term,
+    Replicated replicated: Replicated,
     SiteWitnessed site_witnessed: SiteWitnessed,
     SiteSynced site_synced: SiteSynced,
     SiteState site_state: Arc<SiteState>,
     SitePulse site_pulse: Arc<[Progress]>,
 }
 
-/// The layouts and manifests that this worker has been told.
+/// The layouts, manifests and deltas that this worker has been told.
 #[derive(Debug, Default)]
 pub(crate) struct Library {
     pub layouts: BTreeMap<ModelId, Arc<Layout>>,
     pub manifests: BTreeMap<DatasetId, Manifest>,
     needed_since: BTreeMap<DatasetId, u64>,
+    pub deltas: Deltas,
 }
 
 impl Library {

@@ -83,34 +83,68 @@ pub(crate) struct Veterans {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SiteWitnessed {
-    /// How many confirmations enough of its disks have.
-    pub synced: u64,
+    pub synced: Witnessing,
+    /// How far its best replica of the catalog goes, if it keeps any.
+    pub replicated: Option<u64>,
     /// The most that any of its workers has [heard](Witnessed::heard) of.
     pub heard: u64,
     /// Whether they would know if the store were a backup.
     pub vouches: bool,
     /// How many confirmations there were when the roster last grew, as far as its lead knows.
     pub grown_at: Option<u64>,
-    /// The revision at which its lead last read the roster, and how many workers all sites had there.
-    pub roster: Option<(u64, u32)>,
+    /// As its lead last read it.
+    pub roster: Option<RosterCount>,
     /// How many this site has, with those that have joined since.
     pub workers: u32,
     /// For each version that is [doubted](super::Orders::doubted).
     pub veterans: BTreeMap<u64, Veterans>,
 }
 
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RosterCount {
+    pub revision: u64,
+    /// At all sites. One that has had several addresses counts once.
+    pub workers: u32,
+    /// At each site.
+    pub machines: BTreeMap<String, u32>,
+}
+
+/// How many confirmations a site has on its disks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Witnessing {
+    /// On all that it wants to be waited for.
+    pub awaited: u64,
+    /// On so many that neither a restart nor a restore can miss them all.
+    pub secured: u64,
+}
+
+impl Witnessing {
+    /// How many a client may be told of: no site is still waited for, and one has secured them.
+    pub fn by_all(sites: impl Iterator<Item = Self>) -> u64 {
+        let sum = |all: Self, site: Self| Self {
+            awaited: all.awaited.min(site.awaited),
+            secured: all.secured.max(site.secured),
+        };
+        sites.reduce(sum).map_or(0, |all| all.awaited.min(all.secured))
+    }
+}
+
+/// A worker's replica of the catalog.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Replicated {
+    /// How far it is synced, or 0 if there is none.
+    pub version: u64,
+    /// A write of it has lately failed.
+    pub is_failing: bool,
+}
+
 /// What every lead tells every other, so that a client's own lead can tell when a confirmation has been witnessed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SiteSynced {
-    /// See [`SiteWitnessed::synced`]. It is 0 until the coordinator trusts the store, and for a site that only it may pass over.
-    pub count: u64,
+    /// It is 0 until the coordinator trusts the store.
+    pub count: Witnessing,
     /// All the sites that it knows of.
     pub sites: Vec<String>,
-}
-
-impl SiteWitnessed {
-    /// In place of what it has synced: its disks are sick, and it would not vouch after a restart.
-    pub const PASSED_OVER: u64 = u64::MAX;
 }
 
 /// The run that a worker has come to on one track, and its units there.

@@ -6,6 +6,7 @@ mod errands;
 mod offices;
 mod outputs;
 mod registering;
+mod replica;
 mod seat;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -15,6 +16,7 @@ pub(crate) use directory::{Directory, Holder};
 use errands::Asked;
 pub(crate) use outputs::Outputs;
 use registering::Registering;
+use replica::Replica;
 use seat::Seat;
 
 use crate::{
@@ -23,7 +25,7 @@ use crate::{
     host::Host,
     keys,
     lead::Lead,
-    notice::{Bulletin, Routes},
+    notice::{Bulletin, Notice, Routes},
     post::{Errand, Letter, Mailbox, Mailboxes, Message, Post, Relays},
 };
 
@@ -44,6 +46,7 @@ struct Running {
     out: Outputs,
 
     host: Host,
+    replica: Replica,
     lead: Option<Lead>,
     coordinator: Option<Coordinator>,
     /// As its driver was last told them.
@@ -92,6 +95,9 @@ impl Worker {
             (Stage::Registering(start), Input::Transacted(_, None)) => start.handle_failure(now),
             (Stage::Registering(start), Input::Request { id, request, patience }) => {
                 start.asked.push((id, now.saturating_add(patience), request));
+            }
+            (Stage::Registering(start), Input::Replicated { mark, has_failed }) => {
+                start.replica.handle_written(now, mark, has_failed);
             }
             (Stage::Registering(start), input) => start.host.handle(now, input),
         }
@@ -155,6 +161,7 @@ impl Running {
             mailboxes: Mailboxes::default(),
             out: std::mem::take(&mut start.out),
             host: std::mem::replace(&mut start.host, Host::new(&config, Vec::new(), Lineage::default())),
+            replica: std::mem::take(&mut start.replica),
             lead: None,
             coordinator: None,
             chores: Arc::default(),
@@ -197,6 +204,7 @@ impl Running {
             Input::Outgrown { at_bytes, is_for_a_request } => {
                 self.host.handle_outgrown(now, at_bytes, is_for_a_request, &mut self.mailboxes);
             }
+            Input::Replicated { mark, has_failed } => self.replica.handle_written(now, mark, has_failed),
             Input::Disconnected(peer) => self.post.handle_disconnection(peer),
             Input::Transacted(id, outcome) => self.handle_outcome(now, id, outcome),
             Input::Request { id, request, patience } => drop(self.asked.insert(id, Asked::new(now, request, patience))),
@@ -222,6 +230,7 @@ impl Running {
             }
             let lead = self.directory.lead(&self.config.site);
             self.host.poll(now, beat, lead, &mut self.post, &mut self.mailboxes, &mut self.out);
+            lead.into_iter().for_each(|lead| self.tend_replica(now, lead));
             first = false;
         }
         self.dispatch_letters(now);
@@ -256,6 +265,13 @@ impl Running {
             self.chores = chores.cloned().collect();
             self.out.push(Output::Chores(self.chores.clone()));
         }
+    }
+
+    fn tend_replica(&mut self, now: Time, lead: Holder) {
+        let is_chosen = self.post.heard(lead.worker).is_some_and(|heard| heard.replicate == Some(lead.term));
+        let is_wanted = is_chosen && self.host.has_had_trusted_orders();
+        self.replica.poll(now, is_wanted, self.host.lineage(), &self.post.library.deltas, &mut self.out);
+        self.replica.state(now).into_iter().for_each(|state| self.post.tell(lead.worker, Notice::Replicated(state)));
     }
 
     fn follow_lead(&mut self) {

@@ -177,6 +177,9 @@ impl Running {
         {
             return self.out.push(Output::StoreRolledBack);
         }
+        if self.replica.handle_outcome(now, id, outcome.as_ref(), &mut self.out) {
+            return;
+        }
         let before = self.directory.clone();
         outcome.iter().for_each(|outcome| self.directory.learn_from_store(&outcome.entries));
         if self.directory != before {

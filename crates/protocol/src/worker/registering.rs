@@ -3,7 +3,7 @@
 //! It reads its entry on the roster, and writes it again. One that is new there writes it once more, with the
 //! [`Joining`] that the first write found: until that write, the roster and the lineage could still have changed.
 
-use super::{Outputs, beat::IDLE_BEAT};
+use super::{Outputs, Replica, beat::IDLE_BEAT};
 use crate::{
     Config, Joining, Outcome, Output, Refusal, Registration, Request, RequestId, Time, Transaction, TransactionId,
     host::Host, keys,
@@ -12,6 +12,7 @@ use crate::{
 pub(super) struct Registering {
     pub config: Config,
     pub host: Host,
+    pub replica: Replica,
     pub out: Outputs,
     step: Step,
     attempt: Option<TransactionId>,
@@ -35,6 +36,7 @@ impl Registering {
         Self {
             config,
             host,
+            replica: Replica::default(),
             out: Outputs::default(),
             step: Step::Reading,
             attempt: None,

@@ -95,7 +95,7 @@ impl Seat {
             writes: vec![(self.key.clone(), Some(name.into()))],
             reads: vec![keys::SEATS.into()],
             otherwise: vec![keys::SEATS.into()],
-            may_lag: false,
+            ..Transaction::default()
         }
     }
 

@@ -7,6 +7,7 @@ mod error;
 mod jobs;
 mod queue;
 mod repairs;
+mod replicas;
 mod residual;
 mod series;
 mod setbacks;
@@ -96,6 +97,7 @@ pub(crate) struct Auditor {
     /// The checkpoints that the jobs in a restored store have, and may replace as they go on.
     pub replaceable: BTreeSet<DatasetId>,
     repairs: Option<repairs::Repairs>,
+    versions: BTreeMap<u64, replicas::Version>,
     committed_at: Duration,
     has_seen_a_fault: bool,
     /// The jobs that stepped down or gave up, by key, the method that failed, and whether it was only slow. That is right only
@@ -152,7 +154,8 @@ impl Auditor {
 
     pub fn judge(&mut self, sighting: Sighting, world: &World) -> Result<(), Breach> {
         match sighting {
-            Sighting::Committed(writes) => self.judge_commit(writes, world),
+            Sighting::Committed(writes) => self.judge_commit(writes, world).map(|()| self.note_version(world)),
+            Sighting::Replicated { node, is_new } => self.judge_replica(node, is_new, world),
             // A worker that joins a restored store may be given a spare copy, and be told to delete that.
             Sighting::Deleted(node, _)
                 if world.store.set_aside.is_some() && world[node].machine >= world.fleet.machines() =>

@@ -13,7 +13,8 @@ use std::{
 use clap::Parser;
 use freewheel_simulator::{
     Statistics, VARIED_EVERY, print_trace, simulate, simulate_chain, simulate_crowd, simulate_failing_disks,
-    simulate_hollows, simulate_repair, simulate_restore, simulate_series, simulate_sickness, simulate_switches,
+    simulate_hollows, simulate_lost_store, simulate_repair, simulate_restore, simulate_series, simulate_sickness,
+    simulate_switches,
 };
 
 #[global_allocator]
@@ -55,6 +56,9 @@ struct Arguments {
     /// Gives each seed's fleet an aquifer with hollows, whose levels must be surveyed.
     #[arg(long, conflicts_with_all = ["series", "sick", "switches", "chain", "crowd", "failing", "repair", "restore"])]
     hollows: bool,
+    /// Has each seed's fleet lose its store under load, and restores that.
+    #[arg(long, conflicts_with_all = ["series", "sick", "switches", "chain", "crowd", "failing", "repair", "restore", "hollows"])]
+    lost_store: bool,
     /// Runs one seed, and prints what happens.
     #[arg(long, value_name = "SEED", conflicts_with = "seeds")]
     replay: Option<u64>,
@@ -93,6 +97,7 @@ fn main() -> ExitCode {
         failing,
         repair,
         restore,
+        lost_store,
         replay,
         level,
         threads,
@@ -110,6 +115,7 @@ fn main() -> ExitCode {
         _ if failing => (simulate_failing_disks, "simulate --failing"),
         _ if repair => (simulate_repair, "simulate --repair"),
         _ if restore => (simulate_restore, "simulate --restore"),
+        _ if lost_store => (simulate_lost_store, "simulate --lost-store"),
         _ if crowd => (simulate_crowd, "simulate --crowd"),
         _ => (simulate, "simulate"),
     };

@@ -13,7 +13,7 @@ use crate::{Breach, Client, Dice, Node, Problem, Simulation, audit::require, wor
 /// For every worker to have heard of a job's end and written that down, over the worst network here.
 const TIME_TO_HEAR: Duration = Duration::from_secs(3);
 /// Longer than any transaction is on its way.
-const TIME_TO_LAND: Duration = Duration::from_secs(6);
+pub(super) const TIME_TO_LAND: Duration = Duration::from_secs(6);
 
 pub(super) async fn restore_the_store(simulation: &Simulation, client: &Client, mut dice: Dice) -> Result<(), Breach> {
     let mut backups = vec![MemoryStore::default()];
@@ -152,12 +152,12 @@ async fn use_numbers(client: &Client, problem: Problem) -> Result<BTreeSet<u64>,
     Ok(numbers)
 }
 
-fn catalog_in(store: &MemoryStore) -> Catalog {
+pub(super) fn catalog_in(store: &MemoryStore) -> Catalog {
     Catalog::decode(&store.read(keys::CATALOG)).expect("it can be read")
 }
 
 /// Those of models, jobs, datasets and snapshots.
-fn numbers_in(store: &MemoryStore) -> BTreeSet<u64> {
+pub(super) fn numbers_in(store: &MemoryStore) -> BTreeSet<u64> {
     let catalog = catalog_in(store);
     let snapshots = catalog.jobs.values().flat_map(|job| &job.history).map(|it| it.snapshot.0);
     let datasets = catalog.datasets().flat_map(|(dataset, model)| [dataset.0, model.0]);

@@ -6,6 +6,7 @@ mod crowd;
 mod failing;
 mod faults;
 mod hollows;
+mod lost_store;
 mod repair;
 #[cfg(test)]
 mod scenes;
@@ -118,6 +119,11 @@ pub fn simulate_repair(seed: u64) -> Result<Statistics, Breach> {
 /// The seed's fleet is deceived by a backup of the store, and works on with it.
 pub fn simulate_restore(seed: u64) -> Result<Statistics, Breach> {
     simulate_story(seed, backup::go_on_from_a_backup)
+}
+
+/// The seed's fleet loses its store under load, and has it restored.
+pub fn simulate_lost_store(seed: u64) -> Result<Statistics, Breach> {
+    simulate_story(seed, lost_store::lose_the_store)
 }
 
 /// From this seed on, workers have several threads.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use freewheel_model::Hash;
 use freewheel_protocol::{BlobName, Input, Lineage};
 
-use super::{Cue, Happening, Node, Sighting, World};
+use super::{Cue, Happening, Node, Sighting, World, replica::Replica};
 use crate::Dice;
 
 #[derive(Default)]
@@ -23,6 +23,7 @@ pub(crate) struct Disk {
     pub lineage: Lineage,
     /// How many confirmations that had when it was first written.
     since: u64,
+    pub replica: Replica,
     pub is_full: bool,
     /// Every read and write gives an error, and nothing on it is harmed.
     pub is_failing: bool,
@@ -33,6 +34,8 @@ pub(crate) struct Disk {
     hung_read: Option<Duration>,
     /// When a write of the lineage began, if one has stalled.
     pub(super) remembering_since: Option<Duration>,
+    /// The same for its replica.
+    pub(super) replicating_since: Option<Duration>,
     /// With the time at which each write began.
     unsynced: BTreeMap<BlobName, (Duration, Bytes)>,
     /// Deletions are not synced either.
@@ -41,12 +44,12 @@ pub(crate) struct Disk {
 
 /// What a disk held at some time. The default is an empty one.
 #[derive(Clone, Default)]
-pub(crate) struct Image(BTreeMap<BlobName, Bytes>, Lineage, u64);
+pub(crate) struct Image(BTreeMap<BlobName, Bytes>, Lineage, u64, Replica);
 
 impl Disk {
     /// Each change that was not synced is as likely lost as not.
     pub(super) fn crash(&mut self, dice: &mut Dice) {
-        (self.hung_read, self.remembering_since) = (None, None);
+        (self.hung_read, self.remembering_since, self.replicating_since) = (None, None, None);
         let unsynced = std::mem::take(&mut self.unsynced).into_iter().map(|(name, (_, bytes))| (name, bytes));
         let doubtful = unsynced.chain(self.unlinked.drain(..));
         self.synced.extend(doubtful.filter(|_| dice.chance(0.5)));
@@ -68,6 +71,7 @@ impl Disk {
             .map(|(since, _)| *since)
             .chain(self.hung_read)
             .chain(self.remembering_since)
+            .chain(self.replicating_since)
             .min()
             .map_or(Duration::ZERO, |since| now - since)
     }
@@ -83,11 +87,11 @@ impl Disk {
     }
 
     pub fn image(&self) -> Image {
-        Image(self.synced.clone(), self.lineage.clone(), self.since)
+        Image(self.synced.clone(), self.lineage.clone(), self.since, self.replica.clone())
     }
 
-    pub fn restore(&mut self, now: Duration, Image(blobs, lineage, since): Image) {
-        (self.lineage, self.since) = (lineage, since);
+    pub fn restore(&mut self, now: Duration, Image(blobs, lineage, since, replica): Image) {
+        (self.lineage, self.since, self.replica) = (lineage, since, replica);
         let taken = std::mem::replace(&mut self.synced, blobs);
         self.destroyed.extend(taken.into_iter().map(|(name, bytes)| (name, (now, bytes))));
         self.rotten.clear();

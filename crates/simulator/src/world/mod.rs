@@ -5,6 +5,7 @@ mod disk;
 mod fleet;
 mod network;
 mod process;
+mod replica;
 mod store;
 
 use std::{collections::BTreeMap, fmt, net::SocketAddr, sync::Arc, time::Duration};
@@ -13,7 +14,7 @@ use agenda::Agenda;
 use bytes::Bytes;
 pub(crate) use disk::{Disk, Image};
 pub use fleet::Fleet;
-use freewheel_protocol::{BlobName, Input, Lineage, Transaction, TransactionId, WorkerId};
+use freewheel_protocol::{BlobName, Input, Lineage, ReplicaWrite, Transaction, TransactionId, WorkerId};
 use futures::channel::oneshot;
 use network::Network;
 pub(crate) use process::Death;
@@ -92,6 +93,10 @@ pub(crate) struct Slot {
 pub(crate) enum Sighting {
     Committed(Vec<(String, Option<Bytes>)>),
     Deleted(Node, BlobName),
+    Replicated {
+        node: Node,
+        is_new: bool,
+    },
     Drained {
         node: Node,
         asked_at: Duration,
@@ -119,6 +124,7 @@ enum Event {
     At(Node, Option<Life>, Happening),
     /// A transaction reaches the store. Its sender may have given up on it.
     Transaction(Transaction, Option<(Node, Life, TransactionId)>),
+    Restoring(Transaction),
     Alarm(u64),
 }
 
@@ -134,6 +140,7 @@ enum Happening {
     Check(BlobName),
     Recheck(BlobName),
     Remembered(Arc<Lineage>),
+    Replicated(ReplicaWrite),
 }
 
 impl World {
@@ -207,6 +214,7 @@ impl World {
                 self.happen(node, life, happening);
             }
             Event::Transaction(transaction, sender) => self.commit(transaction, sender),
+            Event::Restoring(transaction) => drop(self.store.contents.transact(transaction)),
             Event::Alarm(alarm) => self.story_can_go_on |= self.alarms.remove(&alarm).is_some(),
         }
     }

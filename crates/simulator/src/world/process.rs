@@ -89,6 +89,7 @@ impl World {
         let (sound, unreadable) = self[node].disk.scrub(now);
         let mut worker = Worker::new(config, sound, self[node].disk.lineage.clone());
         unreadable.into_iter().for_each(|name| worker.handle(Duration::ZERO, Input::Unreadable(name)));
+        worker.handle(Duration::ZERO, Input::Replicated { mark: self[node].disk.replica.mark, has_failed: false });
         let clock = Clock { started: now, rate, jumped: Duration::ZERO };
         let (wake_at, pauses, backlog, callers, draining_since, task_ends, longest_rest) = Default::default();
         self[node].process = Some(Process {
@@ -223,6 +224,7 @@ impl World {
                 lost => lost,
             },
             Happening::Remembered(lineage) => self.finish_remembering(node, lineage),
+            Happening::Replicated(write) => self.finish_replicating(node, write),
             Happening::Recheck(name) => match self.finish_reading(node, name) {
                 Input::Loaded(..) => Input::Saved(name),
                 lost => lost,
@@ -336,6 +338,7 @@ impl World {
                 }
                 self.schedule(took, node, Some(life), Happening::Remembered(lineage));
             }
+            Output::Replicate(write) => self.replicate(node, write),
             Output::Transact(id, transaction) => self.transact(node, life, id, transaction),
             Output::Reply(id, reply) => {
                 process.callers.remove(&id).expect("a request gets one reply").send(reply).ok();

@@ -1,8 +1,8 @@
 //! The store as a worker meets it: always right, often slow, and at times leaving it in doubt.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use freewheel_protocol::{BlobName, Catalog, Input, MemoryStore, Transaction, TransactionId, keys};
+use freewheel_protocol::{Backup, BlobName, Catalog, Input, Lineage, MemoryStore, Transaction, TransactionId, keys};
 
 use super::{Cue, Event, Happening, Life, Node, Sighting, World};
 
@@ -23,7 +23,16 @@ pub(crate) struct Store {
 
 impl Store {
     pub fn version(&self) -> u64 {
-        Catalog::decode(&self.contents.read(keys::LINEAGE)).expect("it can be read").version()
+        self.lineage().confirmations()
+    }
+
+    pub fn lineage(&self) -> Arc<Lineage> {
+        Catalog::decode(&self.contents.read(keys::LINEAGE)).expect("it can be read").lineage
+    }
+
+    pub fn backup(&self) -> Backup {
+        let entries = self.contents.read(keys::CATALOG).into_iter().map(|entry| (entry.key, entry.value));
+        Backup { entries: entries.collect(), ..Backup::default() }
     }
 }
 
@@ -48,6 +57,11 @@ impl World {
         if self.dice.chance(if is_cut_off { 0.1 } else { 0.6 }) {
             self.agenda.add(self.now + self.dice.seconds(0.005, 5.0), Event::Transaction(transaction, None));
         }
+    }
+
+    /// One of a restore, whose sender has given up on it. The auditor judges only what the restore leaves.
+    pub fn transact_late(&mut self, delay: Duration, transaction: Transaction) {
+        self.agenda.add(self.now + delay, Event::Restoring(transaction));
     }
 
     pub(super) fn commit(&mut self, transaction: Transaction, sender: Option<(Node, Life, TransactionId)>) {

@@ -1,0 +1,34 @@
+"""The parts of `bench/disasters`. A scenario is a function that strikes a `Stage`, and is listed here by its name."""
+
+import random
+import traceback
+from collections.abc import Callable
+from pathlib import Path
+
+from lab import Cluster, Fleet, Lab, Link
+from promises.record import Record, read
+
+from . import hung_disks, lost_etcd
+from .judge import Verdict, judge
+from .stage import Stage
+
+SCENARIOS: dict[str, Callable[[Stage], None]] = {
+    "etcd-without-backup": lost_etcd.without_a_backup,
+    "etcd-with-old-backup": lost_etcd.with_an_old_backup,
+    "etcd-rolled-back": lost_etcd.rolled_back,
+    "hung-disks": hung_disks.at_most_of_a_site,
+}
+
+FLEET = Fleet(workers=9, link=Link(), slow_quarter=False)
+
+
+def play(name: str, seed: int, folder: Path) -> Verdict:
+    """Plays one scenario, and leaves its record and its logs in the folder."""
+    record = Record(folder)
+    with Lab(FLEET, keep=folder / "logs") as lab:
+        stage = Stage(Cluster(lab, fallible_disks=True), record, random.Random(f"{name} {seed}"))
+        try:
+            SCENARIOS[name](stage)
+        except Exception:
+            record.note("breach", what=f"the scenario could not go on:\n{traceback.format_exc()}")
+    return judge(read(folder))

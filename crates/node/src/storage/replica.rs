@@ -1,0 +1,209 @@
+//! A worker's replica of the catalog: a [file](crate::catalog_file) that grows at its end, and is compacted when it has doubled.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
+
+use bytes::Bytes;
+use freewheel_model::Hash;
+use freewheel_protocol::{Backup, Input, Mark, ReplicaWrite, Writes};
+
+use super::{Folder, Shelf};
+use crate::catalog_file::{self, Extent};
+
+pub(super) const REPLICA: &str = "catalog";
+pub(super) const DRAFT: &str = "catalog.part";
+/// A file that has grown by less is not worth compacting.
+const SLACK_BYTES: u64 = 1 << 20;
+
+pub(super) struct Replica {
+    folder: PathBuf,
+    cluster: Hash,
+    extent: Option<Extent>,
+    is_failing: bool,
+}
+
+impl Folder {
+    pub fn replica_path(&self) -> PathBuf {
+        self.path().join(REPLICA)
+    }
+}
+
+impl Shelf {
+    pub async fn replicate(&self, write: ReplicaWrite) {
+        let Some(disk) = &self.disk else { return };
+        let written = disk.run(|disk| disk.replica.lock().unwrap().write(write, |bytes| disk.queue.allow_for(bytes)));
+        self.tell(written.await);
+    }
+}
+
+impl Replica {
+    /// One that cannot be read counts as none, and is copied from the store again.
+    pub fn open(folder: &Path, cluster: Hash) -> Self {
+        fs::remove_file(folder.join(DRAFT)).ok();
+        let path = folder.join(REPLICA);
+        let extent = catalog_file::scan(&path, |_| Ok(())).ok().flatten().filter(|extent| extent.cluster == cluster);
+        // Its last frame may have been written just before a kill, and never synced.
+        let extent = extent.filter(|_| File::open(&path).and_then(|file| file.sync_all()).is_ok());
+        Self { folder: folder.into(), cluster, extent, is_failing: false }
+    }
+
+    pub fn news(&self) -> Input {
+        Input::Replicated { mark: self.extent.map(|it| it.mark).unwrap_or_default(), has_failed: self.is_failing }
+    }
+
+    /// `allow_for` is told of any great number of bytes that this takes.
+    fn write(&mut self, write: ReplicaWrite, allow_for: impl Fn(u64)) -> Input {
+        let written = match write {
+            ReplicaWrite::Append(writes, mark) => self.append(&writes, mark).map(|extent| {
+                if extent.bytes > 2 * extent.first_bytes + SLACK_BYTES {
+                    allow_for(3 * extent.bytes);
+                    self.compact_or_put_off(extent);
+                }
+            }),
+            ReplicaWrite::Draft { writes, is_first } => {
+                self.draft(is_first).and_then(|mut draft| draft.write_all(&catalog_file::frame(&writes, None)))
+            }
+            ReplicaWrite::Replace(writes, mark) => self.draft(false).and_then(|draft| {
+                allow_for(2 * draft.metadata()?.len());
+                self.replace(draft, &writes, mark)
+            }),
+        };
+        if let Err(error) = &written {
+            fs::remove_file(self.folder.join(DRAFT)).ok();
+            if !self.is_failing {
+                tracing::warn!("cannot keep a replica of the catalog in {}: {error}", self.folder.display());
+            }
+        }
+        self.is_failing = written.is_err();
+        self.news()
+    }
+
+    fn append(&mut self, writes: &Writes, mark: Mark) -> io::Result<Extent> {
+        let (path, frame) = (self.folder.join(REPLICA), catalog_file::frame(writes, Some(mark)));
+        let length = fs::metadata(&path).map_or(0, |file| file.len());
+        self.extent.take_if(|extent| length < extent.bytes);
+        let extent = self.extent.ok_or_else(|| io::Error::other("its file has been removed or cut short"))?;
+        let mut file = File::options().append(true).open(path)?;
+        if length > extent.bytes {
+            file.set_len(extent.bytes)?;
+        }
+        file.write_all(&frame)?;
+        file.sync_all()?;
+        Ok(*self.extent.insert(Extent { mark, bytes: extent.bytes + frame.len() as u64, ..extent }))
+    }
+
+    fn draft(&self, is_new: bool) -> io::Result<File> {
+        let path = self.folder.join(DRAFT);
+        if !is_new {
+            return File::options().append(true).open(path);
+        }
+        let mut draft = File::create(path)?;
+        catalog_file::write_title(&mut draft, self.cluster).map(|()| draft)
+    }
+
+    fn replace(&mut self, mut draft: File, writes: &Writes, mark: Mark) -> io::Result<()> {
+        draft.write_all(&catalog_file::frame(writes, Some(mark)))?;
+        draft.sync_all()?;
+        let extent = catalog_file::scan(&self.folder.join(DRAFT), |_| Ok(()))?;
+        let extent = extent.ok_or_else(|| io::Error::other("what was written cannot be read back"))?;
+        fs::rename(self.folder.join(DRAFT), self.folder.join(REPLICA))?;
+        let synced = File::open(&self.folder).and_then(|folder| folder.sync_all());
+        self.extent = synced.is_ok().then_some(extent);
+        synced
+    }
+
+    /// A disk without room for a second file may still have room for the first to grow.
+    fn compact_or_put_off(&mut self, extent: Extent) {
+        if self.compact(extent).is_err() {
+            fs::remove_file(self.folder.join(DRAFT)).ok();
+            self.extent.iter_mut().for_each(|extent| extent.first_bytes = extent.bytes);
+        }
+    }
+
+    /// Keeps the last write of each entry. It reads the file twice, so as to hold only the keys in memory.
+    fn compact(&mut self, extent: Extent) -> io::Result<()> {
+        let (path, mut last) = (self.folder.join(REPLICA), Backup::default());
+        let places = || (0_u64..).map(|place| Bytes::copy_from_slice(&place.to_le_bytes()));
+        let mut place = places();
+        let found = catalog_file::scan(&path, |writes| {
+            last.apply(
+                writes.into_iter().zip(&mut place).map(|((key, value), at)| (key, value.and(Some(at)))).collect(),
+            );
+            Ok(())
+        })?;
+        if found.is_none_or(|found| found.mark != extent.mark) {
+            self.extent = None;
+            return Err(io::Error::other("its file has rotted"));
+        }
+        let (mut draft, mut place) = (self.draft(true)?, places());
+        catalog_file::scan(&path, |mut writes| {
+            writes.retain(|(key, _)| last.entries.get(key) == place.next().as_ref());
+            if writes.is_empty() { Ok(()) } else { draft.write_all(&catalog_file::frame(&writes, None)) }
+        })?;
+        self.replace(draft, &Vec::new(), extent.mark)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CLUSTER: Hash = Hash([7; 32]);
+
+    fn mark(version: u64) -> Mark {
+        serde_json::from_value(serde_json::json!({ "version": version, "token": 1 })).unwrap()
+    }
+
+    fn writes(version: u64, bytes: usize) -> Writes {
+        let put = (format!("catalog/{}/{}", version % 3, version % 11), Some(vec![version as u8; bytes].into()));
+        let deleted =
+            if version.is_multiple_of(17) { "catalog/1/".into() } else { format!("catalog/0/{}", version % 7) };
+        vec![(deleted, None), put]
+    }
+
+    fn begun(folder: &Path) -> Replica {
+        let mut replica = Replica::open(folder, CLUSTER);
+        replica.write(ReplicaWrite::Draft { writes: Vec::new(), is_first: true }, drop);
+        replica.write(ReplicaWrite::Replace(Vec::new(), mark(1)), drop);
+        replica
+    }
+
+    fn read(folder: &Path) -> Option<Backup> {
+        catalog_file::read(&folder.join(REPLICA), |_| true).unwrap()
+    }
+
+    #[test]
+    fn it_stays_small_and_exact_however_much_is_written_over() {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut replica, mut truth) = (begun(folder.path()), Backup { cluster: CLUSTER, ..Backup::default() });
+        for version in 2..200 {
+            replica.write(ReplicaWrite::Append(writes(version, 30_000), mark(version)), drop);
+            truth.apply(writes(version, 30_000));
+            assert!(fs::metadata(folder.path().join(REPLICA)).unwrap().len() < 3 << 20);
+        }
+        assert!(read(folder.path()) == Some(truth));
+    }
+
+    #[test]
+    fn one_that_is_torn_or_has_rotted_anywhere_goes_on_from_an_earlier_version() {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut replica, path) = (begun(folder.path()), folder.path().join(REPLICA));
+        (2..5).for_each(|version| _ = replica.write(ReplicaWrite::Append(writes(version, 9), mark(version)), drop));
+        let (whole, truth) = (fs::read(&path).unwrap(), read(folder.path()));
+        for at in (replica.extent.unwrap().first_bytes as usize..whole.len()).step_by(7) {
+            let mut rotten = whole.clone();
+            rotten[at] ^= 4;
+            for damaged in [&whole[..at], &rotten] {
+                fs::write(&path, damaged).unwrap();
+                let mut replica = Replica::open(folder.path(), CLUSTER);
+                let version = replica.extent.unwrap().mark.version;
+                assert!(version < 4);
+                (version + 1..5).for_each(|it| _ = replica.write(ReplicaWrite::Append(writes(it, 9), mark(it)), drop));
+                assert!(read(folder.path()) == truth);
+            }
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! The operator's part in a restore.
+
+use std::time::Duration;
+
+use freewheel_model::Hash;
+
+use super::{Backup, Offer, PAUSE, Plan, RestoredStore, Source, Stage, Summary, Survey, put_all, read};
+use crate::{Change, Lineage, Numbers, Tombstone, Transaction, Writes, catalog::json, keys};
+
+/// A worker that writes nothing of its replica for this long has stopped, and all begins again.
+const STALL: Duration = Duration::from_secs(30);
+
+pub struct Restore<'a, S> {
+    pub store: &'a S,
+    /// Random.
+    pub token: u64,
+    /// The cluster that the store says it is of.
+    pub cluster: Option<Hash>,
+    pub backup: Option<&'a Backup>,
+    /// How long to wait for the next worker, while some have not offered.
+    pub wait: Duration,
+    pub accepts_loss: bool,
+    /// What the driver wants written as it begins, to keep workers out, and as it ends, to let this cluster's in.
+    pub closing: Writes,
+    pub opening: &'a dyn Fn(Hash) -> Writes,
+    /// Is told how many workers have offered, and how many are expected.
+    pub progress: &'a dyn Fn(usize, Option<usize>),
+}
+
+/// Why a restore has not been made. The catalog in the store is as it was, unless it was `Superseded`.
+#[derive(Debug)]
+pub enum Obstacle {
+    /// The backup is not of the cluster whose models the store has, or of that of any worker.
+    OtherCluster,
+    NoCopy,
+    MayLose(Box<Survey>),
+    /// Another run of the command has begun.
+    Superseded,
+}
+
+impl<S: RestoredStore> Restore<'_, S> {
+    pub async fn run(self) -> Result<Survey, Obstacle> {
+        let found = read(self.store, &[keys::RESTORE_PLAN, keys::MODELS]).await;
+        let (former, token) = (Plan::among(&found).map(|(plan, _)| plan), self.token);
+        let cluster = self.cluster.or(former.and_then(|plan| plan.cluster));
+        // A worker with an empty folder founds a cluster in an empty store. That one has nothing to lose.
+        let occupant = cluster.filter(|_| found.iter().any(|entry| entry.key.starts_with(keys::MODELS)));
+        let wanted = self.backup.map(|backup| backup.cluster).or(occupant);
+        if occupant.is_some() && occupant != wanted {
+            return Err(Obstacle::OtherCluster);
+        }
+        let mut plan = Plan { token, cluster, stage: Stage::Gathering };
+        self.replace(former.map(|plan| plan.token), plan, self.closing.clone()).await?;
+        loop {
+            self.amend(plan, deletions(&[keys::OFFERS])).await?;
+            let survey = self.gather(plan, wanted).await?;
+            if !survey.is_whole() && !self.accepts_loss {
+                return Err(Obstacle::MayLose(survey.into()));
+            }
+            plan.cluster = Some(survey.cluster);
+            if self.fill(plan, &survey).await? {
+                return self.finish(plan, &survey).await.map(|()| survey);
+            }
+        }
+    }
+
+    /// Until all have offered, or no more are coming.
+    async fn gather(&self, plan: Plan, wanted: Option<Hash>) -> Result<Survey, Obstacle> {
+        let (mut count, mut waited) = (0, Duration::ZERO);
+        let backup = self.backup.and_then(Backup::summary).map(|copy| (Source::Backup, copy));
+        loop {
+            let entries = read(self.store, &[keys::OFFERS, keys::LINEAGE, keys::NUMBERS]).await;
+            let offers = entries.iter().filter(|entry| entry.key.starts_with(keys::OFFERS));
+            let offers: Vec<Offer> = offers.filter_map(|entry| serde_json::from_slice(&entry.value).ok()).collect();
+            waited = if offers.len() > count { Duration::ZERO } else { waited + PAUSE };
+            count = offers.len();
+
+            let labelled = || offers.iter().filter(|offer| offer.cluster.is_some());
+            let eldest = labelled().max_by_key(|offer| offer.heard.version).and_then(|offer| offer.cluster);
+            let cluster = wanted.or(eldest).or(plan.cluster);
+            let are_strangers = eldest.is_some() && labelled().all(|offer| offer.cluster != cluster);
+            let stored = crate::Catalog::decode(&entries).ok().filter(|_| plan.cluster == cluster);
+            let stored = stored.and_then(Summary::of).map(|copy| (Source::Store, copy));
+            let copies = backup.iter().cloned().chain(stored).collect();
+            let survey = cluster.and_then(|cluster| Survey::of(cluster, offers, copies));
+            (self.progress)(count, survey.as_ref().and_then(Survey::expected));
+            // An old copy may have a short roster, so those that it lacks are waited for.
+            let is_final = survey.as_ref().is_some_and(|survey| survey.have_all_offered() && survey.is_recent());
+            let may_be_an_upstart = wanted.is_none() && cluster == plan.cluster;
+            if (is_final && !may_be_an_upstart) || waited >= self.wait {
+                return if are_strangers { Err(Obstacle::OtherCluster) } else { survey.ok_or(Obstacle::NoCopy) };
+            }
+            self.store.sleep(PAUSE).await;
+        }
+    }
+
+    /// Returns whether the store has the best copy now.
+    async fn fill(&self, plan: Plan, survey: &Survey) -> Result<bool, Obstacle> {
+        let worker = match (&survey.source, self.backup) {
+            (Source::Replica(worker), _) => worker,
+            (Source::Backup, Some(backup)) => {
+                let revision = self.amend(plan, deletions(&[keys::CATALOG])).await?;
+                return backup.upload(self.store, revision).await.map(|()| true).ok_or(Obstacle::Superseded);
+            }
+            _ => return Ok(true),
+        };
+        let stage = Stage::Uploading(worker.id, survey.best.lineage.mark());
+        self.amend(Plan { stage, ..plan }, deletions(&[keys::CATALOG])).await?;
+        let (mut progress, mut waited) = (None, Duration::ZERO);
+        while waited < STALL {
+            self.store.sleep(PAUSE).await;
+            let entries = read(self.store, &[keys::RESTORE_PROGRESS, keys::LINEAGE]).await;
+            if entries.iter().any(|entry| entry.key == keys::LINEAGE) {
+                return Ok(true);
+            }
+            let latest = entries.first().map(|entry| entry.revision);
+            waited = if std::mem::replace(&mut progress, latest) == latest { waited + PAUSE } else { Duration::ZERO };
+        }
+        tracing::warn!("{} has stopped writing its replica, so the workers are asked again", worker.machine);
+        Ok(false)
+    }
+
+    /// Leaves the store as after a stop of the whole cluster, at which those that have not offered were forgotten.
+    async fn finish(&self, plan: Plan, survey: &Survey) -> Result<(), Obstacle> {
+        let revision = self.amend(plan, deletions(&[keys::WORKERS, keys::SITES, keys::SEATS])).await?;
+        let roster = survey.offers.iter().map(|offer| (keys::worker(offer.worker.id), json(&offer.worker)));
+        let seats = survey.best.numbers.sites.iter().map(|(name, site)| (keys::lead_seat(name), json(&site.lead)));
+        put_all(self.store, revision, roster.chain(seats).collect()).await.ok_or(Obstacle::Superseded)?;
+
+        let lineage = Lineage::after_a_restore(survey.latest(), self.token);
+        let mut writes = (self.opening)(survey.cluster);
+        writes.extend([(keys::LINEAGE.into(), Some(json(&lineage))), (keys::OFFERS.into(), None)]);
+        if !survey.is_beyond_doubt() {
+            // Every disk accepts the new lineage, so none could show later that these numbers were put to use.
+            let numbers = Numbers { open: Vec::new(), doubts: Vec::new(), ..Numbers::clone(&survey.best.numbers) };
+            let forgotten = Tombstone::Change { version: lineage.confirmations() };
+            writes.push((keys::NUMBERS.into(), Some(json(&numbers))));
+            writes.push((keys::tombstone(Change::Forgotten.digest()), Some(json(&forgotten))));
+        }
+        self.amend(Plan { stage: Stage::Done, ..plan }, writes).await.map(drop)
+    }
+
+    async fn amend(&self, plan: Plan, writes: Writes) -> Result<u64, Obstacle> {
+        self.replace(Some(self.token), plan, writes).await
+    }
+
+    /// Writes a plan over that of the run with the `former` token, together with these writes. Returns its revision.
+    async fn replace(&self, former: Option<u64>, plan: Plan, mut writes: Writes) -> Result<u64, Obstacle> {
+        writes.push((keys::RESTORE_PLAN.into(), Some(json(&plan))));
+        let mut write = Transaction { writes, ..Transaction::default() };
+        loop {
+            let (found, revision) = Plan::among(&read(self.store, &[keys::RESTORE_PLAN]).await).unzip();
+            if plan.stage == Stage::Done && found == Some(plan) {
+                return Ok(revision.unwrap_or(0));
+            } else if ![former, Some(self.token)].contains(&found.map(|found| found.token)) {
+                return Err(Obstacle::Superseded);
+            }
+            write.guard = Some((keys::RESTORE_PLAN.into(), revision.unwrap_or(0)));
+            match self.store.transact(&write).await {
+                Some(outcome) if outcome.held => return Ok(outcome.revision),
+                _ => self.store.sleep(PAUSE).await,
+            }
+        }
+    }
+}
+
+fn deletions(prefixes: &[&str]) -> Writes {
+    prefixes.iter().map(|&prefix| (prefix.into(), None)).collect()
+}

@@ -1,0 +1,45 @@
+//! A worker's part in a restore, which it plays before it registers. It changes nothing on its disk.
+
+use freewheel_model::Hash;
+use serde::{Deserialize, Serialize};
+
+use super::{Backup, PAUSE, Plan, RestoredStore, Stage, Summary, read};
+use crate::{Mark, Registration, Transaction, catalog::json, keys};
+
+/// What one worker's disk knows of the catalog.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Offer {
+    pub worker: Registration,
+    /// By its folder's label.
+    pub cluster: Option<Hash>,
+    /// The end of its lineage.
+    pub heard: Mark,
+    pub replica: Option<Summary>,
+}
+
+/// Returns once no restore is under way. `read_replica` is called only if that is chosen.
+pub async fn take_part<F: Future<Output = Option<Backup>>>(
+    store: &impl RestoredStore,
+    offer: &Offer,
+    read_replica: impl Fn() -> F,
+) {
+    let (key, value, mut uploaded_for) = (keys::offer(offer.worker.id), json(offer), None);
+    let own_turn = offer.replica.as_ref().map(|replica| Stage::Uploading(offer.worker.id, replica.lineage.mark()));
+    loop {
+        let entries = read(store, &[keys::RESTORE_PLAN, &key]).await;
+        let Some((plan, revision)) = Plan::among(&entries).filter(|(plan, _)| plan.stage != Stage::Done) else {
+            return;
+        };
+        if !entries.iter().any(|entry| entry.key == key && entry.value == value) {
+            let (guard, writes) = ((keys::RESTORE_PLAN.into(), revision), vec![(key.clone(), Some(value.clone()))]);
+            store.transact(&Transaction { guard: Some(guard), writes, ..Transaction::default() }).await;
+        } else if Some(plan.stage) == own_turn
+            && uploaded_for.replace(revision) != Some(revision)
+            && let Some(replica) = read_replica().await.filter(|replica| replica.summary() == offer.replica)
+        {
+            tracing::info!("writing this worker's replica of the catalog to etcd");
+            replica.upload(store, revision).await;
+        }
+        store.sleep(2 * PAUSE).await;
+    }
+}

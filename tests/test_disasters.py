@@ -1,0 +1,45 @@
+"""A slice of `bench/disasters`, and that its judge can find fault."""
+
+import pytest
+
+from disaster import judge, play
+
+
+@pytest.mark.parametrize("scenario", ["etcd-with-old-backup", "hung-disks"])
+def test_no_promise_is_broken(scenario, tmp_path):
+    assert not play(scenario, 0, tmp_path).breaches
+
+
+def job(number, key, snapshot):
+    return {"kind": "job", "id": number, "key": key, "state": "converged", "snapshot": snapshot}
+
+
+SOUND = [
+    job(1, "kept", 2),
+    {"kind": "fetched", "id": 1, "digest": "a", "residual": 1e-9},
+    job(3, "gone", 4),
+    {"kind": "deleting", "id": 3},
+    {"kind": "deleted", "id": 3},
+    {"kind": "files", "names": ["2-0-a", "4-0-b"]},
+    {"kind": "files", "names": ["2-0-a"]},
+]
+
+
+@pytest.mark.parametrize(
+    "line, listed, breach",
+    [
+        (job(1, "kept", 2), [1], None),
+        (job(1, "kept", 2), [1, 3], "has come back"),
+        (job(5, "lost", 6), [1], "is gone"),
+        (job(1, "kept", 7), [1], "had converged"),
+        (job(3, "another", 4), [1], "has meant"),
+        ({"kind": "fetched", "id": 1, "digest": "b", "residual": 1e-9}, [1], "has changed"),
+        ({"kind": "fetched", "id": 1, "digest": "a", "residual": float("nan")}, [1], "has a residual"),
+        ({"kind": "files", "names": []}, [1], "on no disk"),
+        ({"kind": "timed", "what": "restored", "took": 301, "limit": 300}, [1], "only after"),
+    ],
+)
+def test_the_judge_finds_each_kind_of_breach(line, listed, breach):
+    lines = [*SOUND, line, {"kind": "audit", "jobs": listed, "models": []}, {"kind": "verified", "id": 1}]
+    found = judge([line | {"at": at} for at, line in enumerate(lines)]).breaches
+    assert (found and all(breach in it for it in found)) if breach else not found
