@@ -43,7 +43,7 @@ def test_a_restore_needs_no_backup_and_refuses_what_would_do_harm(cluster, tmp_p
     kept, deleted, backup = solve(cluster), solve(cluster), tmp_path / "monday"
     assert cluster.run("backup", backup).json()["jobs"] == 2
     assert "is answering" in refusal(cluster.run("restore", backup), BAD_INPUT)
-    cluster.run("delete", deleted).json()
+    cluster.run("delete", "--job", deleted).json()
     lose_etcd(cluster)
 
     whole = backup.read_bytes()
@@ -93,7 +93,7 @@ def test_a_worker_that_slept_through_a_restore_stops_and_then_joins(cluster):
     try:
         lose_etcd(cluster)
         assert "did not start" in cluster.run("restore", "--wait", 3).json()["warning"]
-        cluster.run("delete", job).json()
+        cluster.run("delete", "--job", job).json()
     finally:
         plan.write_text(whole)
         cluster.kill("worker2", signal.SIGCONT)

@@ -62,7 +62,7 @@ class Stage:
 
     def delete(self, job: Any, *options: object, site: int = 0) -> None:
         self.record.note("deleting", id=job["id"])
-        self.run("delete", job["id"], *options, site=site)
+        self.run("delete", "--job", job["id"], *options, site=site)
         self.record.note("deleted", id=job["id"])
 
     def _told(self, job: Any) -> Any:
