@@ -1,5 +1,6 @@
 """What the users solve. Each model finds the residual of a night's heads by NumPy, which shares no code with the solver."""
 
+import subprocess
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -7,6 +8,7 @@ from pathlib import Path
 import numpy as np
 
 from basin import Basin
+from lab.build import program
 from province import Province
 from province_store import write
 
@@ -38,6 +40,7 @@ def province(name: str, seed: int, blocks: int, folder: Path) -> Model:
     """In Zarr, with a store for each night's stresses."""
     side = 64
     write(Province(side, seed), folder / f"{name}.zarr")
+    subprocess.run([program("freewheel"), "seal", folder / f"{name}.zarr"], check=True, capture_output=True)
     for night in range(NIGHTS):
         write(Province(side, seed, night), folder / f"{name}-{night}.zarr", only_stresses=True)
 

@@ -333,6 +333,8 @@ pub struct SiteView {
     pub reachable: bool,
     /// It has been out of reach for so long that its jobs are paused, and its models may be loaded elsewhere.
     pub absent: bool,
+    /// Why it cannot store anything, if that has lasted for some seconds. New models then go to the other sites.
+    pub trouble: Option<String>,
     pub workers: u32,
     pub threads: u32,
     pub machines: u32,

@@ -62,6 +62,13 @@ impl Client {
         }
     }
 
+    /// Whether one of these sites can no longer store anything, while some other can.
+    pub(super) async fn has_sickened(&self, shares: &[SiteShare]) -> Result<bool> {
+        let (sick, well): (Vec<_>, Vec<_>) =
+            self.cluster().await?.sites.into_iter().partition(|it| it.trouble.is_some());
+        Ok(well.iter().any(can_store) && sick.iter().any(|site| shares.iter().any(|share| share.name == site.name)))
+    }
+
     /// The sites that can keep two copies, each with a share that matches its speed, and how many threads they have.
     /// A small model gets one site: the coordinator's, if it can, where its snapshots need no crossing either.
     ///
@@ -79,6 +86,10 @@ impl Client {
                 continue;
             }
             sites.retain(can_store);
+            // If all have trouble, the load is refused with what that is.
+            if sites.iter().any(|site| site.trouble.is_none()) {
+                sites.retain(|site| site.trouble.is_none());
+            }
             if is_small {
                 sites.sort_by_key(|site| site.lead != coordinator);
                 sites.truncate(1);

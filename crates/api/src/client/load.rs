@@ -82,9 +82,13 @@ impl Client {
         let mut restarts = None;
         loop {
             let (cutting, is_new) = self.cutting(name, source.unknowns(), cut).await?;
+            let sites = cutting.sites.clone();
             match self.load_as_cut(name, source.clone(), cutting, is_new, follows, progress).await {
                 // An earlier try at this very load may have been stored meanwhile, cut to suit other speeds.
                 Err(error) if is_new && error.kind == ErrorKind::Conflict => {
+                    self.begin_again(&mut restarts, error).await?
+                }
+                Err(error) if is_new && error.kind == ErrorKind::Storage && self.has_sickened(&sites).await? => {
                     self.begin_again(&mut restarts, error).await?
                 }
                 outcome => return outcome,

@@ -31,6 +31,9 @@ pub struct Site {
     pub reachable: bool,
     /// It has been out of reach for so long that its jobs are paused, and its models may be loaded elsewhere.
     pub absent: bool,
+    /// Why it cannot store anything, if that has lasted for some seconds. New models then go to the other sites.
+    #[serde(default)]
+    pub trouble: Option<String>,
     pub workers: u32,
     /// The sum of its workers' threads.
     #[serde(default)]
@@ -201,6 +204,7 @@ impl From<SiteView> for Site {
             lead,
             reachable,
             absent,
+            trouble: view.trouble,
             workers,
             threads,
             machines,

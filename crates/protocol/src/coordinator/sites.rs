@@ -35,7 +35,8 @@ pub(super) struct Site {
     pub state: Option<Arc<SiteState>>,
     pub reachable: bool,
     pub is_absent: bool,
-    is_stuck: bool,
+    /// Why, if it is.
+    stuck: Option<String>,
     pub round_trip: Duration,
     progress: Option<Arc<[Progress]>>,
     /// `None` if it is not waited for.
@@ -64,16 +65,17 @@ impl Sites {
             if reachable {
                 last.heard_at = now;
             }
-            if state.as_ref().is_none_or(|state| storage_trouble(name, state, copies).is_none()) {
+            let trouble = state.as_ref().and_then(|state| storage_trouble(name, state, copies));
+            if trouble.is_none() {
                 last.stored_at = now;
             }
-            let (is_absent, is_stuck) = (now >= last.heard_at + ABSENCE, now >= last.stored_at + LASTING_TROUBLE);
+            let (is_absent, stuck) =
+                (now >= last.heard_at + ABSENCE, trouble.filter(|_| now >= last.stored_at + LASTING_TROUBLE));
             let is_about_to_report = now < last.heard_at + REPORTING && !post.is_silent(now, lead.worker, 1);
             let report = heard.and_then(|heard| heard.site_witnessed.as_ref());
             let witnessed = (reachable || is_about_to_report).then(|| report.map(|it| it.synced).unwrap_or_default());
             let (lead, replicated) = (lead.worker, report.and_then(|it| it.replicated));
-            let site =
-                Site { lead, state, reachable, is_absent, is_stuck, round_trip, progress, witnessed, replicated };
+            let site = Site { lead, state, reachable, is_absent, stuck, round_trip, progress, witnessed, replicated };
             (name.clone(), site)
         });
         Self(sites.collect())
@@ -200,7 +202,7 @@ impl Sites {
 
     /// Whether such trouble has lasted, so that no job on this layout can end as things stand.
     pub fn are_stuck(&self, layout: &Layout) -> bool {
-        layout.sites.iter().any(|site| self.0.get(site).is_some_and(|site| site.is_stuck))
+        layout.sites.iter().any(|site| self.0.get(site).is_some_and(|site| site.stuck.is_some()))
     }
 
     /// A block that is lost for good counts as short of copies only while it `is_missed`.
@@ -221,6 +223,7 @@ impl Sites {
                 lead,
                 reachable,
                 absent: site.is_absent,
+                trouble: site.stuck.clone(),
                 workers,
                 threads,
                 machines,

@@ -158,7 +158,9 @@ impl Lead {
             // Of a pair one will do where there are other sites, since the other may not then start alone.
             _ => 1,
         };
-        Witnessing { awaited: on_well_disks, secured: on_awaited_disks.min(counts[enough - 1]) }
+        // A lone machine may be a bystander already, and not have read the roster that says so.
+        let awaited = if enrolled > 1 { on_well_disks } else { on_awaited_disks };
+        Witnessing { awaited, secured: on_awaited_disks.min(counts[enough - 1]) }
     }
 
     /// Whether most of the machines on the roster are present, or one of a pair if there is no other site.
