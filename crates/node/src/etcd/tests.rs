@@ -112,6 +112,7 @@ async fn etcd_behaves_as_the_store_that_the_simulator_uses() {
         let value = if step == 60 { Some(large.clone()) } else { values[step % 3].clone() };
         let transaction = |base| Transaction {
             may_lag: false,
+            page: None,
             guard: Some((key(3), if guard == 0 { 0 } else { guard + base })),
             writes: vec![(key(5), value.clone()), ("step".into(), Some(step.to_string().into()))],
             reads: vec!["step".into(), "k/".into()],

@@ -119,6 +119,7 @@ pub fn launch(
         })
     });
     driver.lock().unwrap().compute.resize(config.threads)?;
+    services.shelf.announce_replica();
     thread.runtime.spawn(drive(driver, inbox, commands.1));
     thread.runtime.spawn(services.shelf.clone().keep_history());
     let (probe, alarm) = (services.shelf.clone().probe(), commands.0.clone());

@@ -81,7 +81,6 @@ impl Shelf {
         let disk = Arc::new(Disk::open(folder)?);
         let (sound, unreadable) = disk.scrub()?;
         let held = Mutex::new(sound.into_iter().map(|name| (name, Place::Disk(disk.clone()))).collect());
-        worker.send(disk.replica.lock().unwrap().news()).ok();
         let shelf = Self { held, disk: Some(disk), history, ..Self::in_memory(worker) };
         unreadable.into_iter().for_each(|name| shelf.doubt(name, Trust::None));
         Ok(shelf)

@@ -32,6 +32,11 @@ impl Folder {
 }
 
 impl Shelf {
+    /// Tells a worker that is starting how far its replica goes.
+    pub fn announce_replica(&self) {
+        self.disk.iter().for_each(|disk| self.tell(disk.replica.lock().unwrap().news()));
+    }
+
     pub async fn replicate(&self, write: ReplicaWrite) {
         let Some(disk) = &self.disk else { return };
         let written = disk.run(|disk| disk.replica.lock().unwrap().write(write, |bytes| disk.queue.allow_for(bytes)));
@@ -50,7 +55,7 @@ impl Replica {
         Self { folder: folder.into(), cluster, extent, is_failing: false }
     }
 
-    pub fn news(&self) -> Input {
+    fn news(&self) -> Input {
         Input::Replicated { mark: self.extent.map(|it| it.mark).unwrap_or_default(), has_failed: self.is_failing }
     }
 
