@@ -2,7 +2,7 @@
 
 use freewheel_iteration::{PART, Step};
 
-use super::task::{Computed, Done, Task};
+use super::task::{Computed, Done, Stepped, Task};
 
 /// What a [`Task`] turned out to be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,9 +24,9 @@ impl Task {
         let computed = self.run();
         let effort = match &*computed.1 {
             Done::Made(..) => Effort::Make,
-            Done::Stepped(_, Step::Swept { .. }, _) => Effort::Sweep,
-            Done::Stepped(.., updates) if updates.iter().any(|update| update.channel.is_live()) => Effort::Sweep,
-            Done::Stepped(.., updates) if updates.iter().any(|update| update.channel == PART) => Effort::SetUp,
+            Done::Stepped(Stepped { step: Step::Swept { .. }, .. }) => Effort::Sweep,
+            Done::Stepped(it) if it.updates.iter().any(|update| update.channel.is_live()) => Effort::Sweep,
+            Done::Stepped(it) if it.updates.iter().any(|update| update.channel == PART) => Effort::SetUp,
             Done::Froze(..) | Done::Held(..) => Effort::Freeze,
             Done::Tallied(..) => Effort::Tally,
             _ => Effort::Other,

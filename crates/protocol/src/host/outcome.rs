@@ -26,7 +26,8 @@ impl Host {
         let task = self.computing.swap_remove(at.expect("the task was outstanding"));
         let (Computing { since, track, culprit, .. }, unit) = (task, ticket.unit.filter(|_| !self.is_orphan(&task)));
         let (took, index) = (now.saturating_sub(since), unit.map(|unit| unit.index));
-        tracing::debug!(target: "timeline", seconds = took.as_secs_f64(), unit = index, "{}", done.describe(unit));
+        let (seconds, (residual, discord)) = (took.as_secs_f64(), done.norms().unzip());
+        tracing::debug!(target: "timeline", seconds, unit = index, residual, discord, "{}", done.describe(unit));
         self.steps += u64::from(matches!(*done, Done::Stepped(..)) && unit.is_some_and(|unit| unit.block().is_some()));
         let share_s = took.as_secs_f64() / self.threads as f64;
         for (&id, troupe) in &mut self.troupes {
@@ -85,16 +86,13 @@ impl Troupe {
                 unreachable!("the host takes these in")
             }
             Done::Begun(begun) => resident.handle_begun(*begun, mailbox),
-            Done::Stepped(unit, step, updates) => {
-                resident.unit = Some(unit);
-                resident.handle_step(step, took, updates, mailbox);
-            }
+            Done::Stepped(stepped) => resident.handle_step(stepped, took, mailbox),
             Done::Gauged(unit, flows_squared) => {
-                resident.unit = Some(unit);
+                resident.take_back(unit);
                 resident.handle_flows(flows_squared);
             }
             Done::Froze(unit, frozen, snapshot) => {
-                resident.unit = Some(unit);
+                resident.take_back(unit);
                 resident.handle_frozen(snapshot, Held::Vector(frozen), mailbox);
             }
             Done::Held(held, snapshot) => resident.handle_frozen(snapshot, held, mailbox),

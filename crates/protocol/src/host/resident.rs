@@ -15,7 +15,7 @@ use super::{
     cut::Cut,
     prediction::LastStep,
     rounds::Rounds,
-    task::{Begun, Inputs, Work},
+    task::{Begun, Inputs, Stepped, Work},
 };
 use crate::{
     BlockView, RunId, SetupId, SnapshotNumber, Time, TrackId,
@@ -54,6 +54,9 @@ pub(super) struct Resident {
     pub has_just_swept: bool,
     /// What its news since that sweep [adds to its residual](Unit::disturbance), once it has been weighed.
     disturbance: OnceCell<Option<f64>>,
+    /// What its unit last said of that. Every choice of a task asks every resident, and the unit is seldom in the cache.
+    readiness: OnceCell<Readiness>,
+    own_rows: usize,
     rhs_squared: f64,
     /// Its outer flows when they were last gauged, and its residual then. Both are `b` at first, as for heads of zero.
     scale_squared: f64,
@@ -98,6 +101,8 @@ impl Resident {
             turn: 0,
             has_just_swept: false,
             disturbance: OnceCell::new(),
+            readiness: OnceCell::new(),
+            own_rows: 0,
             rhs_squared: 0.0,
             scale_squared: 0.0,
             gauged_at_squared: 0.0,
@@ -133,7 +138,9 @@ impl Resident {
     pub fn handle_begun(&mut self, begun: Begun, mailbox: &mut Mailbox) {
         // The other units cannot take back what they made of its first vectors.
         let is_again = self.progress.run == begun.run;
-        (self.unit, self.equations, self.rhs_squared) = (Some(begun.unit), begun.equations, begun.rhs_squared);
+        self.take_back(begun.unit);
+        self.own_rows = begun.equations.as_ref().map_or(0, |equations| equations.patch.own_rows());
+        (self.equations, self.rhs_squared) = (begun.equations, begun.rhs_squared);
         (self.inputs, self.aside, self.progress) = (begun.inputs, begun.aside, Progress::of(begun.run));
         self.progress.is_abandoned = is_again;
         self.progress.mutuality = self.equations.as_ref().map(|it| Mutuality::of(&it.patch)).unwrap_or_default();
@@ -144,19 +151,28 @@ impl Resident {
         mailbox.mark_unread(self.id);
     }
 
+    /// From a task.
+    pub fn take_back(&mut self, unit: Box<Deferred>) {
+        (self.unit, self.readiness) = (Some(unit), OnceCell::new());
+    }
+
     pub fn read_letters(&mut self, mailbox: &mut Mailbox, ample: Ample) {
-        let has_done_its_part = self.has_done_its_part(ample);
+        let need = self.need(ample);
         let Some(unit) = &mut self.unit else { return };
         for letter in mailbox.take_unread(self.id).filter(|letter| letter.stamp.setup == self.setup) {
             let Lane::Update(channel) = letter.lane else { continue };
             if letter.stamp.occasion == self.progress.run.0 || matches!(channel, Channel::Setup(_)) {
                 self.rounds.handle_letter(letter.from, channel, letter.stamp.rounds);
                 unit.receive(Update { peer: letter.from, channel, payload: letter.payload.clone() });
-                self.disturbance.take();
+                self.readiness.take();
+                // More news seldom undoes a disturbance, so it is not weighed again.
+                if need != Need::Disturbed {
+                    self.disturbance.take();
+                }
             }
             self.progress.is_abandoned |= letter.stamp.occasion > self.progress.run.0;
         }
-        if has_done_its_part {
+        if need != Need::Unfinished {
             self.disturbance.get_or_init(|| unit.disturbance());
         }
     }
@@ -165,6 +181,7 @@ impl Resident {
     pub fn seek_accord(&mut self, snapshot: SnapshotNumber) -> bool {
         let Some(unit) = &mut self.unit else { return self.accorded == Some(snapshot) };
         let is_ready = unit.seek_accord(snapshot.0);
+        self.readiness.take();
         self.accorded = (is_ready && self.id.block().is_none()).then_some(snapshot);
         is_ready
     }
@@ -177,24 +194,21 @@ impl Resident {
     }
 
     pub fn readiness(&self) -> Readiness {
-        self.unit.as_ref().filter(|_| !self.progress.unsuited).map_or(Readiness::Blocked, |unit| unit.readiness())
+        let unit = self.unit.as_ref().filter(|_| !self.progress.unsuited);
+        unit.map_or(Readiness::Blocked, |unit| *self.readiness.get_or_init(|| unit.readiness()))
     }
 
     pub fn has_done_its_part(&self, ample: Ample) -> bool {
-        self.has_just_swept && self.progress.estimate_squared() < ample.residual_squared * self.rows()
+        self.has_just_swept && self.progress.estimate_squared() < ample.residual_squared * self.own_rows as f64
     }
 
     pub fn need(&self, ample: Ample) -> Need {
         match self.disturbance.get() {
             _ if !self.has_done_its_part(ample) => Need::Unfinished,
-            Some(&Some(squared)) if squared < ample.disturbance_squared * self.rows() => Need::Calm,
+            Some(&Some(squared)) if squared < ample.disturbance_squared * self.own_rows as f64 => Need::Calm,
             Some(Some(_)) => Need::Disturbed,
             _ => Need::Unknown,
         }
-    }
-
-    fn rows(&self) -> f64 {
-        self.equations.as_ref().map_or(0.0, |equations| equations.patch.own_rows() as f64)
     }
 
     /// On its host's `turn`-th step, which it shares among so many `units`.
@@ -219,7 +233,9 @@ impl Resident {
         self.gauged_at_squared = self.progress.residual_squared;
     }
 
-    pub fn handle_step(&mut self, step: Step, took: Duration, updates: Vec<Update>, mailbox: &mut Mailbox) {
+    pub fn handle_step(&mut self, stepped: Stepped, took: Duration, mailbox: &mut Mailbox) {
+        let Stepped { unit, step, updates, discord_squared } = stepped;
+        self.take_back(unit);
         self.has_just_swept = matches!(step, Step::Swept { .. }) && self.id.block().is_some();
         updates.iter().for_each(|update| self.rounds.handle_update(update.peer, update.channel));
         // The upper tiers pass news on in steps that are only half a cycle, too.
@@ -239,7 +255,7 @@ impl Resident {
                 (progress.blocks, progress.rhs_squared, progress.scale_squared) =
                     (1, self.rhs_squared, self.scale_squared);
                 (progress.residual_squared, progress.sweep_s) = (residual_squared, took.as_secs_f64());
-                progress.discord_squared = self.unit.as_ref().map_or(0.0, |unit| unit.discord());
+                progress.discord_squared = discord_squared;
                 progress.sweeps += 1;
             }
             Step::Unsuited => self.progress.unsuited = true,

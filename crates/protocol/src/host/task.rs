@@ -49,7 +49,7 @@ pub(super) enum Done {
     Made(Make, Option<(BlobName, Bytes)>),
     Checked(BlobName, Option<Arc<Patch>>),
     Begun(Box<Begun>),
-    Stepped(Box<Deferred>, Step, Vec<Update>),
+    Stepped(Stepped),
     Gauged(Box<Deferred>, f64),
     Froze(Box<Deferred>, Frozen, SnapshotNumber),
     Held(Held, SnapshotNumber),
@@ -111,6 +111,14 @@ pub(super) struct Begun {
     pub rhs_squared: f64,
 }
 
+pub(super) struct Stepped {
+    pub unit: Box<Deferred>,
+    pub step: Step,
+    pub updates: Vec<Update>,
+    /// After a sweep.
+    pub discord_squared: f64,
+}
+
 impl Task {
     pub fn run(self) -> Computed {
         Computed(
@@ -129,7 +137,8 @@ impl Task {
                 Work::Step(mut unit) => {
                     let mut updates = Vec::new();
                     let step = unit.step(&mut updates);
-                    Done::Stepped(unit, step, updates)
+                    let discord_squared = if matches!(step, Step::Swept { .. }) { unit.discord() } else { 0.0 };
+                    Done::Stepped(Stepped { unit, step, updates, discord_squared })
                 }
                 Work::GaugeFlows(mut unit, equations) => {
                     let flows_squared = equations.outer_flows_squared(&unit.values());
@@ -157,6 +166,14 @@ impl Computed {
 }
 
 impl Done {
+    /// The norms of the residual and of the discord that a sweep has left.
+    pub fn norms(&self) -> Option<(f32, f32)> {
+        let Self::Stepped(Stepped { step: Step::Swept { residual_squared }, discord_squared, .. }) = self else {
+            return None;
+        };
+        Some((residual_squared.sqrt() as f32, discord_squared.sqrt() as f32))
+    }
+
     /// For `bench/timeline`, which counts the tasks that read alike together.
     pub fn describe(&self, unit: Option<UnitId>) -> String {
         let tier = unit.map_or(0, |unit| unit.tier);
@@ -164,7 +181,7 @@ impl Done {
             Self::Made(make, _) => format!("made dataset {}", make.dataset),
             Self::Checked(..) => "checked".into(),
             Self::Begun(_) => "began".into(),
-            Self::Stepped(_, Step::Swept { .. }, _) => format!("swept tier {tier}"),
+            Self::Stepped(Stepped { step: Step::Swept { .. }, .. }) => format!("swept tier {tier}"),
             Self::Stepped(..) => format!("prepared tier {tier}"),
             Self::Gauged(..) => "gauged the flows".into(),
             Self::Froze(.., snapshot) | Self::Held(_, snapshot) => format!("froze {snapshot}"),

@@ -86,9 +86,10 @@ impl Mailbox {
     }
 
     pub fn take_unread(&mut self, to: UnitId) -> impl Iterator<Item = &Letter> {
-        let letters = self.letters.get(&to);
-        let unread = self.unread.remove(&to).unwrap_or_default();
-        unread.into_iter().filter_map(move |key| Some(&letters?.get(&key)?.letter))
+        let unread = self.unread.remove(&to).and_then(|keys| Some((keys, self.letters.get(&to)?)));
+        unread
+            .into_iter()
+            .flat_map(|(keys, letters)| keys.into_iter().filter_map(|key| Some(&letters.get(&key)?.letter)))
     }
 
     pub fn mark_unread(&mut self, to: UnitId) {
