@@ -114,6 +114,11 @@ The build was `1c942570`, on seed 27108503, which has 1,991,834,518 active cells
 So a cut costs 2.6 s, and the machine a fifth. The last snapshot took 4 to 9% of the compute. The load took 29 s, and memory peaked at 257 bytes a cell.
 The warm night again waited long for its first sweep, although the median worker had begun within 0.3 s. We did not trace that.
 
+## 6. Why are there 37 sweeps, where 200 blocks take 21?
+
+Fifty million cells on one machine take 21 sweeps, and so do rehearsals under four tiers. **Question:** is it a few hard places among 8,000 blocks, or the pace of the upper tiers? Is the idle seventh
+a wait for the worker's lock? And what does a warm night wait for? Each sweep now logs its residual. The first needs all 8,000 blocks, and the others these machines' threads and tunnels.
+
 ## What ten seconds would take
 
 At the rate of run 3, 41 quick machines have about 1,300 ns of a core for each cell, after the tunnels. They spend:
