@@ -127,8 +127,10 @@ impl ComputePool {
         self.outstanding -= 1;
     }
 
-    pub fn queue(&self, task: Task) {
-        self.lanes[usize::from(task.0.is_express)].work.send(Work::Task(task)).ok();
+    /// Returns what wakes a thread for it.
+    pub fn queue(&self, task: Task) -> impl FnOnce() + Send + use<> {
+        let lane = self.lanes[usize::from(task.0.is_express)].work.clone();
+        move || drop(lane.send(Work::Task(task)))
     }
 
     /// A probe gives way to a task at once, and then reports nothing.

@@ -99,7 +99,7 @@ pub fn launch(
                 return mail.send(Command::Collect(finished)).ok().and(None);
             }
             let _sockets = runtime.enter();
-            driver.upgrade()?.lock().ok()?.hand_in(finished, is_express)
+            locked(&*driver.upgrade()?, |driver| driver.hand_in(finished, is_express))
         };
         Mutex::new(Driver {
             worker: Worker::new(config.clone(), services.shelf.holdings(), Lineage::clone(&services.shelf.lineage())),
@@ -110,6 +110,7 @@ pub fn launch(
             compute: ComputePool::new(Arc::new(hand_in), Arc::clone(&threads)),
             instruments,
             left: Vec::new(),
+            wakes: Vec::new(),
             alarm: None,
             replies: HashMap::new(),
             requests_made: 0,
@@ -147,6 +148,8 @@ struct Driver {
     instruments: Option<Instruments>,
     /// Outputs that a computing thread has left for the protocol's.
     left: Vec<Output>,
+    /// A thread that is woken may take its waker's processor, so these are called once the lock is free.
+    wakes: Vec<Box<dyn FnOnce() + Send>>,
     /// When the protocol's thread will wake by itself, unless it has been called already.
     alarm: Option<Instant>,
     replies: HashMap<RequestId, oneshot::Sender<Result<Reply, Refusal>>>,
@@ -156,12 +159,19 @@ struct Driver {
     chores: tokio::sync::watch::Sender<Arc<[Chore]>>,
 }
 
+fn locked<T>(driver: &Mutex<Driver>, work: impl FnOnce(&mut Driver) -> T) -> T {
+    let mut driver = driver.lock().unwrap();
+    let (result, wakes) = (work(&mut driver), std::mem::take(&mut driver.wakes));
+    drop(driver);
+    wakes.into_iter().for_each(|wake| wake());
+    result
+}
+
 async fn drive(driver: Arc<Mutex<Driver>>, mut inbox: Inbox, mut commands: mpsc::UnboundedReceiver<Command>) {
     let (mut gauge, mut lookout) = (Gauge::new(), Lookout::new());
     let (mut input, mut command) = (None, None);
     loop {
-        let wake = {
-            let driver = &mut *driver.lock().unwrap();
+        let wake = locked(&driver, |driver| {
             // Before any input, or a blob that the worker has deleted could still pass for saved.
             std::mem::take(&mut driver.left).into_iter().for_each(|output| driver.carry_out(output));
             input.take().into_iter().for_each(|input| driver.handle(input));
@@ -175,11 +185,9 @@ async fn drive(driver: Arc<Mutex<Driver>>, mut inbox: Inbox, mut commands: mpsc:
             while let Ok(command) = commands.try_recv() {
                 driver.obey(command);
             }
-            if driver.has_failed() {
-                return;
-            }
-            driver.poll(&mut gauge, &mut lookout)
-        };
+            (!driver.has_failed()).then(|| driver.poll(&mut gauge, &mut lookout))
+        });
+        let Some(wake) = wake else { return };
         if wake > Instant::now() {
             tokio::select! {
                 Some(frame) = inbox.frames.recv() => input = Some(frame),
@@ -291,10 +299,13 @@ impl Driver {
         }
         let services = self.services.clone();
         match output {
-            Output::Send { to, frame } => services.transport.iter().for_each(|it| it.send(to, frame.clone())),
+            Output::Send { to, frame } => {
+                let queued = services.transport.as_ref().map(|it| it.send(to, frame));
+                self.wakes.push(Box::new(|| drop(queued)));
+            }
             Output::Compute(task) => {
                 self.compute.note_begun();
-                self.compute.queue(task);
+                self.wakes.push(Box::new(self.compute.queue(task)));
             }
             // The shelf itself tells the worker how these end.
             Output::Save { name, bytes, mirror } => detach(async move { services.save(name, bytes, mirror).await }),

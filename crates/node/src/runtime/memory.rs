@@ -26,8 +26,10 @@ use super::allowance::make_room_for;
 
 /// Up to this size a block is taken without a look at the limits.
 const SMALL_BYTES: usize = 512 << 10;
-/// Up to this size, blocks are so many that threads would queue for one heap.
-const TINY_BYTES: usize = 16 << 10;
+/// Up to this size, blocks are so many that threads would queue for one heap. Frames and letters are among them.
+const TINY_BYTES: usize = 128 << 10;
+/// The one heap grows by this much at a time, since no thread can touch a new page of it meanwhile.
+const GROWTH_BYTES: libc::c_int = 64 << 20;
 /// Large blocks are kept four times as long.
 const KEEP_FREED_MS: libc::c_long = 5000;
 
@@ -134,7 +136,9 @@ pub(super) fn be_thrifty() {
             mi_collect(true);
             mi_option_set(mi_option_purge_delay, 0);
             #[cfg(all(target_os = "linux", target_env = "gnu"))]
-            for (option, value) in [(libc::M_TRIM_THRESHOLD, 128 << 10), (libc::M_MMAP_MAX, 1 << 16)] {
+            for (option, value) in
+                [(libc::M_TRIM_THRESHOLD, 128 << 10), (libc::M_TOP_PAD, 128 << 10), (libc::M_MMAP_MAX, 1 << 16)]
+            {
                 libc::mallopt(option, value);
             }
         }
@@ -152,6 +156,7 @@ pub(super) fn keep_one_heap(is_crowded: bool) {
         if MANNER.compare_exchange(USUAL, manner, Relaxed, Relaxed).is_ok() {
             libc::mallopt(libc::M_MMAP_MAX, 0);
             libc::mallopt(libc::M_TRIM_THRESHOLD, -1);
+            libc::mallopt(libc::M_TOP_PAD, GROWTH_BYTES);
         }
     }
 }

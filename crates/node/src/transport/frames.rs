@@ -32,8 +32,17 @@ const REDIAL_GAP: Duration = Duration::from_millis(100);
 /// A peer that refused us will do so again until someone mends it.
 const REFUSED_GAP: Duration = Duration::from_secs(2);
 
+/// A frame that has its place in the queue. Dropping this wakes the thread that writes it.
+pub struct Queued(Arc<Outbox>);
+
+impl Drop for Queued {
+    fn drop(&mut self) {
+        self.0.filled.notify_one();
+    }
+}
+
 impl Transport {
-    pub fn send(self: &Arc<Self>, to: WorkerId, frame: Bytes) {
+    pub fn send(self: &Arc<Self>, to: WorkerId, frame: Bytes) -> Queued {
         let mut outboxes = self.outboxes.lock().unwrap();
         let outbox = outboxes.entry(to).or_insert_with(|| {
             let outbox = Arc::<Outbox>::default();
@@ -41,7 +50,7 @@ impl Transport {
             outbox
         });
         outbox.queue.lock().unwrap().push(Instant::now(), frame);
-        outbox.filled.notify_one();
+        Queued(outbox.clone())
     }
 
     /// Lives until the connection ends, and a little longer to keep the next one from following too soon.
