@@ -90,8 +90,9 @@ impl Troupe {
         residents.clone().for_each(|resident| progress.include(&resident.progress));
         progress.sweep_s = self.sweep().as_secs_f64() * self.share.stretch();
         let upper_units = residents.clone().filter(|it| it.id.block().is_none() && it.is_under_way(progress.run));
+        let unready = residents.clone().filter(|it| !it.is_set_up).filter_map(|it| it.id.block()).collect();
         let blocks = residents.filter_map(|resident| resident.view(now, progress.run)).collect();
-        RunPulse { progress, upper_units: upper_units.map(|it| it.id).collect(), blocks }
+        RunPulse { progress, upper_units: upper_units.map(|it| it.id).collect(), unready, blocks }
     }
 
     /// The first level of the reduction: the sum over this worker's blocks, once it has them all.

@@ -8,7 +8,7 @@ use std::{
 };
 
 use freewheel_certificate::Equations;
-use freewheel_iteration::{Channel, Claim, Deferred, Payload, Readiness, Step, Unit, UnitId, Update};
+use freewheel_iteration::{Channel, Claim, Deferred, PART, Payload, Readiness, Step, Unit, UnitId, Update};
 use freewheel_model::Trimmer;
 
 use super::{
@@ -51,6 +51,7 @@ pub(super) struct Resident {
     pub stepped_at: Time,
     /// Which of its host's steps was its last.
     pub turn: u64,
+    pub is_set_up: bool,
     pub has_just_swept: bool,
     /// What its news since that sweep [adds to its residual](Unit::disturbance), once it has been weighed.
     disturbance: OnceCell<Option<f64>>,
@@ -99,6 +100,7 @@ impl Resident {
             trimmer: Arc::default(),
             stepped_at: Time::ZERO,
             turn: 0,
+            is_set_up: false,
             has_just_swept: false,
             disturbance: OnceCell::new(),
             readiness: OnceCell::new(),
@@ -237,6 +239,7 @@ impl Resident {
         let Stepped { unit, step, updates, discord_squared } = stepped;
         self.take_back(unit);
         self.has_just_swept = matches!(step, Step::Swept { .. }) && self.id.block().is_some();
+        self.is_set_up |= self.has_just_swept || updates.iter().any(|update| update.channel == PART);
         updates.iter().for_each(|update| self.rounds.handle_update(update.peer, update.channel));
         // The upper tiers pass news on in steps that are only half a cycle, too.
         if (self.has_just_swept || self.id.block().is_none()) && self.rounds.handle_step(self.has_just_swept) {

@@ -27,6 +27,7 @@ impl Lead {
             self.direct_cast(cast, &orders.tracks[track], orders, post, plan, &mut moves);
         }
         self.casts = casts;
+        self.relief.givers.clear();
         let Moves { count: moved @ 1.., left } = moves else { return };
         if left.is_some_and(|host| self.lateness.stragglers.contains(&host)) {
             self.lateness.handle_move();
@@ -49,7 +50,8 @@ impl Lead {
         let is_new = |planned: &Orders| !planned.works().any(|it| it.running && it.run.run == work.run.run);
         let is_free = !work.running || self.planned.as_deref().is_some_and(is_new);
         let is_leaving = self.members.usable_profile(host).is_none();
-        is_free || is_leaving || self.lateness.stragglers.contains(&host) || self.is_stranded(host, post)
+        let is_late = self.lateness.stragglers.contains(&host) || self.relief.givers.contains(&host);
+        is_free || is_leaving || is_late || self.is_stranded(host, post)
     }
 
     /// Moves each unit to its home once it may and that has its rows.

@@ -24,6 +24,7 @@ mod plan;
 mod planning;
 mod quarantine;
 mod release;
+mod relief;
 mod repair;
 mod replicas;
 mod room;
@@ -57,6 +58,7 @@ use plan::Requests;
 pub(crate) use quarantine::Ailment;
 use quarantine::Quarantine;
 use release::Handover;
+use relief::Relief;
 use way_out::WayOut;
 pub(crate) use witnesses::have_all_witnessed;
 
@@ -99,6 +101,7 @@ pub(crate) struct Lead {
     plan_is_stale: bool,
     next_plan: Time,
     lateness: Lateness,
+    relief: Relief,
     quarantine: Quarantine,
     abdication: Abdication,
     bulletin: Option<Arc<Bulletin>>,
@@ -153,6 +156,7 @@ impl Lead {
             plan_is_stale: true,
             next_plan: now,
             lateness: Lateness::default(),
+            relief: Relief::default(),
             quarantine,
             abdication: Abdication::new(former.is_none()),
             bulletin: None,

@@ -110,7 +110,7 @@ impl Lead {
     }
 }
 
-fn holders(census: &Census, rows: DatasetId) -> impl Fn(UnitId) -> Vec<WorkerId> + Copy {
+pub(super) fn holders(census: &Census, rows: DatasetId) -> impl Fn(UnitId) -> Vec<WorkerId> + Copy {
     move |unit| {
         let copies = unit.block().map(|block| census.versions(rows, block));
         copies.into_iter().flatten().map(|&(_, holder)| holder).collect()
@@ -120,9 +120,11 @@ fn holders(census: &Census, rows: DatasetId) -> impl Fn(UnitId) -> Vec<WorkerId>
 pub(super) fn candidates<'a>(members: &'a Members, lead: WorkerId) -> Vec<Candidate<'a>> {
     // How much of one thread's time the lead has for units and copies: with a few workers most, and with hundreds none.
     let spare = 0.8 / (1.0 + (members.alive.len() as f64 / 50.0).powi(2));
+    // Its other threads wait for the lock while it plans and relays.
+    let unhindered = 1.0 - 0.01 * members.alive.len().saturating_sub(4).min(15) as f64;
     let candidate = |(id, profile): (WorkerId, &'a Profile)| {
         let threads = f64::from(profile.threads.get());
-        let speed = profile.speed * if id == lead { threads - 1.0 + spare } else { threads };
+        let speed = profile.speed * if id == lead { (threads - 1.0) * unhindered + spare } else { threads };
         Candidate { id, machine: &profile.machine, speed, threads, can_store: profile.trouble.is_none() }
     };
     members.fit().map(candidate).collect()

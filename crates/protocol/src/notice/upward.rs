@@ -224,6 +224,8 @@ pub(crate) struct RunPulse {
     pub progress: Progress,
     /// Its middle blocks and tops that have completed a cycle in this run.
     pub upper_units: Vec<UnitId>,
+    /// Its blocks that have neither swept nor made their part of the coarse matrix, in the order in which they will.
+    pub unready: Vec<BlockId>,
     /// These go no further than the lead, unless a client asks.
     pub blocks: Vec<BlockView>,
 }

@@ -6,13 +6,15 @@ use freewheel_iteration::UnitId;
 
 use super::{
     Candidate, Placement,
-    loads::{Loads, least},
+    loads::{Load, Loads, least},
 };
 use crate::{WorkerId, lead::lateness::SLACK};
 
 /// A block moves only to a worker that would then sweep in this share of the time that its old one took.
 const WORTH_MOVING: f64 = 0.9;
 const NEARLY_EVEN: f64 = 1.2;
+/// The same, where the paces have just been measured.
+const EVEN_BY_PACE: f64 = 1.05;
 
 /// Limits on the length of a giver's sweep.
 struct Limits {
@@ -48,6 +50,27 @@ impl Placement {
         let givers = (0..loads.len()).filter(|giver| !takers.is_empty() && !takers.contains(giver)).collect();
         let limits = Limits { good_enough: even, worth_copying: even };
         self.shift(&mut loads, givers, &takers, limits, &holders) || has_relieved || !upper_units.is_empty()
+    }
+
+    /// Relieves the hosts that take `least_excess_s` longer than the mean over their blocks, and returns those. Each one's speed
+    /// is in blocks a second, with whatever else it has to do. A block goes only to one of its `takers`.
+    pub fn relieve(
+        &mut self,
+        hosts: &[Candidate],
+        least_excess_s: f64,
+        takers: impl Fn(UnitId) -> Vec<WorkerId>,
+    ) -> Vec<WorkerId> {
+        let hosts = Vec::from_iter(hosts.iter().map(|&host| Candidate { speed: host.speed * self.grain, ..host }));
+        let blocks = self.units.iter().take_while(|(unit, _)| unit.block().is_some());
+        let mut loads = Loads::new(&hosts, self.grain).bearing(blocks);
+        let sum = |of: fn(&Load) -> f64| loads.iter().map(of).sum::<f64>();
+        let even = sum(|load| load.speed * load.sweep_with(0.0)) / sum(|load| load.speed);
+        let (late, others): (Vec<_>, Vec<_>) =
+            (0..loads.len()).partition(|&at| loads[at].sweep_with(0.0) > even + least_excess_s);
+        let before = Vec::from_iter(late.iter().map(|&at| (at, loads[at].units.len())));
+        let limits = Limits { good_enough: EVEN_BY_PACE * even, worth_copying: f64::INFINITY };
+        self.shift(&mut loads, late, &others, limits, takers);
+        before.into_iter().filter(|&(at, units)| loads[at].units.len() < units).map(|(at, _)| loads[at].id).collect()
     }
 
     /// Moves one block after another from the slowest of the givers, until that is good enough or nothing helps.
