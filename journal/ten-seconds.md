@@ -119,6 +119,24 @@ The warm night again waited long for its first sweep, although the median worker
 Fifty million cells on one machine take 21 sweeps, and so do rehearsals under four tiers. **Question:** is it a few hard places among 8,000 blocks, or the pace of the upper tiers? Is the idle seventh
 a wait for the worker's lock? And what does a warm night wait for? Each sweep now logs its residual. The first needs all 8,000 blocks, and the others these machines' threads and tunnels.
 
+The build was `cf76650f` with that logging, on seed 27109501. The answers were not recomputed.
+
+| | Cold | Warm | Cold, set-up kept |
+| --- | --- | --- | --- |
+| Seconds; mean sweeps | 39.7; 34 | 21.8; 28 | 24.6; 36 |
+| Sweeps of the slowest machine's blocks; of the quickest's | 22; 52 | 18; 46 | 22; 55 |
+| Until the first sweep; the median machine was ready at | 18.2; 8.2 | 4.4; 2.0 | 2.0 |
+| From the call to the answer; a block's freeze, ms | 4.5; 46 | 4.0; 32 | 2.7; 11 |
+
+**It is neither. The job needs 22 sweeps of every block, as on one machine, and ends when the slowest machine has made them.** From the tenth sweep on, nine tenths of the squared residual lay in 100 to 500 blocks
+of one or two machines, and the median block was two digits better. Those machines are not the throttled ones, and are others in each job. Their hosts give them less, and one was also the lead.
+Set-up and the snapshot wait for their own slowest in the same way. The worker's lock was held for half of all time, and its threads together waited 0.8 s a second for it.
+
+## 7. Does relieving the slowest machines pay?
+
+A lead now [moves blocks by measured pace](slowest-machines.md), and threads are woken outside the lock. **Question:** does that bring each phase near the mean machine's time, or do successors cost
+what they gain? And can the upper tiers cycle less often? Only a fleet this large has both the scatter and the four tiers.
+
 ## What ten seconds would take
 
 At the rate of run 3, 41 quick machines have about 1,300 ns of a core for each cell, after the tunnels. They spend:
