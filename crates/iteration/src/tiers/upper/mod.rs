@@ -38,7 +38,9 @@ use crate::{Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update, chan
 
 /// A cycle is urgent once this part of the children have news.
 const URGENT_NEWS: f64 = 0.1;
-/// But the middle blocks over blocks are so many that they would take a fifth of the fleet. One of them is urgent so many
+/// Middle blocks speak several times a round, and a unit over them would then never rest.
+const URGENT_NEWS_OF_MIDDLES: f64 = 0.5;
+/// The middle blocks over blocks are so many that they would take a fifth of the fleet. One of them is urgent so many
 /// times while each of its children speaks once...
 const CYCLES_A_ROUND: f64 = 4.0;
 /// ...and once for so many of its parent's answers.
@@ -226,8 +228,9 @@ impl UpperUnit {
         }
         if self.run.descent.is_none() || !is_midway && (is_settling || is_news) {
             let is_answered = (children[0].unit.tier > 0).then(|| others.iter().any(|other| other.run.is_fresh));
-            let is_worth_telling = self.run.turnover.hear(children.iter().map(|child| child.run.is_fresh), is_answered)
-                || others.iter().any(|other| other.run.revisions_out.has_unsent());
+            let is_worth_telling =
+                self.run.turnover.hear(children.iter().map(|child| child.run.is_fresh), self.is_top, is_answered)
+                    || others.iter().any(|other| other.run.revisions_out.has_unsent());
             let (share, residual_squared) = solver.descend(children.iter_mut().filter_map(Contact::take));
             // Only blocks speak at the pace of the iteration.
             if solver.children.is_nonlinear() && children[0].unit.tier == 0 && halves_cycles {
@@ -279,8 +282,10 @@ impl UpperUnit {
     fn is_urged(&self, news: usize, is_answered: bool) -> bool {
         let (children, others) = self.circle.contacts.split_at(self.children);
         let news = news as f64 / children.len() as f64;
-        if self.is_top || children[0].unit.tier > 0 {
-            return news >= URGENT_NEWS || is_answered && !self.is_top;
+        if children[0].unit.tier > 0 {
+            return news >= URGENT_NEWS_OF_MIDDLES || is_answered && !self.is_top;
+        } else if self.is_top {
+            return news >= URGENT_NEWS;
         }
         let answers = if is_answered { others[0].run.unused } else { 0 };
         news * CYCLES_A_ROUND + f64::from(answers) / ANSWERS_A_CYCLE >= 1.0

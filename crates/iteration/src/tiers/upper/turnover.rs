@@ -6,8 +6,9 @@
 
 /// All the children are told this many times while each of them speaks once...
 const TELLINGS_DOWN: usize = 4;
-/// ...and those above, so many.
-const TELLINGS_UP: usize = 8;
+/// ...a parent so many, and the other tops, whose news is stale enough as it is, so many.
+const TELLINGS_UP: usize = 4;
+const TELLINGS_ACROSS: usize = 8;
 /// Middle blocks speak several times a round, and their sum is a long message. So it goes up less often, or else in reply.
 const TELLINGS_OF_MIDDLES: usize = 2;
 
@@ -23,7 +24,12 @@ pub(super) struct Turnover {
 impl Turnover {
     /// Notes which children have news. Returns whether those above should now hear of it. Over middle blocks,
     /// `is_answered` says whether those above have spoken since the last cycle.
-    pub fn hear(&mut self, have_news: impl ExactSizeIterator<Item = bool>, is_answered: Option<bool>) -> bool {
+    pub fn hear(
+        &mut self,
+        have_news: impl ExactSizeIterator<Item = bool>,
+        is_top: bool,
+        is_answered: Option<bool>,
+    ) -> bool {
         self.unanswered.resize(have_news.len(), false);
         let mut news = 0;
         for (unanswered, _) in self.unanswered.iter_mut().zip(have_news).filter(|&(_, has_news)| has_news) {
@@ -31,7 +37,13 @@ impl Turnover {
         }
         self.untold_below += news;
         self.untold_above += news;
-        let tellings = if is_answered.is_some() { TELLINGS_OF_MIDDLES } else { TELLINGS_UP };
+        let tellings = if is_answered.is_some() {
+            TELLINGS_OF_MIDDLES
+        } else if is_top {
+            TELLINGS_ACROSS
+        } else {
+            TELLINGS_UP
+        };
         let is_enough = self.untold_above * tellings >= self.unanswered.len();
         let is_due = self.untold_above > 0 && (is_enough || is_answered == Some(true));
         self.untold_above *= usize::from(!is_due);
@@ -55,7 +67,7 @@ mod tests {
     fn one_lively_child_is_always_answered_and_the_others_are_told_now_and_then() {
         let (mut turnover, mut told, mut told_above) = (Turnover::default(), [0; 64], 0);
         for _ in 0..160 {
-            told_above += usize::from(turnover.hear((0..64).map(|child| child == 0), None));
+            told_above += usize::from(turnover.hear((0..64).map(|child| child == 0), true, None));
             told.iter_mut().zip(turnover.answer()).for_each(|(told, is_told)| *told += usize::from(is_told));
         }
         assert_eq!((told[0], told[1], told_above), (160, 10, 20));
