@@ -13,6 +13,7 @@ impl Tile {
     pub fn squared_outer_flows(&self, withdrawals: &Withdrawals, rhs: &[f64], heads: Option<&[f64]>) -> f64 {
         let (count, roles, first_points) = (self.columns.len(), &*self.roles, &*self.columns.first_points);
         let (mut points, mut gains, mut squares) = (first_points.to_vec(), vec![Rounded::default(); count], 0.0);
+        let (mut is_listed, mut listed) = (vec![false; rhs.len()], Vec::new());
         for layer in 0..self.layers {
             let (cells, table) = (self.layer(layer), self.table(layer));
             let is_own = |column: usize| {
@@ -21,6 +22,9 @@ impl Tile {
             let mut lose = |cell: u32, term: Term| {
                 let column = cell as usize - cells.start;
                 if is_own(column) {
+                    if !std::mem::replace(&mut is_listed[points[column] as usize], true) {
+                        listed.push(column);
+                    }
                     let extent = table.map_or(Extent::new(f64::NEG_INFINITY, 1.0), |table| table.extent(column));
                     gains[column] =
                         gains[column] - term.outer_loss(extent, heads.map_or(0.0, |it| it[points[column] as usize]));
@@ -48,14 +52,19 @@ impl Tile {
                 let free = cells.clone().filter(|&cell| roles[cell] >= Role::Linear as u8);
                 free.for_each(|cell| lose(cell as u32, stores.term(cell, table, cell - cells.start)));
             }
-            for ((point, gain), &role) in points.iter_mut().zip(&mut gains).zip(&roles[cells]) {
-                if role != Role::Inactive as u8 {
-                    squares +=
-                        rhs.get(*point as usize).map_or(0.0, |&b| (std::mem::take(gain) + b).least_size().powi(2));
-                    *point += 1;
-                }
+            for column in listed.drain(..) {
+                squares += (std::mem::take(&mut gains[column]) + rhs[points[column] as usize]).least_size().powi(2);
+            }
+            for (point, &role) in points.iter_mut().zip(&roles[cells]) {
+                *point += u32::from(role != Role::Inactive as u8);
             }
         }
-        squares
+        let mut sums = [0.0; 8];
+        for (rhs, is_listed) in rhs.chunks(8).zip(is_listed.chunks(8)) {
+            for ((sum, &b), &is_listed) in sums.iter_mut().zip(rhs).zip(is_listed) {
+                *sum += if is_listed { 0.0 } else { b * b };
+            }
+        }
+        squares + sums.iter().sum::<f64>()
     }
 }
