@@ -32,8 +32,10 @@ const SWEEPS_A_LOOK: f64 = 3.0;
 /// ...and acted on at most so often in a job, since only a run that is left alone can be seen to fail.
 const MOST_MOVES: u32 = 2;
 const SWEEPS_A_DIGIT: f64 = 2.0;
-/// A pace that stands out is partly chance, so only this power of its ratio to the median is expected to last.
+/// A slow pace is partly chance, so only this power of its ratio to the median is expected to last...
 const PERSISTENCE: f64 = 0.8;
+/// ...and this of a quick one, whose host must also set up what it takes.
+const PERSISTENCE_OF_TAKERS: f64 = 0.4;
 
 #[derive(Default)]
 pub(super) struct Relief {
@@ -86,7 +88,10 @@ impl Lead {
         let Outlook { paces, least_excess_s, movable } = self.relief.look(cast, &hosts)?;
 
         let usual = median(paces.values().copied())?;
-        let paced = |Host { worker, .. }: &Host<'_>| Some(usual * (paces.get(&worker.id)? / usual).powf(PERSISTENCE));
+        let paced = |host: &Host<'_>| {
+            let ratio = paces.get(&host.worker.id)? / usual;
+            Some(usual * ratio.powf(if ratio < 1.0 { PERSISTENCE } else { PERSISTENCE_OF_TAKERS }))
+        };
         let paced = Vec::from_iter(hosts.iter().filter_map(|it| Some(Candidate { speed: paced(it)?, ..it.worker })));
         let holders = holders(&self.census, run.rows);
         let takers = |unit| if movable.as_ref().is_none_or(|it| it.contains(&unit)) { holders(unit) } else { vec![] };

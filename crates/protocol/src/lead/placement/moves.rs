@@ -65,8 +65,8 @@ impl Placement {
         let mut loads = Loads::new(&hosts, self.grain).bearing(blocks);
         let sum = |of: fn(&Load) -> f64| loads.iter().map(of).sum::<f64>();
         let even = sum(|load| load.speed * load.sweep_with(0.0)) / sum(|load| load.speed);
-        let (late, others): (Vec<_>, Vec<_>) =
-            (0..loads.len()).partition(|&at| loads[at].sweep_with(0.0) > even + least_excess_s);
+        let (late, others): (Vec<_>, Vec<_>) = (0..loads.len())
+            .partition(|&at| loads[at].sweep_with(0.0) > (even + least_excess_s).max(NEARLY_EVEN * even));
         let before = Vec::from_iter(late.iter().map(|&at| (at, loads[at].units.len())));
         let limits = Limits { good_enough: EVEN_BY_PACE * even, worth_copying: f64::INFINITY };
         self.shift(&mut loads, late, &others, limits, takers);

@@ -10,6 +10,7 @@ mod newton;
 mod pauses;
 mod polishing;
 mod queue;
+mod relief;
 mod repair;
 mod runaways;
 mod sickness;
