@@ -1,4 +1,5 @@
 import collections
+import gc
 import json
 import os
 import signal
@@ -81,3 +82,11 @@ def connected(tmp_path_factory):
     """A small cluster, as the Python package sees it."""
     with LocalCluster(tmp_path_factory.mktemp("home")) as cluster:
         yield freewheel.connect(cluster.apis, cluster.authority.parent)
+
+
+@pytest.fixture
+def recwarn(recwarn):
+    """What earlier tests left open would otherwise be warned of whenever it is collected."""
+    gc.collect()
+    recwarn.clear()
+    return recwarn

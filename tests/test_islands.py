@@ -27,7 +27,7 @@ def still(active):
 def test_an_island_with_no_water_is_warned_of(physics, recwarn):
     active = np.ones((2, 24, 24), bool)
     layered.solve(still(active).assign(physics))
-    assert not recwarn
+    assert [str(warning) for warning in recwarn] == []
     active[:, 15] = False
     with pytest.warns(RuntimeWarning, match=r"in 384 of the active .* one group, .* layer 1, y 1280.0, x 0.0"):
         layered.solve(still(active).assign(physics))
