@@ -137,6 +137,19 @@ Set-up and the snapshot wait for their own slowest in the same way. The worker's
 A lead now [moves blocks by measured pace](slowest-machines.md), and threads are woken outside the lock. **Question:** does that bring each phase near the mean machine's time, or do successors cost
 what they gain? And can the upper tiers cycle less often? Only a fleet this large has both the scatter and the four tiers.
 
+The model was that of run 6, and the answers were not recomputed. The heap now grew by 64 MB at a time.
+
+| In this order | Seconds | Mean sweeps | Until the first sweep | Until the call |
+| --- | --- | --- | --- | --- |
+| Cold | 25.8 | 28.8 | 7.3 | 21.5 |
+| Warm | 16.5 | 23.6 | 3.0 | 12.9 |
+| Cold, set-up kept | 20.2 | 30.3 | 1.8 | 17.1 |
+| The same, with no further relief | 22.5 | 35.4 | 1.7 | 19.2 |
+| No relief, and the upper tiers cycling half as often | 18.0 | 30.3 | 2.1 | 15.0 |
+
+Set-up took 240 ms a block, for 375. How much of that is the heap's, and how much a luckier fleet, one run cannot tell. The last three rows differ by little more than the slowest machine's luck: in the fourth one ran at half speed throughout.
+But halving the cycles took the upper tiers from 1,047 thread-seconds to 457 and cost no sweeps, so it was kept. The waits for the lock fell only from 0.82 s a second to 0.70, and to 0.59 with fewer cycles.
+
 ## What ten seconds would take
 
 At the rate of run 3, 41 quick machines have about 1,300 ns of a core for each cell, after the tunnels. They spend:
