@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use freewheel_protocol::JobState;
 use futures::future::try_join;
 
-use super::{order, problem, see_certified, submit, tells_of};
+use super::{order, problem, submit, tells_of};
 use crate::{Client, Dice, Fleet, Node, Simulation, story::faults::storm};
 
 /// The seconds that a job takes on six machines, one of which turns slower after so many, and whether blocks were moved.
@@ -30,7 +31,8 @@ fn time(seed: u64, throttle: f64, after_s: f64, is_stormy: bool) -> (f64, bool) 
         simulation.sleep(Duration::from_secs(5)).await;
         let began = simulation.now();
         let work = async {
-            let job = see_certified(&client, submit(&client, &order("night", &basin)).await?).await?;
+            let job = client.see_through(submit(&client, &order("night", &basin)).await?).await?;
+            assert_eq!(job.state, JobState::Converged, "seed {seed}");
             let seconds = (simulation.now() - began).as_secs_f64();
             tell.send((seconds, tells_of(&job, "even out the load"))).expect("it is awaited");
             Ok(())
