@@ -53,7 +53,7 @@ def test_a_batch_keeps_only_its_wells_and_says_why_a_member_failed(connected):
 @pytest.mark.parametrize("physics", ["linear", "table"])
 def test_other_conductivities_give_the_very_equations_of_a_store_that_has_them(connected, tmp_path, physics):
     model, name = varied(physics), f"members-{physics}"
-    layered.simulate(write(model, tmp_path / "first.zarr"), connected, name=name)
+    (first,) = layered.simulate(write(model, tmp_path / "first.zarr"), connected, name=name)
     field = xr.DataArray(2.0 ** np.random.default_rng(1).integers(-1, 2, (60, 60)), {"y": model.y, "x": model.x})
     field.to_dataset(name="multiplier").to_zarr(tmp_path / "field.zarr", consolidated=False)
     by_zone = xr.where((model.layer == model.layer[1]) & model.y.isin(model.y[10:40]), 0.25, 1)
@@ -61,12 +61,13 @@ def test_other_conductivities_give_the_very_equations_of_a_store_that_has_them(c
         "zone": {"conductivity": [{"layer": 1, "row": (10, 40), "factor": 0.25}]},
         "field": {"conductivity": [{"field": str(tmp_path / "field.zarr"), "factor": 2}]},
     }
-    lines = series._run(name, {"scenarios": list(members.values())}, {"cluster": connected})
+    lines = series._run(name, {"scenarios": list(members.values())}, {"cluster": connected, "rtol": 1e-10})
     for line, factor in zip(lines, [by_zone, 2 * field], strict=True):
         scaled = model.assign({key: model[key] * factor for key in ("k", "k_vertical") if key in model})
         path = write(scaled, tmp_path / f"{line['name']}.zarr")
-        (loaded,) = layered.simulate(path, connected, name=f"{name}-{line['name']}")
-        assert line["certified"] and line["matrix_hash"] == loaded.certificate.matrix_hash
+        (loaded,) = layered.simulate(path, connected, name=f"{name}-{line['name']}", rtol=1e-10)
+        assert line["certified"] and line["model"] == first.job.json["model"]
+        np.testing.assert_allclose(connected.fetch(line["id"]), connected.fetch(loaded.job), atol=1e-7, rtol=0)
     with pytest.raises(BadInput, match="positive"):
         series.batch(name, {"none": {"conductivity": [{"factor": 0}]}}, observe=[{"unknown": 0}], cluster=connected)
 

@@ -246,7 +246,10 @@ def test_a_nights_wells_in_a_water_table_leave_its_model_as_it_was_loaded(cluste
 def test_a_conductivity_on_a_model_that_has_one_multiplies_both(cluster, name, tmp_path):
     load(cluster, name, write(valley(), tmp_path / "valley.zarr"))
     draw = write(field(2.0), tmp_path / "draw.zarr")
-    job = cluster.ask("POST", "/v1/jobs", {"model": name, "conductivity": [{"field": draw}]})
+    # An edit to the coefficients needs the other conductivities as a stored model.
+    asked = {"model": name, "conductivity": [{"field": draw}], "edits": [WELL | {"add_diagonal": 1}]}
+    edited = cluster.ask("GET", f"/v1/models/{cluster.ask('POST', '/v1/jobs', asked)['model']}")
+    job = {"model": edited["derivation"]["parent"]}
     assert heads(scenarios(cluster, job["model"], [{"conductivity": [{"factor": 3}]}])) == [true_head(valley(), 6)]
     write(field(5.0), draw)
     assert f"the multiplier of {draw} has changed" in refusal(*scenarios(cluster, job["model"], [TIMES_ONE]))

@@ -121,7 +121,7 @@ def test_stresses_that_do_not_fit_are_refused_by_name(connected, tmp_path):
     layered.simulate(write(model, tmp_path / "refusing.zarr"), connected)
     stresses = model[STRESSES]
     for wrong, complaint in [
-        (model.assign(general_head=model.general_head + 1), "the general_head beside these stresses"),
+        (model.assign(bottom=model.bottom - 1), "the bottom beside these stresses"),
         (stresses.assign(evaporation=1e-4), "not supported: the variables evaporation"),
         (stresses.drop_vars("recharge").assign_coords(model.coords), "the model has recharge, but"),
         (stresses.assign_coords(y=model.y + 1), "other coordinates"),

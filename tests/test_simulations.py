@@ -77,27 +77,7 @@ def test_steps_with_other_rows_agree_with_those_that_a_client_sends_and_only_kep
         )
     models = {it.id for it in connected.models() if it.name.startswith(name)}
     assert {job.id for job in connected.jobs() if job.json["model"] in models} == {state.job.id for state in states}
-    assert len(models) == {"lengths": 2, "boundaries": 3, "wells in a water table": 1}[change]
-
-
-def test_a_steps_model_that_has_outlived_its_job_goes_before_the_simulation_ends(connected, tmp_path):
-    model = transient([5, 15, 30, 50, 75])
-    model["recharge"] = model.recharge * model.time / 10
-    store = write(model, tmp_path / "orphans.zarr", encoding={"recharge": {"chunks": (60, 60, 1)}})
-    layered.seal(store)
-    shutil.move(store / "recharge/c/0/0/3", tmp_path / "chunk")
-    with pytest.raises(BadInput, match="step 3"):
-        layered.simulate(store, connected)
-    (stopped,) = [it for it in connected._run("simulations") if it["name"] == "orphans"]
-    # All that a coordinator has done if it dies between its two deletions.
-    (job,) = [job for job in connected.jobs() if job.id == stopped["certified"][1]]
-    connected.delete(job)
-    assert job.json["model"] in {it.id for it in connected.models()}
-
-    shutil.move(tmp_path / "chunk", store / "recharge/c/0/0/3")
-    with pytest.warns(match="deleted"):
-        layered.simulate(store, connected)
-    assert job.json["model"] not in {it.id for it in connected.models()}
+    assert len(models) == 1
 
 
 def test_bad_input_stops_a_simulation_at_its_step_and_it_goes_on_once_that_is_mended(connected, tmp_path):

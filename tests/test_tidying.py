@@ -357,23 +357,13 @@ def test_a_batch_from_the_last_job_does_not_take_its_own_member_for_that(cluster
     assert jobs[1]["from_job"] == jobs[0]["id"]
 
 
-def test_a_simulation_that_discards_deletes_a_model_whose_job_an_interrupted_run_had_deleted(cluster, name, tmp_path):
-    simulate = ["simulate", write(through([1, 3, 4], valley()), tmp_path / "days.zarr"), "--name", name]
-    first, longer, last = cluster.run(*simulate).lines
-    assert longer["model"] != first["model"] == last["model"]
-    for job in (first, longer):
-        cluster.ask("DELETE", f"/v1/jobs/{job['id']}")
-    cluster.run(*simulate, "--discard").json()
-    assert stored(cluster, name) == ({last["id"]}, {last["model"]})
-
-
 ENDLESS = ["--method", "gauss-seidel", "--rtol", 1e-30, "--status-share", 0]
 
 
 def test_a_members_model_that_has_outlived_its_job_goes_before_the_batch_ends(cluster, name, tmp_path):
     cluster.run("load", write(valley(), tmp_path / "valley.zarr"), "--name", name).json()
     origin = cluster.run("submit", name, "--wait").json()["id"]
-    members = [{"conductivity": [{"factor": factor}]} for factor in (2, 3)]
+    members = [{"edits": [WELL | {"add_diagonal": more}]} for more in (2, 3)]
     [batch] = scenarios(cluster, name, members, "--from-job", origin, *ENDLESS, "--detach")
 
     def read():
@@ -388,19 +378,21 @@ def test_a_members_model_that_has_outlived_its_job_goes_before_the_batch_ends(cl
     assert {orphan, kept} & stored(cluster, name)[1] == {kept}
 
 
-def test_a_model_is_not_deleted_from_under_a_simulation_whose_steps_are_on_other_models(cluster, name, tmp_path):
+def test_a_model_is_not_deleted_from_under_a_simulation(cluster, name, tmp_path):
     store = write(through(np.cumsum(range(1, 1000)), valley()), tmp_path / "years.zarr")
     cluster.run("simulate", store, "--name", name, "--keep-last", "--detach").json()
     model = cluster.ask("GET", f"/v1/models/{name}")["id"]
 
     def is_past_its_first_step():
         (simulation,) = [it for it in cluster.run("simulations").json() if it["name"] == name]
-        return simulation["certified"] and all(job["model"] != model for job in cluster.ask("GET", "/v1/jobs"))
+        return simulation["certified"] and simulation["certified"][0] not in stored(cluster, name)[0]
 
     wait_until(is_past_its_first_step, "the first step to be discarded")
     status, answer = cluster.persist("DELETE", f"/v1/models/{model}")
     assert status == 409 and b"cancel it first" in answer
     cluster.run("simulations", "--cancel", name).json()
+    for job in stored(cluster, name)[0]:
+        cluster.ask("DELETE", f"/v1/jobs/{job}")
     cluster.ask("DELETE", f"/v1/models/{model}")
 
 

@@ -156,6 +156,7 @@ impl Cluster {
                 };
                 Request::Submit(JobSpec {
                     replaces: None, inactive_wells: None,
+ departure: None,
                     key: "job".into(),
                     model: model.id,
                     rhs: Rhs::Model,

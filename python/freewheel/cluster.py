@@ -15,7 +15,7 @@ from .errors import BadInput, Error
 from .files import Matrix, Values, temporary_files
 from .inspection import Inspection
 from .progress import Descent
-from .records import UNENDED, Edit, Job, Model, Norm, Result, Shortfall, Vector, Zone, read
+from .records import UNENDED, Change, Edit, Job, Model, Norm, Result, Shortfall, Vector, Zone, read
 
 
 def connect(
@@ -77,6 +77,7 @@ class Cluster:
         night: int | None = None,
         stresses: str | os.PathLike[str] | None = None,
         edits: Sequence[Edit] = (),
+        changes: Sequence[Change] = (),
         key: str | None = None,
         time_limit_s: float | None = None,
         method: str | None = None,
@@ -90,8 +91,9 @@ class Cluster:
             x0: A starting guess, or an earlier job, whose result then never leaves the cluster. `"last"` is the model's
                 newest certified job.
             night: For a gallery model, take this night's right-hand side.
-            stresses: For a model from Zarr, take the recharge and the wells of this store, which the workers read.
+            stresses: For a model from Zarr, take the recharge, wells and boundaries of this store, which the workers read.
             edits: Small changes to the model, which the workers apply. See also `freewheel.series`.
+            changes: Changes to the variables of a model from Zarr. See docs/ensembles.md.
             key: Submitting again with the same key gives the same job.
             priority: Who starts first, and gets most of the processors. See docs/sharing.md.
             keep_last: Once it is certified, keep only so many results of this model's jobs that had this option.
@@ -112,6 +114,7 @@ class Cluster:
                 night=night,
                 stresses=stresses,
                 edits=files.json("edits", list(edits)) if edits else None,
+                changes=files.json("changes", list(changes)) if changes else None,
                 key=key,
                 time_limit=time_limit_s,
                 method=method,

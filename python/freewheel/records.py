@@ -1,5 +1,6 @@
 """Models, jobs and certificates, with the names that they have in the HTTP API."""
 
+import os
 from dataclasses import dataclass, field, fields
 from typing import TYPE_CHECKING, Any, Literal, Required, Self, TypedDict, TypeVar
 
@@ -37,6 +38,18 @@ class Edit(Zone, total=False):
     add_diagonal: float
     scale_couplings: float
     """Multiplies the entries that couple two unknowns of the zone, and keeps each row's sum."""
+
+
+class Change(Zone, total=False):
+    """One of `set`, `scale` and `add` to a variable of a layered model: a number, or the path of a Zarr store."""
+
+    variable: str
+    step: int | tuple[int, int]
+    system: str | int
+    well: str | int
+    set: float | str | os.PathLike[str]
+    scale: float | str | os.PathLike[str]
+    add: float | str | os.PathLike[str]
 
 
 class Capacity(Zone, total=False):

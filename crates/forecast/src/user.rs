@@ -58,6 +58,7 @@ pub fn forecast(scenario: &Scenario, mut report: impl FnMut(Value)) -> Result<()
             member: None,
             replaces: None,
             inactive_wells: None,
+            departure: None,
         })?;
         figures["night"] = night.into();
         user.say("a job has ended");

@@ -3,7 +3,7 @@
 use std::{fmt, sync::Arc};
 
 use bytes::Bytes;
-use freewheel_model::{BlockId, Patch, Pump, Slab, groundwater::Holding};
+use freewheel_model::{BlockId, Patch, Slab, groundwater::Holding};
 use serde::{Deserialize, Serialize};
 
 use crate::Survey;
@@ -97,8 +97,8 @@ impl Update {
 pub struct Start {
     /// A value for each stored row of the patch.
     pub rhs: Option<Slab<f64>>,
-    /// What is withdrawn from the patch's water tables, if that is not what it was stored with.
-    pub pumps: Option<Arc<[Pump]>>,
+    /// An aquifer's patch under this job's forcing, whose terms may be others than the block was made with.
+    pub patch: Option<Arc<Patch>>,
     /// A value for each own row. Neighbours may have a guess when this block has none, or one of another age.
     pub guess: Option<Slab<f64>>,
     /// The run is under way and this unit succeeds a lost one. So may some of its neighbours, or all of them.
@@ -144,9 +144,9 @@ pub trait Unit: Send {
     /// Starts a run, keeping set-up and forgetting all else. Precedes the first step. Only notes what to do.
     fn begin(&mut self, start: Start);
 
-    /// Offers a block, just before it begins, a patch that differs from its own only in what is withdrawn from the water tables.
+    /// Offers a block, just before it begins, a patch that differs from its own only in its terms and its stages.
     /// Returns whether it has taken that, and so keeps its set-up.
-    fn take_withdrawals(&mut self, _patch: &Arc<Patch>) -> bool {
+    fn take_terms(&mut self, _patch: &Arc<Patch>) -> bool {
         false
     }
 

@@ -73,8 +73,8 @@ fn nor_do_other_withdrawals_from_the_water_table() {
     rehearsal.begin(parts.rhs.clone(), |_| None);
     for ((member, patch), rhs) in rehearsal.members.values_mut().zip(&parts.patches).zip(&parts.rhs) {
         let well = (patch.ids.at(0) == parts.patches[0].ids.at(0)).then_some((0, Exchange::Wells, 1e4));
-        let pumps = Some(well.into_iter().chain(patch.pumps()).collect());
-        member.unit.begin(Start { rhs: Some(rhs.clone()), pumps, ..Start::default() });
+        let patch = Some(patch.loaded_with(&Vec::from_iter(well.into_iter().chain(patch.pumps()))).unwrap().into());
+        member.unit.begin(Start { rhs: Some(rhs.clone()), patch, ..Start::default() });
     }
     assert_eq!(rehearsal.solve(1e-6, 2.0).set_up_bytes, 0);
     assert!(rehearsal.values()[0][0] < before - 0.1);

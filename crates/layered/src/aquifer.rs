@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
-    sync::{Mutex, OnceLock, atomic::AtomicBool},
+    sync::{OnceLock, atomic::AtomicBool},
 };
 
 use freewheel_model::{
@@ -17,12 +17,13 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Axis, Dates, Reading,
     axis::{between, coordinate},
+    boundaries::KINDS,
     globe::Globe,
     invalid, memory,
     store::{Chunk, Field, Store, Variable, wide},
     times::Times,
     units,
-    variables::{OF_CELLS, check_mask, check_variables, is_of_the_aquifer, is_stress},
+    variables::{OF_CELLS, check_mask, check_variables, is_boundary, is_of_the_aquifer, is_stress},
     window::Cell,
 };
 
@@ -35,14 +36,12 @@ pub struct Aquifer {
     /// Present if `y` and `x` are in degrees.
     globe: Option<Globe>,
     pub(crate) times: Times,
-    /// The model's own store, if this one is a night's that [needs it](Self::borrow_strata).
+    /// The model's own store, if this one is a night's that [needs it](Self::with_strata_of).
     pub(crate) strata: Option<Store>,
     pub(crate) has_read_strata: AtomicBool,
     /// Once one has been asked for. It is empty if the wells have none.
     pub(crate) well_names: OnceLock<Vec<String>>,
     pub(crate) formulation: Formulation,
-    /// Of the other stores that have been read for its sake: the fields that multiply its conductivities.
-    pub(crate) fields_read: Mutex<Vec<Reading>>,
 }
 
 /// All that it takes to cut a model.
@@ -52,8 +51,6 @@ pub struct Summary {
     /// The end of each step. A steady model has none.
     pub times: Vec<f64>,
     pub dates: Option<Dates>,
-    /// See [`Aquifer::rows_of_step`].
-    pub rows_of_step: Vec<u32>,
     /// Whether it has a water table, drains, rivers or evapotranspiration.
     pub nonlinear: bool,
     /// Whether it has the variable `active`, and so is cut by a census.
@@ -81,8 +78,9 @@ impl Aquifer {
 
     /// The store of the model with this origin. If that was sealed, this must be a true copy of it.
     pub fn reopen(origin: &Origin) -> Result<Self> {
-        let aquifer = Self::of(Self::store_of(origin)?)?;
-        aquifer.check_origin(origin).map(|()| aquifer)
+        let mut aquifer = Self::of(Self::store_of(origin)?)?;
+        aquifer.check_origin(origin)?;
+        aquifer.multiply(&origin.multipliers).map(|()| aquifer)
     }
 
     /// The same, of which only the coordinates must be as they were.
@@ -96,7 +94,7 @@ impl Aquifer {
     }
 
     fn of(store: Store) -> Result<Self> {
-        check_variables(&store)?;
+        check_variables(&store, false)?;
         check_mask(&store)?;
         ["top", "bottom"].into_iter().try_for_each(|name| store.require(name).map(drop))?;
         let (y, x, layers) = (Axis::read(&store, "y")?, Axis::read(&store, "x")?, coordinate(&store, "layer")?);
@@ -125,38 +123,78 @@ impl Aquifer {
         let is_newton = is_set("upstream_weighting")?;
         let formulation = if is_newton { Formulation::Newton } else { Formulation::Standard };
         let globe = Globe::of(&store, [&y, &x], &StatedUnits::default())?;
-        let (strata, has_read_strata, well_names, fields_read) = Default::default();
-        Ok(Self { store, y, x, layers, globe, times, strata, has_read_strata, well_names, formulation, fields_read })
+        let (strata, has_read_strata, well_names) = Default::default();
+        Ok(Self { store, y, x, layers, globe, times, strata, has_read_strata, well_names, formulation })
     }
 
-    /// A store of which only the recharge and the wells will be read, for the model with this origin.
+    /// A store of which only the stresses will be read, for the model with this origin.
     pub(crate) fn open_stresses(path: &str, origin: &Origin, units: &StatedUnits) -> Result<Self> {
         let store = Store::open(path, None)?;
-        check_variables(&store)?;
+        check_variables(&store, true)?;
         units::check(&store, units)?;
-        if let Some(variable) = store.variables().find(|it| is_stress(&it.name) && it.length("time").is_some()) {
+        if let Some(variable) =
+            store.variables().find(|it| (is_stress(&it.name) || is_boundary(&it.name)) && it.length("time").is_some())
+        {
             return Err(invalid!("{} varies along time, but must be that of one night", variable.name));
         }
         let numbers_its_layers = store.get("layer").is_some_and(|layer| layer.length("layer").is_some());
         let layers = if numbers_its_layers { coordinate(&store, "layer")? } else { origin.layers.clone() };
         let (y, x) = (Axis::read(&store, "y")?, Axis::read(&store, "x")?);
-        let (globe, (times, strata, has_read_strata, well_names, formulation, fields_read)) =
+        let (globe, (times, strata, has_read_strata, well_names, formulation)) =
             (Globe::of(&store, [&y, &x], units)?, Default::default());
-        let mut stresses =
-            Self { store, y, x, layers, globe, times, strata, has_read_strata, well_names, formulation, fields_read };
+        let stresses = Self { store, y, x, layers, globe, times, strata, has_read_strata, well_names, formulation };
         if !stresses.has_grid_of(origin) {
             return Err(invalid!(
                 "{path} has other coordinates y, x or layer than the model, or other widths dy or dx, or degrees on another ellipsoid"
             ));
         }
-        stresses.borrow_strata(origin).map(|()| stresses)
+        Ok(stresses)
+    }
+
+    /// Of a night's store: the model with this origin, with the night's `replaced` boundaries, and with its recharge and wells unless
+    /// the model `keeps_sources`.
+    pub(crate) fn over(self, origin: &Origin, replaced: &[String], keeps_sources: bool) -> Result<Self> {
+        let is_whole = origin.variables.keys().all(|name| !is_of_the_aquifer(name) || self.has(name));
+        let (night, path) = (self.store, &origin.store);
+        let store = if is_whole {
+            night
+        } else {
+            let lacking =
+                |why| invalid!("this night needs the rest of its model from {path}, or in its own store, but: {why}");
+            let own = Self::store_of(origin).map_err(lacking)?;
+            replaced.iter().try_for_each(|name| check_is_no_slice(&night, &own, name))?;
+            let all = night.folder.variables.iter().chain(origin.variables.keys());
+            let sources =
+                all.filter(|it| !keeps_sources && (is_stress(it) || ["well", "well_name"].contains(&it.as_str())));
+            let systems = KINDS
+                .iter()
+                .map(|kind| kind.dimension)
+                .filter(|&it| night.get(it).is_some_and(|names| names.length(it).is_some()));
+            let names = sources.chain(replaced).cloned().chain(systems.map(String::from)).collect();
+            own.under(night, names)
+        };
+        let mut aquifer = Some(Self::of(store)?).filter(|aquifer| aquifer.has_grid_of(origin));
+        aquifer.iter_mut().try_for_each(|aquifer| aquifer.multiply(&origin.multipliers))?;
+        aquifer.ok_or_else(|| invalid!("the model's grid has changed since it was loaded"))
     }
 
     /// What has been read so far, of its own store and of any other.
     pub fn readings(&self) -> Result<Vec<Reading>> {
-        let fields = self.fields_read.lock().expect("no holder panics").clone();
-        let strata = if self.strata.is_some() { self.reading_of_strata()? } else { None };
-        Ok(Vec::from_iter([Reading::of(&self.store, |_| true)?].into_iter().chain(fields).chain(strata)))
+        let own = match &self.store.overlay {
+            None => vec![Reading::of(&self.store, |_| true)],
+            Some((night, names)) => {
+                let rest = Reading::of(&self.store, |name| {
+                    (is_stress(name) || is_of_the_aquifer(name)) && !names.contains(name)
+                });
+                vec![rest.map(Reading::of_a_part), Reading::of(night, |_| true)]
+            }
+        };
+        let fields =
+            self.store.fields().map(|(store, read)| Reading::of(store, |name| name == read).map(Reading::of_a_part));
+        own.into_iter()
+            .chain(fields)
+            .chain(self.strata.iter().filter_map(|_| self.reading_of_strata().transpose()))
+            .collect()
     }
 
     /// Present if `time` is dates.
@@ -207,10 +245,10 @@ impl Aquifer {
         let (grid, times, has_mask) = (self.grid(), self.times.ends.clone(), self.has("active"));
         // A flaw in the conductivities is left for the load to find, and to report with its place.
         let has_lenses = has_lenses(grid, |window| self.conductivities(window)).unwrap_or(false);
-        let (rows_of_step, nonlinear) = (self.rows_of_step(), has_water_table || switches);
+        let nonlinear = has_water_table || switches;
         let units = units::stated(&self.store, &StatedUnits::default())?.into();
         let (dates, legend) = (self.dates(), Legend::new(self.systems()?, [&self.y.centres, &self.x.centres]).into());
-        Ok(Summary { grid, times, dates, rows_of_step, nonlinear, has_mask, has_lenses, origin, units, legend, gaps })
+        Ok(Summary { grid, times, dates, nonlinear, has_mask, has_lenses, origin, units, legend, gaps })
     }
 
     /// Those of a window's cells, in order of row number.
@@ -271,14 +309,13 @@ impl Aquifer {
         self.store.get(name).is_some()
     }
 
-    /// For each time step, the first that has the same rows: one as long, unless more than the stresses change with time.
-    pub fn rows_of_step(&self) -> Vec<u32> {
-        let varies = self.store.variables().any(|it| is_of_the_aquifer(&it.name) && it.length("time").is_some());
-        let mut firsts = BTreeMap::new();
-        let duration = |step| self.duration(Some(step)).ok().flatten().map(f64::to_bits);
-        (0..self.times.ends.len() as u32)
-            .map(|step| if varies { step } else { *firsts.entry(duration(step)).or_insert(step) })
-            .collect()
+    /// A steady model has none.
+    pub fn steps(&self) -> usize {
+        self.times.ends.len()
+    }
+
+    pub(crate) fn has_boundaries_in_time(&self) -> bool {
+        self.store.variables().any(|it| is_of_the_aquifer(&it.name) && it.length("time").is_some())
     }
 
     /// How long a step lasts. Only a steady model has none.
@@ -354,6 +391,18 @@ impl Summary {
         let legend = (*self.legend).clone();
         Ok(Layout { nonlinear, origin: Some(origin), overlap, has_lenses: self.has_lenses, legend, ..tiled })
     }
+}
+
+/// `.sel(layer=1)` leaves a variable that would hold in every layer.
+fn check_is_no_slice(night: &Store, model: &Store, name: &str) -> Result<()> {
+    let (given, loaded) = (night.require(name)?, model.get(name));
+    let is_cut = |axis: &&String| {
+        let is_long = loaded.is_some_and(|it| it.length(axis) > Some(1));
+        is_long && given.length(axis).is_none() && night.get(axis).is_some_and(|it| it.dimensions.is_empty())
+    };
+    loaded.iter().flat_map(|it| &it.dimensions).find(is_cut).map_or(Ok(()), |axis| {
+        Err(invalid!("the night's {name} is of one {axis}; give it every {axis} of the model, or drop that coordinate if it is meant for all"))
+    })
 }
 
 pub(crate) fn perhaps_lost(variable: &str, gap: &Chunk) -> Error {

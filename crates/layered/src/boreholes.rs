@@ -88,14 +88,14 @@ impl Aquifer {
     }
 
     /// A night's store need not say where the layers lie, so its screens are shared by the model's own.
-    pub(crate) fn borrow_strata(&mut self, origin: &Origin) -> Result<()> {
+    pub(crate) fn with_strata_of(mut self, origin: &Origin) -> Result<Self> {
         if self.has("well_screen_top") && !(self.has("top") && self.has("k")) {
             let names = origin.variables.keys().filter(|name| STRATA.contains(&name.as_str()));
             let lacking =
                 |why| invalid!("screens are shared by the top, bottom and k in the model's store, but: {why}");
             self.strata = Some(Store::open(&origin.store, Some(names.cloned().collect())).map_err(lacking)?);
         }
-        Ok(())
+        Ok(self)
     }
 
     /// Those around some places, if there are any.

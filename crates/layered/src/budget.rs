@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use freewheel_model::{
     Error, Patch, Result, Slab, StoredRhs,
-    groundwater::{Budget, Exchange, Flow, Outlets},
+    groundwater::{Budget, Exchange, Flow, Outlets, Reservoirs},
     kind::groundwater::FaceRule,
 };
 use serde::{Deserialize, Serialize};
@@ -32,6 +32,8 @@ pub(crate) struct Solved {
     pub sources: Sources,
     /// What each own row's cell had in storage before a time step. It is empty in a steady model.
     pub held: Slab<f64>,
+    /// The same after it.
+    pub holds: Slab<f64>,
 }
 
 /// One block's stored data in a job.
@@ -72,12 +74,15 @@ impl Vectors {
         let Self { rows, heads, rhs, past, loaded_rhs } = self;
         let own = |bytes| Slab::<f64>::from_bytes(bytes).filter(|heads| heads.len() == intake.own_rows);
         let (heads, rhs) = (own(heads)?, StoredRhs::decode(rhs, intake.stored_rows)?);
-        let patch = Arc::new(Patch::decode(rows).ok()?).under(rhs.pumps.as_ref()).ok()?;
+        let patch = Arc::new(Patch::decode(rows).ok()?).under(&rhs).ok()?;
         let known = loaded_rhs.map_or(Some(rhs.clone()), |loaded| StoredRhs::decode(loaded, intake.stored_rows))?;
         let mut sources = Sources::decode(&known.annex?)?;
         intake.account_for_edits(&known.values, &rhs.values, &mut sources);
-        let held = if let Some(past) = past { intake.holds(&own(past)?)? } else { sources.held.clone().into() };
-        Some(Solved { patch, heads, rhs, sources, held })
+        let varied = rhs.variation.as_ref().and_then(|_| Reservoirs::of_tile(&patch));
+        let stored = |heads: &[f64]| varied.as_ref().unwrap_or(&intake.reservoirs).hold(heads);
+        let held = if let Some(past) = past { stored(&own(past)?)? } else { sources.held.clone().into() };
+        let holds = if held.is_empty() { Slab::default() } else { stored(&heads)? };
+        Some(Solved { patch, heads, rhs, sources, held, holds })
     }
 
     pub(crate) fn misfit() -> Error {
@@ -101,7 +106,7 @@ impl Intake {
         Outlets::of_pumps(patch, rhs.pumps.as_deref().unwrap_or(&self.pumps))
     }
 
-    fn account(&self, Solved { patch, heads, rhs, sources, held }: Solved, rule: FaceRule) -> Option<Account> {
+    fn account(&self, Solved { patch, heads, rhs, sources, held, holds }: Solved, rule: FaceRule) -> Option<Account> {
         let mut account = Account { budget: sources.given, ..Account::default() };
         if let Some((tile, withdrawals)) = patch.stored_tile() {
             let head = |cell| heads.get(tile.point(cell) as usize).copied();
@@ -112,15 +117,10 @@ impl Intake {
             self.pump_outlets(&patch, &rhs)?.account(&heads, rule, &mut account.budget)?;
         }
         if !held.is_empty() {
-            let (flow, holds) = (account.budget.0.entry(Exchange::Storage).or_default(), self.holds(&heads)?);
+            let flow = account.budget.0.entry(Exchange::Storage).or_default();
             held.iter().zip(&*holds).for_each(|(before, now)| flow.include(before - now));
         }
         Some(account)
-    }
-
-    /// What each own row's cell has in storage at its head.
-    pub(crate) fn holds(&self, heads: &[f64]) -> Option<Slab<f64>> {
-        Some(self.reservoirs.rhs_after(&vec![0.0; self.stored_rows], heads)?.split_to(heads.len()))
     }
 
     /// The right-hand side of a fixed head is no flow, so a change to it is none either.

@@ -10,7 +10,7 @@ impl Intake {
     pub fn stored_night(&self, rhs: Bytes) -> Result<Night> {
         let night = StoredRhs::decode(rhs, self.stored_rows).and_then(|StoredRhs { values, annex, .. }| {
             let sources = Sources::decode(&annex?)?;
-            Some(Night { rhs: values.to_vec(), sources, pumps: self.pumps.clone() })
+            Some(Night { rhs: values.to_vec(), sources, pumps: self.pumps.clone(), variation: None })
         });
         night.ok_or_else(|| invalid!("the model's right-hand side does not fit its rows; load the model again"))
     }
@@ -25,7 +25,7 @@ impl Intake {
     pub fn edited(&self, night: Night, layout: &Layout, ids: &[u64], changes: &Changes) -> Result<Night> {
         let grid = layout.grid.filter(|_| ids.len() == night.rhs.len());
         let grid = grid.ok_or_else(|| invalid!("a block does not fit its layout; load the model again"))?;
-        let Night { rhs: before, mut sources, pumps: given_pumps } = night;
+        let Night { rhs: before, mut sources, pumps: given_pumps, variation } = night;
         let holds_past_water = !sources.held.is_empty();
         let (mut rests, mut given_pumps) = (self.rest.iter().peekable(), given_pumps.into_iter().peekable());
         let (mut rhs, mut pumps) = (before.clone(), Vec::new());
@@ -69,6 +69,6 @@ impl Intake {
             pumps.extend(supply.withdrawals.into_iter().map(|(exchange, rate)| (point, exchange, rate)));
         }
         self.account_for_edits(&before, &rhs, &mut sources);
-        Ok(Night { rhs, sources, pumps })
+        Ok(Night { rhs, sources, pumps, variation })
     }
 }

@@ -8,13 +8,12 @@ use freewheel_model::{
     },
 };
 
-use crate::{Aquifer, boundaries::Boundaries, scaling::Scaling, store::Field};
+use crate::{Aquifer, boundaries::Boundaries, store::Field};
 
 pub(crate) struct Ground<'a> {
     aquifer: &'a Aquifer,
     tile: Tile,
     pub active: Field<4>,
-    scaling: Scaling<'a>,
     fields: Fields,
     boundaries: Boundaries,
     duration: Option<f64>,
@@ -43,11 +42,12 @@ fields! {
 
 impl<'a> Ground<'a> {
     pub fn read(aquifer: &'a Aquifer, layout: &'a Layout, tile: &Tile, step: Option<u32>) -> Result<Self> {
-        let (duration, active, scaling) =
-            (aquifer.duration(step)?, aquifer.mask(tile)?, Scaling::read(aquifer, layout, tile)?);
+        // A step of another length has the model's rows, quickened.
+        let duration = aquifer.duration(layout.origin.as_ref().and_then(|origin| origin.step))?;
+        let active = aquifer.mask(tile)?;
         let fields = Fields::read(|name| aquifer.field(name, tile, step.unwrap_or(0)))?;
         let boundaries = Boundaries::read(aquifer, tile, step.unwrap_or(0))?;
-        Ok(Self { aquifer, tile: tile.clone(), active, scaling, fields, boundaries, duration })
+        Ok(Self { aquifer, tile: tile.clone(), active, fields, boundaries, duration })
     }
 
     pub fn has_initial_heads(&self) -> bool {
@@ -88,7 +88,7 @@ impl tile::Ground for Ground<'_> {
 
     #[inline(always)]
     fn cell(&self, cell @ [row, column, _]: At) -> std::result::Result<Cell, Flaw> {
-        let (fields, at, factor) = (&self.fields, |field| self.at(field, cell), self.scaling.at(cell));
+        let (fields, at) = (&self.fields, |field| self.at(field, cell));
         let convertible = at(&fields.convertible);
         if convertible < 0.0 {
             // MODFLOW's ICELLTYPE of -1 means either, by an option that a store does not have.
@@ -96,8 +96,8 @@ impl tile::Ground for Ground<'_> {
         } else if at(&fields.barrier_x) < 0.0 || at(&fields.barrier_y) < 0.0 {
             return Err("has a negative barrier".into());
         }
-        let (k, [height, width]) = (factor * at(&fields.k), self.widths([row, column]));
-        let or_k = |other| if Option::is_some(other) { factor * at(other) } else { k };
+        let (k, [height, width]) = (at(&fields.k), self.widths([row, column]));
+        let or_k = |other| if Option::is_some(other) { at(other) } else { k };
         Ok(Cell {
             top: self.top(cell),
             bottom: at(&fields.bottom),

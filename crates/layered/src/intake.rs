@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use freewheel_model::{
-    BlockId, Error, Layout, Patch, Pump, Result, StoredRhs, Tile,
+    BlockId, Error, Layout, Patch, Pump, Result, StoredRhs, Tile, Variation,
     groundwater::{Budget, Exchange, Flow, Outlets, Reservoirs, tile},
 };
 use serde::Deserialize;
@@ -57,6 +57,7 @@ pub struct Night {
     pub(crate) rhs: Vec<f64>,
     pub(crate) sources: Sources,
     pub(crate) pumps: Vec<Pump>,
+    pub variation: Option<Variation>,
 }
 
 impl Night {
@@ -70,7 +71,7 @@ impl Night {
 
     /// The same with the water that was in storage at these heads, of which there is one for each stored row.
     pub fn after_heads(self, intake: &Intake, past: &[f64]) -> Option<Self> {
-        let sources = Sources { held: intake.holds(past.get(..intake.own_rows)?)?.to_vec(), ..self.sources };
+        let sources = Sources { held: intake.reservoirs.hold(past.get(..intake.own_rows)?)?.to_vec(), ..self.sources };
         Some(Self { rhs: intake.reservoirs.rhs_after(&self.rhs, past)?.to_vec(), sources, ..self })
     }
 }
@@ -221,7 +222,12 @@ impl Intake {
         let given =
             [Exchange::Recharge, Exchange::Wells].into_iter().zip(given).filter_map(|(name, it)| Some((name, it?)));
         let items = self.is_of_tile.then_some(items);
-        Ok(Night { rhs, sources: Sources { given: Budget(given.collect()), held: Vec::new(), items }, pumps })
+        Ok(Night {
+            variation: None,
+            rhs,
+            sources: Sources { given: Budget(given.collect()), held: Vec::new(), items },
+            pumps,
+        })
     }
 
     /// The point of the highest active cell under each of the `stored` places, unless those have other cells than the block.
@@ -247,7 +253,7 @@ impl Intake {
         if !self.is_of_tile && self.suits(night) {
             return StoredRhs::encode_as_format_5(&night.rhs, &annex);
         }
-        StoredRhs::encode(&night.rhs, &night.pumps, &annex)
+        StoredRhs::encode(&night.rhs, &night.pumps, &annex, night.variation.as_ref())
     }
 
     /// Whether a night withdraws what the model was loaded with.

@@ -18,6 +18,7 @@ use zarrs::{
 };
 
 use crate::{
+    changes::Adjustment,
     chunks::RecentChunks,
     decoding::{Decoding, Fill},
     element::Element,
@@ -43,13 +44,17 @@ pub(crate) struct Store {
     /// Variables that only label the others, such as a map's projection.
     labels: BTreeSet<String>,
     attributes: Map<String, Value>,
+    /// A night's store, and the names that are looked up there instead.
+    pub overlay: Option<(Box<Store>, BTreeSet<String>)>,
 }
 
 pub(crate) struct Variable {
     pub name: String,
     pub dimensions: Vec<String>,
-    pub array: Array<Folder>,
-    recent: RecentChunks,
+    pub array: Arc<Array<Folder>>,
+    recent: Arc<RecentChunks>,
+    /// A job's changes to it.
+    adjustments: Vec<Arc<Adjustment>>,
     /// Whether a zero has been read that [may not be missing](Decoding::loses_zeros).
     has_lost_zeros: AtomicBool,
 }
@@ -111,8 +116,9 @@ impl Store {
             for (alias, axis) in ALIASES.into_iter().filter(|(_, axis)| !folder.variables.contains(*axis)) {
                 dimensions.iter_mut().filter(|it| *it == alias).for_each(|it| *it = axis.into());
             }
-            let (recent, has_lost_zeros) = Default::default();
-            let variable = Variable { name: name.clone(), dimensions, array, recent, has_lost_zeros };
+            let (recent, has_lost_zeros, adjustments) = Default::default();
+            let variable =
+                Variable { name: name.clone(), dimensions, array: array.into(), recent, has_lost_zeros, adjustments };
             formula::check_has_no_chunks(&variable, &folder)?;
             variables.insert(name, variable);
         }
@@ -122,11 +128,14 @@ impl Store {
         // A label may be of a type that only Python reads.
         match unopened.iter().find(|(name, _)| !labels.contains(name) || name == "time") {
             Some((name, why)) => Err(unreadable(&format!("{name}: {why}"))),
-            None => Ok(Self { folder, variables, labels, attributes: group.attributes().clone() }),
+            None => Ok(Self { folder, variables, labels, attributes: group.attributes().clone(), overlay: None }),
         }
     }
 
     pub fn get(&self, name: &str) -> Option<&Variable> {
+        if let Some((night, _)) = self.overlay.as_ref().filter(|(_, names)| names.contains(name)) {
+            return night.get(name);
+        }
         let aliases =
             ALIASES.iter().filter(|(_, axis)| *axis == name).filter_map(|(alias, _)| self.variables.get(*alias));
         self.variables.get(name).or_else(|| aliases.into_iter().find(|it| it.dimensions == [name]))
@@ -134,6 +143,39 @@ impl Store {
 
     pub fn require(&self, name: &str) -> Result<&Variable> {
         self.get(name).ok_or_else(|| invalid!("the model needs a variable {name}"))
+    }
+
+    pub fn under(self, night: Self, names: BTreeSet<String>) -> Self {
+        Self { overlay: Some((night.into(), names)), ..self }
+    }
+
+    pub fn adjustments_of(&mut self, name: &str) -> Result<&mut Vec<Arc<Adjustment>>> {
+        if let Some((night, _)) = self.overlay.as_mut().filter(|(_, names)| names.contains(name)) {
+            return night.adjustments_of(name);
+        }
+        Ok(&mut self.variables.get_mut(name).ok_or_else(|| invalid!("the model has no {name} to change"))?.adjustments)
+    }
+
+    /// Gives one of its variables a second name, under which it can be changed by itself.
+    pub fn copy(&mut self, from: &str, to: &str) -> Result<()> {
+        let Variable { name, dimensions, array, recent, adjustments, .. } = self.require(from)?;
+        let (name, dimensions, array, recent) = (name.clone(), dimensions.clone(), array.clone(), recent.clone());
+        let copy = Variable {
+            name,
+            dimensions,
+            array,
+            recent,
+            adjustments: adjustments.clone(),
+            has_lost_zeros: false.into(),
+        };
+        self.variables.insert(to.into(), copy);
+        Ok(())
+    }
+
+    /// The fields that its variables are changed by, each with the name that is read there.
+    pub fn fields(&self) -> impl Iterator<Item = &(Store, String)> {
+        let all = self.variables().chain(self.overlay.iter().flat_map(|(night, _)| night.variables()));
+        all.flat_map(|variable| &variable.adjustments).filter_map(|adjustment| adjustment.field.as_ref())
     }
 
     pub fn variables(&self) -> impl Iterator<Item = &Variable> {
@@ -233,7 +275,7 @@ impl Variable {
             return Err(invalid!("{} has too many values to read at once; use smaller chunks", self.name));
         }
         let values = self.numbers(&ArraySubset::new_with_ranges(&ranges))?;
-        Ok(Field { values, strides })
+        Adjustment::make_all(&self.adjustments, &self.name, Field { values, strides }, &axes)
     }
 
     /// All of a variable that varies along one dimension at most.
@@ -320,6 +362,47 @@ impl Variable {
 impl<const N: usize> Field<N> {
     pub fn constant(value: f64) -> Self {
         Self { values: vec![value], strides: [0; N] }
+    }
+
+    /// Joins each value in a part of a shape with another field's there. It first comes to vary along each axis where it then must.
+    pub fn combine(
+        &mut self,
+        other: &Self,
+        part: [Range<usize>; N],
+        shape: [usize; N],
+        join: impl Fn(f64, f64) -> f64,
+    ) {
+        let must_vary = |axis: usize| part[axis].len() < shape[axis] || other.strides[axis] > 0 && shape[axis] > 1;
+        if (0..N).any(|axis| self.strides[axis] == 0 && must_vary(axis)) {
+            let (mut axes, mut strides, mut length) = (Vec::from_iter(0..N), [0; N], 1);
+            axes.retain(|&axis| self.strides[axis] > 0 || must_vary(axis));
+            axes.sort_by_key(|&axis| [&*self, other].map(|it| it.strides[axis].wrapping_sub(1)));
+            axes.into_iter().for_each(|axis| (strides[axis], length) = (length, length * shape[axis]));
+            let narrow = std::mem::replace(self, Self { values: vec![0.0; length], strides });
+            self.join(&narrow, shape.map(|length| 0..length), |_, value| value);
+        }
+        self.join(other, part, join);
+    }
+
+    fn join(&mut self, other: &Self, part: [Range<usize>; N], join: impl Fn(f64, f64) -> f64) {
+        let mut axes = Vec::from_iter((0..N).filter(|&axis| self.strides[axis] > 0 && part[axis].len() > 1));
+        axes.sort_by_key(|&axis| std::cmp::Reverse(self.strides[axis]));
+        let steps = |axis: usize| [self.strides[axis], other.strides[axis]];
+        let (length, [step, other_step]) = axes.pop().map_or((1, [1, 0]), |axis| (part[axis].len(), steps(axis)));
+        let moved = |start: [usize; 2], axis, by: usize| [0, 1].map(|it| start[it] + by * steps(axis)[it]);
+        let mut starts = vec![(0..N).fold([0; 2], |start, axis| moved(start, axis, part[axis].start))];
+        for axis in axes {
+            let along = |start| (0..part[axis].len()).map(move |by| moved(start, axis, by));
+            starts = starts.into_iter().flat_map(along).collect();
+        }
+        for [own, theirs] in starts {
+            let (own, theirs) = (&mut self.values[own..], &other.values[theirs..]);
+            if [step, other_step] == [1, 0] {
+                own[..length].iter_mut().for_each(|value| *value = join(*value, theirs[0]));
+            } else {
+                (0..length).for_each(|at| own[at * step] = join(own[at * step], theirs[at * other_step]));
+            }
+        }
     }
 
     /// Visits each index within a shape whose value is not NaN.

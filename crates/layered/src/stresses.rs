@@ -1,82 +1,135 @@
-//! The *stresses* of another night or time step, its recharge and its wells, for a model that is already stored.
+//! What one job takes from Zarr in place of what its stored model has: another night's stresses, a time step's, or changes.
 
 use std::collections::BTreeMap;
 
-use freewheel_model::{Forcing, Hash, Layout, Origin, Result, StatedUnits};
+use bytes::Bytes;
+use freewheel_model::{
+    BlockId, Forcing, Hash, Layout, Multiplier, Origin, Patch, Result, StatedUnits, Variation,
+    groundwater::{IslandMark, LoosePiece},
+};
+use serde::{Deserialize, Serialize};
 
 use crate::{
-    Aquifer, Reading, invalid,
-    variables::{is_of_the_aquifer, is_stress},
+    Aquifer, Change, Intake, Night, Reading, Window, invalid,
+    variables::{is_boundary, is_of_the_aquifer, is_stress},
     wells::Well,
 };
 
 const UNUSED_IF_STEADY: [&str; 3] = ["initial_head", "specific_storage", "specific_yield"];
+const SWITCHING: [&str; 3] = ["river_stage", "drain_elevation", "evapotranspiration_rate"];
+
+/// How a job departs from its model.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Departure {
+    /// With none, it is of the night or the time step that the model was stored with.
+    pub forcing: Option<Forcing>,
+    /// The variables of a night's boundaries that are [others](Stresses::replaced) than were loaded.
+    pub replaced: Vec<String>,
+    pub multipliers: Vec<Multiplier>,
+    pub changes: Vec<Change>,
+}
 
 pub struct Stresses {
-    /// Only its coordinates and its stresses are read.
     pub(crate) store: Aquifer,
     pub(crate) step: u32,
     pub(crate) wells: Vec<Well>,
+    /// Whether more than the recharge, the wells and the length of the step may differ from the model's.
+    is_assembled: bool,
+    is_own_step: bool,
+    /// How many times shorter its step is than the model's.
+    pace: f64,
 }
 
 impl Stresses {
     /// `units` are the model's, which a night may not contradict.
-    pub fn open(layout: &Layout, forcing: &Forcing, units: &StatedUnits) -> Result<Self> {
-        let (store, step) = match forcing {
-            Forcing::Stresses(path, _) => (Self::of_night(layout, path, units)?, 0),
-            &Forcing::TimeStep(step) => (Self::of_step(layout, step)?, step),
+    pub fn open(layout: &Layout, departure: &Departure, units: &StatedUnits) -> Result<Self> {
+        let Departure { forcing, replaced, multipliers, changes } = departure;
+        let origin = match (&layout.origin, forcing) {
+            (None | Some(Origin { step: Some(_), .. }), Some(Forcing::Stresses(..))) => {
+                return Err(invalid!("only a steady model from Zarr can take another night's stresses"));
+            }
+            (origin, _) => origin.as_ref().ok_or_else(|| invalid!("only a model from Zarr has time steps"))?,
         };
-        Ok(Self { wells: store.wells(step)?, store, step })
+        let mut is_assembled = !(replaced.is_empty() && multipliers.is_empty())
+            || changes.iter().any(|change| !is_stress(&change.variable))
+            || forcing.is_none() && origin.step.is_some();
+        let (store, step) = match forcing {
+            Some(Forcing::Stresses(path, _)) => {
+                (Self::of_night(layout, origin, path, replaced, is_assembled, units)?, None)
+            }
+            &Some(Forcing::TimeStep(step)) => (Aquifer::reopen(origin)?, Some(step)),
+            None => (Aquifer::reopen(origin)?, origin.step),
+        };
+        let durations = store.duration(origin.step).and_then(|own| Ok(own.zip(store.duration(step)?)));
+        let (Ok(durations), true) = (durations, store.has_grid_of(origin)) else {
+            let what = step.map_or("the store".into(), |step| format!("step {step}"));
+            return Err(invalid!("{what} does not fit the model's rows; has its store changed since it was loaded?"));
+        };
+        is_assembled |= step != origin.step && store.has_boundaries_in_time();
+        let store = store.changed(layout, multipliers, changes, units)?;
+        let (step, pace) = (step.unwrap_or(0), durations.map_or(1.0, |(stored, own)| stored / own));
+        Ok(Self { wells: store.wells(step)?, store, step, is_assembled, is_own_step: forcing.is_none(), pace })
     }
 
-    fn of_step(layout: &Layout, step: u32) -> Result<Aquifer> {
-        let origin = layout.origin.as_ref().ok_or_else(|| invalid!("only a model from Zarr has time steps"))?;
-        let store = Aquifer::reopen(origin)?;
-        let rows_of_step = store.rows_of_step();
-        let [wanted, own] = [Some(step), origin.step].map(|step| rows_of_step.get(step? as usize));
-        if wanted.is_none() || wanted != own || !store.has_grid_of(origin) {
-            return Err(invalid!(
-                "step {step} does not fit the model's rows; has its store changed since it was loaded?"
-            ));
-        }
-        Ok(store)
-    }
-
-    /// The store may hold nothing else but coordinates. If it has the rest of a model, see [`Self::check_aquifer`].
-    fn of_night(layout: &Layout, path: &str, units: &StatedUnits) -> Result<Aquifer> {
-        let origin = layout.origin.as_ref().filter(|origin| origin.step.is_none());
-        let origin =
-            origin.ok_or_else(|| invalid!("only a steady model from Zarr can take another night's stresses"))?;
-        let store = Aquifer::open_stresses(path, origin, units)?;
+    /// The night's store if that has all that will be read, and otherwise the model's with the night's variables.
+    fn of_night(
+        layout: &Layout,
+        origin: &Origin,
+        path: &str,
+        replaced: &[String],
+        is_assembled: bool,
+        units: &StatedUnits,
+    ) -> Result<Aquifer> {
+        let night = Aquifer::open_stresses(path, origin, units)?;
+        let keeps_sources =
+            night.store.data().any(is_boundary) && !night.store.data().any(is_stress) && !night.has("k");
         // A night may give layers for screens, or screens for layers.
         let is_lacking =
-            |name: &&String| is_stress(name) && !store.has(if *name == "recharge" { name } else { "well_rate" });
-        if let Some(name) = origin.variables.keys().find(is_lacking) {
+            |name: &&String| is_stress(name) && !night.has(if *name == "recharge" { name } else { "well_rate" });
+        if let Some(name) = origin.variables.keys().find(is_lacking).filter(|_| !keeps_sources) {
             return Err(invalid!("the model has {name}, but {path} has not; give all of its recharge and wells"));
+        } else if let Some(name) =
+            replaced.iter().find(|it| layout.nonlinear.is_none() && SWITCHING.contains(&it.as_str()))
+        {
+            return Err(invalid!(
+                "{path} has {name}, but the model is linear; load it with a {name}, which may be all NaN"
+            ));
+        } else if !(is_assembled || keeps_sources) {
+            return night.with_strata_of(origin);
         }
-        Ok(store)
+        let aquifer = night.over(origin, replaced, keeps_sources)?;
+        match aquifer.systems()?.into_iter().find(|(exchange, names)| names != layout.legend.systems(*exchange)) {
+            Some((exchange, _)) => {
+                Err(invalid!("{path} has other systems of {exchange} than the model, or has them in another order"))
+            }
+            None => Ok(aquifer),
+        }
     }
 
-    /// Nothing may be ignored. So whatever else a night's store has, given here by its hashes, must be what was loaded,
-    /// and one that is a whole model must lack nothing that was.
-    pub fn check_aquifer(origin: &Origin, found: &BTreeMap<String, Hash>) -> Result<()> {
+    /// The variables of boundaries in a night's store, given here by their hashes, that are not those which were loaded.
+    ///
+    /// Nothing may be ignored. So whatever else the store has must be what was loaded, and one that is a whole model must lack nothing that was.
+    pub fn replaced(origin: &Origin, found: &BTreeMap<String, Hash>) -> Result<Vec<String>> {
         let is_whole = ["top", "bottom", "k"].into_iter().all(|name| found.contains_key(name));
         let is_dropped = |name: &&String| {
             is_of_the_aquifer(name) && !UNUSED_IF_STEADY.contains(&name.as_str()) && !found.contains_key(*name)
         };
         if let Some(name) = origin.variables.keys().find(is_dropped).filter(|_| is_whole) {
             return Err(invalid!(
-                "these stresses come in a whole model that lacks the {name} which was loaded, and only recharge and \
-                 wells can change; give only those, or load the store as a new model"
+                "these stresses come in a whole model that lacks the {name} which was loaded; give only the stresses, with NaN \
+                 where a boundary has gone, or load the store as a new model"
             ));
         }
         let differs = |(name, hash): &(&String, &Hash)| origin.variables.get(*name) != Some(&Some(**hash));
-        found.iter().filter(|(name, _)| is_of_the_aquifer(name)).find(differs).map_or(Ok(()), |(name, _)| {
-            Err(invalid!(
-                "the {name} beside these stresses is not known to be the one that was loaded, and only recharge and \
-                 wells can change; leave it out of the store, or load the store as a new model"
-            ))
-        })
+        let replaced = |(name, _): (&String, _)| {
+            is_boundary(name).then(|| name.clone()).ok_or_else(|| {
+                invalid!(
+                    "the {name} beside these stresses is not known to be the one that was loaded, and a night changes only \
+                     stresses; leave it out of the store, or load the store as a new model"
+                )
+            })
+        };
+        found.iter().filter(|(name, _)| is_of_the_aquifer(name)).filter(differs).map(replaced).collect()
     }
 
     /// The origin of the same aquifer on the same grid, with whatever stresses were `found` in its store by now.
@@ -91,9 +144,40 @@ impl Stresses {
         self.store.readings()
     }
 
-    /// One hash for the recharge and the wells among a store's variables.
-    pub fn hash(found: &BTreeMap<String, Hash>) -> Hash {
-        let stresses = found.iter().filter(|(name, _)| is_stress(name));
+    /// One hash for the recharge, the wells and the `replaced` boundaries among a store's variables.
+    pub fn hash(found: &BTreeMap<String, Hash>, replaced: &[String]) -> Hash {
+        let stresses = found.iter().filter(|(name, _)| is_stress(name) || replaced.contains(name));
         Hash::of_list(&Vec::from_iter(stresses.flat_map(|(name, &hash)| [Hash::of(name.as_bytes()), hash])))
+    }
+
+    /// If not, a block's [`Intake`] is all that its forcing is made from.
+    pub fn may_vary_rows(&self) -> bool {
+        self.is_assembled || self.pace != 1.0
+    }
+
+    /// A block's forcing with its variation of the stored `rows`, the intake of the varied rows, and their loose pieces. `marks` are those of
+    /// all the job's islands, which are known only once every block has been made without them.
+    pub fn varied(
+        &self,
+        layout: &Layout,
+        rows: Bytes,
+        marks: &[IslandMark],
+    ) -> Result<(Intake, Night, Vec<LoosePiece>)> {
+        let stored = Patch::decode(rows)?;
+        let (block, step): (BlockId, _) =
+            (stored.block, layout.origin.as_ref().and_then(|it| it.step).map(|_| self.step));
+        let window = (self.is_assembled || stored.stored_tile().is_none())
+            .then(|| Window::of_step(&self.store, layout, block, step));
+        let window = window.transpose()?;
+        let mut wanted = window.as_ref().map_or_else(|| Ok(stored.clone()), Window::rows)?;
+        let quickened = wanted.quickened(self.pace);
+        let intake = Intake::of_tile(&quickened).expect("it is a tile");
+        let (mut night, mut loose_pieces) = (intake.night(layout, block, self)?, Vec::new());
+        if let Some(window) = window {
+            night = if self.is_own_step { window.after_initial_heads(&wanted, &intake, night) } else { night };
+            (wanted, loose_pieces) = window.marked(wanted.loaded_with(&night.pumps)?, &night, marks);
+        }
+        night.variation = Variation::between(&stored, &wanted, self.pace);
+        Ok((intake, night, loose_pieces))
     }
 }

@@ -49,7 +49,26 @@ pub(crate) fn is_stress(name: &str) -> bool {
     name == "recharge" || name.starts_with("well_") && is_known(name)
 }
 
-/// Whether it is a variable that no night changes.
+/// Whether it is of a boundary, which a night may replace.
+pub(crate) fn is_boundary(name: &str) -> bool {
+    let is_of_a_system = KINDS.iter().any(|kind| kind.variables.contains(&name));
+    is_of_a_system || name == "fixed_head" || name.starts_with("evapotranspiration_") && is_known(name)
+}
+
+/// Those that a job may [change](crate::Change). The others say which cells and wells there are, and what equations they have.
+pub(crate) fn changeable() -> impl Iterator<Item = &'static str> {
+    let is_fixed = |name: &str| {
+        ["active", "convertible", "upstream_weighting", "dry_cells_seal"].contains(&name)
+            || name != "well_rate" && ["well_", "observation_"].iter().any(|table| name.starts_with(table))
+    };
+    VARIABLES.iter().flat_map(|(names, _)| names.iter().copied()).filter(move |name| !is_fixed(name))
+}
+
+pub(crate) fn axes_of(name: &str) -> &'static [&'static str] {
+    VARIABLES.iter().find(|(names, _)| names.contains(&name)).map_or(&[], |(_, axes)| axes)
+}
+
+/// Whether it is a variable that the rows are assembled from.
 pub(crate) fn is_of_the_aquifer(name: &str) -> bool {
     !is_stress(name)
         && !name.starts_with("observation_")
@@ -71,15 +90,16 @@ pub(crate) fn check_mask(store: &Store) -> Result<()> {
     }
 }
 
-/// Nothing may be ignored, not even a misspelt name.
-pub(crate) fn check_variables(store: &Store) -> Result<()> {
+/// Nothing may be ignored, not even a misspelt name. A night may have only some of a boundary's variables.
+pub(crate) fn check_variables(store: &Store, is_of_a_night: bool) -> Result<()> {
     let unknown: Vec<_> = store.data().filter(|name| !is_known(name)).collect();
     if !unknown.is_empty() {
         let unknown = unknown.join(", ");
         return Err(invalid!("not supported: the variables {unknown}; drop them, or see docs/python.md for names"));
     }
     for (names, axes) in VARIABLES.iter().filter(|(names, _)| names.iter().any(|name| store.get(name).is_some())) {
-        names.iter().try_for_each(|name| store.require(name)?.check_axes(axes))?;
+        let mut needed = names.iter().filter(|name| !(is_of_a_night && is_boundary(name)) || store.get(name).is_some());
+        needed.try_for_each(|name| store.require(name)?.check_axes(axes))?;
     }
     for kind in ["well", "observation"] {
         let has = |column| store.get(&format!("{kind}_{column}")).is_some();

@@ -1,6 +1,6 @@
 //! The arrays around one block, and the block that they make.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use freewheel_model::{
@@ -38,8 +38,12 @@ impl<'a> Window<'a> {
     /// A time step's equations start from the model's initial heads, so that steps can share their rows. An [`Intake`]
     /// makes the right-hand side that starts from any others.
     pub fn read(aquifer: &'a Aquifer, layout: &'a Layout, block: BlockId) -> Result<Self> {
-        let (grid, step) = (aquifer.grid(), layout.origin.as_ref().and_then(|origin| origin.step));
-        let tile = aquifer.window_of(layout, block)?;
+        Self::of_step(aquifer, layout, block, layout.origin.as_ref().and_then(|origin| origin.step))
+    }
+
+    /// With the boundaries of any step, but as long as the layout's.
+    pub(crate) fn of_step(aquifer: &'a Aquifer, layout: &'a Layout, block: BlockId, step: Option<u32>) -> Result<Self> {
+        let (grid, tile) = (aquifer.grid(), aquifer.window_of(layout, block)?);
         let ground = Ground::read(aquifer, layout, &tile, step)?;
         Ok(Self {
             aquifer,
@@ -55,6 +59,12 @@ impl<'a> Window<'a> {
     /// `marks` are those of all the model's islands, which are known only once every block has been made without them.
     pub fn stored(&self, marks: &[IslandMark]) -> Result<Stored> {
         let (patch, intake, night) = self.parts()?;
+        let (patch, loose_pieces) = self.marked(patch, &night, marks);
+        Ok(Stored { rows: patch.encode(), rhs: intake.stored(&night), loose_pieces, intake })
+    }
+
+    /// Its rows with what sets the levels that nothing holds, and their loose pieces.
+    pub(crate) fn marked(&self, patch: Patch, night: &Night, marks: &[IslandMark]) -> (Patch, Vec<LoosePiece>) {
         let search = IslandSearch::new(&patch);
         let own = self.layout.tile(self.block).expect("a block with a window is a tile").1;
         let loose_pieces = search.loose_pieces(own, night.rhs(), |cell| self.level_on_an_island(cell));
@@ -64,8 +74,7 @@ impl<'a> Window<'a> {
             initial_heads = self.initial_heads(&patch, |cell| !search.is_anchored(cell));
             initial_heads.truncate(patch.own_rows());
         }
-        let rows = Patch { remedy: self.remedy(&patch, marks, initial_heads), ..patch }.encode();
-        Ok(Stored { rows, rhs: intake.stored(&night), loose_pieces, intake })
+        (Patch { remedy: self.remedy(&patch, marks, initial_heads), ..patch }, loose_pieces)
     }
 
     /// The block's rows and its right-hand side.
@@ -73,19 +82,27 @@ impl<'a> Window<'a> {
         self.parts().map(|(patch, _, night)| (patch, night.rhs.into()))
     }
 
+    /// With nothing withdrawn.
+    pub(crate) fn rows(&self) -> Result<Patch> {
+        self.points.aquifer(&self.ground, self.aquifer.formulation, |cell, flaw| self.aquifer.refuse(cell, flaw))
+    }
+
     fn parts(&self) -> Result<(Patch, Intake, Night)> {
-        let Self { aquifer, layout, block, .. } = *self;
-        let patch = self.points.aquifer(&self.ground, aquifer.formulation, |cell, flaw| aquifer.refuse(cell, flaw))?;
+        let (Self { aquifer, layout, block, .. }, patch) = (self, self.rows()?);
         let (mut intake, step) = (Intake::of_tile(&patch).expect("it is a tile"), self.step.unwrap_or(0));
-        let mut night = intake.night_in(layout, block, aquifer, step, &aquifer.wells(step)?)?;
-        if !intake.reservoirs.is_empty() {
-            let past = Vec::from_iter(
-                self.initial_heads(&patch, |_| true).into_iter().map(|it| if it.is_nan() { 0.0 } else { it }),
-            );
-            night = night.after_heads(&intake, &past).expect("there is one for each stored row");
-        }
+        let night = intake.night_in(layout, *block, aquifer, step, &aquifer.wells(step)?)?;
+        let night = self.after_initial_heads(&patch, &intake, night);
         intake.pumps.clone_from(&night.pumps);
-        Ok((Arc::new(patch).loaded_with(&night.pumps)?, intake, night))
+        Ok((patch.loaded_with(&night.pumps)?, intake, night))
+    }
+
+    /// With the water that is in storage at the start, if the model has any.
+    pub(crate) fn after_initial_heads(&self, patch: &Patch, intake: &Intake, night: Night) -> Night {
+        if intake.reservoirs.is_empty() {
+            return night;
+        }
+        let past = self.initial_heads(patch, |_| true).into_iter().map(|it| if it.is_nan() { 0.0 } else { it });
+        night.after_heads(intake, &Vec::from_iter(past)).expect("there is one for each stored row")
     }
 
     /// For each stored row. It is NaN where there is none, or where the tile's cell is not wanted.

@@ -3,7 +3,7 @@
 //! A plain array of numbers is one. A layered aquifer's begins with a marker, which is a NaN that no right-hand side may hold. Then
 //! come [arrays](freewheel_numerics::ArrayWriter): a bit for each row that is not 0, those rows' values, the withdrawals' points,
 //! exchanges and rates, and an *annex* that says what the values are the sum of. No solve reads the annex. It travels with the
-//! values so that it is covered by their hash, has their two copies, and is deleted with them.
+//! values so that it is covered by their hash, has their two copies, and is deleted with them. Last comes any [`Variation`] of the rows.
 //!
 //! Formats 2 to 5 had all the values, any annex, its length and another marker.
 
@@ -13,7 +13,7 @@ use bytes::Bytes;
 use freewheel_groundwater::Exchange;
 use freewheel_numerics::{ArrayReader, ArrayWriter};
 
-use crate::Slab;
+use crate::{Slab, Variation};
 
 const MARKER: [u8; 8] = 0x7ff8_666f_7263_6501_u64.to_le_bytes();
 const OLD_MARKER: u64 = 0x7ff8_616e_6e65_7801;
@@ -28,24 +28,23 @@ pub struct StoredRhs {
     /// In order of rows. If it has none of its own, those hold that the model was loaded with.
     pub pumps: Option<Arc<[Pump]>>,
     pub annex: Option<Bytes>,
+    pub variation: Option<Variation>,
 }
 
 impl StoredRhs {
-    pub fn encode(values: &[f64], pumps: &[Pump], annex: &[u8]) -> Bytes {
+    pub fn encode(values: &[f64], pumps: &[Pump], annex: &[u8], variation: Option<&Variation>) -> Bytes {
         let is_given = |value: &f64| value.to_bits() != 0;
         let word = |values: &[f64]| values.iter().rev().fold(0, |bits, value| bits << 1 | u64::from(is_given(value)));
         let bits = Vec::from_iter(values.chunks(64).map(word));
         let given = Vec::from_iter(values.iter().copied().filter(is_given));
         let (points, exchanges, rates): (Vec<_>, Vec<_>, Vec<_>) =
             pumps.iter().map(|&(point, exchange, rate)| (point, exchange as u8, rate)).collect();
-        ArrayWriter::default()
-            .push(&bits)
-            .push(&given)
-            .push(&points)
-            .push(&exchanges)
-            .push(&rates)
-            .push(annex)
-            .after(MARKER)
+        let mut to = ArrayWriter::default();
+        to.push(&bits).push(&given).push(&points).push(&exchanges).push(&rates).push(annex);
+        if let Some(Variation(bytes)) = variation {
+            to.push(bytes);
+        }
+        to.after(MARKER)
     }
 
     pub fn encode_as_format_5(values: &[f64], annex: &[u8]) -> Bytes {
@@ -69,7 +68,7 @@ impl StoredRhs {
             }
             _ => return None,
         };
-        Some(Self { values, pumps: None, annex })
+        Some(Self { values, pumps: None, annex, variation: None })
     }
 
     fn of_arrays(mut arrays: ArrayReader, rows: usize) -> Option<Self> {
@@ -86,11 +85,13 @@ impl StoredRhs {
         let pump = |((&point, &exchange), &rate)| Some((point, Exchange::of(exchange)?, rate));
         let pumps = points.iter().zip(&*exchanges).zip(&*rates).map(pump).collect::<Option<Arc<[_]>>>()?;
         let annex = Some(arrays.take::<u8>()?.bytes().clone()).filter(|annex| !annex.is_empty());
+        let variation = if arrays.is_empty() { None } else { Some(Variation(arrays.take::<u8>()?.bytes().clone())) };
         let is_whole = [points.len(), exchanges.len(), rates.len()] == [pumps.len(); 3] && points.is_sorted();
         (is_whole && given.next().is_none() && arrays.is_empty()).then(|| Self {
             values: values.into(),
             pumps: Some(pumps),
             annex,
+            variation,
         })
     }
 }
@@ -102,10 +103,10 @@ mod tests {
     #[test]
     fn a_forcing_comes_back_whole_and_only_for_its_own_rows() {
         let (values, pumps) = (Slab::from(vec![1.0, 0.0, -0.0, 2.0]), [(1, Exchange::Wells, 3.0)]);
-        let plain = StoredRhs { values: values.clone(), pumps: None, annex: None };
+        let plain = StoredRhs { values: values.clone(), pumps: None, annex: None, variation: None };
         let full = StoredRhs { pumps: Some(pumps.into()), annex: Some(Bytes::from("of eleven b")), ..plain.clone() };
         for (bytes, expected) in
-            [(values.bytes().clone(), plain), (StoredRhs::encode(&values, &pumps, b"of eleven b"), full)]
+            [(values.bytes().clone(), plain), (StoredRhs::encode(&values, &pumps, b"of eleven b", None), full)]
         {
             assert_eq!(StoredRhs::decode(bytes.clone(), 4), Some(expected));
             assert!([0, 3, 65].into_iter().all(|rows| StoredRhs::decode(bytes.clone(), rows).is_none()));

@@ -1,6 +1,9 @@
 //! The rows of a grid as the tile of an aquifer.
 
-use freewheel_model::{BlockId, Cutting, Gallery, Patch, groundwater::tile::Rows};
+use freewheel_model::{
+    BlockId, Cutting, Gallery, Patch,
+    groundwater::tile::{Boundary, Rows, Tile},
+};
 
 #[test]
 fn a_tile_has_the_rows_of_its_patch() {
@@ -21,5 +24,30 @@ fn a_tile_has_the_rows_of_its_patch() {
                 assert!(read.entries().iter().zip(entries).all(|(a, b)| (a - b).abs() <= 1e-15 * b.abs()), "{name}");
             }
         });
+    }
+}
+
+#[test]
+fn a_difference_gives_the_other_tile_in_few_bytes_and_a_damaged_one_does_no_harm() {
+    let model = "wetland:side=24".parse::<Gallery>().unwrap();
+    let patch = model.patch(&model.cut(&Cutting { blocks: Some(1), ..Cutting::default() }).unwrap(), BlockId(0));
+    let (tile, _) = patch.stored_tile().unwrap();
+    let raised = |it: Boundary| Boundary { stage: it.stage + 0.3, floor: it.floor + 0.3, ..it };
+    // Every seventh goes, and every seventh comes twice.
+    let copies = |(at, it)| std::iter::repeat_n(raised(it), [0, 1, 1, 2, 1, 1, 1][at % 7]);
+    let boundaries = Vec::from_iter(tile.boundaries.iter().enumerate().flat_map(copies));
+    let other = Tile { boundaries: boundaries.clone().into(), ..Tile::clone(tile) };
+    let difference = tile.difference_to(&other).unwrap();
+    let read = tile.with_difference(&difference).unwrap();
+    assert!(read == other && read.check_against(tile).is_ok() && read.east.as_ptr() == tile.east.as_ptr());
+    assert!(boundaries.len() > 100 && difference.len() < 16 * boundaries.len(), "{}", difference.len());
+
+    for at in 0..difference.len() {
+        assert!(tile.with_difference(&difference[..at]).is_none());
+        let mut damaged = difference.clone();
+        damaged[at] ^= 0x44;
+        if let Some(read) = tile.with_difference(&damaged) {
+            assert_eq!(read.check_against(tile).is_ok(), read.check(&patch.within).is_ok());
+        }
     }
 }

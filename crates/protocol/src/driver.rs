@@ -64,6 +64,7 @@ impl Config {
     }
 }
 
+#[allow(clippy::large_enum_variant, reason = "each is handled as it comes")]
 pub enum Input {
     /// Frames may be lost, repeated and reordered, and may hold anything at all.
     Frame {

@@ -162,6 +162,16 @@ pub struct JobSpec {
     /// The [deleted job](crate::Catalog::deleted_job) that its key had when it was first tried.
     pub replaces: Option<JobId>,
     pub inactive_wells: Option<Arc<InactiveWells>>,
+    pub departure: Option<Arc<Departure>>,
+}
+
+/// How a job's forcing departs from its model, in more than the right-hand side.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Departure {
+    /// The mark of any [matrix of its own](crate::OwnMatrix).
+    pub matrix: Option<u64>,
+    /// See [`JobRecord::changes`].
+    pub changes: Option<Arc<str>>,
 }
 
 // For the options that are off by default, see `Submission` in crates/api/src/json/submission.rs.

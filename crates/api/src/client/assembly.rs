@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use freewheel_layered::{Aquifer, Intake, Reading, Stored, Stresses, Window};
+use freewheel_layered::{Aquifer, Departure, Intake, Reading, Stored, Stresses, Window};
 use freewheel_model::{
     BlockId, Forcing, Layout, Origin,
     groundwater::{IslandMark, LoosePiece},
@@ -32,7 +32,7 @@ impl Assembly {
         blocking(move || {
             let origin = origin(&layout)?;
             let aquifer = Aquifer::reopen(origin)?;
-            let step = Forcing::TimeStep(origin.step.unwrap_or(0));
+            let step = Departure { forcing: origin.step.map(Forcing::TimeStep), ..Departure::default() };
             let past = past
                 .map(|past| Stresses::open(&layout, &step, &Default::default()).map(|stresses| (past, stresses)))
                 .transpose()?;

@@ -1,9 +1,9 @@
 //! Having datasets made where they will lie. The client sends each home a recipe, and gets back only hashes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freewheel_layered::Reading;
-use freewheel_model::{BlockId, Hash, Layout, Reach};
+use freewheel_model::{BlockId, Hash, Layout, Reach, groundwater::IslandMark};
 use freewheel_node::containment::Suspect;
 use futures::{StreamExt, future::try_join_all, stream};
 use serde_json::json;
@@ -33,6 +33,7 @@ pub(super) struct Commission<'a, const N: usize> {
     made: BTreeMap<BlockId, Vec<Hash>>,
     loose_pieces: LoosePieces,
     reaches: BTreeMap<BlockId, Reach>,
+    marks_of_matrices: BTreeMap<BlockId, u64>,
     /// Those that have yet to be [held](Self::hold_to) against their stores' hashes.
     readings: Vec<Reading>,
 }
@@ -47,6 +48,7 @@ impl<'a, const N: usize> Commission<'a, N> {
             made: BTreeMap::new(),
             loose_pieces: LoosePieces::new(),
             reaches: BTreeMap::new(),
+            marks_of_matrices: BTreeMap::new(),
             readings: Vec::new(),
         }
     }
@@ -65,6 +67,24 @@ impl<'a, const N: usize> Commission<'a, N> {
         }
         let blocks = |at: usize| self.made.values().map(|hashes| hashes[at]).collect();
         Ok(std::array::from_fn(|at| Pinned { dataset: self.datasets[at], blocks: blocks(at) }))
+    }
+
+    /// The marks of the islands that its blocks make, if there are any, and the blocks that those meet.
+    pub fn own_islands(&mut self) -> Option<(Vec<IslandMark>, BTreeSet<BlockId>)> {
+        let islands = islands(std::mem::take(&mut self.loose_pieces));
+        Some(marking(&self.reservation.layout, &islands)).filter(|(marks, _)| !marks.is_empty())
+    }
+
+    /// Has some blocks made again, by a recipe that would give the others as they are.
+    pub async fn remake(&mut self, recipe: &'a Recipe, blocks: &BTreeSet<BlockId>) -> Result<[Pinned; N]> {
+        self.recipe = recipe;
+        self.made.retain(|block, _| !blocks.contains(block));
+        self.fulfil(&Progress::default()).await
+    }
+
+    /// The mark of the matrix that a forcing gives its job, unless that is the model's.
+    pub fn matrix(&self) -> Option<u64> {
+        self.marks_of_matrices.values().copied().reduce(u64::wrapping_add)
     }
 
     /// To be called after [`Self::fulfil`], and before what was made is recorded.
@@ -105,8 +125,10 @@ impl<'a, const N: usize> Commission<'a, N> {
         let round = async {
             while let Some(made) = orders.next().await {
                 match made {
-                    Ok((blocks, Made { hashes, loose_pieces, reaches, readings })) => {
+                    Ok((blocks, Made { hashes, loose_pieces, reaches, marks_of_matrices, readings })) => {
                         left -= blocks.len();
+                        blocks.iter().for_each(|(block, _)| _ = self.marks_of_matrices.remove(block));
+                        self.marks_of_matrices.extend(marks_of_matrices);
                         self.made.extend(blocks.into_iter().map(|(block, _)| block).zip(hashes));
                         self.reaches.extend(reaches);
                         self.loose_pieces.extend(loose_pieces);

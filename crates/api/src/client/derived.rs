@@ -116,12 +116,18 @@ impl Client {
         Ok(model)
     }
 
-    /// Up to format 5, other wells in a water table made a model of their own. This is it, if the key's job is on one that was
-    /// made from `parent`. A repeat must be compared with the job there.
-    pub(super) async fn model_of_other_wells(&self, key: &str, parent: u64) -> Result<Option<u64>> {
+    /// Up to format 6, other conductivities, steps and wells could make a model of their own. This is it, if the key's job is on one that was
+    /// so made from `ancestor`. A repeat must be compared with the job there.
+    pub(super) async fn older_model_of(&self, key: &str, ancestor: u64) -> Result<Option<(u64, Difference)>> {
         let Some(job) = self.job_with_key(key).await? else { return Ok(None) };
-        let is_of_wells = |it: Derivation| it.difference == Difference::Wells && it.parent.0 == parent;
-        Ok(self.derivation_of(job.model).await?.is_some_and(is_of_wells).then_some(job.model))
+        let mut model = job.model;
+        while let Some(Derivation { parent, difference, .. }) = self.derivation_of(model).await? {
+            if parent.0 == ancestor {
+                return Ok(Some((model, difference)));
+            }
+            model = parent.0;
+        }
+        Ok(None)
     }
 
     async fn derivation_of(&self, model: u64) -> Result<Option<Derivation>> {

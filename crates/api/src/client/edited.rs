@@ -12,7 +12,7 @@ use serde_json::json;
 use super::{Call, Client, Progress, commission::Commission, derived::Label, pinning::Sources, upload::Reservation};
 use crate::{
     Error, ErrorKind, Result,
-    json::{BeginUpload, Job, Model, Recipe, Submission, Uploading},
+    json::{BeginUpload, Forced, Job, Model, Recipe, Submission, Uploading},
 };
 
 /// What a right-hand side may be made from.
@@ -21,6 +21,8 @@ pub(super) struct Approval {
     pub sources: Sources,
     /// If it takes another night's stresses.
     pub stresses_hash: Option<Hash>,
+    /// See [`Departure::replaced`](freewheel_layered::Departure::replaced).
+    pub replaced: Vec<String>,
 }
 
 impl Client {
@@ -34,8 +36,8 @@ impl Client {
         if !submission.edits.is_empty() {
             submission.inactive_wells = self.inactive_wells(original.id, &submission.edits).await?.map(Arc::new);
         }
-        if let Some(forcing) = submission.forcing()? {
-            return self.submit_forced(original, forcing, submission).await;
+        if submission.forcing()?.is_some() || submission.changes_variables() {
+            return Box::pin(self.submit_forced(original, submission)).await;
         }
         let (model, edits, step) = (original.id, std::mem::take(&mut submission.edits), submission.step.take());
         let pastless = || Error::invalid("a time step needs `from_job`, whose result is the state before it");
@@ -126,23 +128,35 @@ impl Client {
         mut submission: Submission,
         layout: Arc<Layout>,
         recipe: &Recipe,
-        approval: impl Future<Output = Result<Approval>> + Clone,
+        approval: impl Future<Output = Result<Approval>>,
     ) -> Result<Job> {
         let begin = BeginUpload { model: submission.model.clone(), key: submission.key.clone().unwrap_or_default() };
         let call = Call::post("/v1/uploads", &begin);
         let uploading: Uploading = self.ask(call.clone()).await?;
         let reservation = Reservation { client: self.clone(), layout, call, answer: json!(uploading) };
         let (mut commission, mut patience) = (Commission::new(&reservation, recipe, [uploading.rhs]), None);
+        let mut made = commission.fulfil(&Progress::default()).await?;
+        let Approval { sources, stresses_hash, .. } = approval.await?;
+        // A boundary that has come or gone may have moored an island or set one adrift, which no block can tell by itself.
+        let marked = match (recipe, commission.own_islands()) {
+            (Recipe::Forced(forced, edits), Some((marks, blocks))) => {
+                Some((Recipe::Forced(Forced { marks, ..forced.clone() }, edits.clone()), blocks))
+            }
+            _ => None,
+        };
+        if let Some((recipe, blocks)) = &marked {
+            made = commission.remake(recipe, blocks).await?;
+        }
         loop {
-            [submission.rhs] = commission.fulfil(&Progress::default()).await?.map(Some);
-            let Approval { sources, stresses_hash } = approval.clone().await?;
             commission.hold_to(&sources).await?;
+            ([submission.rhs], submission.matrix) = (made.map(Some), commission.matrix());
             submission.stresses_hash = stresses_hash;
             match self.ask_once(&Call::post("/v1/jobs", &submission)).await {
                 // A worker may have died with the only copy of a block.
                 Err(error) => patience.get_or_insert_with(|| self.patience()).endure(error).await?,
                 acknowledged => return acknowledged,
             }
+            made = commission.fulfil(&Progress::default()).await?;
         }
     }
 }

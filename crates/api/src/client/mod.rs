@@ -56,7 +56,7 @@ use call::Call;
 pub use cutting::Cut;
 pub use export::{Destination, KnownAs, TimeSlot};
 pub use files::{Chart, FileOrder, FileWriter};
-pub(crate) use forced::rows_of_step;
+pub(crate) use forced::count_steps;
 use freewheel_model::Layout;
 use freewheel_node::Handle;
 pub use last::Among;

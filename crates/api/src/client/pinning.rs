@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::{Client, ReadBy, copies::Survey};
 use crate::{
     Error, ErrorKind, Result,
-    json::{Scenario, Submission},
+    json::{Changed, Scenario, Submission},
 };
 
 /// Stands for the hash of a store that was unfit when its series was begun. Only the members that name it fail.
@@ -35,6 +35,14 @@ impl Sources {
         let own = layout.origin.iter().map(|origin| (origin.store.clone(), origin.variables.clone()));
         let fields = layout.origin.iter().flat_map(|origin| &origin.multipliers).filter_map(|it| it.field.clone());
         Self(fields.map(|(path, hash)| (path, [("multiplier".into(), hash)].into())).chain(own).collect())
+    }
+
+    pub fn and_fields(mut self, changed: &Changed) -> Self {
+        for (path, variables) in &changed.fields {
+            let known = self.0.entry(path.clone()).or_default();
+            variables.iter().for_each(|(name, &hash)| _ = known.entry(name.clone()).or_insert(Some(hash)));
+        }
+        self
     }
 
     /// The same with another store, or with what the model's own holds by now.

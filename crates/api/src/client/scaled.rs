@@ -1,4 +1,5 @@
-//! A job with other conductivities. The workers assemble its rows anew from the model's store, so it may be nonlinear.
+//! A model with other conductivities, for a job that also edits its coefficients or uploads a vector. Those need stored rows.
+//! Up to format 6, every job with other conductivities had such a model.
 
 use freewheel_layered::Stresses;
 use freewheel_model::{Layout, Multiplier, Origin};
@@ -19,6 +20,7 @@ impl Client {
     /// Returns once the job is acknowledged, on a model of its own. The submission has a key.
     pub(crate) async fn submit_scaled(&self, original: &Model, mut submission: Submission) -> Result<Job> {
         let layout = self.layout(original.id).await?;
+        original.check_time(&layout, None)?;
         let mut multipliers = multipliers(&layout, &std::mem::take(&mut submission.conductivity))?;
         let (mut origin, mut fields) = (origin_to_assemble(original, &layout)?.clone(), Vec::new());
         for (path, hash) in multipliers.iter_mut().flat_map(|multiplier| &mut multiplier.field) {
@@ -53,9 +55,9 @@ impl Client {
 /// Checks them against the model.
 pub(crate) fn multipliers(layout: &Layout, conductivity: &[Conductivity]) -> Result<Vec<Multiplier>> {
     let multiplier = |&Conductivity { row, column, layer, factor, ref field }: &Conductivity| {
-        if layout.origin.as_ref().is_none_or(|origin| origin.step.is_some()) {
+        if layout.origin.is_none() {
             return Err(Error::invalid(
-                "only a steady model from Zarr has a `conductivity`; for others, use `scale_couplings`",
+                "only a model from Zarr has a `conductivity`; for others, use `scale_couplings`",
             ));
         }
         if factor.is_none() && field.is_none() {

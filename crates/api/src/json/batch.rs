@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use freewheel_layered::Change;
 use freewheel_model::{Edit, Editor, Hash, Layout, Zone, whole_number};
 use freewheel_protocol::{Difference, SeriesRecord, SeriesSpec};
 use serde::{Deserialize, Serialize};
@@ -17,7 +18,7 @@ use crate::{Error, Result, client::multipliers};
 pub struct BatchPlan {
     /// The model, the tolerances and other options of every member, and the job from whose result they all start.
     pub each: Submission,
-    /// Each has any of `name`, `edits`, `conductivity`, `night` and `stresses`, as a submission does. If each has a
+    /// Each has any of `name`, `edits`, `conductivity`, `changes`, `night` and `stresses`, as a submission does. If each has a
     /// `duration`, they are time steps, and each starts from the one before.
     #[schema(value_type = Vec<Object>)]
     pub members: Vec<Scenario>,
@@ -71,6 +72,8 @@ pub struct Scenario {
     pub edits: Vec<Edit>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub conductivity: Vec<Conductivity>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub changes: Vec<Change>,
     #[serde(deserialize_with = "whole_number")]
     pub night: Option<u32>,
     pub stresses: Option<String>,
@@ -126,14 +129,18 @@ impl Scenario {
 
     /// The paths of the stores that it takes data from.
     pub(crate) fn stores(&self) -> impl Iterator<Item = &String> {
-        self.conductivity.iter().flat_map(|conductivity| &conductivity.field).chain(&self.stresses)
+        self.conductivity
+            .iter()
+            .flat_map(|conductivity| &conductivity.field)
+            .chain(self.changes.iter().filter_map(Change::field))
+            .chain(&self.stresses)
     }
 
     /// `pinned` has the hashes of all the stores of its series.
     pub(crate) fn submission(&self, usual: &Submission, pinned: &BTreeMap<String, Hash>) -> Submission {
-        let Self { edits, conductivity, night, stresses, .. } = self.clone();
+        let Self { edits, conductivity, changes, night, stresses, .. } = self.clone();
         let stores = self.stores().filter_map(|path| Some((path.clone(), *pinned.get(path)?))).collect();
-        Submission { edits, conductivity, night, stresses, stores, ..usual.clone() }
+        Submission { edits, conductivity, changes, night, stresses, stores, ..usual.clone() }
     }
 
     /// Whether a model that was made for this one, with this difference from its parent, serves the other too.
@@ -159,6 +166,7 @@ impl Scenario {
             }
             model.check_axes(layout, member.edits.iter().map(|edit| edit.zone)).map_err(|error| flaw(&error))?;
             Editor::new(layout, &member.edits, None).map_err(|error| flaw(&error))?;
+            member.changes.iter().try_for_each(|change| change.check(layout)).map_err(|error| flaw(&error))?;
             multipliers(layout, &member.conductivity).map_err(|error| flaw(&error))?;
         }
         Ok(())

@@ -7,7 +7,7 @@ use freewheel_protocol::{self as protocol, JobRecord};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Amplification, Enclosure, Estimate, Report, Residual};
+use super::{Amplification, Changed, Enclosure, Estimate, Report, Residual};
 
 /// A job as it was committed.
 // Extracts store it in this form, so a new field needs a default.
@@ -30,6 +30,10 @@ pub struct Job {
     pub inactive_wells: Option<u64>,
     /// Which of a transient model's time steps it is, if not the one that was loaded.
     pub time_step: Option<u32>,
+    /// Its `changes`, its `conductivity` as `multipliers`, and the hashes of their `fields`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub changes: Option<Box<Changed>>,
     /// In such a step: the `vector_hash` of the certified heads that it goes on from, once there are any.
     #[schema(value_type = Option<String>)]
     pub past_hash: Option<Hash>,
@@ -208,6 +212,7 @@ impl From<&JobRecord> for Job {
             } else {
                 None
             },
+            changes: record.changes.as_deref().map(|text| Changed::of_record(text).into()),
             time_step: if let Some(Forcing::TimeStep(step)) = record.forcing { Some(step) } else { None },
             past_hash: record.past().map(|past| past.hash),
             face_rule: match record.report {

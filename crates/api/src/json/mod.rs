@@ -2,6 +2,7 @@
 
 mod batch;
 mod catalog;
+mod changed;
 mod checkup;
 mod cluster;
 mod export;
@@ -23,6 +24,7 @@ mod transfer;
 pub use batch::{Batch, BatchMember, BatchPlan, Extract, Scenario};
 pub use catalog::CatalogVersion;
 pub(crate) use catalog::Follows;
+pub use changed::Changed;
 pub use checkup::{Checkup, Disk, EtcdMember, Examination};
 pub(crate) use cluster::Leaver;
 pub use cluster::{BlockProgress, Cluster, Enrolled, Estimate, Link, Site, Worker};

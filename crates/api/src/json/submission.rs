@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use freewheel_certificate::{Norm, Tolerance};
 use freewheel_iteration::Method;
+use freewheel_layered::Change;
 use freewheel_model::{Edit, Forcing, Gallery, Hash, InactiveWells, Layout, Span, TimeStep, limit, whole_number};
 use freewheel_protocol::{Derivation, Membership, Priority};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Model, Pinned};
+use super::{Changed, Model, Pinned};
 use crate::Error;
 
 /// A job to run. Only the model must be given.
@@ -31,9 +32,9 @@ pub struct Submission {
     pub night: Option<u32>,
     /// Take the right-hand side of this gallery model, which must have the same matrix.
     pub gallery: Option<String>,
-    /// For a steady model from Zarr: take the recharge and the wells of this store, which the workers read.
+    /// For a steady model from Zarr: take the recharge, the wells and the boundaries of this store, which the workers read.
     pub stresses: Option<String>,
-    /// The hash of that recharge and those wells. The cluster fills it in.
+    /// The hash of those stresses. The cluster fills it in.
     #[schema(value_type = Option<String>)]
     pub stresses_hash: Option<Hash>,
     /// For a transient model from Zarr: take this time step, counted from 0, from the result of `from_job`. Such a model
@@ -57,10 +58,24 @@ pub struct Submission {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub inactive_wells: Option<std::sync::Arc<InactiveWells>>,
-    /// For a steady model from Zarr: multiply its conductivities, by zone or by a field. See docs/series.md.
+    /// For a model from Zarr: multiply all its conductivities, by zone or by a field. See docs/ensembles.md.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<Object>, example = json!([{"layer": 2, "factor": 0.5}, {"field": "/data/draw-7.zarr"}]))]
     pub conductivity: Vec<Conductivity>,
+    /// For a model from Zarr: set, scale or add to any of its properties, boundaries or stresses. See docs/ensembles.md.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<Object>, example = json!([{"variable": "river_conductance", "layer": 0, "scale": 2}]))]
+    pub changes: Vec<Change>,
+    /// Those and the `conductivity`, once the right-hand side has been made with them. The cluster fills in this and the next two.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub changed: Option<std::sync::Arc<Changed>>,
+    /// The mark of the matrix that the right-hand side brings with it, if it brings one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub matrix: Option<u64>,
+    /// Whether that of a `time_step` has the water that the model starts with.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_from_initial_heads: bool,
     /// Take one implicit time step from the result of `from_job`.
     #[schema(value_type = Option<Object>, example = json!({"duration": 30, "storage": [{"capacity": 2}]}))]
     pub step: Option<TimeStep>,
@@ -171,11 +186,21 @@ impl Submission {
         }
     }
 
+    pub(crate) fn changes_variables(&self) -> bool {
+        !(self.conductivity.is_empty() && self.changes.is_empty())
+    }
+
+    /// Whether it asks for something that is made from stored rows, and so cannot be made together with other conductivities.
+    pub(crate) fn needs_stored_rows(&self) -> bool {
+        let has_vectors = self.rhs.is_some() || self.x0.is_some();
+        has_vectors || self.step.is_some() || self.edits.iter().any(Edit::changes_matrix)
+    }
+
     /// Whether it asks for the very time step whose equations the model was stored with.
     pub(crate) fn is_stored_step_of(&self, layout: &Layout) -> bool {
         let Some((origin, step)) = layout.origin.as_ref().zip(self.time_step) else { return false };
         let has_its_past = step == 0 || origin.after.is_some() && origin.after == self.from_job;
-        origin.step == Some(step) && has_its_past && self.rhs.is_none()
+        origin.step == Some(step) && has_its_past && (self.rhs.is_none() || self.is_from_initial_heads)
     }
 
     /// Its model, its tolerances and its options, with nothing that says what is to be solved or from where.

@@ -4,9 +4,10 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use freewheel_certificate::{Tally, Territory};
+use freewheel_layered::Departure;
 use freewheel_layered::Reading;
 use freewheel_model::{
-    BlockId, Edit, Forcing, Hash, InactiveWells, Layout, Reach, StatedUnits, TimeStep,
+    BlockId, Edit, Hash, InactiveWells, Layout, Reach, StatedUnits, TimeStep,
     groundwater::{IslandMark, LoosePiece},
     kind::groundwater::FaceRule,
 };
@@ -133,7 +134,7 @@ pub struct Making {
 }
 
 /// A worker's answer to a [`Making`].
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Made {
     /// By block, and then by dataset.
     pub hashes: Vec<Vec<Hash>>,
@@ -141,6 +142,8 @@ pub struct Made {
     /// Of each block that was edited, if its system has pins.
     #[serde(default)]
     pub reaches: BTreeMap<BlockId, Reach>,
+    /// Of each block whose forcing [has one](freewheel_model::Variation::mark).
+    pub marks_of_matrices: BTreeMap<BlockId, u64>,
     /// Of the stores from which the blocks were made.
     pub readings: Vec<Reading>,
 }
@@ -171,7 +174,9 @@ pub enum Recipe {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Forced {
     pub model: u64,
-    pub forcing: Forcing,
+    pub departure: Departure,
+    /// Those of the job's own islands.
+    pub marks: Vec<IslandMark>,
 }
 
 /// Where one block of a dataset is, or should go.

@@ -176,7 +176,7 @@ async fn check(State(gateway): Worker, body: Body) -> Result<Vec<u8>> {
         let patch = Arc::new(Patch::decode(rows.clone())?);
         let misfit = || Error::invalid(format!("a vector does not fit the rows of block {}", check.rows.block));
         let rhs = StoredRhs::decode(rhs, patch.stored_rows()).ok_or_else(misfit)?;
-        let patch = Arc::new(Patch::clone(&*patch.under(rhs.pumps.as_ref())?).under_rule(check.face_rule));
+        let patch = Arc::new(Patch::clone(&*patch.under(&rhs)?).under_rule(check.face_rule));
         let rhs = rhs.values;
         let values = Slab::<f64>::from_bytes(values).filter(|it| it.len() == patch.own_rows()).ok_or_else(misfit)?;
         let mut equations = Equations::new(&check.territory, patch, check.rows.hash, rhs, check.rhs.hash)

@@ -19,7 +19,6 @@ use super::{
 };
 use crate::{
     Client, Error, ErrorKind, Result,
-    client::rows_of_step,
     json::{Extract, Job, SeriesPlan, Submission},
 };
 
@@ -94,26 +93,18 @@ impl Hand {
         while let Some(record) = self.gateway.numbered_model(model).await.ok()
             && let Some(derivation) = record.derivation.as_ref().filter(|it| it.series() == Some(chore.series))
         {
-            needs.push((model, self.last_to_share(chore, plan, index, derivation.difference).await.unwrap_or(index)));
+            needs.push((model, Self::last_to_share(plan, index, derivation.difference).unwrap_or(index)));
             model = derivation.parent;
         }
         Ok(ChoreOutcome::Made(needs))
     }
 
     /// The last member that can use a model which was made for this one.
-    async fn last_to_share(&self, chore: &Chore, plan: &SeriesPlan, index: u32, difference: Difference) -> Option<u32> {
-        let last = match plan {
-            SeriesPlan::Batch(plan) => {
-                let (own, steps) = (plan.scenario(index), plan.steps_per_member() as usize);
-                let shares = |other| own.shares_model_with(other, difference) && own.duration == other.duration;
-                plan.members.iter().rposition(shares).map(|last| (last + 1) * steps - 1)
-            }
-            SeriesPlan::Simulation(_) => {
-                let rows = rows_of_step(&*self.gateway.layout(chore.model).await.ok()?).await.ok()?;
-                rows.iter().rposition(|&first| difference == Difference::Step(first))
-            }
-        };
-        last.map(|last| last as u32)
+    fn last_to_share(plan: &SeriesPlan, index: u32, difference: Difference) -> Option<u32> {
+        let SeriesPlan::Batch(plan) = plan else { return None };
+        let (own, steps) = (plan.scenario(index), plan.steps_per_member());
+        let shares = |other| own.shares_model_with(other, difference) && own.duration == other.duration;
+        plan.members.iter().rposition(shares).map(|last| (last as u32 + 1) * steps - 1)
     }
 
     async fn read(&self, chore: &Chore, plan: &SeriesPlan, job: JobId) -> Result<ChoreOutcome> {

@@ -7,9 +7,11 @@ use axum::{
     extract::{Path, Query, State},
     response::{IntoResponse, Response},
 };
+use freewheel_layered::Departure;
 use freewheel_model::InactiveWells;
 use freewheel_protocol::{
-    Catalog, Guess, JobId, JobOptions, JobSpec, JobState, KeyDigest, ModelRecord, Refusal, Reply, Request, Rhs, keys,
+    self as protocol, Catalog, Guess, JobId, JobOptions, JobSpec, JobState, KeyDigest, ModelRecord, Refusal, Reply,
+    Request, Rhs, keys,
 };
 use futures::FutureExt;
 use serde::Deserialize;
@@ -132,13 +134,13 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
         }
         Ok(())
     };
-    if !submission.conductivity.is_empty() {
+    if !submission.conductivity.is_empty() && submission.changes.is_empty() && submission.needs_stored_rows() {
         let (model, ()) = tokio::try_join!(gateway.model(&submission.model), is_not_late)?;
         return client.submit_scaled(&Model::from(&*model), submission).await;
     }
     let awaits_forcing = submission.forcing()?.is_some() && submission.rhs.is_none();
-    let has_edits = !submission.edits.is_empty() || submission.step.is_some();
-    if awaits_forcing && submission.stresses.is_some() && !is_member {
+    let has_edits = !submission.edits.is_empty() || submission.step.is_some() || submission.changes_variables();
+    if awaits_forcing && submission.stresses.is_some() && !is_member && !submission.changes_variables() {
         return tokio::try_join!(submit_night(&gateway, &client, submission), is_not_late).map(|(job, ())| job);
     }
     if has_edits || awaits_forcing {
@@ -189,7 +191,9 @@ async fn submit_night(gateway: &Arc<Gateway>, client: &Client, submission: Submi
         let spec = spec(gateway, Submission { stresses: None, ..submission.clone() }, &model).await.ok();
         let head_start = fresh_key();
         let _anticipation = spec.zip(submission.forcing()?).filter(|_| gateway.is_served()).map(|(spec, forcing)| {
-            let recipe = Recipe::Forced(Forced { model: model.id.0, forcing }, submission.edits.clone());
+            let departure = Departure { forcing: Some(forcing), ..Departure::default() };
+            let recipe =
+                Recipe::Forced(Forced { model: model.id.0, departure, marks: Vec::new() }, submission.edits.clone());
             anticipate(gateway, spec, &recipe, &head_start)
         });
         client.clone().with_head_start(head_start).submit_edited(&Model::from(&*model), submission.clone()).await
@@ -248,7 +252,9 @@ async fn spec(gateway: &Gateway, mut submission: Submission, model: &ModelRecord
     let options =
         JobOptions { tolerance, time_limit_s, status_share, method, audit, priority, keep_last: submission.keep_last };
     let (key, replaces) = (checked_key(key.unwrap_or_default())?, submission.replaces.map(JobId));
-    Ok(JobSpec { key, model: model.id, rhs, guess, options, member, replaces, inactive_wells })
+    let (matrix, changes) = (submission.matrix, submission.changed.map(|it| it.recorded().into()));
+    let departure = (matrix.is_some() || changes.is_some()).then(|| protocol::Departure { matrix, changes }.into());
+    Ok(JobSpec { departure, key, model: model.id, rhs, guess, options, member, replaces, inactive_wells })
 }
 
 fn checked_key(key: String) -> Result<String> {

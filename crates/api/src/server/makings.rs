@@ -7,7 +7,7 @@ use bytes::Bytes;
 use freewheel_layered::{Intake, Night, Stresses, memory_limit};
 use freewheel_model::{
     BlockId, Edit, Editor, Gallery, Hash, Layout, Outline, Patch, Reach, StatedUnits, StoredRhs, TimeStep,
-    groundwater::InactiveRows,
+    groundwater::{InactiveRows, IslandMark},
 };
 use freewheel_node::containment::{Suspect, contain_future};
 use freewheel_protocol::{BlobName, DatasetId, ModelId, WorkerId, name_bytes};
@@ -19,7 +19,7 @@ use super::{Gateway, Routes, Worker};
 use crate::{
     Client, Error, ErrorKind, Reader, Result, blocking,
     client::Assembly,
-    json::{Forced, LoosePieces, Made, Making, Pinned, Recipe},
+    json::{Forced, Made, Making, Pinned, Recipe},
 };
 
 /// The peak for a cell while its block is made and stored, if it has a water table, a river and a drain.
@@ -76,7 +76,10 @@ async fn follow(gateway: Arc<Gateway>, client: Client, recipe: Recipe, batch: Ba
         }
         Recipe::Forced(forced, edits) => {
             let forcer = Forcer::open(&gateway, forced, edits).await?;
-            forcer.clone().vouch(batch.each(&forcer.edited.layout, |block| forcer.clone().rhs(block)).await?).await
+            forcer
+                .clone()
+                .vouch(batch.each(&forcer.edited.layout, |block| forcer.clone().rhs(block)).await?.hashes)
+                .await
         }
         Recipe::Layered(layout, marks) => {
             layout.validate()?;
@@ -156,7 +159,7 @@ impl Batch<'_> {
         };
         let blocks: Vec<_> = self.blocks.iter().copied().map(one).collect();
         let hashes = stream::iter(blocks).buffered(most).try_collect().await?;
-        Ok(Made { hashes, loose_pieces: LoosePieces::new(), reaches: BTreeMap::new(), readings: Vec::new() })
+        Ok(Made { hashes, ..Made::default() })
     }
 
     async fn save(&self, dataset: u64, block: BlockId, bytes: Bytes, mirror: Option<WorkerId>) -> Result<Hash> {
@@ -276,7 +279,7 @@ impl Edited {
                         let values = self.editor()?.stepped(&outline.ids, night.rhs().into(), past.as_deref())?;
                         Ok(match (intake.suits(&night), &self.step) {
                             (true, _) => values.bytes().clone(),
-                            (false, Some(_)) => StoredRhs::encode(&values, night.pumps(), &[]),
+                            (false, Some(_)) => StoredRhs::encode(&values, night.pumps(), &[], None),
                             (false, None) => intake.stored(&night),
                         })
                     };
@@ -298,36 +301,52 @@ impl Edited {
     }
 }
 
-/// A stored layered model, and the stresses of another night or time step.
+/// A stored layered model, and what one job takes from Zarr in place of its own.
 struct Forcer {
     edited: Arc<Edited>,
     stresses: Stresses,
+    marks: Vec<IslandMark>,
+    /// What the blocks' variations have shown.
+    found: Mutex<Made>,
 }
 
 impl Forcer {
     async fn open(gateway: &Arc<Gateway>, forced: Forced, edits: Vec<Edit>) -> Result<Arc<Self>> {
-        let edited = Edited::open(gateway, forced.model, edits, None).await?;
+        let Forced { model, departure, marks } = forced;
+        let edited = Edited::open(gateway, model, edits, None).await?;
         let (layout, units) = (edited.layout.clone(), edited.units.clone().unwrap_or_default());
-        let stresses = blocking(move || Ok(Stresses::open(&layout, &forced.forcing, &units)?));
+        let stresses = blocking(move || Ok(Stresses::open(&layout, &departure, &units)?));
         let stresses = stresses.map_err(|error| gateway.locate_in(&edited.layout, error));
-        Ok(Arc::new(Self { stresses: stresses.await?, edited }))
+        Ok(Arc::new(Self { stresses: stresses.await?, edited, marks, found: Mutex::default() }))
     }
 
-    /// Adds what was read from the store for these blocks.
-    async fn vouch(self: Arc<Self>, made: Made) -> Result<Made> {
-        blocking(move || Ok(Made { readings: self.stresses.readings()?, ..made })).await
+    /// Adds what was found and what was read from the store for the blocks with these hashes.
+    async fn vouch(self: Arc<Self>, hashes: Vec<Vec<Hash>>) -> Result<Made> {
+        let found = std::mem::take(&mut *self.found.lock().await);
+        blocking(move || Ok(Made { hashes, readings: self.stresses.readings()?, ..found })).await
     }
 
     async fn night(self: &Arc<Self>, block: BlockId) -> Result<(Arc<Intake>, Night)> {
-        let Edited { gateway, layout, rows, .. } = &*self.edited;
-        let (intake, this) = (gateway.intake(rows.blob(block)).await?, self.clone());
-        let night = move || Ok((intake.clone(), intake.night(&this.edited.layout, block, &this.stresses)?));
-        let (intake, night) = blocking(night).await.map_err(|error| gateway.locate_in(layout, error))?;
-        Ok((intake.clone(), self.edited.edited_night(block, intake, night).await?))
+        let (Edited { gateway, layout, rows, .. }, this) = (&*self.edited, self.clone());
+        let locate = |error| gateway.locate_in(layout, error);
+        if !self.stresses.may_vary_rows() {
+            let intake = gateway.intake(rows.blob(block)).await?;
+            let night = move || Ok((intake.clone(), intake.night(&this.edited.layout, block, &this.stresses)?));
+            return blocking(night).await.map_err(locate);
+        }
+        check_room(layout, block)?;
+        let rows = gateway.blob(rows.blob(block)).await?;
+        let varied = move || Ok(this.stresses.varied(&this.edited.layout, rows, &this.marks)?);
+        let (intake, night, loose_pieces) = blocking(varied).await.map_err(locate)?;
+        let mut found = self.found.lock().await;
+        found.loose_pieces.insert(block, loose_pieces);
+        found.marks_of_matrices.extend(night.variation.as_ref().and_then(|it| Some((block, it.mark()?))));
+        Ok((intake.into(), night))
     }
 
     async fn rhs(self: Arc<Self>, block: BlockId) -> Result<Vec<Bytes>> {
         let (intake, night) = self.night(block).await?;
+        let night = self.edited.edited_night(block, intake.clone(), night).await?;
         blocking(move || Ok(vec![intake.stored(&night)])).await
     }
 }

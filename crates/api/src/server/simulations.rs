@@ -14,7 +14,7 @@ use utoipa_axum::routes;
 use super::{Gateway, Routes, Worker};
 use crate::{
     Error, Result,
-    client::rows_of_step,
+    client::count_steps,
     json::{Follows, Plan, SeriesPlan, Simulation},
 };
 
@@ -43,7 +43,7 @@ async fn start(
     plan.each.model = model.id.to_string();
     let steps = match &plan.sent {
         Some(sent) => sent.steps as usize,
-        None => rows_of_step(&*gateway.layout(model.id).await?).await?.len(),
+        None => count_steps(&*gateway.layout(model.id).await?).await?,
     };
     plan.check(steps)?;
     let (again, name) = (std::mem::take(&mut plan.again), plan.series_name(&model));

@@ -85,7 +85,7 @@ async fn put_vector(
     // A layered model's forcing has its withdrawals too, of which a row may have any number.
     let most = if matches!(put.extent, Extent::Stored) { MAX_BLOB_BYTES } else { ids.bytes().len() + 1024 };
     let bytes = receive(body, most).await?;
-    let stored = StoredRhs::decode(bytes.clone(), ids.len());
+    let stored = StoredRhs::decode(bytes.clone(), ids.len()).filter(|stored| stored.variation.is_none());
     let stored = stored
         .filter(|stored| (stored.annex.is_none() && stored.pumps.is_none()) || matches!(put.extent, Extent::Stored));
     let values = stored.ok_or_else(|| Error::invalid(format!("block {} needs {} values", at.1, ids.len())))?.values;

@@ -10,6 +10,7 @@ use freewheel_api::{
     Client, Vectors,
     json::{Estimate, Job, JobPage, JobState, Loss, Submission},
 };
+use freewheel_layered::Change;
 use serde::Serialize;
 
 use super::{
@@ -34,7 +35,7 @@ Examples:
   freewheel submit basin --wait
   freewheel submit basin --night 2 --from-job last --keep-last 7   Start from last night's heads, and keep a week's
   freewheel submit valley --rhs b.npy --key 2027-01-04      With a key, it is safe to run twice
-  freewheel submit valley --stresses tonight.zarr --wait    Another night's recharge and wells
+  freewheel submit valley --stresses tonight.zarr --wait    Another night's recharge, wells and boundaries
   freewheel submit basin --edits wells.json --from-job 17   The workers apply the edits
 
 With --wait the exit status is 0 if certified and 3 if not. Ctrl-C stops the waiting, not the job.")]
@@ -47,12 +48,15 @@ pub struct Submit {
     /// Another right-hand side: a file, or a gallery model with the same matrix. A matrix gives a job for each column
     #[arg(long, value_name = "FILE")]
     rhs: Option<PathBuf>,
-    /// For a model from Zarr: take the recharge and the wells of this store, which the workers read
+    /// For a model from Zarr: take the recharge, wells and boundaries of this store, which the workers read
     #[arg(long, value_name = "STORE", conflicts_with_all = ["night", "rhs", "x0"])]
     stresses: Option<PathBuf>,
     /// Changes to the model, as a JSON list. `freewheel series --help` describes them
     #[arg(long, value_name = "FILE")]
     edits: Option<PathBuf>,
+    /// Changes to the variables of a model from Zarr, as a JSON list. That describes them too
+    #[arg(long, value_name = "FILE")]
+    changes: Option<PathBuf>,
     #[command(flatten)]
     job: JobOptions,
     /// Start from this job's result. `last` is the model's newest certified job
@@ -84,15 +88,33 @@ pub struct Submit {
 
 impl Submit {
     pub async fn run(self, output: Output) -> Result {
-        let Self { model, night, rhs, stresses, edits, job, from_job, keep_last, key, audit, wait, live, connection } =
-            self;
+        let Self {
+            model,
+            night,
+            rhs,
+            stresses,
+            edits,
+            changes,
+            job,
+            from_job,
+            keep_last,
+            key,
+            audit,
+            wait,
+            live,
+            connection,
+        } = self;
         let (started, client) = (Instant::now(), connection.client()?);
         let gallery = rhs.as_deref().map(gallery_named).transpose()?.flatten().map(|gallery| gallery.to_string());
         let rhs = rhs.filter(|_| gallery.is_none());
         let edits = edits.as_deref().map(read_json).transpose()?.unwrap_or_default();
+        let mut changes: Vec<Change> = changes.as_deref().map(read_json).transpose()?.unwrap_or_default();
+        for field in changes.iter_mut().filter_map(Change::field_mut) {
+            *field = store_path(field.as_ref())?;
+        }
         let stresses = stresses.as_deref().map(store_path).transpose()?;
         let submission =
-            Submission { key, night, gallery, stresses, edits, keep_last, audit, ..job.submission(&model)? };
+            Submission { key, night, gallery, stresses, edits, changes, keep_last, audit, ..job.submission(&model)? };
         let mut vectors = Vectors::default();
         if rhs.is_some() || job.x0.is_some() {
             let unknowns = client.model(&model).await?.unknowns;

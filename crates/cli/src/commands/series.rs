@@ -6,6 +6,7 @@ use freewheel_api::{
     Client, Cut, Heard,
     json::{Job, Submission},
 };
+use freewheel_layered::Change;
 
 use super::{
     hearer::{Hearer, vector_hash},
@@ -33,6 +34,7 @@ year.json:  {"storage": [{"capacity": 2}, {"layer": 0, "capacity": 1500}],
 
 An edit has any of row, column, layer and unknown, each an index or [start, end], and one of add,
 scale, set, add_diagonal and scale_couplings. A scenario on a model from Zarr may also have
+"changes": [{"variable": "river_conductance", "layer": 0, "scale": 2}] (or set, or add),
 "conductivity": [{"layer": 2, "factor": 0.5}] or "stresses", and one from the gallery a "night".
 With "keep_only_observed": true, a cluster keeps nothing else of each result.
 
@@ -123,7 +125,9 @@ impl Series {
         let mut series = read_json::<freewheel_api::Series>(&self.file)?;
         for member in series.scenarios.iter_mut().chain(&mut series.steps) {
             let fields = member.conductivity.iter_mut().flat_map(|conductivity| &mut conductivity.field);
-            for store in fields.chain(&mut member.stresses) {
+            for store in
+                fields.chain(member.changes.iter_mut().filter_map(Change::field_mut)).chain(&mut member.stresses)
+            {
                 *store = store_path(store.as_ref())?;
             }
         }

@@ -1,5 +1,7 @@
 //! Everything that a stored tile promises, checked, so that its kernels and its [rows](super::Rows) are the same equations.
 
+use std::cell::LazyCell;
+
 use super::{NO_COLUMN, Role, Tile, WaterTable, Withdrawals};
 use crate::{Exchange, terms::Term};
 
@@ -43,6 +45,21 @@ impl Tile {
         self.check_faces(&beside)?;
         self.check_tables(&beside)?;
         self.check_lists().map(|()| order)
+    }
+
+    /// The same, of one that has the active cells of a tile that is `known` to be sound. What they share is not read again.
+    pub fn check_against(&self, known: &Self) -> Verdict {
+        let faces = |tile: &Self| [&tile.east, &tile.south, &tile.below].map(|it| (it.as_ptr(), it.len()));
+        ensure(faces(self).iter().all(|&(_, length)| length == self.cells()), "its cells are miscounted")?;
+        ensure(all(&self.roles, |role| role <= Role::Convertible as u8), "a cell has no known role")?;
+        let (has_its_roles, beside) = (self.roles == known.roles, LazyCell::new(|| self.columns.beside()));
+        if !has_its_roles || faces(self) != faces(known) {
+            self.check_faces(&beside)?;
+        }
+        if !has_its_roles || self.tables != known.tables || self.storage != known.storage {
+            self.check_tables(&beside)?;
+        }
+        self.check_lists()
     }
 
     /// The same order, of one that was just [assembled](Self::assemble) and so needs no check.

@@ -2,6 +2,7 @@
 
 use freewheel_numerics::{ArrayReader, ArrayWriter, Slab};
 
+use super::difference::{Coder, follow};
 use crate::terms::{Beyond, Extent, Term};
 
 /// Declares a record, and the list of such records.
@@ -38,7 +39,19 @@ macro_rules! list {
 
             pub fn read(from: &mut ArrayReader) -> Option<Self> {
                 let list = Self { cell: from.take()?, $($field: from.take()?),+ };
-                [$(list.$field.len()),+].iter().all(|&length| length == list.cell.len()).then_some(list)
+                list.is_whole().then_some(list)
+            }
+
+            fn is_whole(&self) -> bool {
+                [$(self.$field.len()),+].iter().all(|&length| length == self.cell.len())
+            }
+
+            #[allow(dead_code, reason = "a forcing has its withdrawals whole")]
+            pub(super) fn follow(&mut self, wanted: &Self, coder: &mut impl Coder) -> Option<()> {
+                let places = coder.cells(&mut self.cell, &wanted.cell)?;
+                $(follow(&mut self.$field, places.as_deref());
+                coder.array(&mut self.$field, &wanted.$field)?;)+
+                self.is_whole().then_some(())
             }
         }
 

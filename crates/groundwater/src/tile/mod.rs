@@ -11,6 +11,7 @@ mod assembly;
 pub mod balances;
 mod check;
 mod columns;
+mod difference;
 mod flows;
 mod format;
 mod lists;

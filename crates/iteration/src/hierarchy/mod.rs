@@ -94,8 +94,8 @@ pub trait Hierarchy: Send {
     /// Starts a run with `d = 0`. `rhs` has a value for each stored row.
     fn begin(&mut self, rhs: Slab<f64>);
 
-    /// See [`Unit::take_withdrawals`](crate::Unit::take_withdrawals).
-    fn take_withdrawals(&mut self, _patch: &Patch) -> bool {
+    /// See [`Unit::take_terms`](crate::Unit::take_terms).
+    fn take_terms(&mut self, _patch: &Patch) -> bool {
         false
     }
 

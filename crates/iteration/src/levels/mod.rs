@@ -58,7 +58,7 @@ pub(crate) struct Levelled {
     /// The method's block, and the anchors that it was made with.
     inner: Box<dyn Unit>,
     anchors: Vec<(u32, f64)>,
-    /// Whether it was made with other withdrawals than the patch has.
+    /// Whether it was made with other terms than the patch has.
     is_outdated: bool,
     surveying: Option<Box<Surveying>>,
     settings: Settings,
@@ -81,11 +81,11 @@ impl Levelled {
         }
     }
 
-    /// Anchors and withdrawals change only the terms, so a new block says in its set-up just what the old one did.
+    /// Anchors and forcings change only the terms, so a new block says in its set-up just what the old one did.
     fn begin_method(&mut self, start: Start, anchors: Vec<(u32, f64)>, settings: Settings) {
         if std::mem::take(&mut self.is_outdated) || anchors != self.anchors {
             let patch = if anchors.is_empty() { self.patch.clone() } else { self.patch.anchored(&anchors).into() };
-            if anchors != self.anchors || !self.inner.take_withdrawals(&patch) {
+            if anchors != self.anchors || !self.inner.take_terms(&patch) {
                 (self.inner, self.anchors) = ((self.make)(patch), anchors);
             }
         }
@@ -114,10 +114,9 @@ impl Settings {
 }
 
 impl Unit for Levelled {
-    fn begin(&mut self, start: Start) {
-        if start.pumps.as_ref() != self.patch.other_pumps() {
-            self.patch = self.patch.under(start.pumps.as_ref()).expect("the host has applied them to the same rows");
-            self.is_outdated = true;
+    fn begin(&mut self, mut start: Start) {
+        if let Some(patch) = start.patch.take().filter(|patch| !Arc::ptr_eq(patch, &self.patch)) {
+            (self.patch, self.is_outdated) = (patch, true);
         }
         match start.survey.clone() {
             Some(survey) => self.surveying = Some(Surveying::new(&self.patch, self.blocks, start, survey).into()),

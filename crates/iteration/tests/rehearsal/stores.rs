@@ -9,7 +9,7 @@ use rayon::prelude::*;
 pub fn parts_of_store(path: &str, cutting: &Cutting) -> Result<Parts, Box<dyn std::error::Error>> {
     let aquifer = Aquifer::open(path)?;
     let summary = aquifer.summary()?;
-    let origin = Origin { step: (!aquifer.rows_of_step().is_empty()).then_some(0), ..summary.origin.clone() };
+    let origin = Origin { step: (aquifer.steps() > 0).then_some(0), ..summary.origin.clone() };
     let layout = summary.layout(origin, Some(&aquifer.census(4)?), cutting)?;
     let assemble = |block| Window::read(&aquifer, &layout, block)?.assemble();
     let (patches, rhs) = Vec::from_iter(layout.block_ids()).into_par_iter().map(assemble).collect::<Result<_, _>>()?;

@@ -9,8 +9,8 @@ use super::{Frame, Piece, Variable};
 use crate::{
     Account,
     axis::coordinate,
+    changes::are_same,
     invalid,
-    scaling::are_same,
     store::{Store, wide},
 };
 

@@ -40,6 +40,13 @@ pub struct Bounds {
     pub cells: Option<(Grid, Tile, Range<u32>)>,
 }
 
+impl Span {
+    /// Among so many of whatever has this name.
+    pub fn within(self, name: &str, length: u64) -> Result<Range<u64>> {
+        range(name, Some(self), length)
+    }
+}
+
 impl Zone {
     pub fn names_cells(&self) -> bool {
         self.row.or(self.column).or(self.layer).is_some()

@@ -59,6 +59,11 @@ impl Reservoirs {
         self.elastic.push(reservoir.elastic);
     }
 
+    /// What the first rows' cells have in storage at these heads.
+    pub fn hold(&self, heads: &[f64]) -> Option<Slab<f64>> {
+        Some(self.rhs_after(&vec![0.0; self.elastic.len()], heads)?.split_to(heads.len()))
+    }
+
     /// The right-hand side of a time step: its `forcing`, plus what each cell held at its `past` head.
     ///
     /// The heads may stop short, as after the block's own rows, and the later rows then have their forcing alone.

@@ -161,7 +161,7 @@ impl Folding {
     pub fn finish(self) -> Terms {
         let (starts, values, forms) = (self.starts.into(), self.values.into(), self.forms.into());
         let folded = Folded { starts, values, forms, expansion: OnceLock::new() };
-        Terms { kind: self.kind, numbers: Numbers::Folded(folded.into()), forced: None }
+        Terms { kind: self.kind, numbers: Numbers::Folded(folded.into()) }
     }
 
     fn fold(&mut self) {

@@ -7,7 +7,7 @@ use super::{
     folded::{Folded, FoldedRows},
 };
 use crate::{
-    Pump, Result, Slab,
+    Result, Slab,
     error::ensure,
     error::invalid,
     patch::{TileCursor, TileRows},
@@ -17,8 +17,6 @@ use crate::{
 pub struct Terms {
     pub kind: &'static dyn Kind,
     pub(crate) numbers: Numbers,
-    /// If they are [under](crate::Patch::under) a job's own withdrawals: the numbers that were stored, and those.
-    pub(crate) forced: Option<(Numbers, Arc<[Pump]>)>,
 }
 
 #[derive(Clone)]
@@ -60,12 +58,12 @@ impl Listed {
 impl Terms {
     /// Row `i` has the numbers from `starts[i]` up to `starts[i + 1]`. A tile's terms are better made by [`Folding`].
     pub fn new(kind: &'static dyn Kind, starts: impl Into<Slab<u64>>, numbers: impl Into<Slab<f64>>) -> Self {
-        Self { kind, numbers: Numbers::Listed(Listed { starts: starts.into(), numbers: numbers.into() }), forced: None }
+        Self { kind, numbers: Numbers::Listed(Listed { starts: starts.into(), numbers: numbers.into() }) }
     }
 
     /// Has `write` append each row's numbers in turn.
     pub fn tabulate(kind: &'static dyn Kind, rows: usize, write: impl FnMut(usize, &mut Vec<f64>)) -> Self {
-        Self { kind, numbers: Numbers::Listed(Listed::tabulate(rows, write)), forced: None }
+        Self { kind, numbers: Numbers::Listed(Listed::tabulate(rows, write)) }
     }
 
     /// All the numbers in full. Folded ones are expanded once, which quadruples the memory that they take.

@@ -75,7 +75,7 @@ impl Patch {
         })
     }
 
-    fn check_remedy(&self) -> Result<()> {
+    pub(super) fn check_remedy(&self) -> Result<()> {
         let Some(Remedy { row_scales, column_scales, pins, levels, parts, islands, drained, initial_heads }) =
             &self.remedy
         else {

@@ -73,21 +73,8 @@ impl Patch {
             }
             Some((_, Numbers::Tile(_))) | None => to.push::<u8>(&[]),
         };
-        let parts = self.remedy.as_ref().map_or_else(Vec::new, |remedy| ClosedPart::encode(&remedy.parts));
-        let drained = self.remedy.as_ref().map_or_else(Vec::new, |remedy| DrainedPart::encode(&remedy.drained));
-        if let Some(Remedy { row_scales, column_scales, pins, levels, islands, initial_heads, .. }) = &self.remedy {
-            to.push(row_scales).push(column_scales).push(pins);
-            let InitialHeads { ends, heads } = initial_heads;
-            if !(parts.is_empty() && islands.is_empty() && ends.is_empty()) {
-                to.push(levels).push(&parts).push(islands);
-            }
-            if !(drained.is_empty() && ends.is_empty()) {
-                to.push(&drained);
-            }
-            if !ends.is_empty() {
-                to.push(ends).push(heads);
-            }
-        }
+        let lists = self.lists_of_remedy();
+        self.write_remedy(&lists, &mut to);
         let mut magic = [VERSION; 8];
         magic[..7].copy_from_slice(MAGIC);
         magic[7] = if tile.is_some() {
@@ -98,6 +85,28 @@ impl Patch {
             VERSION_WITH_ANNEX
         };
         to.after(magic)
+    }
+
+    /// Its closed and its drained parts, as they are stored.
+    pub(super) fn lists_of_remedy(&self) -> [Vec<u64>; 2] {
+        let lists = |remedy: &Remedy| [ClosedPart::encode(&remedy.parts), DrainedPart::encode(&remedy.drained)];
+        self.remedy.as_ref().map(lists).unwrap_or_default()
+    }
+
+    pub(super) fn write_remedy<'a>(&'a self, [parts, drained]: &'a [Vec<u64>; 2], to: &mut ArrayWriter<'a>) {
+        if let Some(Remedy { row_scales, column_scales, pins, levels, islands, initial_heads, .. }) = &self.remedy {
+            to.push(row_scales).push(column_scales).push(pins);
+            let InitialHeads { ends, heads } = initial_heads;
+            if !(parts.is_empty() && islands.is_empty() && ends.is_empty()) {
+                to.push(levels).push(parts).push(islands);
+            }
+            if !(drained.is_empty() && ends.is_empty()) {
+                to.push(drained);
+            }
+            if !ends.is_empty() {
+                to.push(ends).push(heads);
+            }
+        }
     }
 
     /// Views stored bytes as a patch, and checks all that it promises by itself. See also [`fits`](Self::fits).
@@ -131,7 +140,7 @@ fn damaged(block: BlockId, flaw: Error) -> Error {
 }
 
 /// The bytes still to be read.
-struct Arrays(ArrayReader);
+pub(super) struct Arrays(pub ArrayReader);
 
 impl Arrays {
     fn patch(mut self, is_tile: bool) -> Option<Result<Patch>> {
@@ -174,7 +183,7 @@ impl Arrays {
         let name = self.next::<u8>().filter(|name| !is_tile || name.is_empty())?;
         let terms = match (!name.is_empty()).then(|| kind::named(&String::from_utf8_lossy(&name))) {
             Some(Ok(kind)) => match self.numbers()? {
-                Ok(numbers) => Some(Terms { kind, numbers, forced: None }),
+                Ok(numbers) => Some(Terms { kind, numbers }),
                 Err(flaw) => return Some(Err(damaged(BlockId(block), flaw))),
             },
             Some(Err(unknown)) => return Some(Err(unknown)),
@@ -189,7 +198,7 @@ impl Arrays {
         self.0.is_empty().then_some(Ok(patch))
     }
 
-    fn remedy(&mut self) -> Option<Remedy> {
+    pub fn remedy(&mut self) -> Option<Remedy> {
         let (row_scales, column_scales, pins) = (self.next()?, self.next()?, self.next()?);
         let mut remedy = Remedy { row_scales, column_scales, pins, ..Remedy::default() };
         if self.0.is_empty() {

@@ -15,6 +15,7 @@ mod stencil_cursor;
 mod stencils;
 mod tile_rows;
 mod tiled;
+mod variation;
 
 pub use entries::{Cursor, Entries, Sparse};
 pub use equations::{Equation, EquationCursor};
@@ -24,6 +25,7 @@ pub use outline::Outline;
 pub(crate) use ranged::Ranges;
 pub(crate) use tile_rows::{TileCursor, TileRows};
 pub use tiled::TilePoints;
+pub use variation::Variation;
 
 use std::sync::Arc;
 

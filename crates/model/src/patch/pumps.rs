@@ -8,23 +8,17 @@ use freewheel_groundwater::{
 };
 
 use crate::{
-    Patch, Pump, Result,
+    Patch, Pump, Result, StoredRhs,
     error::invalid,
     kind::{Folding, Kind, Numbers, Terms},
 };
 
 impl Patch {
-    /// Those that it is [under](Self::under), unless they are the ones that it was stored with.
-    pub fn other_pumps(&self) -> Option<&Arc<[Pump]>> {
-        Some(&self.terms.as_ref()?.forced.as_ref()?.1)
-    }
-
     /// All that it has, in order of points. A matrix's terms do not say what each is for, so all count as wells.
     pub fn pumps(&self) -> Vec<Pump> {
-        match (self.other_pumps(), &self.terms) {
-            (Some(pumps), _) => pumps.to_vec(),
-            (_, Some(Terms { numbers: Numbers::Tile(rows), .. })) => rows.pumps(),
-            (_, Some(terms)) if terms.kind.name() == Groundwater.name() => {
+        match &self.terms {
+            Some(Terms { numbers: Numbers::Tile(rows), .. }) => rows.pumps(),
+            Some(terms) if terms.kind.name() == Groundwater.name() => {
                 let (mut equations, mut pumps) = (self.equations(), Vec::new());
                 for point in (0..self.stored_rows()).filter(|&point| terms.are_in(point)) {
                     for term in equations.at(point).nonlinear.into_iter().flat_map(|(_, row)| Term::all(row)) {
@@ -41,34 +35,29 @@ impl Patch {
         }
     }
 
-    /// The same patch with these withdrawals, which come in order of points, or with none given those that it was stored with.
-    pub fn under(self: &Arc<Self>, pumps: Option<&Arc<[Pump]>>) -> Result<Arc<Self>> {
-        let misfit =
-            || invalid!("a withdrawal is not from a water table of block {}; load the model again", self.block);
-        let Some(terms) = self.terms.as_ref().filter(|_| self.other_pumps() != pumps) else {
-            return (self.terms.is_some() || pumps.is_none_or(|it| it.is_empty()))
-                .then(|| self.clone())
-                .ok_or_else(misfit);
-        };
-        let stored = match terms.forced.clone() {
-            Some((numbers, _)) => self.with_terms(Terms { kind: terms.kind, numbers, forced: None }).into(),
-            None => self.clone(),
-        };
-        let Some(pumps) = pumps.filter(|pumps| ***pumps != *stored.pumps()) else { return Ok(stored) };
-        let before = stored.terms.as_ref().expect("it has terms").numbers.clone();
-        let numbers = match &before {
-            _ if terms.kind.name() != Groundwater.name() => None,
-            Numbers::Tile(rows) => rows.with_pumps(pumps).map(|rows| Numbers::Tile(rows.into())),
-            _ => stored.terms_with(pumps),
-        };
-        let (numbers, forced) = (numbers.ok_or_else(misfit)?, Some((before, pumps.clone())));
-        Ok(self.with_terms(Terms { kind: terms.kind, numbers, forced }).into())
+    /// A stored patch as the job with this forcing has it: with that job's boundaries, properties, islands and withdrawals.
+    pub fn under(self: &Arc<Self>, forcing: &StoredRhs) -> Result<Arc<Self>> {
+        let varied = forcing.variation.as_ref().map(|it| self.varied(it)).transpose()?;
+        let varied = varied.map_or_else(|| self.clone(), Arc::new);
+        match forcing.pumps.as_deref().filter(|pumps| **pumps != *varied.pumps()) {
+            Some(pumps) => varied.loaded_with(pumps).map(Arc::new),
+            None => Ok(varied),
+        }
     }
 
-    /// The same patch, to be stored with these as its own.
-    pub fn loaded_with(self: &Arc<Self>, pumps: &[Pump]) -> Result<Self> {
-        let patch = Self::clone(&*self.under(Some(&pumps.into()))?);
-        Ok(Self { terms: patch.terms.clone().map(|terms| Terms { forced: None, ..terms }), ..patch })
+    /// The same patch with these withdrawals, which come in order of points.
+    pub fn loaded_with(&self, pumps: &[Pump]) -> Result<Self> {
+        let misfit =
+            || invalid!("a withdrawal is not from a water table of block {}; load the model again", self.block);
+        let Some(Terms { kind, numbers }) = &self.terms else {
+            return pumps.is_empty().then(|| self.clone()).ok_or_else(misfit);
+        };
+        let numbers = match numbers {
+            _ if kind.name() != Groundwater.name() => None,
+            Numbers::Tile(rows) => rows.with_pumps(pumps).map(|rows| Numbers::Tile(rows.into())),
+            _ => self.terms_with(pumps),
+        };
+        Ok(self.with_terms(Terms { kind: *kind, numbers: numbers.ok_or_else(misfit)? }))
     }
 
     /// A tile's entries do not depend on its withdrawals, but are read together with its terms.

@@ -184,6 +184,10 @@ impl TileRows {
         Some(Self::new(self.tile.clone(), withdrawals, self.points.clone()))
     }
 
+    pub(super) fn with_tile(&self, tile: Arc<Tile>) -> Self {
+        Self::new(tile, Withdrawals::default(), self.points.clone())
+    }
+
     /// With a general head in each of some rows, which is as strong as the row's diagonal. One with a stage gives the row terms.
     pub(super) fn with_general_heads(&self, rows: impl Iterator<Item = (u32, Option<f64>)>) -> Self {
         let (mut cursor, mut tile) = (self.cursor(), Tile::clone(&self.tile));
@@ -369,8 +373,7 @@ impl Patch {
                 .map_err(|flaw| invalid!("{flaw}"))?,
         );
         ensure!(is_nonlinear || rows.is_linear, "the model has changed since it was loaded");
-        let terms =
-            is_nonlinear.then(|| Terms { kind: &Groundwater, numbers: Numbers::Tile(rows.clone()), forced: None });
+        let terms = is_nonlinear.then(|| Terms { kind: &Groundwater, numbers: Numbers::Tile(rows.clone()) });
         Ok((Ids::of_tile(rows.points.clone()), Entries::Tile(rows), terms))
     }
 }

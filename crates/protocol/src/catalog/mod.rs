@@ -35,7 +35,7 @@ pub use lineage::{Lineage, Mark};
 pub use numbers::{Doubt, Numbers, SiteRecord};
 pub use records::{
     Checkpoint, Dataset, Enclosing, Event, FolderRecord, FormerModel, JobRecord, JobState, Manifest, Milestone,
-    ModelRecord, Registration, Report,
+    ModelRecord, OwnMatrix, Registration, Report,
 };
 use serde::Serialize;
 pub use series::{

@@ -145,6 +145,11 @@ pub struct JobRecord {
     /// Those of the edits that made the right-hand side.
     #[serde(default)]
     pub inactive_wells: Option<Arc<InactiveWells>>,
+    #[serde(default)]
+    pub own_matrix: Option<Box<OwnMatrix>>,
+    /// The changes to its model's variables that its forcing was made with, in the API's words.
+    #[serde(default)]
+    pub changes: Option<Arc<str>>,
     /// In a time step this is also its [past](Self::past).
     pub guess: Option<Dataset>,
     /// The job whose result was asked for as the guess. That job may since have been deleted.
@@ -256,6 +261,15 @@ pub struct Event {
     pub text: String,
 }
 
+/// The matrix of a job whose forcing changes its model's. Nothing that was built or proved for the model serves it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OwnMatrix {
+    /// Jobs on one model with the same mark can share a set-up.
+    pub mark: u64,
+    pub amplification: Option<Amplification>,
+    pub witness: Option<Dataset>,
+}
+
 pub type Checkpoint = freewheel_strategy::Checkpoint<Dataset>;
 pub type Enclosing = freewheel_strategy::Enclosing<Dataset>;
 
@@ -271,6 +285,12 @@ impl JobRecord {
             rhs_gallery: None,
             inactive_wells: spec.inactive_wells.clone(),
             forcing: if let crate::Rhs::Forced(_, forcing) = &spec.rhs { Some(forcing.clone()) } else { None },
+            changes: spec.departure.as_ref().and_then(|it| it.changes.clone()),
+            own_matrix: spec
+                .departure
+                .as_ref()
+                .and_then(|it| it.matrix)
+                .map(|mark| OwnMatrix { mark, amplification: None, witness: None }.into()),
             guess: None,
             from_job: if let Guess::Result { job, .. } = spec.guess { Some(job) } else { None },
             former_guess: None,
@@ -381,16 +401,17 @@ impl JobRecord {
     pub(crate) fn findings(&self, model: &ModelRecord) -> Findings<Dataset> {
         let Self { guess, start, checkpoint, enclosing, levelling, .. } = *self;
         let best = self.best.map(|best| best.residual);
-        Findings {
-            guess,
-            start,
-            best,
-            checkpoint,
-            enclosing,
-            levelling,
-            amplification: model.amplification,
-            witness: model.witness,
-        }
+        let (amplification, witness) = self.proof(model);
+        Findings { guess, start, best, checkpoint, enclosing, levelling, amplification, witness }
+    }
+
+    pub(crate) fn matrix(&self) -> Option<u64> {
+        self.own_matrix.as_ref().map(|own| own.mark)
+    }
+
+    /// The amplification of its matrix, and the witness of that.
+    pub fn proof(&self, model: &ModelRecord) -> (Option<Amplification>, Option<Dataset>) {
+        self.own_matrix.as_ref().map_or((model.amplification, model.witness), |own| (own.amplification, own.witness))
     }
 
     /// The datasets that must be kept for this job's sake, each with the model by whose layout it is stored.
@@ -401,6 +422,7 @@ impl JobRecord {
         [Some(self.rhs), guess, checkpoint, origin, self.levelling.map(|it| it.heads), self.result, self.witness]
             .into_iter()
             .flatten()
+            .chain(self.own_matrix.as_ref().and_then(|own| own.witness))
             .chain(self.audited.iter().copied())
             .map(|dataset| (dataset, self.former_model_of(dataset).map_or(self.model, |former| former.model)))
             .chain(self.former_models.iter().map(|former| (former.rhs, former.model)))

@@ -78,7 +78,7 @@ impl JobRecord {
     /// Takes the number of the job that was anticipated, and so its run, if that is just the run that it would be given.
     pub(super) fn succeed(&mut self, anticipated: &Self) {
         let inputs = |job: &Self| (job.model, job.rhs.id, job.guess, job.options, job.member, job.is_time_step());
-        if inputs(self) == inputs(anticipated) {
+        if inputs(self) == inputs(anticipated) && self.own_matrix.is_none() {
             (self.id, self.submission) = (anticipated.id, anticipated.submission);
         }
     }

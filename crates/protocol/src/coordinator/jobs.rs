@@ -71,7 +71,7 @@ impl Coordinator {
 
     /// Whether a submission asks for just what this job does. It is taken apart so that no new input can be left out.
     fn is_repeat(&self, spec: &JobSpec, model: &ModelRecord, job: &JobRecord) -> bool {
-        let JobSpec { key: _, model: _, rhs, guess, options, member, replaces: _, inactive_wells } = spec;
+        let JobSpec { key: _, model: _, rhs, guess, options, member, replaces: _, departure: _, inactive_wells } = spec;
         let same_rhs = match rhs {
             // A twin that a later build assembled has its own bytes for the same forcing.
             Rhs::Model => self.ledger.wanted.models.get(&job.model).map_or(model, |its| its).rhs.hash == job.rhs.hash,

@@ -143,6 +143,15 @@ impl Coordinator {
 
     pub(super) fn delete_model(&mut self, id: ModelId) -> Answer {
         self.drafts.give_up(|draft| draft.anticipation.is_some() && draft.record.model == id);
+        let is_at_work = |it: &SeriesRecord| match it.spec.needs_its_client() {
+            true => it.members.iter().flatten().any(|member| member.outcome.is_none()),
+            false => !it.is_over(),
+        };
+        if self.ledger.wanted.series.values().any(|it| it.spec.model == id && !it.spec.is_batch() && is_at_work(it)) {
+            return Err(Refusal::Conflict(format!(
+                "a simulation uses this model; cancel it first, with `freewheel simulations --cancel {id}`"
+            )));
+        }
         let archived = self.ledger.wanted.archive.jobs().map(|job| (job.id, job.model));
         if let Some((job, _)) = self.jobs().map(|job| (job.id, job.model)).chain(archived).find(|it| it.1 == id) {
             return Err(Refusal::Conflict(format!("job {job} uses this model; delete its jobs first")));
@@ -153,10 +162,6 @@ impl Coordinator {
                 job.id
             )));
         }
-        let is_at_work = |it: &SeriesRecord| match it.spec.needs_its_client() {
-            true => it.members.iter().flatten().any(|member| member.outcome.is_none()),
-            false => !it.is_over(),
-        };
         let has_answers = |it: &SeriesRecord| {
             is_at_work(it) || it.spec.keeps_extracts() && it.members.iter().flatten().any(|it| it.has_extract)
         };
@@ -164,12 +169,6 @@ impl Coordinator {
         let moved = || self.ledger.wanted.series.values().find(|it| it.moved_to == Some(id) && !it.is_over());
         if let Some(batch) = batches.find(|batch| has_answers(batch)).or_else(moved) {
             return Err(Refusal::Conflict(format!("batch {} uses this model; delete it first", batch.id)));
-        }
-        // A simulation's steps may all be on models that were derived from this one.
-        if self.ledger.wanted.series.values().any(|it| it.spec.model == id && is_at_work(it)) {
-            return Err(Refusal::Conflict(format!(
-                "a simulation uses this model; cancel it first, with `freewheel simulations --cancel {id}`"
-            )));
         }
         for series in Vec::from_iter(self.ledger.wanted.series.values().filter(|it| it.spec.model == id).cloned()) {
             // There may be more of them than one write can delete.

@@ -294,7 +294,10 @@ impl Coordinator {
 
     fn choose_track(&self, id: JobId, sites: &Sites) -> TrackId {
         let (job, idle) = (self.job(id).expect("it was just chosen"), self.idle_tracks());
-        let set_up = idle.iter().rev().find(|it| (it.latest.model, it.latest.method) == (job.model, job.method));
+        let set_up = idle
+            .iter()
+            .rev()
+            .find(|it| (it.latest.model, it.latest.matrix, it.latest.method) == (job.model, job.matrix(), job.method));
         let has_ample_room =
             || sites.can_hold_all(&Vec::from_iter(self.setups().into_iter().chain(self.setup_of(id))), AMPLE_ROOM);
         let reused = set_up.or(idle.first().filter(|_| self.tracks.vacant().is_none() || !has_ample_room()));

@@ -23,7 +23,8 @@ impl Coordinator {
         // Any other tolerance takes further runs, or a snapshot of the guess.
         let is_plain = |JobOptions { tolerance, .. }| tolerance.max_error.is_none() && tolerance.reduction == 0.0;
         let is_last = snapshot.is_pressing && snapshot.subject == Subject::Iterate && run.order.aim == Aim::Solution;
-        let keeps_set_up = (next.model, next.method, None) == (run.order.model, run.order.method, run.order.polishes);
+        let keeps_set_up = (next.model, next.method, None) == (run.order.model, run.order.method, run.order.polishes)
+            && next.matrix() == run.order.matrix;
         if !(is_last && keeps_set_up && run.order.halvings == 0 && is_plain(job.options) && is_plain(next.options)) {
             return None;
         }

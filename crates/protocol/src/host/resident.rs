@@ -9,7 +9,7 @@ use std::{
 
 use freewheel_certificate::Equations;
 use freewheel_iteration::{Channel, Claim, Deferred, PART, Payload, Readiness, Step, Unit, UnitId, Update};
-use freewheel_model::Trimmer;
+use freewheel_model::{Patch, Trimmer};
 
 use super::{
     cut::Cut,
@@ -38,8 +38,10 @@ pub(super) struct Resident {
     pub task: Option<u64>,
     /// The latest snapshot for which it has done its part, if it is above the blocks.
     accorded: Option<SnapshotNumber>,
+    /// Its rows as they are stored, under no forcing.
+    pub stored: Option<Arc<Patch>>,
     pub equations: Option<Equations>,
-    inputs: Option<Inputs>,
+    pub inputs: Option<Inputs>,
     pub last_step: Option<LastStep>,
     /// What its values are judged by instead, while the run seeks a witness or a fence.
     pub aside: Option<Equations>,
@@ -91,6 +93,7 @@ impl Resident {
             unit: None,
             task: None,
             accorded: None,
+            stored: None,
             equations: None,
             inputs: None,
             last_step: None,
@@ -144,7 +147,7 @@ impl Resident {
         self.own_rows = begun.equations.as_ref().map_or(0, |equations| equations.patch.own_rows());
         (self.equations, self.rhs_squared) = (begun.equations, begun.rhs_squared);
         (self.inputs, self.aside, self.progress) = (begun.inputs, begun.aside, Progress::of(begun.run));
-        self.progress.is_abandoned = is_again;
+        (self.stored, self.progress.is_abandoned) = (begun.stored, is_again);
         self.progress.mutuality = self.equations.as_ref().map(|it| Mutuality::of(&it.patch)).unwrap_or_default();
         (self.scale_squared, self.gauged_at_squared) = (begun.rhs_squared, begun.rhs_squared);
         (self.last_step, self.has_just_swept, self.accorded) = (begun.step, false, None);

@@ -145,18 +145,20 @@ impl Host {
         let (id, blobs) = ready?;
         // Jobs on one model hold its rows once.
         let mut peers = self.troupes.values().filter(|troupe| troupe.work.run.rows == run.rows);
-        let shared = peers.find_map(|troupe| Some(troupe.residents.get(&id)?.equations.as_ref()?.patch.clone()));
+        let shared = peers.find_map(|troupe| troupe.residents.get(&id)?.stored.clone());
         // The step before ran on another track if it had other rows.
         let past = blobs.as_ref().and_then(|blobs| Some(blobs.past.as_ref()?.0));
         let mut namesakes = self.troupes.values_mut().filter_map(|troupe| troupe.residents.get_mut(&id));
         let last_step = namesakes.find_map(|it| it.last_step.take_if(|step| past.is_some() && step.frozen == past));
         let resident = self.troupes.get_mut(&track)?.residents.get_mut(&id)?;
-        let (unit, patch) = (resident.unit.take(), resident.equations.take().map(|equations| equations.patch));
+        let (unit, patch) = (resident.unit.take(), resident.stored.clone());
+        let has_same_forcing = resident.inputs.map(|it| it.rhs) == blobs.as_ref().map(|it| it.rhs.0);
+        let forced = resident.equations.take().filter(|_| has_same_forcing).map(|equations| equations.patch);
         let checked = |(block, blobs): (_, &BlockBlobs)| {
             self.shelf.patches.get(&BlobName { dataset: run.rows, block, hash: blobs.rows.0 })?.clone()
         };
         let patch = patch.or(shared).or_else(|| checked(id.block().zip(blobs.as_ref())?));
-        let (RunOrder { run, method, aim, levelling, halvings, .. }, layout, late) =
+        let (RunOrder { run, method, aim, levelling, halvings, matrix, .. }, layout, late) =
             (run, layout.clone(), resident.duty.late);
         Some((
             id,
@@ -169,6 +171,8 @@ impl Host {
                 layout,
                 unit,
                 patch,
+                forced,
+                has_own_matrix: matrix.is_some(),
                 blobs,
                 last_step,
                 late,

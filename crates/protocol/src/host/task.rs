@@ -69,6 +69,10 @@ pub(super) struct Beginning {
     /// The unit as the last run left it, and its patch if that has been checked.
     pub unit: Option<Box<Deferred>>,
     pub patch: Option<Arc<Patch>>,
+    /// The patch under the last run's forcing, if that is this run's too.
+    pub forced: Option<Arc<Patch>>,
+    /// Whether the run's set-up is for a [matrix of the job's own](crate::OwnMatrix).
+    pub has_own_matrix: bool,
     /// Present for a block.
     pub blobs: Option<BlockBlobs>,
     pub last_step: Option<LastStep>,
@@ -104,6 +108,7 @@ pub(super) struct Inputs {
 pub(super) struct Begun {
     pub run: RunId,
     pub unit: Box<Deferred>,
+    pub stored: Option<Arc<Patch>>,
     pub equations: Option<Equations>,
     pub inputs: Option<Inputs>,
     pub step: Option<LastStep>,
@@ -206,7 +211,7 @@ fn generate(&Make { dataset, block, ref recipe, .. }: &Make, layout: &Layout) ->
 
 impl Beginning {
     fn begin(self) -> Result<Begun, String> {
-        let Self { run, id, method, aim, levelling, layout, unit, patch, blobs, last_step, late, halvings } = self;
+        let Self { run, id, method, aim, levelling, layout, unit, patch, blobs, last_step, late, halvings, .. } = self;
         let Some(BlockBlobs {
             rows: (patch_hash, rows),
             rhs: (rhs_hash, rhs),
@@ -222,12 +227,23 @@ impl Beginning {
             }
             let mut unit = unit.unwrap_or_else(|| Deferred::new(method.unit(layout, id, None)).into());
             unit.begin(Start { late, halvings, ..Start::default() });
-            return Ok(Begun { run, unit, equations: None, inputs: None, step: None, aside: None, rhs_squared: 0.0 });
+            return Ok(Begun {
+                run,
+                unit,
+                stored: None,
+                equations: None,
+                inputs: None,
+                step: None,
+                aside: None,
+                rhs_squared: 0.0,
+            });
         };
-        let patch = patch.map_or_else(|| open(rows.clone(), id, &layout), Ok)?;
+        let stored = patch.map_or_else(|| open(rows.clone(), id, &layout), Ok)?;
         let vector = |bytes, length| Slab::<f64>::from_bytes(bytes).filter(|vector| vector.len() == length);
-        let rhs = StoredRhs::decode(rhs, patch.stored_rows()).ok_or("its right-hand side has the wrong length")?;
-        let (patch, rhs) = (patch.under(rhs.pumps.as_ref()).map_err(|error| error.to_string())?, rhs.values);
+        let rhs = StoredRhs::decode(rhs, stored.stored_rows()).ok_or("its right-hand side has the wrong length")?;
+        let patch = self.forced.map_or_else(|| stored.under(&rhs), Ok).map_err(|error| error.to_string())?;
+        let is_foreign = !self.has_own_matrix && rhs.variation.as_ref().is_some_and(|it| it.mark().is_some());
+        let rhs = rhs.values;
         // Newton's steps need the very guess that is stored, since a successor takes its slopes there.
         let may_predict = aim == Aim::Solution
             && !method.linearises(&layout)
@@ -262,8 +278,10 @@ impl Beginning {
         // All blocks of a matrix have a remedy or none does, so they agree on whether to tell each other of their pins' levels.
         let may_have_pins = is_pinned && !layout.is_water_balance() && posed.patch.remedy.is_some();
         (posed.start.halvings, posed.start.survey) = (halvings, survey);
-        posed.start.pumps = posed.patch.other_pumps().cloned();
-        let Posed { patch, start, aside } = posed;
+        let Posed { patch, mut start, aside } = posed;
+        // A run that was anticipated on the model's matrix will be replaced, and must leave a set-up that later jobs can use.
+        let patch = if is_foreign { stored.clone() } else { patch };
+        start.patch = Some(patch.clone());
 
         let tailoring = match (aim, aside.as_ref().and_then(Equations::centre)) {
             (Aim::TailoredWitness { unit: theta, .. }, Some(centre)) => Some((centre.clone(), theta)),
@@ -272,7 +290,16 @@ impl Beginning {
         let mut unit = unit.unwrap_or_else(|| Deferred::new(method.unit(layout, id, Some(patch.clone()))).into());
         unit.begin_lacking(patch, start, Lacking { overlap: inputs.past.is_some() || may_have_pins, tailoring });
         let rhs_squared = aside.as_ref().filter(|_| aim.is_witness()).unwrap_or(&equations).rhs_squared();
-        Ok(Begun { run, unit, equations: Some(equations), inputs: Some(inputs), step, aside, rhs_squared })
+        Ok(Begun {
+            run,
+            unit,
+            stored: Some(stored),
+            equations: Some(equations),
+            inputs: Some(inputs),
+            step,
+            aside,
+            rhs_squared,
+        })
     }
 }
 

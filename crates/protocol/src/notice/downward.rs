@@ -95,6 +95,8 @@ pub(crate) struct RunOrder {
     /// See [`JobRecord::submission`](crate::JobRecord::submission).
     pub submission: Option<Culprit>,
     pub model: ModelId,
+    /// The mark of the job's [own matrix](crate::OwnMatrix).
+    pub matrix: Option<u64>,
     pub method: Method,
     /// The job's own method, while Gauss-Seidel only puts the worst rows of its vector right.
     pub polishes: Option<Method>,

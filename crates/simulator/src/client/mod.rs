@@ -67,6 +67,7 @@ impl Order {
             member,
             replaces: None,
             inactive_wells: None,
+            departure: None,
         }
     }
 }

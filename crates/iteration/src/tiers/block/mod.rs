@@ -237,9 +237,9 @@ impl Unit for TieredBlock {
         self.run = Run { interim: Some(interim), start, ..Run::default() };
     }
 
-    fn take_withdrawals(&mut self, patch: &Arc<Patch>) -> bool {
+    fn take_terms(&mut self, patch: &Arc<Patch>) -> bool {
         let Stage::Ready(hierarchy) = &mut self.stage else { return false };
-        hierarchy.take_withdrawals(patch).then(|| self.patch = Arc::clone(patch)).is_some()
+        hierarchy.take_terms(patch).then(|| self.patch = Arc::clone(patch)).is_some()
     }
 
     fn announce(&self, guess: Option<&[f64]>, publish: &mut Vec<Update>) {

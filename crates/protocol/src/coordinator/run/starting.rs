@@ -87,15 +87,15 @@ impl Coordinator {
     ) -> RunOrder {
         let job = self.job(id).expect("only a known job runs");
         let (model, rows, rhs) = (job.model, self.ledger.wanted.models[&job.model].rows.id, job.rhs.id);
-        let (past, submission) = (job.past().map(|past| past.id), job.submission);
+        let (past, submission, matrix) = (job.past().map(|past| past.id), job.submission, job.matrix());
         let is_sent_step = past.is_none()
             && self.ledger.wanted.is_step_from_its_guess(job)
             && self.ledger.wanted.layouts[&model].is_water_balance();
         let (sent_past, levelling) = (job.guess.filter(|_| is_sent_step).map(|it| it.id), strategy.levelling());
         let Stage { aim, method, polishes, halvings } = strategy.stage();
-        let matrix = |model, aim| (model, aim == Aim::WitnessByComparison);
         let fits = |last: &RunOrder| {
-            !last.is_vacant && (matrix(last.model, last.aim), last.method) == (matrix(model, aim), method)
+            let is_same_matrix = (last.aim == Aim::WitnessByComparison) == (aim == Aim::WitnessByComparison);
+            !last.is_vacant && is_same_matrix && (last.model, last.matrix, last.method) == (model, matrix, method)
         };
         let kept = self.tracks.latest(track).filter(|last| fits(last) && !set_up_anew && !strategy.is_linearised());
         let kept = kept.filter(|last| !self.tracks.is_spoilt(last));
@@ -107,6 +107,7 @@ impl Coordinator {
             job: id,
             submission,
             model,
+            matrix,
             method,
             polishes,
             halvings,

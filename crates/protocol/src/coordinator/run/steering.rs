@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use freewheel_strategy::{Findings, Next, Strategy};
 
-use crate::{Dataset, JobId, JobState, Time, coordinator::Coordinator};
+use crate::{Dataset, JobId, JobState, OwnMatrix, Time, coordinator::Coordinator};
 
 impl Coordinator {
     /// Has the strategy decide, records what it has found and acts on its decision. Does nothing if the job is not running.
@@ -14,9 +14,9 @@ impl Coordinator {
         id: JobId,
         decide: impl FnOnce(&mut Strategy<Dataset>) -> Next,
     ) {
-        let Some(run) = self.runs.get_mut(&id) else { return };
-        let model = &self.ledger.wanted.models[&run.order.model];
-        run.job.strategy.adopt_amplification(model.amplification, model.witness);
+        let proof = self.job(id).and_then(|job| Some(job.proof(self.ledger.wanted.models.get(&job.model)?)));
+        let (Some(run), (amplification, witness)) = (self.runs.get_mut(&id), proof.unwrap_or_default()) else { return };
+        run.job.strategy.adopt_amplification(amplification, witness);
         let before = *run.job.strategy.findings();
         let next = decide(&mut run.job.strategy);
         run.job.strategy.take_news().into_iter().for_each(|news| run.note(now, news));
@@ -28,6 +28,8 @@ impl Coordinator {
             if witness != before.witness {
                 self.edit_running_job(now, id).witness = witness;
             }
+        } else if let Some(mark) = run.order.matrix.filter(|_| amplification.is_some()) {
+            self.edit_running_job(now, id).own_matrix = Some(OwnMatrix { mark, amplification, witness }.into());
         } else if amplification.is_some() {
             let model = Arc::make_mut(self.ledger.edit().models.get_mut(&model).expect("a job keeps its model"));
             (model.amplification, model.witness) = (amplification, witness);

@@ -44,6 +44,7 @@ fn submission(model: ModelId, order: &Order) -> Request {
         member: None,
         replaces: None,
         inactive_wells: None,
+        departure: None,
     })
 }
 

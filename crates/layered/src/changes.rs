@@ -1,0 +1,328 @@
+//! A job's changes to the variables of a layered model. They are made as each window is read, so the job has the very equations
+//! of a store that was changed in the same way.
+
+use std::{ops::Range, sync::Arc};
+
+use freewheel_model::{Layout, Multiplier, Result, Span, StatedUnits, Zone, limit};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Aquifer,
+    axis::coordinate,
+    boundaries::KINDS,
+    invalid,
+    store::{Field, Store, wide},
+    units,
+    variables::{axes_of, changeable},
+};
+
+/// These are NaN where there is no such boundary, and a number that is set for a zone makes no new one.
+const OF_PLACES: [&str; 7] = [
+    "river_stage",
+    "drain_elevation",
+    "general_head",
+    "fixed_head",
+    "barrier_x",
+    "barrier_y",
+    "evapotranspiration_rate",
+];
+/// A model that lacks one of these has `k` for it.
+const LIKE_K: [&str; 2] = ["k_y", "k_vertical"];
+
+/// One change to one variable, as a user writes it. It has one of `set`, `scale` and `add`, and any limits.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Change {
+    pub variable: String,
+    #[serde(default, deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
+    row: Option<Span>,
+    #[serde(default, deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
+    column: Option<Span>,
+    #[serde(default, deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
+    layer: Option<Span>,
+    #[serde(default, deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
+    step: Option<Span>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    system: Option<Name>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    well: Option<Name>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    set: Option<Amount>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    scale: Option<Amount>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    add: Option<Amount>,
+}
+
+/// Of a system or a well.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged, expecting = "a name must be text or a number")]
+pub enum Name {
+    Text(String),
+    Number(f64),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged, expecting = "`set`, `scale` and `add` take a number, or the path of a Zarr store")]
+enum Amount {
+    Number(f64),
+    Field(String),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Operation {
+    Set,
+    /// Only where there is a value.
+    Replace,
+    Scale,
+    Add,
+}
+
+/// A change that fits its model. Its amount is its number, times any field.
+pub(crate) struct Adjustment {
+    operation: Operation,
+    limits: Vec<(&'static str, Range<u64>)>,
+    number: f64,
+    /// A store, and its variable.
+    pub field: Option<(Store, String)>,
+}
+
+impl Name {
+    /// Its place among the names of some `kind`, such as `river_system`.
+    pub fn among(&self, names: &[String], kind: &str) -> Result<usize> {
+        let text = match self {
+            Self::Text(text) => text.clone(),
+            Self::Number(number) => number.to_string(),
+        };
+        let mut places = names.iter().enumerate().filter(|(_, name)| **name == text);
+        match (places.next(), places.next()) {
+            (Some((place, _)), None) => Ok(place),
+            (Some(_), _) => Err(invalid!("the model has more than one {kind} {text:?}")),
+            _ if names.is_empty() => Err(invalid!("the model has no dimension {kind}, and so no {text:?}")),
+            _ => Err(invalid!("the model has no {kind} {text:?}; its first are {:?}", &names[..names.len().min(8)])),
+        }
+    }
+}
+
+impl Change {
+    /// The path of the store that it takes its amounts from.
+    pub fn field(&self) -> Option<&String> {
+        let mut amounts = [&self.set, &self.scale, &self.add].into_iter().flatten();
+        amounts.find_map(|amount| if let Amount::Field(path) = amount { Some(path) } else { None })
+    }
+
+    pub fn field_mut(&mut self) -> Option<&mut String> {
+        let mut amounts = [&mut self.set, &mut self.scale, &mut self.add].into_iter().flatten();
+        amounts.find_map(|amount| if let Amount::Field(path) = amount { Some(path) } else { None })
+    }
+
+    /// All that can be told without the model's store.
+    pub fn check(&self, layout: &Layout) -> Result<()> {
+        self.within(layout).map(drop)
+    }
+
+    fn within(&self, layout: &Layout) -> Result<Adjustment> {
+        let &Self { ref variable, row, column, layer, step, .. } = self;
+        let origin = layout.origin.as_ref();
+        let origin =
+            origin.ok_or_else(|| invalid!("only a model from Zarr takes `changes`; for others, use `edits`"))?;
+        if !changeable().any(|name| name == variable) {
+            return Err(invalid!(
+                "{variable:?} cannot be changed; choose one of {}",
+                Vec::from_iter(changeable()).join(", ")
+            ));
+        } else if !origin.variables.contains_key(variable) && !LIKE_K.contains(&variable.as_str()) {
+            return Err(invalid!("the model has no {variable} to change"));
+        }
+        let (operation, amount) = match (&self.set, &self.scale, &self.add) {
+            (Some(it @ Amount::Number(_)), None, None) if OF_PLACES.contains(&variable.as_str()) => {
+                (Operation::Replace, it)
+            }
+            (Some(it), None, None) => (Operation::Set, it),
+            (None, Some(it), None) => (Operation::Scale, it),
+            (None, None, Some(it)) => (Operation::Add, it),
+            _ => return Err(invalid!("a change to {variable} needs exactly one of `set`, `scale` and `add`")),
+        };
+        Zone { row, column, layer, unknown: None }.within(layout)?;
+        let kind = KINDS.iter().find(|kind| kind.variables.contains(&variable.as_str()));
+        let system = self.system.as_ref().map(|name| {
+            let place = kind.map(|kind| name.among(layout.legend.systems(kind.exchange), kind.dimension));
+            place.unwrap_or(Ok(0)).map(|place| Span::One(place as u64))
+        });
+        let given = [
+            ("row", "y", row),
+            ("column", "x", column),
+            ("layer", "layer", layer),
+            ("step", if origin.step.is_some() { "time" } else { "" }, step),
+            ("system", kind.map_or("", |kind| kind.dimension), system.transpose()?),
+            ("well", "well", self.well.as_ref().map(|_| Span::Between(0, u64::MAX))),
+        ];
+        let mut limits = Vec::new();
+        for (name, axis, span) in given.into_iter().filter_map(|(name, axis, span)| Some((name, axis, span?))) {
+            if !axes_of(variable).contains(&axis) {
+                return Err(invalid!("this model's {variable} has no {name}s, so a change to it takes no `{name}`"));
+            }
+            limits.push((axis, span.within(name, u64::MAX)?));
+        }
+        let number = if let Amount::Number(number) = *amount { number } else { 1.0 };
+        Ok(Adjustment { operation, limits, number, field: None })
+    }
+}
+
+impl Aquifer {
+    /// The same with a job's `changes`, and then with its factors on all the conductivities. `units` are the model's, which no field may contradict.
+    pub fn changed(
+        mut self,
+        layout: &Layout,
+        multipliers: &[Multiplier],
+        changes: &[Change],
+        units: &StatedUnits,
+    ) -> Result<Self> {
+        let to = |name| changes.iter().filter(move |change| change.variable == name);
+        for name in LIKE_K {
+            if !self.has(name) && to(name).next().is_some() {
+                self.store.copy("k", name)?;
+                to("k").try_for_each(|change| self.change_variable(layout, name, change, units))?;
+            }
+        }
+        changes.iter().try_for_each(|change| self.change_variable(layout, &change.variable, change, units))?;
+        self.multiply(multipliers).map(|()| self)
+    }
+
+    pub(crate) fn multiply(&mut self, multipliers: &[Multiplier]) -> Result<()> {
+        let names = Vec::from_iter(LIKE_K.into_iter().chain(["k"]).filter(|name| self.has(name)));
+        for (Multiplier { tile, layers, factor, field }, name) in
+            multipliers.iter().flat_map(|it| std::iter::repeat(it).zip(&names))
+        {
+            let limits = vec![("y", wide(&tile.rows)), ("x", wide(&tile.columns)), ("layer", wide(layers))];
+            let mut adjustment = Adjustment { operation: Operation::Scale, limits, number: *factor, field: None };
+            adjustment.field = field.as_ref().map(|(path, _)| self.open_field(path, name, &adjustment)).transpose()?;
+            self.store.adjustments_of(name)?.push(adjustment.into());
+        }
+        Ok(())
+    }
+
+    fn change_variable(&mut self, layout: &Layout, name: &str, change: &Change, units: &StatedUnits) -> Result<()> {
+        let mut adjustment = change.within(layout)?;
+        change.step.map(|span| span.within("step", self.steps() as u64)).transpose()?;
+        if let Some(well) = &change.well {
+            let place = well.among(&self.well_names()?, "well")? as u64;
+            adjustment.limits.push(("well", place..place + 1));
+        }
+        adjustment.field =
+            change.field().map(|path| self.open_field(path, &change.variable, &adjustment)).transpose()?;
+        if let Some((store, _)) = adjustment.field.as_ref().filter(|_| adjustment.operation != Operation::Scale) {
+            units::check(store, units)?;
+        }
+        self.store.adjustments_of(name).map(|all| all.push(adjustment.into()))
+    }
+
+    /// Factors are called `multiplier`, and other amounts as the variable that they are for.
+    fn open_field(&self, path: &str, changed: &str, adjustment: &Adjustment) -> Result<(Store, String)> {
+        let (store, name) =
+            (Store::open(path, None)?, if adjustment.operation == Operation::Scale { "multiplier" } else { changed });
+        let variable = store.get(name).ok_or_else(|| invalid!("{path} needs a variable {name}"))?;
+        variable.check_axes(axes_of(changed))?;
+        let other = |axis| Err(invalid!("{path} has another coordinate {axis} than the model"));
+        for (axis, centres) in [("y", &self.y.centres), ("x", &self.x.centres), ("layer", &self.layers)] {
+            if variable.length(axis).is_some() {
+                if !are_same(&coordinate(&store, axis)?, centres) {
+                    return other(axis);
+                }
+            } else if store.folder.variables.contains(axis) && axes_of(changed).contains(&axis) {
+                // `.sel(layer=2)` leaves such a coordinate, whether the field is of that layer or only took its shape from it.
+                let (own, zone) = (store.require(axis)?, adjustment.along(axis, 0..centres.len() as u64));
+                let own = if own.dimensions.is_empty() { own.list(axis, 1)? } else { coordinate(&store, axis)? };
+                if !are_same(&own, centres) && !are_same(&own, &centres[zone]) {
+                    return Err(invalid!(
+                        "{path} says that it is of {axis} {}, but would multiply others too; give it every {axis} of the model, \
+                         with 1 where nothing changes, or drop its coordinate {axis} if it is meant for all",
+                        own[0]
+                    ));
+                }
+            }
+        }
+        for &axis in axes_of(changed).iter().filter(|axis| !["y", "x", "layer"].contains(axis)) {
+            let Some(length) = variable.length(axis) else { continue };
+            let own_length = self.store.variables().filter_map(|it| it.length(axis)).max();
+            let has_other_names = || {
+                Ok::<_, freewheel_model::Error>(
+                    store.names(axis, axis, length)? != self.store.names(axis, axis, length)?,
+                )
+            };
+            if own_length != Some(length) || store.get(axis).is_some() && has_other_names()? {
+                return other(axis);
+            }
+        }
+        Ok((store, name.into()))
+    }
+}
+
+/// Either may have been saved in single precision.
+pub(crate) fn are_same(one: &[f64], other: &[f64]) -> bool {
+    let rounds_to = |fine: &[f64], rough: &[f64]| fine.iter().map(|&it| f64::from(it as f32)).eq(rough.iter().copied());
+    one == other || rounds_to(one, other) || rounds_to(other, one)
+}
+
+type Axes<'a, const N: usize> = [(&'a str, Range<u64>); N];
+
+impl Adjustment {
+    /// Where it applies within a window, counted from the start of that.
+    fn along(&self, axis: &str, window: Range<u64>) -> Range<usize> {
+        let limits = self.limits.iter().filter(|(name, _)| *name == axis);
+        let part = limits.fold(window.clone(), |part, (_, it)| part.start.max(it.start)..part.end.min(it.end));
+        if part.is_empty() { 0..0 } else { (part.start - window.start) as usize..(part.end - window.start) as usize }
+    }
+
+    /// Makes them all, in order, in a window that has been read along these axes.
+    pub fn make_all<const N: usize>(
+        all: &[Arc<Self>],
+        variable: &str,
+        mut values: Field<N>,
+        axes: &Axes<N>,
+    ) -> Result<Field<N>> {
+        let shape = axes.each_ref().map(|(_, window)| (window.end - window.start) as usize);
+        let lost = if variable.starts_with("barrier") { f64::NEG_INFINITY } else { f64::INFINITY };
+        for run in all.chunk_by(|one, next| [one, next].iter().all(|it| it.operation == Operation::Scale)) {
+            if let [one] = run {
+                one.make(&mut values, axes, shape, lost)?;
+                continue;
+            }
+            // Factors by layer are so few numbers, and the window is passed over once for all of them.
+            let mut factors = Field::constant(1.0);
+            run.iter().try_for_each(|it| it.make(&mut factors, axes, shape, f64::NAN))?;
+            values.combine(&factors, shape.map(|length| 0..length), shape, |value, factor| {
+                unless_lost(value, factor * value, lost)
+            });
+        }
+        Ok(values)
+    }
+
+    fn make<const N: usize>(&self, values: &mut Field<N>, axes: &Axes<N>, shape: [usize; N], lost: f64) -> Result<()> {
+        let (part, number) = (axes.each_ref().map(|(axis, window)| self.along(axis, window.clone())), self.number);
+        if part.iter().any(Range::is_empty) {
+            return Ok(());
+        }
+        let field = self.field.as_ref().map(|(store, name)| store.require(name)?.read(axes.clone()));
+        let field = field.unwrap_or_else(|| Ok(Field::constant(1.0)))?;
+        match self.operation {
+            Operation::Set => values.combine(&field, part, shape, |_, it| number * it),
+            Operation::Replace => {
+                values.combine(&field, part, shape, |value, _| if value.is_nan() { value } else { number })
+            }
+            Operation::Scale => {
+                values.combine(&field, part, shape, |value, it| unless_lost(value, number * it * value, lost))
+            }
+            Operation::Add => {
+                values.combine(&field, part, shape, |value, it| unless_lost(value, value + number * it, lost))
+            }
+        }
+        Ok(())
+    }
+}
+
+/// An amount that is missing must not take a river or the recharge away. It makes the value `lost`, which is refused wherever it is used.
+#[inline(always)]
+fn unless_lost(before: f64, after: f64, lost: f64) -> f64 {
+    if after.is_nan() && !before.is_nan() { lost } else { after }
+}
