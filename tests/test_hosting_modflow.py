@@ -134,6 +134,20 @@ def test_a_system_with_no_solution_is_left_to_modflow_and_never_called_certified
     assert solves["by_modflow"] == solves["solves"] and solves["uncertified_steps"] == 6 and solves["certified"] == 0
 
 
+@pytest.mark.parametrize("is_drained", [True, False])
+def test_an_island_under_rain_is_raised_to_its_drain_and_never_certified_without_one(libmf6, tmp_path, is_drained):
+    made, idomain = simulation(tmp_path, outer_maximum=20), np.ones((2, 12, 12), int)
+    idomain[:, :, 9] = 0
+    flow = plain(made, side=12, idomain=idomain)
+    flow.npf.icelltype = 0
+    mf6.ModflowGwfdrn(flow, stress_period_data=[((0, 5, 10 * is_drained + 1), 25.0, 4.0)])
+    report = freewheel("modflow", written(made), "--json").json(0 if is_drained else NOT_CERTIFIED)
+    (solves,) = report["solutions"]
+    assert (solves["flooded"], solves["by_modflow"]) == (1 if is_drained else 20, 0)
+    if is_drained:
+        assert flow.output.head().get_data()[0, 5, 11] == pytest.approx(25 + 24 * 400 * 1e-3 / 4)
+
+
 def test_heads_that_have_run_away_are_not_taken_to_be_at_their_rounding(libmf6, tmp_path):
     made = simulation(tmp_path, outer_maximum=3, inner_maximum=5)
     flow = plain(made, side=6, shore=False)

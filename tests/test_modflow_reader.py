@@ -8,8 +8,15 @@ import pytest
 from flopy import mf6, utils
 
 from freewheel import BadInput, modflow
+from freewheel.modflow import numbers
 
 WELLS = [((1, 2, 3), -200.0)]
+
+
+@pytest.fixture(autouse=True, params=[numbers.SHORTEST, 3], ids=["line by line", "at once"])
+def both_ways(request, monkeypatch):
+    """Even these short files can be read as long ones are."""
+    monkeypatch.setattr(numbers, "SHORTEST", request.param)
 
 
 def valley(folder, wells=WELLS, *, storage=True, use_pandas=True, **options):

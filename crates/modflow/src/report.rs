@@ -31,6 +31,8 @@ pub struct Solves {
     pub at_rounding: u64,
     /// Those that Freewheel could not finish, and gave to MODFLOW's own solver. They are certified only if they pass too.
     pub by_modflow: u64,
+    /// Those with no solution, in which islands that could only gain water were raised. They are not certified.
+    pub flooded: u64,
     /// The time steps whose last solve is neither certified nor at the floor.
     pub uncertified_steps: u64,
     /// A proved bound, in the closure's norm, on the residual of every solve that is one or the other.
@@ -62,6 +64,7 @@ impl Solves {
             certified: 0,
             at_rounding: 0,
             by_modflow: 0,
+            flooded: 0,
             uncertified_steps: 0,
             largest_residual: 0.0,
             iterations: 0,

@@ -2,7 +2,9 @@
 
 use std::{ptr::NonNull, slice, time::Instant};
 
-use freewheel_solver::{Aim, Correct, Criterion, Csr, Error, Norm, Reason, Residual, Solver, Tolerance};
+use freewheel_solver::{
+    Aim, Correct, Criterion, Csr, Error, Norm, Reason, Residual, Shortfall, Solver, Tolerance, Unbalanced,
+};
 
 use crate::{Closure, Result, Solves, library::Variables};
 
@@ -13,6 +15,10 @@ const COARSEST_FLOOR: f64 = 1e-6;
 /// level. So that rounding must also move the whole solution by no more than this, or the closure. The estimate of it is some
 /// ten times too high.
 const GREATEST_DRIFT: f64 = 1e-3;
+
+/// How far an island that can only gain water is raised, so that its outlets are on in the next outer iteration. MODFLOW's own
+/// solver runs away upwards there, and spends all its inner iterations on the whole model meanwhile (journal/routes.md).
+const RISE: f64 = 1e4;
 
 /// Where MODFLOW keeps a system. It allocates all of this once, before the first solve.
 #[derive(Clone, Copy)]
@@ -94,8 +100,29 @@ impl Solution {
         let started = Instant::now();
         self.read();
         let start = self.is_strict.then(|| self.x.clone());
-        let outcome = self.certify(elsewhere.as_mut().map(|correct| &mut **correct as _));
+        let mut flooded = Vec::new();
+        let outcome = self.prepare().and_then(|cells| {
+            flooded = cells;
+            self.certify(elsewhere.as_mut().map(|correct| &mut **correct as _))
+        });
         (self.solves.solves, self.is_in_doubt) = (self.solves.solves + 1, false);
+        self.solves.iterations += u64::from(match &outcome {
+            Ok(solved) => solved.steps,
+            Err(Error::NotCertified(shortfall)) => shortfall.steps,
+            Err(Error::BadInput(_)) => 0,
+        });
+        // That outcome is of another right-hand side, and must not be taken for this system's.
+        let has_ended = outcome
+            .as_ref()
+            .err()
+            .is_none_or(|it| matches!(it, Error::NotCertified(it) if it.reason == Reason::Rounding));
+        if has_ended && !flooded.is_empty() {
+            flooded.into_iter().for_each(|cell| self.x[cell] += RISE);
+            self.write();
+            (self.solves.flooded, self.is_in_doubt, self.was_needless) = (self.solves.flooded + 1, true, false);
+            self.solves.solve_s += started.elapsed().as_secs_f64();
+            return true;
+        }
         let (residual, count) = match &outcome {
             Ok(solved) => (Some(solved.certificate.residual), &mut self.solves.certified),
             Err(Error::NotCertified(it))
@@ -106,11 +133,6 @@ impl Solution {
             Err(_) => (None, &mut self.solves.by_modflow),
         };
         *count += 1;
-        self.solves.iterations += u64::from(match outcome {
-            Ok(solved) => solved.steps,
-            Err(Error::NotCertified(shortfall)) => shortfall.steps,
-            Err(Error::BadInput(_)) => 0,
-        });
         if let Some(residual) = residual {
             self.was_needless = start.is_some_and(|start| self.meets_closure(&start));
             self.record(residual);
@@ -148,12 +170,38 @@ impl Solution {
         self.solves.uncertified_steps += u64::from(is_in_doubt || has_dried);
     }
 
-    fn certify(&mut self, elsewhere: Option<Correct>) -> std::result::Result<freewheel_solver::Solved, Error> {
-        let aim = Aim { max_change: Some(self.solves.closure.inner_dvclose), ..self.tolerance().into() };
+    /// Gives the solver the system. Islands that gain water while all their outlets are off leave it with no solution, so
+    /// their gains are taken out, and their cells returned.
+    fn prepare(&mut self) -> std::result::Result<Vec<usize>, Error> {
+        let slack = self.tolerance().absolute;
         let solver = match &mut self.solver {
             Some(solver) => solver.set_values(&self.matrix.values).map(|()| solver)?,
             None => self.solver.insert(Solver::new(self.matrix.clone())?),
         };
+        if slack == 0.0 || solver.unbalanced_parts(&self.b, slack).is_empty() {
+            return Ok(Vec::new());
+        }
+        let residual = solver.residual(&self.b, &self.x)?;
+        let islands = solver.unbalanced_parts(&self.b, slack + residual.largest_rounding);
+        let cells = Vec::from_iter(islands.iter().flat_map(|island| island.rows.iter().copied()));
+        // Only MODFLOW can say which cells a falling level would dry, and where most are adrift there is nothing to spare it.
+        if islands.iter().any(|island| island.gain < 0.0 || !island.floats) || 2 * cells.len() > self.unknowns() {
+            return Err(Error::NotCertified(Box::new(Shortfall {
+                reason: Reason::Stalled,
+                residual,
+                route: None,
+                steps: 0,
+            })));
+        }
+        for Unbalanced { rows, gain, .. } in islands {
+            rows.iter().for_each(|&row| self.b[row] -= gain / rows.len() as f64);
+        }
+        Ok(cells)
+    }
+
+    fn certify(&mut self, elsewhere: Option<Correct>) -> std::result::Result<freewheel_solver::Solved, Error> {
+        let aim = Aim { max_change: Some(self.solves.closure.inner_dvclose), ..self.tolerance().into() };
+        let solver = self.solver.as_mut().expect("it has been prepared");
         match elsewhere {
             Some(correct) => solver.solve_by(&self.b, &mut self.x, aim, correct),
             None => solver.solve(&self.b, &mut self.x, aim),

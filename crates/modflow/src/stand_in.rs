@@ -70,9 +70,9 @@ pub(crate) fn has_certified_all() -> bool {
     with_stand_in(|it| it.solutions.iter().all(|(_, it)| it.solves.solves > 0 && it.solves.uncertified_steps == 0))
 }
 
-/// Whether no solve has been left to MODFLOW.
+/// Whether no solve has been left to MODFLOW, or has lacked a solution.
 pub(crate) fn has_solved_all() -> bool {
-    with_stand_in(|it| it.solutions.iter().all(|(_, it)| it.solves.by_modflow == 0))
+    with_stand_in(|it| it.solutions.iter().all(|(_, it)| it.solves.by_modflow + it.solves.flooded == 0))
 }
 
 pub(crate) fn end() -> Vec<Solves> {

@@ -19,6 +19,15 @@ const NOISE: f64 = 0.2;
 
 pub(crate) struct ClosedParts(Vec<Part>);
 
+/// A closed part that has no solution.
+pub struct Unbalanced {
+    pub rows: Vec<usize>,
+    /// The sum of their right-hand sides.
+    pub gain: f64,
+    /// Whether a constant added to its unknowns changes no residual.
+    pub floats: bool,
+}
+
 struct Part {
     /// Each row, and the size of its diagonal.
     rows: Vec<(usize, f64)>,
@@ -166,11 +175,15 @@ impl ClosedParts {
         }
     }
 
-    /// Whether a part gains or loses more than a millionth of its flows, and more than `slack` for each row. Then there is
+    /// The parts that gain or lose more than a millionth of their flows, and more than `slack` for each row. Then there is
     /// no solution, even if rounding hides that in the residual.
-    pub fn lacks_solution(&self, b: &[f64], slack: f64) -> bool {
-        let is_unbalanced = |part: &Part| part.sum(|i| b[i]).abs() > part.sum(|i| 1e-6 * b[i].abs() + slack);
-        self.singular().filter(|part| part.conserves).any(is_unbalanced)
+    pub fn unbalanced(&self, b: &[f64], slack: f64) -> impl Iterator<Item = Unbalanced> {
+        let is_unbalanced = move |part: &Part| part.sum(|i| b[i]).abs() > part.sum(|i| 1e-6 * b[i].abs() + slack);
+        self.singular().filter(|part| part.conserves).filter(move |part| is_unbalanced(part)).map(|part| Unbalanced {
+            rows: part.rows.iter().map(|&(i, _)| i).collect(),
+            gain: part.sum(|i| b[i]),
+            floats: part.floats,
+        })
     }
 
     /// Whether `x` puts some part that leaks nothing at a level other than 0, which only `x` can tell.

@@ -31,6 +31,7 @@ mod search;
 mod solver;
 
 pub use aim::{Aim, Progress, Route};
+pub use closed::Unbalanced;
 pub use freewheel_certificate::{Certificate, Criterion, Norm, Residual, Tolerance};
 pub use freewheel_numerics::{Csr, CsrView};
 pub use outcome::{Error, Reason, Shortfall, Solved};

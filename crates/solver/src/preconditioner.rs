@@ -1,7 +1,8 @@
 //! A hierarchy or a factorisation, which outlives the values that it was made from.
 //!
 //! When the values change it is *stale*, and still worth using: a set-up costs as much as ten or twenty steps. It is given
-//! up once the steps that it has wasted, by converging more slowly than when it was fresh, would have paid for a new one.
+//! up once the steps that it has wasted, by converging more slowly than when it was fresh, would have paid for a new one,
+//! or as soon as those that it is about to waste in this solve would.
 
 use freewheel_direct::Factors;
 use freewheel_numerics::{CsrView, algebraic::Multigrid};
@@ -27,6 +28,8 @@ pub(crate) struct Preconditioner {
     fresh_steps: f64,
     fresh_digits: f64,
     wasted_steps: f64,
+    /// The digits that its last steps gained, with the present values.
+    latest: [f64; 3],
 }
 
 impl Preconditioner {
@@ -42,6 +45,7 @@ impl Preconditioner {
             fresh_steps: 0.0,
             fresh_digits: 0.0,
             wasted_steps: 0.0,
+            latest: [f64::INFINITY; 3],
         }
     }
 
@@ -72,7 +76,7 @@ impl Preconditioner {
 
     /// The matrix has new values, and this diagonal.
     pub fn grow_stale(&mut self, diagonal: &[f64]) {
-        self.is_stale = true;
+        (self.is_stale, self.latest) = (true, [f64::INFINITY; 3]);
         self.scale_rows_from(diagonal);
     }
 
@@ -100,13 +104,15 @@ impl Guide for Preconditioner {
         }
     }
 
-    fn is_worth_keeping_after(&mut self, digits: f64) -> bool {
+    fn is_worth_keeping_after(&mut self, digits: f64, needed: f64) -> bool {
         if !self.is_stale() {
             (self.fresh_steps, self.fresh_digits) = (self.fresh_steps + 1.0, self.fresh_digits + digits);
             return true;
         }
-        let fresh_steps_needed = digits * self.fresh_steps / self.fresh_digits.max(1.0);
-        self.wasted_steps = (self.wasted_steps + 1.0 - fresh_steps_needed).max(0.0);
-        self.wasted_steps * self.price.step < self.price.set_up
+        let fresh_pace = self.fresh_steps / self.fresh_digits.max(1.0);
+        self.wasted_steps = (self.wasted_steps + 1.0 - digits * fresh_pace).max(0.0);
+        self.latest = [self.latest[1], self.latest[2], digits];
+        let foreseen = needed * (3.0 / self.latest.iter().sum::<f64>() - fresh_pace);
+        self.wasted_steps.max(foreseen) * self.price.step < self.price.set_up
     }
 }

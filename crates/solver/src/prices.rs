@@ -10,6 +10,8 @@ use freewheel_numerics::CsrView;
 /// For each entry of the matrix.
 const MULTIGRID: Price = Price { set_up: 120.0, step: 9.0 };
 const ANALYSIS: f64 = 100.0;
+/// With more unknowns, making factors costs more than a set-up and a solve by multigrid, so they can gain only by being used again.
+const LARGE: usize = 100_000;
 /// For each entry of Cholesky's factor, and for each multiplication that makes it.
 const FILL: Price = Price { set_up: 25.0, step: 2.5 };
 const MULTIPLICATION: f64 = 0.15;
@@ -50,6 +52,8 @@ impl Price {
 pub(crate) struct Ledger {
     pub set_ups: u32,
     pub steps: u64,
+    /// Those of the solves that needed no set-up.
+    pub steps_without_set_up: u64,
     pub solves: u64,
     /// How many of the solves had a matrix that the last one did not.
     pub matrices: u64,
@@ -63,6 +67,9 @@ impl Ledger {
 
     /// Whether it is worth even finding out what a factorisation would cost.
     pub fn pays_for_analysis(&self, a: CsrView) -> bool {
+        if a.width > LARGE {
+            return self.steps_without_set_up as f64 * MULTIGRID.step > 5.0 * ANALYSIS;
+        }
         self.spent(a) > 3.0 * ANALYSIS * a.nonzeros() as f64
     }
 

@@ -96,6 +96,7 @@ impl Routes {
         if route == Route::Multigrid {
             self.ledger.set_ups += u32::from(needs_set_up);
             self.ledger.steps += u64::from(search.steps - steps_before);
+            self.ledger.steps_without_set_up += u64::from(!needs_set_up) * u64::from(search.steps - steps_before);
             self.ledger.solves += 1;
             self.ledger.matrices += u64::from(self.has_new_values);
         }

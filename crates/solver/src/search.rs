@@ -29,8 +29,8 @@ pub(crate) trait Guide {
     /// Writes a guess at `A⁻¹ r` into `z`, which holds zeros.
     fn correct(&mut self, r: &[f64], z: &mut [f64]);
 
-    /// Hears how many digits a step has gained.
-    fn is_worth_keeping_after(&mut self, _digits: f64) -> bool {
+    /// Hears how many digits a step has gained, and about how many more are needed.
+    fn is_worth_keeping_after(&mut self, _digits: f64, _needed: f64) -> bool {
         true
     }
 }
@@ -168,12 +168,15 @@ impl<'a, 'm> Search<'a, 'm> {
             let Some((length, direction)) = step else { break Err(Reason::Stalled) };
             let shrinkage = dot(r, r).sqrt() / size;
             (size, directions) = (size * shrinkage, directions + 1);
-            if self.aim.max_change.is_some() {
+            let mut unsettled = 1.0;
+            if let Some(limit) = self.aim.max_change {
                 // The sum of this step and all that would follow it, were they to shrink as the residual did.
                 let largest = direction.iter().fold(0.0, |most: f64, z| if z.abs() > most { z.abs() } else { most });
                 self.change = unit * length.abs() * largest / (1.0 - shrinkage).max(0.0);
+                unsettled = (unit * length.abs() * largest / limit).clamp(1.0, 1.0 / f64::EPSILON);
             }
-            let is_guide_of_use = guide.is_worth_keeping_after(-shrinkage.max(f64::EPSILON).log10());
+            let needed = (size / enough).max(unsettled).log10();
+            let is_guide_of_use = guide.is_worth_keeping_after(-shrinkage.max(f64::EPSILON).log10(), needed);
             if self.count_step(self.residual.norm * size).is_break() {
                 break Err(Reason::Stopped);
             }

@@ -8,7 +8,7 @@ use freewheel_numerics::{Csr, CsrView};
 
 use crate::{
     Aim, Error, Reason, Route, Shortfall, Solved, checks,
-    closed::{ClosedParts, rounding},
+    closed::{ClosedParts, Unbalanced, rounding},
     routes::Routes,
     search::{Search, Workspace},
 };
@@ -79,6 +79,12 @@ impl Solver {
         Ok(self.matrix.residual(b, x, |_, _| ()))
     }
 
+    /// The sets of unknowns that are joined to nothing else, and gain or lose more than `slack` a row. No `x` can change that.
+    pub fn unbalanced_parts(&self, b: &[f64], slack: f64) -> Vec<Unbalanced> {
+        assert!(b.len() == self.matrix().width);
+        self.closed.unbalanced(b, slack).collect()
+    }
+
     /// An estimate of how far the rounding of the equations leaves a solution `x` in doubt, which its residual cannot show.
     /// It is the largest response to errors as large as each row's rounding, with random signs, and takes one rough solve.
     /// It is infinite if that fails, or if a closed part is out of balance by more than `slack` a row. `x` is the last solve's.
@@ -96,7 +102,7 @@ impl Solver {
         let has_ended =
             outcome.err().is_none_or(|it| matches!(it, Error::NotCertified(it) if it.reason == Reason::Rounding));
         let largest = response.iter().fold(0.0, |largest, value| value.abs().max(largest));
-        if has_ended && !self.closed.lacks_solution(b, slack) { largest } else { f64::INFINITY }
+        if has_ended && self.closed.unbalanced(b, slack).next().is_none() { largest } else { f64::INFINITY }
     }
 
     fn search(

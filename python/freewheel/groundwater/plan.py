@@ -43,9 +43,13 @@ class Plan:
 
         As in MODFLOW, two that share several edges touch only along the one that the earlier column lists first.
         """
-        column = np.repeat(np.arange(len(polygons)), [len(polygon) for polygon in polygons])
-        start = np.concatenate(polygons)
-        end = np.concatenate([polygon[1:] + polygon[:1] for polygon in polygons])
+        return cls.of_rings(vertices, centres, np.array([len(it) for it in polygons]), np.concatenate(polygons))
+
+    @classmethod
+    def of_rings(cls, vertices: Vector, centres: Vector, counts: Cells, start: Cells) -> Self:
+        """The same from how many vertices each polygon has, and all of those in one array."""
+        column, ends, end = np.repeat(np.arange(counts.size), counts), counts.cumsum(), np.roll(start, -1)
+        end[ends - 1] = start[ends - counts]
         (x, y), (dx, dy) = (vertices[start] - centres[column]).T, (vertices[end] - vertices[start]).T
         twice_triangle, width = x * dy - y * dx, np.hypot(dx, dy)
 
@@ -53,7 +57,7 @@ class Plan:
         order = np.argsort(edge, kind="stable")
         shared = np.flatnonzero((np.diff(edge[order]) == 0) & (width[order][1:] > 0))
         shared = shared[np.argsort(order[shared])]
-        _, firsts = np.unique(column[order[shared]] * len(polygons) + column[order[shared + 1]], return_index=True)
+        _, firsts = np.unique(column[order[shared]] * counts.size + column[order[shared + 1]], return_index=True)
         shared = np.sort(shared[firsts])
         one, other = order[shared], order[shared + 1]
         near, far = (abs(twice_triangle[side]) / width[side] for side in (one, other))

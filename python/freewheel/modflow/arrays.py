@@ -9,11 +9,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..errors import BadInput
-from .text import COMMENT, Block, Folder, Line
+from .text import COMMENT, Block, Folder, Line, singly
 
 CONTROLS = ("constant", "internal", "open/close")
 BINARY_HEADER_BYTES = 52
-_VALUES = re.compile(r"[ \t,]*([-+.\d]|(nan|inf|infinity)\b)", re.IGNORECASE)
+_VALUES = re.compile(r"[ \t\n,]*([-+.\d]|(nan|inf|infinity)\b)", re.IGNORECASE)
 _VALUE = re.compile(r"[^ \t,]+")
 _NO_VALUE = re.compile(r"(^|,)[ \t]*,")
 
@@ -78,7 +78,7 @@ def _part(named: Line, lines: deque[Line], layout: Layout, folder: Folder, kind:
     elif "(binary)" in settings:
         return np.asarray(factor * _binary(control, folder.read_bytes(control.word(1, "its file")), layout))
     else:
-        data = list(folder.lines(control.word(1, "its file")))
+        data = list(folder.stretches(control.word(1, "its file")))
     return np.asarray(factor * _agreed(control, data, layout, is_internal))
 
 
@@ -125,8 +125,12 @@ def _agreed(control: Line, data: list[Line], layout: Layout, is_internal: bool) 
 
 def _values(control: Line, data: list[Line], layout: Layout, at_a_time: int, is_internal: bool) -> NDArray[Any]:
     """As Fortran's `read (unit, *)` does, once for every `at_a_time` values."""
+    if len(data) == 1 and (plain := data[0].numbers) and plain.values.size == layout.size:
+        ends_lines = np.count_nonzero(plain.starts[1:] % at_a_time == 0) * at_a_time == layout.size
+        if ends_lines and (not layout.is_integer or plain.is_integer.all()):
+            return plain.values.astype(int) if layout.is_integer else plain.values
     values: list[float] = []
-    for line in data:
+    for line in singly(data):
         if len(values) == layout.size:
             if is_internal:
                 raise line.refusal(f"the array has all its {layout.size} values before this line")

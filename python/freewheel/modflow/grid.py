@@ -121,6 +121,13 @@ class Grid:
                 raise BadInput(f"DELR and DELC in {self._dis.filename} must be positive")
             return Plan.of_rectangles(self._given("delc"), self._given("delr"))
         points, centres, polygons = self._points("vertices", "nvert"), self._points("cell2d", "ncpl"), []
+        if plain := lists.plain(self._dis.block("cell2d"), self._dis.folder):
+            counts, heads = np.diff(plain.starts) - 4, plain.columns(1, 4)
+            place = np.arange(plain.values.size) - plain.starts[:-1].repeat(counts + 4)
+            is_whole = heads is not None and (heads[:, 3] == counts).all() and plain.is_integer[place >= 3].all()
+            rings = plain.values[place > 3]
+            if is_whole and counts.min() >= 3 and 1 <= rings.min() and rings.max() <= len(points):
+                return Plan.of_rings(points, centres, counts, rings.astype(np.int64) - 1)
         for line in lists.lines(self._dis.block("cell2d"), self._dis.folder):
             count = line.integer(line.word(3, "NCVERT"))
             polygons.append(corners := [line.integer(word) - 1 for word in line.words[4 : 4 + count]])

@@ -36,6 +36,8 @@ class Solves:
     """A proved bound on the residual of every solve that is certified or at the floor."""
     iterations: int
     solve_s: float
+    flooded: int = 0
+    """Those with no solution, in which islands that could only gain water were raised. They are not certified."""
 
 
 @dataclass(frozen=True)

@@ -5,7 +5,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from .text import COMMENT, Block, Folder, Line
+from .numbers import Numbers
+from .text import COMMENT, Block, Folder, Line, singly
 
 
 class Rows(NamedTuple):
@@ -15,10 +16,20 @@ class Rows(NamedTuple):
 
 
 def lines(block: Block, folder: Folder) -> list[Line]:
+    return list(singly(_stretches(block, folder)))
+
+
+def plain(block: Block, folder: Folder) -> Numbers | None:
+    """Unless the rows are few, or hold more than numbers."""
+    found = _stretches(block, folder)
+    return found[0].numbers if len(found) == 1 else None
+
+
+def _stretches(block: Block, folder: Folder) -> list[Line]:
     name, is_binary = _file(block)
     if is_binary:
         raise block.begin.refusal("this block cannot be (BINARY)")
-    return block.lines if name is None else [line for line in folder.lines(name) if not line.is_comment]
+    return block.stretches if name is None else [line for line in folder.stretches(name) if not line.is_comment]
 
 
 def read(block: Block, folder: Folder, integers: int, reals: int, auxiliary: int = 0) -> Rows:
@@ -34,7 +45,10 @@ def read(block: Block, folder: Folder, integers: int, reals: int, auxiliary: int
         rows = np.frombuffer(content, row)
         return Rows(rows["ids"].astype(np.int64) - 1, rows["f1"][:, :reals])
     ids, values, width = [], [], integers + reals + auxiliary
-    for line in lines(block, folder):
+    found = _stretches(block, folder)
+    if len(found) == 1 and found[0].numbers and (table := found[0].numbers.columns(integers, width)) is not None:
+        return Rows(table[:, :integers].astype(np.int64) - 1, table[:, integers : integers + reals])
+    for line in singly(found):
         if len(words := line.words) < width:
             raise line.refusal(f"a row needs {width} numbers")
         ids.append([line.integer(word) - 1 for word in words[:integers]])
@@ -44,7 +58,7 @@ def read(block: Block, folder: Folder, integers: int, reals: int, auxiliary: int
 
 def _file(block: Block) -> tuple[str | None, bool]:
     """The file that holds the rows, if one does, and whether it is binary."""
-    given = block.lines
+    given = block.stretches
     if not (control := next((line for line in given if line.keyword == "open/close"), None)):
         return None, False
     if len(given) > 1:

@@ -79,8 +79,8 @@ def is_elsewhere(kind: str, block: Block) -> bool:
     """Whether a block that is not a list is given by OPEN/CLOSE."""
     has_arrays = block.name in ARRAY_BLOCKS or block.name == "period" and kind in ("rcha", "evta")
     is_list = not has_arrays and block.name != "packages" and GRAMMAR[kind].get(block.name) is None
-    return not is_list and any(line.keyword == "open/close" for line in block.lines[: 1 if has_arrays else None])
+    return not is_list and any(line.keyword == "open/close" for line in block.stretches[: 1 if has_arrays else None])
 
 
 def keywords(block: Block) -> list[str]:
-    return [line.keyword for line in block.lines if block.name not in ARRAY_BLOCKS or arrays.names_an_array(line)]
+    return [it.keyword for it in block.stretches if block.name not in ARRAY_BLOCKS or arrays.names_an_array(it)]

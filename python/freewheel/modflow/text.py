@@ -3,15 +3,16 @@
 import codecs
 import os
 import re
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
 from ..errors import BadInput
+from .numbers import Numbers, stretches
 
 COMMENT = ("#", "!", "//")
-_WORD = re.compile(r"""'([^']*)'?|"([^"]*)"?|([^ \t,]+)""")
+_WORD = re.compile(r"""'([^']*)'?|"([^"]*)"?|([^ \t\n,]+)""")
 # Fortran has more forms, such as `1.0-4` and `3*1.5`, whose meaning depends on where they stand.
 _REAL = re.compile(r"[-+]?((\d+\.?\d*|\.\d+)([ed][-+]?\d+)?|nan|inf|infinity)", re.ASCII | re.IGNORECASE)
 _INTEGER = re.compile(r"[-+]?0*\d{1,9}", re.ASCII)
@@ -21,6 +22,8 @@ class Line(NamedTuple):
     file: str
     number: int
     text: str
+    numbers: Numbers | None = None
+    """Present if it stands for a long stretch of lines that hold nothing else. See `singly`."""
 
     @property
     def words(self) -> list[str]:
@@ -33,7 +36,7 @@ class Line(NamedTuple):
 
     @property
     def is_comment(self) -> bool:
-        return self.text.lstrip(" \t,").startswith(COMMENT)
+        return not self.numbers and self.text.lstrip(" \t,").startswith(COMMENT)
 
     def refusal(self, why: str) -> BadInput:
         return BadInput(f"cannot read {self.file}, line {self.number}: {why}")
@@ -54,6 +57,17 @@ class Line(NamedTuple):
         return float(word.lower().replace("d", "e"))
 
 
+def singly(lines: Iterable[Line]) -> Iterator[Line]:
+    """With each stretch of numbers as the lines that it has."""
+    for line in lines:
+        yield from _split(line) if line.numbers else [line]
+
+
+def _split(whole: Line) -> Iterator[Line]:
+    texts = enumerate(whole.text.split("\n"), whole.number)
+    return (Line(whole.file, number, text) for number, text in texts if text.strip(" \t"))
+
+
 class Block(NamedTuple):
     name: str
     begin: Line
@@ -62,6 +76,10 @@ class Block(NamedTuple):
 
     @property
     def lines(self) -> list[Line]:
+        return list(singly(self.stretches))
+
+    @property
+    def stretches(self) -> list[Line]:
         return [line for line in self.body if not line.is_comment]
 
 
@@ -88,12 +106,18 @@ class Folder:
 
     def lines(self, name: str) -> Iterator[Line]:
         """All but the blank ones."""
+        return singly(self.stretches(name))
+
+    def stretches(self, name: str) -> Iterator[Line]:
+        """The same, with any long stretch of plain numbers as one."""
         file, content = str(self.path / name), self.read_bytes(name).removeprefix(codecs.BOM_UTF8)
         if content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
             raise BadInput(f"cannot read {file}: it is in UTF-16, which MODFLOW cannot read either; save it as UTF-8")
-        for number, text in enumerate(content.splitlines(), 1):
-            if text.strip(b" \t"):
-                yield Line(file, number, os.fsdecode(text))
+        number = 1
+        for text, numbers in stretches(content.replace(b"\r\n", b"\n").replace(b"\r", b"\n")):
+            whole = Line(file, number, os.fsdecode(text), numbers)
+            yield from [whole] if numbers else _split(whole)
+            number += text.count(b"\n")
 
     def blocks(self, name: str, known: Collection[str], last: str | None = None) -> list[Block]:
         """Each must be closed, so a file that was cut short within one is refused. Text between them means nothing.
@@ -102,7 +126,7 @@ class Folder:
         """
         blocks: list[Block] = []
         block, has_loose_text = None, False
-        for line in self.lines(name):
+        for line in self.stretches(name):
             if (keyword := line.keyword) not in ("begin", "end"):
                 if block:
                     block.body.append(line)

@@ -43,6 +43,11 @@ fn solves(solves: &Solves) -> String {
         ),
         unless_none(*at_rounding, "at rounding", floor),
         unless_none(
+            solves.flooded,
+            "flooded",
+            "islands could only gain water, and were raised until they drained".into(),
+        ),
+        unless_none(
             *by_modflow,
             "left to MODFLOW",
             "the system had no solution or was lost in rounding, or Freewheel stalled, so MODFLOW's solver ran".into(),
