@@ -1,5 +1,7 @@
 """Systems of boundaries, anisotropy, screens, dates and degrees, judged by MODFLOW 6 and by formulas."""
 
+import re
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -7,6 +9,7 @@ import xarray as xr
 
 from freewheel import BadInput, NotCertified, layered
 from polder import modflows_heads, polder, shares
+from support import freewheel
 from valley import through, valley, write
 
 pytestmark = pytest.mark.filterwarnings("ignore:The data type", "ignore:numpy.ndarray size", "ignore:1 cells have")
@@ -132,7 +135,9 @@ def test_a_screen_that_is_partly_dry_is_one_well_that_falls_short(connected, tmp
     assert [(it.name, it.well) for it in state.shortfall.wells] == [("north", 0)]
 
 
-def test_a_job_that_fails_says_where():
+def test_a_job_says_where_its_residual_is_largest(tmp_path):
+    said = freewheel("solve", write(polder(), tmp_path / "m.zarr", seal=True)).stdout
+    assert re.search(r"worst row .*\(layer \d, y 39\d+\.0, x 10\d+\.0\)", said)
     with pytest.raises(NotCertified, match=r"largest in the cell at layer \d, y 39\d+\.0, x 10\d+\.0"):
         layered.solve(polder(), rtol=1e-17)
 

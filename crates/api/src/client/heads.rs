@@ -1,6 +1,6 @@
 //! Reading a layered model's heads by its coordinates: in a window, or at wells.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use freewheel_layered::Aquifer;
 use freewheel_model::{Span, Zone};
@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     Result, blocking,
-    json::{Heads, Selection, Which},
+    json::{Heads, Job, Selection, Which},
 };
 
 /// Keeps a request well within what a worker accepts.
@@ -32,6 +32,13 @@ impl Client {
             all.head.extend(head);
         }
         Ok(all)
+    }
+
+    /// It does not wait for a cluster that is slow to say.
+    pub async fn with_worst_cell(&self, job: Job) -> Job {
+        let Some(report) = job.report else { return job };
+        let layout = tokio::time::timeout(Duration::from_secs(1), self.layout(job.model)).await;
+        Job { worst_cell: layout.ok().and_then(|layout| layout.ok()?.place_of(report.residual.worst_row)), ..job }
     }
 
     /// The heads at the model's own observations.

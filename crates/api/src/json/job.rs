@@ -75,6 +75,9 @@ pub struct Job {
     /// The least of any report, and the row in which that residual was largest.
     pub best_relative_residual: Option<f64>,
     pub best_worst_row: Option<u64>,
+    /// Where its report's worst row lies in a layered model, once [a client has looked](crate::Client::with_worst_cell).
+    #[serde(skip)]
+    pub worst_cell: Option<String>,
     /// Earlier reports, thinned as they grow many.
     pub history: Vec<Milestone>,
     pub events: Vec<Event>,
@@ -238,6 +241,7 @@ impl From<&JobRecord> for Job {
             time_limit_s: record.options.time_limit_s,
             report: record.report.map(Report::from),
             best_relative_residual: record.best.map(|best| best.residual.relative()),
+            worst_cell: None,
             best_worst_row: record.best.map(|best| best.residual.worst_row),
             history: record.history.iter().map(milestone).collect(),
             events: record.events.iter().map(event).collect(),

@@ -142,7 +142,7 @@ impl Submit {
         let job = FromJob::submit(from_job, &client, submission, run).await?;
         drop(follower);
         let shortfall = shortfall::find_if_quick(&client, &job).await;
-        let timed = TimedJob::since(started, job, shortfall);
+        let timed = TimedJob::since(started, output.placed(&client, job).await, shortfall);
         output.result(&timed, || display::status(&timed.job, Some(timed.wall_s)) + &timed.short_wells());
         Ok(Exit::after(&timed.job))
     }
@@ -201,6 +201,7 @@ impl Status {
             false => None,
         };
         let live = self.live.then(|| Live { estimate, loss, behind: ahead.map(|ahead| ahead.id) });
+        let job = output.placed(&client, job.clone()).await;
         output.result(&JobNow { job: &job, live }, || {
             display::status(&job, None) + &display::ahead(ahead) + &display::estimate(estimate) + &display::loss(loss)
         });
@@ -233,6 +234,7 @@ impl Watch {
         let job = client.watch(self.job, self.live || follower.wants_estimates(), |news| follower.hear(news)).await?;
         drop(follower);
         let shortfall = shortfall::find_if_quick(&client, &job).await;
+        let job = output.placed(&client, job).await;
         output.result(&job, || display::status(&job, None) + &display::largest_shortfalls(shortfall.as_ref()));
         Ok(Exit::after(&job))
     }

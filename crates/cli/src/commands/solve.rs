@@ -116,7 +116,7 @@ impl Solve {
         let label = if job.certified { "written to" } else { "uncertified, in" };
         let written = self.out.filter(|_| is_written).map(|path| (label, path.display().to_string()));
         let shortfall = shortfall::find(&client, "in this result", &job).await?;
-        let timed = TimedJob::since(started, job, shortfall);
+        let timed = TimedJob::since(started, output.placed(&client, job).await, shortfall);
         let (cut_s, solve_s, write_s) = (loaded_s - read_s, solved_s - loaded_s, timed.wall_s - solved_s);
         let solved = Solved { timed, read_s, cut_s, solve_s, write_s };
         output.result(&solved, || {

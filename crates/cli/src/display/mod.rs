@@ -15,6 +15,7 @@ use std::{
 };
 
 use console::style;
+use freewheel_api::{Client, json::Job};
 pub use inspection::inspection;
 pub use lists::{batches, cluster, jobs, models, simulations};
 pub use modflow::modflow;
@@ -35,6 +36,11 @@ pub struct Output {
 impl Output {
     pub fn result(self, value: &impl Serialize, text: impl FnOnce() -> String) {
         if self.json { self.line_of_json(value) } else { print(&text()) }
+    }
+
+    /// With what only a person is told of a job.
+    pub async fn placed(self, client: &Client, job: Job) -> Job {
+        if self.json { job } else { client.with_worst_cell(job).await }
     }
 
     pub fn line_of_json(self, value: &impl Serialize) {

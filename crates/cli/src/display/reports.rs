@@ -74,7 +74,7 @@ fn error(job: &Job, bound: Option<f64>) -> Option<(&'static str, String)> {
 fn residual(job: &Job, residual: &Residual) -> [(&'static str, String); 4] {
     let Residual { absolute_residual, rounding_bound, worst_row, worst_residual, budget_error, .. } = residual;
     let mut relative = style(format!("{:.3e}", residual.relative_residual)).bold().to_string();
-    let mut place = format!("row {}", count(*worst_row));
+    let mut place = job.worst_cell.clone().unwrap_or_else(|| format!("row {}", count(*worst_row)));
     match (job.limit(residual), job.norm) {
         (Some(limit), Norm::Two) => {
             let scale = residual.scale(Norm::Two);
