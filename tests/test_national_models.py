@@ -84,6 +84,7 @@ CALENDARS = {
     "days, and k in hours": (dated(pd.date_range("2020-01-01", periods=2), "m h-1"), [24, 48]),
     "no leap years": (dated(xr.date_range("2020-03-01", periods=2, freq="MS", calendar="noleap")), [28, 59]),
     "a start": (dated(UNEVEN, start_time=np.datetime64("2019-12-31T12")), [1.5, 2.5, 6.5]),
+    "a zone, and text": (dated(UNEVEN.tz_localize("+06:00"), start_time="2019-12-31"), [1.75, 2.75, 6.75]),
     "bounds": (bounded(UNEVEN), [1, 5]),
 }
 
@@ -95,8 +96,9 @@ def test_dates_are_the_times_since_the_start_in_the_unit_of_k(case, tmp_path):
     result = layered.solve(model, rtol=1e-10)
     assert result["head"].values == near(expected)
     assert (result.time == model.time).all()
-    model.time.encoding["units"] = "hours since 1900-01-01"
-    assert heads(write(model, tmp_path / "m.zarr", seal=True)) == near(expected)
+    if "zone" not in case:
+        model.time.encoding["units"] = "hours since 1900-01-01"
+        assert heads(write(model, tmp_path / "m.zarr", seal=True)) == near(expected)
 
 
 @pytest.mark.parametrize("seal", [False, True])
@@ -152,6 +154,7 @@ REFUSALS = {
     "needs a variable well_layer, or well_screen_top": POLDER.drop_vars(WELLS[3:]),
     'observation "B1" .* outside the grid': POLDER.assign(observation_x=0.0),
     'drain_system has "a" twice': POLDER.assign_coords(drain_system=["a", "a"]),
+    'its rivers of "ditches"': POLDER.assign(river_bottom=POLDER.river_stage + (POLDER.river_system == "ditches")),
     "not along drain_system": POLDER.assign(river_conductance=POLDER.drain_conductance),
     "layer 1, y 399900.0, x 100125.0 must have a positive conductivity": POLDER.assign(k_y=0.0),
     "give k an attribute units": dated(UNEVEN[:2], ""),

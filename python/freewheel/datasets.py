@@ -10,6 +10,7 @@ import re
 import warnings
 import zipfile
 from collections.abc import Hashable, Iterator, Mapping
+from datetime import date
 from numbers import Real
 from pathlib import Path
 from typing import Any
@@ -116,6 +117,11 @@ def _plain(name: Hashable, variable: xr.Variable, *, is_netcdf: bool) -> xr.Vari
     if NAMES.fullmatch(str(name)) and values.dtype.kind not in "biuf":
         names = [it.decode(errors="replace") if isinstance(it, bytes) else str(it) for it in values.flat]
         return xr.Variable(variable.dims, np.array(names, dtype=object).reshape(values.shape))
+    if name in ("time", "start_time") and all(isinstance(it, date | str) for it in values.flat):
+        # Such as dates with a time zone, or as text. If they are none, the solver says so.
+        with contextlib.suppress(ValueError):
+            dates = pd.to_datetime(list(map(str, values.flat)), utc=True, format="ISO8601")
+            values = dates.tz_convert(None).to_numpy().reshape(values.shape)
     if values.dtype.kind == "M" or (values.size and hasattr(values.flat[0], "calendar")):
         # The solver reads dates as a file has them: numbers since some date.
         kept = {key: it for key, it in variable.attrs.items() if key not in ("units", "calendar")}
@@ -127,7 +133,7 @@ def _plain(name: Hashable, variable: xr.Variable, *, is_netcdf: bool) -> xr.Vari
         values = values.astype(float) if all(isinstance(it, Real | np.bool_) for it in values.flat) else values
     if values.dtype.kind not in "biuf":
         if name in GRID and variable.dims:
-            end = " above 0: the end of each step, in the unit that k is in. Or give dates, with no time zone"
+            end = " above 0: the end of each step, in the unit that k is in. Or give dates"
             raise BadInput(f"time must be rising numbers{end}" if name == "time" else f"{name} must hold plain numbers")
         # The solver knows the model's names, and refuses this if it stands for one of them.
         kept = {key: it for key, it in _plain_attributes(variable.attrs).items() if key not in (*PACKING, "units")}

@@ -108,18 +108,18 @@ export class JobView {
     drawChart(byId("chart"), { reports, estimates, tolerance, finish, now, events: job.events, certified: job.certified });
     this.blocks?.draw(job);
     this.heads?.offer(job);
-    showRecord(job);
+    showRecord(job, this.heads?.plan);
   }
 }
 
-function showRecord(job) {
+function showRecord(job, plan) {
   const pairs = (list) => list.map(([name, value]) => [html("dt", {}, name), html("dd", {}, value)]);
   const hash = (text) => html("span", { class: "hash", title: text }, text.slice(0, 16));
   show(byId("record-title"), job.certified ? "Certificate" : "Latest report");
   show(byId("certificate"), job.snapshot === undefined ? faint("No snapshot has been taken yet.") : pairs([
     ["snapshot", job.snapshot],
     ["absolute residual", `${scientific(job.absolute_residual)} ± ${scientific(job.rounding_bound, 0)}`],
-    ["worst row", `${scientific(job.worst_residual)} in row ${count(job.worst_row)}`],
+    ["worst row", `${scientific(job.worst_residual)} in ${plan?.cell(job.worst_row) ?? `row ${count(job.worst_row)}`}`],
     ...(job.error_bound ? [["error at most", `${scientific(job.error_bound)}${job.amplification ? `, by ${job.amplification.proof.replace("-", " ")}` : job.enclosure ? ", by fences" : ""}`]] : []),
     ["budget error", scientific(job.budget_error)],
     ["work on snapshots", `${(100 * job.detection_share).toFixed(1)}%`],

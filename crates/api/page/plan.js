@@ -6,9 +6,9 @@ const rounded = (number) => String(Number(number.toPrecision(9)));
 const centres = (runs) => runs.flatMap(({ first, step, count }) => Array.from({ length: count }, (_, at) => first + at * step));
 
 export class Plan {
-  constructor({ legend, origin }) {
+  constructor({ legend, origin, grid }) {
     const [y, x] = legend.centres.map(centres);
-    Object.assign(this, { y, x, layers: origin?.layers, isKnown: y.length > 0 && x.length > 0 });
+    Object.assign(this, { y, x, grid, layers: origin?.layers, isKnown: y.length > 0 && x.length > 0 });
   }
 
   layer(at) {
@@ -17,6 +17,14 @@ export class Plan {
 
   place(row, column) {
     return this.isKnown ? `y ${rounded(this.y[row])}, x ${rounded(this.x[column])}` : `row ${count(row)}, column ${count(column)}`;
+  }
+
+  /** Where an unknown lies. */
+  cell(unknown) {
+    if (!this.isKnown) return `row ${count(unknown)}`;
+    const { layers, columns } = this.grid;
+    const place = Math.floor(unknown / layers);
+    return `${this.layer(unknown % layers)}, ${this.place(Math.floor(place / columns), place % columns)}`;
   }
 
   /** What puts north at the top of a map, and west at its left. */

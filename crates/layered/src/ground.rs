@@ -3,7 +3,7 @@
 use freewheel_model::{
     Layout, Result, Tile,
     groundwater::{
-        Cell, Flaw, Storage, Stress,
+        Cell, Exchange, Flaw, Storage, Stress,
         tile::{self, At, Presence},
     },
 };
@@ -137,6 +137,10 @@ impl tile::Ground for Ground<'_> {
                 0,
             );
         }
+    }
+
+    fn system_name(&self, exchange: Exchange, system: u16) -> Option<String> {
+        self.aquifer.systems().ok()?.remove(&exchange)?.into_iter().nth(system.into())
     }
 
     #[inline]

@@ -31,6 +31,8 @@ pub struct Inspection {
     pub loose_parts: u64,
     pub loose_rows: u64,
     pub first_loose_row: Option<u64>,
+    /// Its layer, y and x, in a layered model.
+    pub first_loose_cell: Option<String>,
     /// A job starts with the first, and steps down if need be.
     #[schema(value_type = Vec<String>)]
     pub methods: Vec<Method>,
@@ -98,6 +100,7 @@ impl Inspection {
             loose_parts: loose.parts,
             loose_rows: loose.rows,
             first_loose_row: loose.first_row,
+            first_loose_cell: loose.first_row.and_then(|row| layout.place_of(row)),
             methods: Method::ladder(layout),
             convergence: holds.because(convergence),
             error_bound: holds.because(error_bound),

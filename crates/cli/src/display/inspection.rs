@@ -57,7 +57,8 @@ fn dominance(Dominance { dominant, balanced, outweighed, worst_ratio, worst_at }
 fn loose_parts(found: &Inspection) -> String {
     found.first_loose_row.map_or("none found".into(), |first| {
         let (parts, rows) = (many(found.loose_parts, "part"), many(found.loose_rows, "row"));
-        format!("{parts} tied to no boundary, with {rows}; the first is row {}", count(first))
+        let first = found.first_loose_cell.as_ref().map_or(format!("row {}", count(first)), |it| format!("at {it}"));
+        format!("{parts} tied to no boundary, with {rows}; the first is {first}")
     })
 }
 

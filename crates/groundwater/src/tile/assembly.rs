@@ -43,6 +43,11 @@ pub trait Ground {
     /// part of a tile.
     fn stresses(&self, at: At, is_surface: bool, meet: impl FnMut(Stress, u16));
 
+    /// For a message, if the model has names for its systems of this exchange.
+    fn system_name(&self, _exchange: Exchange, _system: u16) -> Option<String> {
+        None
+    }
+
     /// Where a cell is held if it is joined to nothing.
     fn initial_head(&self, _at: At) -> Option<f64> {
         None
@@ -340,7 +345,8 @@ impl<G: Ground> Draft<'_, G> {
     fn meet(&mut self, at: At, index: usize, stress: Stress, system: u16, bounds: &mut Bounds) {
         let (cell, exchange) = (index as u32, stress.exchange());
         if let Err(advice) = stress.check() {
-            bounds.flaw.get_or_insert_with(|| format!("has wrong values for its {exchange}: {advice}"));
+            let system = self.ground.system_name(exchange, system).map_or(String::new(), |it| format!(" of {it:?}"));
+            bounds.flaw.get_or_insert_with(|| format!("has wrong values for its {exchange}{system}: {advice}"));
             return;
         }
         let mut bound = |conductance, stage, floor| {
