@@ -150,6 +150,11 @@ The model was that of run 6, and the answers were not recomputed. The heap now g
 Set-up took 240 ms a block, for 375. How much of that is the heap's, and how much a luckier fleet, one run cannot tell. The last three rows differ by little more than the slowest machine's luck: in the fourth one ran at half speed throughout.
 But halving the cycles took the upper tiers from 1,047 thread-seconds to 457 and cost no sweeps, so it was kept. The waits for the lock fell only from 0.82 s a second to 0.70, and to 0.59 with fewer cycles.
 
+## 8. Cheaper sweeps, and blocks twice as large
+
+A sweep now reads fewer bytes, and a block touches the memory for its freeze while it waits for the tiers. Blocks of 500,000 cells have a tenth less overlap. **Question:** do those gains show where
+the slowest machine and the upper tiers set the pace, and should such blocks be the default? They double a middle block's cycle and a successor's set-up, which only this fleet can price.
+
 ## What ten seconds would take
 
 At the rate of run 3, 41 quick machines have about 1,300 ns of a core for each cell, after the tunnels. They spend:

@@ -17,6 +17,7 @@ mod inventory;
 mod outcome;
 mod posed;
 mod prediction;
+mod provision;
 mod reporting;
 mod resident;
 mod rounds;

@@ -1,16 +1,13 @@
 //! The protocol's heavy work, packed so that the driver can run it on another thread.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, OnceLock},
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use freewheel_certificate::{BadBorder, Equations, Frozen, Tally, Territory};
 use freewheel_iteration::{Deferred, Lacking, Method, Start, Step, Unit, UnitId, Update};
-use freewheel_model::{BlockId, Hash, Layout, Patch, Slab, StoredRhs, Trimmer, inspection::Islands};
+use freewheel_model::{BlockId, Hash, Layout, Patch, Slab, StoredRhs, inspection::Islands};
 
-use super::{held::Held, posed::Posed, prediction::LastStep};
+use super::{held::Held, posed::Posed, prediction::LastStep, provision::Provision};
 use crate::{
     BlobName, Culprit, RunId, SnapshotNumber,
     notice::{Aim, Levelling, Make, Recipe, SnapshotOrder},
@@ -39,6 +36,7 @@ pub(super) enum Work {
     Begin(Box<Beginning>),
     Step(Box<Deferred>),
     GaugeFlows(Box<Deferred>, Equations),
+    Provide(Arc<Provision>, Arc<Patch>),
     Freeze(Freezing),
     FreezeGuess(Option<Bytes>, Equations, SnapshotNumber),
     Weigh(Equations, SnapshotNumber),
@@ -51,6 +49,7 @@ pub(super) enum Done {
     Begun(Box<Begun>),
     Stepped(Stepped),
     Gauged(Box<Deferred>, f64),
+    Provided,
     Froze(Box<Deferred>, Frozen, SnapshotNumber),
     Held(Held, SnapshotNumber),
     Tallied(Box<Result<(Tally, Islands), BadBorder>>, SnapshotNumber),
@@ -95,7 +94,7 @@ pub(super) struct Freezing {
     pub unit: Box<Deferred>,
     pub equations: Equations,
     pub order: SnapshotOrder,
-    pub trimmer: Arc<OnceLock<Trimmer>>,
+    pub provision: Arc<Provision>,
 }
 
 /// The hashes of the vectors that a block's equations were made from.
@@ -149,6 +148,10 @@ impl Task {
                     let flows_squared = equations.outer_flows_squared(&unit.values());
                     Done::Gauged(unit, flows_squared)
                 }
+                Work::Provide(provision, patch) => {
+                    provision.make(&patch);
+                    Done::Provided
+                }
                 Work::Freeze(freezing) => freezing.freeze(),
                 Work::FreezeGuess(guess, equations, snapshot) => Done::Held(Held::guess(equations, guess), snapshot),
                 Work::Weigh(equations, snapshot) => Done::Held(Held::matrix(equations), snapshot),
@@ -189,6 +192,7 @@ impl Done {
             Self::Stepped(Stepped { step: Step::Swept { .. }, .. }) => format!("swept tier {tier}"),
             Self::Stepped(..) => format!("prepared tier {tier}"),
             Self::Gauged(..) => "gauged the flows".into(),
+            Self::Provided => "provided for the freeze".into(),
             Self::Froze(.., snapshot) | Self::Held(_, snapshot) => format!("froze {snapshot}"),
             Self::Tallied(_, snapshot) => format!("tallied {snapshot}"),
             Self::Failed(_) => "failed".into(),
@@ -305,10 +309,11 @@ impl Beginning {
 
 impl Freezing {
     fn freeze(self) -> Done {
-        let Self { mut unit, equations, order, trimmer } = self;
+        let Self { mut unit, equations, order, provision } = self;
+        provision.release();
         let mut values = unit.values();
         if order.noise > 0.0 {
-            trimmer.get_or_init(|| Trimmer::new(&equations.patch)).trim(&mut values, order.noise);
+            provision.trimmer(&equations.patch).trim(&mut values, order.noise);
         }
         let frozen = Frozen::new(equations, values.into()).with_holding(unit.holding());
         Done::Froze(unit, frozen, order.number)
