@@ -192,3 +192,17 @@ fn quick_workers_may_use_the_memory_that_slow_ones_on_their_machine_do_not() {
     site.respect_memory(|number| Pool { name: number as u64 / 16, bytes: on(number / 16) / 2 });
     assert!(site.placement.units.values().any(|place| place.is_cramped));
 }
+
+#[test]
+fn only_a_host_that_is_well_behind_is_relieved_and_only_to_those_that_hold_its_rows() {
+    let mut site = Site::new(15_812, 8000, 18, 1);
+    let (holders, machines, before) = (site.holders(), site.machines.clone(), site.units_of(0));
+    let mut relieve = |pace, least_excess_s| {
+        let mut paces = Vec::from_iter(site.speeds.iter().map(|&speed| 400.0 * speed.floor()));
+        paces[0] *= pace;
+        site.placement.relieve(&candidates(&machines, &paces), least_excess_s, &holders)
+    };
+    assert_eq!([relieve(0.9, 0.0), relieve(0.5, 1.0), relieve(0.5, 0.1)], [vec![], vec![], vec![worker(0)]]);
+    assert!((0.5..0.65).contains(&(site.units_of(0).len() as f64 / before.len() as f64)));
+    assert!(before.iter().all(|unit| holders(*unit).contains(&site.placement.units[unit].home.unwrap())));
+}

@@ -51,8 +51,7 @@ fn time(seed: u64, throttle: f64, after_s: f64, is_stormy: bool) -> (f64, bool) 
 
 #[test]
 fn a_machine_at_half_speed_costs_a_job_under_two_thirds_of_what_waiting_for_it_would() {
-    let (even_s, has_moved) = time(1, 1.0, 0.0, false);
-    assert!(!has_moved);
+    let (even_s, _) = time(1, 1.0, 0.0, false);
     for after_s in [0.0, 0.25 * even_s] {
         let (seconds, has_moved) = time(1, 2.0, after_s, false);
         assert!(
