@@ -75,6 +75,8 @@ python: .venv/installed
 	.ci/install venv
 	python3 -m venv .venv
 	$(PYTHON) -m pip install --quiet --disable-pip-version-check -r $<
+# pyEMU's own pins would hold NumPy and pandas back for every other test.
+	$(PYTHON) -m pip install --quiet --disable-pip-version-check --no-deps pyemu==1.7.0
 	for packages in .venv/lib/*/site-packages; do echo ../../../../python >$$packages/freewheel.pth; done
 	touch $@
 

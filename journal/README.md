@@ -46,6 +46,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [the-floor.md](the-floor.md) | Rounding that makes water, and why the dead band went |
 | [awkward-matrices.md](awkward-matrices.md) | Badly scaled and singular systems |
 | [nonlinear.md](nonlinear.md) | Newton's steps as runs, value iteration, and wells that run dry |
+| [adjoints.md](adjoints.md) | Gradients by one ordinary job: conductivities that a tile has forgotten, still water, and frames on a skewed matrix |
 | [nonlinear-tiers.md](nonlinear-tiers.md) | Drains and water tables in one run: leeways, carrying the ground down, and shares that travel with their matrix |
 | [local-solves.md](local-solves.md) | Why that run failed on ordinary ground, and the safeguards that make it find the answer |
 | [cheaper-local-solves.md](cheaper-local-solves.md) | What hard aquifers cost beyond the province, and what took that down |

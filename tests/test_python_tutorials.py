@@ -25,6 +25,7 @@ def script(page):
         ("tutorials/scipy.md", "the job is not certified", []),
         ("tutorials/modflow.md", "5200.0 out", ["valley.hds", "heads.png"]),
         ("tutorials/flows.md", "other zones", ["water-table.png", "water-table.tif", "county.cbc"]),
+        ("tutorials/calibration.md", "the misfit fell", ["valley.jcb", "heads.jcb"]),
         ("python.md", "north", ["heads.nc"]),
         ("models.md", "2024-03-31", []),
         ("library.md", "direct", []),

@@ -42,6 +42,7 @@ mod pulse;
 mod reading;
 pub mod results;
 mod seal;
+pub mod sensitivity;
 mod sources;
 mod store;
 mod stresses;

@@ -69,9 +69,12 @@ pub struct Layout {
     pub sites: Vec<String>,
     /// A site's blocks are consecutive, and blocks with close ids tend to be close in the system.
     pub blocks: Vec<BlockInfo>,
-    /// Empty unless it has an `origin`. It must come last.
+    /// Empty unless it has an `origin`. Formats 2 to 6 end before it.
     #[serde(default, deserialize_with = "Legend::if_stored")]
     pub legend: Legend,
+    /// Whether it is an aquifer's adjoint, and so near to symmetric that multigrid on the grid should be tried.
+    #[serde(default, deserialize_with = "Legend::if_stored")]
+    pub is_adjoint: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

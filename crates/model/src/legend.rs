@@ -46,8 +46,8 @@ impl Legend {
     }
 
     /// A layout of formats 2 to 6 ends where its legend would begin, or a byte later.
-    pub(crate) fn if_stored<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        if from.is_human_readable() { Self::deserialize(from) } else { Ok(Self::deserialize(from).unwrap_or_default()) }
+    pub(crate) fn if_stored<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {
+        if from.is_human_readable() { T::deserialize(from) } else { Ok(T::deserialize(from).unwrap_or_default()) }
     }
 }
 

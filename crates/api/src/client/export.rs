@@ -167,8 +167,8 @@ impl Reader {
         let record = |(nonce, block)| {
             let others = by_nonce.iter().filter(|&(&other, _)| other != nonce);
             let elsewhere = BTreeSet::from_iter(others.flat_map(|(_, written)| written.chunks.keys().cloned()));
-            let record =
-                Record { attributes: self.provenance(), chunks: chunks.clone(), elsewhere, wells: wells.clone() };
+            let attributes = self.provenance(&export.content);
+            let record = Record { attributes, chunks: chunks.clone(), elsewhere, wells: wells.clone() };
             self.order(block, export, nonce, ExportPart::Record { state, vector: self.hash(), record })
         };
         try_join_all(Vec::from_iter(places.into_iter().map(record))).await.map(drop)
@@ -249,13 +249,16 @@ impl Reader {
     }
 
     /// The job and its certificate, as attributes.
-    pub(super) fn provenance(&self) -> Map<String, Value> {
+    pub(super) fn provenance(&self, content: &Content) -> Map<String, Value> {
         let job = &self.job;
         let mut attributes = json!({
             "job": job.id, "model": job.model, "snapshot": self.snapshot(), "vector_hash": self.hash(),
             // A number, since NetCDF has no booleans among its attributes.
             "certified": u8::from(self.certified),
         });
+        if let Content::Gradient(gradient) = content {
+            gradient.attributes().into_iter().for_each(|(name, value)| attributes[name] = value);
+        }
         if let Some(report) = job.report.filter(|_| self.certified).map(|report| json!(report)) {
             for name in
                 ["absolute_residual", "relative_residual", "rounding_bound", "error_bound", "matrix_hash", "rhs_hash"]

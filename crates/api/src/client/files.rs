@@ -133,7 +133,7 @@ impl FileWriter {
         let mut files = self.files.take().ok_or_else(Self::failed)?;
         reader.grid_for(files.content()).await?;
         let pieces = reader.pieces(files.content(), &self.windows).await?.into_iter().flatten().collect();
-        let state = State { pieces, attributes: reader.provenance() };
+        let state = State { pieces, attributes: reader.provenance(files.content()) };
         self.files = Some(blocking(move || Ok(files.add(state).map(|()| files)?)).await?);
         Ok(())
     }

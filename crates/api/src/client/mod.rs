@@ -33,6 +33,7 @@ mod pinning;
 mod points;
 mod read;
 mod scaled;
+mod sensitivity;
 mod series;
 mod simulation;
 mod submit;

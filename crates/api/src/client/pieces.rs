@@ -50,9 +50,18 @@ impl Reader {
             let (places, windows): (Vec<_>, Vec<_>) = met.unzip();
             parts.extend((!places.is_empty()).then_some((block, places, windows)));
         }
-        let rims = self.rims(hull.filter(|_| content.has_faces()).as_slice()).await?;
-        let asked =
-            Vec::from_iter(parts.iter().map(|(block, _, windows)| self.pieces_of(*block, content, windows, &rims)));
+        let worked = match content {
+            // A block works out all of its gradient at once.
+            Content::Gradient(_) => parts.iter().filter_map(|part| self.layout.block(part.0).tile.clone()).collect(),
+            _ => Vec::from_iter(hull.filter(|_| content.has_faces())),
+        };
+        let (rims, adjoint) = &tokio::try_join!(self.rims(&worked), self.adjoint_for(content, &worked))?;
+        let asked = Vec::from_iter(parts.iter().map(|&(block, _, ref windows)| async move {
+            match adjoint {
+                Some(adjoint) => self.pieces_of_gradient(block, adjoint, windows, rims).await,
+                None => self.pieces_of(block, content, windows, rims).await,
+            }
+        }));
         let found: Vec<_> = stream::iter(asked).buffered(blocks_at_once().max(9)).try_collect().await?;
         let mut all = Vec::from_iter(windows.iter().map(|_| Vec::new()));
         for ((_, places, _), pieces) in parts.iter().zip(found) {
@@ -69,7 +78,7 @@ impl Reader {
         windows: &[Tile],
         rims: &Rims,
     ) -> Result<Vec<Piece>> {
-        let ((grid, tile), windows) = (self.layout.tile(block).expect("only a tile meets a window"), windows.to_vec());
+        let ((grid, _), windows) = (self.layout.tile(block).expect("only a tile meets a window"), windows.to_vec());
         if content.is_heads() {
             let heads = self.heads_in(block, windows.clone()).await?;
             let piece = move |(window, (ids, heads)): (Tile, Heads)| {
@@ -77,6 +86,17 @@ impl Reader {
             };
             return blocking(move || Ok(windows.into_iter().zip(heads).map(piece).collect())).await;
         }
+        let around = self.around(block, rims);
+        let (wanted, get) =
+            (windows.len(), GetFlows { of: self.stored(block), content: content.clone(), windows, around });
+        let call =
+            Call::new(Method::POST, "/v1/flows").bulk(postcard::to_stdvec(&get).expect("it is plain data").into());
+        self.rows.ask_home_first(block, &call, move |bytes| Piece::decode(bytes).filter(|it| it.len() == wanted)).await
+    }
+
+    /// The unknowns and the values just outside a block's tile.
+    pub(super) fn around(&self, block: BlockId, rims: &Rims) -> Vec<(u64, f64)> {
+        let (grid, tile) = self.layout.tile(block).expect("only a tile has a rim");
         let (near, mut around) = (grid.around(tile, 1), Vec::new());
         let others = self.tiles_meeting(&near).filter(|&(other, _)| other != block);
         for (ids, heads) in others.filter_map(|(other, _)| rims.0.get(&other)).flatten() {
@@ -85,11 +105,7 @@ impl Reader {
                 near.contains(row, column)
             }));
         }
-        let (wanted, get) =
-            (windows.len(), GetFlows { of: self.stored(block), content: content.clone(), windows, around });
-        let call =
-            Call::new(Method::POST, "/v1/flows").bulk(postcard::to_stdvec(&get).expect("it is plain data").into());
-        self.rows.ask_home_first(block, &call, move |bytes| Piece::decode(bytes).filter(|it| it.len() == wanted)).await
+        around
     }
 
     /// All that the blocks need of each other for their flows within these windows.

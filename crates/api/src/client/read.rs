@@ -28,6 +28,8 @@ pub struct Reader {
     /// In a time step, the heads before it.
     pub(super) past: Option<Holders>,
     pub(super) inactive_wells: Option<InactiveWells>,
+    /// That of the gradient that was last written of it.
+    pub(super) adjoint: tokio::sync::Mutex<Option<Arc<Reader>>>,
 }
 
 /// Takes positions within the range that is being read, and their values.
@@ -57,6 +59,7 @@ impl Client {
             rhs: Holders::new(self, &layout, rhs)?,
             past,
             inactive_wells,
+            adjoint: Default::default(),
             layout,
         })
     }

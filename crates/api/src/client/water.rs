@@ -43,7 +43,7 @@ impl Reader {
         Ok(Budget::of(budget, &self.layout.legend))
     }
 
-    pub(super) fn stored(&self, block: BlockId) -> BlockBudget {
+    pub(crate) fn stored(&self, block: BlockId) -> BlockBudget {
         let [rows, rhs, heads] = [&self.rows, &self.rhs, &self.values].map(|it| it.pinned().blob(block));
         let past = self.past.as_ref().map(|past| past.pinned().blob(block));
         BlockBudget { model: self.model, rows, rhs, heads, past, face_rule: self.face_rule }

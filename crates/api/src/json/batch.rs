@@ -148,7 +148,7 @@ impl Scenario {
         let [own, theirs] = [self, other].map(|member| member.edits.iter().filter(|edit| edit.changes_matrix()));
         self.conductivity == other.conductivity
             && match difference {
-                Difference::Conductivity | Difference::Step(_) => true,
+                Difference::Conductivity | Difference::Step(_) | Difference::Adjoint => true,
                 Difference::Edited | Difference::Stepped => own.eq(theirs),
                 // It has other wells in a water table. Those of a night make a model for one job alone.
                 Difference::Wells => self.stresses.is_none() && other.stresses.is_none() && self.edits == other.edits,

@@ -169,6 +169,8 @@ pub enum Recipe {
     Forced(Forced, Vec<Edit>),
     /// The rows and the right-hand side of a layered model, from the store that its layout names, with its islands' marks.
     Layered(Arc<Layout>, Vec<IslandMark>),
+    /// The adjoint equations at a job's heads: their right-hand side for some weights, or with none their rows and zeros.
+    Adjoint { job: u64, weights: Option<Arc<freewheel_layered::sensitivity::Weights>> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -75,6 +75,7 @@ pub(crate) struct Gateway {
     /// By the hash of the rows that they are annexed to. Each is a byte a cell, or ten if the model is transient, and
     /// saves reading a hundred.
     pub(super) intakes: Cache<Hash, Arc<Intake>>,
+    pub(super) gradients: Cache<Hash, Arc<freewheel_layered::sensitivity::Derivatives>>,
     layouts: Cache<ModelId, Arc<Layout>>,
     pub(super) manifests: Cache<Hash, Manifest>,
     /// Pairs of loaded models whose blocks have been seen to own the same unknowns.
@@ -106,6 +107,7 @@ impl Gateway {
             offered_layouts: Cache::new(8),
             outlines: Cache::new(16 * threads),
             intakes: Cache::new(64 * threads),
+            gradients: Cache::new(8 * threads),
             layouts: Cache::new(8),
             manifests: Cache::new(32),
             numbered_alike: Cache::new(64),

@@ -55,6 +55,11 @@ pub(super) async fn carry_out(gateway: Arc<Gateway>, client: Client, making: Mak
 
 async fn follow(gateway: Arc<Gateway>, client: Client, recipe: Recipe, batch: Batch<'_>) -> Result<Made> {
     match recipe {
+        Recipe::Adjoint { job, weights } => {
+            let forward = client.reader(job, Default::default()).await?;
+            forward.check_has_gradient()?;
+            batch.each(forward.layout(), |block| gateway.adjoint(&forward, block, weights.clone())).await
+        }
         Recipe::Model { model, edits, step, spared_pins } => {
             let edited = Edited::open(&gateway, model, edits, step).await?;
             let (spared_pins, reaches) = (Arc::<[u64]>::from(spared_pins), Mutex::new(BTreeMap::new()));

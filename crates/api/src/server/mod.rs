@@ -24,6 +24,7 @@ mod pauses;
 mod queries;
 mod ranges;
 mod relay;
+mod sensitivity;
 mod series;
 mod shortfall;
 mod simulations;
@@ -80,6 +81,7 @@ fn routes() -> Routes {
         uploads::routes(),
         makings::routes(),
         layered::routes(),
+        sensitivity::routes(),
         shortfall::routes(),
         exports::routes(),
         flows::routes(),

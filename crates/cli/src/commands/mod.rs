@@ -8,6 +8,7 @@ mod doctor;
 mod etcd;
 mod floors;
 mod following;
+mod gradient;
 mod hearer;
 mod inspect;
 mod jobs;
@@ -57,6 +58,7 @@ pub enum Command {
     Heads(layered::Heads),
     Budget(layered::Budget),
     Shortfall(shortfall::Shortfall),
+    Gradient(gradient::Gradient),
     Seal(seal::Seal),
     Verify(results::Verify),
     Gallery(models::Export),
@@ -106,6 +108,7 @@ impl Command {
             Self::Heads(command) => command.run(output).await,
             Self::Budget(command) => command.run(output).await,
             Self::Shortfall(command) => command.run(output).await,
+            Self::Gradient(command) => command.run(output).await,
             Self::Seal(command) => command.run(output).await,
             Self::Status(command) => command.run(output).await,
             Self::Watch(command) => command.run(output).await,

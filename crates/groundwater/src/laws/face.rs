@@ -143,6 +143,19 @@ pub fn capped(halves: [f64; 2], wall: f64, [first, second]: [Side; 2], uncapped:
     }
 }
 
+/// The wet thicknesses through which the [standard] flow passes: the cells' own, or if it is capped the lower one's at the peak.
+#[inline]
+pub fn felt_thicknesses(halves: [f64; 2], wall: f64, sides: [Side; 2]) -> [f64; 2] {
+    let (mut wet, low) = (sides.map(|side| side.wet), usize::from(sides[0].head > sides[1].head));
+    if may_be_capped(sides) {
+        let (higher, lower) = (sides[1 - low], sides[low]);
+        let resistances = [halves[1 - low] * higher.per_wet, halves[low], wall];
+        let depth = depth_at_peak(resistances, higher, higher.head - lower.extent.bottom, lower.wet);
+        wet[low] = lesser(depth, lower.extent.thickness);
+    }
+    wet
+}
+
 /// The lower cell's wet thickness at which most would flow, from the `present` one up. `near` is for the higher cell's wet thickness.
 #[inline(always)]
 fn depth_at_peak([near, far, wall]: [f64; 3], higher: Side, height: f64, present: f64) -> f64 {

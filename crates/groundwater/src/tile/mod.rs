@@ -7,11 +7,13 @@
 //! [`Withdrawals`] are the *forcing*, which changes from job to job. [`Rows`] is the plain reading of all this, one cell at
 //! a time, and says what each array means in [terms](crate::terms).
 
+mod adjoint;
 mod assembly;
 pub mod balances;
 mod check;
 mod columns;
 mod difference;
+mod elasticity;
 mod flows;
 mod format;
 mod lists;
@@ -19,6 +21,7 @@ mod rows;
 
 use std::ops::Range;
 
+pub use adjoint::Adjoint;
 pub use assembly::{At, Ground, Presence};
 pub use columns::{Columns, NO_COLUMN};
 pub use flows::Gain;

@@ -131,7 +131,9 @@ impl Export {
         for ((name, file), &hash) in records.iter().flat_map(|it| &it.chunks).map(|(path, hash)| (split(path), hash)) {
             files.entry(name).or_default().insert(file.into(), hash);
         }
-        let found = files.keys().map(|name| name.parse().map_err(|_| invalid!("an export has no variable {name}")));
+        let found = files
+            .keys()
+            .map(|name| Variable::stored_as(name).ok_or_else(|| invalid!("an export has no variable {name}")));
         let rasters = self.content.variables(layout.origin.as_ref(), found.collect::<Result<Vec<_>>>()?);
         let mut descriptions =
             Map::from_iter(rasters.iter().map(|&it| (it.name().into(), self.description(it, &frame))));
@@ -173,7 +175,7 @@ impl Export {
     /// The place must have each chunk that was written to it, and nothing that a reader would take for another.
     fn check_whole(&self, claim: &Claim, variables: &BTreeSet<String>, records: &[Record]) -> Result<()> {
         let (store, mut found) = (&self.store, BTreeSet::new());
-        for name in variables.iter().filter(|name| name.parse::<Variable>().is_ok()) {
+        for name in variables.iter().filter(|name| Variable::stored_as(name).is_some()) {
             let chunks = files_of(&claim.location, name)?.into_iter().filter(|file| file.starts_with("c/"));
             found.extend(chunks.map(|file| format!("{name}/{file}")));
         }

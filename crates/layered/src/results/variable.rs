@@ -1,9 +1,11 @@
 //! What can be written of a result, by name.
 
-use std::{collections::BTreeSet, str::FromStr};
+use std::{collections::BTreeSet, str::FromStr, sync::Arc};
 
 use freewheel_model::{Origin, groundwater::Exchange};
 use serde::{Deserialize, Serialize};
+
+use crate::sensitivity::{Gradient, Parameter};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Variable {
@@ -16,6 +18,8 @@ pub enum Variable {
     /// What a kind of boundary gives each cell.
     Gain(Exchange),
     Support,
+    /// The derivative of an objective.
+    By(Parameter),
 }
 
 /// Which variables are wanted.
@@ -24,6 +28,7 @@ pub enum Content {
     /// All that the model has.
     Flows,
     Only(Vec<Variable>),
+    Gradient(Arc<Gradient>),
 }
 
 use Variable::*;
@@ -57,25 +62,37 @@ impl Variable {
         self.entry().1
     }
 
+    /// The one with this name in an export. Unlike parsing, this knows those of gradients.
+    pub(crate) fn stored_as(name: &str) -> Option<Self> {
+        name.parse().ok().or_else(|| Parameter::ALL.into_iter().find(|it| it.name() == name).map(By))
+    }
+
     pub fn long_name(self) -> &'static str {
         self.entry().2
     }
 
     pub fn has_layers(self) -> bool {
-        self != WaterTable
+        !matches!(self, WaterTable | By(Parameter::Recharge))
     }
 
     /// The boundary along whose systems it lies, if the model names any.
     pub fn systems(self) -> Option<Exchange> {
-        if let Gain(exchange) = self { Some(exchange) } else { None }
+        match self {
+            Gain(exchange) => Some(exchange),
+            By(parameter) => parameter.exchange(),
+            _ => None,
+        }
     }
 
     /// Its value where no block gives it one.
     pub fn fill(self) -> f64 {
-        if matches!(self, Head | WaterTable) { f64::NAN } else { 0.0 }
+        if matches!(self, Head | WaterTable | By(_)) { f64::NAN } else { 0.0 }
     }
 
     fn entry(self) -> (Self, &'static str, &'static str, &'static str) {
+        if let By(parameter) = self {
+            return (self, parameter.name(), "derivative of the objective by this parameter", "");
+        }
         VARIABLES.into_iter().find(|entry| entry.0 == self).expect("all are listed")
     }
 }
@@ -115,6 +132,8 @@ impl Content {
         let mut seen = BTreeSet::new();
         if let Self::Only(wanted) = self {
             return wanted.iter().copied().filter(|&it| seen.insert(it)).collect();
+        } else if let Self::Gradient(gradient) = self {
+            return gradient.parameters.iter().copied().map(By).collect();
         }
         let is_had = |&(variable, .., cause): &(Variable, &str, &str, &str)| {
             origin.is_some_and(|it| {

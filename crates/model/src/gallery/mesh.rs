@@ -196,6 +196,7 @@ impl Source for Mesh {
             BlockInfo::new(site, rows, 0..unknowns)
         };
         let layout = Layout {
+            is_adjoint: false,
             legend: Default::default(),
             unknowns,
             // A planar graph has fewer than six edges a vertex.

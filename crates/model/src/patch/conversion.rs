@@ -147,7 +147,8 @@ impl Draft {
                 diagonal = -conductance;
             } else {
                 (conductance >= 0.0).then_some(())?;
-                self.faces[way.0][cell.min(other) as usize] = conductance;
+                let face = &mut self.faces[way.0][cell.min(other) as usize];
+                *face = if *face == 0.0 { conductance } else { face.midpoint(conductance) };
                 links += conductance;
             }
         }

@@ -15,7 +15,12 @@ pub struct Outline {
 impl Outline {
     /// A copy, so that the rest of the patch can be freed.
     pub fn of(patch: &Patch) -> Self {
-        Self::new(&patch.ids.listed(), &patch.within, &patch.neighbours)
+        Self::within(patch, patch.overlap())
+    }
+
+    /// The same of the points within a distance of the block, which may be one more than its overlap.
+    pub fn within(patch: &Patch, distance: usize) -> Self {
+        Self::new(&patch.ids.listed(), &patch.within[..=distance], &patch.neighbours)
     }
 
     /// On a grid with no inactive cells, a block's outline follows from the layout alone.
@@ -24,11 +29,11 @@ impl Outline {
     }
 
     pub fn of_points(points: &TilePoints) -> Self {
-        Self::new(&points.cells, &points.within, &points.neighbours())
+        Self::new(&points.cells, &points.within[..points.within.len() - 1], &points.neighbours())
     }
 
     fn new(ids: &[u64], within: &[u32], neighbours: &[Neighbour]) -> Self {
-        let overlap = within.len() - 2;
+        let overlap = within.len() - 1;
         let stored = |neighbour: &Neighbour| -> (_, Slab<u32>) {
             (neighbour.block, neighbour.imports[..overlap].iter().flat_map(|shell| shell.iter().copied()).collect())
         };

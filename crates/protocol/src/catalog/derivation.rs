@@ -33,6 +33,8 @@ pub enum Difference {
     Step(u32),
     /// Its stored rows were given other withdrawals from a water table, by a night or by edits.
     Wells,
+    /// It is the transposed Jacobian of its parent's equations, at some job's heads.
+    Adjoint,
 }
 
 impl Derivation {

@@ -24,7 +24,7 @@ pub(super) struct Geometry<'a> {
 impl<'a> Geometry<'a> {
     pub fn of(layout: &'a Layout) -> Option<Self> {
         let fits = |grid: &Grid| grid.columns >= FEWEST_COLUMNS && grid.layers as usize <= Frame::MOST_LAYERS;
-        let grid = layout.any_grid().filter(|grid| layout.symmetric && fits(grid))?;
+        let grid = layout.any_grid().filter(|grid| (layout.symmetric || layout.is_adjoint) && fits(grid))?;
         // A tile ends one place short of a line, so the ring beyond that line is one more than a spacing away.
         let mut bits = WIDEST_SPACING | 1 << layout.overlap.checked_sub(1)?.checked_ilog2()?;
         for block in &layout.blocks {
@@ -34,6 +34,10 @@ impl<'a> Geometry<'a> {
         }
         let spacing = 1 << bits.trailing_zeros();
         (spacing >= NARROWEST_SPACING).then_some(Self { layout, grid, spacing })
+    }
+
+    pub fn is_symmetric(&self) -> bool {
+        self.layout.symmetric
     }
 
     pub fn shape(&self, block: BlockId) -> Shape {

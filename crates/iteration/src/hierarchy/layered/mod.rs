@@ -5,6 +5,7 @@ mod cells;
 mod geometry;
 mod nonlinear;
 mod reading;
+mod skewed;
 mod territory;
 mod transposition;
 
@@ -56,14 +57,18 @@ struct Layered {
 impl Layered {
     /// `None` if the equations are not those of a layered aquifer, or of any other network of conductances.
     fn build(geometry: &Geometry, patch: &Arc<Patch>) -> Option<(Box<dyn Hierarchy>, CoarsePart)> {
+        (geometry.is_symmetric() || skewed::is_mild(patch)).then_some(())?;
         let shape = geometry.shape(patch.block);
         let neighbours = Vec::from_iter(patch.neighbours.iter().map(|neighbour| geometry.shape(neighbour.block)));
         let (tile, withdrawals) = patch.tile(geometry.grid)?;
         let (cells, plan, columns) = Cells::new(tile, withdrawals, shape.clone());
         let layers = [cells.tile.layers, cells.window.switching.last().map_or(0, |deepest| deepest + 1)];
         let mut read = cells.reader();
-        let frame = Frame::new(shape, plan, layers, &neighbours, &mut |column, cells| {
-            read(columns[column] as usize, cells);
+        let frame = Frame::new(shape, plan, layers, &neighbours, &mut |column, stack| {
+            read(columns[column] as usize, stack);
+            if !geometry.is_symmetric() {
+                skewed::read_sides(patch, &cells, columns[column] as usize, stack);
+            }
             true
         })?;
         drop(read);
@@ -79,6 +84,9 @@ impl Layered {
         // Single precision has not the range for every choice of units, and the tier above would wait for ever for a sound revision.
         (patch.terms.is_none() || part.entries.iter().all(|entry| entry.2.is_finite())).then_some(())?;
         let linear = Self { patch: Arc::clone(patch), frame, cells, rhs: Vec::new().into() };
+        if !geometry.is_symmetric() {
+            return Some((Box::new(skewed::Skewed::new(linear)), part));
+        }
         Some((
             if patch.terms.is_some() { Box::new(Nonlinear::new(linear, &part.points)) } else { Box::new(linear) },
             part,

@@ -91,7 +91,7 @@ impl Assembly {
         let contacts = contacts.map(|unit| Source { unit, claims: None, part: None }).collect();
         let children = tree.children(id).len();
         let (is_symmetric, is_noisy) =
-            (layout.symmetric, !is_nonlinear && (layout.nonlinear.is_some() || !network::suits(layout)));
+            (layout.symmetric || has_frames, !is_nonlinear && (layout.nonlinear.is_some() || !network::suits(layout)));
         Self {
             id,
             tree,

@@ -1,0 +1,115 @@
+//! The transposed Jacobian of a steady tile's equations.
+//!
+//! What leaves a cell through a face enters the cell beyond. So the column of the Jacobian that belongs to a cell, which is its row
+//! here, needs only that cell's own faces: `Σ pull · (λ − λ beyond) + ground · λ`. A face's *pull* is how much more leaves through it
+//! as the cell's head rises, and the *ground* is the same for its boundaries. Neither is ever negative.
+
+use super::{Role, Tile, Withdrawals};
+use crate::laws::{self, Extent, SEALED, Side};
+
+pub struct Adjoint<'a> {
+    tile: &'a Tile,
+    /// By cell: to the north, west, east and south. Empty for a layer with no water table.
+    pulls: Vec<Vec<[f64; 4]>>,
+    beside: Vec<[u32; 4]>,
+    ground: Vec<f64>,
+    is_idle: Vec<bool>,
+}
+
+impl<'a> Adjoint<'a> {
+    /// `heads` is an array over cells, the halo included.
+    pub fn new(tile: &'a Tile, withdrawals: &Withdrawals, heads: &[f64]) -> Self {
+        let (beside, mut ground) = (tile.columns.beside(), vec![0.0; tile.cells()]);
+        tile.for_each_gain(withdrawals, |cell| Some(heads[cell]), |gain| ground[gain.cell] -= gain.derivative.min(0.0));
+        let pulls = (0..tile.layers).map(|layer| pulls(tile, layer, &beside, &heads[tile.layer(layer)])).collect();
+        let mut adjoint = Self { tile, pulls, beside, ground, is_idle: vec![false; tile.cells()] };
+        adjoint.find_idle_cells();
+        adjoint
+    }
+
+    /// Whether the cell's equation is just `λ = 0`: its head is fixed, or no flow answers to it, as in a column that is dry to its foot.
+    #[inline]
+    pub fn is_held(&self, cell: usize) -> bool {
+        self.is_idle[cell] || !self.tile.role(cell).is_free()
+    }
+
+    /// The row of a cell that has an equation here: north, west, above, itself, below, east and south.
+    #[inline]
+    pub fn stencil(&self, layer: usize, column: usize) -> [f64; 7] {
+        let (tile, count) = (self.tile, self.beside.len());
+        let cell = layer * count + column;
+        if self.is_held(cell) {
+            return [0.0, 0.0, 0.0, 1.0, 0.0, 0.0, 0.0];
+        }
+        let upper = (0..layer).rev().map(|layer| layer * count + column).find(|&it| tile.role(it) != Role::Inactive);
+        let (above, below) = (upper.map_or(0.0, |upper| tile.below[upper]), tile.below[cell]);
+        let [north, west, east, south] = self.pulls(layer, column);
+        let diagonal = (north + west) + (east + south) + (above + below) + self.ground[cell];
+        [-north, -west, -above, diagonal, -below, -east, -south]
+    }
+
+    #[inline]
+    fn pulls(&self, layer: usize, column: usize) -> [f64; 4] {
+        self.pulls[layer].get(column).copied().unwrap_or_else(|| self.full_sides(layer, column))
+    }
+
+    /// The conductances of a cell's sides, were everything wet.
+    #[inline]
+    fn full_sides(&self, layer: usize, column: usize) -> [f64; 4] {
+        let ([north, west, ..], cells) = (self.beside[column], self.tile.layer(layer));
+        let (east, south) = (&self.tile.east[cells.clone()], &self.tile.south[cells]);
+        let of = |faces: &[f64], other: u32| faces.get(other as usize).copied().unwrap_or(0.0);
+        [of(south, north), of(east, west), east[column], south[column]]
+    }
+
+    /// Marks each stack of cells, joined by their tops and bottoms, from which no more water would leave if all its heads rose.
+    fn find_idle_cells(&mut self) {
+        let (tile, count, mut stack) = (self.tile, self.beside.len(), Vec::new());
+        for column in 0..count {
+            let mut has_outlet = false;
+            for (layer, cell) in (0..tile.layers).map(|layer| (layer, layer * count + column)) {
+                if !tile.role(cell).is_free() {
+                    continue;
+                }
+                has_outlet = has_outlet || self.ground[cell] > 0.0 || self.pulls(layer, column) != [0.0; 4];
+                stack.push(cell);
+                if tile.below[cell] == 0.0 {
+                    stack.drain(..).filter(|_| !has_outlet).for_each(|cell| self.is_idle[cell] = true);
+                    has_outlet = false;
+                }
+            }
+        }
+    }
+}
+
+/// Those of one layer, by column, if it has a water table.
+fn pulls(tile: &Tile, layer: usize, beside: &[[u32; 4]], heads: &[f64]) -> Vec<[f64; 4]> {
+    let Some(table) = tile.table(layer) else { return Vec::new() };
+    let (bottom, thickness, mut pulls) = (&*table.bottom, &*table.thickness, vec![[0.0; 4]; beside.len()]);
+    let axes = [(&tile.south, &*table.half_y, &*table.wall_south), (&tile.east, &*table.half_x, &*table.wall_east)];
+    for (axis, (conductances, halves, walls)) in axes.into_iter().enumerate() {
+        for (own, &full) in conductances[tile.layer(layer)].iter().enumerate().filter(|it| *it.1 != 0.0) {
+            let pair @ [_, next] = [own, beside[own][3 - axis] as usize];
+            let sides = pair.map(|at| Side::new(Extent { bottom: bottom[at], thickness: thickness[at] }, heads[at]));
+            let [by_own, by_next] = if sides.iter().all(|side| side.extent.bottom == f64::NEG_INFINITY) {
+                [full, -full]
+            } else if is_sealed(sides, tile.is_upstream) {
+                [0.0; 2]
+            } else if tile.is_upstream {
+                laws::upstream(full, sides).derivatives
+            } else {
+                laws::standard(pair.map(|at| halves[at]), walls.get(own).copied().unwrap_or(0.0), sides).derivatives
+            };
+            (pulls[own][3 - axis], pulls[next][axis]) = (by_own.max(0.0), (-by_next).max(0.0));
+        }
+    }
+    pulls
+}
+
+/// The trace that a sealed face passes would tie still water to the rest, and make the adjoint all but singular.
+#[inline]
+fn is_sealed([first, second]: [Side; 2], is_upstream: bool) -> bool {
+    let (higher, lower) = if first.head > second.head { (first, second) } else { (second, first) };
+    let seals = |side: Side| side.extent.is_under(higher.head, SEALED);
+    seals(higher) || !is_upstream && seals(lower)
+}
