@@ -70,6 +70,13 @@ def shared():
 
 
 @pytest.fixture
+def without_spares(monkeypatch):
+    """Holds each result as it is when it has just been certified: on two machines of its own site, and no more."""
+    monkeypatch.setenv("FREEWHEEL_NO_THIRD_COPIES", "true")
+    monkeypatch.setenv("FREEWHEEL_OFF_SITE_MBIT", "0")
+
+
+@pytest.fixture
 def libmf6(monkeypatch):
     """A real MODFLOW 6: `mf6` on the path, and its library beside it, where the command looks for it."""
     if not (found := tool("mf6")) or not Path(found).with_name("libmf6.so").exists():

@@ -16,7 +16,7 @@ def start_without_its_disk(site, job):
     return keeper, away, last
 
 
-def test_a_worker_stops_when_its_disk_is_mounted_over_the_folder_that_it_has_made(tmp_path):
+def test_a_worker_stops_when_its_disk_is_mounted_over_the_folder_that_it_has_made(tmp_path, without_spares):
     with OneSite(tmp_path, "abc") as site:
         job = site.solve()
         keeper, away, last = start_without_its_disk(site, job)
@@ -31,7 +31,9 @@ def test_a_worker_stops_when_its_disk_is_mounted_over_the_folder_that_it_has_mad
         assert keeper.process.wait(60) == 1
 
 
-def test_a_disk_that_is_replaced_under_a_running_worker_is_left_empty_and_is_taken_at_its_next_start(tmp_path):
+def test_a_disk_that_is_replaced_under_a_running_worker_is_left_empty_and_is_taken_at_its_next_start(
+    tmp_path, without_spares
+):
     with OneSite(tmp_path, "abc") as site:
         worker, *_ = site.closest_pair(site.solve())
         old = worker.data.rename(worker.data.with_name("old"))
@@ -47,7 +49,7 @@ def test_a_disk_that_is_replaced_under_a_running_worker_is_left_empty_and_is_tak
         assert site.verifies(job)
 
 
-def test_a_worker_that_has_started_without_its_disk_is_not_drained_while_that_has_last_copies(tmp_path):
+def test_a_worker_that_has_started_without_its_disk_is_not_drained_while_that_has_last_copies(tmp_path, without_spares):
     with OneSite(tmp_path, "abc") as site:
         job = site.solve()
         keeper, away, last = start_without_its_disk(site, job)
@@ -67,7 +69,9 @@ def test_a_worker_that_has_started_without_its_disk_is_not_drained_while_that_ha
         assert site.fewest_copies(last, without=[keeper]) == 2 and site.verifies(job)
 
 
-def test_a_worker_with_a_new_disk_is_drained_once_the_archived_result_that_was_lost_is_deleted(tmp_path):
+def test_a_worker_with_a_new_disk_is_drained_once_the_archived_result_that_was_lost_is_deleted(
+    tmp_path, without_spares
+):
     with OneSite(tmp_path, "abcd") as site:
         job = site.solve()
         for night in range(1, 7):

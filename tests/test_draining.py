@@ -30,7 +30,7 @@ def start_and_terminate(site, worker, *options):
             return None
 
 
-def test_a_worker_that_is_terminated_while_it_starts_hands_over_before_it_ends_with_0(tmp_path):
+def test_a_worker_that_is_terminated_while_it_starts_hands_over_before_it_ends_with_0(tmp_path, without_spares):
     with OneSite(tmp_path, "abc") as site:
         job = site.solve()
         leaver, loser, last = site.closest_pair(job)
@@ -46,7 +46,7 @@ def test_a_worker_that_is_terminated_while_it_starts_hands_over_before_it_ends_w
         assert leaver.process.wait(60) == 0 and site.verifies(job)
 
 
-def test_a_folder_that_goes_away_while_its_worker_starts_is_not_taken_for_empty(tmp_path):
+def test_a_folder_that_goes_away_while_its_worker_starts_is_not_taken_for_empty(tmp_path, without_spares):
     with OneSite(tmp_path, "abc") as site:
         leaver, *_ = site.closest_pair(site.solve())
         leaver.kill()
@@ -59,7 +59,7 @@ def test_a_folder_that_goes_away_while_its_worker_starts_is_not_taken_for_empty(
             assert leaver.process.wait(60) == 1
 
 
-def test_a_machine_is_not_drained_while_one_of_its_workers_is_down(tmp_path):
+def test_a_machine_is_not_drained_while_one_of_its_workers_is_down(tmp_path, without_spares):
     with OneSite(tmp_path, "aabbcc") as site:
         job = site.solve()
         silent, partner, last = site.closest_pair(job)
@@ -91,7 +91,7 @@ def test_so_is_one_that_is_not_yet_back_on_the_roster(tmp_path):
         assert [worker.process.wait(60) for worker in site.workers[2:]] == [0, 0] and site.verifies(job)
 
 
-def test_a_drain_that_ends_between_two_requests_is_told_to_the_second(tmp_path):
+def test_a_drain_that_ends_between_two_requests_is_told_to_the_second(tmp_path, without_spares):
     def is_enrolled():
         return any(it["id"] == leaver.id for it in site.ask("GET", "/v1/workers", api=f"https://{stayer.api}"))
 
@@ -119,7 +119,7 @@ def test_a_drain_that_ends_between_two_requests_is_told_to_the_second(tmp_path):
         assert leaver.process.wait(60) == 0
 
 
-def test_forgetting_a_worker_warns_while_blocks_have_no_copy_in_reach(tmp_path):
+def test_forgetting_a_worker_warns_while_blocks_have_no_copy_in_reach(tmp_path, without_spares):
     with OneSite(tmp_path, "abc") as site:
         silent, partner, _ = site.closest_pair(site.solve())
         silent.kill(), partner.wipe(), site.start(partner)

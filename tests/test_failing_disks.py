@@ -13,7 +13,7 @@ def complains(site, worker):
 
 
 @pytest.mark.parametrize("when", ["running", "starting", "away"])
-def test_last_copies_outlive_errors_of_reading(tmp_path, when):
+def test_last_copies_outlive_errors_of_reading(tmp_path, when, without_spares):
     with OneSite(tmp_path, "abc") as site:
         job = site.solve()
         keeper, loser, last = site.closest_pair(job)
@@ -37,7 +37,7 @@ def test_last_copies_outlive_errors_of_reading(tmp_path, when):
 
 
 @pytest.mark.parametrize("ailment", ["dead", "unreadable"])
-def test_all_that_is_on_a_failed_disk_is_copied_again_though_nobody_reads_it(tmp_path, ailment):
+def test_all_that_is_on_a_failed_disk_is_copied_again_though_nobody_reads_it(tmp_path, ailment, without_spares):
     with OneSite(tmp_path, "abc") as site:
         site.solve()
         jobs = [site.run("submit", "basin", "--night", night, "--wait").json() for night in range(1, 7)]
@@ -48,7 +48,7 @@ def test_all_that_is_on_a_failed_disk_is_copied_again_though_nobody_reads_it(tmp
         assert held <= sick.blobs()
 
 
-def test_last_copies_are_read_from_a_file_system_that_an_error_has_made_read_only(tmp_path):
+def test_last_copies_are_read_from_a_file_system_that_an_error_has_made_read_only(tmp_path, without_spares):
     with OneSite(tmp_path, "abc") as site:
         job = site.solve()
         keeper, loser, last = site.closest_pair(job)

@@ -55,8 +55,11 @@ def blobs(workers):
 
 
 def settled_blobs(cluster):
-    """Once the snapshots that were not kept are gone: the rows, right-hand side and result of six blocks, twice."""
-    return wait_until(lambda: len(found := blobs(cluster.workers)) == 3 * 6 * 2 and found, "garbage to be collected")
+    """Once the snapshots that were not kept are gone: the rows, right-hand side and result of six blocks, twice at
+    their own site and once at another, which also has the lists of their rows."""
+    count = 3 * 6 * 3 + 6
+    wait_until(lambda: b'"site_with_equations":true' in cluster.client.request("GET", "/v1/survival")[1], "the spares")
+    return wait_until(lambda: len(found := blobs(cluster.workers)) == count and found, "garbage to be collected")
 
 
 def with_a_rotten_index(content):

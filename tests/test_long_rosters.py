@@ -17,7 +17,7 @@ def test_a_command_finds_the_workers_behind_a_thousand_addresses_that_have_none(
         assert [it["id"] for it in cluster.run("jobs", *apis).json()] == [job["id"]]
 
 
-def test_a_result_is_lost_for_good_once_both_of_its_holders_are_forgotten(tmp_path):
+def test_a_result_is_lost_for_good_once_both_of_its_holders_are_forgotten(tmp_path, without_spares):
     with OneSite(tmp_path, "abcde") as site:
         job = site.solve(blocks=40)
         (lead,) = (it["lead"] for it in site.view()["sites"])

@@ -23,7 +23,7 @@ def problems(cluster):
     return [problem for finding in cluster.run("doctor").lines[-1] for problem in finding["problems"]]
 
 
-def test_a_result_is_called_lost_once_its_site_is_destroyed_and_forgotten(tmp_path):
+def test_a_result_is_called_lost_once_its_site_is_destroyed_and_forgotten(tmp_path, without_spares):
     with LocalCluster(tmp_path, "--sites=3", "--workers=6") as cluster:
         job = solved(cluster, blocks=12)["id"]
         for worker in ("worker4", "worker5"):
@@ -37,7 +37,7 @@ def test_a_result_is_called_lost_once_its_site_is_destroyed_and_forgotten(tmp_pa
         assert "is lost" in cluster.run("fetch", job, "--out", tmp_path / "x.npy").lines[-1]["error"]["message"]
 
 
-def test_blocks_at_an_absent_site_are_missing_but_not_lost_while_it_is_on_the_roster(tmp_path):
+def test_blocks_at_an_absent_site_are_missing_but_not_lost_while_it_is_on_the_roster(tmp_path, without_spares):
     with LocalCluster(tmp_path, "--sites=2", "--workers=4") as cluster:
         job = solved(cluster, blocks=8)["id"]
         cluster.kill("worker2"), cluster.kill("worker3")
@@ -47,7 +47,7 @@ def test_blocks_at_an_absent_site_are_missing_but_not_lost_while_it_is_on_the_ro
         wait_until(lambda: not cluster.run("status", job, "--live").json().get("loss"), "them to be found")
 
 
-def test_workers_does_not_say_that_every_copy_is_in_place_while_a_block_has_none(tmp_path):
+def test_workers_does_not_say_that_every_copy_is_in_place_while_a_block_has_none(tmp_path, without_spares):
     with LocalCluster(tmp_path, "--sites=1", "--workers=4") as cluster:
         result = solved(cluster, blocks=8)["snapshot"]
         name = next(cluster.folder.glob(f"worker*/data/blobs/{result}-[0-9]-*")).name
@@ -68,7 +68,7 @@ def test_workers_does_not_say_that_every_copy_is_in_place_while_a_block_has_none
             time.sleep(0.3)
 
 
-def test_every_copy_is_in_place_again_once_all_that_the_doctor_calls_lost_is_mended(tmp_path):
+def test_every_copy_is_in_place_again_once_all_that_the_doctor_calls_lost_is_mended(tmp_path, without_spares):
     with LocalCluster(tmp_path, "--sites=2", "--workers=4") as cluster:
 
         def load():

@@ -1,4 +1,4 @@
-"""A real server of S3's protocol, `s3s-fs`, and the least client that can read from one.
+"""A real server of S3's protocol, `s3s-fs`, and the least client that can use one.
 
 The server checks every request's signature. It keeps each bucket as a folder and each object as a file, so a store that
 is written into that folder is in the bucket.
@@ -46,20 +46,25 @@ def start_server(lab, site, folder):
 
 
 def get(address, path):
-    """The object `BUCKET/KEY`, or None if there is none. The request has AWS's signature of version 4."""
+    """The object `BUCKET/KEY`, or None if there is none."""
+    return request(address, "GET", path)
+
+
+def request(address, method, path, body=b""):
+    """With AWS's signature of version 4."""
     (key, secret), now = CREDENTIALS.values(), time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
-    scope, payload = f"{now[:8]}/{REGION}/s3/aws4_request", hashlib.sha256().hexdigest()
+    scope, payload = f"{now[:8]}/{REGION}/s3/aws4_request", hashlib.sha256(body).hexdigest()
     headers = {"host": f"{address}:{PORT}", "x-amz-content-sha256": payload, "x-amz-date": now}
     names = ";".join(headers)
-    request = "\n".join(["GET", f"/{path}", "", *map(":".join, headers.items()), "", names, payload])
-    claim = "\n".join(["AWS4-HMAC-SHA256", now, scope, hashlib.sha256(request.encode()).hexdigest()])
+    canonical = "\n".join([method, f"/{path}", "", *map(":".join, headers.items()), "", names, payload])
+    claim = "\n".join(["AWS4-HMAC-SHA256", now, scope, hashlib.sha256(canonical.encode()).hexdigest()])
     signature = f"AWS4{secret}".encode()
     for part in [*scope.split("/"), claim]:
         signature = hmac.digest(signature, part.encode(), "sha256")
     proof = f"AWS4-HMAC-SHA256 Credential={key}/{scope}, SignedHeaders={names}, Signature={signature.hex()}"
     connection = http.client.HTTPConnection(address, PORT, timeout=60)
     try:
-        connection.request("GET", f"/{path}", headers=headers | {"authorization": proof})
+        connection.request(method, f"/{path}", body or None, headers=headers | {"authorization": proof})
         answer = connection.getresponse()
         if answer.status not in (200, 404):
             raise OSError(f"{address} refused {path} with {answer.status}")

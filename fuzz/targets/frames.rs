@@ -60,6 +60,9 @@ impl Cluster {
                 copies: 2,
                 threads: 1,
                 checkpoint_interval: 20 * TICK,
+                rack: String::new(),
+                makes_third_copies: true,
+                off_site_bytes_per_s: Config::OFF_SITE_BYTES_PER_S,
                 scrub_interval: 100 * TICK,
                 recent_jobs: Config::RECENT_JOBS, one_job_at_a_time: false, folder: Default::default(), nonce: index.into(),
                 started_at: Default::default(), remembers_since: None,
@@ -117,7 +120,7 @@ impl Cluster {
             }
             Output::Reply(_, reply) => self.answered(reply),
             Output::Check(_) | Output::Recheck(_) | Output::Remember(..) | Output::Drained | Output::StoreRolledBack => {}
-            Output::Commission(_) | Output::Chores(_) | Output::Replicate(_) => {}
+            Output::Commission(_) | Output::Chores(_) | Output::Replicate(_) | Output::Ship(_) => {}
             Output::StoreUnreadable(entry) => panic!("{entry}"),
         }
     }

@@ -14,7 +14,7 @@ from .errors import BadInput, Error, NotCertified, Unavailable
 from .forms import FixedPoint, PageRank
 from .inspection import Inspection, inspect
 from .nonlinear import DecisionProcess, Nonlinear
-from .records import Certificate, Job, Model, Result, Shortfall
+from .records import Certificate, Job, Model, Result, Shortfall, Survival
 from .solver import Solver
 
 __all__ = [
@@ -33,6 +33,7 @@ __all__ = [
     "Result",
     "Shortfall",
     "Solver",
+    "Survival",
     "Unavailable",
     "connect",
     "inspect",

@@ -212,7 +212,7 @@ class Cluster:
 
     # `live` is off by default: see `Live::live` in crates/api/src/server/jobs.rs.
     def status(self, job: Job | int, *, live: bool = False) -> Job:
-        """The job as it is now. With `live`, its `loss` also says whether its result has been lost."""
+        """The job as it is now. With `live`, `loss` and `survives` say how safe its result is."""
         answer = self._run("status", _id(job), live=live)
         _require_same(job, answer)
         return Job.from_json(answer)

@@ -149,6 +149,21 @@ class Model:
 
 
 @dataclass(frozen=True)
+class Survival:
+    """The losses after which a certified result could still be read, by the copies that it has now."""
+
+    counted: bool
+    """False while its copies are being counted, as after the loss of a machine. The rest is then false or 0."""
+    readable: bool
+    machines: int
+    """Any so many at once."""
+    rack: bool
+    site: bool
+    site_with_equations: bool
+    """After the loss of any site it could also be verified, and give its budget."""
+
+
+@dataclass(frozen=True)
 class Job:
     """A job as it was committed at one moment. It does not change: ask again for news."""
 
@@ -164,6 +179,8 @@ class Job:
     certificate: Certificate | None = field(repr=False)
     loss: str | None
     """From `Cluster.status` with `live`, if some block of a certified result has no copy: which, and what to do."""
+    survives: Survival | None
+    """From `Cluster.status` with `live`, if it is certified."""
     json: dict[str, Any] = field(repr=False, compare=False)
     """Every field of the API's answer, such as `history` and `events`."""
 
@@ -174,6 +191,7 @@ class Job:
             relative_residual=json.get("relative_residual"),
             certificate=read(Certificate, json) if json["certified"] else None,
             loss=json.get("loss", {}).get("message"),
+            survives=read(Survival, json["survives"]) if "survives" in json else None,
             json=json,
         )
 

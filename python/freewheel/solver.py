@@ -112,6 +112,7 @@ class Solver:
             relative_residual=report.relative_residual,
             certificate=certificate,
             loss=None,
+            survives=None,
             json={"steps": report.steps},
         )
         try:

@@ -24,6 +24,8 @@ pub struct ClusterFile {
     /// The port on which etcd answers workers. Its members talk to each other on the next.
     #[serde(default = "port::<2379>")]
     etcd_port: u16,
+    /// The most that copies of results may take of each link between sites.
+    off_site_mbit: Option<f64>,
     sites: BTreeMap<String, Site>,
 }
 
@@ -37,6 +39,34 @@ struct Site {
     /// Addresses, by name.
     #[serde(default)]
     machines: BTreeMap<String, String>,
+    /// The names of the machines that can fail together, by the name of their rack.
+    #[serde(default)]
+    racks: BTreeMap<String, Vec<String>>,
+}
+
+impl Site {
+    fn rack_of(&self, machine: &str) -> Option<&String> {
+        self.racks.iter().find(|(_, machines)| machines.iter().any(|it| it == machine)).map(|(rack, _)| rack)
+    }
+
+    /// A machine that was left out, or misspelt, would be taken to fail apart from its neighbours.
+    fn check_racks(&self, site: &str) -> std::result::Result<(), String> {
+        let mut racked = BTreeMap::new();
+        for (rack, machine) in self.racks.iter().flat_map(|(rack, all)| all.iter().map(move |it| (rack, it))) {
+            if !self.machines.contains_key(machine) {
+                return Err(format!("rack {rack} names {machine}, which is not among the machines of site {site}"));
+            }
+            if let Some(other) = racked.insert(machine, rack).filter(|&other| other != rack) {
+                return Err(format!("machine {machine} is in two racks, {other} and {rack}"));
+            }
+        }
+        match self.machines.keys().find(|machine| !racked.is_empty() && !racked.contains_key(machine)) {
+            Some(machine) => {
+                Err(format!("machine {machine} is in no rack; give one to every machine of {site}, or to none"))
+            }
+            None => Ok(()),
+        }
+    }
 }
 
 fn port<const PORT: u16>() -> u16 {
@@ -48,6 +78,8 @@ fn port<const PORT: u16>() -> u16 {
 pub struct Whereabouts {
     pub site: String,
     pub machine: String,
+    pub rack: Option<String>,
+    pub off_site_mbit: Option<f64>,
     pub data: PathBuf,
     pub listen: SocketAddr,
     pub api_listen: SocketAddr,
@@ -78,6 +110,10 @@ impl ClusterFile {
                 "a cluster needs machines, and `etcd = \"ADDRESS\"` at one site at least, or better three".into()
             );
         }
+        file.sites.iter().try_for_each(|(name, site)| site.check_racks(name))?;
+        if file.off_site_mbit.is_some_and(|rate| !(rate.is_finite() && rate >= 0.0)) {
+            return Err("off_site_mbit must be 0 or more".into());
+        }
         if [file.port, file.etcd_port].iter().any(|port| !(1..u16::MAX).contains(port)) {
             return Err("ports must be from 1 to 65534".into());
         }
@@ -100,6 +136,8 @@ impl ClusterFile {
         Ok(Whereabouts {
             site: site.into(),
             machine: machine.into(),
+            rack: self.sites[site].rack_of(machine).cloned(),
+            off_site_mbit: self.off_site_mbit,
             data: self.data.join(machine).join(slot.to_string()),
             listen: (ip, port).into(),
             api_listen: (ip, port + 1).into(),
@@ -172,6 +210,7 @@ mod tests {
     const FILE: &str = r#"
         credentials = "keys"
         data = "/var/data"
+        off_site_mbit = 80
         [sites.east]
         etcd = "203.0.113.1"
         machines = { far = "203.0.113.2" }
@@ -179,6 +218,7 @@ mod tests {
         etcd = "203.0.113.3"
         s3_endpoint = "https://203.0.113.4:9000"
         machines = { here = "127.0.0.1" }
+        racks = { top = ["here"] }
     "#;
 
     #[test]
@@ -188,6 +228,8 @@ mod tests {
         let expected = Whereabouts {
             site: "west".into(),
             machine: "here".into(),
+            rack: Some("top".into()),
+            off_site_mbit: Some(80.0),
             data: "/var/data/here/3".into(),
             listen: at("127.0.0.1:7706"),
             api_listen: at("127.0.0.1:7707"),
@@ -209,6 +251,18 @@ mod tests {
         for (from, to, mention) in
             [("203.0.113.2", "127.0.0.1", "here"), ("far", "here", "here"), ("data =", "date =", "date")]
         {
+            assert!(ClusterFile::parse(&FILE.replace(from, to), Path::new("")).unwrap_err().contains(mention));
+        }
+    }
+
+    #[test]
+    fn racks_must_have_each_of_their_sites_machines_once() {
+        for (from, to, mention) in [
+            (r#"["here"]"#, r#"["far"]"#, "not among the machines of site west"),
+            (r#"["here"]"#, r#"["here"], low = ["here"]"#, "in two racks"),
+            ("{ here =", r#"{ there = "203.0.113.9", here ="#, "there is in no rack"),
+            ("= 80", "= -1", "0 or more"),
+        ] {
             assert!(ClusterFile::parse(&FILE.replace(from, to), Path::new("")).unwrap_err().contains(mention));
         }
     }

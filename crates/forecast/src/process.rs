@@ -76,6 +76,9 @@ impl Process {
             copies: 2,
             threads: 1,
             checkpoint_interval: Duration::from_secs(60),
+            rack: String::new(),
+            makes_third_copies: false,
+            off_site_bytes_per_s: 0.0,
             scrub_interval: Duration::from_secs(86_400),
             recent_jobs: Config::RECENT_JOBS,
             one_job_at_a_time: false,
@@ -178,6 +181,7 @@ impl Process {
                 let found = self.blobs.get(&name).map_or(Input::Lost(name), |bytes| Input::Loaded(name, bytes.clone()));
                 self.deliver(now, Arrival::Input(found.into(), 0.0));
             }
+            Output::Ship(_) => {}
             Output::Copy { name, to } => {
                 let copy = |bytes: &Bytes| (now, Departure::Blob { to: index_of(to), name, bytes: bytes.clone() });
                 self.departures.extend(self.blobs.get(&name).map(copy));

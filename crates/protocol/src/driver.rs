@@ -16,6 +16,8 @@ pub struct Config {
     pub site: String,
     /// Workers that can fail together share this name. Copies go to different machines.
     pub machine: String,
+    /// Machines that can fail together share this name. Those with an empty one are taken for one rack.
+    pub rack: String,
     /// Where clients reach this worker.
     pub api: String,
     /// How fast each of its threads computes while all do, in any unit that the whole cluster shares.
@@ -24,6 +26,10 @@ pub struct Config {
     pub threads: usize,
     /// On how many machines data must be before it counts as stored: 2 in a cluster, 1 in a single process.
     pub copies: usize,
+    /// Whether what cannot be made again gets one more copy at its site, in the background.
+    pub makes_third_copies: bool,
+    /// The most that copies of results may take of the link to each other site. With 0, none leaves its site.
+    pub off_site_bytes_per_s: f64,
     /// The least time between checkpoints of the jobs that this worker coordinates.
     pub checkpoint_interval: Duration,
     /// How long it takes over reading and checking all of its blobs, which it does over and over.
@@ -45,6 +51,8 @@ pub struct Config {
 impl Config {
     /// Enough for the scenarios that a series runs at once, and the one that is being read.
     pub const RECENT_JOBS: usize = 4;
+    /// Four fifths of a link of 200 Mbit/s.
+    pub const OFF_SITE_BYTES_PER_S: f64 = 20e6;
 
     /// Writes its entry on the roster, if that still has this revision, and otherwise reads it.
     /// Without a `joining`, the outcome [has one](crate::Joining::found_by) to write next.
@@ -162,6 +170,9 @@ pub enum Output {
         name: BlobName,
         to: WorkerId,
     },
+    /// All that is to be sent to other sites now. Begin what is not under way, go on with the rest at its new pace, and give
+    /// up whatever is not among them. Best effort, and repeated while any is left.
+    Ship(Vec<Shipment>),
     Delete(BlobName),
     /// Best effort. What is made comes back as [`Input::Saved`].
     Commission(Commission),
@@ -195,6 +206,17 @@ pub enum ReplicaWrite {
 
 /// Keys with their new values. `None` deletes the entry, or all that are beneath a key which ends in a slash.
 pub type Writes = Vec<(String, Option<Bytes>)>;
+
+/// A blob from the disk, to be offered to a worker of another site.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shipment {
+    pub name: BlobName,
+    /// Send not these rows, but their [list](crate::RowList::blob_of).
+    pub is_row_list: bool,
+    pub to: WorkerId,
+    pub site: String,
+    pub bytes_per_s: u64,
+}
 
 /// Blocks of a dataset to make and save, from a recipe that only [its sender](Request::Anticipate) and the driver understand.
 #[derive(Debug)]

@@ -130,6 +130,13 @@ pub enum Request {
         site: String,
         dataset: DatasetId,
     },
+    /// The same for all of the dataset's blocks, with the copies that this site has, as of other sites' results.
+    Copies {
+        site: String,
+        dataset: DatasetId,
+    },
+    /// What this job's result would survive now, or every job's: [`Reply::Safety`].
+    Safety(Option<JobId>),
 }
 
 impl Request {
@@ -145,6 +152,8 @@ impl Request {
                 | Self::Losses { .. }
                 | Self::Workers { .. }
                 | Self::Locate { .. }
+                | Self::Copies { .. }
+                | Self::Safety(_)
         )
     }
 }
@@ -273,6 +282,7 @@ pub enum Reply {
     Losses(Vec<Loss>),
     Workers(Vec<WorkerView>, Vec<LinkView>),
     Locations(Vec<Location>),
+    Safety(Safety),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -357,7 +367,7 @@ pub struct SiteView {
     pub free_disk_bytes: Option<u64>,
 }
 
-/// Blocks of a model or a result that are at an absent site, or of which their site has no copy.
+/// Blocks that are at an absent site, or of which their site has no copy: a model's, or a result's that no other site makes up for.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Loss {
     pub model: ModelId,
@@ -366,6 +376,39 @@ pub struct Loss {
     pub blocks: Vec<BlockId>,
     /// For some of them, no worker that is down had a copy either, so waiting will not help.
     pub is_for_good: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Safety {
+    pub results: Vec<SafetyOfResult>,
+    /// Whether results are copied off their sites: that is not turned off, and there is another site.
+    pub copies_off_site: bool,
+    /// An estimate of all that has yet to cross between sites.
+    pub backlog_bytes: u64,
+    /// The sites at which no disk has room for a spare copy.
+    pub sites_without_room: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SafetyOfResult {
+    pub job: JobId,
+    pub model: ModelId,
+    /// It is a job of its own on a model that a user loaded, and so is copied before scenarios and time steps.
+    pub is_night: bool,
+    /// `None` while its copies are being counted.
+    pub survival: Option<Survival>,
+}
+
+/// The losses after which a result could still be read, by the copies that are in reach.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Survival {
+    pub is_readable: bool,
+    /// Any so many at once.
+    pub machines: u32,
+    pub rack: bool,
+    pub site: bool,
+    /// After the loss of any site it could be verified too.
+    pub site_with_equations: bool,
 }
 
 /// What a running job is doing right now. Estimates from live values: never a report, and never certified.

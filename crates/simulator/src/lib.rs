@@ -20,6 +20,7 @@ pub use audit::{Breach, Promise, Setback};
 pub use client::{Client, Order, Problem, Source};
 pub use dice::Dice;
 pub use simulation::{Ending, Simulation, Statistics};
+pub use story::simulate_disaster;
 pub use story::{
     FIRST_THREADED_SEED, VARIED_EVERY, simulate, simulate_chain, simulate_crowd, simulate_failing_disks,
     simulate_hollows, simulate_lost_store, simulate_repair, simulate_restore, simulate_series, simulate_sickness,

@@ -66,6 +66,21 @@ fn so_do_the_first_of_those_with_the_rarer_kinds_of_work() {
 }
 
 #[test]
+fn results_outlast_racks_and_sites_and_their_spares_give_way() {
+    let having = [
+        "disasters: Rack",
+        "disasters: Site",
+        "disasters: SiteRebuilt",
+        "spares that gave way",
+        "results certified in two racks",
+        "results read after a disaster",
+        "claims to survive a site",
+        "claims not to survive a site",
+    ];
+    assert_clean(freewheel_simulator::simulate_disaster, (0..40).collect(), &having);
+}
+
+#[test]
 fn and_so_do_time_steps() {
     let having = ["steps from a result on another model", "steps discarded", "jobs paused"];
     assert_clean(simulate_series, (0..80).collect(), &having);

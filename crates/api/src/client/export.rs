@@ -112,15 +112,18 @@ impl Reader {
     }
 
     /// A block for the one place, or for each site's.
-    fn blocks_at_places(&self, export: &Export) -> Vec<BlockId> {
-        let firsts = self.layout.distinct_sites().into_iter().filter_map(|site| self.layout.blocks_at(site).next());
-        firsts.take(if export.is_by_site { usize::MAX } else { 1 }).collect()
+    async fn blocks_at_places(&self, export: &Export) -> Result<Vec<BlockId>> {
+        let mut firsts = BTreeMap::new();
+        for (site, block) in self.rows.serving_sites().await?.into_iter().zip(self.layout.block_ids()) {
+            firsts.entry(site).or_insert(block);
+        }
+        Ok(firsts.into_values().take(if export.is_by_site { usize::MAX } else { 1 }).collect())
     }
 
     /// If an earlier attempt had finished the first site's place and not every other's, those that it still holds.
     /// All their states are written, since the first is finished only then.
     async fn left_to_finish(&self, export: &Export) -> Result<Option<Vec<Place>>> {
-        let (blocks, mut places) = (self.blocks_at_places(export), Vec::new());
+        let (blocks, mut places) = (self.blocks_at_places(export).await?, Vec::new());
         if blocks.len() == 1 {
             return Ok(None);
         }
@@ -138,7 +141,7 @@ impl Reader {
     /// Claims each place in turn, and sees that all have this state.
     async fn write_everywhere(&self, export: &Export, state: usize, progress: &Progress) -> Result<Vec<Place>> {
         let (mut places, vector) = (Vec::new(), self.hash());
-        for block in self.blocks_at_places(export) {
+        for block in self.blocks_at_places(export).await? {
             places.push(Place { block, nonce: self.order(block, export, 0, ExportPart::Begin).await?.nonce });
         }
         let open = |place: &Place| self.order(place.block, export, place.nonce, ExportPart::Open { state, vector });
@@ -182,12 +185,9 @@ impl Reader {
         state: usize,
         progress: &Progress,
     ) -> Result<BTreeMap<u64, Written>> {
-        let mut by_home = BTreeMap::<_, Vec<_>>::new();
+        let (sites, mut by_home) = (self.rows.serving_sites().await?, BTreeMap::<_, Vec<_>>::new());
         for (block, chunks) in chunks_by_block(&self.layout, export) {
-            by_home
-                .entry((self.layout.site_of(block), self.rows.home(block).await?))
-                .or_default()
-                .push((block, chunks));
+            by_home.entry((&sites[block.index()], self.rows.home(block).await?)).or_default().push((block, chunks));
         }
         // Every home's first order comes before any home's second.
         let mut batches =
@@ -196,7 +196,7 @@ impl Reader {
         let order = |&(_, batch): &(usize, &[(BlockId, Vec<Tile>)])| {
             let groups = batch.iter().map(|(_, chunks)| chunks.clone()).collect();
             let block = batch[0].0;
-            let of_site = places.iter().find(|place| self.layout.site_of(place.block) == self.layout.site_of(block));
+            let of_site = places.iter().find(|place| sites[place.block.index()] == sites[block.index()]);
             let nonce = of_site.unwrap_or(&places[0]).nonce;
             self.order_all(block, export, nonce, state, groups).map_ok(move |written| (nonce, written))
         };
@@ -245,7 +245,7 @@ impl Reader {
         let explained = |error: Error| {
             hitch.lock().expect("no holder panics").take().filter(|_| error.is_passing()).unwrap_or(error)
         };
-        self.rows.ask_home_first(block, &call.slow(), settled).await.map_err(explained)?
+        self.rows.ask_listers(block, &call.slow(), settled).await.map_err(explained)?
     }
 
     /// The job and its certificate, as attributes.

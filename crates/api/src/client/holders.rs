@@ -9,12 +9,13 @@ use std::{
 use axum::http::Method;
 use bytes::Bytes;
 use freewheel_model::{BlockId, Grid, Hash, Layout, Slab, Tile};
-use freewheel_protocol::BlobName;
+use freewheel_protocol::{BlobName, RowList};
+use futures::future::try_join_all;
 
 use super::{Call, Client, detours::Way, escaped};
 use crate::{
     Error, ErrorKind, Result, blocking, hedge,
-    json::{Extent, GetBlock, GetIds, GetPositions, Hashed, Pinned, Place, Runs},
+    json::{Extent, GetBlock, GetIds, GetPlaces, GetPositions, Hashed, Pinned, Place, Runs},
 };
 
 pub(super) struct Holders {
@@ -25,6 +26,15 @@ pub(super) struct Holders {
     places: Vec<tokio::sync::Mutex<Option<Arc<Vec<Place>>>>>,
     /// Workers that have let us down are asked last.
     suspects: Mutex<BTreeSet<String>>,
+}
+
+/// Which workers can answer a call about a block.
+#[derive(Clone, Copy, PartialEq)]
+enum Whom {
+    AnyHolder,
+    HomeFirst,
+    /// The same, or for want of any, one that has the [list](RowList) of its rows.
+    Listers,
 }
 
 pub(super) fn places_call(dataset: u64, site: &str) -> Call {
@@ -98,7 +108,8 @@ impl Holders {
                 .ids(layout.unknowns)
                 .filter(|ids| ids.len() >= info.rows as usize)
         };
-        self.ask(block, &call.bulk(Bytes::new()), accept).await
+        let whom = if matches!(extent, Extent::Own) { Whom::Listers } else { Whom::AnyHolder };
+        self.ask_in_turn(block, whom, &call.bulk(Bytes::new()), accept).await
     }
 
     /// Where these unknowns come among a block's own rows, if this dataset is a model's rows.
@@ -121,7 +132,10 @@ impl Holders {
             .query(GetPositions { hash, aquifer })
             .bulk(Slab::from(unknowns.to_vec()).bytes().clone());
         let wanted = unknowns.len();
-        let found = self.ask(block, &call, move |bytes| Slab::<u32>::from_bytes(bytes).filter(|it| it.len() == wanted));
+        let whom = if aquifer.is_none() { Whom::Listers } else { Whom::AnyHolder };
+        let found = self.ask_in_turn(block, whom, &call, move |bytes| {
+            Slab::<u32>::from_bytes(bytes).filter(|it| it.len() == wanted)
+        });
         Ok(found.await?.iter().map(|&position| (position != u32::MAX).then_some(position)).collect())
     }
 
@@ -138,7 +152,7 @@ impl Holders {
         call: &Call,
         accept: impl Fn(Bytes) -> Option<T> + Clone + Send + Sync + 'static,
     ) -> Result<T> {
-        self.ask_in_turn(block, false, call, accept).await
+        self.ask_in_turn(block, Whom::AnyHolder, call, accept).await
     }
 
     /// The same, but first of the block's home, which has parts of its rows in memory.
@@ -148,29 +162,59 @@ impl Holders {
         call: &Call,
         accept: impl Fn(Bytes) -> Option<T> + Clone + Send + Sync + 'static,
     ) -> Result<T> {
-        self.ask_in_turn(block, true, call, accept).await
+        self.ask_in_turn(block, Whom::HomeFirst, call, accept).await
     }
 
-    /// The address of the block's home, as far as is known.
+    /// The same for a call that needs only the numbers of the block's rows.
+    pub async fn ask_listers<T: Send + 'static>(
+        &self,
+        block: BlockId,
+        call: &Call,
+        accept: impl Fn(Bytes) -> Option<T> + Clone + Send + Sync + 'static,
+    ) -> Result<T> {
+        self.ask_in_turn(block, Whom::Listers, call, accept).await
+    }
+
+    /// The address of the block's home, as far as is known, or else of a worker that stands in for it.
     pub async fn home(&self, block: BlockId) -> Result<Option<String>> {
         let places = self.places_near(block, None).await?;
-        Ok(places.iter().find(|place| place.block == block.0).and_then(|place| place.home.clone()))
+        let home = places.iter().find(|place| place.block == block.0).and_then(|place| place.home.clone());
+        Ok(home.or_else(|| self.holders(block, &places, Whom::Listers).into_iter().next()))
+    }
+
+    /// The site that answers for each block: its own, unless another stands in for that.
+    pub async fn serving_sites(&self) -> Result<Vec<String>> {
+        let firsts = self.layout.distinct_sites().into_iter().filter_map(|site| self.layout.blocks_at(site).next());
+        try_join_all(Vec::from_iter(firsts.map(|block| self.places_near(block, None)))).await?;
+        let (mut sites, mut workers) = (Vec::new(), Vec::new());
+        for block in self.layout.block_ids() {
+            let places = self.places_near(block, None).await?;
+            let is_at_home = places.iter().any(|place| place.block == block.0 && place.home.is_some());
+            let stand_in = if is_at_home { None } else { self.home(block).await? };
+            if stand_in.is_some() && workers.is_empty() {
+                workers = self.client.cluster().await?.workers;
+            }
+            let stand_in = stand_in.and_then(|api| workers.iter().find(|worker| worker.api == api));
+            sites.push(stand_in.map_or(self.layout.site_of(block), |worker| &worker.site).to_owned());
+        }
+        Ok(sites)
     }
 
     async fn ask_in_turn<T: Send + 'static>(
         &self,
         block: BlockId,
-        is_home_first: bool,
+        whom: Whom,
         call: &Call,
         accept: impl Fn(Bytes) -> Option<T> + Clone + Send + Sync + 'static,
     ) -> Result<T> {
         let (mut patience, mut stale) = (self.client.patience(), None);
         loop {
             let places = self.places_near(block, stale).await?;
-            if places.iter().any(|place| place.block == block.0 && place.lost) {
+            let holders = self.holders(block, &places, whom);
+            if holders.is_empty() && places.iter().any(|place| place.block == block.0 && place.lost) {
                 return Err(Error::lost(self.pinned.blob(block), self.layout.site_of(block)));
             }
-            match self.ask_once(&self.holders(block, &places, is_home_first), call, accept.clone()).await {
+            match self.ask_once(&holders, call, accept.clone()).await {
                 Ok(answer) => return Ok(answer),
                 Err(error) if error.is_of_a_deletion() => return Err(error),
                 Err(error) if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::NotFound) => {
@@ -207,14 +251,19 @@ impl Holders {
         self.suspects.lock().expect("no holder of the lock panics").extend(holders.iter().cloned());
     }
 
-    fn holders(&self, block: BlockId, places: &[Place], is_home_first: bool) -> Vec<String> {
+    fn holders(&self, block: BlockId, places: &[Place], whom: Whom) -> Vec<String> {
         let place = places.iter().find(|place| place.block == block.0);
         let copies = place.iter().flat_map(|place| &place.copies);
-        let home = place.and_then(|place| place.home.as_ref()).filter(|_| is_home_first);
+        let home = place.and_then(|place| place.home.as_ref()).filter(|_| whom != Whom::AnyHolder);
         let right = copies.filter(|copy| copy.hash == self.pinned.blob(block).hash);
         let mut holders: Vec<_> = right.map(|copy| copy.api.clone()).collect();
+        if holders.is_empty() && whom == Whom::Listers {
+            let lists = places.iter().filter(|place| place.block == RowList::block_for(block).0);
+            holders.extend(lists.flat_map(|place| &place.copies).map(|copy| copy.api.clone()));
+        }
         let (suspects, turn) = (self.suspects.lock().expect("no holder of the lock panics"), block.index());
-        let first = turn.checked_rem(holders.len()).unwrap_or(0);
+        // Those that stand in may be at several sites, and an export by site must keep to one.
+        let first = turn.checked_rem(holders.len()).filter(|_| whom != Whom::Listers).unwrap_or(0);
         holders.rotate_left(first);
         holders.sort_by_key(|api| (suspects.contains(api), Some(api) != home));
         holders
@@ -226,7 +275,8 @@ impl Holders {
         if let Some(places) = known.as_ref().filter(|known| !stale.is_some_and(|stale| Arc::ptr_eq(known, &stale))) {
             return Ok(places.clone());
         }
-        let places = self.client.ask(places_call(self.pinned.dataset, self.layout.site_of(block))).await?;
+        let call = places_call(self.pinned.dataset, self.layout.site_of(block));
+        let places = self.client.ask(call.query(GetPlaces { anywhere: Some(true) })).await?;
         Ok(known.insert(Arc::new(places)).clone())
     }
 

@@ -176,6 +176,11 @@ impl Client {
         self.ask(Call::get("/v1/losses")).await
     }
 
+    /// What one job's result would survive now, or every job's.
+    pub async fn survival(&self, job: Option<u64>) -> Result<crate::json::Survival> {
+        self.ask(Call::get("/v1/survival").query(crate::json::OfJob { job })).await
+    }
+
     /// Has the worker at this address examine itself, and its paths to the workers with these ids. It is asked only once, and directly.
     pub async fn checkup(&self, api: &str, peers: &[String]) -> Result<Checkup> {
         self.json_from(api, &Call::get("/v1/checkup").query(Examination { peers: peers.join(",") }).direct()).await

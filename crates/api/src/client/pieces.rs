@@ -146,7 +146,7 @@ impl Reader {
             let open = |Picked(runs, values)| runs.ids(unknowns).zip(Slab::from_bytes(values));
             pieces.into_iter().map(|piece| open(piece).filter(|(ids, values)| ids.len() == values.len())).collect()
         };
-        self.rows.ask_home_first(block, &call, accept).await
+        self.rows.ask_listers(block, &call, accept).await
     }
 }
 

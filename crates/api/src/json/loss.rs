@@ -4,7 +4,7 @@ use freewheel_protocol::{self as protocol, name_blocks};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// Blocks of a model or a result that are at an absent site, or of which their site has no copy.
+/// Blocks that are at an absent site, or of which their site has no copy: a model's, or a result's that no other site makes up for.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Loss {
     pub model: u64,

@@ -20,6 +20,7 @@ mod series;
 mod shortfall;
 mod simulation;
 mod submission;
+mod survival;
 mod transfer;
 
 pub use batch::{Batch, BatchMember, BatchPlan, Extract, Scenario};
@@ -49,6 +50,8 @@ pub(crate) use shortfall::BlockShortfall;
 pub use shortfall::{ShortWell, Shortfall};
 pub use simulation::{Plan, Sent, Simulation, SimulationState};
 pub use submission::{Conductivity, Submission, Tombstone};
+pub(crate) use survival::OfJob;
+pub use survival::{KeptResult, Survival};
 pub(crate) use transfer::*;
 pub use transfer::{Pinned, StoredVector, Which};
 

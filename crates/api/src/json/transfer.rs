@@ -181,6 +181,13 @@ pub struct Forced {
     pub marks: Vec<IslandMark>,
 }
 
+#[derive(Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct GetPlaces {
+    /// If the site is out of reach or lacks a block, add the copies at other sites. Other blocks may then be listed too.
+    pub anywhere: Option<bool>,
+}
+
 /// Where one block of a dataset is, or should go.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Place {

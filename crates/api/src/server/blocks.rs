@@ -14,7 +14,7 @@ use freewheel_model::{
     BlockId, Hash, Outline, Patch, Slab, StoredRhs, groundwater::InactiveRows, inspection::BlockFindings,
 };
 use freewheel_node::MAX_BLOB_BYTES;
-use freewheel_protocol::{BlobName, DatasetId, ModelId};
+use freewheel_protocol::{BlobName, DatasetId, ModelId, RowList};
 use futures::TryStreamExt;
 use tokio::time::timeout;
 use utoipa_axum::routes;
@@ -22,7 +22,7 @@ use utoipa_axum::routes;
 use super::{Gateway, Routes, Worker};
 use crate::{
     Error, Result, blocking,
-    json::{Check, Checked, Extent, GetBlock, GetIds, GetPositions, Hashed, Place, Runs},
+    json::{Check, Checked, Extent, GetBlock, GetIds, GetPlaces, GetPositions, Hashed, Place, Runs},
 };
 
 /// A client that stalls in mid-block must give up its turn.
@@ -63,9 +63,17 @@ pub(super) async fn receive(body: Body, max_bytes: usize) -> Result<Bytes> {
 
 /// Where a site's blocks of a dataset are, or should go.
 #[utoipa::path(get, path = "/v1/datasets/{dataset}/sites/{site}", tag = "transfer",
-    params(("dataset" = u64, Path), ("site" = String, Path)), responses((status = 200, body = Vec<Place>)))]
-async fn places(State(gateway): Worker, Path((dataset, site)): Path<(u64, String)>) -> Result<Json<Vec<Place>>> {
-    Ok(Json(gateway.locations(&site, DatasetId(dataset)).await?.into_iter().map(Place::from).collect()))
+    params(("dataset" = u64, Path), ("site" = String, Path), GetPlaces), responses((status = 200, body = Vec<Place>)))]
+async fn places(
+    State(gateway): Worker,
+    Path((dataset, site)): Path<(u64, String)>,
+    Query(get): Query<GetPlaces>,
+) -> Result<Json<Vec<Place>>> {
+    let locations = match get.anywhere {
+        Some(true) => gateway.readable_locations(&site, DatasetId(dataset)).await?,
+        _ => gateway.locations(&site, DatasetId(dataset)).await?,
+    };
+    Ok(Json(locations.into_iter().map(Place::from).collect()))
 }
 
 /// One block from this worker's disk, or part of one, if the whole has this hash.
@@ -116,6 +124,12 @@ async fn runs(State(gateway): Worker, Path(at): BlockPath, Query(get): Query<Get
 }
 
 pub(super) async fn row_ids(gateway: &Gateway, rows: BlobName, extent: Extent) -> Result<Slab<u64>> {
+    if let (Extent::Own, Some(list)) = (extent, gateway.handle.row_list(rows))
+        && let Ok(list) = gateway.handle.load(list).await
+        && let Some(ids) = blocking(move || Ok(RowList::numbers(rows.hash, &list))).await?
+    {
+        return Ok(ids);
+    }
     let Outline { ids, own_rows, .. } = gateway.outline(rows).await?;
     Ok(match extent {
         Extent::Own => Slab::from_bytes(ids.bytes().slice(..own_rows * size_of::<u64>())).expect("whole numbers"),

@@ -7,7 +7,7 @@ use axum::{
     extract::{Path, Query, State},
 };
 use freewheel_node::NodeOptions;
-use freewheel_protocol::{Refusal, Reply, Request, SiteView, WorkerId};
+use freewheel_protocol::{JobId, Refusal, Reply, Request, SiteView, WorkerId};
 use futures::future::join_all;
 use tokio::{
     sync::oneshot,
@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     Error, ErrorKind, Result,
-    json::{Checkup, Cluster, Enrolled, Examination, Leaver, Link, Loss},
+    json::{Checkup, Cluster, Enrolled, Examination, Leaver, Link, Loss, OfJob, Survival},
 };
 
 /// A site that takes longer is shown without its workers.
@@ -34,6 +34,7 @@ pub(super) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(cluster))
         .routes(routes!(losses))
+        .routes(routes!(survival))
         .routes(routes!(health))
         .routes(routes!(checkup))
         .routes(routes!(drain))
@@ -74,6 +75,12 @@ pub(super) async fn survey(gateway: &Gateway) -> Result<Cluster> {
 #[utoipa::path(get, path = "/v1/losses", tag = "cluster", responses((status = 200, body = Vec<Loss>)))]
 async fn losses(State(gateway): Worker) -> Result<Json<Vec<Loss>>> {
     Ok(Json(gateway.losses().await?.into_iter().map(Loss::from).collect()))
+}
+
+/// What each certified result would survive now, and what has yet to be copied off its site.
+#[utoipa::path(get, path = "/v1/survival", tag = "cluster", params(OfJob), responses((status = 200, body = Survival)))]
+async fn survival(State(gateway): Worker, Query(OfJob { job }): Query<OfJob>) -> Result<Json<Survival>> {
+    Ok(Json(gateway.survival(job.map(JobId)).await?))
 }
 
 /// Answers if this process is running. Needs no token.

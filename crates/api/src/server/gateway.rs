@@ -9,7 +9,8 @@ use freewheel_layered::Intake;
 use freewheel_model::{BlockId, Hash, Layout, Outline, Patch};
 use freewheel_node::Handle;
 use freewheel_protocol::{
-    BlobName, Catalog, Contact, JobId, JobRecord, Manifest, ModelId, ModelRecord, Refusal, Reply, Request, keys,
+    BlobName, Catalog, Contact, JobId, JobRecord, Location, Manifest, ModelId, ModelRecord, Refusal, Reply, Request,
+    keys,
 };
 use futures::{TryFutureExt, future::Either};
 use quick_cache::sync::Cache;
@@ -49,6 +50,8 @@ pub(crate) struct Gateway {
     client: Option<Client>,
     /// The APIs that have been found on the roster.
     pub(super) colleagues: Cache<String, ()>,
+    /// When each site was last found out of reach by a reader.
+    pub(super) silent_sites: Cache<String, tokio::time::Instant>,
     /// Bounds how many blocks are in memory on behalf of clients.
     pub(super) turns: Semaphore,
     /// The same for those that come straight from this worker's disk. Apart, since the others may wait for a lead or
@@ -93,6 +96,7 @@ impl Gateway {
         Arc::new(Self {
             client,
             colleagues: Cache::new(4096),
+            silent_sites: Cache::new(64),
             turns: Semaphore::new(3 + threads),
             loads: Semaphore::new(3 + threads),
             windows: Turns::new(2),
@@ -241,11 +245,14 @@ impl Gateway {
         self.intakes.get_or_insert_async(&rows.hash, read).await
     }
 
-    /// A blob from this worker's disk, or from another at its site if that fails or is slow.
+    /// A blob from this worker's disk, or from another at its site if that fails or is slow, or else from any site.
     pub(super) async fn blob(&self, name: BlobName) -> Result<Bytes> {
         let own = async { Ok(self.handle.load(name).await?) };
         let anothers = self.blob_at(&self.handle.config().site, name);
-        hedge::first_success(vec![Either::Left(own), Either::Right(anothers)]).await
+        match hedge::first_success(vec![Either::Left(own), Either::Right(anothers)]).await {
+            Err(error) if !error.is_of_a_deletion() => Box::pin(self.blob_from_anywhere(name)).await.or(Err(error)),
+            outcome => outcome,
+        }
     }
 
     pub(super) async fn blob_at(&self, site: &str, name: BlobName) -> Result<Bytes> {
@@ -254,7 +261,10 @@ impl Gateway {
         if location.as_ref().is_some_and(|location| location.is_lost) {
             return Err(Error::lost(name, site));
         }
-        let copies = location.into_iter().flat_map(|location| location.copies);
+        self.blob_from(location.ok_or(Error::unavailable("no worker that can be reached has a copy"))?, name).await
+    }
+
+    pub(super) async fn blob_from(&self, Location { copies, .. }: Location, name: BlobName) -> Result<Bytes> {
         let fetch = |Contact { worker, api, .. }| async move {
             let fetch = self.handle.fetch(worker, name).map_err(Error::unavailable);
             match &self.client {
@@ -262,7 +272,7 @@ impl Gateway {
                 None => fetch.await,
             }
         };
-        let holders = copies.filter(|(hash, _)| *hash == name.hash).map(|(_, holder)| holder);
+        let holders = copies.into_iter().filter(|(hash, _)| *hash == name.hash).map(|(_, holder)| holder);
         hedge::first_success(holders.map(fetch).collect()).await
     }
 }

@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use freewheel_protocol::{DatasetId, Location, Loss, Reply, Request};
+use freewheel_protocol::{DatasetId, JobId, Location, Loss, Reply, Request};
 use tokio::time::{sleep, timeout};
 
 use super::{Gateway, gateway::ask};
-use crate::{Error, ErrorKind, Result};
+use crate::{Error, ErrorKind, Result, json::Survival};
 
 pub(super) const ROSTER_PATIENCE: Duration = Duration::from_millis(500);
 /// The roster is not read for a site that answers sooner.
@@ -14,9 +14,17 @@ const SILENCE: Duration = Duration::from_secs(1);
 
 impl Gateway {
     pub(super) async fn losses(&self) -> Result<Vec<Loss>> {
-        let roster = timeout(ROSTER_PATIENCE, self.handle.roster_nearby()).await.ok().and_then(|it| it.ok());
-        let enrolled_sites = roster.map(|all| Vec::from_iter(BTreeSet::from_iter(all.into_iter().map(|it| it.site))));
+        let enrolled_sites = self.enrolled_sites().await;
         ask!(self, Request::Losses { enrolled_sites }, Reply::Losses(losses) => losses)
+    }
+
+    pub(super) async fn survival(&self, job: Option<JobId>) -> Result<Survival> {
+        ask!(self, Request::Safety(job), Reply::Safety(safety) => safety.into())
+    }
+
+    pub(super) async fn enrolled_sites(&self) -> Option<Vec<String>> {
+        let roster = timeout(ROSTER_PATIENCE, self.handle.roster_nearby()).await.ok()?.ok()?;
+        Some(Vec::from_iter(BTreeSet::from_iter(roster.into_iter().map(|it| it.site))))
     }
 
     pub(super) async fn locations(&self, site: &str, dataset: DatasetId) -> Result<Vec<Location>> {

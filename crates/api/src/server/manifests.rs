@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use freewheel_model::{Hash, Layout};
+use freewheel_model::{BlockId, Hash, Layout};
 use freewheel_protocol::{BlobName, Dataset, Manifest, ModelId, keys};
 
 use super::Gateway;
@@ -43,8 +43,10 @@ impl Gateway {
     async fn manifest_from_names(&self, dataset: Dataset, layout: &Layout) -> Result<Option<Manifest>> {
         let mut hashes = BTreeMap::new();
         for site in layout.distinct_sites() {
-            for location in self.locations(site, dataset.id).await? {
-                if location.is_lost && location.block != Dataset::MANIFEST {
+            let is_its = |block: BlockId| block.index() < layout.blocks.len() && layout.site_of(block) == site;
+            let locations = Box::pin(self.readable_locations(site, dataset.id)).await?;
+            for location in locations.into_iter().filter(|location| is_its(location.block)) {
+                if location.is_lost {
                     let hash = Hash::default();
                     return Err(Error::lost(BlobName { dataset: dataset.id, block: location.block, hash }, site));
                 }

@@ -26,7 +26,7 @@ pub(super) fn routes() -> Routes {
 async fn metrics(State(gateway): Worker) -> impl IntoResponse {
     let jobs = gateway.read_together(vec![keys::JOBS.into(), keys::ARCHIVE_INDEX.into()]);
     let losses = async { gateway.losses().await.map(|losses| losses.len()) };
-    let (cluster, catalog, losses) = tokio::join!(survey(&gateway), jobs, losses);
+    let (cluster, catalog, losses, survival) = tokio::join!(survey(&gateway), jobs, losses, gateway.survival(None));
     let mut page = Page(Registry::with_prefix("freewheel"));
     page.gauge(
         "coordinator_reachable",
@@ -39,6 +39,19 @@ async fn metrics(State(gateway): Worker) -> impl IntoResponse {
         "Models and results with a block that has no copy",
         losses.map(|count| (vec![], count as f64)),
     );
+    if let Ok(survival) = survival {
+        let exposed = survival.results.iter().filter(|result| !result.site).count();
+        page.gauge(
+            "results_at_one_site",
+            "Results that are not known to outlast the loss of a site",
+            [(vec![], exposed as f64)],
+        );
+        page.gauge(
+            "off_site_backlog_bytes",
+            "An estimate of what has yet to be copied between sites",
+            [(vec![], survival.backlog_bytes as f64)],
+        );
+    }
     if let Ok(cluster) = cluster {
         page.cluster(&cluster);
     }

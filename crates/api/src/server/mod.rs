@@ -6,6 +6,7 @@ mod batches;
 mod blocks;
 mod chores;
 mod cluster;
+mod elsewhere;
 mod exports;
 mod flows;
 mod follows;

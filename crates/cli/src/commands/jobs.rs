@@ -154,7 +154,7 @@ impl Submit {
 pub struct Status {
     /// The job's number
     job: u64,
-    /// Add an estimate from live values and, with --json, the job ahead of this one and any loss of its result
+    /// Add an estimate from live values and, with --json, the job ahead of this one, any loss of its result, and what that would survive
     // Off by default: see `Live::live` in crates/api/src/server/jobs.rs.
     #[arg(long)]
     live: bool,
@@ -177,6 +177,8 @@ struct Live<'a> {
     estimate: Option<Estimate>,
     #[serde(skip_serializing_if = "Option::is_none")]
     loss: Option<&'a Loss>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    survives: Option<&'a freewheel_api::json::KeptResult>,
     /// The oldest job at work, if this one is queued.
     #[serde(skip_serializing_if = "Option::is_none")]
     behind: Option<u64>,
@@ -186,10 +188,12 @@ impl Status {
     pub async fn run(self, output: Output) -> Result {
         let client = self.connection.client()?;
         let job = client.status(self.job).await?;
-        let losses = match job.certified {
-            true => tokio::time::timeout(PATIENCE_FOR_LOSSES, client.losses()).await.ok().and_then(|it| it.ok()),
-            false => None,
+        let of_its_result = futures::future::try_join(client.losses(), client.survival(Some(job.id)));
+        let (losses, survival) = match job.certified {
+            true => tokio::time::timeout(PATIENCE_FOR_LOSSES, of_its_result).await.ok().and_then(|it| it.ok()).unzip(),
+            false => (None, None),
         };
+        let survives = survival.as_ref().and_then(|it| it.results.first());
         let loss = losses.iter().flatten().find(|loss| loss.job == Some(job.id));
         let unended = match job.state {
             JobState::Queued => client.jobs(JobPage { unended: Some(true), ..JobPage::default() }).await?,
@@ -200,10 +204,14 @@ impl Status {
             true => client.cluster().await?.estimates.into_iter().find(|estimate| estimate.job == job.id),
             false => None,
         };
-        let live = self.live.then(|| Live { estimate, loss, behind: ahead.map(|ahead| ahead.id) });
+        let live = self.live.then(|| Live { estimate, loss, survives, behind: ahead.map(|ahead| ahead.id) });
         let job = output.placed(&client, job.clone()).await;
         output.result(&JobNow { job: &job, live }, || {
-            display::status(&job, None) + &display::ahead(ahead) + &display::estimate(estimate) + &display::loss(loss)
+            display::status(&job, None)
+                + &display::ahead(ahead)
+                + &display::estimate(estimate)
+                + &display::loss(loss)
+                + &display::survival(survival.as_ref().filter(|_| loss.is_none()))
         });
         Ok(Exit::Done)
     }

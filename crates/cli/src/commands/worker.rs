@@ -54,6 +54,19 @@ pub struct Worker {
     /// Workers that can fail together share this name [default: found by address, or without a file the host's name]
     #[arg(long, env = "FREEWHEEL_MACHINE")]
     machine: Option<String>,
+    /// Machines that can fail together share this name [default: its machine's rack in the cluster file, or none]
+    #[arg(long, env = "FREEWHEEL_RACK")]
+    rack: Option<String>,
+    /// Keep results on two machines of their site, and not three. Give it to every worker of a site or to none
+    // It gains a third of the disk that results take at their own sites. It is off by default because ten of a thousand
+    // machines then take a result from its site 21% of the time, and not 0.2% (journal/spares.md). Turn it on if the disks
+    // are themselves replicated.
+    #[arg(long, env = "FREEWHEEL_NO_THIRD_COPIES")]
+    no_third_copies: bool,
+    /// The most that copies of results may take of each link between sites. With 0 they stay at their own. Give every
+    /// worker the same [default: as in the cluster file, or 160]
+    #[arg(long, env = "FREEWHEEL_OFF_SITE_MBIT", value_name = "MBIT/S")]
+    off_site_mbit: Option<f64>,
     /// Begins every key in etcd, so that clusters can share it
     #[arg(long, default_value = "freewheel/")]
     prefix: String,
@@ -150,6 +163,8 @@ impl Worker {
         Ok(Whereabouts {
             site: site.clone(),
             machine: self.machine.clone().map_or_else(host_name, Ok)?.trim().into(),
+            rack: None,
+            off_site_mbit: None,
             data: data.clone(),
             listen: *listen,
             api_listen: *api_listen,
@@ -162,8 +177,18 @@ impl Worker {
     pub async fn run(self, output: Output) -> Result {
         let mut terminate = signal(SignalKind::terminate()).trying_to("listen for SIGTERM")?;
         logs::start(self.log_format, LevelFilter::INFO);
-        let Whereabouts { site, machine, data, listen, api_listen, etcd, credentials, s3_endpoint } =
-            self.whereabouts()?;
+        let Whereabouts {
+            site,
+            machine,
+            rack,
+            off_site_mbit,
+            data,
+            listen,
+            api_listen,
+            etcd,
+            credentials,
+            s3_endpoint,
+        } = self.whereabouts()?;
         if let Some(url) = self.s3_endpoint.clone().or(s3_endpoint) {
             freewheel_layered::use_s3_endpoint(url);
         }
@@ -183,6 +208,7 @@ impl Worker {
             advertise,
             site,
             machine,
+            rack: self.rack.or(rack).unwrap_or_default(),
             api: format!("https://{api}"),
             folder: data,
             take_over,
@@ -190,6 +216,11 @@ impl Worker {
             etcd,
             prefix,
             copies: COPIES,
+            makes_third_copies: !self.no_third_copies,
+            off_site_bytes_per_s: self
+                .off_site_mbit
+                .or(off_site_mbit)
+                .map_or(NodeOptions::OFF_SITE_BYTES_PER_S, |mbit| mbit * 1e6 / 8.0),
             threads: self.threads,
             checkpoint_interval,
             scrub_interval,

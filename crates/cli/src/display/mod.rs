@@ -6,6 +6,7 @@ mod modflow;
 mod progress;
 mod reports;
 mod shortfall;
+mod survival;
 mod table;
 mod water;
 
@@ -23,6 +24,7 @@ pub use progress::{Descent, Steps};
 pub use reports::{ahead, estimate, loss, member, refused, status, verdict, verification};
 use serde::Serialize;
 pub use shortfall::{largest_shortfalls, short_wells, shortfall};
+pub use survival::{backlog, survival};
 pub use water::{budget, heads, zone_budgets};
 
 use crate::exit::{Exit, Failure};

@@ -38,6 +38,8 @@ pub struct NodeOptions {
     pub advertise: Option<SocketAddr>,
     pub site: String,
     pub machine: String,
+    /// Empty if it has no name.
+    pub rack: String,
     pub api: String,
     pub folder: PathBuf,
     /// The folders of the machine's earlier workers. What they hold moves into this one's, unless they are in use.
@@ -48,6 +50,9 @@ pub struct NodeOptions {
     /// Put before every key, so that clusters can share an etcd.
     pub prefix: String,
     pub copies: usize,
+    pub makes_third_copies: bool,
+    /// See [`Config::off_site_bytes_per_s`].
+    pub off_site_bytes_per_s: f64,
     /// How many threads to compute on, if not as many as it has cores.
     pub threads: Option<usize>,
     pub checkpoint_interval: Duration,
@@ -60,12 +65,18 @@ pub struct NodeOptions {
 }
 
 impl NodeOptions {
+    pub const OFF_SITE_BYTES_PER_S: f64 = Config::OFF_SITE_BYTES_PER_S;
+
     fn check(&self) -> Result<()> {
         let is_name = |name: &str| (1..=255).contains(&name.len()) && !name.contains('/');
         let flaw = if self.advertise.unwrap_or(self.listen).ip().is_unspecified() {
             "a worker that listens on every address must also be told the one to advertise to the others"
         } else if !is_name(&self.site) || !is_name(&self.machine) {
             "the names of a site and a machine must have 1 to 255 characters, and no slash"
+        } else if !self.rack.is_empty() && !is_name(&self.rack) {
+            "the name of a rack must have at most 255 characters, and no slash"
+        } else if !(self.off_site_bytes_per_s.is_finite() && self.off_site_bytes_per_s >= 0.0) {
+            "the rate for copies to other sites must be 0 or more"
         } else if self.etcd.is_empty() {
             "a worker needs the address of at least one member of etcd"
         } else if self.threads.is_some_and(|threads| !(1..=MOST_THREADS).contains(&threads)) {
@@ -113,10 +124,13 @@ pub async fn start(options: NodeOptions) -> Result<Handle> {
         id,
         site,
         machine,
+        rack: options.rack,
         api,
         speed,
         threads,
         copies,
+        makes_third_copies: options.makes_third_copies,
+        off_site_bytes_per_s: options.off_site_bytes_per_s,
         checkpoint_interval,
         scrub_interval,
         recent_jobs: Config::RECENT_JOBS,

@@ -313,6 +313,7 @@ impl Driver {
             Output::Check(name) => detach(async move { services.shelf.check(name).await }),
             Output::Recheck(name) => detach(async move { services.shelf.recheck(name).await }),
             Output::Copy { name, to } => detach(async move { services.offer(to, name, None).await }),
+            Output::Ship(shipments) => services.transport.iter().for_each(|it| it.ship(&shipments)),
             Output::Delete(name) => detach(services.shelf.delete(name)),
             Output::Chores(chores) => drop(self.chores.send(chores)),
             Output::Commission(commission) => drop(self.commissions.try_send(commission)),

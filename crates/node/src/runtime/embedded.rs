@@ -37,6 +37,9 @@ pub fn start_embedded(threads: usize) -> Result<Handle> {
         checkpoint_interval: CHECKPOINT_INTERVAL,
         // There is no disk to rot, and no store to restore.
         scrub_interval: Duration::MAX,
+        rack: String::new(),
+        makes_third_copies: false,
+        off_site_bytes_per_s: 0.0,
         recent_jobs: Config::RECENT_JOBS,
         one_job_at_a_time: false,
         folder: Default::default(),

@@ -55,6 +55,11 @@ pub(super) struct Running {
 
 impl Handle {
     /// The worker's settings. The speed and the threads in them are those of the start.
+    /// The name of the [list](freewheel_protocol::RowList) of these rows, if this worker has it.
+    pub fn row_list(&self, rows: BlobName) -> Option<BlobName> {
+        self.0.services.shelf.row_list(rows)
+    }
+
     pub fn config(&self) -> &Config {
         &self.0.config
     }

@@ -29,6 +29,11 @@ impl<Place> Contents<Place> {
         self.0.keys().copied().map(name_of)
     }
 
+    pub fn any_version(&self, dataset: DatasetId, block: BlockId) -> Option<BlobName> {
+        let later = self.0.range((block, Hash([0; 32]), DatasetId(0))..).map(|(&key, _)| name_of(key));
+        later.take_while(|name| name.block == block).find(|name| name.dataset == dataset)
+    }
+
     pub fn twin_of(&self, BlobName { block, hash, .. }: BlobName) -> Option<(BlobName, &Place)> {
         let mut twins = self.0.range((block, hash, DatasetId(0))..=(block, hash, DatasetId(u64::MAX)));
         twins.next().map(|(&key, place)| (name_of(key), place))

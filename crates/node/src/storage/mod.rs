@@ -33,7 +33,7 @@ pub use disk::{blobs_in, is_seen_to_be_empty};
 pub use folder::Folder;
 use freewheel_model::Packed;
 pub use freewheel_protocol::MAX_BLOB_BYTES;
-use freewheel_protocol::{BlobName, Input, Lineage, Refusal};
+use freewheel_protocol::{BlobName, Input, Lineage, Refusal, RowList};
 use history::History;
 pub use queue::DISK_THREADS;
 use reading::{Reading, Trust};
@@ -96,6 +96,11 @@ impl Shelf {
 
     pub fn holds(&self, name: &BlobName) -> bool {
         self.held.lock().unwrap().get(name).is_some()
+    }
+
+    /// The [list](RowList) of these rows, if it is here.
+    pub fn row_list(&self, rows: BlobName) -> Option<BlobName> {
+        self.held.lock().unwrap().any_version(rows.dataset, RowList::block_for(rows.block))
     }
 
     /// Whether a blob that a peer offers is here already. If so the worker is told again, since the peer cannot know.

@@ -41,7 +41,7 @@ pub(super) const TRUSTED_BYTES: usize = 64 << 20;
 const CHUNK_BYTES: usize = 256 << 10;
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The peer may be waiting for memory, or for its disk.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
+pub(super) const ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -52,6 +52,8 @@ pub enum Ask {
     Offer(BlobName, String),
     /// Answered by whether it is held. If so the blob follows.
     Fetch(BlobName),
+    /// As an offer, but from another site, and so slow that it must hold up nothing else. It names the site that it is meant for.
+    Shipment(BlobName, String),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -70,9 +72,9 @@ pub struct Transfers {
 }
 
 /// The connections for blobs to one peer.
-struct Lane {
+pub(super) struct Lane {
     slots: Semaphore,
-    idle: Mutex<Vec<(Instant, Outbound)>>,
+    pub idle: Mutex<Vec<(Instant, Outbound)>>,
 }
 
 impl Transfers {
@@ -91,7 +93,7 @@ impl Transfers {
         }
     }
 
-    fn lane(&self, to: WorkerId) -> Arc<Lane> {
+    pub(super) fn lane(&self, to: WorkerId) -> Arc<Lane> {
         let mut lanes = self.lanes.lock().unwrap();
         lanes.retain(|_, lane| {
             let mut idle = lane.idle.lock().unwrap();
@@ -154,7 +156,7 @@ impl Transport {
     }
 
     /// Tries a warm connection first. It may have died unnoticed, and then a fresh one takes its place.
-    async fn ask(&self, to: WorkerId, lane: &Lane, ask: Ask) -> io::Result<(Outbound, bool)> {
+    pub(super) async fn ask(&self, to: WorkerId, lane: &Lane, ask: Ask) -> io::Result<(Outbound, bool)> {
         let warm = lane.idle.lock().unwrap().pop();
         if let Some((_, mut stream)) = warm {
             let answer = async {
@@ -187,6 +189,7 @@ impl Transport {
                         write_message(&mut stream, &self.shelf.save(name, blob).await.is_ok()).await?;
                     }
                 }
+                Ask::Shipment(name, site) => self.take_shipment(&mut stream, name, &site).await?,
                 Ask::Fetch(name) => {
                     let _departure = self.transfers.departing.acquire().await;
                     let bytes = self.shelf.load_packed(name).await;
@@ -226,7 +229,7 @@ impl Transport {
     }
 }
 
-async fn read_length(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<usize> {
+pub(super) async fn read_length(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<usize> {
     match timeout(ANSWER_TIMEOUT, stream.read_u32_le()).await?? as usize {
         length if length > MAX_BLOB_BYTES => Err(invalid(format!("a blob of {length} bytes is over the limit"))),
         length => Ok(length),

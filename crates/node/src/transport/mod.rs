@@ -8,6 +8,7 @@ mod frames;
 mod listener;
 #[cfg(target_os = "linux")]
 mod resending;
+mod shipments;
 mod socket;
 mod strangers;
 #[cfg(test)]
@@ -41,6 +42,7 @@ pub struct Transport {
     worker: mpsc::Sender<Input>,
     outboxes: Mutex<HashMap<WorkerId, Arc<frames::Outbox>>>,
     transfers: blobs::Transfers,
+    shipments: Mutex<shipments::Shipments>,
     carriers: tokio::runtime::Handle,
 }
 
@@ -70,7 +72,18 @@ impl Transport {
     ) -> Arc<Self> {
         let (connector, outboxes, transfers) =
             (credentials.client().into(), Mutex::default(), blobs::Transfers::new(width));
-        Arc::new(Self { me, site: site.into(), cluster, connector, shelf, worker, outboxes, transfers, carriers })
+        Arc::new(Self {
+            me,
+            site: site.into(),
+            cluster,
+            connector,
+            shelf,
+            worker,
+            outboxes,
+            transfers,
+            shipments: Mutex::default(),
+            carriers,
+        })
     }
 
     /// Has the carriers do something. `None` if the worker is stopping.

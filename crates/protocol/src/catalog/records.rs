@@ -203,7 +203,7 @@ pub struct JobRecord {
     pub witness: Option<Dataset>,
 }
 
-/// A model that a job has left for a twin. Copies never cross sites, so the vectors of its reports until then stay there.
+/// A model that a job has left for a twin. Blocks never change their sites, so the vectors of its reports until then stay there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FormerModel {
     pub model: ModelId,

@@ -12,8 +12,11 @@ use std::{
 
 use freewheel_model::Hash;
 
-use super::{Coordinator, sites::Sites};
-use crate::{ArchiveIndex, ArchivedJob, DatasetId, Deletions, JobRecord, Time, notice::Archive};
+use super::{Coordinator, cares::Cares, sites::Sites};
+use crate::{
+    ArchiveIndex, ArchivedJob, DatasetId, Deletions, JobRecord, ModelId, Time,
+    notice::{Archive, Rank},
+};
 
 /// So many jobs are filed at a time, which also bounds what one write moves.
 const AT_ONCE: usize = 8;
@@ -28,6 +31,9 @@ pub(super) struct Archiving {
     /// What the leads are told, and the indexes that it was drawn up from.
     pub list: Arc<Archive>,
     listed: Vec<ArchiveIndex>,
+    /// The committed index that the cares were drawn up from, and the rank that it gives each model's rows.
+    cared_for: ArchiveIndex,
+    pub ranks: BTreeMap<ModelId, Rank>,
     /// The latest in which it has looked for news.
     compared: Arc<Deletions>,
 }
@@ -80,7 +86,7 @@ impl Coordinator {
 
     /// Brings the leads' list up to date. `working` are the live numbers outside the archive.
     pub(super) fn list_archive(&mut self, working: &BTreeSet<u64>) {
-        let Archiving { list, listed, compared, .. } = &mut self.archiving;
+        let Archiving { list, listed, compared, cared_for, ranks, .. } = &mut self.archiving;
         let indexes = || self.ledger.possible_catalogs().map(|catalog| &catalog.archive);
         let mut datasets = list.datasets.clone();
         if !indexes().all(|index| listed.contains(index)) || !listed.iter().all(|it| indexes().any(|index| index == it))
@@ -93,17 +99,24 @@ impl Coordinator {
                 datasets = Arc::new(all);
             }
         }
+        let mut cares = list.cares.clone();
+        if *cared_for != self.ledger.agreed.archive {
+            let Cares { datasets, models } = Cares::of_archive(&self.ledger.agreed);
+            (cares, *ranks, *cared_for) = (Arc::new(datasets), models, self.ledger.agreed.archive.clone());
+        }
         let below = datasets.last_key_value().map_or(0, |(last, _)| last.0 + 1).max(self.first_number);
         let (spared, deleted) = (working.range(..below).copied().collect(), self.ledger.agreed.deletions.clone());
         let has_more_deleted = !Arc::ptr_eq(&deleted, compared) && deleted.beyond(compared, below).next().is_some();
         *compared = deleted.clone();
-        if has_more_deleted || (&datasets, &spared, self.ledger.term) != (&list.datasets, &list.spared, list.edition.0)
+        if has_more_deleted
+            || cares != list.cares
+            || (&datasets, &spared, self.ledger.term) != (&list.datasets, &list.spared, list.edition.0)
         {
             // A draft that is given up down here keeps its files until that is recorded.
             let numbering = &mut self.ledger.numbering;
             numbering.wants_a_write |= list.spared.difference(&spared).any(|&number| numbering.is_open(number));
             let edition = (self.ledger.term, list.edition.1 + 1);
-            *list = Arc::new(Archive { edition, below, datasets, spared, deleted });
+            *list = Arc::new(Archive { edition, below, datasets, cares, spared, deleted });
         }
     }
 }

@@ -9,8 +9,12 @@ use std::{
 
 use freewheel_model::{BlockId, Layout};
 
-use super::{Coordinator, sites::Sites};
-use crate::{DatasetId, JobId, Loss, ModelId, SiteView};
+use super::{
+    Coordinator,
+    sites::Sites,
+    survival::{Certified, Reckoning, results},
+};
+use crate::{DatasetId, Loss, SiteView};
 
 /// An absent site has blocks of every result. The oldest of those are left out once so many blocks have been named.
 const MOST_BLOCKS: usize = 1 << 18;
@@ -21,22 +25,29 @@ impl Coordinator {
         let away = |(&model, layout): (_, &std::sync::Arc<Layout>)| (model, blocks_away(layout, sites, enrolled_sites));
         let away = BTreeMap::from_iter(catalog.layouts.iter().map(away));
         let (mut losses, mut named) = (Vec::new(), 0);
-        let mut note = |model, job, datasets: &[DatasetId]| {
+        let mut reckoning = Reckoning::new(self, sites);
+        let mut note = |model, result: Option<&Certified>, datasets: &[DatasetId]| {
             let (layout, (away, is_forgotten)) = (&catalog.layouts[&model], &away[&model]);
             let mut blocks = BTreeSet::from_iter(sites.missing(layout, datasets));
             if named < MOST_BLOCKS || !blocks.is_empty() {
                 blocks.extend(away);
             }
-            if !blocks.is_empty() {
+            let may_be_elsewhere = !blocks.is_empty() && sites.0.len() > 1;
+            let is_elsewhere = match result {
+                _ if !may_be_elsewhere => Some(false),
+                Some(result) => reckoning.survival(result).map(|it| it.is_readable),
+                // Its blocks are on their way back, if they have a site to come back to.
+                None => (*is_forgotten || reckoning.has_all_of(model, datasets) == Some(false)).then_some(false),
+            };
+            if !blocks.is_empty() && is_elsewhere != Some(true) {
                 named += blocks.len();
-                let is_for_good = *is_forgotten || sites.has_lost(layout, datasets);
+                let is_for_good = is_elsewhere.is_some() && (*is_forgotten || sites.has_lost(layout, datasets));
+                let job = result.map(|result| result.job);
                 losses.push(Loss { model, job, blocks: blocks.into_iter().collect(), is_for_good });
             }
         };
         catalog.models.values().for_each(|it| note(it.id, None, &[it.rows.id, it.rhs.id]));
-        for (model, job, result) in Vec::from_iter(self.results()).into_iter().rev() {
-            note(model, Some(job), &[result]);
-        }
+        results(catalog).rev().for_each(|it| note(it.model, Some(&it), &[it.result]));
         losses.sort_by_key(|loss| loss.job);
         losses
     }
@@ -49,16 +60,9 @@ impl Coordinator {
             let models = catalog.models.values().flat_map(|it| [it.rows, it.rhs]);
             let needs = catalog.jobs.values().filter(|job| !job.state.has_ended()).flat_map(|job| job.datasets());
             let needs = needs.map(|(dataset, _)| dataset);
-            BTreeSet::from_iter(models.chain(needs).map(|it| it.id).chain(self.results().map(|(.., result)| result)))
+            BTreeSet::from_iter(models.chain(needs).map(|it| it.id).chain(results(catalog).map(|it| it.result)))
         });
         sites.views(|dataset| missed.contains(&dataset))
-    }
-
-    /// The oldest first.
-    fn results(&self) -> impl Iterator<Item = (ModelId, JobId, DatasetId)> {
-        let catalog = &self.ledger.agreed;
-        let archived = catalog.archive.jobs().filter_map(|it| Some((it.model, it.id, it.result?)));
-        archived.chain(catalog.jobs.values().filter_map(|it| Some((it.model, it.id, it.result?.id))))
     }
 }
 

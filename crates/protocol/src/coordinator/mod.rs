@@ -10,6 +10,7 @@ mod admission;
 mod anticipation;
 mod archiving;
 mod calling;
+mod cares;
 mod conclusion;
 mod drafts;
 mod expiry;
@@ -28,6 +29,7 @@ mod sequel;
 mod series;
 mod sites;
 mod snapshot;
+mod survival;
 mod timing;
 mod tombstones;
 mod tracks;
@@ -61,6 +63,9 @@ type ErrandKey = (WorkerId, Incarnation, RequestId);
 pub(crate) struct Coordinator {
     me: WorkerId,
     copies: usize,
+    copies_off_site: bool,
+    /// See [`Orders::sites`](crate::notice::Orders::sites). At first they are its predecessor's.
+    pub keeping_sites: Vec<String>,
     checkpoint_interval: Duration,
     recent_jobs: usize,
     one_job_at_a_time: bool,
@@ -92,6 +97,8 @@ impl Coordinator {
         Self {
             me: config.id,
             copies: config.copies,
+            copies_off_site: config.off_site_bytes_per_s > 0.0,
+            keeping_sites: Vec::new(),
             checkpoint_interval: config.checkpoint_interval,
             recent_jobs: config.recent_jobs,
             one_job_at_a_time: config.one_job_at_a_time,
@@ -131,6 +138,7 @@ impl Coordinator {
             return self.stand_by(now, directory, post);
         }
         let sites = Sites::survey(now, directory, post, self.copies, &mut self.sites_last_well);
+        self.keeping_sites = sites.keeping(&self.keeping_sites);
         // A backup whose roster lacks a machine would not have it waited for as a witness, so it must be out of date.
         if std::mem::replace(&mut self.machines, sites.machines()) < self.machines
             || self.has_just_grown(directory, post)

@@ -4,10 +4,10 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use freewheel_model::Layout;
 
-use super::{Coordinator, run::Run, sites::Sites};
+use super::{Coordinator, cares::Cares, run::Run, sites::Sites};
 use crate::{
     Catalog, DatasetId, JobState, ModelId, Priority, Time,
-    notice::{Aim, DatasetOrder, Guessing, Live, ModelOrder, Notice, Orders, Recipe, RunOrder, TrackOrder, Work},
+    notice::{Aim, Care, DatasetOrder, Guessing, Live, ModelOrder, Notice, Orders, Recipe, RunOrder, TrackOrder, Work},
     post::Post,
 };
 
@@ -33,6 +33,9 @@ impl Coordinator {
             filing: self.archiving.filing.clone(),
             doubted: self.ledger.numbering.doubts().iter().map(|doubt| doubt.version).collect(),
             archive_edition: archive.edition,
+            cares: self.cares(),
+            sites: sites.keeping(&self.keeping_sites),
+            copies_off_site: self.copies_off_site,
             tracks: self
                 .tracks
                 .iter()
@@ -60,6 +63,10 @@ impl Coordinator {
             post.tell(lead, Notice::Archive(archive.clone()));
             post.tell(lead, Notice::Orders(if lead == self.me { &own_orders } else { &orders }.clone()));
         }
+    }
+
+    pub(super) fn cares(&self) -> BTreeMap<DatasetId, Care> {
+        Cares::of_working_set(&self.ledger.agreed, &self.archiving.ranks).datasets
     }
 
     fn track_order(&self, latest: RunOrder, sites: &Sites) -> TrackOrder {

@@ -68,6 +68,7 @@ impl Coordinator {
                     | Request::Witness(_)
                     | Request::Cluster
                     | Request::Losses { .. }
+                    | Request::Safety(_)
                     | Request::BeginUpload { .. }
                     | Request::Anticipate { .. }
                     | Request::Withdraw(_)
@@ -96,8 +97,10 @@ impl Coordinator {
     pub(super) fn answer_monitors(&mut self, now: Time, sites: &Sites) -> Vec<Errand> {
         let errands = std::mem::take(&mut self.waiting).into_values().map(|waiting| waiting.errand);
         let answer = |errand: Errand| {
-            let request =
-                errand.request.as_ref().filter(|it| matches!(it, Request::Cluster | Request::Losses { .. }))?;
+            let request = errand
+                .request
+                .as_ref()
+                .filter(|it| matches!(it, Request::Cluster | Request::Losses { .. } | Request::Safety(_)))?;
             let reply = self.evaluate(now, request, sites).transpose()?;
             Some(errand.answered(reply))
         };
@@ -157,7 +160,10 @@ impl Coordinator {
             Request::Losses { enrolled_sites } => {
                 Ok(Some(Reply::Losses(self.losses(sites, enrolled_sites.as_deref()))))
             }
-            Request::Workers { .. } | Request::Locate { .. } => unreachable!("leads answer these"),
+            Request::Safety(job) => Ok(Some(Reply::Safety(self.safety(sites, *job)))),
+            Request::Workers { .. } | Request::Locate { .. } | Request::Copies { .. } => {
+                unreachable!("leads answer these")
+            }
         }
     }
 }

@@ -8,7 +8,7 @@ use crate::{
     Culprit, DatasetId, JobId, Manifest, Refusal, RunId, SiteView, SnapshotNumber, Time, WorkerId,
     defect::Defects,
     name_blocks,
-    notice::{Progress, RunOrder, SiteState, Storage, Tallied, Witnessing},
+    notice::{Covers, Progress, RunOrder, SiteState, Storage, Tallied, Witnessing},
     post::Post,
     worker::Directory,
 };
@@ -35,6 +35,7 @@ pub(super) struct Site {
     pub state: Option<Arc<SiteState>>,
     pub reachable: bool,
     pub is_absent: bool,
+    pub covers: Option<Arc<Covers>>,
     /// Why, if it is.
     stuck: Option<String>,
     pub round_trip: Duration,
@@ -71,11 +72,13 @@ impl Sites {
             }
             let (is_absent, stuck) =
                 (now >= last.heard_at + ABSENCE, trouble.filter(|_| now >= last.stored_at + LASTING_TROUBLE));
+            let covers = heard.and_then(|heard| heard.covers.clone()).filter(|covers| covers.term == lead.term);
             let is_about_to_report = now < last.heard_at + REPORTING && !post.is_silent(now, lead.worker, 1);
             let report = heard.and_then(|heard| heard.site_witnessed.as_ref());
             let witnessed = (reachable || is_about_to_report).then(|| report.map(|it| it.synced).unwrap_or_default());
             let (lead, replicated) = (lead.worker, report.and_then(|it| it.replicated));
-            let site = Site { lead, state, reachable, is_absent, stuck, round_trip, progress, witnessed, replicated };
+            let site =
+                Site { lead, state, reachable, is_absent, covers, stuck, round_trip, progress, witnessed, replicated };
             (name.clone(), site)
         });
         Self(sites.collect())
@@ -111,6 +114,14 @@ impl Sites {
 
     pub fn machines(&self) -> u32 {
         self.0.values().flat_map(|site| &site.state).map(|state| state.machines).sum()
+    }
+
+    /// Those that keep results, given those that did `before`, if that is known. One that has been absent stays out until
+    /// it is heard again, although each new coordinator begins the count of its silence afresh.
+    pub fn keeping(&self, before: &[String]) -> Vec<String> {
+        let did = |name| before.is_empty() || before.contains(name);
+        let sites = self.0.iter().filter(|(name, site)| site.reachable || !site.is_absent && did(name));
+        sites.map(|(name, _)| name.clone()).collect()
     }
 
     pub fn is_absent(&self, site: &str) -> bool {

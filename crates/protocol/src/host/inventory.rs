@@ -36,7 +36,8 @@ impl Host {
         let is_archived =
             name.dataset.0 < self.briefing.live.archived_below && self.briefing.live.omits(name.dataset.0);
         let review = &self.briefing.review;
-        let is_expected = will_be_held && (review.kept.contains(&name.dataset.0) || review.is_unclaimed(name.dataset));
+        let is_in_view = review.kept.contains(&name.dataset.0) || review.tended.contains(&name.dataset.0);
+        let is_expected = will_be_held && (is_in_view || review.is_unclaimed(name.dataset));
         self.holdings.arrivals += u64::from(is_news && will_be_held);
         // Any loss counts, since the blob may be on its way into the archive.
         self.holdings.surprises += u64::from(is_news && (is_archived || !will_be_held) && !is_expected);

@@ -26,6 +26,7 @@ mod scrub;
 mod sequel;
 mod shedding;
 mod shelf;
+mod spares;
 mod stake;
 mod task;
 mod threads;
@@ -58,6 +59,7 @@ use crate::{
 
 pub(crate) struct Host {
     machine: String,
+    rack: String,
     /// As on the roster, once it has registered.
     pub joining: Option<Joining>,
     api: String,
@@ -77,6 +79,7 @@ pub(crate) struct Host {
     shelf: Shelf,
     holdings: Holdings,
     scrub: Scrub,
+    dock: spares::Dock,
     /// What came of each recipe, and when.
     made: BTreeMap<(DatasetId, BlockId), (Option<BlobName>, Time)>,
     commissioned: BTreeSet<DatasetId>,
@@ -111,6 +114,7 @@ impl Host {
     pub fn new(config: &Config, holdings: Vec<BlobName>, lineage: Lineage) -> Self {
         Self {
             machine: config.machine.clone(),
+            rack: config.rack.clone(),
             joining: None,
             api: config.api.clone(),
             folder_replaced_at: config.folder.replaced_at,
@@ -126,6 +130,7 @@ impl Host {
             shelf: Shelf::new(holdings, lineage, config.remembers_since),
             holdings: Holdings::default(),
             scrub: Scrub::new(config.scrub_interval),
+            dock: Default::default(),
             made: BTreeMap::new(),
             commissioned: BTreeSet::new(),
             unsaved: Vec::new(),
@@ -249,6 +254,7 @@ impl Host {
             self.troupes.values_mut().for_each(|troupe| troupe.age(now));
             self.age_lessons(now);
             self.commission(out);
+            self.tend_spares(now, out);
             self.tend_storage(now, out);
             if has_changed {
                 self.take_inventory();

@@ -18,6 +18,7 @@ impl Host {
         post.tell(lead.worker, Notice::Profile(Arc::new(self.profile(now, lead, post))));
         post.tell(lead.worker, Notice::Tallied(self.troupes.values().filter_map(Troupe::tallied).collect()));
         post.tell(lead.worker, Notice::Witnessed(self.shelf.witness()));
+        post.tell(lead.worker, Notice::Recalled(self.dock.recalled.clone()));
         if beat {
             post.tell(lead.worker, Notice::Pulse(self.pulse(now)));
         }
@@ -27,6 +28,7 @@ impl Host {
         Profile {
             term: lead.term,
             machine: self.machine.clone(),
+            rack: self.rack.clone(),
             joining: self.joining,
             api: self.api.clone(),
             speed: self.speed,

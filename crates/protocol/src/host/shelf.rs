@@ -213,6 +213,13 @@ impl Shelf {
         }
     }
 
+    /// Deletes a spare.
+    pub fn give_up(&mut self, name: BlobName, out: &mut Outputs) {
+        if self.on_disk.remove(&name) {
+            out.push(Output::Delete(name));
+        }
+    }
+
     /// A list from earlier in this disk's history is old news, and one from another history is no licence at all.
     /// Returns whether the archive must be reviewed again, for what could not be collected the last time.
     pub fn discard_dead(&mut self, live: &Live, review: &Review, out: &mut Outputs) -> bool {

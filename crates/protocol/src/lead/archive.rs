@@ -42,7 +42,9 @@ impl Lead {
             let (is_leaving, is_keeper) = (member.profile.draining, self.members.keeper_profile(id).is_some());
             Some((id, Standing { incarnation, surprises, is_leaving, is_keeper }))
         });
-        self.curator.handle_roll(now, roll.collect::<Roll>());
+        if let Some(has_lost_none) = self.curator.handle_roll(now, roll.collect::<Roll>()) {
+            self.spares.handle_turnover(now, has_lost_none);
+        }
         let blocks_of = |model| self.placements.get(&model).map_or(0, Placement::blocks);
         let is_at_ease = |member: &Member| !member.profile.draining && member.profile.trouble.is_none();
         let spares_jobs = orders.works().any(|work| work.running) && self.members.alive.values().all(is_at_ease);
@@ -107,7 +109,7 @@ impl Lead {
     }
 
     /// Whether the census of this dataset is complete.
-    fn have_all_told_of(&self, dataset: DatasetId, post: &Post) -> bool {
+    pub(super) fn have_all_told_of(&self, dataset: DatasetId, post: &Post) -> bool {
         self.members.alive.keys().all(|&id| post.holdings_of(id).is_some_and(|it| it.scope.covers(dataset)))
     }
 

@@ -36,6 +36,15 @@ impl Census {
         Self { copies, made: members.alive.keys().filter_map(made).collect() }
     }
 
+    pub fn leave_out(&mut self, is_to_go: impl Fn(&(BlobName, WorkerId)) -> bool) {
+        self.copies.retain(|copy| !is_to_go(copy));
+    }
+
+    pub fn of(&self, dataset: DatasetId) -> &[(BlobName, WorkerId)] {
+        let later = &self.copies[self.copies.partition_point(|(name, _)| name.dataset < dataset)..];
+        &later[..later.partition_point(|(name, _)| name.dataset == dataset)]
+    }
+
     pub fn len(&self) -> usize {
         self.copies.len()
     }

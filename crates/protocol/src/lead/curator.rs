@@ -68,6 +68,7 @@ pub(super) struct Curator {
     headway: (u32, Time),
     roll: Option<Roll>,
     wanted_until: BTreeMap<u64, Time>,
+    tended: BTreeSet<DatasetId>,
     /// The datasets in view of which the latest census is complete.
     seen: BTreeSet<DatasetId>,
     /// With the time to look again.
@@ -120,8 +121,9 @@ impl Curator {
         }
     }
 
-    pub fn handle_roll(&mut self, now: Time, roll: Roll) {
-        let Some(before) = self.roll.replace(roll.clone()).filter(|before| *before != roll) else { return };
+    /// If anything has changed, returns whether every copy is still there.
+    pub fn handle_roll(&mut self, now: Time, roll: Roll) -> Option<bool> {
+        let before = self.roll.replace(roll.clone()).filter(|before| *before != roll)?;
         self.due.extend(self.archive.datasets.keys().map(|dataset| dataset.0));
         self.sweep_from(0);
         // One that only arrives takes nothing away, though it may bring the last copy of something.
@@ -133,6 +135,7 @@ impl Curator {
         if now >= self.resumes_at + GRACE {
             self.resumes_at = now + GRACE;
         }
+        Some(has_lost_none)
     }
 
     /// A dataset that has left the orders is remembered until the list has come that may have it.
@@ -156,6 +159,12 @@ impl Curator {
         has_room && self.wanted_until.insert(dataset.0, now + READING).is_none()
     }
 
+    /// Keeps these datasets in view for the sake of their spares. Returns whether any is new.
+    pub fn tend(&mut self, datasets: BTreeSet<DatasetId>) -> bool {
+        let before = std::mem::replace(&mut self.tended, datasets);
+        !self.tended.is_subset(&before)
+    }
+
     /// Opens the next window if there is none, with about `budget` blocks in it. One that is only routine may be
     /// put off if it `spares_jobs`.
     pub fn aim(&mut self, now: Time, spares_jobs: bool, budget: usize, blocks_of: impl Fn(ModelId) -> usize) {
@@ -164,6 +173,7 @@ impl Curator {
         let retries = self.flaws.iter().filter(|(_, (_, retry_at))| now >= *retry_at).map(|(dataset, _)| dataset.0);
         self.due.extend(retries.filter(|number| !self.review.window.contains(number)));
         let mut review = Review { wanted: self.wanted_until.keys().copied().collect(), ..Review::clone(&self.review) };
+        review.tended = self.tended.iter().filter(|it| self.archive.datasets.contains_key(it)).map(|it| it.0).collect();
         let is_dead = |&number: &u64| !self.archive.datasets.contains_key(&DatasetId(number));
         self.dead_since = self.due.iter().any(is_dead).then(|| self.dead_since.unwrap_or(now));
         let can_wait = spares_jobs
@@ -197,7 +207,10 @@ impl Curator {
 
     /// The archived datasets that the workers are asked about.
     pub fn in_view(&self) -> Vec<(DatasetId, ModelId)> {
-        let numbers = self.review.kept.union(&self.review.wanted).map(|&number| DatasetId(number));
+        let Review { kept, wanted, tended, .. } = &*self.review;
+        let numbers = BTreeSet::from_iter([kept, wanted, tended].into_iter().flatten())
+            .into_iter()
+            .map(|&number| DatasetId(number));
         numbers.filter_map(|dataset| Some((dataset, *self.archive.datasets.get(&dataset)?))).collect()
     }
 
@@ -227,7 +240,8 @@ impl Curator {
             self.unswept.retain(|number| !self.review.window.contains(number) || self.due.contains(number));
             // Its copies may only have been queued behind others.
             self.due.extend(self.flaws.range(window).filter(|_| repairs > 0).map(|(dataset, _)| dataset.0));
-            self.review = Arc::new(Review { wanted: self.review.wanted.clone(), ..Review::default() });
+            let (wanted, tended) = (self.review.wanted.clone(), self.review.tended.clone());
+            self.review = Arc::new(Review { wanted, tended, ..Review::default() });
         }
         is_done
     }

@@ -28,6 +28,7 @@ mod relief;
 mod repair;
 mod replicas;
 mod room;
+mod spares;
 mod summary;
 mod views;
 mod watch;
@@ -59,6 +60,7 @@ pub(crate) use quarantine::Ailment;
 use quarantine::Quarantine;
 use release::Handover;
 use relief::Relief;
+use spares::Spares;
 use way_out::WayOut;
 pub(crate) use witnesses::have_all_witnessed;
 
@@ -116,6 +118,7 @@ pub(crate) struct Lead {
     unwitnessed: Option<(u64, Time)>,
     losses: Losses,
     curator: Curator,
+    spares: Spares,
     /// When it first saw the horizon that its receipts answer, and whether one is withheld until a holder has answered.
     roll_called_at: Time,
     awaits_roll_call: bool,
@@ -169,6 +172,7 @@ impl Lead {
             unwitnessed: None,
             losses: Losses::default(),
             curator: Curator::default(),
+            spares: Spares::new(config),
             roll_called_at: now,
             awaits_roll_call: false,
             leaving: BTreeMap::new(),
@@ -211,6 +215,7 @@ impl Lead {
         let needs_review = self.storage.short_of_copies > 0
             || !self.requests.is_empty()
             || self.curator.needs_attention()
+            || self.spares.needs_attention(now)
             || !self.leaving.is_empty();
         let review = if self.arrivals.is_empty() { REVIEW } else { REVIEW / HASTE };
         self.plan_is_stale |= news || (needs_review && now >= self.next_plan + review);

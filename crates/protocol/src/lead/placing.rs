@@ -125,7 +125,14 @@ pub(super) fn candidates<'a>(members: &'a Members, lead: WorkerId) -> Vec<Candid
     let candidate = |(id, profile): (WorkerId, &'a Profile)| {
         let threads = f64::from(profile.threads.get());
         let speed = profile.speed * if id == lead { (threads - 1.0) * unhindered + spare } else { threads };
-        Candidate { id, machine: &profile.machine, speed, threads, can_store: profile.trouble.is_none() }
+        Candidate {
+            id,
+            machine: &profile.machine,
+            rack: &profile.rack,
+            speed,
+            threads,
+            can_store: profile.trouble.is_none(),
+        }
     };
     members.fit().map(candidate).collect()
 }

@@ -16,6 +16,7 @@ impl Lead {
         self.look_at_archive(now, &orders, directory, post);
         let review = self.curator.review.clone();
         self.census = Census::take(&self.members, &Scope::new(&orders.live, &review), post);
+        self.census.leave_out(|copy| self.spares.is_giving_way(copy));
         self.place(&orders, post);
 
         let mut plan = Plan::new(now, std::mem::take(&mut self.requests));
@@ -32,6 +33,7 @@ impl Lead {
         self.note_leavers(now);
         self.handover = self.hand_over_working_set(&orders, post, &mut plan);
         self.tend_archive(now, &orders, post, &mut plan);
+        self.tend_spares(now, &orders, directory, post, &mut plan);
         self.requests = std::mem::take(&mut plan.requests);
 
         self.room = self.site_room();
@@ -50,8 +52,16 @@ impl Lead {
             let (incarnation, live) = (member.incarnation, orders.live.clone());
             post.tell(worker, Notice::Routes(routes.clone()));
             let (term, review) = (self.term, review.clone());
-            let briefing =
-                Briefing { term, incarnation, live, review, released, recipes: orders.recipes.clone(), ..own };
+            let briefing = Briefing {
+                term,
+                incarnation,
+                live,
+                review,
+                released,
+                recipes: orders.recipes.clone(),
+                sites: orders.sites.clone(),
+                ..own
+            };
             post.tell(worker, Notice::Briefing(Arc::new(briefing)));
         }
     }

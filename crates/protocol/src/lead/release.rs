@@ -24,8 +24,6 @@ use crate::{BlobName, Dataset, DatasetId, ModelId, Time, WorkerId, notice::Order
 #[derive(Clone, Default, PartialEq)]
 pub(super) struct Handover {
     pub kept: BTreeSet<WorkerId>,
-    /// Those of them that have blocks which are not this site's, and which it would never repair.
-    pub strangers: BTreeSet<WorkerId>,
     /// Those whose former folders may have a block of which no copy is to be seen.
     pub without_their_disks: BTreeSet<WorkerId>,
 }
@@ -74,13 +72,8 @@ impl Lead {
                 }
             }
             for name in names {
-                let place = placement.and_then(|it| it.units.get(&name.block.into())).copied();
-                let is_placeless = name.block == Dataset::MANIFEST || model.is_none();
-                let Some(place) = place.or(is_placeless.then(Default::default)) else {
-                    handover.kept.insert(leaver);
-                    handover.strangers.insert(leaver);
-                    continue;
-                };
+                // A manifest has no place, and nor has another site's block.
+                let place = placement.and_then(|it| it.units.get(&name.block.into())).copied().unwrap_or_default();
                 let others = self.census.holders(name).filter(is_elsewhere);
                 // A worker that died just before may not be suspected yet.
                 let present = others.clone().filter(|&holder| post.has_answered_since(holder, since));
@@ -137,20 +130,10 @@ impl Lead {
 
     /// Why a drain will never end by itself.
     pub(super) fn obstacle_to_leaving(&self, worker: WorkerId) -> Option<String> {
-        if self.handovers().any(|handover| handover.without_their_disks.contains(&worker)) {
-            return Some(
-                "it cannot be drained, since it had another data folder before, which may have blocks that are now missing; \
-                 mount that disk, or delete or load again what is lost"
-                    .into(),
-            );
-        }
-        let has_strange_blocks = self.handovers().any(|handover| handover.strangers.contains(&worker));
-        has_strange_blocks.then(|| {
-            format!(
-                "it cannot be drained, since it holds blocks that are not site {}'s; start it at the site where it got \
-                 them, or delete their model",
-                self.site
-            )
+        self.handovers().any(|handover| handover.without_their_disks.contains(&worker)).then(|| {
+            "it cannot be drained, since it had another data folder before, which may have blocks that are now missing; \
+             mount that disk, or delete or load again what is lost"
+                .into()
         })
     }
 

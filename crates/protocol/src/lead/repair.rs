@@ -1,6 +1,6 @@
 //! Keeping every blob on enough machines, and giving receipts for those that are.
 //!
-//! Spare copies are never removed: two leads that disagreed could each remove a different one.
+//! Any further copies are [spares](super::spares).
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -158,8 +158,13 @@ impl Lead {
         };
         let (before, after) = brisk.split_at(name.block.index().checked_rem(brisk.len()).unwrap_or(0));
         let bystanders = after.iter().chain(before).chain(others).copied();
-        let takers =
+        let mut takers =
             Vec::from_iter(place.home.into_iter().chain(place.mirror).chain(bystanders).filter(suits).take(TAKERS));
+        let rack_of = |id| self.members.keeper_profile(id).map(|profile| &profile.rack);
+        // Where the mirror shares its home's rack, the other racks are too small to wait for.
+        if place.home.and_then(rack_of) != place.mirror.and_then(rack_of) || place.home.is_none() {
+            takers.sort_by_key(|&taker| self.census.holders(name).any(|holder| rack_of(holder) == rack_of(taker)));
+        }
         // A copy on a leaver's own machine does nothing to release it.
         let leavers = self.census.holders(name).filter(|holder| self.leaving.contains_key(holder));
         let is_elsewhere =

@@ -1,9 +1,13 @@
 //! What a lead tells clients about its site.
 
+use std::collections::BTreeSet;
+
+use freewheel_model::{BlockId, Hash};
+
 use super::Lead;
 use crate::{
-    Dataset, DatasetId, Lesson, LinkView, Location, Teacher, Time, WorkerView, name_bytes, notice::Orders, post::Post,
-    worker::Directory,
+    Contact, Dataset, DatasetId, Lesson, LinkView, Location, ModelId, Teacher, Time, WorkerView, name_bytes,
+    notice::Orders, post::Post, worker::Directory,
 };
 
 const UNREADABLE: &str =
@@ -53,17 +57,39 @@ impl Lead {
         self.planned.as_deref().is_some_and(omits) && !archive.datasets.contains_key(&dataset)
     }
 
+    /// Every block of a dataset, whichever site's it is, with the copies that are here. Then any other blobs that are.
+    pub fn copies_of(&mut self, now: Time, dataset: DatasetId, post: &Post) -> Option<Vec<Location>> {
+        let layout = post.library.layouts.get(&self.bring_into_view(now, dataset)?)?;
+        let held = self.census.of(dataset).iter().map(|(name, _)| name.block);
+        let location = |block| {
+            let copies = self.contacts(dataset, block);
+            Location { block, home: None, mirror: None, copies, is_lost: false, is_stuck: false }
+        };
+        Some(BTreeSet::from_iter(layout.block_ids().chain(held)).into_iter().map(location).collect())
+    }
+
+    /// Returns its model, once it has planned for this dataset.
+    fn bring_into_view(&mut self, now: Time, dataset: DatasetId) -> Option<ModelId> {
+        if let Some(order) = self.planned.as_ref()?.datasets.get(&dataset) {
+            return Some(order.model);
+        }
+        let model = *self.curator.archive.datasets.get(&dataset)?;
+        self.plan_is_stale |= self.curator.want(now, dataset);
+        self.curator.has_seen(dataset).then_some(model)
+    }
+
+    /// Those who are set aside come last. They must be named, since the others may be the next to fall sick.
+    fn contacts(&self, dataset: DatasetId, block: BlockId) -> Vec<(Hash, Contact)> {
+        let mut copies = self.census.versions(dataset, block).to_vec();
+        copies.sort_by_key(|(_, holder)| self.members.aside.contains_key(holder));
+        copies.into_iter().filter_map(|(name, holder)| Some((name.hash, self.members.contact(holder)?))).collect()
+    }
+
     /// `None` until it has planned for this dataset. An archived one is first brought into view, and has its manifest
     /// as a last block.
     pub fn locate(&mut self, now: Time, dataset: DatasetId, post: &Post) -> Option<Vec<Location>> {
         let working = self.planned.as_ref()?.datasets.get(&dataset).map(|order| order.model);
-        let model = working.or(self.curator.archive.datasets.get(&dataset).copied())?;
-        if working.is_none() {
-            self.plan_is_stale |= self.curator.want(now, dataset);
-            if !self.curator.has_seen(dataset) {
-                return None;
-            }
-        }
+        let model = self.bring_into_view(now, dataset)?;
         let is_lost = |block| match working {
             Some(_) => self.storage.lost.contains(&(dataset, block)),
             None => self.is_lost((dataset, block, None), post),
@@ -72,14 +98,8 @@ impl Lead {
         let is_filed = working.is_none() || !self.census.versions(dataset, Dataset::MANIFEST).is_empty();
         let manifest = is_filed.then(|| (Dataset::MANIFEST, Default::default()));
         let locations = blocks.chain(manifest).map(|(block, place)| {
-            // Those who are set aside come last. They must be named, since the others may be the next to fall sick.
-            let mut copies = self.census.versions(dataset, block).to_vec();
-            copies.sort_by_key(|(_, holder)| self.members.aside.contains_key(holder));
-            let is_stuck = self.members.are_all_on_sick_disks(copies.iter().map(|&(_, holder)| holder));
-            let copies = copies
-                .into_iter()
-                .filter_map(|(name, holder)| Some((name.hash, self.members.contact(holder)?)))
-                .collect();
+            let copies = self.contacts(dataset, block);
+            let is_stuck = self.members.are_all_on_sick_disks(copies.iter().map(|(_, holder)| holder.worker));
             // A worker that its peers cannot all reach may be out of a client's reach too.
             let has_detours = |worker| self.members.usable_profile(worker).is_some_and(|it| !it.detours.is_empty());
             let goes_round = place.home.is_some_and(has_detours) && place.mirror.is_some_and(|it| !has_detours(it));

@@ -17,6 +17,8 @@ pub(crate) struct Archive {
     pub edition: (Term, u64),
     pub below: u64,
     pub datasets: Arc<BTreeMap<DatasetId, ModelId>>,
+    /// The spares that those of certified jobs are to have.
+    pub cares: Arc<BTreeMap<DatasetId, super::Care>>,
     /// The live numbers that are not of archived jobs, such as those of old models.
     pub spared: BTreeSet<u64>,
     pub deleted: Arc<Deletions>,
@@ -34,6 +36,8 @@ pub(crate) struct Review {
     pub deleted: Vec<Range<u64>>,
     /// Datasets that clients are reading.
     pub wanted: BTreeSet<u64>,
+    /// Live datasets whose spares are being seen to.
+    pub tended: BTreeSet<u64>,
 }
 
 impl Review {
@@ -58,7 +62,8 @@ pub(crate) struct Scope {
 
 impl Scope {
     pub fn new(live: &super::Live, review: &Review) -> Self {
-        let also = live.numbers.range(..live.archived_below).chain(&review.wanted).copied().collect();
+        let also =
+            live.numbers.range(..live.archived_below).chain(&review.wanted).chain(&review.tended).copied().collect();
         Self { review: review.opened_at, from: live.archived_below, window: review.window.clone(), also }
     }
 

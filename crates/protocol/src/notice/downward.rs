@@ -12,10 +12,10 @@ use freewheel_model::{BlockId, Gallery, Hash};
 pub(crate) use freewheel_strategy::Subject;
 use serde::{Deserialize, Serialize};
 
-use super::Review;
+use super::{Care, Review};
 use crate::{
     BlobName, Culprit, Dataset, DatasetId, Incarnation, JobId, Lineage, Manifest, ModelId, Priority, RunId, SetupId,
-    SnapshotNumber, Term, TrackId, WorkerId, lead::Ailment,
+    Shipment, SnapshotNumber, Term, Time, TrackId, WorkerId, lead::Ailment,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,6 +33,11 @@ pub(crate) struct Orders {
     /// The version of each [`Doubt`](crate::Doubt).
     pub doubted: Vec<u64>,
     pub tracks: BTreeMap<TrackId, TrackOrder>,
+    /// The spares that datasets of the working set are to have.
+    pub cares: BTreeMap<DatasetId, Care>,
+    /// The sites that [keep](crate::keepers) results: all but those that have gone absent.
+    pub sites: Vec<String>,
+    pub copies_off_site: bool,
 }
 
 impl Orders {
@@ -276,6 +281,13 @@ pub(crate) struct Briefing {
     pub copies: Vec<(BlobName, WorkerId)>,
     /// Manifests to store as blobs.
     pub filings: Vec<(DatasetId, Manifest)>,
+    /// See [`Orders::sites`]. Any worker may be the next to coordinate.
+    pub sites: Vec<String>,
+    pub shipments: Vec<Shipment>,
+    /// Filed manifests to read, and tell the lead.
+    pub recalls: Vec<BlobName>,
+    /// Spares to delete for room, each unless the worker's clock has passed this time.
+    pub surplus: Vec<(BlobName, Time)>,
     pub review: Arc<Review>,
     /// It is draining, and nothing depends on it any more, as of its holdings with so many `arrivals`. A copy that was on its way
     /// may have come since, and become the last.

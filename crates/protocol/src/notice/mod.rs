@@ -11,6 +11,7 @@
 
 mod archive;
 mod downward;
+mod spares;
 mod upward;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -19,9 +20,10 @@ pub(crate) use archive::*;
 pub(crate) use downward::*;
 use freewheel_model::Layout;
 use serde::{Deserialize, Serialize};
+pub(crate) use spares::*;
 pub(crate) use upward::*;
 
-use crate::{DatasetId, Delta, Deltas, Manifest, ModelId, Term, TrackId, worker::Directory};
+use crate::{BlobName, DatasetId, Delta, Deltas, Manifest, ModelId, Term, TrackId, worker::Directory};
 
 macro_rules! notices {
     ($($variant:ident $field:ident: $content:ty,)*) => {
@@ -89,6 +91,9 @@ notices! {
     Replicated replicated: Replicated,
     SiteWitnessed site_witnessed: SiteWitnessed,
     SiteSynced site_synced: SiteSynced,
+    Recalled recalled: BTreeMap<BlobName, Manifest>,
+    Trade trade: Arc<Trade>,
+    Covers covers: Arc<Covers>,
     SiteState site_state: Arc<SiteState>,
     SitePulse site_pulse: Arc<[Progress]>,
 }

@@ -25,6 +25,7 @@ pub(crate) struct Profile {
     /// The term of the lead that it follows.
     pub term: Term,
     pub machine: String,
+    pub rack: String,
     pub joining: Option<Joining>,
     pub api: String,
     /// Of each of its threads.

@@ -84,7 +84,14 @@ impl Message {
 impl Slot {
     pub fn class(self) -> Class {
         match self {
-            Self::Notice(Topic::Layout(_) | Topic::Manifest(..) | Topic::Archive | Topic::Delta(_)) => Class::Setup,
+            Self::Notice(
+                Topic::Layout(_)
+                | Topic::Manifest(..)
+                | Topic::Archive
+                | Topic::Delta(_)
+                | Topic::Covers
+                | Topic::Recalled,
+            ) => Class::Setup,
             Self::Notice(_) | Self::Errand(..) => Class::Control,
             Self::Letter { lane: Lane::Border, .. } => Class::Snapshot,
             Self::Letter { lane: Lane::Update(channel), to, .. } => match channel {

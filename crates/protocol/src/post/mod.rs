@@ -198,7 +198,13 @@ impl Post {
         self.news.notices |= !matches!(topic, Topic::Pulse | Topic::SitePulse);
         self.news.plans |= matches!(
             topic,
-            Topic::Orders | Topic::Profile | Topic::Holdings | Topic::Archive | Topic::Layout(_) | Topic::Manifest(..)
+            Topic::Orders
+                | Topic::Trade
+                | Topic::Profile
+                | Topic::Holdings
+                | Topic::Archive
+                | Topic::Layout(_)
+                | Topic::Manifest(..)
         );
         notice.file(&mut self.peers.entry(from).or_default().heard, &mut self.library);
     }
@@ -297,6 +303,11 @@ impl Post {
     /// The longest that the latest snapshot kept a slow link busy.
     pub fn snapshot_link_s(&self) -> f64 {
         self.peers.values().filter(|peer| peer.link.far).map(|peer| peer.link.snapshot_s()).fold(0.0, f64::max)
+    }
+
+    /// By how much the latest round trip to a peer exceeded the least.
+    pub fn queueing(&self, id: WorkerId) -> Time {
+        self.peers.get(&id).map(|peer| peer.link.queueing()).unwrap_or_default()
     }
 
     pub fn round_trip(&self, id: WorkerId) -> Time {

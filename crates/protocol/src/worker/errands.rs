@@ -72,7 +72,9 @@ impl Running {
             None if errand.site == self.config.site => Some(errand.asker),
             None => lead_of(&errand.site),
             Some(_) if self.lead.is_none() => lead_of(&self.config.site),
-            Some(Request::Workers { site } | Request::Locate { site, .. }) => lead_of(site),
+            Some(Request::Workers { site } | Request::Locate { site, .. } | Request::Copies { site, .. }) => {
+                lead_of(site)
+            }
             Some(_) => self.directory.coordinator.map(|coordinator| coordinator.worker),
         }
     }
@@ -81,15 +83,24 @@ impl Running {
         let reply = match (&errand.request, &mut self.lead, &mut self.coordinator) {
             (None, ..) => return self.deliver(errand),
             // That site's seat still names an earlier worker at this address.
-            (Some(Request::Workers { site } | Request::Locate { site, .. }), ..) if *site != self.config.site => None,
+            (Some(Request::Workers { site } | Request::Locate { site, .. } | Request::Copies { site, .. }), ..)
+                if *site != self.config.site =>
+            {
+                None
+            }
             (Some(Request::Workers { .. }), Some(lead), _) => {
                 Some(Reply::Workers(lead.workers(now, &self.post), lead.links(now, &self.directory, &self.post)))
             }
-            (Some(Request::Locate { dataset, .. }), Some(lead), _) if lead.knows_as_deleted(*dataset) => {
+            (Some(Request::Locate { dataset, .. } | Request::Copies { dataset, .. }), Some(lead), _)
+                if lead.knows_as_deleted(*dataset) =>
+            {
                 return self.pass_on(now, errand.answered(Err(Refusal::Deleted)));
             }
             (Some(Request::Locate { dataset, .. }), Some(lead), _) => {
                 lead.locate(now, *dataset, &self.post).map(Reply::Locations)
+            }
+            (Some(Request::Copies { dataset, .. }), Some(lead), _) => {
+                lead.copies_of(now, *dataset, &self.post).map(Reply::Locations)
             }
             (Some(_), Some(_), Some(coordinator)) => return coordinator.receive(now, errand),
             _ => None,

@@ -207,7 +207,8 @@ impl Running {
                 }
                 Some((term, Ok(catalog))) => {
                     tracing::info!(%term, "coordinating");
-                    self.coordinator = Some(Coordinator::new(now, &self.config, term, catalog));
+                    let coordinator = self.coordinator.insert(Coordinator::new(now, &self.config, term, catalog));
+                    coordinator.keeping_sites = self.host.keeping_sites();
                 }
                 Some((_, Err(entry))) => self.out.push(Output::StoreUnreadable(entry)),
                 None => {}

@@ -11,6 +11,7 @@ mod replicas;
 mod residual;
 mod series;
 mod setbacks;
+mod spares;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -96,6 +97,8 @@ pub(crate) struct Auditor {
     pub strays: BTreeSet<BlobName>,
     /// The checkpoints that the jobs in a restored store have, and may replace as they go on.
     pub replaceable: BTreeSet<DatasetId>,
+    /// The workers that have been told that their disks are nearly full.
+    pub short_disks: BTreeSet<crate::Node>,
     repairs: Option<repairs::Repairs>,
     versions: BTreeMap<u64, replicas::Version>,
     committed_at: Duration,
@@ -163,10 +166,11 @@ impl Auditor {
                 Ok(())
             }
             Sighting::Deleted(_, name) if self.replaceable.contains(&name.dataset) => Ok(()),
-            Sighting::Deleted(node, name) => {
-                require!(Durable, !self.needed().contains(&name.dataset), "{node} deleted {name:?}, which is needed");
-                Ok(())
+            Sighting::Deleted(node, name) if self.needed().contains(&name.dataset) => {
+                self.judge_giving_way(node, name, world)
             }
+            Sighting::Deleted(..) => Ok(()),
+            Sighting::Shipped(node, shipment) => self.judge_shipment(node, &shipment, world),
             Sighting::Drained { node, asked_at } => self.judge_drain(node, asked_at, world),
             Sighting::Stopped(node) => {
                 require!(Progress, world.store.set_aside.is_some(), "{node} stopped, though the store is sound");

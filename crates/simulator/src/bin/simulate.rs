@@ -59,6 +59,9 @@ struct Arguments {
     /// Has each seed's fleet lose its store under load, and restores that.
     #[arg(long, conflicts_with_all = ["series", "sick", "switches", "chain", "crowd", "failing", "repair", "restore", "hollows"])]
     lost_store: bool,
+    /// Gives each seed a larger fleet, in racks, which loses a rack or a site, or runs short of disk.
+    #[arg(long, conflicts_with_all = ["series", "sick", "switches", "chain", "crowd", "failing", "repair", "restore", "hollows"])]
+    disaster: bool,
     /// Runs one seed, and prints what happens.
     #[arg(long, value_name = "SEED", conflicts_with = "seeds")]
     replay: Option<u64>,
@@ -92,6 +95,7 @@ fn main() -> ExitCode {
         sick,
         switches,
         hollows,
+        disaster,
         chain,
         crowd,
         failing,
@@ -111,6 +115,7 @@ fn main() -> ExitCode {
         (true, ..) => (simulate_series, "simulate --series"),
         (_, true, _) => (simulate_sickness, "simulate --sick"),
         (.., true) => (simulate_switches, "simulate --switches"),
+        _ if disaster => (freewheel_simulator::simulate_disaster, "simulate --disaster"),
         _ if hollows => (simulate_hollows, "simulate --hollows"),
         _ if failing => (simulate_failing_disks, "simulate --failing"),
         _ if repair => (simulate_repair, "simulate --repair"),

@@ -3,6 +3,7 @@
 mod backup;
 mod chain;
 mod crowd;
+mod disaster;
 mod failing;
 mod faults;
 mod hollows;
@@ -126,11 +127,24 @@ pub fn simulate_lost_store(seed: u64) -> Result<Statistics, Breach> {
     simulate_story(seed, lost_store::lose_the_store)
 }
 
+/// A larger fleet, in racks, keeps its results through the loss of a rack or a site, or through a want of room.
+pub fn simulate_disaster(seed: u64) -> Result<Statistics, Breach> {
+    simulate_reshaped(seed, disaster::reshape, disaster::outlast)
+}
+
 /// From this seed on, workers have several threads.
 pub const FIRST_THREADED_SEED: u64 = 1_000_000_000;
 
 fn simulate_story(
     seed: u64,
+    story: impl AsyncFnOnce(&Simulation, &Client, Dice) -> Result<(), Breach> + UnwindSafe + 'static,
+) -> Result<Statistics, Breach> {
+    simulate_reshaped(seed, |_, _| (), story)
+}
+
+fn simulate_reshaped(
+    seed: u64,
+    reshape: fn(&mut Fleet, &mut Dice),
     story: impl AsyncFnOnce(&Simulation, &Client, Dice) -> Result<(), Breach> + UnwindSafe + 'static,
 ) -> Result<Statistics, Breach> {
     let run = move || {
@@ -140,6 +154,7 @@ fn simulate_story(
             fleet.threads = dice.pick(&[&[2][..], &[4], &[3, 1, 2], &[1, 8]]);
             fleet.blocks = fleet.blocks.max(dice.pick(&[1, 4, 8]));
         }
+        reshape(&mut fleet, &mut dice);
         tracing::info!("{fleet:?}");
         let (world_dice, mut story_dice) = (dice.fork(), dice.fork());
         let mut ending = Simulation::run(&fleet, world_dice, async move |simulation| {

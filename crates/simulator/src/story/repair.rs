@@ -135,7 +135,7 @@ impl Loss {
     }
 }
 
-fn destroy(simulation: &Simulation, node: Node, is_for_good: bool) {
+pub(super) fn destroy(simulation: &Simulation, node: Node, is_for_good: bool) {
     let world = &mut *simulation.world();
     let now = world.now;
     world.crash(node, Death::PowerLoss);

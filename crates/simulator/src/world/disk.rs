@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use freewheel_model::Hash;
-use freewheel_protocol::{BlobName, Input, Lineage};
+use freewheel_protocol::{BlobName, Input, Lineage, RowList, Shipment};
 
 use super::{Cue, Happening, Node, Sighting, World, replica::Replica};
 use crate::Dice;
@@ -164,6 +164,20 @@ impl World {
     pub(super) fn copy(&mut self, node: Node, name: BlobName, to: Node) {
         match self.finish_reading(node, name) {
             Input::Loaded(_, bytes) => self.send_blob(node, to, name, bytes),
+            lost => self.schedule(Duration::ZERO, node, self.life(node), Happening::Input(lost)),
+        }
+    }
+
+    pub(super) fn ship(&mut self, node: Node, shipment: Shipment) {
+        match self.finish_reading(node, shipment.name) {
+            Input::Loaded(name, bytes) => {
+                let (name, bytes) = match shipment.is_row_list {
+                    true => RowList::blob_of(name, bytes).expect("only rows are listed"),
+                    false => (name, bytes),
+                };
+                self.sightings.push(Sighting::Shipped(node, shipment.clone()));
+                self.send_shipment(node, &shipment, name, bytes);
+            }
             lost => self.schedule(Duration::ZERO, node, self.life(node), Happening::Input(lost)),
         }
     }

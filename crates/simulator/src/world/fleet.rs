@@ -10,6 +10,8 @@ use crate::Dice;
 pub struct Fleet {
     /// For each machine of each site, how many workers it has and how many times slower than usual they are.
     pub sites: Vec<Vec<(usize, f64)>>,
+    /// How many racks each site's machines are dealt out to. With 0 they name none.
+    pub racks: usize,
     /// How many threads its workers have, by turns.
     pub threads: &'static [usize],
     /// Its models have this many blocks a site, and a few more.
@@ -44,6 +46,7 @@ impl Fleet {
         };
         Self {
             sites: (0..sites).map(|_| site()).collect(),
+            racks: 0,
             threads: &[1],
             blocks,
             is_varied: false,

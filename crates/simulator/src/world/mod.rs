@@ -97,6 +97,7 @@ pub(crate) enum Sighting {
         node: Node,
         is_new: bool,
     },
+    Shipped(Node, freewheel_protocol::Shipment),
     Drained {
         node: Node,
         asked_at: Duration,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use freewheel_protocol::{BlobName, Input, MAX_FRAME_BYTES};
+use freewheel_protocol::{BlobName, Input, MAX_FRAME_BYTES, Shipment};
 
 use super::{Fleet, Happening, Node, World};
 
@@ -58,9 +58,19 @@ impl World {
     pub(super) fn send_blob(&mut self, from: Node, to: Node, name: BlobName, bytes: Bytes) {
         let site = self[from].site;
         let has_just_left = self[to].former_site.is_some_and(|(it, at)| it == site && self.now < at + TIME_TO_MISS);
-        assert!(site == self[to].site || has_just_left, "bulk data never crosses sites");
+        assert!(site == self[to].site || has_just_left, "only shipments cross sites");
         if let Some(delay) = self.travel(from, to, bytes.len()).filter(|_| !self.network.is_cut(to, from)) {
             let delay = delay + self.dice.seconds(0.001, 0.03);
+            self.schedule(delay, to, None, Happening::Offered { name, bytes, mirror: None, site });
+        }
+    }
+
+    /// It is spread so thinly that no frame queues behind it.
+    pub(super) fn send_shipment(&mut self, from: Node, shipment: &Shipment, name: BlobName, bytes: Bytes) {
+        let (to, pace) = (Node::of(shipment.to), self.fleet.far_bytes_per_s.min(shipment.bytes_per_s as f64));
+        let site = (0..).find(|&site| Fleet::site_name(site) == shipment.site).expect("it is for some site");
+        if let Some(delay) = self.travel(from, to, 0).filter(|_| !self.network.is_cut(to, from)) {
+            let delay = 3 * delay + Duration::from_secs_f64(bytes.len() as f64 / pace);
             self.schedule(delay, to, None, Happening::Offered { name, bytes, mirror: None, site });
         }
     }

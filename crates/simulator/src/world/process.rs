@@ -67,6 +67,9 @@ impl World {
             id: node.id(),
             site: Fleet::site_name(self[node].site),
             machine: format!("machine-{}", self[node].machine),
+            rack: self.rack_of(node).map(|rack| format!("rack-{rack}")).unwrap_or_default(),
+            makes_third_copies: true,
+            off_site_bytes_per_s: Config::OFF_SITE_BYTES_PER_S,
             api: String::new(),
             speed: self[node].slowdown.recip(),
             copies: 2,
@@ -114,6 +117,10 @@ impl World {
         self.wake(node, delay);
     }
 
+    pub fn rack_of(&self, node: Node) -> Option<usize> {
+        self[node].machine.checked_rem(self.fleet.racks)
+    }
+
     /// What its lead expects its work to take.
     #[cfg(test)]
     pub fn load_bytes(&self, node: Node) -> u64 {
@@ -157,7 +164,6 @@ impl World {
     }
 
     /// As its driver would, until it is next started.
-    #[cfg(test)]
     pub fn tell(&mut self, node: Node, input: Input) {
         self.schedule(Duration::ZERO, node, self.life(node), Happening::Input(input));
     }
@@ -313,6 +319,8 @@ impl World {
             Output::Load(name) => self.schedule(self.fleet.sync / 4, node, Some(life), Happening::Read(name)),
             Output::Check(name) => self.schedule(self.fleet.sync / 4, node, Some(life), Happening::Check(name)),
             Output::Recheck(name) => self.schedule(self.fleet.sync / 4, node, Some(life), Happening::Recheck(name)),
+            Output::Ship(shipments) if shipments.is_empty() || !slot.disk.begin_reading(now) => {}
+            Output::Ship(shipments) => shipments.into_iter().for_each(|shipment| self.ship(node, shipment)),
             Output::Copy { name, to } => self.copy(node, name, Node::of(to)),
             Output::Commission(freewheel_protocol::Commission { recipe, dataset, blocks }) => {
                 for (block, mirror) in blocks {

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use console::style;
-use freewheel_api::json::{Checkup, Cluster, Job, JobState, Loss, Worker};
+use freewheel_api::json::{Checkup, Cluster, Job, JobState, Loss, Survival, Worker};
 use indicatif::DecimalBytes;
 use serde::Serialize;
 
-use crate::display::{many, seconds};
+use crate::display::{backlog, many, seconds};
 
 const LEAST_FREE_BYTES: u64 = 1 << 30;
 /// A job waits for a sync before it is acknowledged, and again before it is certified.
@@ -191,6 +191,25 @@ pub fn copies(cluster: &Cluster, losses: freewheel_api::Result<Vec<Loss>>) -> Fi
     let problems: Vec<_> = problems.chain(losses).collect();
     let summary = if problems.is_empty() { "everything is on two machines" } else { "some are missing" };
     Finding::new("copies", summary.into(), problems)
+}
+
+/// A backlog is no problem, since there is one after every job. One that cannot shrink is.
+pub fn results(survival: freewheel_api::Result<Survival>) -> Finding {
+    let all = match survival {
+        Ok(all) => all,
+        Err(error) => return Finding::new("results", "their copies cannot be counted".into(), vec![error.message]),
+    };
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    all.results.iter().for_each(|result| groups.entry(result.outlook()).or_default().push(result.job));
+    let group = |(outlook, jobs): (String, Vec<u64>)| match jobs[..] {
+        [job] => format!("that of job {job} {outlook}"),
+        _ => format!("{}, up to that of job {}, {outlook}", jobs.len(), jobs[jobs.len() - 1]),
+    };
+    let parts = Vec::from_iter(groups.into_iter().map(group).chain(backlog(&all)));
+    let full = all.sites_without_room.iter().filter(|_| backlog(&all).is_some());
+    let problems =
+        full.map(|site| format!("{site} has no room for other sites' results; delete old jobs, or add disks"));
+    Finding::new("results", if parts.is_empty() { "none yet".into() } else { parts.join("; ") }, problems.collect())
 }
 
 pub fn jobs(unended: freewheel_api::Result<Vec<Job>>) -> Finding {

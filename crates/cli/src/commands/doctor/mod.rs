@@ -66,8 +66,12 @@ async fn examine(client: &Client, started: Instant) -> Result<Vec<Finding>> {
     let deadline = started + LAST_DEADLINE;
     let of_the_whole = async {
         let (cluster, unended) = (cluster.as_ref().ok()?, JobPage { unended: Some(true), ..JobPage::default() });
-        let (losses, jobs) = tokio::join!(by(deadline, client.losses()), by(deadline, client.jobs(unended)));
-        Some([findings::copies(cluster, losses), findings::jobs(jobs)])
+        let (losses, survival, jobs) = tokio::join!(
+            by(deadline, client.losses()),
+            by(deadline, client.survival(None)),
+            by(deadline, client.jobs(unended))
+        );
+        Some([findings::copies(cluster, losses), findings::results(survival), findings::jobs(jobs)])
     };
     // Those that we were told of and the cluster does not list may be down, or go by other names, or be another cluster's.
     let is_unlisted = |api: &&String| cluster.as_ref().is_ok_and(|it| it.workers.iter().all(|it| it.api != **api));

@@ -23,6 +23,7 @@ const ELBOW_ROOM: f64 = 0.01;
 pub struct Candidate<'a> {
     pub id: WorkerId,
     pub machine: &'a str,
+    pub rack: &'a str,
     /// Of all its threads together.
     pub speed: f64,
     pub threads: f64,
@@ -30,7 +31,7 @@ pub struct Candidate<'a> {
     pub can_store: bool,
 }
 
-/// In order of machine, so that neighbouring runs of blocks tend to share one.
+/// In order of rack and machine, so that neighbouring runs of blocks tend to share them.
 pub(super) struct Loads {
     loads: Vec<Load>,
     index: BTreeMap<WorkerId, usize>,
@@ -38,8 +39,9 @@ pub(super) struct Loads {
 
 pub(super) struct Load {
     pub id: WorkerId,
-    /// Equal for the workers of one machine.
+    /// Equal for the workers of one machine, and of one rack.
     pub machine: usize,
+    pub rack: usize,
     pub speed: f64,
     pub threads: f64,
     pub is_brisk: bool,
@@ -86,13 +88,17 @@ impl Loads {
         let mut sorted = candidates.to_vec();
         sorted.sort_by(|a, b| (a.speed / a.threads).total_cmp(&(b.speed / b.threads)));
         let brisk_speed = sorted.get(sorted.len() * 3 / 4).map_or(0.0, |it| it.speed / it.threads);
-        sorted.sort_by_key(|candidate| (candidate.machine, candidate.id));
+        sorted.sort_by_key(|candidate| (candidate.rack, candidate.machine, candidate.id));
         let mut loads = Vec::new();
-        for (machine, mates) in sorted.chunk_by(|a, b| a.machine == b.machine).enumerate() {
-            loads.extend(mates.iter().map(|&Candidate { id, speed, threads, can_store, .. }| {
+        // Two workers of one machine may disagree about its rack.
+        let mut machines = BTreeMap::new();
+        for (rack, mates) in sorted.chunk_by(|a, b| a.rack == b.rack).enumerate() {
+            loads.extend(mates.iter().map(|&Candidate { id, machine, speed, threads, can_store, .. }| {
+                let next = machines.len();
+                let machine = *machines.entry(machine).or_insert(next);
                 let is_brisk = speed / threads >= SLUGGISH * brisk_speed;
                 let speed = if is_brisk { speed } else { WARINESS * speed };
-                Load { id, machine, speed, threads, is_brisk, can_store, units: Vec::new(), weight: 0.0, grain }
+                Load { id, machine, rack, speed, threads, is_brisk, can_store, units: Vec::new(), weight: 0.0, grain }
             }));
         }
         Self { index: loads.iter().enumerate().map(|(index, load)| (load.id, index)).collect(), loads }

@@ -1,6 +1,6 @@
 //! Who keeps the second copy of each block, and so takes it over when its machine fails.
 //!
-//! A machine's blocks are mirrored on many workers, so that none of them inherits much.
+//! A machine's blocks are mirrored on many workers, so that none of them inherits much. They are in other racks than its own.
 
 use std::collections::BTreeMap;
 
@@ -14,11 +14,20 @@ use crate::WorkerId;
 
 /// The whole job waits while a successor sets up and settles, which a sluggish one does no quicker for being idle.
 const SLUGGISH_PENALTY: f64 = 2.0;
+/// A rack with over this many times the workers of all the others mirrors its own blocks, or every job would wait for those
+/// few disks. They get [spares](crate::lead::spares) instead.
+const LOPSIDED: usize = 4;
 
 impl Placement {
     pub(super) fn choose_mirrors(&mut self, loads: &Loads, holders: impl Fn(UnitId) -> Vec<WorkerId>) {
-        let suits =
-            |home: usize, mirror: usize| loads[mirror].can_store && loads[mirror].machine != loads[home].machine;
+        let mut disks = vec![0; loads.len()];
+        loads.iter().filter(|load| load.can_store).for_each(|load| disks[load.rack] += 1);
+        let all: usize = disks.iter().sum();
+        let suits = |home: usize, mirror: usize| {
+            let (home, mirror) = (&loads[home], &loads[mirror]);
+            let may_share_its_rack = disks[home.rack] > LOPSIDED * (all - disks[home.rack]);
+            mirror.can_store && mirror.machine != home.machine && (mirror.rack != home.rack || may_share_its_rack)
+        };
         let mut mirrored = vec![0.0; loads.len()];
         // By machine: the weights of its blocks that have a mirror, with that mirror; and those that lack one.
         let mut estates = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();

@@ -9,6 +9,8 @@ mod loads;
 mod memory;
 mod mirrors;
 mod moves;
+#[cfg(test)]
+mod racks;
 mod runs;
 #[cfg(test)]
 mod tests;

@@ -21,6 +21,7 @@ fn candidates<'a>(machines: &'a [String], speeds: &[f64]) -> Vec<Candidate<'a>> 
     let candidate = |(number, machine): (usize, &'a String)| Candidate {
         id: worker(number),
         machine,
+        rack: "",
         speed: speeds[number],
         threads: 1.0,
         can_store: true,
@@ -121,6 +122,7 @@ fn work_goes_by_cores_but_none_to_a_machine_whose_many_cores_are_all_too_slow_fo
             Candidate {
                 id: worker(number),
                 machine: &"abc"[number..],
+                rack: "",
                 speed: threads * speed,
                 threads,
                 can_store: true,

@@ -348,6 +348,10 @@ impl Link {
         self.peer.map(|(sender, _)| sender.office).unwrap_or_default()
     }
 
+    pub fn queueing(&self) -> Duration {
+        self.window.latest_round_trip.saturating_sub(self.least_round_trip())
+    }
+
     pub fn least_round_trip(&self) -> Duration {
         self.window.least_round_trip.unwrap_or_default()
     }

@@ -226,7 +226,7 @@ fn a_drain_that_misses_its_first_chance_ends_though_new_results_never_stop_comin
 }
 
 #[test]
-fn a_worker_that_holds_a_block_of_another_site_is_not_released() {
+fn a_worker_hands_over_its_blocks_of_another_site_which_can_then_have_them_back() {
     play(0..2, &[3, 3], async |simulation, client, _| {
         let model = client.load(&problem(simulation, "cube:side=4,seed=1", 2)).await?;
         let rows = simulation.auditor().catalog.models[&model].rows.id;
@@ -238,11 +238,17 @@ fn a_worker_that_holds_a_block_of_another_site_is_not_released() {
         simulation.sleep(Duration::from_secs(1)).await;
         simulation.world().drain(Node(0));
         simulation.sleep(BOUND).await;
-        assert!(!simulation.world()[Node(0)].retired);
+        let copies = |nodes: std::ops::Range<u16>| {
+            nodes.filter(|&it| simulation.world()[Node(it)].disk.synced.contains_key(&name)).count()
+        };
+        assert!(simulation.world()[Node(0)].retired && copies(1..3) == 2);
 
-        client.delete_model(model).await?;
+        for node in (3..6).map(Node) {
+            crate::story::repair::destroy(simulation, node, false);
+            simulation.world().start(node);
+        }
         simulation.sleep(BOUND).await;
-        assert!(simulation.world()[Node(0)].retired);
+        assert!(copies(3..6) >= 2);
         Ok(())
     });
 }
@@ -271,16 +277,18 @@ fn nothing_is_called_lost_by_a_worker_that_leads_again() {
 
 #[test]
 fn nothing_is_called_lost_while_a_worker_on_the_roster_has_yet_to_start() {
-    play(0..2, &[4], async |simulation, client, _| {
+    play(0..2, &[7], async |simulation, client, _| {
         let job =
             see_certified(client, submit(client, &order("late", &problem(simulation, "cube:side=4,seed=1", 4))).await?)
                 .await?;
         let name = simulation.auditor().names(job.result.expect("it is certified").id)[0];
+        // A third copy that was being written might outlast the crash.
+        simulation.sleep(BOUND).await;
         let (late, early): (Vec<_>, Vec<_>) =
-            (0..4).map(Node).partition(|&node| simulation.world()[node].disk.synced.contains_key(&name));
+            (0..7).map(Node).partition(|&node| simulation.world()[node].disk.synced.contains_key(&name));
         // The former lead is known to the next in any case.
         let lead = simulation.world().seated("lead/")[0];
-        (0..4).for_each(|node| simulation.world().crash(Node(node), Death::Killed));
+        (0..7).for_each(|node| simulation.world().crash(Node(node), Death::Killed));
         early.iter().for_each(|&node| simulation.world().start(node));
         simulation.sleep(BOUND).await;
         if late.contains(&lead) {

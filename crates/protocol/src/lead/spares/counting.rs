@@ -1,0 +1,164 @@
+//! Counting a site's copies of the blocks that it is to keep, and finding what they still need.
+
+use std::collections::BTreeMap;
+
+use freewheel_model::{BlockId, Layout};
+
+use super::{Account, Scene, Spares};
+use crate::{
+    BlobName, Dataset, DatasetId, RowList, WorkerId,
+    footprint::Footprint,
+    keepers::Keepers,
+    notice::{Care, Held, Lot, Rank},
+};
+
+/// A row of a trimmed result when it is packed, and one of a right-hand side, which is mostly zeros.
+const RESULT_BYTES: u64 = 5;
+const FORCING_BYTES: u64 = 2;
+
+/// A block for which this site is one of the two keepers.
+pub(super) struct Ward {
+    block: BlockId,
+    lot: Lot,
+    is_own: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Needs {
+    /// Copies to make within the site, each with the workers that could take it.
+    pub copies: Vec<(BlobName, Vec<WorkerId>)>,
+    /// The blocks that must come from another site, in order.
+    pub lacking: Vec<BlockId>,
+}
+
+impl Spares {
+    /// Counts the datasets in view, but for those that were complete and have as many blobs as then.
+    pub(super) fn count(&mut self, scene: &Scene) -> BTreeMap<DatasetId, Needs> {
+        let mut needs = BTreeMap::new();
+        for numbers in scene.scope.ranges().filter(|numbers| !numbers.is_empty()) {
+            for (&dataset, account) in self.accounts.range_mut(DatasetId(numbers.start)..DatasetId(numbers.end)) {
+                let blobs = scene.lead.census.of(dataset).len();
+                let is_known = needs.contains_key(&dataset) || account.is_complete && blobs == account.blobs;
+                let Some(layout) = scene.layout(account.care).filter(|_| !is_known && scene.can_count(dataset)) else {
+                    continue;
+                };
+                let wards = self.wards.entry(account.care.model).or_insert_with(|| scene.wards(layout));
+                let before = account.cover.take();
+                needs.insert(dataset, scene.count(dataset, account, wards, self.most_copies));
+                account.blobs = blobs;
+                self.has_news |= account.cover != before;
+            }
+        }
+        needs
+    }
+}
+
+impl Scene<'_> {
+    pub(super) fn layout(&self, care: Care) -> Option<&Layout> {
+        self.post.library.layouts.get(&care.model).map(|layout| &**layout)
+    }
+
+    /// Orders overtake manifests.
+    pub(super) fn can_count(&self, dataset: DatasetId) -> bool {
+        self.sees(dataset)
+            && (self.post.library.manifests.contains_key(&dataset) || !self.orders.datasets.contains_key(&dataset))
+    }
+
+    fn wards(&self, layout: &Layout) -> Vec<Ward> {
+        let (keepers, here) = (Keepers::new(layout, &self.orders.sites), &self.lead.site);
+        let ward = |block| {
+            let is_own = layout.site_of(block) == here;
+            let is_first = is_own || keepers.order(block).take(2).position(|site| site == here)? == 0;
+            Some(Ward { block, lot: Lot { share: layout.block(block).site, is_first }, is_own })
+        };
+        layout.block_ids().filter_map(ward).collect()
+    }
+
+    fn are_rows(&self, dataset: DatasetId, care: Care) -> bool {
+        self.orders.models.get(&care.model).is_some_and(|model| model.rows == dataset)
+    }
+
+    /// An estimate of a blob's size. A manifest or a list of rows takes next to nothing.
+    pub(super) fn bytes(&self, dataset: DatasetId, care: Care, block: BlockId) -> u64 {
+        let bytes = self.layout(care).filter(|layout| block.index() < layout.blocks.len()).map(|layout| {
+            match (self.are_rows(dataset, care), care.rank) {
+                (true, _) => Footprint::of(layout).model_on_disk(block),
+                (_, Rank::Night | Rank::Result) => RESULT_BYTES * u64::from(layout.block(block).rows),
+                _ => FORCING_BYTES * u64::from(layout.block(block).rows),
+            }
+        });
+        bytes.unwrap_or(0).max(1)
+    }
+
+    /// The versions of a block that are here and may be the right one. Of an archived dataset, any may.
+    pub(super) fn versions(&self, dataset: DatasetId, block: BlockId) -> Vec<BlobName> {
+        let pinned = self.post.library.manifests.get(&dataset).and_then(|manifest| manifest.get(block.index()));
+        let names = self.lead.census.versions(dataset, block).chunk_by(|one, other| one.0 == other.0);
+        names.map(|copies| copies[0].0).filter(|name| pinned.is_none_or(|hash| name.hash == *hash)).collect()
+    }
+
+    fn count(&self, dataset: DatasetId, account: &mut Account, wards: &[Ward], most: usize) -> Needs {
+        let (care, least) = (account.care, self.lead.copies);
+        let travels = care.rank < Rank::Input && self.orders.copies_off_site;
+        let is_listed = self.are_rows(dataset, care) && self.layout(care).is_some_and(RowList::is_enough_for);
+        let (mut needs, mut unlisted, mut cover) = (Needs::default(), Vec::new(), BTreeMap::new());
+        (account.is_complete, account.spare_bytes) = (true, 0);
+        for &Ward { block, lot, is_own } in wards {
+            let (bytes, mut names) = (self.bytes(dataset, care, block), self.versions(dataset, block));
+            let mut held = Held::NO_BLOCKS;
+            if names.is_empty() {
+                held.lacking_bytes = bytes;
+                needs.lacking.push(block);
+                if is_listed {
+                    names = self.versions(dataset, RowList::block_for(block));
+                    unlisted.extend((names.is_empty() && !is_own).then(|| RowList::block_for(block)));
+                }
+            }
+            if names.is_empty() {
+                (held.machines, held.racks) = (0, 0);
+            }
+            let (needed, wanted, racks) = match lot.is_first {
+                true => (least, if care.is_irreplaceable { most } else { least }, 2),
+                false => (0, 1, 1),
+            };
+            for name in names {
+                let spread = self.disks.spread(self.lead.census.holders(name));
+                let (on_machines, on_racks) = (spread.machines.len(), spread.racks.len());
+                let [machines, racks_held] = [on_machines, on_racks].map(|count| count.min(100) as u8);
+                held.include(Held { machines, racks: racks_held, lacking_bytes: 0 });
+                if name.block == block {
+                    account.spare_bytes += bytes * on_machines.saturating_sub(needed) as u64;
+                }
+                let lacks_a_machine = on_machines < wanted.min(self.disks.machines);
+                if lacks_a_machine || on_racks < racks.min(self.disks.racks) {
+                    account.is_complete = false;
+                    // The first two copies of its own blocks are for repair to make.
+                    let takers = self.disks.takers(block, &spread, lacks_a_machine);
+                    let is_ours = !takers.is_empty() && (on_machines >= least || !is_own);
+                    needs.copies.extend(is_ours.then_some((name, takers)));
+                }
+            }
+            cover.entry(lot).or_insert(Held::NO_BLOCKS).include(held);
+        }
+        account.cover = Some(cover.into_iter().collect());
+        if !travels {
+            // Another site may have its own blocks all the same, for the sake of a result that has been deleted.
+            let is_own = |block| self.layout(care).is_some_and(|layout| layout.site_of(block) == self.lead.site);
+            needs.lacking.retain(|&block| is_own(block));
+            account.is_complete &= needs.lacking.is_empty();
+            return needs;
+        }
+        // A list that no site can give must not hold back the rows that some can.
+        unlisted.retain(|&block| self.orders.sites.iter().any(|site| self.may_have(account, block, site)));
+        account.lacks_row_lists = !unlisted.is_empty();
+        if account.lacks_row_lists {
+            needs.lacking = unlisted;
+        }
+        let is_filed = !wards.is_empty() && !self.orders.datasets.contains_key(&dataset);
+        if is_filed && self.lead.census.versions(dataset, Dataset::MANIFEST).is_empty() {
+            needs.lacking.push(Dataset::MANIFEST);
+        }
+        account.is_complete &= needs.lacking.is_empty();
+        needs
+    }
+}

@@ -1,0 +1,323 @@
+//! *Spares*: the copies beyond the two that a receipt needs. Nothing waits for them, and they come after all other work.
+//!
+//! A lead [counts](counting) what its site has of each dataset that the coordinator [cares](Care) for. It has a third copy
+//! made, in [another rack](choice), and [asks](asking) other sites for the blocks that it is to [keep](crate::keepers) and
+//! lacks: theirs, or its own after a loss. It [ships](shipping) what they ask for, at a [pace] that leaves the links to
+//! jobs. When a disk runs short, its spares [give way](yielding).
+//!
+//! As with all copies, nobody records where they are. A new lead counts again.
+
+mod asking;
+mod choice;
+mod counting;
+mod pace;
+mod shipping;
+mod yielding;
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use asking::Asked;
+pub(super) use choice::{Disk, Disks};
+use counting::{Needs, Ward};
+use freewheel_model::BlockId;
+use shipping::Shipping;
+use yielding::Yielding;
+
+use super::{
+    Lead,
+    plan::{Plan, ROUTINE_COPY},
+};
+use crate::{
+    Config, DatasetId, ModelId, Time, WorkerId,
+    notice::{Archive, Care, Cover, Covers, Notice, Orders, Rank, Scope, Trade},
+    post::Post,
+    worker::{Directory, Holder},
+};
+
+/// A silent worker may be back in a moment.
+const GRACE: Duration = Duration::from_millis(1500);
+/// While jobs run, a dataset that is not a night's waits this long. Many are deleted sooner.
+const SETTLING: Duration = Duration::from_secs(10);
+/// So many datasets are worked on at a time, beside those whose blocks are on their way.
+const AT_ONCE: usize = 8;
+/// A dataset stays in view for this long after the last work on it, so that a late copy is no surprise.
+const LINGERING: Duration = Duration::from_secs(1);
+/// One for which nothing can be done rests, twice as long each time, or until something changes.
+const RESTS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(600)];
+/// The counts cross between sites, so the more there are, the less often they are told.
+const PAUSE_PER_COVER: Duration = Duration::from_micros(200);
+
+#[derive(Default)]
+pub(super) struct Spares {
+    /// At one site.
+    most_copies: usize,
+    accounts: BTreeMap<DatasetId, Account>,
+    /// What they were drawn up from.
+    cares: (BTreeMap<DatasetId, Care>, Arc<Archive>, bool),
+    sites: Vec<String>,
+    wards: BTreeMap<ModelId, Vec<Ward>>,
+    /// How many machines and racks a block can be spread over.
+    breadth: (usize, usize),
+    /// The disks with room, and the other leads in reach.
+    means: (Vec<WorkerId>, BTreeMap<String, Holder>),
+    resumes_at: Time,
+    /// The archived datasets to keep in view, and until when.
+    tended: BTreeMap<DatasetId, Time>,
+    asked: BTreeMap<(DatasetId, BlockId), Asked>,
+    shipping: Shipping,
+    yielding: Yielding,
+    told: Arc<Covers>,
+    /// Whether there is more to tell, and when it may be told.
+    has_news: bool,
+    tells_at: Time,
+    next_look: Option<Time>,
+}
+
+/// What is known of one dataset, even while it is out of view.
+struct Account {
+    care: Care,
+    opened_at: Time,
+    /// `None` until it is counted, and again once the site has lost anything.
+    cover: Option<Cover>,
+    /// How many blobs it then had, and about how many bytes of them were spare.
+    blobs: usize,
+    spare_bytes: u64,
+    is_complete: bool,
+    lacks_row_lists: bool,
+    rest: (Time, Duration),
+    /// The sites that have said that they lack a block, since it last rested.
+    refusals: BTreeSet<(BlockId, String)>,
+}
+
+/// What one plan goes by.
+struct Scene<'a> {
+    now: Time,
+    lead: &'a Lead,
+    orders: &'a Orders,
+    post: &'a Post,
+    scope: Scope,
+    disks: Disks<'a>,
+    /// The other sites' leads that are in reach.
+    partners: BTreeMap<String, Holder>,
+    has_jobs: bool,
+}
+
+impl Scene<'_> {
+    /// Whether the census of a dataset is complete.
+    fn sees(&self, dataset: DatasetId) -> bool {
+        self.scope.covers(dataset) && self.lead.have_all_told_of(dataset, self.post)
+    }
+}
+
+impl Lead {
+    pub(super) fn tend_spares(
+        &mut self,
+        now: Time,
+        orders: &Orders,
+        directory: &Directory,
+        post: &mut Post,
+        plan: &mut Plan,
+    ) {
+        let others = || directory.leads.iter().filter(|(site, lead)| **site != self.site && lead.worker != post.me());
+        let in_reach = others().filter(|(_, lead)| !post.is_silent(now, lead.worker, 1));
+        let partners = in_reach.map(|(site, &lead)| (site.clone(), lead)).collect();
+        let blank = Trade { term: self.term, ..Trade::default() };
+        let mut trades = BTreeMap::from_iter(others().map(|(site, _)| (site.as_str(), blank.clone())));
+
+        let mut spares = std::mem::take(&mut self.spares);
+        let (scope, reserve) = (Scope::new(&orders.live, &self.curator.review), self.disk_reserve(orders, post));
+        let (disks, has_jobs) = (self.disks(reserve), orders.works().any(|work| work.running));
+        let scene = Scene { now, lead: self, orders, post, scope, disks, partners, has_jobs };
+        spares.open_accounts(&scene);
+        spares.note_changes(&scene);
+        spares.make(&scene, plan);
+        spares.ask(&scene, &mut trades);
+        spares.ship(&scene, &mut trades, plan);
+        spares.give_way(&scene, reserve, plan);
+        spares.draw_up_covers(&scene);
+
+        for (site, trade) in trades {
+            post.tell(directory.leads[site].worker, Notice::Trade(Arc::new(trade)));
+        }
+        directory.leads.values().for_each(|lead| post.tell(lead.worker, Notice::Covers(spares.told.clone())));
+        spares.tended.retain(|dataset, until| now < *until && !orders.datasets.contains_key(dataset));
+        self.plan_is_stale |= self.curator.tend(spares.tended.keys().copied().collect());
+        self.spares = spares;
+    }
+
+    /// A disk takes spares only while it has twice the `reserve` free, so that they do not come and go.
+    fn disks(&self, reserve: u64) -> Disks<'_> {
+        let disk = |&id: &WorkerId| {
+            let profile = self.members.keeper_profile(id)?;
+            let is_well = profile.trouble.is_none() && !self.members.aside.contains_key(&id);
+            let has_room = is_well && profile.room.disk.is_none_or(|disk| disk.bytes / 2 >= reserve);
+            Some(Disk { id, machine: &profile.machine, rack: &profile.rack, has_room })
+        };
+        Disks::new(self.members.alive.keys().filter_map(disk))
+    }
+}
+
+impl Spares {
+    pub fn new(config: &Config) -> Self {
+        let most_copies = config.copies + usize::from(config.makes_third_copies);
+        Self { most_copies, shipping: Shipping::new(config.off_site_bytes_per_s), ..Self::default() }
+    }
+
+    pub fn needs_attention(&self, now: Time) -> bool {
+        self.next_look.is_some_and(|at| now >= at)
+            || self.has_news
+            || !(self.tended.is_empty() && self.asked.is_empty())
+            || self.shipping.is_busy()
+            || self.yielding.is_busy()
+    }
+
+    /// About how much of the site's disks would be free if all spares gave way.
+    pub fn bytes(&self) -> u64 {
+        self.accounts.values().map(|account| account.spare_bytes).fold(0, u64::saturating_add)
+    }
+
+    /// Some worker has come, or has gone or lost a blob.
+    pub fn handle_turnover(&mut self, now: Time, has_lost_none: bool) {
+        self.accounts.values_mut().for_each(Account::wake);
+        if !has_lost_none {
+            self.forget_counts();
+            if now >= self.resumes_at + GRACE {
+                self.resumes_at = now + GRACE;
+            }
+        }
+    }
+
+    fn forget_counts(&mut self) {
+        self.accounts.values_mut().for_each(|account| (account.cover, account.is_complete) = (None, false));
+        (self.has_news, self.tells_at) = (true, Time::ZERO);
+    }
+
+    fn keep_in_view(&mut self, now: Time, dataset: DatasetId) {
+        self.tended.insert(dataset, now + LINGERING);
+    }
+
+    fn open_accounts(&mut self, Scene { now, lead, orders, .. }: &Scene) {
+        let archive = &lead.curator.archive;
+        let is_in_step = archive.edition >= orders.archive_edition;
+        if Arc::ptr_eq(archive, &self.cares.1) && (&orders.cares, is_in_step) == (&self.cares.0, self.cares.2) {
+            return;
+        }
+        self.cares = (orders.cares.clone(), archive.clone(), is_in_step);
+        let before = self.accounts.len();
+        // One that has left the orders is remembered until the list has come that may have it.
+        self.accounts.retain(|it, _| !is_in_step || orders.cares.contains_key(it) || archive.cares.contains_key(it));
+        self.has_news |= self.accounts.len() < before;
+        self.wards.retain(|model, _| orders.models.contains_key(model));
+        for (&dataset, &care) in archive.cares.iter().chain(&orders.cares) {
+            let both = [orders.cares.get(&dataset), archive.cares.get(&dataset)];
+            let care = both.into_iter().flatten().copied().min_by_key(|it| it.rank).unwrap_or(care);
+            let account = self.accounts.entry(dataset).or_insert_with(|| Account::new(*now, care));
+            // More may now be asked of it, and other sites' blocks count only once a result depends on them.
+            if std::mem::replace(&mut account.care, care) != care {
+                account.is_complete = false;
+                account.wake();
+            }
+        }
+    }
+
+    fn note_changes(&mut self, scene: &Scene) {
+        let means = (scene.disks.with_room().collect(), scene.partners.clone());
+        let breadth = (scene.disks.machines.min(self.most_copies), scene.disks.racks.min(2));
+        if (&means, breadth, &scene.orders.sites) != (&self.means, self.breadth, &self.sites) {
+            self.accounts.values_mut().for_each(Account::wake);
+        }
+        if self.sites != scene.orders.sites {
+            (self.sites, self.wards) = (scene.orders.sites.clone(), BTreeMap::new());
+            self.forget_counts();
+        }
+        if breadth != self.breadth {
+            self.accounts.values_mut().for_each(|account| account.is_complete = false);
+        }
+        (self.means, self.breadth) = (means, breadth);
+    }
+
+    /// Counts what is in view, and then works on the datasets that come first: by rank, and then the newest.
+    fn make(&mut self, scene: &Scene, plan: &mut Plan) {
+        let (now, mut needs) = (scene.now, self.count(scene));
+        self.close_requests(scene);
+        let due_at = |account: &Account| {
+            let settles = scene.has_jobs && account.care.rank > Rank::EquationsOfNight;
+            account.rest.0.max(self.resumes_at).max(if settles { account.opened_at + SETTLING } else { Time::ZERO })
+        };
+        let open = || self.accounts.iter().filter(|(_, account)| !account.is_complete);
+        self.next_look = open().map(|(_, account)| due_at(account)).min();
+        let due = open().filter(|(_, account)| now >= due_at(account));
+        let mut agenda = Vec::from_iter(due.map(|(&dataset, account)| (account.rank(), Reverse(dataset))));
+        agenda.sort_unstable();
+        let (mut busy, mut turns) = (BTreeSet::new(), AT_ONCE);
+        for (_, Reverse(dataset)) in agenda {
+            let is_under_way = needs.remove(&dataset).is_none_or(|Needs { copies, lacking }| {
+                for (name, takers) in &copies {
+                    let mut sources = scene.lead.sources(*name);
+                    // While jobs run, a worker sends one spare at a time.
+                    if let Some(first) = sources.iter().position(|&source| !scene.has_jobs || busy.insert(source)) {
+                        sources.rotate_left(first);
+                        plan.copy(*name, &sources, takers, ROUTINE_COPY);
+                    }
+                }
+                self.open_requests(scene, dataset, &lacking) || !copies.is_empty()
+            });
+            if !is_under_way {
+                self.accounts.entry(dataset).and_modify(|account| account.take_a_rest(now));
+                continue;
+            }
+            self.keep_in_view(now, dataset);
+            turns -= 1;
+            if turns == 0 {
+                break;
+            }
+        }
+    }
+
+    fn draw_up_covers(&mut self, scene: &Scene) {
+        let has_room = scene.disks.with_room().next().is_some();
+        self.has_news |= (scene.lead.term, has_room) != (self.told.term, self.told.has_room);
+        if self.has_news && scene.now >= self.tells_at {
+            let counted = self.accounts.iter().filter_map(|(&dataset, it)| Some((dataset, it.cover.clone()?)));
+            let (term, sites, datasets) = (scene.lead.term, self.sites.clone(), BTreeMap::from_iter(counted));
+            (self.has_news, self.tells_at) = (false, scene.now + PAUSE_PER_COVER * datasets.len() as u32);
+            self.told = Arc::new(Covers { term, sites, datasets, has_room });
+        }
+    }
+}
+
+impl Account {
+    fn new(now: Time, care: Care) -> Self {
+        Self {
+            care,
+            opened_at: now,
+            cover: None,
+            blobs: 0,
+            spare_bytes: 0,
+            is_complete: false,
+            lacks_row_lists: false,
+            rest: Default::default(),
+            refusals: BTreeSet::new(),
+        }
+    }
+
+    /// No result can be read without the lists of its rows.
+    fn rank(&self) -> Rank {
+        if self.lacks_row_lists { self.care.rank.of_its_results() } else { self.care.rank }
+    }
+
+    fn take_a_rest(&mut self, now: Time) {
+        let length = (2 * self.rest.1).clamp(RESTS[0], RESTS[1]);
+        self.rest = (now + length, length);
+        self.refusals.clear();
+    }
+
+    fn wake(&mut self) {
+        self.rest = Default::default();
+    }
+}

@@ -1,0 +1,95 @@
+//! Having the blocks sent that other sites ask for.
+//!
+//! Only the pinned version of a block ever leaves its site, so a site can trust whichever version it has of another's. For
+//! an archived dataset that takes its manifest, which a worker *recalls* from its disk.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freewheel_model::BlockId;
+
+use super::{Scene, Spares, asking::turn, pace::Pace};
+use crate::{BlobName, Dataset, DatasetId, Manifest, RowList, Shipment, Time, lead::plan::Plan, notice::Trade};
+
+#[derive(Default)]
+pub(super) struct Shipping {
+    most_bytes_per_s: f64,
+    paces: BTreeMap<String, Pace>,
+    /// When each site first asked for each block that is being sent.
+    since: BTreeMap<(String, DatasetId, BlockId), Time>,
+}
+
+enum Stock {
+    Unknown,
+    None,
+    Has(BlobName),
+}
+
+impl Shipping {
+    pub fn new(most_bytes_per_s: f64) -> Self {
+        Self { most_bytes_per_s, ..Self::default() }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        !self.since.is_empty()
+    }
+}
+
+impl Spares {
+    pub(super) fn ship(&mut self, scene: &Scene, trades: &mut BTreeMap<&str, Trade>, plan: &mut Plan) {
+        let (now, earlier, mut recalls) = (scene.now, std::mem::take(&mut self.shipping.since), BTreeSet::new());
+        for (&site, answer) in trades {
+            let mut cargo = Vec::new();
+            for (&(dataset, block), &to) in scene.trade_of(site).iter().flat_map(|trade| &trade.wants) {
+                // The other lead may have newer orders than this one, or older.
+                if !self.accounts.contains_key(&dataset) {
+                    continue;
+                }
+                self.keep_in_view(now, dataset);
+                let stock = match (scene.stock(dataset, block, &mut recalls), RowList::listed_by(block)) {
+                    _ if self.shipping.most_bytes_per_s == 0.0 => Stock::None,
+                    (Stock::None, Some(listed)) => scene.stock(dataset, listed, &mut recalls),
+                    (stock, _) => stock,
+                };
+                match stock {
+                    Stock::Unknown => {}
+                    Stock::None => drop(answer.lacks.insert((dataset, block))),
+                    Stock::Has(name) => cargo.push((name, block, to)),
+                }
+            }
+            let Some(lead) = scene.partners.get(site).filter(|_| !cargo.is_empty()) else { continue };
+            let pace = self.shipping.paces.entry(site.into()).or_insert(Pace::new(self.shipping.most_bytes_per_s));
+            pace.observe(now, scene.post.queueing(lead.worker));
+            let bytes_per_s = (pace.bytes_per_s(scene.has_jobs) / cargo.len() as f64).ceil() as u64;
+            for (name, block, to) in cargo {
+                let key = (site.to_owned(), name.dataset, block);
+                let since = *self.shipping.since.entry(key).or_insert_with_key(|key| *earlier.get(key).unwrap_or(&now));
+                let (sources, is_row_list) = (scene.lead.sources(name), name.block != block);
+                let shipment = Shipment { name, is_row_list, to, site: site.into(), bytes_per_s };
+                plan.of(sources[turn(now, since) % sources.len()]).shipments.push(shipment);
+            }
+        }
+        for manifest in recalls {
+            scene.lead.sources(manifest).into_iter().for_each(|holder| plan.of(holder).recalls.push(manifest));
+        }
+    }
+}
+
+impl Scene<'_> {
+    fn stock(&self, dataset: DatasetId, block: BlockId, recalls: &mut BTreeSet<BlobName>) -> Stock {
+        if !self.can_count(dataset) {
+            return Stock::Unknown;
+        }
+        let mut versions = self.versions(dataset, block);
+        let is_archived = !self.post.library.manifests.contains_key(&dataset);
+        if let Some(&filed) = self.versions(dataset, Dataset::MANIFEST).first().filter(|_| is_archived) {
+            recalls.insert(filed);
+            let Some(manifest) = self.recalled(filed) else { return Stock::Unknown };
+            versions.retain(|name| manifest.get(block.index()).is_none_or(|hash| name.hash == *hash));
+        }
+        if let [name] = versions[..] { Stock::Has(name) } else { Stock::None }
+    }
+
+    fn recalled(&self, filed: BlobName) -> Option<&Manifest> {
+        self.lead.census.holders(filed).find_map(|holder| self.post.heard(holder)?.recalled.as_ref()?.get(&filed))
+    }
+}

@@ -1,0 +1,89 @@
+//! Notices about *spares*: the copies beyond the two that a receipt needs, at a block's own site and at another.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freewheel_model::BlockId;
+use serde::{Deserialize, Serialize};
+
+use crate::{DatasetId, ModelId, Term, WorkerId};
+
+/// From the coordinator: which spares a dataset is to have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Care {
+    pub model: ModelId,
+    pub rank: Rank,
+    /// It cannot be made again from a store or the gallery, and so gets a third copy at its site.
+    pub is_irreplaceable: bool,
+}
+
+/// The order in which spares are made. *Equations* are all that a result is verified with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Rank {
+    Night,
+    EquationsOfNight,
+    Result,
+    EquationsOfResult,
+    /// No result depends on it, so it does not leave its site.
+    Input,
+}
+
+impl Rank {
+    /// That of the results which depend on it.
+    pub fn of_its_results(self) -> Self {
+        match self {
+            Self::EquationsOfNight => Self::Night,
+            Self::EquationsOfResult => Self::Result,
+            other => other,
+        }
+    }
+}
+
+/// From one lead to another.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Trade {
+    pub term: Term,
+    /// Blocks that it asks the other site to ship, each to this worker.
+    pub wants: BTreeMap<(DatasetId, BlockId), WorkerId>,
+    /// Those of the other's wants that it has no copy for.
+    pub lacks: BTreeSet<(DatasetId, BlockId)>,
+}
+
+/// From each lead to all: how well its site holds each dataset that it has counted since it last lost anything.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Covers {
+    pub term: Term,
+    /// The [sites](super::Orders::sites) among which it took the blocks to be shared.
+    pub sites: Vec<String>,
+    pub datasets: BTreeMap<DatasetId, Cover>,
+    /// Whether any of its disks has room for a spare.
+    pub has_room: bool,
+}
+
+/// In order.
+pub(crate) type Cover = Vec<(Lot, Held)>;
+
+/// The blocks of one share of a model for which a site is the first [keeper](crate::keepers), or the second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Lot {
+    pub share: u16,
+    pub is_first: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Held {
+    /// The fewest that any of the blocks is on. A [list of rows](crate::RowList) counts in place of the rows.
+    pub machines: u8,
+    pub racks: u8,
+    /// An estimate for the blocks that are not there themselves. It is 0 only if there are none.
+    pub lacking_bytes: u64,
+}
+
+impl Held {
+    pub const NO_BLOCKS: Self = Self { machines: u8::MAX, racks: u8::MAX, lacking_bytes: 0 };
+    pub const OUT_OF_REACH: Self = Self { machines: 0, racks: 0, lacking_bytes: 1 };
+
+    pub fn include(&mut self, other: Self) {
+        (self.machines, self.racks) = (self.machines.min(other.machines), self.racks.min(other.racks));
+        self.lacking_bytes = self.lacking_bytes.saturating_add(other.lacking_bytes);
+    }
+}

@@ -1,0 +1,116 @@
+//! Spare copies: that results have them, that what is said of them is true, and that they never cost a copy that is needed.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use freewheel_protocol::{BlobName, Config, JobId, JobState, RowList, Shipment, Survival};
+
+use super::{Auditor, Breach, copies::machines, require};
+use crate::{Node, world::World};
+
+/// By then every worker knows that a job is running.
+const TIME_TO_SLOW_DOWN: Duration = Duration::from_secs(10);
+
+/// The fewest machines, racks and sites that any of some blobs is on.
+type Spread = [usize; 3];
+
+impl Auditor {
+    /// A blob that is needed has been deleted.
+    pub(super) fn judge_giving_way(&mut self, node: Node, name: BlobName, world: &World) -> Result<(), Breach> {
+        require!(Durable, self.short_disks.contains(&node), "{node} deleted {name:?}, which is needed");
+        let left = machines(name, world.nodes(), Duration::MAX, world);
+        require!(Durable, left >= 2, "{node} deleted {name:?} for room, and left it on {left} machines");
+        self.count("spares that gave way");
+        Ok(())
+    }
+
+    pub(super) fn judge_shipment(&mut self, node: Node, shipment: &Shipment, world: &World) -> Result<(), Breach> {
+        let Shipment { name, bytes_per_s, .. } = *shipment;
+        let pinned = self.catalog.manifests.get(&name.dataset).and_then(|manifest| manifest.get(name.block.index()));
+        let is_pinned = pinned.is_none_or(|hash| *hash == name.hash) || world.store.set_aside.is_some();
+        require!(Durable, is_pinned, "{node} sent {name:?} to another site, which is not the version that counts");
+        if world.now > world.calm_from + TIME_TO_SLOW_DOWN && self.has_a_job_run_since(world.now - TIME_TO_SLOW_DOWN) {
+            let is_modest = bytes_per_s as f64 <= Config::OFF_SITE_BYTES_PER_S / 5.0;
+            require!(Sharing, is_modest, "{node} sends {name:?} at {bytes_per_s} bytes a second while a job runs");
+            self.count("shipments while a job ran");
+        }
+        Ok(())
+    }
+
+    fn has_a_job_run_since(&self, time: Duration) -> bool {
+        let mut running = self.catalog.jobs.values().filter(|job| job.state == JobState::Running);
+        running.any(|job| self.history[&job.id].iter().any(|(at, then)| *at < time && then.state == JobState::Running))
+    }
+
+    /// The blobs of a job's result, and those of its equations.
+    pub fn blobs_of(&self, job: JobId) -> [Vec<BlobName>; 2] {
+        let job = &self.catalog.jobs[&job];
+        let model = &self.catalog.models[&job.model];
+        let equations = [model.rows, model.rhs, job.rhs].into_iter().chain(job.past());
+        [self.names(job.result.expect("it is certified").id), equations.flat_map(|it| self.names(it.id)).collect()]
+    }
+
+    pub fn judge_claim(&mut self, job: JobId, claim: Survival, world: &World) -> Result<(), Breach> {
+        let [result, equations] = self.blobs_of(job);
+        let rows = self.names(self.catalog.models[&self.catalog.jobs[&job].model].rows.id);
+        let has_or_lists = |node: Node, name: BlobName| {
+            let lists = |(its, bytes): (&BlobName, &bytes::Bytes)| {
+                (its.dataset, its.block) == (name.dataset, RowList::block_for(name.block))
+                    && RowList::numbers(name.hash, bytes).is_some()
+            };
+            world[node].disk.synced.contains_key(&name) || world[node].disk.synced.iter().any(lists)
+        };
+        let [machines, racks, sites] = spread(result.iter().chain(&rows), world, has_or_lists);
+        let [.., with_equations] = spread(result.iter().chain(&equations), world, has(world));
+        let is_true = (!claim.is_readable || machines > claim.machines as usize)
+            && (!claim.rack || racks > 1)
+            && (!claim.site || sites > 1)
+            && (!claim.site_with_equations || with_equations > 1);
+        require!(TrueAnswers, is_true, "job {job} has {claim:?}, on {machines} machines, {racks} racks, {sites} sites");
+        self.count(if claim.site { "claims to survive a site" } else { "claims not to survive a site" });
+        Ok(())
+    }
+
+    /// Whether a result has all the spares that the fleet has machines for.
+    pub fn judge_spares(&self, job: JobId, world: &World) -> Result<(), Breach> {
+        let [result, equations] = self.blobs_of(job);
+        let sites = BTreeSet::from_iter(world.nodes().map(|node| world[node].site));
+        let [.., with_equations] = spread(result.iter().chain(&equations), world, has(world));
+        require!(Durable, with_equations >= sites.len().min(2), "part of job {job} is at {with_equations} sites");
+        for name in &result {
+            let is_well_kept = |&site: &usize| {
+                let [machines, racks, _] = spread([name], world, |node, _| world[node].site == site);
+                let held = spread([name], world, |node, name| world[node].site == site && has(world)(node, name));
+                held[0] >= machines.min(3) && held[1] >= racks.min(2)
+            };
+            require!(Durable, sites.iter().any(is_well_kept), "no site has {name:?} on three machines in two racks");
+        }
+        Ok(())
+    }
+
+    /// Whether a result that has just been certified is in two racks at each site that has enough of them.
+    pub fn judge_racks(&mut self, job: JobId, world: &World) -> Result<(), Breach> {
+        let [_, racks, _] = spread(&self.blobs_of(job).concat(), world, has(world));
+        require!(Durable, racks > 1, "job {job} was certified with every copy of some block in one rack");
+        self.count("results certified in two racks");
+        Ok(())
+    }
+}
+
+fn has(world: &World) -> impl Fn(Node, BlobName) -> bool {
+    |node, name| world[node].disk.synced.contains_key(&name)
+}
+
+fn spread<'a>(
+    names: impl IntoIterator<Item = &'a BlobName>,
+    world: &World,
+    holds: impl Fn(Node, BlobName) -> bool,
+) -> Spread {
+    names.into_iter().fold([usize::MAX; 3], |[machines, racks, sites], &name| {
+        let holders = || world.nodes().filter(|&node| holds(node, name));
+        [
+            machines.min(BTreeSet::from_iter(holders().map(|node| world[node].machine)).len()),
+            racks.min(BTreeSet::from_iter(holders().map(|node| (world[node].site, world.rack_of(node)))).len()),
+            sites.min(BTreeSet::from_iter(holders().map(|node| world[node].site)).len()),
+        ]
+    })
+}

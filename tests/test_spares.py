@@ -1,0 +1,159 @@
+"""A certified result gets a third copy and one at another site, and can be read when its own site is destroyed."""
+
+import shutil
+import uuid
+from collections import defaultdict
+
+import numpy as np
+import xarray as xr
+
+import freewheel
+from lab import wait_until
+from operated_cluster import OperatedCluster
+from support import aquifer, save_system
+from support import freewheel as run_plainly
+from test_zarr import archipelago, write
+
+ROW_LISTS = 1 << 30
+
+
+class Sites(OperatedCluster):
+    def site_of(self, name):
+        return self.plan["workers"][self.workers.index(name)]["site"]
+
+    def at(self, site):
+        return [name for name in self.workers if self.site_of(name) == site]
+
+    def restart(self, options):
+        self.stop(*self.workers)
+        for name in self.workers:
+            self.start(name, **options(name))
+        wait_until(lambda: all("is ready at" in self.log(name) for name in self.workers), "the workers to start")
+        self.up().json()
+
+    def destroy(self, names):
+        self.stop(*names)
+        for name in names:
+            shutil.rmtree(self.data(name))
+
+    def holders(self, dataset):
+        """Of each block, by what is on the disks."""
+        found = defaultdict(set)
+        for name in self.workers:
+            for path in self.data(name).glob(f"blobs/{dataset}-*"):
+                found[int(path.name.split("-")[1])].add(name)
+        return [names for block, names in found.items() if block < ROW_LISTS]
+
+    def survives(self, job):
+        return self.run("status", job["id"], "--live").json().get("survives", {})
+
+    def await_spares(self, jobs, of="site_with_equations"):
+        for job in jobs:
+            wait_until(lambda job=job: self.survives(job).get(of), f"job {job['id']} to outlast a site", 90)
+
+    def fetched(self, job, *options):
+        self.run("fetch", job["id"], "--out", self.home / "x.npy", *options).json()
+        return np.load(self.home / "x.npy").tobytes()
+
+    def readings(self, job):
+        """Of a layered model's heads, in every way that needs none of its equations."""
+        store, by_site = self.home / f"{uuid.uuid4()}.zarr", ["--by-site"] * (len([*self.home.glob("*-*.zarr")]) % 2)
+        self.run("fetch", job["id"], "--out", store, "--chunk", 20, *by_site).json()
+        api = next(api for api, name in zip(self.apis, self.workers, strict=True) if self.is_running(name))
+        return [
+            self.fetched(job),
+            self.fetched(job, "--range", "1000:9000"),
+            xr.open_zarr(store)["head"].values.tobytes(),
+            self.ask("GET", f"/v1/jobs/{job['id']}/map?layer=1", api=api),
+            self.persist("POST", f"/v1/jobs/{job['id']}/values", [{"layer": 2}], api=api),
+        ]
+
+    def doctor_on_results(self):
+        return next(it for it in self.run("doctor").lines[-1] if it["subject"] == "results")["summary"]
+
+
+def test_results_outlast_one_site_after_another_and_deletion_reaches_every_copy(tmp_path):
+    with Sites(tmp_path, "--sites=3", "--workers=9") as cluster:
+        cluster.run("load", write(archipelago(96), tmp_path / "isles.zarr"), "--blocks", 9).json()
+        system = save_system(tmp_path / "aquifer", *aquifer())
+        cluster.run("load", system, "--blocks", 6).json()
+        cluster.run("load", system, "--blocks", 1, "--name", "pond").json()
+        # The first three are archived by the last.
+        jobs = [cluster.run("submit", name, "--wait").json() for name in ["pond", "aquifer", *5 * ["isles"]]]
+
+        def blobs_at(site):
+            folders = [cluster.data(name) / "blobs" for name in cluster.at(site)]
+            return {it.name for job in jobs for folder in folders for it in folder.glob(f"{job['snapshot']}-?-*")}
+
+        def all_readings():
+            assert all(cluster.run("verify", job["id"]).json()["verified"] for job in [*jobs[:3], jobs[-1]])
+            layered = [(cluster.readings(job), cluster.run("budget", job["id"]).json()) for job in (jobs[2], jobs[-1])]
+            return [cluster.fetched(job) for job in jobs], layered
+
+        cluster.await_spares(jobs)
+        for job in jobs:
+            assert all(len({*map(cluster.site_of, names)}) == 2 for names in cluster.holders(job["snapshot"]))
+        wait_until(lambda: cluster.survives(jobs[1])["machines"] == 3, "the third copies")
+        assert all(len(names) >= 4 for names in cluster.holders(jobs[1]["snapshot"]))
+        assert "any 3 machines, any rack or any site" in cluster.doctor_on_results()
+        assert freewheel.connect(cluster.apis, cluster.authority.parent).status(jobs[1]["id"], live=True).survives.site
+        before = all_readings()
+
+        layout = cluster.ask("GET", f"/v1/models/{jobs[0]['model']}/layout")
+        first = int(layout["sites"][layout["blocks"][0]["site"]].removeprefix("site"))
+        held = blobs_at(first)
+        cluster.destroy(cluster.at(first))
+        assert all_readings() == before
+        wait_until(lambda: cluster.survives(jobs[2]).get("readable"), "the copies to be counted")
+        assert "loss" not in cluster.run("status", jobs[2]["id"], "--live").json()
+
+        # It is built again with empty disks, and gets back what it had.
+        cluster.up().json()
+        wait_until(lambda: blobs_at(first) >= held, "the blocks to come home")
+        cluster.await_spares(jobs)
+        cluster.destroy(cluster.at((first + 1) % 3))
+        assert all_readings() == before
+
+        for job in jobs:
+            cluster.run("delete", "--job", job["id"]).json()
+        for name in ("pond", "aquifer", "isles"):
+            cluster.run("delete", "--model", name).json()
+        wait_until(lambda: not [*cluster.folder.glob("*/data/blobs/*")], "every copy to be deleted")
+
+
+def test_on_a_narrow_link_a_night_goes_first_and_can_be_read_before_its_equations_have_crossed(tmp_path):
+    with Sites(tmp_path, "--sites=3", "--workers=6") as cluster:
+        cluster.restart(lambda _: {"off-site-mbit": 0.2})
+        cluster.run("load", write(archipelago(128), tmp_path / "isles.zarr"), "--blocks", 9).json()
+        night = cluster.run("submit", "isles", "--wait").json()
+        assert not cluster.survives(night)["site"]
+        cluster.await_spares([night], of="site")
+        assert not cluster.survives(night)["site_with_equations"]
+        assert "for 1 night and then 0 other results" in cluster.doctor_on_results()
+        told = run_plainly("status", night["id"], FREEWHEEL_HOME=str(tmp_path)).stdout
+        assert "any site (to be read, but not verified" in told and "The backlog between sites is about" in told
+
+        # The model's rows fill the links by now, and must make way.
+        later = cluster.run("submit", "isles", "--wait", "--rtol", 1e-9).json()
+        cluster.await_spares([later], of="site")
+        assert not cluster.survives(later)["site_with_equations"]
+
+        before = [cluster.readings(job) for job in (night, later)]
+        cluster.destroy(cluster.at(2))
+        cluster.run("forget", "site2").json()
+        assert [cluster.readings(job) for job in (night, later)] == before
+        assert "is lost" in cluster.run("verify", later["id"]).json(1)["error"]["message"]
+
+
+def test_a_result_is_in_two_racks_when_it_is_certified(tmp_path):
+    with Sites(tmp_path, "--sites=1", "--workers=6") as cluster:
+        racks = {name: at // 3 for at, name in enumerate(cluster.workers)}
+        cluster.restart(lambda name: {"rack": racks[name]})
+        cluster.run("load", "basin:side=100", "--blocks", 36).json()
+        job = cluster.run("submit", "basin", "--wait").json()
+        assert all({racks[name] for name in names} == {0, 1} for names in cluster.holders(job["snapshot"]))
+        cluster.await_spares([job], of="rack")
+        assert not cluster.survives(job)["site"]
+        before = cluster.fetched(job)
+        cluster.destroy(cluster.workers[3:])
+        assert cluster.fetched(job) == before and cluster.run("verify", job["id"]).json()["verified"]
