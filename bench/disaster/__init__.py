@@ -8,11 +8,13 @@ from pathlib import Path
 from lab import Cluster, Fleet, Lab, Link
 from promises.record import Record, read
 
-from . import hung_disks, lost_etcd
+from . import hung_disks, lost_copies, lost_etcd
 from .judge import Verdict, judge
 from .stage import Stage
 
 SCENARIOS: dict[str, Callable[[Stage], None]] = {
+    "destroyed-rack": lost_copies.with_a_rack,
+    "destroyed-site": lost_copies.with_a_site,
     "etcd-without-backup": lost_etcd.without_a_backup,
     "etcd-with-old-backup": lost_etcd.with_an_old_backup,
     "etcd-rolled-back": lost_etcd.rolled_back,

@@ -39,13 +39,13 @@ class Cluster:
             time.sleep(SPEEDS_SETTLE_SECONDS)
             lab.ease_throng(computing_thread="compute", leads=self.leads())
 
-    def start_worker(self, machine):
+    def start_worker(self, machine, *options):
         """Also for a machine that is added later, with `lab.add_machine`."""
         command = [program("freewheel"), "worker", "--site", f"site{machine.site}", "--machine", machine.name]
         command += ["--listen", f"{machine.address}:{WORKER_PORT}", "--api-listen", f"{machine.address}:{API_PORT}"]
         command += ["--data", machine.data, "--etcd", self.etcd.urls(machine.site), "--credentials", self.credentials]
         command += ["--s3-endpoint", self._s3_endpoints[machine.site]] if self._s3_endpoints else []
-        command += self._worker_options
+        command += [*self._worker_options, *options]
         command += ["--threads", str(machine.threads_wanted)] if machine.threads_wanted > 1 else []
         machine.start(machine.with_fallible_disk(command) if self._fallible_disks else command)
 
