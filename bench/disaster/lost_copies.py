@@ -52,7 +52,7 @@ def with_a_site(stage: Stage) -> None:
                 stage.fetch(job, site=here)
                 stage.run("verify", job["id"], site=here)
                 stage.record.note("verified", id=job["id"])
-    await_spares("the results at the two that are left")
+        await_spares("the results at the two that are left")
 
 
 def _destroy(machines: list[Any]) -> None:
