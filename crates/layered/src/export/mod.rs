@@ -19,6 +19,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use claim::Claim;
 use freewheel_model::{Grid, Hash, Layout, Legend, Result, Tile};
 pub use model::ModelWriter;
@@ -27,12 +28,16 @@ use serde_json::{Map, Value, json};
 pub use state::Record;
 
 use crate::{
-    invalid, memory,
+    invalid,
+    location::side_by_side,
+    memory,
     results::{Content, Frame, Label, Piece, Variable, WellFlows, When},
     seal::{SEAL_FILE, Seal, files_of},
 };
 
 const HEAD: &str = "head";
+/// Of the variables of one chunk.
+const WRITES_AT_ONCE: usize = 12;
 const DESCRIPTION: &str = "zarr.json";
 
 /// All that its writers must agree on.
@@ -260,7 +265,7 @@ impl Writer {
         let named = |(variable, system): (Variable, u16)| {
             (variable, variable.systems().is_some_and(|it| !legend.systems(it).is_empty()).then_some(system))
         };
-        let mut written = Vec::new();
+        let mut files = Vec::new();
         for (variable, system) in BTreeSet::from_iter(pieces.iter().flat_map(Piece::variables).map(named)) {
             let Some(bytes) = arrays::encode(variable, Piece::paint(pieces, variable, system, &canvas, layers))? else {
                 continue;
@@ -272,9 +277,13 @@ impl Writer {
             ];
             let indices = leading.into_iter().flatten().chain([top, left].map(|at| at / export.chunk));
             let file = indices.fold("c".to_owned(), |file, index| format!("{file}/{index}"));
-            let hash = claim.write_while(variable.name(), &file, bytes, || claim.is_writing(*state, *vector))?;
-            written.push((format!("{}/{file}", variable.name()), hash));
+            files.push((variable.name(), file, bytes));
         }
-        Ok(written)
+        // Each write is mostly a wait, for two syncs or for an object store.
+        let write = |(name, file, bytes): &(&str, String, Bytes)| {
+            let hash = claim.write_while(name, file, bytes.clone(), || claim.is_writing(*state, *vector))?;
+            Ok((format!("{name}/{file}"), hash))
+        };
+        side_by_side(&files, WRITES_AT_ONCE, write).into_iter().collect()
     }
 }

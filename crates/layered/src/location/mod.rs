@@ -161,15 +161,8 @@ impl Location {
 
     /// Does some reading for each of a few names. An object store is slow to answer, so there all wait at once.
     pub fn for_each<T: Send>(&self, names: &BTreeSet<String>, read: impl Fn(&str) -> T + Sync) -> Vec<(String, T)> {
-        let read = |name: &String| (name.clone(), read(name));
-        if !is_at_object_store(&self.name) || names.len() > MOST_AT_ONCE {
-            return names.iter().map(read).collect();
-        }
-        let pulse = Pulse::of_this_thread();
-        std::thread::scope(|scope| {
-            let readers = Vec::from_iter(names.iter().map(|name| scope.spawn(|| pulse.enter(|| read(name)))));
-            readers.into_iter().map(|reader| reader.join().expect("no reader panics")).collect()
-        })
+        let at_once = if is_at_object_store(&self.name) { MOST_AT_ONCE } else { 1 };
+        side_by_side(&Vec::from_iter(names), at_once, |&name| (name.clone(), read(name)))
     }
 
     /// Names come from clients and from a store's own descriptions, and none may lead elsewhere.
@@ -180,6 +173,18 @@ impl Location {
         Pulse::beat();
         operation(&*self.files).map_err(|cause| failed(Path::new(&self.name).join(file), cause))
     }
+}
+
+/// Does work that mostly waits, on at most so many threads. The outcomes are in order.
+pub(crate) fn side_by_side<T: Sync, U: Send>(items: &[T], threads: usize, work: impl Fn(&T) -> U + Sync) -> Vec<U> {
+    let (pulse, all) = (Pulse::of_this_thread(), |share: &[T]| Vec::from_iter(share.iter().map(&work)));
+    let mut shares = items.chunks(items.len().div_ceil(threads).max(1));
+    std::thread::scope(|scope| {
+        let own = shares.next().unwrap_or_default();
+        let others = Vec::from_iter(shares.map(|share| scope.spawn(|| pulse.enter(|| all(share)))));
+        let others = others.into_iter().flat_map(|thread| thread.join().expect("no such work panics"));
+        all(own).into_iter().chain(others).collect()
+    })
 }
 
 pub(crate) fn random() -> u64 {
