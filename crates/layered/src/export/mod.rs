@@ -38,6 +38,8 @@ use crate::{
 const HEAD: &str = "head";
 /// Of the variables of one chunk.
 const WRITES_AT_ONCE: usize = 12;
+/// Most systems have few cells, and a file for each would cost more than its zeros do (journal/flows-come-out.md).
+const CHUNK_SYSTEMS: u16 = 8;
 const DESCRIPTION: &str = "zarr.json";
 
 /// All that its writers must agree on.
@@ -47,7 +49,7 @@ pub struct Export {
     /// The same for every attempt at this export, and for no other.
     pub token: Hash,
     pub grid: Grid,
-    /// A chunk has so many rows and columns, all layers, one time and one system.
+    /// A chunk has so many rows and columns, all layers, one time and a few systems.
     pub chunk: u32,
     pub when: When,
     pub content: Content,
@@ -216,7 +218,8 @@ impl Export {
             ));
         }
         let cells = self.chunk_shape().iter().fold(1_u64, |cells, &side| cells.saturating_mul(side.into()));
-        memory::check_one("one chunk of heads", cells.saturating_mul(8))
+        let systems = if self.content.is_heads() { 1 } else { u64::from(CHUNK_SYSTEMS) };
+        memory::check_one("one chunk of heads", cells.saturating_mul(8 * systems))
     }
 
     /// Whether a tile is exactly one of its chunks.
@@ -237,7 +240,8 @@ impl Export {
         let dimension = |(name, length): (&'static str, usize)| match name {
             "y" | "x" => (name, length as u32, self.chunk.min(length as u32)),
             "layer" => (name, length as u32, length as u32),
-            _ => (name, length as u32, 1),
+            "time" => (name, length as u32, 1),
+            _ => (name, length as u32, u32::from(CHUNK_SYSTEMS).min(length as u32)),
         };
         let (names, shape, chunk): (Vec<_>, Vec<_>, Vec<_>) =
             frame.dimensions(variable, &self.when).into_iter().map(dimension).collect();
@@ -262,12 +266,17 @@ impl Writer {
         let Self { export, claim, state, vector } = self;
         let ([layers, rows, columns], [top, left]) = (export.chunk_shape(), [chunk.rows.start, chunk.columns.start]);
         let canvas = Tile { rows: top..top + rows, columns: left..left + columns };
-        let named = |(variable, system): (Variable, u16)| {
-            (variable, variable.systems().is_some_and(|it| !legend.systems(it).is_empty()).then_some(system))
-        };
+        let count = |variable: Variable| variable.systems().map_or(0, |it| legend.systems(it).len());
+        let group =
+            |(variable, system): (Variable, u16)| (variable, (count(variable) > 0).then_some(system / CHUNK_SYSTEMS));
         let mut files = Vec::new();
-        for (variable, system) in BTreeSet::from_iter(pieces.iter().flat_map(Piece::variables).map(named)) {
-            let Some(bytes) = arrays::encode(variable, Piece::paint(pieces, variable, system, &canvas, layers))? else {
+        for (variable, system) in BTreeSet::from_iter(pieces.iter().flat_map(Piece::variables).map(group)) {
+            let systems = system.map(|it| {
+                it * CHUNK_SYSTEMS
+                    ..(it * CHUNK_SYSTEMS).saturating_add(count(variable).min(CHUNK_SYSTEMS.into()) as u16)
+            });
+            let Some(bytes) = arrays::encode(variable, Piece::paint(pieces, variable, systems, &canvas, layers))?
+            else {
                 continue;
             };
             let leading = [

@@ -1,6 +1,6 @@
 //! One block's part of a result in one window. It is what travels between workers.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use freewheel_model::{Grid, Slab, Tile};
@@ -87,27 +87,30 @@ impl Piece {
         self.rasters.iter().map(|raster| (raster.variable, raster.system))
     }
 
-    /// A variable over so many layers of a `canvas` that holds these pieces: one of its systems, or the sum of all.
-    pub fn paint(pieces: &[Self], variable: Variable, system: Option<u16>, canvas: &Tile, layers: u32) -> Vec<f64> {
+    /// A variable over so many layers of a `canvas` that holds these pieces: each of some systems in turn, or the sum of all.
+    pub fn paint(
+        pieces: &[Self],
+        variable: Variable,
+        systems: Option<Range<u16>>,
+        canvas: &Tile,
+        layers: u32,
+    ) -> Vec<f64> {
         let (area, layers) = (canvas.area() as usize, if variable.has_layers() { layers as usize } else { 1 });
-        let mut painted = vec![variable.fill(); layers * area];
-        for piece @ Self { window, rasters, .. } in pieces {
-            let at = |[row, column, layer]: [u32; 3]| layer as usize * area + canvas.index(row, column);
-            for raster in
-                rasters.iter().filter(|it| it.variable == variable && system.is_none_or(|one| one == it.system))
-            {
-                if raster.cells.is_empty() {
-                    let width = window.columns.len().max(1);
-                    for (first, line) in (0..).step_by(width).zip(raster.values.chunks(width)) {
-                        painted[at(piece.locate(first))..][..width].copy_from_slice(line);
-                    }
+        let mut painted = vec![variable.fill(); systems.as_ref().map_or(1, Range::len) * layers * area];
+        for (piece, raster) in pieces.iter().flat_map(|piece| piece.rasters.iter().map(move |raster| (piece, raster))) {
+            let sheet = systems.clone().map_or(Some(0), |mut systems| systems.position(|it| it == raster.system));
+            let Some(sheet) = sheet.filter(|_| raster.variable == variable) else { continue };
+            let at = |cell| {
+                let [row, column, layer] = piece.locate(cell);
+                (sheet * layers + layer as usize) * area + canvas.index(row, column)
+            };
+            if raster.cells.is_empty() {
+                let width = piece.window.columns.len().max(1);
+                for (first, line) in (0..).step_by(width).zip(raster.values.chunks(width)) {
+                    painted[at(first)..][..width].copy_from_slice(line);
                 }
-                raster
-                    .cells
-                    .iter()
-                    .zip(&*raster.values)
-                    .for_each(|(&cell, value)| painted[at(piece.locate(cell))] += value);
             }
+            raster.cells.iter().zip(&*raster.values).for_each(|(&cell, value)| painted[at(cell)] += value);
         }
         painted
     }

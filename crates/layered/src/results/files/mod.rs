@@ -166,7 +166,13 @@ impl Sheet {
     }
 
     fn paint(&self, state: &State, variable: Variable, system: Option<u16>) -> Vec<f64> {
-        Piece::paint(state.inside(&self.window), variable, system, &self.window, self.frame.grid().layers)
+        Piece::paint(
+            state.inside(&self.window),
+            variable,
+            system.map(|it| it..it + 1),
+            &self.window,
+            self.frame.grid().layers,
+        )
     }
 
     /// Each system of a variable that the model names, or else `None` for their sum.
