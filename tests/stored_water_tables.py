@@ -72,6 +72,7 @@ def fill(cluster, scratch):
         cluster.run("submit", name, "--key", name, "--wait").json()
     (edits := scratch / "edits.json").write_text(json.dumps(MORE_PUMPING))
     cluster.run("submit", "well", "--edits", edits, "--key", "edited", "--wait").json()
+    cluster.run("submit", "well", "--stresses", STORES / "well.zarr", "--key", "night", "--wait").json()
 
     # The simulation stops at its third step, for want of a chunk that is then put back.
     months().to_zarr("months.zarr", consolidated=False, encoding={"recharge": {"chunks": (1, 2, 10)}})

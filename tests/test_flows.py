@@ -134,7 +134,7 @@ def test_a_windows_budget_file_balances_with_what_crosses_its_edge(connected, tm
     state.to_files(files := [tmp_path / name for name in FILES], **window)
     grid = MfGrdFile(files[2])
     assert grid.modelgrid.extent == (*window["x"], *window["y"])
-    assert grid._datadict["CRS"] == model.spatial_ref.crs_wkt
+    assert grid._datadict["CRS"] == model.spatial_ref.crs_wkt == state.window(**window).spatial_ref.crs_wkt
     with HeadFile(files[0]) as heads, CellBudgetFile(files[1]) as budget:
         assert np.array_equal(heads.get_data(), north_up(state.window(**window)).fillna(1e30))
         faces, *lists = (budget.get_record(at) for at in range(len(budget)))
@@ -147,6 +147,16 @@ def test_a_windows_budget_file_balances_with_what_crosses_its_edge(connected, tm
     with pytest.raises(BadInput, match="need all of the bottom that was loaded"):
         state.to_files(files[2])
     assert MfGrdFile(files[2]).nodes == grid.nodes
+
+
+def test_a_model_that_is_sent_gives_a_window_of_its_flows_as_one_that_is_solved_here(connected, tmp_path):
+    (model, zones), window = national(3, side=24), {"x": (603_000, 601_000), "y": (5_701_000, 5_704_000)}
+    whole = layered.solve(model, flows=True, zones=zones, rtol=1e-10)
+    part = layered.solve(
+        model, flows=True, zones=zones, rtol=1e-10, cluster=connected, files=tmp_path / "w.grb", **window
+    )
+    xr.testing.assert_allclose(part, whole[list(part)].sel(x=part.x, y=part.y), atol=1e-4)
+    assert MfGrdFile(tmp_path / "w.grb").shape == part.flow_x.shape[1:] == (model.sizes["layer"], 15, 8)
 
 
 def test_zones_give_the_same_budgets_however_they_are_saved_and_wrong_ones_are_refused(connected, tmp_path):

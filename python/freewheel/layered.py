@@ -44,6 +44,8 @@ def solve(
     variables: Sequence[str] | None = None,
     zones: Zones | None = None,
     files: Paths | None = None,
+    x: Ends = ...,
+    y: Ends = ...,
     rtol: float | None = None,
     atol: float = 0.0,
     max_error: float | None = None,
@@ -60,6 +62,7 @@ def solve(
         variables: Also return only these of them.
         zones: Also return their budgets, as `State.zone_budget` does, with `zone_` before each inflow and outflow.
         files: Also write these, as `State.to_files` does.
+        x, y: Return and write only the cells between these ends, as `State.window` does. Budgets are still of all.
         rtol, atol, max_error, time_limit_s, method: For each step, as for `freewheel.solve`.
         cluster: Solve there, and leave nothing behind.
 
@@ -73,6 +76,7 @@ def solve(
         maps = [str(scratch.folder / "flows.nc")] if flows or variables else []
         options = {"here": not cluster, "send": bool(cluster), "discard": True, "out": scratch.folder / "heads"}
         options |= {"also": paths(files) + maps, "zones": zones_file(zones, scratch.folder), **chosen(flows, variables)}
+        options |= _spans(y=y, x=x) if options["also"] else {}
         try:
             run, steps = cluster._run if cluster else command.run, dataset.sizes.get("time", 1)
             lines = _simulate(
@@ -100,7 +104,12 @@ def solve(
         result = results[0]
         if "time" in dataset.dims:
             result = xr.concat(results, dataset["time"], join="outer", fill_value=0.0)
+        for axis, span in _spans(y=y, x=x).items():
+            ends = list(map(float, span.split(":")))
+            result = result.isel({axis: (result[axis].values >= min(ends)) & (result[axis].values <= max(ends))})
         for found in map(xr.load_dataset, maps):
+            if "well" in found.dims and found.sizes["well"] < dataset.sizes.get("well", 1):
+                found = found.drop_dims("well")
             result = result.assign({name: _unlabelled(it, result) for name, it in found.items() if name != "head"})
         return result
 
@@ -190,15 +199,17 @@ class State:
         """
         if not (names := paths(files)):
             raise BadInput("no files were given")
-        spans = {axis: _span(axis, ends) for axis, ends in {"y": y, "x": x}.items() if ends is not ...}
+        spans = _spans(y=y, x=x)
         self.cluster._run("fetch", self.cluster._number(self.job), also=names, **chosen(flows, variables) | spans)
 
     def window(self, *, x: Ends = ..., y: Ends = ..., layer: Ends = ...) -> xr.DataArray:
         """The heads of the cells whose centres lie between these ends, which are included. NaN where inactive."""
-        spans = {axis: _span(axis, ends) for axis, ends in zip(AXES, (y, x, layer), strict=True) if ends is not ...}
+        spans = _spans(y=y, x=x, layer=layer)
         found = self.cluster._run("heads", self.cluster._number(self.job), **spans)
         heads = np.array(found["head"], dtype=float).reshape([len(found[axis]) for axis in AXES])
-        return xr.DataArray(heads, {axis: found[axis] for axis in AXES}, name="head").transpose("layer", "y", "x")
+        labels = {axis: found[axis] for axis in AXES} | ({"date": self.date} if self.date else {})
+        labels |= {"spatial_ref": ((), 0, found["spatial_ref"])} if "spatial_ref" in found else {}
+        return xr.DataArray(heads, labels, AXES, "head").transpose("layer", "y", "x")
 
     def at_wells(
         self,
@@ -245,6 +256,8 @@ def simulate(
     keep: Iterable[int] | None = None,
     out: str | os.PathLike[str] | None = None,
     files: Paths | None = None,
+    x: Ends = ...,
+    y: Ends = ...,
     flows: bool = False,
     variables: Sequence[str] | None = None,
     chunk: int | None = None,
@@ -265,7 +278,7 @@ def simulate(
     Args:
         keep: The steps whose heads stay stored and are returned, counted from 0, besides the last. The default is all.
         out, chunk, by_site: A new store to which the workers write those steps along `time`, as for `State.to_zarr`.
-        files: Files on this machine that get those steps, as for `State.to_files`.
+        files, x, y: Files on this machine that get those steps, as for `State.to_files`.
         flows, variables: What is written, as there.
     """
     keep = None if keep is None else list(keep)
@@ -280,6 +293,7 @@ def simulate(
         no_budget=True,
         out=None if out is None else _zarr_name(out),
         also=paths(files),
+        **_spans(y=y, x=x),
         **chosen(flows, variables),
         chunk=chunk,
         by_site=by_site,
@@ -402,6 +416,10 @@ def _holding(result: xr.Dataset, axis: str, places: Any) -> Any:
     begins = (centres - widths / 2)[order]
     index = order[np.searchsorted(begins, places, side="right") - 1]
     return np.where((places >= begins[0]) & (places <= (centres + widths / 2).max()), index, -1)
+
+
+def _spans(**axes: Ends) -> dict[str, Any]:
+    return {axis: _span(axis, ends) for axis, ends in axes.items() if ends is not ...}
 
 
 def _span(axis: str, ends: Any) -> str:

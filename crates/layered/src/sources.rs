@@ -41,6 +41,14 @@ pub(crate) struct Tap {
     pub rate: f64,
 }
 
+impl crate::Night {
+    /// As format 6 stored it. So a job on a model of that format is known for the same when it is submitted again.
+    pub fn without_items(mut self) -> Self {
+        self.sources.items = None;
+        self
+    }
+}
+
 impl Sources {
     pub fn encode(&self) -> Vec<u8> {
         let sums = (&self.given, &self.held);

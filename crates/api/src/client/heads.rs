@@ -24,7 +24,7 @@ impl Client {
         let mut parts = selection.wells.chunks(WELLS_AT_ONCE).map(Vec::from);
         let mut all = ask(Selection { wells: parts.next().unwrap_or_default(), ..*selection }).await?;
         for wells in parts {
-            let Heads { y, x, layer, name, head } = ask(Selection { wells, ..Selection::default() }).await?;
+            let Heads { y, x, layer, name, head, .. } = ask(Selection { wells, ..Selection::default() }).await?;
             all.y.extend(y);
             all.x.extend(x);
             all.layer.extend(layer);
@@ -58,7 +58,8 @@ impl Reader {
         if let Some(window) = selection.window(&aquifer)? {
             let along = |all: &[f64], axis: usize| all[window[axis].start as usize..window[axis].end as usize].to_vec();
             let (y, x, layer) = (along(&aquifer.y.centres, 0), along(&aquifer.x.centres, 1), along(&aquifer.layers, 2));
-            return Ok(Heads { y, x, layer, name: Vec::new(), head: self.zones(&[zone(window)]).await? });
+            let (spatial_ref, head) = (aquifer.projection(), self.zones(&[zone(window)]).await?);
+            return Ok(Heads { y, x, layer, name: Vec::new(), head, spatial_ref });
         }
         let locate = move || Ok((locate(&aquifer, &selection)?, aquifer.reading_of_strata()?));
         let ((heads, taps), reading) = blocking(locate).await?;

@@ -137,7 +137,7 @@ impl Client {
     /// Loading it would make a twin, on which that would begin anew.
     async fn outdated_but_in_use(&self, name: &str, layout: &Layout) -> Result<Option<Model>> {
         let model = match self.model(name).await {
-            Ok(model) if !model.has_tiles && *self.layout(model.id).await? == *layout => model,
+            Ok(model) if !model.has_flows && *self.layout(model.id).await? == *layout => model,
             Ok(_) | Err(Error { kind: ErrorKind::NotFound, .. }) => return Ok(None),
             Err(error) => return Err(error),
         };

@@ -87,6 +87,10 @@ pub struct Heads {
     pub name: Vec<Option<String>>,
     /// In a window, by y, then x, then layer. Null where a cell is inactive.
     pub head: Vec<Option<f64>>,
+    /// Of a window: the attributes of the model's map projection, as CF's conventions have them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub spatial_ref: Option<serde_json::Map<String, serde_json::Value>>,
 }
 
 /// What one block's part in a job's water budget is summed from.

@@ -35,6 +35,8 @@ pub struct Model {
     /// False if it was stored under format 5 or earlier. A layered aquifer then takes twice the disk, until it is loaded again.
     #[serde(default)]
     pub has_tiles: bool,
+    /// False if it was stored under format 6 or earlier. A layered model then gives no flows until it is loaded again.
+    pub has_flows: bool,
     /// Only in the answer to a load: what the user should know before trusting a result.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub warning: Option<String>,
@@ -151,6 +153,7 @@ impl From<&ModelRecord> for Model {
             derivation: record.derivation.as_deref().cloned(),
             face_rule: record.face_rule,
             has_tiles: record.has_tiles,
+            has_flows: record.has_flows,
             warning: None,
         }
     }

@@ -182,6 +182,7 @@ struct Edited {
     rows: Pinned,
     rhs: Pinned,
     units: Option<Arc<StatedUnits>>,
+    has_flows: bool,
     edits: Vec<Edit>,
     step: Option<TimeStep>,
 }
@@ -194,7 +195,16 @@ impl Edited {
             gateway.pinned(record.rows, record.id),
             gateway.pinned(record.rhs, record.id)
         )?;
-        Ok(Arc::new(Self { gateway: gateway.clone(), layout, rows, rhs, units: record.units.clone(), edits, step }))
+        Ok(Arc::new(Self {
+            gateway: gateway.clone(),
+            layout,
+            rows,
+            rhs,
+            units: record.units.clone(),
+            has_flows: record.has_flows,
+            edits,
+            step,
+        }))
     }
 
     fn editor(&self) -> Result<Editor<'_>> {
@@ -352,6 +362,7 @@ impl Forcer {
     async fn rhs(self: Arc<Self>, block: BlockId) -> Result<Vec<Bytes>> {
         let (intake, night) = self.night(block).await?;
         let night = self.edited.edited_night(block, intake.clone(), night).await?;
+        let night = if self.edited.has_flows { night } else { night.without_items() };
         blocking(move || Ok(vec![intake.stored(&night)])).await
     }
 }

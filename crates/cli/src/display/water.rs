@@ -30,7 +30,7 @@ fn balance(title: &str, Budget(lines): &Budget, others: Vec<(String, f64, f64)>)
     table([title, ">INFLOW", ">OUTFLOW"], rows.chain(others).chain([("all".into(), inflow, outflow)]).map(row))
 }
 
-pub fn heads(Heads { y, x, layer, name, head }: &Heads) -> String {
+pub fn heads(Heads { y, x, layer, name, head, .. }: &Heads) -> String {
     let is_window = name.is_empty();
     let row = |(at, head): (usize, &Option<f64>)| {
         let (place, depth) = (at / layer.len(), at % layer.len());

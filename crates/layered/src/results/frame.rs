@@ -64,6 +64,17 @@ impl When {
     }
 }
 
+impl Aquifer {
+    /// The attributes of the projection that its results get.
+    pub fn projection(&self) -> Option<Map<String, Value>> {
+        let usual = || attributes(json!({ "grid_mapping_name": "latitude_longitude", "crs_wkt": WGS_84 }));
+        let mut projection = self.store.projection().cloned().or_else(|| self.is_geographic().then(usual))?;
+        // A transform would misplace a window, or a map that was cut after it was read.
+        projection.retain(|key, _| !key.starts_with('_') && key != "GeoTransform");
+        Some(projection)
+    }
+}
+
 impl Frame {
     /// A grid that did not come from Zarr has its cells counted from 0.
     pub fn read(origin: Option<&Origin>, grid: Grid, legend: Legend) -> Result<Self> {
@@ -77,8 +88,7 @@ impl Frame {
         };
         let aquifer = Aquifer::reopen_grid(origin)?;
         let (is_geographic, dates, times) = (aquifer.is_geographic(), aquifer.dates(), aquifer.times.ends.clone());
-        let usual = || attributes(json!({ "grid_mapping_name": "latitude_longitude", "crs_wkt": WGS_84 }));
-        let projection = aquifer.store.projection().cloned().or_else(|| is_geographic.then(usual));
+        let projection = aquifer.projection();
         let Aquifer { y, x, layers, .. } = aquifer;
         let (centres, widths) = ([y.centres, x.centres], Some([y.widths, x.widths]));
         Ok(Self { layers, centres, widths, projection, is_geographic, times, dates, legend })
@@ -177,9 +187,7 @@ impl Frame {
             let dimension = when.dimension().map(|(name, _)| name);
             labels.push(Label::new("time", dimension, Values::Numbers(times), attributes(json!(self.dates))));
         }
-        if let Some(mut projection) = self.projection.clone() {
-            // That of a window, or of a store that was cut after it was read, would misplace the map.
-            projection.retain(|key, _| !key.starts_with('_') && key != "GeoTransform");
+        if let Some(projection) = self.projection.clone() {
             labels.push(Label::new(PROJECTION, None, Values::Integers(vec![0]), projection));
         }
         for (name, names) in variables.iter().filter_map(|&variable| self.systems(variable)) {

@@ -103,6 +103,9 @@ pub struct ModelRecord {
     /// Whether that build stored layered aquifers as tiles, as those do from format 6.
     #[serde(default)]
     pub has_tiles: bool,
+    /// Whether that build listed a forcing's wells, which flows by cell need, as those do from format 7.
+    #[serde(default)]
+    pub has_flows: bool,
 }
 
 impl ModelRecord {
@@ -120,7 +123,9 @@ impl ModelRecord {
         let is_hashed = layout.origin.as_ref().is_some_and(|origin| origin.variables.values().all(Option::is_some));
         let is_known = layout.is_water_balance() && (is_hashed || self.gallery.is_some() || self.derivation.is_some());
         let is_layered = is_hashed || self.gallery.as_ref().is_some_and(Gallery::is_layered_aquifer);
-        (is_known && self.face_rule == FaceRule::Uncapped) || (is_layered && !self.has_tiles)
+        (is_known && self.face_rule == FaceRule::Uncapped)
+            || (is_layered && !self.has_tiles)
+            || (is_hashed && !self.has_flows)
     }
 
     pub fn datasets(&self) -> impl Iterator<Item = Dataset> + use<> {

@@ -169,6 +169,7 @@ impl Coordinator {
                 derivation,
                 face_rule: FaceRule::Capped,
                 has_tiles: true,
+                has_flows: true,
             };
             self.ledger.edit().models.insert(id, Arc::new(record));
             self.ledger.edit().layouts.insert(id, layout);
