@@ -113,6 +113,23 @@ def test_a_nights_screens_are_shared_by_the_aquifer_that_was_loaded(connected, t
         layered.night(name, stresses, connected)
 
 
+@pytest.mark.filterwarnings("ignore:nothing holds the level")
+@pytest.mark.parametrize("transient", [[1, 0, 1], [0, 1, 1]])
+def test_a_steady_step_treats_islands_as_a_steady_model_does(connected, transient):
+    steady = valley().assign(initial_head=25.0, specific_storage=1e-2)
+    is_lone = (steady.x == 1150) & (steady.y == 50)
+    steady["active"] = (steady.x != 1050) & ((steady.x != 1150) | (steady.y != 150))
+    steady["recharge"] = steady.recharge.where(steady.x < 1000, 0)
+    model = steady.assign(time=[1.0, 2, 3], transient=("time", transient))
+    step, expected = transient.index(0), heads(steady)
+    model["well_rate"] = model.well_rate * (1 + model.transient)
+    start = steady.assign(time=[1.0], initial_head=(("layer", "y", "x"), expected), well_rate=2 * steady.well_rate)
+    for cluster in None, connected:
+        assert heads(model, cluster=cluster)[step : step + 2] == near(np.array([expected, heads(start)[0]]))
+    with pytest.raises(BadInput, match="joined to nothing"):
+        heads(model.assign(recharge=model.recharge.where(~is_lone, 1e-3)))
+
+
 def test_an_observation_is_the_mean_over_its_screen(connected, tmp_path):
     model = polder(dated=True)
     result = layered.solve(model, cluster=connected)

@@ -197,6 +197,11 @@ impl Aquifer {
             .collect()
     }
 
+    /// If not, the step ends in a steady state, and its cells store nothing.
+    pub(crate) fn is_transient(&self, step: Option<u32>) -> bool {
+        step.is_some_and(|step| self.times.is_transient.get(step as usize) != Some(&false))
+    }
+
     /// Present if `time` is dates.
     pub fn dates(&self) -> Option<Dates> {
         self.times.dates.clone()

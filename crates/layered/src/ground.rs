@@ -16,6 +16,7 @@ pub(crate) struct Ground<'a> {
     pub active: Field<4>,
     fields: Fields,
     boundaries: Boundaries,
+    /// It is infinite in a steady step.
     duration: Option<f64>,
 }
 
@@ -44,6 +45,7 @@ impl<'a> Ground<'a> {
     pub fn read(aquifer: &'a Aquifer, layout: &'a Layout, tile: &Tile, step: Option<u32>) -> Result<Self> {
         // A step of another length has the model's rows, quickened.
         let duration = aquifer.duration(layout.origin.as_ref().and_then(|origin| origin.step))?;
+        let duration = duration.map(|length| if aquifer.is_transient(step) { length } else { f64::INFINITY });
         let active = aquifer.mask(tile)?;
         let fields = Fields::read(|name| aquifer.field(name, tile, step.unwrap_or(0)))?;
         let boundaries = Boundaries::read(aquifer, tile, step.unwrap_or(0))?;

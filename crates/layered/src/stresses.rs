@@ -66,6 +66,7 @@ impl Stresses {
             return Err(invalid!("{what} does not fit the model's rows; has its store changed since it was loaded?"));
         };
         is_assembled |= step != origin.step && store.has_boundaries_in_time();
+        is_assembled |= store.is_transient(step) != store.is_transient(origin.step);
         let store = store.changed(layout, multipliers, changes, units)?;
         let (step, pace) = (step.unwrap_or(0), durations.map_or(1.0, |(stored, own)| stored / own));
         Ok(Self { wells: store.wells(step)?, store, step, is_assembled, is_own_step: forcing.is_none(), pace })

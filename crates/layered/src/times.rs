@@ -21,8 +21,6 @@ const UNITS: [(&str, f64); 7] = [
     ("microseconds", 1e-6),
     ("nanoseconds", 1e-9),
 ];
-/// How long a steady step lasts. Its storage is then lost in rounding, and is still a finite multiple of any other step's.
-const FOR_EVER: f64 = (1_u128 << 80) as f64;
 /// A date's year has sixteen bits.
 const LAST_DAY: f64 = 65_000.0 * 360.0;
 
@@ -33,6 +31,8 @@ pub(crate) struct Times {
     pub ends: Vec<f64>,
     /// Steps between dates that are equally far apart have the very same.
     pub durations: Vec<f64>,
+    /// It is empty if all are.
+    pub is_transient: Vec<bool>,
     pub dates: Option<Dates>,
 }
 
@@ -109,13 +109,9 @@ fn convert(time: f64, from: f64, to: f64) -> f64 {
 
 impl Times {
     pub fn read(store: &Store) -> Result<Self> {
-        let mut times = Self::of_coordinate(store)?;
-        if let Some(flags) = store.get("transient") {
-            for (duration, flag) in times.durations.iter_mut().zip(flags.list("time", times.ends.len() as u64)?) {
-                *duration = if flag > 0.0 { *duration } else { FOR_EVER };
-            }
-        }
-        Ok(times)
+        let times = Self::of_coordinate(store)?;
+        let flags = store.get("transient").map_or(Ok(Vec::new()), |it| it.list("time", times.ends.len() as u64))?;
+        Ok(Self { is_transient: flags.into_iter().map(|flag| flag > 0.0).collect(), ..times })
     }
 
     fn of_coordinate(store: &Store) -> Result<Self> {
@@ -127,7 +123,7 @@ impl Times {
                 "time must be rising numbers above 0: the end of each step, in the unit that k is in. Or give dates"
             ));
         }
-        Ok(Self { durations: steps(0.0, &ends).collect(), ends, dates: None })
+        Ok(Self { durations: steps(0.0, &ends).collect(), ends, ..Self::default() })
     }
 
     fn of_dates(store: &Store, time: &Variable, mut ends: Vec<f64>) -> Result<Self> {
@@ -171,6 +167,7 @@ impl Times {
         Ok(Self {
             durations: steps(start, &ends).map(|ticks| convert(ticks, clock.tick, unit)).collect(),
             ends: ends.iter().map(|end| convert(end - start, clock.tick, unit)).collect(),
+            is_transient: Vec::new(),
             dates: Some(Dates { units, calendar }),
         })
     }
