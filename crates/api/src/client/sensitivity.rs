@@ -26,6 +26,9 @@ use crate::{
 
 /// Each takes a round trip and a few milliseconds, so only the sockets limit this.
 const GAUGINGS_AT_ONCE: usize = 256;
+/// These two keep a request within what a worker accepts.
+const HEADS_AT_ONCE: usize = 10_000;
+const MOST_CELLS: usize = 150_000;
 
 /// An adjoint's result, and its values along the edges of some tiles.
 pub(super) struct Adjoint<'a> {
@@ -38,12 +41,24 @@ impl Client {
     /// An objective's heads and then its flows, in a job's result.
     pub async fn measure(&self, job: u64, objective: &Objective) -> Result<Vec<Measure>> {
         objective.check()?;
-        self.ask(Call::post(format!("/v1/jobs/{job}/measures"), objective).slow()).await
+        let heads =
+            objective.heads.chunks(HEADS_AT_ONCE).map(|heads| Objective { heads: heads.into(), flows: Vec::new() });
+        let (flows, mut measures) = (Objective { heads: Vec::new(), flows: objective.flows.clone() }, Vec::new());
+        for part in Vec::from_iter(heads.chain([flows]).filter(|part| !part.is_empty())) {
+            measures
+                .extend(self.ask::<Vec<Measure>>(Call::post(format!("/v1/jobs/{job}/measures"), &part).slow()).await?);
+        }
+        Ok(measures)
     }
 
     /// Returns once the adjoint job for these weights is acknowledged. Asked again, it finds the same job, unless that has failed.
     pub async fn submit_adjoint(&self, forward: &Reader, weights: &Weights, options: &Submission) -> Result<Job> {
         forward.check_has_gradient()?;
+        if weights.heads.len() > MOST_CELLS {
+            return Err(Error::invalid(format!(
+                "a gradient's screens may cross at most {MOST_CELLS} cells; add up those of several parts"
+            )));
+        }
         let (of, options) = (json!([forward.job.id, forward.hash()]), options.options_only());
         let key = format!(
             "adjoint-{}-{:.24}",

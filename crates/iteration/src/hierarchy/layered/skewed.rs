@@ -74,7 +74,12 @@ impl Skewed {
                     let Some(r) = r.get_mut(slots[point] as usize) else { continue };
                     let entries = starts[point] as usize..starts[point + 1] as usize;
                     let products = columns[entries.clone()].iter().map(at).zip(&values[entries]);
-                    *r = products.fold(rhs[point], |left, (x, value)| left - x * value) as f32;
+                    // As flows, so that rounding makes no water.
+                    let own = at(&(point as u32));
+                    let add =
+                        |[ground, out]: [f64; 2], (x, value): (f64, &f64)| [ground + value, out + value * (x - own)];
+                    let [ground, out] = products.fold([0.0; 2], add);
+                    *r = (rhs[point] - ground * own - out) as f32;
                 }
             }
         };

@@ -90,8 +90,9 @@ impl Assembly {
         let needs_claims = !territory.as_ref().is_some_and(Territory::foresees_claims);
         let contacts = contacts.map(|unit| Source { unit, claims: None, part: None }).collect();
         let children = tree.children(id).len();
+        let takes_balances = network::suits(layout) || has_frames && layout.is_adjoint;
         let (is_symmetric, is_noisy) =
-            (layout.symmetric || has_frames, !is_nonlinear && (layout.nonlinear.is_some() || !network::suits(layout)));
+            (layout.symmetric || has_frames, !is_nonlinear && (layout.nonlinear.is_some() || !takes_balances));
         Self {
             id,
             tree,
