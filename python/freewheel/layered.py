@@ -253,6 +253,7 @@ def simulate(
     cluster: Cluster,
     *,
     name: str | None = None,
+    start: State | Job | int | str | os.PathLike[str] | None = None,
     keep: Iterable[int] | None = None,
     out: str | os.PathLike[str] | None = None,
     files: Paths | None = None,
@@ -273,21 +274,27 @@ def simulate(
 
     The workers read the store, each its own windows, so every one must find it by this path. This machine need not.
     The cluster takes the time steps by itself, and goes on if this process dies. Called again with the same `name`,
-    which is by default the folder's, it follows them again, or takes them up where they stopped.
+    which is by default the folder's, it follows them again, or takes them up where they stopped. If times have been
+    appended to the store, it solves only those.
 
     Args:
+        start: The heads before the first step, in place of `initial_head`: those of a certified state or job on the
+            same grid, or the last in a store that `out` or `State.to_zarr` wrote.
         keep: The steps whose heads stay stored and are returned, counted from 0, besides the last. The default is all.
         out, chunk, by_site: A new store to which the workers write those steps along `time`, as for `State.to_zarr`.
         files, x, y: Files on this machine that get those steps, as for `State.to_files`.
         flows, variables: What is written, as there.
     """
     keep = None if keep is None else list(keep)
+    start = start.job if isinstance(start, State) else start
     lines = _simulate(
         cluster._run,
         os.fspath(store),
         None,
         progress,
         name=name,
+        from_job=cluster._number(start) if isinstance(start, Job | int) else None,
+        from_heads=os.fspath(start) if isinstance(start, str | os.PathLike) else None,
         keep=keep,
         keep_last=keep == [],
         no_budget=True,

@@ -13,7 +13,7 @@ mod server;
 
 pub use client::{
     Access, Afterwards, Among, Chart, Client, Cut, Destination, FileOrder, FileWriter, Heard, KnownAs, Layered,
-    Progress, ReadBy, Reader, Series, SeriesRun, Source, TimeSlot, Vectors,
+    Prepared, Progress, ReadBy, Reader, Series, SeriesRun, Source, TimeSlot, Vectors,
 };
 pub use error::{Error, ErrorKind, Result};
 use freewheel_layered::Pulse;

@@ -43,7 +43,7 @@ pub(crate) struct Store {
     variables: BTreeMap<String, Variable>,
     /// Variables that only label the others, such as a map's projection.
     labels: BTreeSet<String>,
-    attributes: Map<String, Value>,
+    pub attributes: Map<String, Value>,
     /// A night's store, and the names that are looked up there instead.
     pub overlay: Option<(Box<Store>, BTreeSet<String>)>,
 }

@@ -151,6 +151,7 @@ impl Client {
             commission.hold_to(&sources).await?;
             ([submission.rhs], submission.matrix) = (made.map(Some), commission.matrix());
             submission.stresses_hash = stresses_hash;
+            submission.x0 = self.copy_past(&submission, &reservation, &uploading).await?;
             match self.ask_once(&Call::post("/v1/jobs", &submission)).await {
                 // A worker may have died with the only copy of a block.
                 Err(error) => patience.get_or_insert_with(|| self.patience()).endure(error).await?,

@@ -48,6 +48,8 @@ pub struct Destination {
 pub struct TimeSlot {
     /// What tells this simulation from any other. It is the same when the simulation is taken up again.
     pub simulation: Value,
+    /// The same, but also once the simulation has grown.
+    pub lineage: Value,
     /// Empty if the model is steady.
     pub times: Vec<f64>,
     pub index: usize,
@@ -87,6 +89,9 @@ impl Reader {
         let grid = self.grid_for(&to.content).await?;
         let earlier = slot.iter().flat_map(|slot| slot.earlier.iter().copied());
         let known = Vec::from_iter(earlier.chain([KnownAs::Vector(self.hash())]));
+        let lineage = slot.as_ref().filter(|slot| !slot.times.is_empty());
+        let lineage =
+            lineage.map(|it| Hash::of(json!([it.lineage, to.chunk, to.is_by_site, to.content]).to_string().as_bytes()));
         let (identity, times, state) = match slot {
             Some(TimeSlot { simulation, times, index, .. }) => {
                 (simulation, (!times.is_empty()).then_some(times), index)
@@ -97,7 +102,7 @@ impl Reader {
         let Destination { store, chunk, content, is_by_site } = to.clone();
         let token = if content.is_heads() { token } else { Hash::of(json!([token, content]).to_string().as_bytes()) };
         let when = times.map_or_else(|| self.when(), When::Along);
-        let export = Export { store, token, grid, chunk, when, content, is_by_site };
+        let export = Export { store, token, lineage, grid, chunk, when, content, is_by_site };
 
         let places = match self.left_to_finish(&export).await? {
             Some(places) => places,

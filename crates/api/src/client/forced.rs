@@ -35,7 +35,7 @@ impl Client {
                 "{what} cannot go with `step`, a night of the gallery or edits to the matrix"
             )));
         }
-        let layout = self.layout(model.id).await?;
+        let layout = super::grown(self.layout(model.id).await?, submission.grown.as_deref());
         submission.is_from_initial_heads = submission.is_stored_step_of(&layout);
         let forcing = submission.forcing()?.filter(|_| !submission.is_from_initial_heads);
         if submission.time_step.is_some() && !edits.is_empty() {
@@ -71,7 +71,10 @@ impl Client {
         let on = async |model: u64, replaced: Vec<String>| {
             let Changed { multipliers, changes, .. } = Changed::clone(&changed);
             let departure = Departure { forcing: forcing.clone(), replaced: replaced.clone(), multipliers, changes };
-            let recipe = Recipe::Forced(Forced { model, departure, marks: Vec::new() }, edits.clone());
+            let recipe = Recipe::Forced(
+                Forced { grown: submission.grown.clone(), model, departure, marks: Vec::new() },
+                edits.clone(),
+            );
             let submission = Submission { model: model.to_string(), ..submission.clone() };
             let if_foreseen = move |it: Approval| match it.replaced == replaced {
                 true => future::ok(it).left_future(),

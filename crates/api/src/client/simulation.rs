@@ -15,8 +15,28 @@ use super::{
 };
 use crate::{
     Error, ErrorKind, Result,
-    json::{Job, JobState, Model, Plan, Sent, Simulation, SimulationState, Submission},
+    json::{Job, JobState, Model, Plan, Sent, Simulation, SimulationState, Submission, Survey},
 };
+
+/// A layered model that is stored, and what is to be asked of it.
+pub struct Prepared {
+    /// With its first step.
+    pub first: Model,
+    pub layout: std::sync::Arc<Layout>,
+    pub plan: Plan,
+    steps: usize,
+    read_by: ReadBy,
+}
+
+impl Prepared {
+    /// What its heads follow from besides the store as it was first loaded: appended times, or heads to start from.
+    pub fn further_inputs(&self) -> Option<serde_json::Value> {
+        let has_grown =
+            |it: &&Survey| self.layout.origin.as_ref().is_none_or(|own| own.variables != it.origin.variables);
+        let history = self.plan.survey.as_deref().filter(has_grown).map(|survey| &survey.history);
+        (history.is_some() || !self.plan.stores.is_empty()).then(|| json!([history, self.plan.stores]))
+    }
+}
 
 impl Client {
     pub async fn simulations(&self) -> Result<Vec<Simulation>> {
@@ -28,11 +48,9 @@ impl Client {
         self.ask(cancel.query(self.follows().await?)).await
     }
 
-    /// Stores a transient model, and returns once the cluster has undertaken to solve it.
-    pub async fn start_simulation(&self, model: &Layered, plan: &Plan, warn: impl FnMut(String)) -> Result<Simulation> {
-        let first = self.load_first_step(model, plan).await?;
-        first.warning.clone().into_iter().for_each(warn);
-        self.begin_simulation(&first, plan.clone()).await
+    /// Returns once the cluster has undertaken to solve it.
+    pub async fn start_simulation(&self, Prepared { first, plan, .. }: &Prepared) -> Result<Simulation> {
+        self.begin_simulation(first, plan.clone()).await
     }
 
     async fn begin_simulation(&self, first: &Model, mut plan: Plan) -> Result<Simulation> {
@@ -41,31 +59,26 @@ impl Client {
     }
 
     /// Finds the steady state, or the state at each time. `hear` is told of each step that is kept, with its number, and
-    /// of one that is not certified, which is the last. `warn` is told of any warning from the model's load.
+    /// of one that is not certified, which is the last.
     ///
     /// A step's job may have been deleted before it is heard of, by an earlier run or by anybody. `can_spare` is asked whether
     /// the caller can do without it, and is given the layout, which says what data was loaded. If not, the steps are taken
     /// anew if the client sends them, and otherwise this fails.
     pub async fn simulate<E: From<Error>>(
         &self,
-        model: &Layered,
-        plan: &Plan,
+        &Prepared { ref first, ref layout, ref plan, steps, read_by }: &Prepared,
         afterwards: Afterwards,
-        warn: impl FnMut(String),
         can_spare: impl Fn(usize, u64, &Layout) -> bool,
         mut hear: impl AsyncFnMut(usize, &Job) -> Result<(), E>,
     ) -> Result<(), E> {
-        let first = self.load_first_step(model, plan).await?;
-        first.warning.clone().into_iter().for_each(warn);
-        let (steps, discards) = (model.summary.times.len(), afterwards == Afterwards::Discard);
+        let discards = afterwards == Afterwards::Discard;
         if steps == 0 {
             return hear(0, &self.run_once(Submission { model: first.id.to_string(), ..plan.each.clone() }).await?)
                 .await;
         }
-        let sent = (model.read_by == ReadBy::Client).then_some(Sent { steps: steps as u32, discards });
-        let (mut simulation, layout) =
-            tokio::try_join!(self.begin_simulation(&first, Plan { sent, ..plan.clone() }), self.layout(first.id))?;
-        let can_spare = |step, job| step + 1 < steps && can_spare(step, job, &layout);
+        let sent = (read_by == ReadBy::Client).then_some(Sent { steps: steps as u32, discards });
+        let mut simulation = self.begin_simulation(first, Plan { sent, ..plan.clone() }).await?;
+        let can_spare = |step, job| step + 1 < steps && can_spare(step, job, layout);
         if sent.is_some() {
             let mut follower = self.follower(simulation.id, simulation.attempt);
             for (step, &job) in simulation.certified.iter().enumerate() {
@@ -73,19 +86,67 @@ impl Client {
                     && plan.keeps(step, steps)
                     && !can_spare(step, job)
                 {
-                    simulation = self.begin_simulation(&first, Plan { sent, again: vec![job], ..plan.clone() }).await?;
+                    simulation = self.begin_simulation(first, Plan { sent, again: vec![job], ..plan.clone() }).await?;
                     break;
                 }
             }
         }
-        self.follow_simulation(&first, &simulation, discards, can_spare, hear).await
+        simulation.plan.survey.clone_from(&plan.survey);
+        self.follow_simulation(first, &simulation, discards, can_spare, hear).await
     }
 
-    async fn load_first_step(&self, model: &Layered, plan: &Plan) -> Result<Model> {
-        plan.check(model.summary.times.len().max(1))?;
+    /// Stores the model with its first step, or finds the one whose store this was before it grew. Adds to the plan what its
+    /// stores hold.
+    pub async fn prepare_simulation(&self, model: &Layered, plan: &Plan) -> Result<Prepared> {
+        let (mut plan, steps) = (plan.clone(), model.summary.times.len());
+        plan.check(steps.max(1))?;
+        if steps == 0 && plan.past().is_some() {
+            return Err(Error::invalid(
+                "this model has no times, so it has nothing to start from; see `freewheel submit`",
+            ));
+        }
         let origin = Origin { step: model.summary.times.first().map(|_| 0), ..model.origin.clone() };
         let source = Source::Layered(Layered { origin, ..model.clone() });
-        self.load(&plan.each.model, source, Cut::default(), &Progress::default()).await
+        let (first, is_other) = match self.load(&plan.each.model, source, Cut::default(), &Progress::default()).await {
+            Err(error) if error.kind == ErrorKind::Conflict && steps > 0 => {
+                (self.model(&plan.each.model).await.map_err(|_| error.clone())?, Some(error))
+            }
+            loaded => (loaded?, None),
+        };
+        let layout = self.layout(first.id).await?;
+        plan.survey = match is_other {
+            _ if steps == 0 => None,
+            Some(error)
+                if layout.origin.as_ref().is_none_or(|it| it.step != Some(0) || it.plan != model.origin.plan) =>
+            {
+                return Err(error);
+            }
+            Some(_) => Some(self.survey(&self.with_present_store(&layout, model).await?, model.read_by).await?.into()),
+            None if self.is_embedded()
+                || model.read_by == ReadBy::Workers && self.has_surveyed(&first, steps).await? =>
+            {
+                None
+            }
+            None => match self.survey(&layout, model.read_by).await {
+                // The simulation is to go as far as the step that cannot be read.
+                Err(Error { kind: ErrorKind::Invalid | ErrorKind::TooLarge, .. }) => None,
+                survey => Some(survey?.into()),
+            },
+        };
+        if let Some(path) = &plan.from_heads {
+            plan.stores.insert(
+                path.clone(),
+                self.compare_copies(&layout, path, super::copies::Survey::THOROUGH).await?.hash(),
+            );
+        }
+        Ok(Prepared { first, layout, plan, steps, read_by: model.read_by })
+    }
+
+    async fn has_surveyed(&self, model: &Model, steps: usize) -> Result<bool> {
+        match self.ask::<Simulation>(Call::get(format!("/v1/simulations/{}", model.id))).await {
+            Err(Error { kind: ErrorKind::NotFound, .. }) => Ok(false),
+            found => found.map(|it| it.can_grow && it.steps as usize == steps),
+        }
     }
 
     async fn follow_simulation<E: From<Error>>(
@@ -101,7 +162,7 @@ impl Client {
         let (mut jobs, mut read, mut missed) = (Vec::new(), None, Vec::new());
         for step in 0..steps {
             if plan.sent.is_some() && step >= simulation.certified.len() {
-                self.send_step(first, simulation, step as u32, jobs.last().copied()).await?;
+                self.send_step(first, simulation, step as u32, jobs.last().copied().or(plan.each.from_job)).await?;
             }
             let member = follower.next().await?;
             let id = match (member.and_then(|it| it.job.zip(it.outcome)), follower.state, follower.obstacle.clone()) {
@@ -155,7 +216,8 @@ impl Client {
         let (key, member, time_step) = (Some(place.key(simulation.attempt)), Some(place), Some(step));
         let mut submission = Submission { key, member, time_step, from_job, ..simulation.plan.each.clone() };
         if from_job.is_some() {
-            let layout = self.layout(first.id).await?;
+            let store = simulation.plan.survey.as_ref().map(|survey| &survey.origin);
+            let layout = super::grown(self.layout(first.id).await?, store);
             let origin = Origin { step: Some(step), after: from_job, ..origin_to_assemble(first, &layout)?.clone() };
             let label = Label::derived(first, &submission, Difference::Step(step), &json!(origin));
             let layout = Layout { origin: Some(origin), ..(*layout).clone() };

@@ -114,7 +114,10 @@ impl SeriesPlan {
     pub fn member(&self, index: u32, input: Option<JobId>) -> Submission {
         let from_job = input.map(|job| job.0);
         match self {
-            Self::Simulation(plan) => Submission { time_step: Some(index), from_job, ..plan.each.clone() },
+            Self::Simulation(plan) => {
+                let (past, stores) = (plan.past().filter(|_| index == 0 && input.is_none()), plan.stores.clone());
+                Submission { time_step: Some(index), from_job, past, stores, ..plan.each.clone() }
+            }
             Self::Batch(plan) => {
                 let (scenario, is_first) = (plan.scenario(index), index.is_multiple_of(plan.steps_per_member()));
                 let from_job = from_job.or(plan.each.from_job.filter(|_| is_first));

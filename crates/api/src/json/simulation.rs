@@ -1,19 +1,22 @@
 //! A transient model's passage through its times, which the cluster sees to by itself.
 
+use std::collections::BTreeMap;
+
 use freewheel_model::Hash;
 use freewheel_protocol::{self as protocol, ModelRecord, SeriesRecord, SeriesSpec};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use utoipa::ToSchema;
 
-use super::{SeriesPlan, Submission};
+use super::{SeriesPlan, Submission, Survey};
 use crate::{Error, Result};
 
 /// What is asked for.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Plan {
-    /// The model, and the tolerance and other options of every step.
+    /// The model, and the tolerance and other options of every step. With `from_job`, the first step starts from that job's
+    /// heads, and not from the store's `initial_head`.
     pub each: Submission,
     /// The steps whose results stay stored, counted from 0. The last always stays, and by default all do.
     // It gains the disk that the other steps would take, and a kept step still has its budget (journal/simulations.md).
@@ -26,6 +29,25 @@ pub struct Plan {
     /// Jobs of deleted steps that are wanted after all. If the simulation has one of them, it begins anew.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub again: Vec<u64>,
+    /// Start from the variable `head` of this Zarr store, at its last time, as an export has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub from_heads: Option<String>,
+    /// By path, the hash of that store. It is filled in when the simulation is begun.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = Object)]
+    pub stores: BTreeMap<String, Hash>,
+    /// What the model's store holds now, which `freewheel simulate` fills in. Only with this can a simulation grow.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub survey: Option<Box<Survey>>,
+}
+
+/// Heads that are copied for a time step to start from, since no result has them in the model's own blocks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Past {
+    Job(u64),
+    Store(String),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
@@ -54,6 +76,8 @@ pub struct Simulation {
     pub error: Option<Error>,
     /// Rises whenever the simulation is started or taken up again.
     pub attempt: u32,
+    /// Whether enough is recorded of its store to tell that times have only been appended.
+    pub can_grow: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -82,10 +106,12 @@ impl Plan {
     pub(crate) fn check(&self, steps: usize) -> Result<()> {
         self.each.tolerance().map_err(Error::invalid)?;
         let is_wrong = |keep: &Vec<u32>| keep.len() > steps || keep.iter().any(|&step| step as usize >= steps);
-        if json!(self.each) != json!(self.each.options_only()) {
+        if json!(self.each) != json!(Submission { from_job: self.each.from_job, ..self.each.options_only() }) {
             Err(Error::invalid(
                 "a simulation's steps take a model, tolerances and options, but no key, vectors or edits",
             ))
+        } else if self.from_heads.is_some() && self.each.from_job.is_some() {
+            Err(Error::invalid("a simulation starts from a job or from stored heads, and not from both"))
         } else if steps > Self::MOST_STEPS {
             Err(Error::invalid(format!(
                 "a simulation may have {} steps at most; divide the model's times",
@@ -100,8 +126,24 @@ impl Plan {
 
     /// A model has one simulation at a time, besides those that clients send.
     pub(crate) fn series_name(&self, model: &ModelRecord) -> String {
-        let asked = |_| format!(", sent as {:.16}", Hash::of(json!(self).to_string().as_bytes()));
+        let keeps_all = self.keep.is_none();
+        let asked = |it: Sent| json!([self.each, keeps_all, it.discards]).to_string();
+        let asked = |sent| format!(", sent as {:.16}", Hash::of(asked(sent).as_bytes()));
         Simulation::series_name(model) + &self.sent.map(asked).unwrap_or_default()
+    }
+
+    /// Whether it asks the same of so many first steps as the other, which had no more.
+    pub(crate) fn continues(&self, other: &Self, steps: u32) -> bool {
+        let first_steps = |plan: &Self| {
+            let keep = plan.keep.as_ref().map(|all| all.iter().copied().filter(|step| step + 1 < steps).collect());
+            json!(Self { keep, sent: None, ..plan.clone() })
+        };
+        first_steps(self) == first_steps(other)
+    }
+
+    /// What its first step's past is copied from, if the series has no start of its own.
+    pub(crate) fn past(&self) -> Option<Past> {
+        self.from_heads.clone().map(Past::Store).or(self.each.from_job.map(Past::Job))
     }
 
     pub fn keeps(&self, step: usize, steps: usize) -> bool {
@@ -133,6 +175,7 @@ impl Simulation {
             failed_job: next.map(|member| member.job.0),
             error,
             attempt: series.spec.attempt,
+            can_grow: !series.spec.inputs.is_empty(),
         })
     }
 }

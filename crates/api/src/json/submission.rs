@@ -44,6 +44,14 @@ pub struct Submission {
     /// The job's place in a simulation. The cluster fills it in.
     #[schema(value_type = Option<Object>)]
     pub member: Option<Membership>,
+    /// For a step of a simulation: its model's store, now that times have been appended. The cluster fills it in.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub grown: Option<Box<freewheel_model::Origin>>,
+    /// For the first step of a simulation: heads that are to be copied as its past. The cluster fills it in.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub past: Option<super::Past>,
     /// By path, the hash that the store of its `stresses` or of a `field` must have. A series fills it in.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schema(value_type = Object)]
@@ -199,7 +207,9 @@ impl Submission {
     /// Whether it asks for the very time step whose equations the model was stored with.
     pub(crate) fn is_stored_step_of(&self, layout: &Layout) -> bool {
         let Some((origin, step)) = layout.origin.as_ref().zip(self.time_step) else { return false };
-        let has_its_past = step == 0 || origin.after.is_some() && origin.after == self.from_job;
+        // To a single job on the first step, an earlier result is only a guess.
+        let has_another_start = self.past.is_some() || self.member.is_some() && self.from_job.is_some();
+        let has_its_past = step == 0 && !has_another_start || origin.after.is_some() && origin.after == self.from_job;
         origin.step == Some(step) && has_its_past && (self.rhs.is_none() || self.is_from_initial_heads)
     }
 

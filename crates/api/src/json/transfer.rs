@@ -167,6 +167,8 @@ pub enum Recipe {
     Rhs { model: u64, gallery: Option<String>, edits: Vec<Edit>, step: Option<(TimeStep, u64)> },
     /// A stored layered model's right-hand side under other stresses, edited.
     Forced(Forced, Vec<Edit>),
+    /// Heads from elsewhere, in a stored model's blocks.
+    Past(u64, super::Past),
     /// The rows and the right-hand side of a layered model, from the store that its layout names, with its islands' marks.
     Layered(Arc<Layout>, Vec<IslandMark>),
     /// The adjoint equations at a job's heads: their right-hand side for some weights, or with none their rows and zeros.
@@ -175,6 +177,8 @@ pub enum Recipe {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Forced {
+    /// The model's store, if times have been appended to it.
+    pub grown: Option<Box<freewheel_model::Origin>>,
     pub model: u64,
     pub departure: Departure,
     /// Those of the job's own islands.

@@ -19,14 +19,14 @@ use super::{
 };
 use crate::{
     Client, Error, ErrorKind, Result,
-    json::{Extract, Job, SeriesPlan, Submission},
+    json::{Extract, Inputs, Job, SeriesPlan, Submission},
 };
 
 struct Hand {
     gateway: Arc<Gateway>,
     client: Client,
     /// By series and attempt.
-    plans: Cache<(SeriesId, u32), Arc<SeriesPlan>>,
+    plans: Cache<(SeriesId, u32), Arc<(SeriesPlan, Option<Inputs>)>>,
 }
 
 /// Never returns. Dropping it stops whatever is under way.
@@ -60,30 +60,30 @@ impl Hand {
     }
 
     async fn carry_out(&self, chore: &Chore) -> Result<ChoreOutcome> {
-        let read = async { SeriesPlan::of(&*self.gateway.series(chore.series, &[keys::plan]).await?).map(Arc::new) };
-        let plan = match self.plans.get_or_insert_async(&(chore.series, chore.attempt), read).await {
+        let read = async {
+            let series = self.gateway.series(chore.series, &[keys::plan]).await?;
+            Ok(Arc::new((SeriesPlan::of(&series)?, Inputs::of(&series))))
+        };
+        let (plan, inputs) = &*match self.plans.get_or_insert_async(&(chore.series, chore.attempt), read).await {
             Err(error) if gravity(&error, &chore.work) != Gravity::Passing => {
                 return Ok(failure(Gravity::Fatal, error));
             }
             plan => plan?,
         };
         match &chore.work {
-            ChoreWork::Make { index, key, from_job } => self.make(chore, &plan, *index, key, *from_job).await,
-            ChoreWork::Read { job, .. } => self.read(chore, &plan, *job).await,
+            ChoreWork::Make { index, key, from_job } => {
+                let grown = inputs.as_ref().map(|inputs| inputs.origin.clone().into());
+                let submission = Submission { key: Some(key.clone()), grown, ..plan.member(*index, *from_job) };
+                self.make(chore, plan, *index, submission).await
+            }
+            ChoreWork::Read { job, .. } => self.read(chore, plan, *job).await,
             ChoreWork::Describe => Ok(ChoreOutcome::Described(plan.conduct(false))),
         }
     }
 
-    async fn make(
-        &self,
-        chore: &Chore,
-        plan: &SeriesPlan,
-        index: u32,
-        key: &str,
-        from_job: Option<JobId>,
-    ) -> Result<ChoreOutcome> {
+    async fn make(&self, chore: &Chore, plan: &SeriesPlan, index: u32, submission: Submission) -> Result<ChoreOutcome> {
         let (member, model) = (Some(Membership { series: chore.series, index }), chore.model.to_string());
-        let submission = Submission { key: Some(key.into()), member, model, ..plan.member(index, from_job) };
+        let submission = Submission { member, model, ..submission };
         let job = match self.client.submit_stored(&submission).await {
             // A model that it would have shared may just have gone with an earlier member.
             Err(Error { kind: ErrorKind::NotFound, .. }) => self.client.submit_stored(&submission).await,

@@ -128,6 +128,9 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
     let key = submission.key.get_or_insert_with(fresh_key).clone();
     // The coordinator would refuse it too, but only after a model may have been made for it.
     let (is_member, replaces) = (submission.member.is_some(), submission.replaces.map(JobId));
+    if !is_member && (submission.grown.is_some() || submission.past.is_some()) {
+        return Err(Error::invalid("`grown` and `past` are for the cluster to fill in"));
+    }
     let is_not_late = async {
         if !is_member {
             gateway.tombstone(&key).await?.check_not_late(&key, replaces)?;
@@ -192,8 +195,10 @@ async fn submit_night(gateway: &Arc<Gateway>, client: &Client, submission: Submi
         let head_start = fresh_key();
         let _anticipation = spec.zip(submission.forcing()?).filter(|_| gateway.is_served()).map(|(spec, forcing)| {
             let departure = Departure { forcing: Some(forcing), ..Departure::default() };
-            let recipe =
-                Recipe::Forced(Forced { model: model.id.0, departure, marks: Vec::new() }, submission.edits.clone());
+            let recipe = Recipe::Forced(
+                Forced { grown: None, model: model.id.0, departure, marks: Vec::new() },
+                submission.edits.clone(),
+            );
             anticipate(gateway, spec, &recipe, &head_start)
         });
         client.clone().with_head_start(head_start).submit_edited(&Model::from(&*model), submission.clone()).await

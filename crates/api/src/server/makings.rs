@@ -86,6 +86,11 @@ async fn follow(gateway: Arc<Gateway>, client: Client, recipe: Recipe, batch: Ba
                 .vouch(batch.each(&forcer.edited.layout, |block| forcer.clone().rhs(block)).await?.hashes)
                 .await
         }
+        Recipe::Past(model, past) => {
+            let copier = super::pasts::Copier::open(&gateway, &client, model, past).await?;
+            let made = batch.each(&copier.layout, |block| copier.block(block)).await?;
+            Ok(Made { readings: copier.readings().await?, ..made })
+        }
         Recipe::Layered(layout, marks) => {
             layout.validate()?;
             let make = async {
@@ -327,9 +332,10 @@ struct Forcer {
 
 impl Forcer {
     async fn open(gateway: &Arc<Gateway>, forced: Forced, edits: Vec<Edit>) -> Result<Arc<Self>> {
-        let Forced { model, departure, marks } = forced;
+        let Forced { grown, model, departure, marks } = forced;
         let edited = Edited::open(gateway, model, edits, None).await?;
-        let (layout, units) = (edited.layout.clone(), edited.units.clone().unwrap_or_default());
+        let (layout, units) =
+            (crate::client::grown(edited.layout.clone(), grown.as_deref()), edited.units.clone().unwrap_or_default());
         let stresses = blocking(move || Ok(Stresses::open(&layout, &departure, &units)?));
         let stresses = stresses.map_err(|error| gateway.locate_in(&edited.layout, error));
         Ok(Arc::new(Self { stresses: stresses.await?, edited, marks, found: Mutex::default() }))

@@ -21,6 +21,7 @@ mod manifests;
 mod metrics;
 mod models;
 mod page;
+mod pasts;
 mod pauses;
 mod queries;
 mod ranges;
@@ -77,6 +78,7 @@ fn routes() -> Routes {
         by_name(simulations::routes()),
         by_name(batches::routes()),
         series::routes(),
+        pasts::routes(),
         vectors::routes(),
         blocks::routes(),
         uploads::routes(),

@@ -8,14 +8,15 @@ use axum::{
     Json,
     extract::{Path, Query, State},
 };
+use freewheel_model::{Hash, Layout};
 use freewheel_protocol::{Catalog, JobId, ModelRecord, SeriesRecord, SeriesRequest, SeriesSpec, SeriesState, keys};
 use utoipa_axum::routes;
 
 use super::{Gateway, Routes, Worker};
 use crate::{
-    Error, Result,
+    Error, ErrorKind, Result,
     client::count_steps,
-    json::{Follows, Plan, SeriesPlan, Simulation},
+    json::{Follows, Inputs, Plan, SeriesPlan, Simulation, Survey},
 };
 
 pub(super) fn routes() -> Routes {
@@ -41,23 +42,64 @@ async fn start(
     let (model, catalog) = tokio::try_join!(gateway.model(&plan.each.model), gateway.read(keys::SERIES))?;
     gateway.check_same_model(&plan.each.model, &model, follows).await?;
     plan.each.model = model.id.to_string();
-    let steps = match &plan.sent {
-        Some(sent) => sent.steps as usize,
-        None => count_steps(&*gateway.layout(model.id).await?).await?,
+    let (again, survey, name) = (std::mem::take(&mut plan.again), plan.survey.take(), plan.series_name(&model));
+    let old = catalog.series.values().find(|series| series.spec.name == name);
+    let layout = gateway.layout(model.id).await?;
+    let inputs = match survey {
+        Some(survey) => Some(checked_inputs(&survey, &model, &layout, old.into_iter().chain(catalog.series.values()))?),
+        None => old.and_then(|old| Inputs::of(old)),
+    };
+    let steps = match (&inputs, &plan.sent) {
+        (Some(inputs), _) => inputs.steps,
+        (None, Some(sent)) => sent.steps as usize,
+        (None, None) => count_steps(&layout).await?,
     };
     plan.check(steps)?;
-    let (again, name) = (std::mem::take(&mut plan.again), plan.series_name(&model));
-    let (old, plan) = (catalog.series.values().find(|series| series.spec.name == name), SeriesPlan::Simulation(plan));
-    // An earlier format wrote the same plan in other words.
-    let same = old.filter(|old| SeriesPlan::of(old).is_ok_and(|it| it.text() == plan.text()));
-    if same.is_none() && old.is_some_and(|old| old.state == SeriesState::Running) {
-        let advice = format!("{} is being simulated with other options; cancel that first", model.name);
-        return Err(Error::conflict(advice));
+    let from_job = gateway.start_in_own_blocks(&plan, &layout, old).await?;
+
+    let earlier = old.and_then(|old| Some((old, Simulation::of(old, &model).ok()?.plan)));
+    let same = earlier.filter(|(old, its)| old.spec.length as usize <= steps && plan.continues(its, old.spec.length));
+    let (same, plan) = (same.map(|(old, _)| old), SeriesPlan::Simulation(plan));
+    match old.filter(|old| same.is_none() && old.state == SeriesState::Running) {
+        Some(old) if old.spec.needs_its_client() => drop(gateway.cancel_series(old).await?),
+        Some(_) => {
+            return Err(Error::conflict(format!(
+                "{} is being simulated with other options; cancel that first",
+                model.name
+            )));
+        }
+        None => {}
     }
-    let text = same.map_or_else(|| plan.text(), |old| old.spec.plan.clone());
-    let spec = SeriesSpec::new(name, model.id, text, steps as u32, true, plan.conduct(!gateway.is_served()));
-    let request = SeriesRequest { again: again.into_iter().map(JobId).collect(), ..SeriesRequest::new(spec, follows) };
+    // An earlier format wrote the same plan in other words.
+    let text =
+        same.filter(|old| old.spec.length as usize == steps).map_or_else(|| plan.text(), |old| old.spec.plan.clone());
+    let mut spec = SeriesSpec::new(name, model.id, text, steps as u32, true, plan.conduct(!gateway.is_served()));
+    spec.inputs = inputs.map(|inputs| serde_json::json!(inputs).to_string()).unwrap_or_default();
+    let (again, extends) = (again.into_iter().map(JobId).collect(), same.map(|old| (old.id, old.spec.length)));
+    let request = SeriesRequest { again, extends, from_job, needs_start: true, ..SeriesRequest::new(spec, follows) };
     Simulation::of(&*gateway.begin_series(request).await?, &model).map(Json)
+}
+
+/// Refuses a store that is not the model's, unless the first of the model's series that can tell shows that it has only grown.
+fn checked_inputs<'a>(
+    survey: &Survey,
+    model: &ModelRecord,
+    layout: &Layout,
+    series: impl Iterator<Item = &'a Arc<SeriesRecord>>,
+) -> Result<Inputs> {
+    let earlier = series.filter(|series| series.spec.model == model.id).find_map(|series| Inputs::of(series));
+    let change = match earlier {
+        _ if layout.origin.as_ref().is_some_and(|own| own.variables == survey.origin.variables) => None,
+        Some(earlier) => earlier.change_in(survey),
+        None => Some("it is not recorded what its store held at each time".into()),
+    };
+    change.map_or(Ok(survey.inputs(survey.steps())), |change| {
+        Err(Error::conflict(format!(
+            "the model called {} has other data: {change}. A simulation can grow only by later times; put that back, or \
+             choose another name",
+            model.name
+        )))
+    })
 }
 
 /// The latest simulation of a model, read linearizably.
@@ -84,12 +126,45 @@ async fn cancel_simulation(
     Simulation::of(&*gateway.cancel_series(&series).await?, &model).map(Json)
 }
 
+fn mask(layout: &Layout) -> Option<Hash> {
+    *layout.origin.as_ref()?.variables.get("active")?
+}
+
 fn simulation_in<'a>(catalog: &'a Catalog, model: &ModelRecord) -> Option<&'a Arc<SeriesRecord>> {
     let name = Simulation::series_name(model);
     catalog.series.values().find(|series| series.spec.name == name)
 }
 
 impl Gateway {
+    /// The job that a simulation starts from, if its result can serve as it lies. That of any other on the same grid is copied.
+    async fn start_in_own_blocks(
+        &self,
+        plan: &Plan,
+        layout: &Layout,
+        old: Option<&Arc<SeriesRecord>>,
+    ) -> Result<Option<JobId>> {
+        let Some(id) = plan.each.from_job else { return Ok(None) };
+        let job = match self.job(id).await {
+            // A simulation that is run again may have outlived it.
+            Err(error) if error.kind == ErrorKind::NotFound && old.is_some() => return Ok(Some(JobId(id))),
+            job => job?,
+        };
+        let its = self.layout(job.model).await?;
+        let coordinates = |layout: &Layout| layout.origin.as_ref().map(|origin| (origin.plan, origin.layers.clone()));
+        let has_same_cells = its.is_cut_like(layout) && (!layout.has_holes() || mask(&its) == mask(layout));
+        if job.result.is_none() {
+            Err(Error::invalid(format!("job {id} is not certified, so a simulation cannot start from it")))
+        } else if its.grid != layout.grid || coordinates(&its) != coordinates(layout) {
+            Err(Error::invalid(format!("job {id} is of a model with other coordinates y, x or layer")))
+        } else if plan.sent.is_some() && !has_same_cells {
+            Err(Error::invalid(format!(
+                "job {id} has other blocks than this model; put its heads in the store, as initial_head"
+            )))
+        } else {
+            Ok(has_same_cells.then_some(job.id))
+        }
+    }
+
     async fn simulation(&self, name: &str) -> Result<(Arc<ModelRecord>, Arc<SeriesRecord>)> {
         let (model, catalog) = tokio::try_join!(self.model(name), self.read(keys::SERIES))?;
         let series = simulation_in(&catalog, &model).cloned();

@@ -3,7 +3,7 @@
 use std::{cell::RefCell, mem::ManuallyDrop, path::PathBuf};
 
 use freewheel_api::{
-    Cut, KnownAs, Layered, Progress, ReadBy, Source, TimeSlot,
+    Cut, KnownAs, Layered, Prepared, Progress, ReadBy, Source, TimeSlot,
     json::{self, Job, Plan, Which},
 };
 use freewheel_layered::results::When;
@@ -13,7 +13,7 @@ use serde_json::json;
 
 use super::{
     layered::open_zones,
-    options::{JobOptions, Keeping, Outputs, open_layered, usual_name},
+    options::{JobOptions, Keeping, Outputs, open_layered, store_path, usual_name},
     shortfall,
     solve::embedded,
 };
@@ -41,6 +41,7 @@ docs/python.md lists the variables. --out writes 0.npy, 1.npy and so on, by y, t
 If it ends in .zarr, the workers write one store there, which xarray opens once the last step is in it.
 A cluster takes the time steps by itself, so Ctrl-C stops only the following. See `freewheel simulations`.
 Run again, it follows again, or goes on where it stopped: --discard spares the last step.
+If times have been appended to the store, it solves only those.
 The exit status is 0 if every step is certified and 3 if not.")]
 pub struct Simulate {
     /// The Zarr folder, or s3://BUCKET/PREFIX
@@ -60,6 +61,12 @@ pub struct Simulate {
     /// Return as soon as the cluster has undertaken the time steps
     #[arg(long, conflicts_with_all = ["here", "send", "out", "discard", "also", "zones"])]
     detach: bool,
+    /// Start from this certified job's heads, and not from the store's initial_head
+    #[arg(long, value_name = "JOB", conflicts_with = "here")]
+    from_job: Option<u64>,
+    /// Start from the last heads in a Zarr store that `--out` wrote
+    #[arg(long, value_name = "STORE", conflicts_with_all = ["from_job", "send"])]
+    from_heads: Option<PathBuf>,
     /// Keep and report only these steps, counted from 0, and the last [default: all]
     // Off by default: see `Plan::keep` in crates/api/src/json/simulation.rs.
     #[arg(long, value_name = "STEP,..", value_delimiter = ',')]
@@ -136,18 +143,21 @@ impl Simulate {
             None => embedded(&Source::Layered(model.clone()), Cut::default(), None)?,
         };
 
-        let (times, warnings) = (&model.summary.times, RefCell::new(Vec::from_iter(model.summary.warning())));
+        let times = &model.summary.times;
         let every = |every: u32| (every - 1..times.len() as u32).step_by(every as usize).collect();
         let plan = Plan {
-            each: usual,
+            each: json::Submission { from_job: self.from_job, ..usual },
+            from_heads: self.from_heads.as_deref().map(store_path).transpose()?,
             keep: self.keep.clone().or(self.keep_every.map(every)).or(self.keep_last.then(Vec::new)),
             ..Plan::default()
         };
+        if self.detach && times.is_empty() {
+            return Err(Failure::bad_input("this model has no times; `load` it, and `submit` it without --wait"));
+        }
         if self.detach {
-            if times.is_empty() {
-                return Err(Failure::bad_input("this model has no times; `load` it, and `submit` it without --wait"));
-            }
-            let started = client.start_simulation(&model, &plan, display::warn).await?;
+            let prepared = client.prepare_simulation(&model, &plan).await?;
+            prepared.first.warning.iter().for_each(display::warn);
+            let started = client.start_simulation(&prepared).await?;
             output.result(&started, || display::simulations(std::slice::from_ref(&started)));
             return Ok(Exit::Done);
         }
@@ -165,13 +175,16 @@ impl Simulate {
             );
         }
         let (mut exit, steps) = (Exit::Done, Steps::new("solving"));
+        let prepared = client.prepare_simulation(&model, &plan).await?;
+        prepared.first.warning.iter().for_each(|warning| steps.aside(|| display::warn(warning)));
+        let warnings = Vec::from_iter(model.summary.warning().into_iter().chain(prepared.first.warning.clone()));
         let (mut heard, known) = (Vec::new(), RefCell::new(vec![KnownAs::Unknown; times.len().max(1)]));
         let hear = async |step: usize, job: &Job| {
             heard.push(step);
             let time = times.get(step).copied();
             let date = model.summary.dates.as_ref().zip(time).map(|(dates, time)| dates.at(time));
             let name = date.clone().or(time.map(|time| format!("time {time}"))).unwrap_or("steady state".into());
-            let warning = display::joined(warnings.borrow().clone());
+            let warning = display::joined(warnings.clone());
             let mut state = State {
                 time,
                 date,
@@ -201,7 +214,7 @@ impl Simulate {
                 state.out = match &destination {
                     Some(store) => {
                         known.borrow_mut()[step] = KnownAs::Vector(reader.hash());
-                        let slot = time_slot(reader.layout(), &plan, times, step, &known.borrow());
+                        let slot = time_slot(&prepared, &plan, times, step, &known.borrow());
                         reader.export(store, slot, &Progress::default()).await?;
                         Some(store.store.clone().into())
                     }
@@ -227,10 +240,6 @@ impl Simulate {
             steps.aside(|| output.result(&state, text));
             Ok::<_, Failure>(())
         };
-        let warn = |warning: String| {
-            steps.aside(|| display::warn(&warning));
-            warnings.borrow_mut().push(warning);
-        };
         // A store knows which steps it has, and cannot be finished without all.
         let has_saved = self.keeping.has_saved();
         let can_spare = |step: usize, job: u64, layout: &Layout| {
@@ -238,7 +247,7 @@ impl Simulate {
             writing.files.is_none()
                 && (destination.is_some() || has_saved(&step.to_string(), job, content(layout, &plan)))
         };
-        client.simulate(&model, &plan, self.keeping.afterwards(self.here), warn, can_spare, hear).await?;
+        client.simulate(&prepared, self.keeping.afterwards(self.here), can_spare, hear).await?;
         if let Some(files) = files.filter(|_| exit == Exit::Done) {
             files.finish().await?;
         }
@@ -263,13 +272,14 @@ fn content(layout: &Layout, plan: &Plan) -> Hash {
 }
 
 /// Where a step comes among those that are kept. A steady state has a slot too, since it may be solved again as well.
-fn time_slot(layout: &Layout, plan: &Plan, times: &[f64], step: usize, known: &[KnownAs]) -> Option<TimeSlot> {
+fn time_slot(prepared: &Prepared, plan: &Plan, times: &[f64], step: usize, known: &[KnownAs]) -> Option<TimeSlot> {
     let kept = (0..times.len()).filter(|&step| plan.keeps(step, times.len()));
     // A model's number says nothing of its data, and the same data may be loaded again under another.
-    let origin = layout.origin.as_ref()?;
-    let simulation = json!([origin.variables, plan]);
+    let origin = prepared.layout.origin.as_ref()?;
+    let simulation = [json!(origin.variables), json!(plan)].into_iter().chain(prepared.further_inputs()).collect();
+    let lineage = json!([prepared.first.id, origin.variables, plan.each, prepared.plan.stores, plan.keep.is_some()]);
     let earlier = Vec::from_iter(kept.clone().take_while(|&earlier| earlier < step).map(|earlier| known[earlier]));
-    Some(TimeSlot { simulation, times: kept.map(|step| times[step]).collect(), index: earlier.len(), earlier })
+    Some(TimeSlot { simulation, lineage, times: kept.map(|step| times[step]).collect(), index: earlier.len(), earlier })
 }
 
 /// List the transient models that the cluster is solving, or has solved

@@ -27,14 +27,29 @@ pub(super) struct Claim {
 }
 
 impl Claim {
-    /// Takes up this token's unfinished store, or else claims an empty place once `prepare` has succeeded.
-    pub fn stake(store: &str, token: Hash, prepare: impl FnOnce() -> Result<()>) -> Result<Self> {
+    /// Takes up this token's unfinished store, or else claims an empty place once `prepare` has succeeded. So it does a
+    /// finished store that has an `inheritance` for it.
+    pub fn stake(
+        store: &str,
+        token: Hash,
+        inheritance: impl Fn(&Location) -> Result<Option<Vec<super::state::State>>>,
+        prepare: impl FnOnce() -> Result<()>,
+    ) -> Result<Self> {
         let nonce_of = |marker: &str| nonce_in(marker, token);
+        let is_rivals = |file: &String| {
+            file.starts_with(SCAFFOLDING)
+                && file != LOCK
+                && !file.starts_with(DRAFT)
+                && !file.starts_with(&markers_of(token))
+        };
+        let is_free = |location: &Location, top: &Listing| -> Result<bool> {
+            Ok(is_vacant(location, top)? || !top.files.iter().any(is_rivals) && inheritance(location)?.is_some())
+        };
         if let Some(location) = Location::if_present(store)? {
             let top = location.top()?;
             if let Some(nonce) = top.files.iter().find_map(|file| nonce_of(file)) {
                 return Ok(Self { location, token, nonce });
-            } else if !is_vacant(&location, &top)? {
+            } else if !is_free(&location, &top)? {
                 // Another attempt at this export may have begun while the place was being listed.
                 let nonce = location.top()?.files.iter().find_map(|file| nonce_of(file));
                 return nonce.map(|nonce| Self { location, token, nonce }).ok_or_else(|| taken(store));
@@ -44,9 +59,12 @@ impl Claim {
         let mut claim = Self { location: Location::create(store)?, token, nonce: random() };
         claim.location.create_file(LOCK, claim.marker())?;
         claim.nonce = claim.lock()?.as_deref().and_then(nonce_of).ok_or_else(|| taken(store))?;
+        for (at, state) in inheritance(&claim.location)?.iter().flatten().enumerate() {
+            claim.location.write(&claim.file_of(at), json!(state).to_string())?;
+        }
         // A rival may have come and finished since the place was listed. And not every server creates exclusively.
         let is_ours = || {
-            let is_free = is_vacant(&claim.location, &claim.location.top()?)? || claim.stands()?;
+            let is_free = is_free(&claim.location, &claim.location.top()?)? || claim.stands()?;
             Ok(is_free && claim.lock()? == Some(claim.marker()))
         };
         if claim.location.write_while(&claim.marker(), "Freewheel has not finished writing this store.\n", is_ours)? {

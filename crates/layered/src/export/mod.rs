@@ -12,6 +12,7 @@
 
 mod arrays;
 mod claim;
+mod growth;
 mod model;
 mod state;
 #[cfg(test)]
@@ -48,6 +49,8 @@ pub struct Export {
     pub store: String,
     /// The same for every attempt at this export, and for no other.
     pub token: Hash,
+    /// The same for every export of one simulation, however that has grown.
+    pub lineage: Option<Hash>,
     pub grid: Grid,
     /// A chunk has so many rows and columns, all layers, one time and a few systems.
     pub chunk: u32,
@@ -70,7 +73,8 @@ impl Export {
     /// Takes up an unfinished store of this export, and refuses to touch anything else. Returns the nonce of its claim.
     pub fn begin(&self, layout: &Layout) -> Result<u64> {
         // So that a model's store which has lost its coordinates fails now, and not after all the work.
-        Ok(Claim::stake(&self.store, self.token, || self.frame(layout).map(drop))?.nonce)
+        Ok(Claim::stake(&self.store, self.token, |place| self.inheritance(place), || self.frame(layout).map(drop))?
+            .nonce)
     }
 
     /// Whether this export has finished its store here, and the nonce of its claim, or 0 if none stands. Changes nothing.
@@ -80,7 +84,11 @@ impl Export {
 
     /// Lets a state be written from this vector. Returns false if an earlier attempt has finished the store.
     pub fn open(&self, nonce: u64, state: usize, vector: Hash) -> Result<bool> {
-        self.claim(nonce)?.open_state(state, vector)
+        let claim = self.claim(nonce)?;
+        if self.lineage.is_some() {
+            claim.disinherit(state, vector)?;
+        }
+        claim.open_state(state, vector)
     }
 
     pub fn writer(&self, nonce: u64, state: usize, vector: Hash) -> Result<Writer> {
@@ -154,6 +162,9 @@ impl Export {
             let (description, file, bytes) = arrays::label(label);
             descriptions.insert(name.into(), description);
             files.insert(name, [(file.clone(), claim.write(name, &file, bytes)?)].into());
+        }
+        if let Some((kept, files)) = self.records_to_keep(&vectors, &records).zip(files.get_mut("time")) {
+            files.insert(growth::RECORDS.into(), claim.write("time", growth::RECORDS, kept.to_string())?);
         }
         let variables = BTreeSet::from_iter(descriptions.keys().cloned());
         let mut seals = BTreeMap::new();

@@ -30,6 +30,9 @@ pub struct Record {
 pub(super) struct State {
     pub vector: Hash,
     pub record: Option<Record>,
+    /// Whether a finished store had it, before its simulation grew.
+    #[serde(default)]
+    pub is_inherited: bool,
 }
 
 impl Claim {
@@ -55,7 +58,7 @@ impl Claim {
     /// Lets a state's chunks be written from this vector. Returns false if the store has been finished without it.
     pub fn open_state(&self, state: usize, vector: Hash) -> Result<bool> {
         let is_set = self.is_writing(state, vector)?
-            || self.set(state, State { vector, record: None }, || Ok(!self.is_finished()?))?;
+            || self.set(state, State { vector, record: None, is_inherited: false }, || Ok(!self.is_finished()?))?;
         // Asked last. Whoever finishes the store later than this sees the state, and gives up.
         match self.is_finished()? {
             true => Ok(self.state(state)?.is_some_and(|it| it.vector == vector && it.record.is_some())),
@@ -65,7 +68,9 @@ impl Claim {
     }
 
     pub fn record_state(&self, state: usize, vector: Hash, record: Record) -> Result<()> {
-        let is_set = self.set(state, State { vector, record: Some(record) }, || self.is_writing(state, vector))?;
+        let is_set = self.set(state, State { vector, record: Some(record), is_inherited: false }, || {
+            self.is_writing(state, vector)
+        })?;
         if is_set || self.is_finished()? { Ok(()) } else { Err(self.lost()) }
     }
 
@@ -80,7 +85,7 @@ impl Claim {
         Ok(is_set)
     }
 
-    fn file_of(&self, state: usize) -> String {
+    pub(super) fn file_of(&self, state: usize) -> String {
         format!("{}-{state}.json", self.marker())
     }
 }

@@ -10,7 +10,7 @@ const MINE: Hash = Hash([1; 32]);
 const THEIRS: Hash = Hash([2; 32]);
 
 fn stake(store: &str, token: Hash) -> Claim {
-    Claim::stake(store, token, || Ok(())).unwrap()
+    Claim::stake(store, token, |_| Ok(None), || Ok(())).unwrap()
 }
 
 fn nothing() -> Record {
@@ -21,10 +21,15 @@ fn nothing() -> Record {
 fn a_rival_that_comes_after_the_place_was_found_empty_keeps_it() {
     let folder = tempfile::tempdir().unwrap();
     let (store, nonce) = (folder.path().to_str().unwrap(), Cell::new(0));
-    let late = Claim::stake(store, MINE, || {
-        nonce.set(stake(store, THEIRS).nonce);
-        Ok(())
-    });
+    let late = Claim::stake(
+        store,
+        MINE,
+        |_| Ok(None),
+        || {
+            nonce.set(stake(store, THEIRS).nonce);
+            Ok(())
+        },
+    );
     assert!(late.is_err());
     assert_eq!(stake(store, THEIRS).nonce, nonce.get());
 }

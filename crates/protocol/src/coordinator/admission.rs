@@ -25,7 +25,9 @@ impl Coordinator {
         (self.ledger.wanted.check_not_late(&spec.key, spec.replaces))
             .inspect_err(|_| _ = self.drafts.uploads.remove(&spec.key))?;
         self.check_membership(spec)?;
-        if spec.rhs.is_of_a_time_step() && matches!(spec.guess, Guess::Zero | Guess::Uploaded(_)) {
+        // The first step of a simulation may start from a copy.
+        let is_copied = matches!(spec.guess, Guess::Uploaded(_));
+        if spec.rhs.is_of_a_time_step() && (spec.guess == Guess::Zero || is_copied && spec.member.is_none()) {
             return Err(Refusal::Invalid("a time step must start from the result of another job".into()));
         }
         let layout = self.ledger.wanted.layouts[&model.id].clone();

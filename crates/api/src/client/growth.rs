@@ -1,0 +1,113 @@
+//! Surveying a transient store, so that its simulation can grow, and copying the heads that one starts from.
+
+use std::sync::Arc;
+
+use freewheel_layered::{Aquifer, History, Reading, Seals};
+use freewheel_model::{BlockId, Layout, Origin, Tile};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::{
+    Call, Client, Layered, Progress, ReadBy,
+    assembly::origin,
+    commission::Commission,
+    copies::{self, quick},
+    pinning::Sources,
+    upload::Reservation,
+};
+use crate::{
+    Error, Result, blocking,
+    json::{Past, Pinned, Recipe, Submission, Survey, Uploading},
+};
+
+const MOST_WINDOWS_AT_ONCE: usize = 128;
+
+impl Client {
+    /// The layout of a stored model, with its store as that is now.
+    pub(super) async fn with_present_store(&self, stored: &Layout, model: &Layered) -> Result<Layout> {
+        let contents = match model.read_by {
+            ReadBy::Workers => self.compare_copies(stored, &model.origin.store, copies::Survey::THOROUGH).await?,
+            ReadBy::Client => self.contents_here(stored, &model.origin.store, Seals::Checked).await?,
+        };
+        let known = contents.as_known_to(if model.origin.is_sealed { &model.origin } else { origin(stored)? });
+        let variables = known.into_iter().map(|(name, hash)| (name, Some(hash))).collect();
+        Ok(Layout { origin: Some(Origin { variables, step: Some(0), ..model.origin.clone() }), ..stored.clone() })
+    }
+
+    /// Each block's window is read at its site, and held against the layout's hashes.
+    pub(super) async fn survey(&self, layout: &Layout, read_by: ReadBy) -> Result<Survey> {
+        let mut patience = self.patience();
+        let (history, readings) = loop {
+            match self.history(layout, read_by).await {
+                Err(error) => patience.endure(error).await?,
+                Ok(read) => break read,
+            }
+        };
+        self.hold(&readings, &Sources::of_model(layout), layout, read_by).await?;
+        Ok(Survey { origin: origin(layout)?.clone(), history })
+    }
+
+    async fn history(&self, layout: &Layout, read_by: ReadBy) -> Result<(History, Vec<Reading>)> {
+        let (origin, cluster) = (origin(layout)?, &self.cluster().await?);
+        let read = async |block: BlockId| {
+            let (site, tile) = (layout.site_of(block), layout.tile(block).expect("it is a grid").1.clone());
+            if read_by == ReadBy::Client {
+                return read_history(origin.clone(), tile).await;
+            }
+            let workers = quick(cluster.workers.iter().filter(|worker| worker.site == site));
+            let worker = block.index().checked_rem(workers.len()).map(|turn| workers[turn]);
+            let worker = worker.ok_or_else(|| Error::unavailable(format!("no worker at {site} can read the store")))?;
+            self.json_from(&worker.api, &Call::post("/v1/histories", &(origin, tile)).slow()).await
+        };
+        let at_once =
+            if read_by == ReadBy::Client { 4 } else { MOST_WINDOWS_AT_ONCE.min(4 * cluster.workers.len().max(1)) };
+        let mut parts = stream::iter(Vec::from_iter(layout.block_ids().map(read))).buffer_unordered(at_once);
+        let (mut history, mut readings) = (History::default(), Vec::new());
+        while let Some((part, read)) = parts.try_next().await? {
+            history.merge(part);
+            readings.extend(read);
+        }
+        Ok((history, readings))
+    }
+
+    /// Has the workers store a time step's past in the place of its guess.
+    pub(super) async fn copy_past(
+        &self,
+        submission: &Submission,
+        reservation: &Reservation,
+        uploading: &Uploading,
+    ) -> Result<Option<Pinned>> {
+        let Some(past) = &submission.past else { return Ok(None) };
+        let sources = match past {
+            Past::Store(path) => {
+                Sources::default().and_store(path, &self.contents_for(submission, &reservation.layout, path).await?)
+            }
+            Past::Job(_) => Sources::default(),
+        };
+        let recipe = Recipe::Past(uploading.model, past.clone());
+        let mut commission = Commission::new(reservation, &recipe, [uploading.x0]);
+        let [heads] = commission.fulfil(&Progress::default()).await?;
+        commission.hold_to(&sources).await.map(|()| Some(heads))
+    }
+}
+
+pub(crate) async fn read_history(origin: Origin, tile: Tile) -> Result<(History, Vec<Reading>)> {
+    blocking(move || {
+        let aquifer = Aquifer::reopen(&origin)?;
+        Ok((aquifer.history(&tile)?, aquifer.readings()?))
+    })
+    .await
+}
+
+/// The layout by which a step of a simulation reads its store.
+pub(crate) fn grown(layout: Arc<Layout>, store: Option<&Origin>) -> Arc<Layout> {
+    match (&layout.origin, store) {
+        (Some(own), Some(Origin { store, is_sealed, variables, .. }))
+            if own.variables != *variables || own.store != *store =>
+        {
+            let origin =
+                Origin { store: store.clone(), is_sealed: *is_sealed, variables: variables.clone(), ..own.clone() };
+            Arc::new(Layout { origin: Some(origin), ..(*layout).clone() })
+        }
+        _ => layout,
+    }
+}

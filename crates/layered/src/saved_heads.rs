@@ -1,0 +1,52 @@
+//! Reading back heads that were exported, for a simulation to start from.
+
+use freewheel_model::{Origin, Result, Tile};
+
+use crate::{
+    Aquifer, Reading,
+    axis::coordinate,
+    invalid,
+    store::{Store, wide},
+};
+
+/// The variable `head` of a store, at its last time if it has times.
+pub struct SavedHeads {
+    store: Store,
+    layers: usize,
+}
+
+impl SavedHeads {
+    /// Refuses a store with other coordinates than the model's, or one that says that it is not certified.
+    pub fn open(path: &str, model: &Origin) -> Result<Self> {
+        let (store, aquifer) = (Store::open(path, None)?, Aquifer::reopen_grid(model)?);
+        let head = store.get("head").ok_or_else(|| invalid!("{path} has no variable head"))?;
+        head.check_axes(&["y", "x", "layer", "time"])?;
+        for (axis, own) in [("y", &aquifer.y.centres), ("x", &aquifer.x.centres), ("layer", &aquifer.layers)] {
+            if head.length(axis).is_none() || coordinate(&store, axis)? != *own {
+                return Err(invalid!("the head in {path} does not have the model's coordinate {axis}"));
+            }
+        }
+        let certified =
+            store.attributes.get("certified").map(|it| it.as_array().and_then(|all| all.last()).unwrap_or(it));
+        if certified.is_some_and(|it| *it == 0 || *it == false) {
+            return Err(invalid!("the heads in {path} are not certified"));
+        }
+        Ok(Self { layers: aquifer.layers.len(), store })
+    }
+
+    /// By row, then column, then layer.
+    pub fn window(&self, tile: &Tile) -> Result<Vec<f64>> {
+        let head = self.store.require("head")?;
+        let times = head.length("time").unwrap_or(1).max(1);
+        let (y, x) = (wide(&tile.rows), wide(&tile.columns));
+        let field = &head.read([("y", y), ("x", x), ("layer", 0..self.layers as u64), ("time", times - 1..times)])?;
+        let places = (0..tile.rows.len()).flat_map(|row| (0..tile.columns.len()).map(move |column| (row, column)));
+        Ok(places
+            .flat_map(|(row, column)| (0..self.layers).map(move |layer| field.at([row, column, layer, 0])))
+            .collect())
+    }
+
+    pub fn reading(&self) -> Result<Reading> {
+        Reading::of(&self.store, |name| name == "head").map(Reading::of_a_part)
+    }
+}
