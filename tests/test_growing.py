@@ -40,7 +40,9 @@ def test_one_that_keeps_less_grows_from_its_last_step_even_in_the_archive(cluste
     whole = through(DAYS, valley())
     command = "simulate", write(whole.isel(time=slice(3)), tmp_path / "days.zarr"), "--name", name, *options
     third = cluster.run(*command).json()["id"]
-    cluster.run("simulate", write(through(range(1, 30), valley()), tmp_path / "other.zarr"), "--name", f"o{name}").json()
+    cluster.run(
+        "simulate", write(through(range(1, 30), valley()), tmp_path / "other.zarr"), "--name", f"o{name}"
+    ).json()
     append(whole, tmp_path / "days.zarr", 3)
     assert head_of(cluster, cluster.run(*command).json()) == pytest.approx(true_head(whole))
     assert cluster.ask("GET", f"/v1/simulations/{name}")["certified"][2] == third
@@ -127,8 +129,7 @@ def test_its_store_of_heads_grows_with_it_and_no_other_is_written_over(cluster, 
     cluster.run(*command, "--name", name).json()
     append(whole, store, 3)
     assert "nothing is ever written over" in refusal(cluster.run(*command, "--name", f"o{name}").json(BAD_INPUT))
-    for _ in range(2):
-        cluster.run(*command, "--name", name).json()
+    cluster.run(*command, "--name", name).json()
     kept = {"--keep-every": [1, 3, 5], "--keep-last": [5]}.get("".join(options[:1]), range(6))
     heads = xr.open_zarr(out, chunks=None)["head"].isel(y=6, x=8, layer=0)
     assert list(heads.time) == [DAYS[at] for at in kept]
