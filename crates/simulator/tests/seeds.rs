@@ -93,10 +93,14 @@ fn and_so_do_transient_runs() {
         "steps certified after their sequel was called off",
         "transient runs taken up again",
         "steps discarded",
+        "commands interrupted",
+        "members deleted at once",
+        "chains lengthened",
+        "batches deleted",
     ];
     assert_clean(
         simulate_chain,
-        (0..60).chain([1659]).collect(),
+        (0..60).chain([82, 139, 1659, 3200001]).collect(),
         &[&having[..], &["jobs certified by nonlinear-tiers"]].concat(),
     );
 }

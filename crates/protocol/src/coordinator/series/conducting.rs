@@ -207,7 +207,7 @@ impl Coordinator {
             Keep::Steps(steps) if index + 1 == pass.series.spec.length || steps.contains(&index) => return true,
             // The latest stays, since a simulation that is stopped goes on from there.
             Keep::Steps(_) => pass.series.member(index + 1).is_some_and(|next| next.is_certified()),
-            Keep::Extracts => member.has_extract,
+            Keep::Extracts => member.has_extract && !pass.series.awaits_step_after(index),
         };
         if self.series(pass.series.id).is_ok_and(|wanted| wanted.member(index).is_some_and(|it| it.is_deleted)) {
             true
@@ -216,7 +216,7 @@ impl Coordinator {
                 self.discard_job(pass.series.id, member.job);
                 true
             }
-        } else if *keep == Keep::Extracts && *reads > 0 {
+        } else if *keep == Keep::Extracts && !member.has_extract && *reads > 0 {
             let failure = self.see_to(pass, Purpose::Read(index), || ChoreWork::Read { index, job: member.job });
             let is_given_up = failure.is_some_and(|it| it.gravity != Gravity::Passing);
             *reads -= u32::from(!is_given_up);

@@ -147,7 +147,9 @@ impl Coordinator {
     pub(super) fn discard_job(&mut self, series: SeriesId, job: JobId) {
         let archived = || self.ledger.wanted.archive.get(job).map(|job| job.model);
         let mut model = self.job(job).map(|job| job.model).or_else(archived);
-        if self.delete_job(job).is_err() {
+        let is_awaited =
+            |(place, _): (Membership, _)| self.series(series).is_ok_and(|it| it.awaits_step_after(place.index));
+        if self.place_with(job).is_some_and(is_awaited) || self.delete_job(job).is_err() {
             return;
         }
         while let Some(record) = model.and_then(|id| self.model(id).ok()).filter(|it| it.series() == Some(series)) {
