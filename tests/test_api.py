@@ -55,7 +55,7 @@ def test_answers_have_the_shapes_that_the_description_gives(cluster, job, tmp_pa
         model = "years" if path.startswith("/v1/simulations") else str(job["model"])
         url = path.replace("{job}", str(job["id"])).replace("{model}", model)
         url = url.replace("{dataset}", str(job["snapshot"])).replace("{site}", "site1")
-        url = url.replace("{batch}", str(batch)).replace("{member}", "0")
+        url = url.replace("{batch}", str(batch)).replace("{series}", str(batch)).replace("{member}", "0")
         method = "post" if path.endswith(("verify", "cancel")) else "get"
         content = operations.get(method, {}).get("responses", {}).get("200", {}).get("content", {})
         if "application/json" in content:
