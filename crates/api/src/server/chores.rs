@@ -22,11 +22,14 @@ use crate::{
     json::{Extract, Inputs, Job, SeriesPlan, Submission},
 };
 
+/// A series' plan, and what its store held when its attempt began.
+type Script = (SeriesPlan, Option<Inputs>);
+
 struct Hand {
     gateway: Arc<Gateway>,
     client: Client,
     /// By series and attempt.
-    plans: Cache<(SeriesId, u32), Arc<(SeriesPlan, Option<Inputs>)>>,
+    plans: Cache<(SeriesId, u32), Arc<Script>>,
 }
 
 /// Never returns. Dropping it stops whatever is under way.
