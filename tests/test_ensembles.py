@@ -1,10 +1,16 @@
 """Members with other properties and boundaries, and what they observe. Each is held to a store that was changed in the same way."""
 
+import inspect
+import re
+import subprocess
+
 import numpy as np
 import pytest
 import xarray as xr
 
-from freewheel import BadInput, layered
+from freewheel import BadInput, Cluster, layered, series
+from freewheel.command import _program
+from freewheel.options import JobOptions
 from polder import polder
 from test_replaced_stresses import assert_alike, stored
 from valley import write
@@ -72,3 +78,109 @@ def test_changes_that_do_not_fit_are_refused_by_name(connected, tmp_path):
     ]:
         with pytest.raises(BadInput, match=why):
             connected.submit(f"{tmp_path.name}-first", changes=[change])
+
+
+def test_a_member_observes_heads_by_coordinates_and_flows_by_zone_and_system(connected, tmp_path):
+    model = polder(7, rows=40, columns=44)
+    stored(connected, tmp_path, model)
+    zones = (1 + (model.x > model.x[9]) + 2 * (model.top > 10)).rename("zone")
+    x, y = model.x.values[30] + 60, model.y.values[4] - 70
+    observe = [
+        {"flow": "rivers", "system": "ditches"},
+        {"x": x, "y": y, "layer": 2},
+        {"table": "observations"},
+        {"row": 39, "column": 0, "layer": (0, 2)},
+        {"flow": "drains", "row": (3, 33), "column": (10, 40), "layer": 0},
+        {"flow": "rivers", "system": "main", "zones": write(zones.to_dataset(), tmp_path / "z.zarr"), "zone": (1, 6)},
+        {"flow": "wells"},
+    ]
+    members = {"loose": {"changes": [{"variable": "k", "layer": 1, "scale": 30}]}, "same": {}}
+    found = series.batch(f"{tmp_path.name}-first", members, observe=observe, cluster=connected)
+    kept = series.scenarios(f"{tmp_path.name}-first", members, observe=observe, cluster=connected)
+    here = series.batch(str(tmp_path / "first.zarr"), members, observe=observe)
+    for name, factor in [("loose", xr.where(model.layer == 2, 30, 1)), ("same", 1)]:
+        true = layered.solve(model.assign(k=model.k * factor), flows=True)
+        expected = [
+            true.river_flow.sel(river_system="ditches").sum(),
+            true["head"][1, 4, 30],
+            *true.observation_head,
+            *true["head"][:2, 39, 0],
+            true.drain_flow.isel(layer=0, y=slice(3, 33), x=slice(10, 40)).sum(),
+            *(true.river_flow.sel(river_system="main").where(zones == it).sum() for it in range(1, 6)),
+            -2000,
+        ]
+        for observed in (found.observed.sel(member=name), here.observed.sel(member=name), kept[name].observed):
+            np.testing.assert_allclose(observed, np.array(expected, float), rtol=1e-5, atol=1e-5)
+
+    for wrong, why in [
+        ({"x": 0, "y": y, "layer": 1}, "outside the grid"),
+        ({"x": x, "y": y}, "layer"),
+        ({"flow": "river"}, "expected one of"),
+        ({"flow": "rivers", "system": "Rhine"}, 'no system of rivers "Rhine"'),
+        ({"flow": "rivers", "zone": 1}, "both `zones` and `zone`"),
+    ]:
+        with pytest.raises(BadInput, match=why):
+            series.batch(f"{tmp_path.name}-first", members, observe=[wrong], cluster=connected)
+
+
+def test_a_hundred_thousand_observations_are_kept_for_whoever_collects_them(connected, tmp_path):
+    model, name = polder(8, rows=40, columns=44), f"{tmp_path.name}-first"
+    stored(connected, tmp_path, model)
+    cells = {it: np.random.default_rng(len(it) + ord(it[0])).choice(model[it], 100_000) for it in ("x", "y", "layer")}
+    observe = [
+        dict(zip(cells, cell, strict=True)) for cell in zip(*(it.tolist() for it in cells.values()), strict=True)
+    ]
+    members = {"wet": {"changes": [{"variable": "recharge", "scale": 2}]}}
+    batch = series.start_batch(name, members, observe=observe, cluster=connected, start="last")
+    found = series.collect(batch, connected)
+    heads = solved(connected, name, **members["wet"]).window()
+    np.testing.assert_allclose(found.observed[0], heads.sel({it: xr.DataArray(cells[it]) for it in cells}), atol=1e-5)
+    xr.testing.assert_equal(series.collect(batch, connected), found)
+    assert found.job.item() not in [job.id for job in connected.jobs()]
+    connected.delete_batch(batch)
+    with pytest.raises(BadInput, match="at most 100000 values"):
+        series.batch(name, members, observe=[{}] * 19, cluster=connected)
+
+
+def test_members_of_a_model_with_times_take_every_step(connected, tmp_path):
+    model = polder(9, dated=True)
+    stored(connected, tmp_path, model, keep=[])
+    wetter = model.recharge * xr.where(model.time == model.time[1], 4, 1)
+    cases = {
+        "porous": ({"variable": "specific_yield", "scale": 2}, {"specific_yield": 0.3}),
+        "full": ({"variable": "initial_head", "add": 2}, {"initial_head": 7.0}),
+        "storm": ({"variable": "recharge", "step": 1, "scale": 4}, {"recharge": wetter}),
+        "tight": ({"variable": "k_vertical", "scale": 0.1}, {"k_vertical": model.k_vertical / 10}),
+    }
+    members = {name: {"changes": [change]} for name, (change, _) in cases.items()}
+    members["broken"] = {"changes": [{"variable": "river_conductance", "step": 1, "set": -1}]}
+    observe = [{"table": "observations"}, {"flow": "storage"}]
+    found = series.batch(f"{tmp_path.name}-first", members, observe=observe, cluster=connected)
+    assert found.certified.sel(member="broken").values.tolist() == [True, False, False]
+    for name, (_, variables) in cases.items():
+        true, observed = layered.solve(model.assign(variables)), found.observed.sel(member=name)
+        np.testing.assert_allclose(observed[:, :2], true.observation_head, atol=1e-5)
+        np.testing.assert_allclose(observed[:, 2], (true.inflow - true.outflow).sel(boundary="storage"), atol=0.01)
+
+
+@pytest.mark.parametrize(
+    "command, functions, otherwise",
+    [
+        ("submit", [Cluster.submit], "rhs from_job wait live"),
+        ("series", [], "here rhs fixed_point pagerank damping from_job detach x0 out"),
+        (
+            "simulate",
+            [layered.simulate, layered.State.zone_budget],
+            "here keep_last no_budget x0 also from_job from_heads",
+        ),
+    ],
+)
+def test_python_has_every_option_of_the_command(command, functions, otherwise):
+    """`otherwise` are those that it has under another name or as another call, or that the command refuses."""
+    manual = subprocess.run([_program(), command, "--help"], capture_output=True, text=True, check=True).stdout
+    flags = {it.replace("-", "_") for it in re.findall(r"^ {2,6}--([a-z0-9-]+)", manual, re.M)}
+    taken = {name for function in functions for name in inspect.signature(function).parameters}
+    taken |= {"series": series.Options.__optional_keys__, "simulate": JobOptions.__optional_keys__}.get(command, set())
+    of_the_connection = {"json", "cluster", "near", "api", "credentials", "patience"}
+    assert len(flags) > 15
+    assert flags - {it.removesuffix("_s") for it in taken} - of_the_connection <= set(otherwise.split())

@@ -83,6 +83,8 @@ class Cluster:
         method: str | None = None,
         priority: Literal["low", "normal", "high"] | None = None,
         keep_last: int | None = None,
+        status_share: float | None = None,
+        audit: bool = False,
     ) -> Job:
         """Queues a job, and returns once the cluster has committed it. The tolerances are those of `freewheel.solve`.
 
@@ -97,6 +99,8 @@ class Cluster:
             key: Submitting again with the same key gives the same job.
             priority: Who starts first, and gets most of the processors. See docs/sharing.md.
             keep_last: Once it is certified, keep only so many results of this model's jobs that had this option.
+            status_share: The share of compute for reports, checkpoints and supervision.
+            audit: Store the vector of every report, so that `freewheel verify` can check it.
         """
         from_job = self._number(x0) if isinstance(x0, Job) else x0 if isinstance(x0, str) and x0 == "last" else None
         with temporary_files() as files:
@@ -120,6 +124,8 @@ class Cluster:
                 method=method,
                 priority=priority,
                 keep_last=keep_last,
+                status_share=status_share,
+                audit=audit,
             )
         return Job.from_json(answer)
 
@@ -239,6 +245,25 @@ class Cluster:
 
     def models(self) -> list[Model]:
         return [read(Model, model) for model in self._run("models")]
+
+    def batches(self) -> list[dict[str, Any]]:
+        """How far each batch has come, as `freewheel batches --json` says it."""
+        return list(self._run("batches"))
+
+    def cancel_batch(self, batch: int) -> None:
+        """What has been certified stays, and the same batch goes on from there."""
+        self._run("batches", batch, cancel=True)
+
+    def delete_batch(self, batch: int) -> None:
+        """Deletes one that has ended, with its jobs and all that it has kept."""
+        self._run("batches", batch, delete=True)
+
+    def simulations(self) -> list[dict[str, Any]]:
+        """How far each simulation has come, as `freewheel simulations --json` says it."""
+        return list(self._run("simulations"))
+
+    def cancel_simulation(self, model: Model | str) -> None:
+        self._run("simulations", cancel=self._name(model))
 
     def _discard(self, is_spent: Callable[[Model], bool]) -> None:
         # A cluster that cannot tidy up just now must not cost the caller a result, or hide why there is none.

@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from types import EllipsisType
-from typing import Any
+from typing import Any, Literal, Unpack
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -23,8 +23,9 @@ from .errors import BadInput
 from .extras import needing
 from .files import temporary_files
 from .flows import Paths, Zones, budget, chosen, paths, zone_budget, zone_budgets, zones_file
+from .options import JobOptions, job_flags
 from .progress import Count
-from .records import Certificate, Job, Model, Shortfall
+from .records import Certificate, Change, Edit, Job, Model, Shortfall
 
 with needing("xarray"):
     import xarray as xr
@@ -244,6 +245,8 @@ class State:
         return _at_wells(found, "observation").assign_coords(observation=found.get("name", []))
 
 
+# `discard` is off by default: see `Keeping::discard` in crates/cli/src/commands/options/keeping.rs.
+# `send` is off by default: see `Simulate::send` in crates/cli/src/commands/simulate.rs.
 # `keep` is off by default: see `Plan::keep` in crates/api/src/json/simulation.rs.
 # `by_site` is off by default: see `ZarrOutput::by_site` in crates/cli/src/commands/options/zarr_output.rs.
 # `flows` is off by default: see `Outputs::flows` in crates/cli/src/commands/options/outputs.rs.
@@ -263,12 +266,12 @@ def simulate(
     variables: Sequence[str] | None = None,
     chunk: int | None = None,
     by_site: bool = False,
-    rtol: float | None = None,
-    atol: float = 0.0,
-    max_error: float | None = None,
-    time_limit_s: float | None = None,
-    method: str | None = None,
+    keep_every: int | None = None,
+    discard: bool = False,
+    detach: bool = False,
+    send: bool = False,
     progress: bool | None = None,
+    **options: Unpack[JobOptions],
 ) -> list[State]:
     """Has a cluster solve a model in Zarr, and returns its steady state or its state at each time.
 
@@ -284,6 +287,11 @@ def simulate(
         out, chunk, by_site: A new store to which the workers write those steps along `time`, as for `State.to_zarr`.
         files, x, y: Files on this machine that get those steps, as for `State.to_files`.
         flows, variables: What is written, as there.
+        keep_every: Keep each so many'th step, in place of `keep`.
+        discard: Delete each step but the last once it has been written. Such a state has only its certificate.
+        detach: Return no states, as soon as the cluster has undertaken the steps. The same call later collects them.
+        send: Read the store on this machine, and send the workers their blocks.
+        options: For each step, as for `Cluster.submit`.
     """
     keep = None if keep is None else list(keep)
     start = start.job if isinstance(start, State) else start
@@ -304,11 +312,11 @@ def simulate(
         **chosen(flows, variables),
         chunk=chunk,
         by_site=by_site,
-        rtol=rtol,
-        atol=atol,
-        max_error=max_error,
-        time_limit=time_limit_s,
-        method=method,
+        keep_every=keep_every,
+        discard=discard,
+        detach=detach,
+        send=send,
+        **job_flags(options),
     )
     return [
         State(it["time"], job.certified(), job, cluster, it.get("date")) for it in lines for job in [Job.from_json(it)]
@@ -321,31 +329,25 @@ def night(
     stresses: str | os.PathLike[str],
     cluster: Cluster,
     *,
-    start: State | None = None,
-    rtol: float | None = None,
-    atol: float = 0.0,
-    max_error: float | None = None,
-    time_limit_s: float | None = None,
-    method: str | None = None,
+    start: State | Job | Literal["last"] | None = None,
+    edits: Sequence[Edit] = (),
+    changes: Sequence[Change] = (),
+    key: str | None = None,
+    keep_last: int | None = None,
     progress: bool | None = None,
+    **options: Unpack[JobOptions],
 ) -> State:
-    """Solves a stored steady model under the recharge and the wells of another Zarr store, without loading it again.
+    """Solves a stored steady model under the recharge, wells and boundaries of another Zarr store, with no new load.
 
     Args:
         model: A stored model, or its name.
         stresses: A store with the model's coordinates, which every worker must find by this path.
-        start: An earlier night, whose heads are then the starting guess.
+        start: An earlier night, whose heads are then the starting guess. `"last"` is the model's newest.
+        edits, changes, key, keep_last, options: As for `Cluster.submit`.
     """
-    x0 = start.job if start else None
+    x0 = start.job if isinstance(start, State) else start
     job = cluster.submit(
-        model,
-        stresses=stresses,
-        x0=x0,
-        rtol=rtol,
-        atol=atol,
-        max_error=max_error,
-        time_limit_s=time_limit_s,
-        method=method,
+        model, stresses=stresses, x0=x0, edits=edits, changes=changes, key=key, keep_last=keep_last, **options
     )
     job = cluster.watch(job, progress=progress)
     return State(None, job.certified(), job, cluster)
@@ -361,6 +363,9 @@ def _simulate(
     run: Callable[..., Any], store: str, steps: int | None, progress: bool | None, **options: Any
 ) -> list[Any]:
     lines: list[Any] = []
+    if options.get("detach"):
+        run("simulate", store, **options)
+        return lines
     with Count(progress, "steps", steps) as count:
         run("simulate", store, hear=count.collector(lines), **options)
     Job.from_json(lines[-1]).certified()

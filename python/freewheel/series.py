@@ -3,10 +3,11 @@
     well = {"row": 40, "column": 7, "layer": 3, "add": -500}
     outcomes = freewheel.series.scenarios("basin:side=200", {"new well": [well], "dry": [{"layer": 0, "add": -0.2}]})
 
-docs/series.md describes the edits.
+docs/series.md describes the edits, and docs/ensembles.md the changes to a layered model and what can be observed.
 """
 
 import json
+import os
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, Literal, TypedDict, Unpack
@@ -17,8 +18,9 @@ from . import command
 from .cluster import Cluster
 from .errors import BadInput
 from .files import Matrix, Values, temporary_files
+from .options import JobOptions, job_flags
 from .progress import Count
-from .records import Capacity, Certificate, Edit, Job, Model, Shortfall, Vector, Zone
+from .records import Capacity, Certificate, Change, Edit, Job, Model, Shortfall, Vector, Zone
 
 if TYPE_CHECKING:
     import xarray
@@ -31,7 +33,7 @@ class Outcome:
     certificate: Certificate
     job: Job
     observed: Vector
-    """The values in each zone of `observe`, one after another. An inactive cell is NaN."""
+    """The values of each of `observe`, one after another. An inactive cell is NaN."""
     x: Vector | None
     """The whole result, if it was fetched."""
     shortfall: Shortfall
@@ -48,43 +50,70 @@ class Member(TypedDict, total=False):
     """How one member of a batch differs from the model as it was stored."""
 
     edits: Sequence[Edit]
+    changes: Sequence[Change]
     conductivity: Sequence[Conductivity]
     night: int
     stresses: str
 
 
-# For the job's options that are off by default, see `Submission` in crates/api/src/json/submission.rs.
-class Options(TypedDict, total=False):
+class Borehole(TypedDict, total=False):
+    """The head at `x` and `y`: in a `layer` as the model numbers it, or in a screen between two elevations."""
+
+    x: float
+    y: float
+    layer: float
+    screen_top: float
+    screen_bottom: float
+    name: str
+
+
+class Table(TypedDict):
+    """The head at each of the model's own observations."""
+
+    table: Literal["observations"]
+
+
+class Flow(Zone, total=False):
+    """The net inflow by a line of the budget, such as `"rivers"`: in all, in a box, or in each `zone` of `zones`."""
+
+    flow: str
+    system: str | int
+    zones: str | os.PathLike[str]
+    zone: int | tuple[int, int]
+
+
+Observation = Zone | Borehole | Table | Flow
+
+
+class Options(JobOptions, total=False):
     b: Values
     """As for `freewheel.solve`, if the model is not a stored one."""
     cluster: Cluster
     """Where the model is stored. Without one, everything is done on this machine."""
-    start: Job
+    start: Job | int | Literal["last"]
     """A job on that cluster to start from. The default is first to solve the model as it is."""
-    observe: Sequence[Zone]
+    observe: Sequence[Observation]
     fetch: bool
     """Whether to bring each whole result back. The default is to, unless there is a `cluster` or `observe`."""
     # Off by default: see `Keeping::discard` in crates/cli/src/commands/options/keeping.rs.
     discard: bool
     """Whether the cluster deletes each job once it has been read."""
-    rtol: float
-    atol: float
-    max_error: float
-    priority: Literal["low", "normal", "high"]
+    table: str | os.PathLike[str]
+    """A CSV file that gets a row for each member."""
     progress: bool
 
 
 def scenarios(
-    model: Model | Matrix, edits: Mapping[str, Sequence[Edit]], **options: Unpack[Options]
+    model: Model | Matrix, edits: Mapping[str, Sequence[Edit] | Member], **options: Unpack[Options]
 ) -> dict[str, Outcome]:
-    """Solves the model under each named list of edits. Raises `NotCertified` unless all are certified."""
-    members = [{"name": name, "edits": list(changes)} for name, changes in edits.items()]
-    return dict(zip(edits, map(_outcome, _run(model, {"scenarios": members}, options)), strict=True))
+    """Solves the model under each list of edits or `Member`. Raises `NotCertified` unless all are certified."""
+    members = [{"name": name, **(it if isinstance(it, Mapping) else {"edits": list(it)})} for name, it in edits.items()]
+    return {line["name"]: _outcome(line) for line in _run(model, {"scenarios": members}, options)}
 
 
 # `observe` keeps only those zones: see `BatchPlan::keep_only` in crates/api/src/json/batch.rs.
 def batch(model: Model | Matrix, members: Mapping[str, Member], **options: Unpack[Options]) -> "xarray.Dataset":
-    """Solves an ensemble, and keeps of each member only its certificate and the values in the zones of `observe`,
+    """Solves an ensemble, and keeps of each member only its certificate and the values of `observe`,
     which must be given.
 
     A cluster sees it to its end even if this process dies, and the same call then collects the answers. A member that
@@ -93,17 +122,37 @@ def batch(model: Model | Matrix, members: Mapping[str, Member], **options: Unpac
     Returns:
         `observed` by `member` and `point`, and by `member` also `certified`, `relative_residual`, `job` and `message`.
         `shortfall` is how much less its wells got than they asked for, and `short_wells` lists them, as JSON.
-        `to_dataframe()` makes one table of it.
+        `to_dataframe()` makes one table of it. If the model has times, each is by `step` too.
     """
+    return _dataset(_run(model, _ensemble(members), options))
+
+
+def start_batch(model: Model | str, members: Mapping[str, Member], **options: Unpack[Options]) -> int:
+    """Leaves the same to a `cluster`, and returns the batch's number as soon as that has undertaken it."""
+    return int(_run(model, _ensemble(members), options, detach=True)[0]["id"])
+
+
+def collect(
+    batch: int, cluster: Cluster, *, table: str | os.PathLike[str] | None = None, progress: bool | None = None
+) -> "xarray.Dataset":
+    """Waits for the batch with this number, and returns what `batch` does."""
+    lines: list[Any] = []
+    with Count(progress, "scenarios", None) as count:
+        cluster._run("batches", batch, table=table, hear=count.collector(lines))
+    return _dataset(lines)
+
+
+def _ensemble(members: Mapping[str, Member]) -> dict[str, Any]:
+    return {"scenarios": [{"name": name, **member} for name, member in members.items()], "keep_only_observed": True}
+
+
+def _dataset(lines: list[Any]) -> "xarray.Dataset":
     import xarray
 
-    listed = [{"name": name, **member} for name, member in members.items()]
-    series = {"scenarios": listed, "keep_only_observed": True}
-    lines = _run(model, series, options)
     values = np.full((len(lines), max(len(line["observed"]) for line in lines)), np.nan)
     for row, line in zip(values, lines, strict=True):
         row[: len(line["observed"])] = line["observed"]
-    facts = {
+    facts: dict[str, Any] = {
         "certified": [line.get("certified", False) for line in lines],
         "relative_residual": [line.get("relative_residual", np.nan) for line in lines],
         "job": [line.get("id", -1) for line in lines],
@@ -113,8 +162,11 @@ def batch(model: Model | Matrix, members: Mapping[str, Member], **options: Unpac
         ],
         "short_wells": np.array([json.dumps(line.get("shortfall", {}).get("wells", [])) for line in lines], object),
     }
-    by_member = {name: ("member", fact) for name, fact in facts.items()}
-    return xarray.Dataset({"observed": (("member", "point"), values), **by_member}, {"member": list(members)})
+    names = list(dict.fromkeys(line.get("scenario", line["name"]) for line in lines))
+    sizes = {"member": len(names)} | ({"step": len(lines) // len(names)} if "step" in lines[0] else {})
+    found = {name: (tuple(sizes), np.reshape(fact, tuple(sizes.values()))) for name, fact in facts.items()}
+    observed = (*sizes, "point"), values.reshape(*sizes.values(), values.shape[1])
+    return xarray.Dataset({"observed": observed, **found}, {"member": names})
 
 
 def steps(
@@ -137,14 +189,15 @@ def steps(
     return list(map(_outcome, _run(model, {"steps": members, "storage": list(zones)}, options)))
 
 
-def _run(model: Model | Matrix, series: dict[str, Any], options: Options) -> list[Any]:
+def _run(model: Model | Matrix, series: dict[str, Any], options: Options, detach: bool = False) -> list[Any]:
     """A line of JSON for each member, with its result as `x` if that was fetched."""
     kind = "steps" if "steps" in series else "scenarios"
-    if unknown := set(options) - Options.__optional_keys__:
-        raise TypeError(f"there is no option {unknown.pop()!r}")
+    flags = job_flags(options, Options.__optional_keys__)
     cluster, observe, start = options.get("cluster"), list(options.get("observe", ())), options.get("start")
     if not (isinstance(model, Model | str) if cluster else not isinstance(model, Model)):
         raise BadInput("give either a stored model and its `cluster`, or a matrix and no cluster")
+    if isinstance(start, Job):
+        start = cluster._number(start) if cluster else start.id
     lines: list[Any] = []
     with temporary_files() as files, Count(options.get("progress"), kind, len(series[kind])) as count:
         source, form = (cluster._name(model), {}) if cluster else files.problem(model)
@@ -154,17 +207,16 @@ def _run(model: Model | Matrix, series: dict[str, Any], options: Options) -> lis
             files.json("series", series | {"observe": observe}),
             here=not cluster,
             rhs=files.vector("b", options.get("b")),
-            from_job=start and (cluster._number(start) if cluster else start.id),
+            from_job=start,
             out=files.folder / "out" if options.get("fetch", not (cluster or observe)) else None,
             discard=options.get("discard"),
-            rtol=options.get("rtol"),
-            atol=options.get("atol"),
-            max_error=options.get("max_error"),
-            priority=options.get("priority"),
+            table=options.get("table"),
+            detach=detach,
             hear=count.collector(lines),
+            **flags,
             **form,
         )
-        return [line | {"x": np.load(line["out"]) if line["out"] else None} for line in lines]
+        return [line | {"x": np.load(line["out"]) if line.get("out") else None} for line in lines]
 
 
 def _outcome(line: dict[str, Any]) -> Outcome:

@@ -189,10 +189,8 @@ impl Aquifer {
                 vec![rest.map(Reading::of_a_part), Reading::of(night, |_| true)]
             }
         };
-        let fields =
-            self.store.fields().map(|(store, read)| Reading::of(store, |name| name == read).map(Reading::of_a_part));
         own.into_iter()
-            .chain(fields)
+            .chain(self.readings_of_fields())
             .chain(self.strata.iter().filter_map(|_| self.reading_of_strata().transpose()))
             .collect()
     }
@@ -200,6 +198,10 @@ impl Aquifer {
     /// If not, the step ends in a steady state, and its cells store nothing.
     pub(crate) fn is_transient(&self, step: Option<u32>) -> bool {
         step.is_some_and(|step| self.times.is_transient.get(step as usize) != Some(&false))
+    }
+
+    pub(crate) fn readings_of_fields(&self) -> impl Iterator<Item = Result<Reading>> {
+        self.store.fields().map(|(store, read)| Reading::of(store, |name| name == read).map(Reading::of_a_part))
     }
 
     /// Present if `time` is dates.

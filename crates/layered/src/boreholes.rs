@@ -2,10 +2,10 @@
 
 use std::{collections::BTreeMap, fmt, sync::atomic::Ordering::Relaxed};
 
-use freewheel_model::{Error, Origin, Result, Tile};
+use freewheel_model::{Error, Layout, Multiplier, Origin, Result, Tile};
 
 use crate::{
-    Aquifer, Reading, invalid, memory,
+    Aquifer, Change, Reading, invalid, memory,
     store::{Field, Store, wide},
     window::Cell,
 };
@@ -87,6 +87,23 @@ impl Aquifer {
         self.has_read_strata.load(Relaxed).then(|| reading().map(Reading::of_a_part)).transpose()
     }
 
+    /// The same, with that of any fields by which the strata were [changed](Self::with_strata_changed).
+    pub fn readings_of_screens(&self) -> Result<Vec<Reading>> {
+        self.readings_of_fields().chain(self.reading_of_strata().transpose()).collect()
+    }
+
+    /// With its model's own factors and those of a job, and those of the job's changes that the shares of screens depend on.
+    pub fn with_strata_changed(
+        mut self,
+        layout: &Layout,
+        multipliers: &[Multiplier],
+        changes: &[Change],
+    ) -> Result<Self> {
+        layout.origin.iter().try_for_each(|origin| self.multiply(&origin.multipliers))?;
+        let changes = Vec::from_iter(changes.iter().filter(|it| STRATA.contains(&it.variable.as_str())).cloned());
+        self.changed(layout, multipliers, &changes, &Default::default())
+    }
+
     /// A night's store need not say where the layers lie, so its screens are shared by the model's own.
     pub(crate) fn with_strata_of(mut self, origin: &Origin) -> Result<Self> {
         if self.has("well_screen_top") && !(self.has("top") && self.has("k")) {
@@ -132,8 +149,14 @@ impl Aquifer {
         Ok(([self.y.holding(borehole.y).ok_or(OUTSIDE)?, self.x.holding(borehole.x).ok_or(OUTSIDE)?], reach))
     }
 
+    /// That of an observation's cell, unless it has a screen.
+    pub fn unknown_at(&self, borehole: &Borehole) -> Result<Option<u64>> {
+        let ([row, column], reach) = self.place(borehole).map_err(|claim| borehole.refuse("observation", claim))?;
+        Ok(if let Reach::Layer(layer) = reach { Some(self.grid().top(row, column) + u64::from(layer)) } else { None })
+    }
+
     /// How many rows the table of this kind has.
-    pub(crate) fn length_of(&self, kind: &str) -> u64 {
+    pub fn length_of(&self, kind: &str) -> u64 {
         let columns = ["y", "x", "layer", "screen_top", "screen_bottom", "rate"].into_iter();
         let lengths = columns.filter_map(|column| Some(self.store.get(&format!("{kind}_{column}"))?.length(kind)));
         lengths.max().map_or(0, |length| length.unwrap_or(1))

@@ -98,7 +98,7 @@ impl Name {
         match (places.next(), places.next()) {
             (Some((place, _)), None) => Ok(place),
             (Some(_), _) => Err(invalid!("the model has more than one {kind} {text:?}")),
-            _ if names.is_empty() => Err(invalid!("the model has no dimension {kind}, and so no {text:?}")),
+            _ if names.is_empty() => Err(invalid!("the model names no {kind}, and so has no {text:?}")),
             _ => Err(invalid!("the model has no {kind} {text:?}; its first are {:?}", &names[..names.len().min(8)])),
         }
     }

@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 
 use axum::http::Method;
-use freewheel_model::Zone;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{Call, Client, following::Follower};
 use crate::{
     Error, ErrorKind, Result,
-    json::{Batch, BatchMember, BatchPlan, Extract, Job, JobState, SimulationState, Which},
+    json::{Batch, BatchMember, BatchPlan, Extract, Job, JobState, Observation, SimulationState},
 };
 
 const MOST_READ_AT_ONCE: usize = 8;
@@ -17,6 +16,8 @@ const MOST_READ_AT_ONCE: usize = 8;
 /// A member that has ended, or is known never to.
 pub struct Heard<'a> {
     pub name: String,
+    /// If it is one step of a scenario on a model with times: the name of that, and the step.
+    pub step: Option<(String, u32)>,
     pub extract: &'a Extract,
     /// Whether its job is still there.
     pub is_stored: bool,
@@ -57,7 +58,7 @@ impl Client {
     pub(super) async fn run_batch<E: From<Error>>(
         &self,
         plan: &BatchPlan,
-        observe: &[Zone],
+        observe: &[Observation],
         has_saved: impl Fn(&str, &Job) -> bool,
         hear: impl AsyncFnMut(Heard<'_>) -> Result<(), E>,
     ) -> Result<Option<u64>, E> {
@@ -127,7 +128,15 @@ impl Client {
                     (Some(BatchMember { job: None, .. }), Some(why)) if stops_at_bad_input => {
                         return Err(why.clone().into());
                     }
-                    _ => hear(Heard { name: plan.name_of(index), extract: &extract, is_stored }).await?,
+                    _ => {
+                        hear(Heard {
+                            name: plan.name_of(index),
+                            step: plan.step_of(index),
+                            extract: &extract,
+                            is_stored,
+                        })
+                        .await?
+                    }
                 }
                 last = extract.job.as_ref().filter(|job| job.certified).map(|job| job.id);
                 if last.is_none() && plan.has_steps() {
@@ -154,7 +163,7 @@ impl Client {
         batch: u64,
         index: u32,
         member: Option<BatchMember>,
-        observe: &[Zone],
+        observe: &[Observation],
     ) -> Result<(Extract, bool)> {
         let lacking = |why: &str| Extract { refusal: Some(Error::not_found(why)), ..Extract::default() };
         let extract = match member {
@@ -179,14 +188,9 @@ impl Client {
     }
 
     /// What is told of a member's job that has ended.
-    pub(crate) async fn observe(&self, job: Job, zones: &[Zone]) -> Result<Extract> {
-        let values = async {
-            match (job.certified, zones) {
-                (false, _) => Ok(None),
-                (true, []) => Ok(Some(Vec::new())),
-                _ => self.reader(job.id, Which::default()).await?.zones(zones).await.map(Some),
-            }
-        };
+    pub(crate) async fn observe(&self, job: Job, observations: &[Observation]) -> Result<Extract> {
+        let values =
+            async { if job.certified { self.observed(job.id, observations).await.map(Some) } else { Ok(None) } };
         let (values, shortfall) = tokio::try_join!(values, self.shortfall_of(&job))?;
         Ok(Extract { job: Some(job), values, shortfall, refusal: None })
     }

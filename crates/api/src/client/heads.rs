@@ -2,8 +2,8 @@
 
 use std::{ops::Range, time::Duration};
 
-use freewheel_layered::Aquifer;
-use freewheel_model::{Span, Zone};
+use freewheel_layered::{Aquifer, Opening, Reading};
+use freewheel_model::{Layout, Span, Zone};
 
 use super::{
     Call, Client, ReadBy, Reader,
@@ -11,8 +11,8 @@ use super::{
     pinning::Sources,
 };
 use crate::{
-    Result, blocking,
-    json::{Heads, Job, Selection, Which},
+    Error, Result, blocking,
+    json::{Changed, Heads, Job, Selection, Which},
 };
 
 /// Keeps a request well within what a worker accepts.
@@ -61,9 +61,10 @@ impl Reader {
             let (spatial_ref, head) = (aquifer.projection(), self.zones(&[zone(window)]).await?);
             return Ok(Heads { y, x, layer, name: Vec::new(), head, spatial_ref });
         }
-        let locate = move || Ok((locate(&aquifer, &selection)?, aquifer.reading_of_strata()?));
-        let ((heads, taps), reading) = blocking(locate).await?;
-        self.values.client.hold(reading.as_slice(), &Sources::of_model(&self.layout), &self.layout, read_by).await?;
+        let (layout, changed) = (self.layout.clone(), self.job.changes.clone().unwrap_or_default());
+        let sources = Sources::of_model(&layout).and_fields(&changed);
+        let (heads, taps, readings) = blocking(move || locate(aquifer, &selection, &layout, &changed)).await?;
+        self.values.client.hold(&readings, &sources, &self.layout, read_by).await?;
         let cells = Vec::from_iter(taps.iter().flatten().map(|(cell, _)| zone(cell.map(|at| at..at + 1))));
         let mut found = self.zones(&cells).await?.into_iter();
         let mean = |taps: &Taps| {
@@ -76,9 +77,22 @@ impl Reader {
 
 type Taps = Vec<([u32; 3], f64)>;
 
-/// All but the heads themselves, and the cells that each is the mean of.
-fn locate(aquifer: &Aquifer, selection: &Selection) -> Result<(Heads, Vec<Taps>)> {
-    let boreholes = selection.boreholes(aquifer)?;
+/// All but the heads themselves, the cells that each is the mean of, and what was read to find those.
+fn locate(
+    mut aquifer: Aquifer,
+    selection: &Selection,
+    layout: &Layout,
+    changed: &Changed,
+) -> Result<(Heads, Vec<Taps>, Vec<Reading>)> {
+    let boreholes = selection.boreholes(&aquifer)?;
+    if boreholes.iter().any(|it| matches!(it.opening, Opening::Screen { .. })) {
+        if changed.is_abridged {
+            return Err(Error::invalid(
+                "a screen is shared by the job's own k, but its changes were too many to record; give them as a field",
+            ));
+        }
+        aquifer = aquifer.with_strata_changed(layout, &changed.multipliers, &changed.changes)?;
+    }
     let (mut heads, taps) = (Heads::default(), aquifer.taps(&boreholes)?);
     for (borehole, taps) in boreholes.into_iter().zip(&taps) {
         let layer = taps.iter().max_by(|a, b| a.1.total_cmp(&b.1)).map_or(0, |&([_, _, layer], _)| layer);
@@ -87,7 +101,7 @@ fn locate(aquifer: &Aquifer, selection: &Selection) -> Result<(Heads, Vec<Taps>)
         heads.layer.push(aquifer.layers[layer as usize]);
         heads.name.push(borehole.name);
     }
-    Ok((heads, taps))
+    Ok((heads, taps, aquifer.readings_of_screens()?))
 }
 
 fn zone(window: [Range<u32>; 3]) -> Zone {

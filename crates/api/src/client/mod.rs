@@ -27,6 +27,7 @@ mod layered;
 mod load;
 mod map;
 mod numbering;
+mod observing;
 mod origin;
 mod patience;
 mod pieces;

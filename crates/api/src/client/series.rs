@@ -2,7 +2,7 @@
 //!
 //! Either is one [batch](super::batch), which the coordinator sees to its end, on a cluster or in an embedded worker.
 
-use freewheel_model::{Capacity, Hash, Zone};
+use freewheel_model::{Capacity, Hash};
 use freewheel_protocol::SeriesSpec;
 use serde::Deserialize;
 use serde_json::json;
@@ -10,7 +10,7 @@ use serde_json::json;
 use super::{Among, Client, Heard};
 use crate::{
     Error, ErrorKind, Result,
-    json::{Batch, BatchPlan, Job, Model, Scenario, Submission},
+    json::{Batch, BatchPlan, Fitted, Job, Model, Observation, Scenario, Submission},
 };
 
 /// Has scenarios or steps, not both.
@@ -20,8 +20,8 @@ pub struct Series {
     pub scenarios: Vec<Scenario>,
     pub steps: Vec<Scenario>,
     pub storage: Vec<Capacity>,
-    /// Zones whose values are wanted from every result.
-    pub observe: Vec<Zone>,
+    /// What is wanted of every result.
+    pub observe: Vec<Observation>,
     /// Whether a cluster keeps only those of each scenario, and deletes the rest of its result at once.
     // Off by default: see `BatchPlan::keep_only` in crates/api/src/json/batch.rs.
     pub keep_only_observed: bool,
@@ -35,9 +35,9 @@ pub enum Afterwards {
 }
 
 /// A series that is about to run.
-pub struct SeriesRun<'a> {
+pub struct SeriesRun {
     plan: BatchPlan,
-    observe: &'a [Zone],
+    observe: Vec<Observation>,
     /// The job that it was told to start from, or that was solved for it, which may have failed.
     pub origin: Option<Job>,
     /// If time steps start from the last job: the newest that could be meant, and the newest that was submitted by itself.
@@ -45,7 +45,7 @@ pub struct SeriesRun<'a> {
     pub warning: Option<String>,
 }
 
-impl SeriesRun<'_> {
+impl SeriesRun {
     /// What to tell the user once the first member has shown where the series started.
     pub fn warning_of_start(&self, first: &Job) -> Option<String> {
         let (origin, (newest, single)) = first.from_job.zip(self.newest).filter(|(origin, it)| it.0 > *origin)?;
@@ -57,14 +57,16 @@ impl SeriesRun<'_> {
 }
 
 impl Series {
-    fn plan(&self, each: Submission, from_last: bool, afterwards: Afterwards) -> BatchPlan {
-        let Self { scenarios, steps, storage, observe, keep_only_observed } = self.clone();
+    fn plan(&self, fitted: &Fitted, each: Submission, from_last: bool, afterwards: Afterwards) -> BatchPlan {
+        let Self { scenarios, steps, storage, keep_only_observed, .. } = self.clone();
+        let observe = &fitted.observations;
         let keep_only = if keep_only_observed { observe.clone() } else { Vec::new() };
         // A file that observes something else is another series, whose `--discard` must leave these results alone.
-        let label = (observe != keep_only)
+        let label = (*observe != keep_only)
             .then(|| format!("observing {:.32}", Hash::of(json!(observe).to_string().as_bytes())));
         let (members, discards) = ([scenarios, steps].concat(), afterwards == Afterwards::Discard);
-        BatchPlan { each, members, keep_only, from_last, label, storage, discards, ..BatchPlan::default() }
+        let steps = Some(fitted.steps).filter(|&steps| steps > 0);
+        BatchPlan { each, members, steps, keep_only, from_last, label, storage, discards, ..BatchPlan::default() }
     }
 
     /// A slip in the last member must not show only after hours of work.
@@ -77,8 +79,6 @@ impl Series {
         } else if self.keep_only_observed && (self.observe.is_empty() || self.scenarios.is_empty()) {
             return Err(Error::invalid("`keep_only_observed` needs `scenarios` and `observe`"));
         }
-        model.check_axes(layout, self.observe.iter().copied())?;
-        self.observe.iter().try_for_each(|zone| zone.within(layout).map(drop))?;
         Scenario::check_all(&plan.members, model, layout)?;
         plan.check_steps(model, layout)
     }
@@ -87,17 +87,19 @@ impl Series {
 impl Client {
     /// Checks a series, and sees that it has a job to start from: `usual.from_job`, or the model's newest certified job if it
     /// is `from_last`, or else one that solves the model as it is.
-    pub async fn open_series<'a>(
+    pub async fn open_series(
         &self,
         usual: Submission,
         from_last: bool,
-        series: &'a Series,
+        series: &Series,
         afterwards: Afterwards,
-    ) -> Result<SeriesRun<'a>> {
+    ) -> Result<SeriesRun> {
         let model = self.model(&usual.model).await?;
         let number = model.id.to_string();
-        let mut plan = series.plan(Submission { model: number.clone(), ..usual }, from_last, afterwards);
-        series.check(&plan, &model, &*self.layout(model.id).await?)?;
+        let layout = self.layout(model.id).await?;
+        let fitted = self.fit(&series.observe, &model, &layout).await?;
+        let mut plan = series.plan(&fitted, Submission { model: number.clone(), ..usual }, from_last, afterwards);
+        series.check(&plan, &model, &layout)?;
         self.pin_stores(&number, &plan.members, &mut plan.stores).await?;
 
         let last =
@@ -107,6 +109,7 @@ impl Client {
             tokio::try_join!(last(from_last, Among::Lasting), last(from_last && plan.has_steps(), Among::Single))?;
         let origin = match (plan.each.from_job, if plan.has_steps() { single } else { newest }) {
             (None, Some(_)) => None,
+            (None, None) if plan.steps.is_some() => None,
             (None, None) => Some(self.run_once(plan.each.clone()).await?),
             // A series that is run again may have outlived it.
             (Some(job), _) => match self.watch(job, false, |_| {}).await {
@@ -118,14 +121,14 @@ impl Client {
         let warning = (from_last && newest.is_none())
             .then(|| format!("{} has no certified job yet, so there is none to start from", model.name));
         let newest = newest.filter(|_| plan.has_steps()).map(|newest| (newest, single));
-        Ok(SeriesRun { plan, observe: &series.observe, origin, newest, warning })
+        Ok(SeriesRun { plan, observe: fitted.observations, origin, newest, warning })
     }
 
     /// Tells `hear` of each member's end, in order. One that an earlier run has discarded is solved again, unless the caller
     /// `has_saved` what it wants of it besides its values.
     pub async fn series<E: From<Error>>(
         &self,
-        run: &SeriesRun<'_>,
+        run: &SeriesRun,
         has_saved: impl Fn(&str, &Job) -> bool,
         mut hear: impl AsyncFnMut(Heard<'_>) -> Result<(), E>,
     ) -> Result<(), E> {
@@ -135,7 +138,7 @@ impl Client {
                 (part.each.from_job, part.from_last) = (before, false);
             }
             part.is_awaited = part.from_last && part.has_steps();
-            before = self.run_batch(&part, run.observe, &has_saved, &mut hear).await?;
+            before = self.run_batch(&part, &run.observe, &has_saved, &mut hear).await?;
             if part.has_steps() && before.is_none() {
                 break;
             }
@@ -168,7 +171,7 @@ impl Client {
     }
 
     /// Leaves a series to the cluster.
-    pub async fn start_series(&self, run: SeriesRun<'_>) -> Result<Batch> {
+    pub async fn start_series(&self, run: SeriesRun) -> Result<Batch> {
         self.start_batch(&run.plan).await
     }
 }

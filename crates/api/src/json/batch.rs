@@ -2,14 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use base64::{Engine, prelude::BASE64_STANDARD};
 use freewheel_layered::Change;
-use freewheel_model::{Edit, Editor, Hash, Layout, Zone, whole_number};
+use freewheel_model::{Edit, Editor, Hash, Layout, whole_number};
 use freewheel_protocol::{Difference, SeriesRecord, SeriesSpec};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use utoipa::ToSchema;
 
-use super::{Conductivity, Job, JobState, Model, Shortfall, SimulationState, Submission};
+use super::{Conductivity, Fitted, Job, JobState, Model, Observation, Shortfall, SimulationState, Submission};
 use crate::{Error, Result, client::multipliers};
 
 /// What is asked for.
@@ -22,13 +23,16 @@ pub struct BatchPlan {
     /// `duration`, they are time steps, and each starts from the one before.
     #[schema(value_type = Vec<Object>)]
     pub members: Vec<Scenario>,
-    /// If there are any, only the values in these zones are kept of each result, with its certificate.
-    // It gains disk: a member leaves up to 2,048 values in place of 16 bytes an unknown (docs/series.md). It is off by
+    /// If there are any, only the values of these observations (docs/ensembles.md) are kept of each result, with its certificate.
+    // It gains disk: a member leaves up to 100,000 values in place of 16 bytes an unknown (docs/series.md). It is off by
     // default because the rest of each result is deleted. Turn it on for a large batch of which only some wells matter.
     // Its gain was not measured (journal/sharing.md, "Batches").
     #[serde(default)]
     #[schema(value_type = Vec<Object>)]
-    pub keep_only: Vec<Zone>,
+    pub keep_only: Vec<Observation>,
+    /// On a model with times, each member takes so many steps, and has a place for each. The cluster fills it in.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub steps: Option<u32>,
     /// Start from the model's newest certified job. The cluster fills in `each.from_job` when the batch is first begun, and
     /// the same plan is the same batch whatever has been certified since.
     // Off by default: see `Submission::from_job` in crates/api/src/json/submission.rs.
@@ -112,7 +116,7 @@ pub struct BatchMember {
 pub struct Extract {
     /// Its job's last record, with the certificate of the whole vector.
     pub job: Option<Job>,
-    /// The values in each zone of `keep_only` in turn. Present if the job was certified, and is not kept.
+    /// The values of each of `keep_only` in turn. Present if the job was certified, and is not kept.
     /// An inactive cell is `null`.
     pub values: Option<Vec<Option<f64>>>,
     /// With the values: the wells that got less than they asked for, if any did.
@@ -122,9 +126,43 @@ pub struct Extract {
     pub refusal: Option<Error>,
 }
 
+/// An extract as the catalog has it.
+#[derive(Serialize, Deserialize)]
+struct StoredExtract {
+    #[serde(flatten)]
+    extract: Extract,
+    /// Its values as doubles in Base64, if they are many.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    packed: Option<String>,
+}
+
+impl Extract {
+    const MOST_VALUES_AS_TEXT: usize = 2048;
+
+    pub(crate) fn stored(mut self) -> String {
+        let many = self.values.take_if(|values| values.len() > Self::MOST_VALUES_AS_TEXT);
+        let bytes =
+            many.map(|values| Vec::from_iter(values.iter().flat_map(|it| it.unwrap_or(f64::NAN).to_le_bytes())));
+        json!(StoredExtract { extract: self, packed: bytes.map(|bytes| BASE64_STANDARD.encode(bytes)) }).to_string()
+    }
+
+    pub(crate) fn of_stored(text: &[u8]) -> Result<Self, Box<dyn std::error::Error>> {
+        let StoredExtract { mut extract, packed } = serde_json::from_slice(text)?;
+        if let Some(packed) = packed {
+            let value = |&bytes: &[u8; 8]| Some(f64::from_le_bytes(bytes)).filter(|value| !value.is_nan());
+            extract.values = Some(BASE64_STANDARD.decode(packed)?.as_chunks().0.iter().map(value).collect());
+        }
+        Ok(extract)
+    }
+}
+
 impl Scenario {
     pub fn name(&self, index: usize) -> String {
         self.name.clone().unwrap_or_else(|| index.to_string())
+    }
+
+    pub(crate) fn changes_variables(&self) -> bool {
+        !(self.conductivity.is_empty() && self.changes.is_empty())
     }
 
     /// The paths of the stores that it takes data from.
@@ -157,7 +195,11 @@ impl Scenario {
 
     /// A slip in the last member must not show only after hours of work.
     pub(crate) fn check_all(members: &[Self], model: &Model, layout: &Layout) -> Result<()> {
-        model.check_time(layout, None)?;
+        let is_of_one_state =
+            |it: &Self| !it.edits.is_empty() || it.night.is_some() || it.stresses.is_some() || it.duration.is_some();
+        if members.iter().any(is_of_one_state) || !members.iter().any(Self::changes_variables) {
+            model.check_time(layout, None)?;
+        }
         let mut names = BTreeSet::new();
         for (name, member) in members.iter().enumerate().map(|(index, member)| (member.name(index), member)) {
             let flaw = |flaw: &dyn std::fmt::Display| Error::invalid(format!("member {name:?}: {flaw}"));
@@ -175,24 +217,33 @@ impl Scenario {
 
 impl BatchPlan {
     /// So that an extract fits in one entry of the store.
-    const MOST_VALUES_KEPT: usize = SeriesSpec::MOST_EXTRACT_BYTES / 32;
+    const MOST_VALUES_KEPT: usize = 100_000;
     /// So that the extracts of any one batch leave most of the store free.
     const MOST_VALUES_KEPT_IN_ALL: usize = 10_000_000;
 
     /// How many short wells an extract has room for beside so many values. One takes the room of six.
     pub(crate) fn room_for_wells(&self, values: usize) -> usize {
         const ALWAYS: usize = 20;
-        let most = Self::MOST_VALUES_KEPT.min(Self::MOST_VALUES_KEPT_IN_ALL / self.members.len());
+        let most = Extract::MOST_VALUES_AS_TEXT.min(Self::MOST_VALUES_KEPT_IN_ALL / self.members.len());
         ALWAYS.max(most.saturating_sub(values) / 6)
     }
 
-    pub(crate) fn check(&self, model: &Model, layout: &Layout) -> Result<()> {
-        model.check_axes(layout, self.keep_only.iter().copied())?;
+    /// Takes its `keep_only` as it fits the model, and checks the rest.
+    pub(crate) fn fit(&mut self, fitted: Fitted, model: &Model, layout: &Layout) -> Result<()> {
+        let Fitted { observations, values: kept, steps } = fitted;
+        (self.keep_only, self.steps) = (observations, Some(steps).filter(|&steps| steps > 0));
         self.each.tolerance().map_err(Error::invalid)?;
-        let zones = self.keep_only.iter().map(|zone| Ok(zone.within(layout)?.unknowns().take(1 << 16).count()));
-        let kept = zones.sum::<Result<usize>>()?;
         if self.members.len() > SeriesSpec::MOST_MEMBERS as usize {
             Err(Error::invalid(format!("a series must have from 1 to {} members", SeriesSpec::MOST_MEMBERS)))
+        } else if self.length() > SeriesSpec::MOST_MEMBERS {
+            Err(Error::invalid(format!(
+                "the members of a batch can take {} steps in all; split it",
+                SeriesSpec::MOST_MEMBERS
+            )))
+        } else if self.steps.is_some() && self.from_last {
+            Err(Error::invalid(
+                "this model has times, so its members start from its initial_head, or from a job that you give by number",
+            ))
         } else if json!(self.each) != json!(Submission { from_job: self.each.from_job, ..self.each.options_only() }) {
             Err(Error::invalid("all members of a batch share only a model, tolerances, options and `from_job`"))
         } else if let Err(flaw) = self.check_steps(model, layout) {
@@ -202,7 +253,7 @@ impl BatchPlan {
         } else if kept > Self::MOST_VALUES_KEPT {
             let most = Self::MOST_VALUES_KEPT;
             Err(Error::invalid(format!("at most {most} values of each member can be kept; keep the whole results")))
-        } else if kept * self.members.len() > Self::MOST_VALUES_KEPT_IN_ALL {
+        } else if kept * self.length() as usize > Self::MOST_VALUES_KEPT_IN_ALL {
             let most = Self::MOST_VALUES_KEPT_IN_ALL;
             Err(Error::invalid(format!("at most {most} values of one batch can be kept; split it, or keep fewer")))
         } else {

@@ -60,7 +60,7 @@ pub struct Selection {
 }
 
 /// It has a `layer`, or the elevations of a screen. The head in a screen is the mean of its cells', by transmissivity.
-#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Well {
     pub x: f64,

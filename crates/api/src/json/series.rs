@@ -96,7 +96,7 @@ impl SeriesPlan {
                 Conduct { making: Making::InTurn, is_paced: is_embedded || plan.discards, ..usual }
             }
             Self::Batch(plan) => Conduct {
-                window: match plan.members.iter().any(|member| !member.conductivity.is_empty()) {
+                window: match plan.members.iter().any(Scenario::changes_variables) {
                     _ if is_embedded => LEAST_WINDOW,
                     // Each of these has rows of its own on the disks, a dozen times the size of a result.
                     true => 4,
@@ -121,7 +121,12 @@ impl SeriesPlan {
             Self::Batch(plan) => {
                 let (scenario, is_first) = (plan.scenario(index), index.is_multiple_of(plan.steps_per_member()));
                 let from_job = from_job.or(plan.each.from_job.filter(|_| is_first));
-                Submission { from_job, step: plan.step(scenario), ..scenario.submission(&plan.each, &plan.stores) }
+                Submission {
+                    from_job,
+                    time_step: plan.time_step(index),
+                    step: plan.step(scenario),
+                    ..scenario.submission(&plan.each, &plan.stores)
+                }
             }
         }
     }
@@ -134,7 +139,7 @@ impl BatchPlan {
 
     /// How many places of its series each scenario takes.
     pub(crate) fn steps_per_member(&self) -> u32 {
-        1
+        self.steps.unwrap_or(1).max(1)
     }
 
     pub(crate) fn length(&self) -> u32 {
@@ -147,7 +152,17 @@ impl BatchPlan {
     }
 
     pub(crate) fn name_of(&self, index: u32) -> String {
-        self.scenario(index).name((index / self.steps_per_member()) as usize)
+        let of_step = |(name, step)| format!("{name}@{step}");
+        self.step_of(index).map_or_else(|| self.scenario(index).name(index as usize), of_step)
+    }
+
+    /// On a model with times, the name of the scenario that a place is of, and its step.
+    pub(crate) fn step_of(&self, index: u32) -> Option<(String, u32)> {
+        Some((self.scenario(index).name((index / self.steps_per_member()) as usize), self.time_step(index)?))
+    }
+
+    fn time_step(&self, index: u32) -> Option<u32> {
+        self.steps.map(|_| index % self.steps_per_member())
     }
 
     fn step(&self, member: &Scenario) -> Option<TimeStep> {

@@ -15,7 +15,7 @@ use utoipa_axum::routes;
 use super::{Gateway, Routes, Worker, gateway::ask};
 use crate::{
     Client, Error, Result,
-    json::{Batch, BatchPlan, Extract, Follows, SeriesPlan},
+    json::{Batch, BatchPlan, Extract, Follows, Observation, SeriesPlan},
 };
 
 pub(super) fn routes() -> Routes {
@@ -46,7 +46,8 @@ async fn start_batch(
     let model = gateway.model(&plan.each.model).await?;
     gateway.check_same_model(&plan.each.model, &model, follows).await?;
     plan.each.model = model.id.to_string();
-    plan.check(&(&*model).into(), &*gateway.layout(model.id).await?)?;
+    let (described, layout) = ((&*model).into(), gateway.layout(model.id).await?);
+    plan.fit(client.fit_here(plan.keep_only.clone(), &described, &layout).await?, &described, &layout)?;
     client.pin_stores(&plan.each.model, &plan.members, &mut plan.stores).await?;
     let from_job = plan.each.from_job;
     let (catalog, ()) = tokio::try_join!(gateway.read(keys::SERIES), gateway.check_start(&client, from_job, &model))?;
@@ -67,7 +68,7 @@ async fn start_batch(
         follows,
         from_job: from_job.map(JobId),
         from_last: plan.from_last,
-        needs_start: is_chain || plan.each.reduction.is_some_and(|reduction| reduction > 0.0),
+        needs_start: is_chain || plan.steps.is_some() || plan.each.reduction.is_some_and(|reduction| reduction > 0.0),
         extends: shorter.map(|series| (series.id, series.spec.length)),
         takes_extracts: plan.discards,
         again: plan.again.into_iter().map(JobId).collect(),
@@ -105,8 +106,8 @@ async fn extract(
     let key = keys::extract(Membership { series: SeriesId(id), index });
     let text = gateway.read(key.clone()).await?.extracts.remove(&key);
     let text = text.ok_or_else(|| Error::not_found(format!("member {index} of batch {id} has no extract")))?;
-    let mut extract: Extract =
-        serde_json::from_slice(&text).map_err(|why| Error::conflict(format!("{key} cannot be read: {why}")))?;
+    let mut extract =
+        Extract::of_stored(&text).map_err(|why| Error::conflict(format!("{key} cannot be read: {why}")))?;
     // Up to format 4, an inactive cell was stored as 0.
     if let Some(values) = extract.values.as_mut().filter(|values| values.contains(&Some(0.0))) {
         gateway.blank_inactive_cells(&client, id, values).await?;
@@ -149,10 +150,11 @@ impl Gateway {
         let batch = self.batch(batch, &[keys::plan]).await?;
         let model = self.numbered_model(batch.model()).or_else(|_| self.numbered_model(batch.spec.model)).await?;
         let layout = self.layout(model.id).await?;
-        if let (SeriesPlan::Batch(plan), true) = (SeriesPlan::of(&batch)?, layout.may_have_inactive_cells()) {
-            let active = client
-                .are_active(model.id.0, &layout, self.pinned(model.rows, model.id).await?, &plan.keep_only)
-                .await?;
+        if let (SeriesPlan::Batch(plan), true) = (SeriesPlan::of(&batch)?, layout.may_have_inactive_cells())
+            && let Some(zones) = plan.keep_only.iter().map(Observation::zone).collect::<Option<Vec<_>>>()
+        {
+            let active =
+                client.are_active(model.id.0, &layout, self.pinned(model.rows, model.id).await?, &zones).await?;
             values.iter_mut().zip(active).for_each(|(value, is_active)| *value = value.filter(|_| is_active));
         }
         Ok(())

@@ -122,7 +122,7 @@ impl Hand {
         let mut extract = self.client.observe(job, &plan.keep_only).await?;
         let room = plan.room_for_wells(extract.values.as_ref().map_or(0, Vec::len));
         extract.shortfall = extract.shortfall.map(|it| it.listing(room));
-        Ok(ChoreOutcome::Read(json!(extract).to_string()))
+        Ok(ChoreOutcome::Read(extract.stored()))
     }
 
     async fn is_at_an_absent_site(&self, model: ModelId) -> Result<bool> {

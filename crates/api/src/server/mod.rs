@@ -20,6 +20,7 @@ mod makings;
 mod manifests;
 mod metrics;
 mod models;
+mod observations;
 mod page;
 mod pasts;
 mod pauses;
@@ -86,6 +87,7 @@ fn routes() -> Routes {
         layered::routes(),
         sensitivity::routes(),
         shortfall::routes(),
+        observations::routes(),
         exports::routes(),
         flows::routes(),
     ];

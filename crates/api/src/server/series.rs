@@ -50,7 +50,8 @@ async fn discard_member(
     Json(Discard { job, extract }): Json<Discard>,
 ) -> Result<Json<()>> {
     let (member, extract) = (Membership { series: SeriesId(series), index }, extract.map(|it| json!(it).to_string()));
-    let extract = extract.filter(|it| it.len() <= SeriesSpec::MOST_EXTRACT_BYTES);
+    // Nothing limits how many of these a batch has in all.
+    let extract = extract.filter(|it| it.len() <= SeriesSpec::MOST_EXTRACT_BYTES / 16);
     ask!(gateway, Request::DiscardMember { member, job: JobId(job), extract }, Reply::Done => Json(()))
 }
 

@@ -34,6 +34,11 @@ pub struct Hearer<'a> {
 #[derive(Serialize)]
 struct Outcome<'a> {
     name: &'a str,
+    /// These two are for a model with times.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    scenario: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    step: Option<u32>,
     #[serde(flatten)]
     job: Option<&'a Job>,
     /// Why it has no job.
@@ -63,7 +68,7 @@ impl<'a> Hearer<'a> {
         Ok(Self { client, keeping, has_saved, table, started, output, exit: Exit::Done })
     }
 
-    pub async fn hear(&mut self, Heard { name, extract, is_stored }: Heard<'_>) -> Result<()> {
+    pub async fn hear(&mut self, Heard { name, step, extract, is_stored }: Heard<'_>) -> Result<()> {
         let (name, Extract { job, values, shortfall, refusal }) = (name.as_str(), extract);
         let (observed, shortfall, mut out) = (values.clone().unwrap_or_default(), shortfall.clone(), None);
         match (job.as_ref().filter(|job| job.certified), self.keeping.filter(|keeping| keeping.out.is_some())) {
@@ -90,7 +95,18 @@ impl<'a> Hearer<'a> {
         }
         shortfall.iter().for_each(|it| shortfall::warn(&format!("member {name:?}"), it));
         let wall_s = self.started.elapsed().as_secs_f64();
-        let outcome = Outcome { name, job: job.as_ref(), refusal: refusal.as_ref(), observed, shortfall, out, wall_s };
+        let (scenario, step) = step.unzip();
+        let outcome = Outcome {
+            name,
+            scenario,
+            step,
+            job: job.as_ref(),
+            refusal: refusal.as_ref(),
+            observed,
+            shortfall,
+            out,
+            wall_s,
+        };
         self.output.result(&outcome, || match job {
             Some(job) => {
                 display::member(name, job, &outcome.observed) + &display::largest_shortfalls(outcome.shortfall.as_ref())

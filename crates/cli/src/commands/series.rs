@@ -4,7 +4,7 @@ use std::{mem::ManuallyDrop, path::PathBuf, time::Instant};
 
 use freewheel_api::{
     Client, Cut, Heard,
-    json::{Job, Submission},
+    json::{Job, Observation, Submission},
 };
 use freewheel_layered::Change;
 
@@ -36,6 +36,8 @@ An edit has any of row, column, layer and unknown, each an index or [start, end]
 scale, set, add_diagonal and scale_couplings. A scenario on a model from Zarr may also have
 "changes": [{"variable": "river_conductance", "layer": 0, "scale": 2}] (or set, or add),
 "conductivity": [{"layer": 2, "factor": 0.5}] or "stresses", and one from the gallery a "night".
+Such a model is also observed by {"x": 500, "y": 900, "layer": 2}, {"table": "observations"} or
+{"flow": "rivers", "system": "main"}. If it has times, each scenario takes all of its steps.
 With "keep_only_observed": true, a cluster keeps nothing else of each result.
 
 A cluster sees a series to its end, whatever becomes of this command, and the same command collects it.
@@ -130,6 +132,9 @@ impl Series {
             {
                 *store = store_path(store.as_ref())?;
             }
+        }
+        for store in series.observe.iter_mut().filter_map(Observation::store_mut) {
+            *store = store_path(store.as_ref())?;
         }
         Ok(series)
     }

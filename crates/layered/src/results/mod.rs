@@ -7,6 +7,7 @@
 mod files;
 mod flows;
 mod frame;
+mod gains;
 mod geometry;
 mod piece;
 mod variable;
@@ -15,6 +16,7 @@ mod zones;
 pub use files::{Files, Format, State};
 pub use frame::{Frame, When};
 pub(crate) use frame::{Label, Values};
+pub use gains::Gains;
 pub use geometry::Geometry;
 pub use piece::{Piece, WellFlows};
 pub use variable::{Content, Variable};

@@ -167,7 +167,7 @@ impl SeriesSpec {
     /// Keeps the record well within what one write to the store may hold.
     pub const MOST_MEMBERS: u32 = 20_000;
     pub const MOST_PLAN_BYTES: usize = 768 << 10;
-    pub const MOST_EXTRACT_BYTES: usize = 64 << 10;
+    pub const MOST_EXTRACT_BYTES: usize = 1200 << 10;
 
     pub fn new(name: String, model: ModelId, plan: String, length: u32, is_chain: bool, conduct: Conduct) -> Self {
         let (conduct, inputs) = (Some(conduct), String::new());
