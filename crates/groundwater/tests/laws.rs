@@ -3,7 +3,7 @@
 use freewheel_groundwater::{
     Tile,
     laws::{self, Extent, Side},
-    scan::{Scan, Singles, Window},
+    scan::{Beside, Scan, Singles, Window},
     terms::{self, Beyond, Groundwater, Term, Upper},
     tile::{
         Boundary, Columns, Evapotranspiration, FixedFace, NO_COLUMN, Role, Rows, Stores, Support, WaterTable,
@@ -192,9 +192,10 @@ fn a_scan_finds_the_losses_and_slopes_of_the_rows() {
     for seed in 0..200 {
         let (tile, withdrawals, heads) = random_tile(&mut Dice(seed));
         let (beside, count) = (tile.columns.beside(), tile.columns.len());
-        let window = Window::new(&tile, &beside, tile.columns.rows(), 0..u32::MAX);
+        let compact = Beside::new(&tile.columns);
+        let window = Window::new(&tile, &compact, tile.columns.rows(), 0..u32::MAX);
         let (mut scan, mut rows) = (Scan::new(&tile, &window, &withdrawals), Rows::new(&tile, &beside, &withdrawals));
-        let (mut singles, mut seen) = (Singles::new(&tile, &beside, &window, &withdrawals), 0);
+        let (mut singles, mut seen) = (Singles::new(&tile, &compact, &window, &withdrawals), 0);
         for _ in 0..=window.rows.len() {
             let strip = scan.advance(|strip| {
                 for (layer, line) in strip.layers.iter_mut().enumerate() {

@@ -112,6 +112,13 @@ pub fn may_be_capped([first, second]: [Side; 2]) -> bool {
     is_steep(first, second) | is_steep(second, first)
 }
 
+/// A quicker one, for a face that is neither capped nor has any steepness: the drop is small beside the water on either side.
+#[inline(always)]
+pub fn is_gentle([first, second]: [Side; 2]) -> bool {
+    let depth = lesser(first.head - first.extent.bottom, second.head - second.extent.bottom);
+    (first.head - second.head).abs() < 0.99 * STEEP * depth
+}
+
 /// The flow through a face that [may be capped](may_be_capped), given its [uncapped] one. Only a barrier makes this branch.
 ///
 /// As the lower cell's head falls, the drop across the face grows and the water that conducts grows thinner. So the uncapped

@@ -12,7 +12,7 @@ mod face;
 mod fall;
 
 pub use cell::{Boundary, Evapotranspiration, Loss, Store, Support, well};
-pub use face::{Flow, Side, capped, felt_thicknesses, linear, may_be_capped, standard, uncapped, upstream};
+pub use face::{Flow, Side, capped, felt_thicknesses, is_gentle, linear, may_be_capped, standard, uncapped, upstream};
 pub use fall::Fall;
 
 /// With water in no more than this part of its thickness, a cell counts as dry.

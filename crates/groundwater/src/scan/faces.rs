@@ -16,7 +16,11 @@ pub(super) struct Sides<'a> {
 
 /// Room for the rates of a run of faces, and for their steepness at either end.
 #[derive(Default)]
-pub(super) struct Faces([Vec<f64>; 3]);
+pub(super) struct Faces {
+    room: [Vec<f64>; 3],
+    /// Whether the last run had no steepness, which was then not written.
+    is_gentle: bool,
+}
 
 /// The cells on one side of a run of faces: heads, wet parts, 1 over those, bottoms, thicknesses and halves.
 type Bank<'a> = [&'a [f64]; 6];
@@ -50,8 +54,12 @@ impl Faces {
     }
 
     fn take(&mut self, sides: Sides, full: &[f64], walls: &[f64], banks: [Bank; 2], conductances: &mut [f64]) {
-        self.0.iter_mut().for_each(|room| room.resize(full.len(), 0.0));
-        let [rates, first, second] = &mut self.0;
+        self.room.iter_mut().for_each(|room| room.resize(full.len(), 0.0));
+        let [rates, first, second] = &mut self.room;
+        self.is_gentle = !sides.is_upstream && walls.is_empty() && gently(rates, conductances, full, banks);
+        if self.is_gentle {
+            return;
+        }
         if sides.is_upstream {
             in_lanes::<UPSTREAM>(rates, conductances, first, second, full, banks);
             return;
@@ -71,11 +79,11 @@ impl Faces {
     fn give(&self, line: &mut Line, from: usize, end: usize) {
         #[multiversion(targets("x86_64+avx2"))]
         fn add(losses: &mut [f64], ground: &mut [f64], rates: &[f64], steepness: &[f64], sign: f64) {
-            for ((loss, ground), (rate, steepness)) in losses.iter_mut().zip(ground).zip(rates.iter().zip(steepness)) {
-                (*loss, *ground) = (*loss + sign * rate, *ground + steepness);
-            }
+            losses.iter_mut().zip(rates).for_each(|(loss, rate)| *loss += sign * rate);
+            ground.iter_mut().zip(steepness).for_each(|(ground, steepness)| *ground += steepness);
         }
-        add(&mut line.losses[from..], &mut line.ground[from..], &self.0[0], &self.0[1 + end], [1.0, -1.0][end]);
+        let steepness = if self.is_gentle { &[] } else { &self.room[1 + end][..] };
+        add(&mut line.losses[from..], &mut line.ground[from..], &self.room[0], steepness, [1.0, -1.0][end]);
     }
 }
 
@@ -83,6 +91,21 @@ impl Faces {
 fn bank<'a>(line: &'a Line, from: usize, table: &'a WaterTable, halves: &'a [f64], first: usize) -> Bank<'a> {
     let [bottom, thickness, halves] = [&table.bottom, &table.thickness, halves].map(|it| &it[first + from..]);
     [&line.heads[from..], &line.wet[from..], &line.per_wet[from..], bottom, thickness, halves]
+}
+
+/// Takes faces as if none were steep or capped, and returns whether that is so.
+#[multiversion(targets("x86_64+avx2"))]
+fn gently(rates: &mut [f64], conductances: &mut [f64], full: &[f64], banks: [Bank; 2]) -> bool {
+    let n = full.len();
+    let (rates, conductances, banks, mut others) =
+        (&mut rates[..n], &mut conductances[..n], [cut(banks[0], n), cut(banks[1], n)], 0);
+    for k in 0..n {
+        let (halves, sides) = at(&banks, k);
+        let flow = or_linear(laws::uncapped(halves, 0.0, sides), full[k], sides);
+        others |= u64::from(!laws::is_gentle(sides) & (full[k] > 0.0));
+        (rates[k], conductances[k]) = (flow.rate, flow.conductance);
+    }
+    others == 0
 }
 
 const UPSTREAM: u8 = 0;

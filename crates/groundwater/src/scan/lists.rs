@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use super::{Ahead, Line, Window};
+use multiversion::multiversion;
+
+use super::{Ahead, Line, Window, cut};
 use crate::{
     Tile,
     laws::{self, Boundary, Evapotranspiration, Extent, Loss, Side, Support},
@@ -67,6 +69,28 @@ impl<'a> Lists<'a> {
         found.clone().zip(&self.cells[list as usize][found]).map(move |(at, &cell)| (at, cell as usize - first))
     }
 
+    /// The same, but that all come as a run, for a loop in lanes, if each of the cells is listed just once.
+    #[inline(always)]
+    pub fn run_and_rest(
+        &mut self,
+        list: List,
+        layer: usize,
+        cells: &Range<usize>,
+    ) -> (Range<usize>, impl Iterator<Item = (usize, usize)> + use<'a>) {
+        let (listed, first) = (self.cells[list as usize], cells.start);
+        let start = self.find(list, layer, &(first..first)).start;
+        let mut found = start..start + cells.len();
+        let is_run = listed.get(found.clone()).is_some_and(|it| counts_from(first as u32, it))
+            && listed.get(found.end).is_none_or(|&next| next as usize >= cells.end);
+        if is_run {
+            self.read[layer][list as usize] = found.end;
+        } else {
+            found = self.find(list, layer, cells);
+        }
+        let (run, rest) = if is_run { (found, 0..0) } else { (0..0, found) };
+        (run, rest.clone().zip(&listed[rest]).map(move |(at, &cell)| (at, cell as usize - first)))
+    }
+
     /// Asks for a layer's boundaries two rows on, as if there were one in each of a row's columns.
     pub fn want(&self, layer: usize, columns: usize, ahead: &mut Ahead) {
         let (boundaries, read) = (&self.tile.boundaries, self.read[layer][List::Boundaries as usize]);
@@ -89,10 +113,13 @@ impl<'a> Lists<'a> {
             return;
         }
 
-        let mut lose = |k: usize, loss: Loss| (losses[k], ground[k]) = (losses[k] + loss.rate, ground[k] + loss.slope);
         let (conductance, stage, floor) =
             (&*tile.boundaries.conductance, &*tile.boundaries.stage, &*tile.boundaries.floor);
-        for (at, k) in self.placed(List::Boundaries, layer, &cells) {
+        let (run, rest) = self.run_and_rest(List::Boundaries, layer, &cells);
+        let given = [heads, &conductance[run.clone()], &stage[run.clone()], &floor[run.clone()]];
+        add_boundaries(losses, ground, given, &self.weakest_links[run]);
+        let mut lose = |k: usize, loss: Loss| (losses[k], ground[k]) = (losses[k] + loss.rate, ground[k] + loss.slope);
+        for (at, k) in rest {
             let boundary = Boundary { conductance: conductance[at], stage: stage[at], floor: floor[at] };
             lose(k, boundary.loss(heads[k], self.weakest_links[at].into()));
         }
@@ -116,6 +143,22 @@ impl<'a> Lists<'a> {
         let rate = &*self.withdrawals.rate;
         self.placed(List::Withdrawals, layer, &cells)
             .for_each(|(at, k)| lose(k, laws::well(rate[at], extent(k), heads[k])));
+    }
+}
+
+#[multiversion(targets("x86_64+avx2"))]
+fn counts_from(first: u32, listed: &[u32]) -> bool {
+    listed.iter().enumerate().fold(0, |any, (k, cell)| any | (cell ^ first.wrapping_add(k as u32))) == 0
+}
+
+#[multiversion(targets("x86_64+avx2"))]
+fn add_boundaries(losses: &mut [f64], ground: &mut [f64], given: [&[f64]; 4], weakest_links: &[f32]) {
+    let n = weakest_links.len();
+    let (losses, ground, [heads, conductance, stage, floor]) = (&mut losses[..n], &mut ground[..n], cut(given, n));
+    for k in 0..n {
+        let boundary = Boundary { conductance: conductance[k], stage: stage[k], floor: floor[k] };
+        let loss = boundary.loss(heads[k], weakest_links[k].into());
+        (losses[k], ground[k]) = (losses[k] + loss.rate, ground[k] + loss.slope);
     }
 }
 

@@ -5,6 +5,7 @@
 //! and the caller keeps its heads and takes the results in whatever order it likes.
 
 mod ahead;
+mod beside;
 mod faces;
 mod lists;
 mod single;
@@ -14,13 +15,13 @@ mod window;
 use std::ops::Range;
 
 pub use ahead::Ahead;
+pub use beside::Beside;
 use faces::{Faces, Sides};
 use lists::Lists;
 use multiversion::multiversion;
 pub use single::Single;
 pub use singles::Singles;
-use window::Run;
-pub use window::Window;
+pub use window::{Run, Window};
 
 use crate::{
     Tile,

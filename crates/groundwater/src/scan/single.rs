@@ -153,6 +153,12 @@ pub(super) fn crosses(switch: f64, from: f64, to: f64) -> bool {
     (from < switch) != (to < switch)
 }
 
+/// A quick test that clears most cells with no storage: the move is small beside the way to where the cell seals.
+#[inline(always)]
+pub(super) fn may_drift(Extent { bottom, thickness }: Extent, from: f64, to: f64) -> bool {
+    (to - from).abs() >= 0.99 * DRIFT * (from - bottom - SEALED * thickness).abs()
+}
+
 /// Whether a move changes a cell's wet thickness much, or what it stores for each unit of head.
 #[inline(always)]
 pub(super) fn drifts(Extent { bottom, thickness }: Extent, from: f64, to: f64, stores: bool) -> bool {

@@ -2,8 +2,10 @@
 
 use std::ops::Range;
 
+use super::Beside;
 use crate::{
     Tile,
+    laws::{either, lesser},
     tile::{NO_COLUMN, Role},
 };
 
@@ -23,15 +25,14 @@ pub struct Window {
 
 /// Columns side by side in one row, each of which has its neighbour in the row before. Places count from the start of their rows.
 #[derive(Clone, Copy)]
-pub(super) struct Run {
+pub struct Run {
     pub north: usize,
     pub south: usize,
     pub length: usize,
 }
 
 impl Window {
-    /// `beside` is that of the tile's [columns](crate::tile::Columns::beside).
-    pub fn new(tile: &Tile, beside: &[[u32; 4]], rows: Range<u32>, across: Range<u32>) -> Self {
+    pub fn new(tile: &Tile, beside: &Beside, rows: Range<u32>, across: Range<u32>) -> Self {
         let within = |row: u32| {
             let all = tile.columns.of_row(row);
             let first_from = |x: u32| all.start + tile.columns.x[all.clone()].partition_point(|&other| other < x);
@@ -40,7 +41,8 @@ impl Window {
         let columns = Vec::from_iter(rows.clone().map(within));
         let mut runs = vec![Vec::<Run>::new(); columns.len()];
         for (runs, [before, columns]) in runs.iter_mut().skip(1).zip(columns.array_windows()) {
-            for (south, &[north, ..]) in beside[columns.clone()].iter().enumerate().filter(|it| it.1[0] != NO_COLUMN) {
+            for (south, north) in columns.clone().map(|it| beside.of(it)[0]).enumerate().filter(|it| it.1 != NO_COLUMN)
+            {
                 let north = north as usize - before.start;
                 match runs.last_mut() {
                     Some(run) if (run.north + run.length, run.south + run.length) == (north, south) => run.length += 1,
@@ -61,7 +63,7 @@ impl Window {
         self.columns.get(row.wrapping_sub(self.rows.start) as usize).cloned().unwrap_or(0..0)
     }
 
-    pub(super) fn runs_into(&self, row: u32) -> &[Run] {
+    pub fn runs_into(&self, row: u32) -> &[Run] {
         self.runs.get(row.wrapping_sub(self.rows.start) as usize).map_or(&[], Vec::as_slice)
     }
 }
@@ -81,17 +83,17 @@ fn clean_cut(tile: &Tile, least: usize) -> usize {
     (1..tile.layers).find(is_clean).unwrap_or(tile.layers)
 }
 
-fn weakest_links(tile: &Tile, beside: &[[u32; 4]]) -> Vec<f32> {
-    let (count, roles, east, south, below) = (beside.len(), &*tile.roles, &*tile.east, &*tile.south, &*tile.below);
+fn weakest_links(tile: &Tile, beside: &Beside) -> Vec<f32> {
+    let (count, roles, east, south, below) = (beside.count(), &*tile.roles, &*tile.east, &*tile.south, &*tile.below);
     let weakest = |&cell: &u32| {
-        let (cell, column) = (cell as usize, cell as usize % count);
+        let (cell, layer, column) = (cell as usize, (cell / count as u32) as usize, (cell % count as u32) as usize);
         let of =
             |other: u32, faces: &[f64]| if other == NO_COLUMN { 0.0 } else { faces[cell - column + other as usize] };
-        let above = (column..cell).step_by(count).rfind(|&other| roles[other] != Role::Inactive as u8);
-        let [north, west, ..] = beside[column];
+        let above = (0..layer).map(|layer| layer * count + column).rfind(|&other| roles[other] != Role::Inactive as u8);
+        let [north, west, ..] = beside.of(column);
         let links =
             [of(north, south), of(west, east), above.map_or(0.0, |it| below[it]), below[cell], east[cell], south[cell]];
-        links.into_iter().filter(|&link| link > 0.0).fold(f64::INFINITY, f64::min) as f32
+        links.into_iter().fold(f64::INFINITY, |least, link| either(link > 0.0, lesser(link, least), least)) as f32
     };
     tile.boundaries.cell.iter().map(weakest).collect()
 }

@@ -21,7 +21,7 @@ pub use cycle::Slopes;
 pub use frame::{CoarseMatrix, Frame, Shape, Take};
 pub use network::{Cell, Place, Plan, ReadColumn};
 
-/// Compiles functions for the [instructions](network::needs_avx2) that suit their width `N`. Nothing in them fuses a product with a
+/// Compiles functions for the [instructions](network::uses_avx2) that suit their width `N`. Nothing in them fuses a product with a
 /// sum or changes an order of summation, so all machines get the same bits.
 macro_rules! vectorised {
     ($(
@@ -41,8 +41,12 @@ macro_rules! vectorised {
                 work()
             }
             let work = $crate::grid::once(#[inline(always)] move || $body);
-            // SAFETY: only a processor with AVX2 is given a width that needs it.
-            if const { $crate::grid::network::needs_avx2(N) } { unsafe { with_avx2(work) } } else { plainly(work) }
+            if const { $crate::grid::network::needs_avx2(N) } || const { N <= 4 } && $crate::grid::network::uses_avx2::<N>() {
+                // SAFETY: the processor has those instructions.
+                unsafe { with_avx2(work) }
+            } else {
+                plainly(work)
+            }
         }
     )*};
 }

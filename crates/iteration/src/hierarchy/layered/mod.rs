@@ -3,6 +3,7 @@
 
 mod cells;
 mod geometry;
+mod inflows;
 mod nonlinear;
 mod reading;
 mod skewed;
@@ -17,6 +18,7 @@ use freewheel_model::{Layout, Patch, Slab};
 use freewheel_numerics::grid::Frame;
 use geometry::Geometry;
 pub(crate) use geometry::suits;
+use inflows::Inflows;
 use nonlinear::Nonlinear;
 pub(crate) use territory::Territory;
 
@@ -131,8 +133,9 @@ impl Hierarchy for Layered {
     }
 
     fn values(&mut self, u: &[f64]) -> Vec<f64> {
-        let slots = self.cells.slots_of_points(self.patch.own_rows());
-        let mut values = self.frame.values(u, slots.iter().map(|&slot| slot as usize));
+        let (moves, x) = (self.frame.moves(u), self.frame.x());
+        let of_slot = |slot: usize| x.get(slot).map_or(0.0, |x| x + f64::from(moves[slot]));
+        let mut values = self.cells.by_point(self.patch.own_rows(), 0.0, of_slot);
         self.cells.solve_held(&self.rhs, &mut values);
         values
     }

@@ -17,7 +17,7 @@ const TIED: f64 = 16.0;
 impl Cells {
     /// What sets the cells of one of the tile's columns, with everything wet. It is quickest on columns that come row by row.
     pub fn reader(&self) -> impl FnMut(usize, &mut [Cell]) {
-        let (tile, count) = (&*self.tile, self.beside.len());
+        let (tile, count) = (&*self.tile, self.beside.count());
         let (roles, east, south, below) = (&*tile.roles, &*tile.east, &*tile.south, &*tile.below);
         let (mut columns, mut leaks, mut ahead) = (0..0, Vec::new(), Ahead::default());
         move |column, cells| {
@@ -33,7 +33,7 @@ impl Cells {
                 ahead.pace(next.len());
             }
             ahead.step();
-            let ([north, west, ..], leaks) = (self.beside[column], &leaks[(column - columns.start) * tile.layers..]);
+            let ([north, west, ..], leaks) = (self.beside.of(column), &leaks[(column - columns.start) * tile.layers..]);
             for layer in (0..tile.layers).filter(|layer| roles[layer * count + column] >= Role::Linear as u8) {
                 let (first, cell) = (layer * count, layer * count + column);
                 let of =

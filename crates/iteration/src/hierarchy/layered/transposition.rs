@@ -8,9 +8,9 @@ use multiversion::multiversion;
 /// So many layers of so many columns are turned at once.
 const SIDE: usize = 4;
 
-/// How many steps [`read_heads`] and [`write_residuals`] take between them.
-pub(super) fn steps(columns: usize, layers: usize) -> usize {
-    2 * (columns / SIDE) * (layers / SIDE + layers % SIDE)
+/// How many steps [`read_heads`] and [`write_residuals`] take between them, on so many layers each.
+pub(super) fn steps(columns: usize, [read, written]: [usize; 2]) -> usize {
+    (columns / SIDE) * ((read / SIDE + (read % SIDE).div_ceil(2)) + (written / SIDE + written % SIDE))
 }
 
 #[inline]
@@ -26,7 +26,12 @@ pub(super) fn read_heads(x: &[f64], first_slots: &[u32], lines: &mut [Line], ahe
     for (at, lines) in fours.iter_mut().enumerate() {
         read(x, SIDE * at, first_slots, lines.each_mut().map(|line| &mut line.heads[..]), ahead);
     }
-    rest.iter_mut().zip(whole..).for_each(|(line, layer)| read(x, layer, first_slots, [&mut line.heads], ahead));
+    for (lines, layer) in rest.chunks_mut(2).zip((whole..).step_by(2)) {
+        match lines {
+            [upper, lower] => read(x, layer, first_slots, [&mut upper.heads, &mut lower.heads], ahead),
+            _ => read(x, layer, first_slots, [&mut lines[0].heads], ahead),
+        }
+    }
 }
 
 /// The lines' losses must be net of `b`.

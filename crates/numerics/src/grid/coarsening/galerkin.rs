@@ -94,6 +94,7 @@ vectorised! {
         for (i, &[row, column]) in a.plan.places.iter().enumerate() {
             stencils.fetch_links(i + ahead);
             stencils.fetch_upright(i + ahead);
+            elements.coarsening.p.fetch(i & !63, ahead + (i & 63));
             let is_regular = |direction: usize| status[stencils.beside(i)[direction] as usize] == Status::Regular;
             let is_void = |direction: usize| stencils.beside(i)[direction] as usize == a.len();
             let (is_level, is_upright) = (row & within == 0, column & within == 0);

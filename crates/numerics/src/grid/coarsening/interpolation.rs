@@ -1,6 +1,6 @@
 //! How a level follows the next coarser one, as set-up finds and reads it. A cell interpolates from a few coarse columns, in its own layer.
 
-use crate::grid::network::Column;
+use crate::grid::network::{Column, fetch_bytes};
 
 pub(crate) struct Interpolation<const N: usize> {
     /// For each fine column, where its parents and their weights start, and how many they are.
@@ -50,6 +50,13 @@ impl<const N: usize> Interpolation<N> {
     pub fn row(&self, i: usize) -> impl Iterator<Item = (usize, Column<N>)> {
         let (parents, weights) = self.entries(i);
         parents.iter().zip(weights).map(|(&parent, &weight)| (parent as usize, weight))
+    }
+
+    /// Starts to fetch about the row that lies so far after a `known` one. Weights come nearly in the order of their columns.
+    #[inline(always)]
+    pub fn fetch(&self, known: usize, ahead: usize) {
+        let entry = self.spans[known][0] as usize + 9 * ahead / 4;
+        fetch_bytes(self.weights.as_ptr().wrapping_add(entry), 9 * size_of::<Column<N>>() / 4);
     }
 
     #[inline(always)]

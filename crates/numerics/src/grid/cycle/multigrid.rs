@@ -30,6 +30,11 @@ impl<const N: usize> Multigrid<N> {
         interpolate(&mut self.stages, &self.bottom.level.x)
     }
 
+    /// Frees what either of those has set.
+    pub fn release(&mut self) {
+        self.stages.iter_mut().for_each(|stage| stage.level.x = Vec::new());
+    }
+
     /// Restricts a vector from the first level to the bottom one. The `b` of every level but the first is spoilt.
     pub fn restrict_to_bottom<'a>(&'a mut self, first: &'a [Column<N>]) -> &'a [Column<N>] {
         let (mut fine, mut above) = (first, None::<&Transfer<N>>);
@@ -50,6 +55,7 @@ fn first<'a, const N: usize>(stages: &'a mut [Stage<N>], bottom: &'a mut Bottom<
 
 fn interpolate<'a, const N: usize>(stages: &'a mut [Stage<N>], bottom: &'a [Column<N>]) -> &'a [Column<N>] {
     stages.iter_mut().rfold(bottom, |coarse, Stage { level, p, .. }| {
+        level.x.resize(level.b.len(), Column::ZERO);
         p.prolong_all(&mut level.x, coarse);
         &level.x
     })
@@ -64,7 +70,12 @@ fn cycle<const N: usize>(stages: &mut [Stage<N>], bottom: &mut Bottom<N>, has_gu
     };
     p.restrict_all(&mut first(coarser, bottom).b, &level.b);
     cycle(coarser, bottom, has_guess);
+    // Its second visit to the last stage is a V-cycle. That costs no sweeps, as it would on any finer one.
+    let is_enough = !has_guess && coarser.is_empty();
     let Level { x, b, .. } = first(coarser, bottom);
+    if is_enough {
+        return level.begin(p, x, None);
+    }
     level.begin(p, x, Some(b));
     cycle(coarser, bottom, false);
     level.finish(p, &first(coarser, bottom).x);

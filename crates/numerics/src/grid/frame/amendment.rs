@@ -19,7 +19,7 @@ impl Frame {
 
     /// Makes the coarser levels and the coarse matrix follow the present ground.
     pub fn follow_ground(&mut self) {
-        self.matrix = self.levels.follow_ground(&self.r, &self.points);
+        self.levels.follow_ground(&self.r, &mut self.matrix);
     }
 
     pub fn x(&self) -> &[f64] {

@@ -16,16 +16,19 @@ pub struct CoarseMatrix {
     sideways: Vec<Link>,
     upright: Vec<Link>,
     ground: Vec<(u32, f32)>,
+    /// For each of those, its slot on the coarsest level and its margin.
+    sources: Vec<(u32, f32)>,
+    softness: f32,
 }
 
 impl CoarseMatrix {
     /// What lies on the tile's border comes from the tile's own part of that, and the rest from the `whole` coarsest level.
     pub(super) fn new<const N: usize>(whole: &Network<N>, on_border: &Rim<N>, shape: &Shape, points: &Points) -> Self {
         let softness = (0..shape.depth()).fold(1.0, |softness, _| softness * SOFTNESS_A_LEVEL);
-        let (places, mut matrix) = (&whole.plan.places, Self::default());
+        let (places, mut matrix) = (&whole.plan.places, Self { softness, ..Self::default() });
         for i in (0..whole.len()).filter(|&i| shape.touches(places[i])) {
             let links = Vec::from_iter(on_border.links_in_tile(whole, shape, i));
-            let [ground, below] = on_border.upright_in_tile(whole, i);
+            let [_, below] = on_border.upright_in_tile(whole, i);
             for (layer, point) in (0..N).filter_map(|layer| Some((layer, points.of(i * N + layer)?))) {
                 let link = |other: usize, conductance: f32| {
                     let other = points.of(other).filter(|&other| other != point && conductance > 0.0)?;
@@ -36,10 +39,19 @@ impl CoarseMatrix {
                 matrix.upright.extend(link(i * N + (layer + 1) % N, below));
                 // The margin covers the rounding of a row's sum by the tier above, and gives every point a diagonal.
                 let margin = 1e-14 * (below + level().map(|(_, it)| it).sum::<f32>()) + 1e-32;
-                matrix.ground.push((point, softness * ground.0[layer] + margin));
+                matrix.ground.push((point, 0.0));
+                matrix.sources.push(((i * N + layer) as u32, margin));
             }
         }
+        matrix.follow_ground(whole, on_border);
         matrix
+    }
+
+    pub(super) fn follow_ground<const N: usize>(&mut self, whole: &Network<N>, on_border: &Rim<N>) {
+        for ((_, ground), &(slot, margin)) in self.ground.iter_mut().zip(&self.sources) {
+            *ground =
+                self.softness * on_border.upright_in_tile(whole, slot as usize / N)[0].0[slot as usize % N] + margin;
+        }
     }
 
     /// The sum of each row, for so many points.

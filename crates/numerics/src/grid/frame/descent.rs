@@ -9,8 +9,8 @@ use crate::grid::{
 
 /// What decides a frame's coarse columns. It is kept, so that its levels can be made again for other conductances.
 pub(super) struct Choices {
-    /// The finest level's cells that are linked to any other.
-    pub present: Vec<Layers>,
+    /// The finest level's cells that are linked to any other, and in how many columns running they are those.
+    pub present: Vec<(Layers, u32)>,
     /// Which of its columns every frame keeps, by the test along the coarsest [lines](crate::grid::coarsening::lines).
     pub on_lines: Vec<bool>,
     /// For each level but the coarsest, which of its columns are on the next. Empty until the first descent.
@@ -34,9 +34,10 @@ impl Choices {
     pub fn descend<const N: usize>(&mut self, finest: &Network<N>, shape: &Shape) -> Descent<N> {
         let (mut networks, mut interpolations, mut on_border) = (Vec::new(), Vec::new(), None);
         let mut transfers = Vec::new();
-        let (mut origins, mut coarser_present) = (Vec::from_iter(0..finest.len() as u32), None::<Vec<_>>);
+        let (mut origins, mut present) = (Vec::from_iter(0..finest.len() as u32), Vec::with_capacity(finest.len()));
+        self.present.iter().for_each(|&(layers, count)| present.extend(std::iter::repeat_n(layers, count as usize)));
         for depth in 0..shape.depth() {
-            let (a, present) = (networks.last().unwrap_or(finest), coarser_present.as_ref().unwrap_or(&self.present));
+            let a = networks.last().unwrap_or(finest);
             let on_lines;
             let keep = match self.stays.get(depth) {
                 Some(stays) => Keep::Only(stays),
@@ -45,18 +46,17 @@ impl Choices {
                     Keep::AtLeast(&on_lines)
                 }
             };
-            let coarsening = coarsen(a, present, shape, keep);
+            let coarsening = coarsen(a, &present, shape, keep);
             if self.stays.len() == depth {
                 self.stays.push(vec![false; a.len()]);
                 coarsening.kept.iter().for_each(|&i| self.stays[depth][i as usize] = true);
             }
-            transfers.push(Transfer::new(&a.plan, present, &coarsening, shape));
+            transfers.push(Transfer::new(&a.plan, &present, &coarsening, shape));
             origins = coarsening.kept.iter().map(|&i| origins[i as usize]).collect();
-            let present = Vec::from_iter(coarsening.kept.iter().map(|&i| present[i as usize]));
+            present = Vec::from_iter(coarsening.kept.iter().map(|&i| present[i as usize]));
             on_border = Some(galerkin::on_border(a, on_border.as_ref(), &coarsening, &present, shape));
             networks.push(galerkin::coarser(a, &coarsening, &present));
             interpolations.push(coarsening.p);
-            coarser_present = Some(present);
         }
 
         let (coarsest, on_border) = networks.pop().zip(on_border).expect("a frame has a coarser level");

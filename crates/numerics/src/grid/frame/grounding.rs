@@ -114,7 +114,7 @@ impl<const N: usize> Scales<N> {
 
 vectorised! {
     fn ground_of<const N: usize>(level: &Level<N>) -> Sparse<N> {
-        let mut ground = Sparse::zero(level.x.len() - 1);
+        let mut ground = Sparse::zero(level.b.len() - 1);
         for i in 0..ground.len() {
             ground.set(i, level.upright(i)[1]);
         }

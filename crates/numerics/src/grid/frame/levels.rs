@@ -36,8 +36,8 @@ pub(super) trait AnyLevels: Send {
     /// tile's part of the coarsest.
     fn rebuild(&mut self, points: &Points) -> CoarseMatrix;
 
-    /// Carries the finest level's ground down, with the residual `r`, and returns the tile's part of the coarsest.
-    fn follow_ground(&mut self, r: &[f32], points: &Points) -> CoarseMatrix;
+    /// Carries the finest level's ground down, with the residual `r`, and into the tile's part of the coarsest.
+    fn follow_ground(&mut self, r: &[f32], matrix: &mut CoarseMatrix);
 }
 
 pub(super) struct Levels<const N: usize> {
@@ -102,6 +102,7 @@ impl<const N: usize> AnyLevels for Levels<N> {
             }
             squared += finest.restrict(band, cast_slice(r), &mut restricted);
         }
+        coarser.release();
         squared
     }
 
@@ -109,6 +110,7 @@ impl<const N: usize> AnyLevels for Levels<N> {
         self.coarser.bottom.load(cast_slice(news));
         let mut moves = vec![0.0; N * (self.finest.runs.len() + 1)];
         self.finest.p.prolong_all(cast_slice_mut(&mut moves), self.coarser.interpolate());
+        self.coarser.release();
         moves
     }
 
@@ -133,12 +135,12 @@ impl<const N: usize> AnyLevels for Levels<N> {
         CoarseMatrix::new(&self.coarser.bottom.a, &self.on_border, &self.shape, points)
     }
 
-    fn follow_ground(&mut self, r: &[f32], points: &Points) -> CoarseMatrix {
+    fn follow_ground(&mut self, r: &[f32], matrix: &mut CoarseMatrix) {
         if let Some(grounding) = &mut self.grounding {
             let (finest, coarser) =
                 ((&mut self.finest, cast_slice(r)), (&mut self.coarser, &mut self.own_residual[..]));
             grounding.follow(finest, coarser, &mut self.on_border, &self.choices.stays);
         }
-        CoarseMatrix::new(&self.coarser.bottom.a, &self.on_border, &self.shape, points)
+        matrix.follow_ground(&self.coarser.bottom.a, &self.on_border);
     }
 }

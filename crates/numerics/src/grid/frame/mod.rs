@@ -161,10 +161,9 @@ impl Frame {
         share
     }
 
-    /// The values in some of the tile's slots, as they would be with the coarse values `u`.
-    pub fn values(&mut self, u: &[f64], slots: impl Iterator<Item = usize>) -> Vec<f64> {
-        let moves = self.levels.interpolate(&self.news(u));
-        slots.map(|slot| self.x.get(slot).map_or(0.0, |x| x + f64::from(moves[slot]))).collect()
+    /// How far each of the tile's slots would move with the coarse values `u`.
+    pub fn moves(&mut self, u: &[f64]) -> Vec<f32> {
+        self.levels.interpolate(&self.news(u))
     }
 
     /// `u − û`, on the coarsest level.

@@ -8,8 +8,8 @@
 #[derive(Clone, Copy)]
 pub(super) struct Follower {
     pub slot: u32,
-    /// An end may be no point, as where the head is fixed. A frame may even have none at all.
-    pub points: [Option<u32>; 2],
+    /// An end may be no point, as where the head is fixed, and is then past the last. A frame may even have none at all.
+    pub points: [u32; 2],
     pub weights: [f32; 2],
     /// About that to each of its neighbours.
     pub conductance: f32,
@@ -18,7 +18,7 @@ pub(super) struct Follower {
 impl Follower {
     #[inline]
     fn interpolate(&self, coarse: &[f64]) -> f64 {
-        let [first, second] = self.points.map(|point| point.map_or(0.0, |point| coarse[point as usize]));
+        let [first, second] = self.points.map(|point| coarse.get(point as usize).copied().unwrap_or(0.0));
         f64::from(self.weights[0]) * first + f64::from(self.weights[1]) * second
     }
 }

@@ -1,5 +1,7 @@
 //! From a frame's cells to its levels, its coarse points and its ring.
 
+use std::collections::BTreeMap;
+
 use super::{
     CoarseMatrix, Frame, Shape,
     border::Border,
@@ -65,13 +67,14 @@ fn build<const N: usize>(
     read: ReadColumn,
 ) -> Option<Frame> {
     let find = plan.finder(&shape);
-    let mut survey = Survey::<N>::read(plan, &shape, read)?;
+    let survey = Survey::<N>::read(plan, &shape, read)?;
     // Each stage takes a few numbers for every slot.
     let slots = N * survey.a.len();
     let expect_floats = |each: usize| headroom::expect(each * size_of::<f32>() * slots);
     expect_floats(4);
     let (on_lines, betweens) = lines::choose(&survey, &find, &shape, neighbours);
-    let mut choices = Choices { present: std::mem::take(&mut survey.present), on_lines, stays: Vec::new() };
+    let present = survey.present.chunk_by(|a, b| a == b).map(|run| (run[0], run.len() as u32)).collect();
+    let mut choices = Choices { present, on_lines, stays: Vec::new() };
     let Descent { p, interpolations, mut coarser, on_border, origins } = choices.descend(&survey.a, &shape);
     let points = Points::new(&survey, &origins, coarser.bottom.private());
     let ring = ring(&survey, betweens, &origins, &points, &shape, neighbours);
@@ -114,21 +117,22 @@ fn ring<const N: usize>(
     shape: &Shape,
     neighbours: &[Shape],
 ) -> Ring {
-    let (places, mut coarsest) = (&a.plan.places, vec![None; a.len()]);
-    origins.iter().enumerate().for_each(|(k, &i)| coarsest[i as usize] = Some(k));
-    betweens.sort_by_key(|between| places[between.column]);
+    let (places, coarsest) = (&a.plan.places, BTreeMap::from_iter(origins.iter().copied().zip(0_usize..)));
+    betweens.sort_by_cached_key(|between| places[between.column]);
     betweens.dedup_by_key(|between| between.column);
     let followers = |owner: &Shape, reader: &Shape| {
         let is_read = |it: &&Between<N>| owner.owns(places[it.column]) && reader.is_on_ring(places[it.column]);
         let mut followers = Vec::new();
         for &Between { column, ends, weights } in betweens.iter().filter(is_read) {
+            let ends = ends.map(|end| coarsest.get(&(end as u32)));
             followers.extend((0..N).filter(|&layer| unknowns[column].has(layer)).map(|layer| Follower {
                 slot: (column * N + layer) as u32,
-                points: ends.map(|end| points.of(coarsest[end]? * N + layer)),
+                points: ends.map(|end| end.and_then(|k| points.of(k * N + layer)).unwrap_or(u32::MAX)),
                 weights: weights.map(|weights| weights.0[layer]),
                 conductance: survey.sideways(column).0[layer] / 4.0,
             }));
         }
+        followers.shrink_to_fit();
         followers
     };
     Ring::new(neighbours.iter().map(|theirs| [followers(theirs, shape), followers(shape, theirs)]))

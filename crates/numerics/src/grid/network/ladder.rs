@@ -9,7 +9,10 @@
 //! A ladder is a slice: the conductances to given heads, those below, and then any number of inflows. Solving it turns each of
 //! the inflows into the heads that it raises. If it has none, its first part becomes its inverse pivots.
 
-use super::{Column, TINY, lanes::needs_avx2};
+use super::{
+    Column, TINY,
+    lanes::{needs_avx2, uses_avx2},
+};
 use crate::grid::vectorised;
 
 /// So many ladders fill the lanes, at any width.
@@ -22,7 +25,7 @@ vectorised! {
             return eliminate::<N, 1>(ladders, length);
         }
         for batch in ladders.chunks_mut(BATCH * length) {
-            if const { !needs_avx2(N) } {
+            if !uses_avx2::<N>() {
                 batch.chunks_mut(4 * length).for_each(|part| eliminate::<N, 4>(part, length));
             } else if batch.len() > 8 * length {
                 eliminate::<N, BATCH>(batch, length);
@@ -93,7 +96,7 @@ pub(crate) fn solve_batch<const N: usize>(
     inflows: &mut [Column<N>; BATCH],
     meanwhile: impl Fn(usize),
 ) {
-    if const { needs_avx2(N) } {
+    if uses_avx2::<N>() {
         return solve_together(tied, below, inflows, meanwhile);
     }
     (0..N).for_each(meanwhile);
@@ -162,12 +165,12 @@ fn eliminate<const N: usize, const L: usize>(ladders: &mut [Column<N>], length: 
 fn across<const N: usize, const L: usize>(columns: &[Column<N>], which: &[usize; L]) -> [Column<L>; N] {
     let mut layers = [Column::ZERO; N];
     #[cfg(target_arch = "x86_64")]
-    if const { needs_avx2(N) && L > 1 } {
+    if const { needs_avx2(L) && N.is_multiple_of(4) } {
         use std::arch::x86_64::*;
         for lane in (0..L / 8).map(|k| 8 * k) {
             for layer in (0..N / 4).map(|k| 4 * k) {
                 let at = |k: usize| columns[which[lane + k]].0[layer..layer + 4].as_ptr();
-                // SAFETY: only a processor with AVX2 is given this width, and each pointer is to a slice of the right length.
+                // SAFETY: only a processor with AVX2 is given so many lanes, and each pointer is to a slice of the right length.
                 unsafe {
                     let rows = turned([
                         _mm256_loadu2_m128(at(4), at(0)),
@@ -193,7 +196,7 @@ fn across<const N: usize, const L: usize>(columns: &[Column<N>], which: &[usize;
 #[inline(always)]
 fn put_back<const N: usize, const L: usize>(layers: &[Column<L>; N], columns: &mut [Column<N>], which: &[usize; L]) {
     #[cfg(target_arch = "x86_64")]
-    if const { needs_avx2(N) && L > 1 } {
+    if const { needs_avx2(L) && N.is_multiple_of(4) } {
         use std::arch::x86_64::*;
         for lane in (0..L / 8).map(|k| 8 * k) {
             for layer in (0..N / 4).map(|k| 4 * k) {

@@ -8,7 +8,14 @@ pub(crate) const fn needs_avx2(width: usize) -> bool {
     cfg!(target_arch = "x86_64") && width.is_multiple_of(8) && width < 64
 }
 
+/// Whether they do on this processor. Narrow ones are compiled both ways, as their ladders fill the lanes across columns.
+#[inline(always)]
+pub(crate) fn uses_avx2<const N: usize>() -> bool {
+    if const { N <= 4 } { needs_avx2(8) && can_run(8) } else { needs_avx2(N) }
+}
+
 /// Whether this processor can work on columns of a width.
+#[inline(always)]
 pub(crate) fn can_run(width: usize) -> bool {
     #[cfg(target_arch = "x86_64")]
     if needs_avx2(width) {
@@ -36,6 +43,12 @@ macro_rules! in_vectors {
                     let ($a, $b) = (_mm256_loadu_ps(first.0.as_ptr().add(8 * k)), _mm256_loadu_ps(second.0.as_ptr().add(8 * k)));
                     _mm256_storeu_ps(result.0.as_mut_ptr().add(8 * k), $avx2);
                 }
+                return result;
+            }
+            if const { N == 2 } {
+                let $a = _mm_castpd_ps(_mm_set1_pd(first.0.as_ptr().cast::<f64>().read_unaligned()));
+                let $b = _mm_castpd_ps(_mm_set1_pd(second.0.as_ptr().cast::<f64>().read_unaligned()));
+                result.0.as_mut_ptr().cast::<f64>().write_unaligned(_mm_cvtsd_f64(_mm_castps_pd($sse)));
                 return result;
             }
             if const { N.is_multiple_of(4) && !lanes::needs_avx2(N) } {

@@ -48,12 +48,33 @@ impl Band {
 }
 
 impl Plan {
-    /// The finest level of a frame.
-    pub fn new(shape: &Shape, has_cells: impl Fn(Place) -> bool) -> Self {
-        Self::ordered(shape, &Vec::from_iter(shape.places().filter(|&place| has_cells(place))), 1).0
+    /// The finest level of a frame, which has `about` so many columns. Those of a row are given in order, each as where it stands and
+    /// the caller's own number. Also returns those numbers, in the plan's order.
+    pub fn new<I: Iterator<Item = (u32, u32)>>(
+        shape: &Shape,
+        about: usize,
+        of_row: impl Fn(u32) -> I,
+    ) -> (Self, Vec<u32>) {
+        let (mut places, mut numbers, mut bands) = (Vec::with_capacity(about), Vec::with_capacity(about), Vec::new());
+        let ([rows, across], mut colours) = (shape.reach(), [const { Vec::new() }; 4]);
+        for row in rows {
+            let is_ring = shape.is_on_ring([row, across.start() + 1]);
+            for column @ (x, _) in of_row(row) {
+                let is_on_ring = is_ring || (x == *across.start() || x == *across.end()) && shape.is_on_ring([row, x]);
+                colours[if is_on_ring { 3 } else { (row + x + 1) as usize % 2 }].push(column);
+            }
+            let mut band = [places.len() as u32; 5];
+            for (end, columns) in band[1..].iter_mut().zip(&mut colours) {
+                places.extend(columns.iter().map(|&(x, _)| [row, x]));
+                numbers.extend(columns.drain(..).map(|(_, number)| number));
+                *end = places.len() as u32;
+            }
+            bands.push(Band(band));
+        }
+        (Self { places, bands, spacing: 1 }, numbers)
     }
 
-    /// Also returns the number that each of the places is given. Any two frames put their common columns in the same
+    /// A coarser level. Also returns the number that each of the places is given. Any two frames put their common columns in the same
     /// order, so that they round their sums alike.
     pub(crate) fn ordered(shape: &Shape, places: &[Place], spacing: u32) -> (Self, Vec<u32>) {
         let level = spacing.ilog2();

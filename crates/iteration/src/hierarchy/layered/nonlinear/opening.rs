@@ -10,6 +10,8 @@ use std::sync::Arc;
 
 use freewheel_groundwater::{Tile, tile::Boundaries};
 
+use crate::hierarchy::layered::Inflows;
+
 /// The first rise is this many times what the land falls from one cell to the next.
 const FIRST_RISE: f64 = 5.0;
 /// Each of so many sweeps divides it by this.
@@ -25,8 +27,8 @@ pub(super) struct Opening {
 }
 
 impl Opening {
-    /// `b` is by layer and column. A time step needs none, since it starts from the heads before it.
-    pub fn new(tile: &Arc<Tile>, b: &[Vec<f64>]) -> Option<Self> {
+    /// `b` is by layer. A time step needs none, since it starts from the heads before it.
+    pub fn new(tile: &Arc<Tile>, b: &[Inflows]) -> Option<Self> {
         let (mut rains, mut falls, mut last) = (Mean::default(), Mean::default(), None);
         for_each_drain(tile, b, |at, rain| {
             let (cell, stage) = (tile.boundaries.cell[at], tile.boundaries.stage[at]);
@@ -49,7 +51,7 @@ impl Opening {
     }
 
     /// The tile for the next balances, unless that is to be the true one.
-    pub fn next(&mut self, b: &[Vec<f64>]) -> Option<Tile> {
+    pub fn next(&mut self, b: &[Inflows]) -> Option<Tile> {
         let (tile, per_rise) = (&*self.true_tile, self.rise.recip());
         (self.rise, self.sweeps) = (self.rise / STIFFENING, self.sweeps + 1);
         (self.sweeps <= SWEEPS).then(|| {
@@ -64,11 +66,11 @@ impl Opening {
 }
 
 /// Calls `visit` with each one's place among the boundaries, and what its cell is given.
-fn for_each_drain(tile: &Tile, b: &[Vec<f64>], mut visit: impl FnMut(usize, f64)) {
+fn for_each_drain(tile: &Tile, b: &[Inflows], mut visit: impl FnMut(usize, f64)) {
     let (Boundaries { cell, stage, floor, .. }, count) = (&tile.boundaries, tile.columns.len() as u32);
     for (at, ((&cell, stage), floor)) in cell.iter().zip(stage.iter()).zip(floor.iter()).enumerate() {
         if stage == floor {
-            visit(at, b[(cell / count) as usize].get((cell % count) as usize).map_or(0.0, |b| b.max(0.0)));
+            visit(at, b[(cell / count) as usize].get((cell % count) as usize).max(0.0));
         }
     }
 }

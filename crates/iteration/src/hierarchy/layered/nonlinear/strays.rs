@@ -6,10 +6,7 @@ use freewheel_groundwater::{
     scan::{Single, Singles},
 };
 
-use super::{
-    local::LocalSolves,
-    tangents::{Tangents, marked},
-};
+use super::{local::LocalSolves, tangents::Tangents};
 use crate::hierarchy::layered::{
     cells::{Cells, NO_SLOT},
     transposition::read_layer,
@@ -24,17 +21,16 @@ pub(super) struct Strays<'a> {
     singles: Singles<'a>,
     /// The layers and columns of those in the row before, which are yet to be solved, and where the cycle left them.
     restrained: Vec<(usize, usize, f64)>,
-    /// Room for one row: a layer's heads, which of its cells have strayed, and down to which layer each column has.
+    /// Room for one row: a layer's heads, and for each column a bit for each layer that has strayed.
     heads: Vec<f64>,
-    marks: Vec<bool>,
-    depths: Vec<u8>,
+    marks: Vec<u64>,
 }
 
 impl<'a> Strays<'a> {
     /// The columns that have `local` solves are left to those.
     pub fn new(cells: &'a Cells, local: &'a LocalSolves) -> Self {
         let singles = Singles::new(&cells.tile, &cells.beside, &cells.window, &cells.withdrawals);
-        Self { cells, local, singles, restrained: Vec::new(), heads: Vec::new(), marks: Vec::new(), depths: Vec::new() }
+        Self { cells, local, singles, restrained: Vec::new(), heads: Vec::new(), marks: Vec::new() }
     }
 
     /// Restrains those of one row, and then solves those of the row before, whose neighbours have now all been restrained.
@@ -50,7 +46,7 @@ impl<'a> Strays<'a> {
                 self.balance_stack(layer, column, &cell, x);
             }
         }
-        let (below, count) = (&*self.cells.tile.below, self.cells.beside.len());
+        let (below, count) = (&*self.cells.tile.below, self.cells.beside.count());
         for (layer, column, left) in self.restrained.drain(..waiting) {
             let slot = self.cells.slot(layer, column);
             r.get_mut(slot + 1)
@@ -62,30 +58,28 @@ impl<'a> Strays<'a> {
     /// The cells above a stray go with it. A column's cells are tied far more to each other than to those beside them, so one
     /// that is solved against another which a cycle has flung far away follows it there, however it was restrained itself.
     fn restrain(&mut self, row: u32, x: &mut [f64], tangents: &Tangents) {
-        let Self { cells, local, singles, restrained, heads, marks, depths } = self;
+        let Self { cells, local, singles, restrained, heads, marks } = self;
         let columns = cells.window.columns(row);
         heads.resize(columns.len(), 0.0);
-        depths.clear();
-        depths.resize(columns.len(), 0);
+        marks.resize(columns.len(), 0);
+        let mut has_any = false;
         for (layer, anchors) in tangents.anchors() {
             read_layer(x, layer, &cells.first_slots[columns.clone()], heads);
-            marks.clear();
-            marks.resize(columns.len(), false);
-            singles.mark_strays(layer, columns.clone(), [&anchors[columns.clone()], heads], marks);
-            depths
-                .iter_mut()
-                .zip(&*marks)
-                .for_each(|(depth, &mark)| *depth = (*depth).max(u8::from(mark) * (layer as u8 + 1)));
+            has_any |= singles.mark_strays(layer, columns.clone(), [&anchors[columns.clone()], heads], marks);
+        }
+        if !has_any {
+            return;
         }
         let across = &*cells.tile.columns.x;
-        for (column, depth) in marked(depths).map(|k| (columns.start + k, depths[k])) {
+        for (column, mark) in columns.zip(marks).filter(|(_, mark)| **mark != 0) {
+            let deepest = std::mem::take(mark).ilog2() as usize;
             if cells.first_slots[column] == NO_SLOT
                 || cells.shape.is_on_ring([row, across[column]])
                 || local.covers(column)
             {
                 continue;
             }
-            for (layer, anchors) in tangents.anchors().take_while(|&(layer, _)| layer < depth.into()) {
+            for (layer, anchors) in tangents.anchors().take_while(|&(layer, _)| layer <= deepest) {
                 if cells.role(layer, column).has_terms() {
                     let head = &mut x[cells.slot(layer, column)];
                     restrained.push((layer, column, *head));

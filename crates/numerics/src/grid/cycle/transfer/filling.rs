@@ -1,6 +1,6 @@
 //! From the weights that set-up has found to squares.
 
-use super::{Listed, Square, Transfer, WHOLE};
+use super::{AHEAD, Listed, Square, Transfer, WHOLE};
 use crate::grid::{
     Shape,
     coarsening::Coarsening,
@@ -46,6 +46,7 @@ vectorised! {
             let columns = fine.band(2 * band).all().start..fine.band(2 * band + 1).all().end;
             for (i, &place @ [y, x]) in columns.clone().zip(&fine.places[columns]) {
                 let (parents, weights) = coarsening.p.entries(i);
+                coarsening.p.fetch(i & !63, 8 * AHEAD + (i & 63));
                 let (square, pairs) = &mut row[((x - across.start()) >> (level + 1)) as usize];
                 let k = (2 * (y >> level & 1) + (x >> level & 1)) as usize;
                 let is_regular = (y | x) & within == 0 && parents.iter().all(is_corner);

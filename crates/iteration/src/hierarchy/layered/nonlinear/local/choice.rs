@@ -36,7 +36,7 @@ impl Choice<'_> {
         let mut seeds = Vec::new();
         // Looking at every column costs two sweeps, so it waits until a steep one is among the worst.
         if !self.steep_columns(worst.iter().copied().filter(is_new)).is_empty() {
-            let steep = self.steep_columns((0..system.beside.len() as u32).filter(is_new));
+            let steep = self.steep_columns((0..system.beside.count() as u32).filter(is_new));
             seeds.extend(steep.into_iter().map(|column| (column, MARGIN)));
         }
         if let Some(setbacks) = setbacks {
@@ -58,7 +58,7 @@ impl Choice<'_> {
     pub fn worst_columns(&mut self, setbacks: u32) -> Vec<u32> {
         let Self { system, r, .. } = *self;
         let size = |column: usize| r[system.slots(column)].iter().map(|r| r.abs()).sum::<f32>();
-        let free = (0..system.beside.len()).filter(|&column| system.is_free[column]);
+        let free = (0..system.beside.count()).filter(|&column| system.is_free[column]);
         let mut sizes = Vec::from_iter(free.map(|column| (column as u32, size(column))));
         let Some(&(column, largest)) = sizes.iter().max_by(|a, b| a.1.total_cmp(&b.1)) else { return Vec::new() };
         if f64::from(largest) <= FLOOR * self.rounding(column) {
@@ -119,10 +119,10 @@ impl Choice<'_> {
 
 /// Whether each column is within its margin of some seed, and not on the ring.
 fn near(system: &System, seeds: &[(u32, u32)]) -> Vec<bool> {
-    let mut reach = vec![0; system.beside.len()];
+    let mut reach = vec![0; system.beside.count()];
     seeds.iter().for_each(|&(column, margin)| reach[column as usize] = (margin + 1).max(reach[column as usize]));
     for column in (0..reach.len()).chain((0..reach.len()).rev()).filter(|&column| system.is_free[column]) {
-        let of_others = system.beside[column].iter().filter_map(|&other| reach.get(other as usize));
+        let of_others = system.beside.of(column).into_iter().filter_map(|other| reach.get(other as usize));
         reach[column] = of_others.fold(reach[column], |most, other| other.saturating_sub(1).max(most));
     }
     reach.into_iter().map(|reach| reach > 0).collect()

@@ -105,14 +105,15 @@ impl Excerpt {
 
     fn find_columns(&mut self, system: &System, chosen: &[u32]) {
         let Self { columns, numbers, .. } = self;
-        numbers.resize(numbers.len().max(system.beside.len()), NOBODY);
+        numbers.resize(numbers.len().max(system.beside.count()), NOBODY);
         columns.splice(.., [Column::default()]);
-        let beside = |column: u32| system.beside[column as usize];
+        let beside = |column: u32| system.beside.of(column as usize);
         let rim = chosen.iter().flat_map(|&column| beside(column)).filter(|&column| column != NO_COLUMN);
         let mut first_row = 1;
         chosen.iter().copied().chain(rim).for_each(|of_tile| {
             if numbers[of_tile as usize] == NOBODY {
-                let is_free = |layer: usize| system.tile.role(layer * system.beside.len() + of_tile as usize).is_free();
+                let is_free =
+                    |layer: usize| system.tile.role(layer * system.beside.count() + of_tile as usize).is_free();
                 let layers =
                     (0..system.tile.layers).fold(0_u64, |bits, layer| bits | u64::from(is_free(layer)) << layer);
                 numbers[of_tile as usize] = columns.len() as u32;
@@ -127,7 +128,7 @@ impl Excerpt {
     }
 
     fn copy_rows(&mut self, system: &System) {
-        let (tile, count) = (system.tile, system.beside.len());
+        let (tile, count) = (system.tile, system.beside.count());
         let length = self.columns.last().map_or(0, |last| last.rows().end).max(1);
         self.rows.resize(length, Row::EMPTY);
         self.beside.resize(length, [NOBODY; 4]);
@@ -145,7 +146,7 @@ impl Excerpt {
                 let to = |side: usize, conductance: f64| if beside[side] == NOBODY { 0.0 } else { conductance };
                 let mut row = Row {
                     conductances: [to(2, east[cell]), to(3, south[cell]), below[cell]],
-                    b: system.b[layer].get(at).copied().unwrap_or(0.0),
+                    b: system.b[layer].get(at),
                     slot: system.first_slots[at] + layer as u32,
                     ..Row::EMPTY
                 };
@@ -161,7 +162,7 @@ impl Excerpt {
 
     fn copy_outlets(&mut self, system: &System, chosen: &[u32]) {
         let Self { columns, rows, outlets, numbers, .. } = self;
-        let (tile, count) = (system.tile, system.beside.len());
+        let (tile, count) = (system.tile, system.beside.count());
         let runs = Vec::from_iter(chosen.chunk_by(|a, b| a + 1 == *b).map(|run| run[0]..run[run.len() - 1] + 1));
         // Calls `visit` with the place in a list, and the row, of each record that is of a chosen cell.
         let each = |mut cells: &[u32], visit: &mut dyn FnMut(usize, usize)| {

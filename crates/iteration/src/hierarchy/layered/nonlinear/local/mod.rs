@@ -20,11 +20,13 @@ mod spots;
 use std::{cell::RefCell, ops::Range};
 
 use choice::Choice;
-use freewheel_groundwater::{Tile, tile::Withdrawals};
+use freewheel_groundwater::{Tile, scan::Beside, tile::Withdrawals};
 use newton::Newton;
 use progress::{Progress, Verdict};
 use region::Region;
 use spots::Spots;
+
+use crate::hierarchy::layered::Inflows;
 
 /// A block is on hard ground once its region has this part of its columns.
 const HARD_GROUND: f64 = 0.03;
@@ -38,10 +40,10 @@ thread_local! {
 pub(super) struct System<'a> {
     pub tile: &'a Tile,
     pub withdrawals: &'a Withdrawals,
-    /// By layer and column. A layer that has none is empty.
-    pub b: &'a [Vec<f64>],
+    /// For each layer.
+    pub b: &'a [Inflows],
     /// For each column: its neighbours, its first slot, and whether it lies inside the frame's ring.
-    pub beside: &'a [[u32; 4]],
+    pub beside: &'a Beside,
     pub first_slots: &'a [u32],
     pub is_free: &'a [bool],
     pub width: usize,

@@ -34,7 +34,7 @@ impl Region {
             let mut columns = Vec::from_iter(std::mem::take(&mut is_left[first]).then_some(first as u32));
             let mut searched = 0;
             while let Some(&column) = columns.get(searched) {
-                let beside = system.beside[column as usize].into_iter();
+                let beside = system.beside.of(column as usize).into_iter();
                 columns.extend(beside.filter(|&it| it != NO_COLUMN && std::mem::take(&mut is_left[it as usize])));
                 searched += 1;
             }

@@ -1,0 +1,218 @@
+//! The slopes that a frame has been given of one layer, and comparing a row of true ones with those. Every loop here is in lanes.
+
+use std::ops::Range;
+
+use freewheel_groundwater::scan::Line;
+use multiversion::multiversion;
+
+use super::{
+    relapses::{Relapses, TURN},
+    staleness::{Staleness, Stretch, change},
+};
+
+/// The frame keeps the slopes that are right to this part, and so most sweeps change few of them.
+const SLACK: f32 = 1.0 / 32.0;
+
+/// Each array has a value for each of the tile's columns.
+pub(super) struct Given {
+    pub zones: Vec<Zone>,
+    pub ground: Vec<f32>,
+    pub east: Vec<f32>,
+    pub south: Vec<f32>,
+    /// How hard the ground holds a cell's surroundings, which is no harder than its links allow.
+    holds: Vec<f32>,
+    relapses: Vec<Relapses>,
+    pub stale_holds: Staleness,
+    /// Of those to the east and the south. In a sum of all, a thin cell's upright link would hide these.
+    pub stale_links: Staleness,
+    /// Whether any switch has turned on since the coarser levels followed the ground.
+    pub has_switched_on: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Zone {
+    /// It is not in the frame, or has no terms.
+    Absent,
+    Inside,
+    /// Its face to the east or the south is on the tile's border. The flow there must cancel what the neighbour finds, so it
+    /// has no slack.
+    Border,
+}
+
+/// Bits of a cell's mark: one of its slopes is out, and its ground has been changed.
+const IS_OUT: u32 = 1;
+pub(super) const HAS_NEW_GROUND: u32 = 2;
+
+/// For each cell of a part of a row.
+#[derive(Default)]
+pub(super) struct Room {
+    /// The sum of its links.
+    pub links: Vec<f32>,
+    /// Its [`change`].
+    further: Vec<f32>,
+    growths: Vec<f32>,
+}
+
+impl Given {
+    /// With no ground, as a frame is set up.
+    pub fn new(zones: Vec<Zone>, east: Vec<f32>, south: Vec<f32>, stretches: &[Stretch]) -> Self {
+        let count = zones.len();
+        let [stale_holds, stale_links] =
+            [(); 2].map(|()| Staleness::new(stretches, count, |it| zones[it] != Zone::Absent));
+        let (ground, holds, relapses) = (vec![0.0; count], vec![0.0; count], vec![Relapses::default(); count]);
+        let mut given =
+            Self { zones, ground, east, south, holds, relapses, stale_holds, stale_links, has_switched_on: false };
+        given.handle_revision(stretches, true);
+        given
+    }
+
+    pub fn begin(&mut self) {
+        self.relapses.fill(Relapses::default());
+    }
+
+    /// The coarser levels now follow the present ground, and perhaps the links too.
+    pub fn handle_revision(&mut self, stretches: &[Stretch], follows_links: bool) {
+        self.has_switched_on = false;
+        self.stale_holds.follow(stretches, |column| self.holds[column]);
+        if follows_links {
+            let links = |it: usize| if self.zones[it] == Zone::Absent { 0.0 } else { self.east[it] + self.south[it] };
+            self.stale_links.follow(stretches, links);
+        }
+    }
+
+    /// Marks the cells of a row that have a slope which is out, and returns whether there are any.
+    pub fn mark(&self, columns: Range<usize>, line: &Line, marks: &mut [u32]) -> bool {
+        #[multiversion(targets("x86_64+avx2"))]
+        fn in_lanes(marks: &mut [u32], zones: &[Zone], given: [&[f32]; 3], found: [&[f64]; 3]) -> bool {
+            let (n, mut any) = (marks.len(), 0);
+            let (zones, given, found) = (&zones[..n], cut(given, n), cut(found, n));
+            for k in 0..n {
+                let slack = if zones[k] == Zone::Border { 0.0 } else { SLACK };
+                let is_out = |which: usize| differ(given[which][k], conductance(found[which][k]), slack);
+                marks[k] = u32::from((zones[k] != Zone::Absent) & (is_out(0) | is_out(1) | is_out(2))) * IS_OUT;
+                any |= marks[k];
+            }
+            any != 0
+        }
+        let (given, found) = match line.east.is_empty() {
+            true => ([&self.ground; 3], [&line.ground[..]; 3]),
+            false => ([&self.ground, &self.east, &self.south], [&line.ground[..], &line.east, &line.south]),
+        };
+        in_lanes(marks, &self.zones[columns.clone()], given.map(|it| &it[columns.clone()]), found)
+    }
+
+    /// Takes the faces `found` in the marked cells of some stretches that follow each other. Leaves the sum of each cell's former two as its links.
+    pub fn take_faces(&mut self, stretches: &[Stretch], marks: &[u32], found: [&[f64]; 2], room: &mut Room) {
+        #[multiversion(targets("x86_64+avx2"))]
+        fn take(links: &mut [f32], given: &mut [f32], marks: &[u32], found: &[f64]) {
+            links.iter_mut().zip(&*given).for_each(|(links, given)| *links += given);
+            for ((given, &mark), &found) in given.iter_mut().zip(marks).zip(found) {
+                *given = either(mark != 0, conductance(found), *given);
+            }
+        }
+        #[multiversion(targets("x86_64+avx2"))]
+        fn compare(further: &mut [f32], growths: &mut [f32], marks: &[u32], given: [&[f32]; 4]) {
+            let n = marks.len();
+            let (further, growths, [followed, old, east, south]) =
+                (&mut further[..n], &mut growths[..n], cut(given, n));
+            for k in 0..n {
+                let change = change(followed[k], old[k], east[k] + south[k]);
+                (further[k], growths[k]) = (change[0], either(marks[k] != 0, change[1], 0.0));
+            }
+        }
+        let (first, Room { links, further, growths }) = (stretches[0].columns().start, room);
+        links.clear();
+        [&mut *links, further, growths].into_iter().for_each(|room| room.resize(marks.len(), 0.0));
+        take(links, &mut self.east[first..], marks, found[0]);
+        take(links, &mut self.south[first..], marks, found[1]);
+        if !found[0].is_empty() {
+            compare(
+                further,
+                growths,
+                marks,
+                [&self.stale_links.followed[first..], links, &self.east[first..], &self.south[first..]],
+            );
+            for (&stretch, part) in
+                stretches.iter().map(|it| (it, it.columns().start - first..it.columns().end - first))
+            {
+                self.stale_links.note(stretch, &further[part.clone()], &growths[part]);
+            }
+        }
+    }
+
+    /// The same for the ground, once the room has all of each cell's links.
+    pub fn take_ground(&mut self, stretches: &[Stretch], marks: &mut [u32], found: &[f64], room: &mut Room) {
+        #[multiversion(targets("x86_64+avx2"))]
+        fn take(
+            ground: &mut [f32],
+            relapses: &mut [Relapses],
+            marks: &mut [u32],
+            links: &[f32],
+            found: &[f64],
+        ) -> bool {
+            let (n, mut switched_on) = (marks.len(), 0);
+            let (ground, relapses, links, found) = (&mut ground[..n], &mut relapses[..n], &links[..n], &found[..n]);
+            for k in 0..n {
+                let (given, is_marked) = (ground[k], marks[k] != 0);
+                let new = relapses[k].hold_back(given, either(is_marked, conductance(found[k]), given), links[k]);
+                let is_new = differ(given, new, SLACK);
+                (ground[k], marks[k]) = (either(is_new, new, given), marks[k] | (u32::from(is_new) * HAS_NEW_GROUND));
+                switched_on |= u32::from(new > TURN * given);
+            }
+            switched_on != 0
+        }
+        #[multiversion(targets("x86_64+avx2"))]
+        fn hold(holds: &mut [f32], further: &mut [f32], marks: &[u32], given: [&[f32]; 3]) {
+            let n = marks.len();
+            let (holds, further, [followed, ground, links]) = (&mut holds[..n], &mut further[..n], cut(given, n));
+            for k in 0..n {
+                let both = ground[k] + links[k];
+                let hold = ground[k] * (links[k] / either(both > f32::MIN_POSITIVE, both, f32::MIN_POSITIVE));
+                let hold = either(marks[k] != 0, hold, holds[k]);
+                (further[k], holds[k]) = (change(followed[k], holds[k], hold)[0], hold);
+            }
+        }
+        let (first, Room { links, further, .. }) = (stretches[0].columns().start, room);
+        self.has_switched_on |= take(&mut self.ground[first..], &mut self.relapses[first..], marks, links, found);
+        hold(
+            &mut self.holds[first..],
+            further,
+            marks,
+            [&self.stale_holds.followed[first..], &self.ground[first..], links],
+        );
+        for &stretch in stretches {
+            self.stale_holds.note(
+                stretch,
+                &further[stretch.columns().start - first..stretch.columns().end - first],
+                &[],
+            );
+        }
+    }
+}
+
+/// A slope that no network could have counts as zero.
+#[inline(always)]
+fn conductance(slope: f64) -> f32 {
+    if slope as f32 > 0.0 { slope as f32 } else { 0.0 }
+}
+
+#[inline(always)]
+fn differ(old: f32, new: f32, slack: f32) -> bool {
+    (new - old).abs() > slack * if old < new { old } else { new }
+}
+
+/// By bits, or the compiler makes it a masked store, which is slow on some processors.
+#[inline(always)]
+pub(super) fn either(condition: bool, then: f32, otherwise: f32) -> f32 {
+    let mask = u32::from(condition).wrapping_neg();
+    f32::from_bits(otherwise.to_bits() ^ ((otherwise.to_bits() ^ then.to_bits()) & mask))
+}
+
+/// The first `n` numbers of each, so that a loop to `n` checks no index.
+#[inline(always)]
+fn cut<T, const COUNT: usize>(mut arrays: [&[T]; COUNT], n: usize) -> [&[T]; COUNT] {
+    for array in &mut arrays {
+        *array = &array[..n];
+    }
+    arrays
+}
