@@ -33,7 +33,7 @@ That was 6.2.1's specific storage under a water table: such a model is within 2e
 | The province | 5.50 | 6.34 | 21 |
 | With 15 systems as full arrays, `k_y`, screens, 1,000 observations and degrees | 8.37 | 9.82 | 23 |
 
-That is 1.5 times, where the mark was 2. The parts were not timed by themselves. Its cells are about square on the ground, and its `k_y` is within a factor of 7.4 of `k`.
+That is 1.5 times, where the mark was 2. Six dated months at side 500, with another seed, took 8.35 s for 5.62, which is the same ratio. The parts were not timed by themselves. Its cells are about square on the ground, and its `k_y` is within a factor of 7.4 of `k`.
 
 ## `import`
 

@@ -310,3 +310,13 @@ def test_awkward_input_is_never_misread(libmf6, shared, tmp_path):
             assert ours == pytest.approx(theirs[-len(ours) :], abs=1e-7), recorded
             matched.append(recorded)
     assert len(matched) >= 43
+
+
+@pytest.mark.filterwarnings("ignore:a well takes less")
+def test_modflows_examples_with_anisotropy_or_several_steady_states_have_its_heads(libmf6, shared, tmp_path):
+    with tarfile.open(shared / "real/modflow6-suite/examples.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    for folder in (tmp_path / f"examples/ex-gwf-{name}" for name in ("hanic", "hanir", "bcf2ss-p02a")):
+        subprocess.run(["mf6"], cwd=folder, check=True, stdout=subprocess.DEVNULL)
+        theirs = utils.HeadFile(next(folder.glob("*.hds"))).get_alldata()
+        assert imported_heads(folder) == pytest.approx(theirs, abs=1e-3)
