@@ -67,7 +67,7 @@ pub struct Gauges {
     pub flows: Vec<Gauge>,
 }
 
-/// A [`Flow`], by rows, columns and layers.
+/// A `Flow`, by rows, columns and layers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Gauge {
     exchange: Exchange,
