@@ -32,8 +32,25 @@ Flows between two fixed heads are in no equation, and the tile has no conductanc
 
 `netcdf3` looks a variable up by equality, attributes and all. With a `_FillValue` of NaN it failed with "Unexpected", so there is none. It also never flushes the writer that it is given.
 
+## Time
+
+The national twin of the province, of side 800, on three cores of a machine with twice as many busy threads as cores. The builds ran in turns, six times each, and solving took 2.4 s.
+
+| Writing all flows as Zarr | Files | Median seconds |
+| --- | --- | --- |
+| A file for each system, written one after another | 933 | 2.77 |
+| A chunk's variables written side by side | 933 | 2.13 |
+| And up to eight systems in a chunk | 489 | 1.50 |
+
+We had expected the arithmetic to be the cost, since a block is opened again for each neighbour that wants a sliver of it. But the first build took 1.1 s when it wrote to memory, so it was the two syncs of each file.
+We estimate the roof at 0.3 s: 91 MB to the disk, and one pass over the tiles. What is left is flat. By the profile of six months, compression takes a sixth, much of it on zeros; the file system's locks and inodes a quarter; and opening blocks and finding
+their faces, each about three times, a fifth. Keeping opened blocks for their neighbours would save some of that, for hundreds of megabytes in each order, and was not built.
+
+A time step is solved sooner than a steady state, and has as many flows. Six months of side 500 took 4.0 and 4.7 s with their load, and 6.7 and 8.2 s with all their flows. So there the margin is thin.
+
 ## Checking against MODFLOW
 
 - `mf6` did not converge on a steady Newton model in degrees. Our twin puts the cells' true sizes in their properties, so its cells are tiny, and pseudo-transient continuation then moved a head by 0.16 mm an iteration. More damping, the first guess, changed nothing. `NO_PTC` cured it.
 - MODFLOW 6.2.1, which CI has, stores water elastically under a water table by another law. Against that version the models have none there.
+- ZONEBUDGET 6.8.1 read the tutorial's budget and grid files, and gave our zone budgets to the seven digits that we print.
 - One well seemed to be out by 0.4% of the total. It lay in a fixed head, where it does nothing in either program: the check had compared it with its rate.

@@ -66,6 +66,9 @@ def test_loosely_solved_steps_in_several_blocks_sum_to_their_residuals_and_keep_
     states[1].to_files(tmp_path / "one.nc", variables=["river_flow"])
     for one in (opened(tmp_path / "one.zarr"), xr.load_dataset(tmp_path / "one.nc")):
         xr.testing.assert_equal(one, flows[["river_flow"]].isel(time=1))
+    model.assign_coords(time=model.time + np.timedelta64(1461, "D")).to_zarr(store, mode="w")
+    states[1].to_files(tmp_path / "undated.nc")
+    assert "time" not in xr.load_dataset(tmp_path / "undated.nc").coords
 
 
 @pytest.mark.filterwarnings("ignore:.*ran dry")
@@ -90,6 +93,40 @@ def test_a_nights_wells_and_a_scenarios_edits_have_their_own_flows_when_the_nigh
     state.to_files(tmp_path / "edited.nc", flows=True)
     assert "edits" in state.budget.boundary
     assert_balanced(xr.load_dataset(tmp_path / "edited.nc"), state)
+
+
+def test_a_simulation_that_grows_has_the_flows_of_all_its_steps(connected, tmp_path):
+    model, out = (
+        national(1, side=16)[0].assign_coords(start_time=np.datetime64("2019-12-31", "ns")),
+        tmp_path / "out.zarr",
+    )
+    model.isel(time=[0, 1]).to_zarr(store := tmp_path / "growing.zarr")
+    layered.seal(store)
+    layered.simulate(store, connected, out=out, flows=True)
+    model.drop_vars([name for name, it in model.variables.items() if "time" not in it.dims]).isel(time=[2]).to_zarr(
+        store, append_dim="time"
+    )
+    layered.seal(store)
+    states = layered.simulate(store, connected, out=out, flows=True)
+    for at, state in enumerate(states):
+        state.to_files(tmp_path / "one.nc", flows=True)
+        xr.testing.assert_equal(xr.load_dataset(tmp_path / "one.nc"), opened(out).isel(time=at))
+    assert np.array_equal(opened(out).time, model.time)
+
+
+def test_a_job_with_other_boundaries_and_other_ground_has_flows_of_its_own(connected, tmp_path):
+    model = national(0, side=30)[0]
+    first = solved(connected, model, tmp_path / "varied.zarr")
+    moved = model.assign(river_stage=model.river_stage + 1, fixed_head=model.fixed_head.roll(x=2))
+    changes = [{"variable": name, "scale": 1.5} for name in ("k", "well_rate", "drain_conductance", "top")]
+    job = connected.watch(connected.submit("varied", changes=changes))
+    night = layered.night("varied", sealed(moved, tmp_path / "moved.zarr"), connected)
+    for state in (night, layered.State(None, job.certified(), job, connected)):
+        state.to_files(tmp_path / "flows.nc", flows=True)
+        assert_balanced(xr.load_dataset(tmp_path / "flows.nc"), state)
+        assert abs(state.budget.inflow - first.budget.inflow).max() > 10
+    with pytest.raises(BadInput, match="which this job may have changed"):
+        state.to_files(tmp_path / "model.grb")
 
 
 def test_a_closed_face_to_a_fixed_head_passes_nothing_though_its_like_is_open():

@@ -20,6 +20,7 @@ use crate::{
     boundaries::KINDS,
     globe::Globe,
     invalid, memory,
+    results::hash_of_times,
     store::{Chunk, Field, Store, Variable, wide},
     times::Times,
     units,
@@ -254,7 +255,9 @@ impl Aquifer {
         let has_lenses = has_lenses(grid, |window| self.conductivities(window)).unwrap_or(false);
         let nonlinear = has_water_table || switches;
         let units = units::stated(&self.store, &StatedUnits::default())?.into();
-        let (dates, legend) = (self.dates(), Legend::new(self.systems()?, [&self.y.centres, &self.x.centres]).into());
+        let (dates, mut legend) =
+            (self.dates(), Box::new(Legend::new(self.systems()?, [&self.y.centres, &self.x.centres])));
+        legend.times = Some((times.len(), hash_of_times(&times, dates.as_ref())));
         Ok(Summary { grid, times, dates, nonlinear, has_mask, has_lenses, origin, units, legend, gaps })
     }
 

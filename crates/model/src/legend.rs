@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{Layout, groundwater::Exchange};
+use crate::{Hash, Layout, groundwater::Exchange};
 
 /// A layout goes to etcd and to every worker, so an axis that needs more runs than this is not kept.
 const MOST_RUNS: usize = 2048;
@@ -14,6 +14,9 @@ pub struct Legend {
     systems: BTreeMap<Exchange, Vec<String>>,
     /// Along y and along x.
     centres: [Vec<Run>; 2],
+    /// How many times it was loaded with, and a hash of those. A store that has others by now cannot date its steps.
+    #[serde(default)]
+    pub times: Option<(usize, Hash)>,
 }
 
 /// Evenly spaced centres.
@@ -26,7 +29,7 @@ struct Run {
 
 impl Legend {
     pub fn new(systems: BTreeMap<Exchange, Vec<String>>, [y, x]: [&[f64]; 2]) -> Self {
-        Self { systems, centres: [y, x].map(runs) }
+        Self { systems, centres: [y, x].map(runs), times: None }
     }
 
     /// The names of the systems of rivers, drains or general heads. It is empty if the model has no such dimension.

@@ -8,7 +8,7 @@ use freewheel_model::{Grid, Legend, Origin, Tile};
 use super::{Call, Client, Layered, ReadBy, Reader};
 use crate::{
     Error, Result, blocking,
-    json::{GetFrame, GetGeometry},
+    json::{Changed, GetFrame, GetGeometry},
 };
 
 /// Of the geometry, in one answer.
@@ -39,6 +39,7 @@ pub struct FileWriter {
     files: Option<Files>,
     /// The window, and for a budget file the row and the column before it, whose faces lead into it.
     windows: Vec<Tile>,
+    has_grid: bool,
 }
 
 impl Layered {
@@ -96,8 +97,9 @@ impl Chart<'_> {
         ];
         let before = before.into_iter().filter(|it| it.area() > 0 && has(|it| it == Format::Budget));
         let (windows, origin) = ([window.clone()].into_iter().chain(before).collect(), self.origin.cloned());
+        let has_grid = has(|it| it == Format::Grid);
         let begin = move || Ok(Files::begin(&files, &content, (frame, window, when), origin.as_ref(), geometry)?);
-        Ok(FileWriter { files: Some(blocking(begin).await?), windows })
+        Ok(FileWriter { files: Some(blocking(begin).await?), windows, has_grid })
     }
 
     async fn geometry(self, window: &Tile) -> Result<Geometry> {
@@ -131,6 +133,13 @@ impl Chart<'_> {
 impl FileWriter {
     pub async fn add(&mut self, reader: &Reader) -> Result<()> {
         let mut files = self.files.take().ok_or_else(Self::failed)?;
+        let reshapes =
+            |it: &Changed| it.is_abridged || it.changes.iter().any(|it| ["top", "bottom"].contains(&&*it.variable));
+        if self.has_grid && reader.job.changes.as_deref().is_some_and(reshapes) {
+            return Err(Error::invalid(
+                "a grid file has the top and bottom of the model's store, which this job may have changed",
+            ));
+        }
         reader.grid_for(files.content()).await?;
         let pieces = reader.pieces(files.content(), &self.windows).await?.into_iter().flatten().collect();
         let state = State { pieces, attributes: reader.provenance(files.content()) };

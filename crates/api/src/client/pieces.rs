@@ -32,11 +32,12 @@ impl Reader {
         let grid = grid
             .ok_or(Error::invalid("only the heads of a layered grid can be written so; fetch this result as a .npy"))?;
         self.check_axes("fetch its result as a .npy, and give that your grid's shape").await?;
-        let has_fixed_heads = !content.is_heads() && origin(&self.layout)?.variables.contains_key("fixed_head");
-        if has_fixed_heads && content.has_faces() && self.layout.overlap == 0 && self.layout.blocks.len() > 1 {
-            return Err(Error::invalid(
-                "the flows beside fixed heads need blocks that overlap; load it without --overlap 0",
-            ));
+        if !content.is_heads() {
+            origin(&self.layout)?;
+        }
+        // A face to a fixed head is known only to the free cell's equation.
+        if content.has_faces() && self.layout.overlap == 0 && self.layout.blocks.len() > 1 {
+            return Err(Error::invalid("the flows across faces need blocks that overlap; load it without --overlap 0"));
         }
         Ok(grid)
     }

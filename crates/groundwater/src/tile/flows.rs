@@ -139,7 +139,7 @@ impl Tile {
         }
     }
 
-    /// The cells beyond a cell's [faces](AXES). Those above and below are the nearest active ones.
+    /// The cells beyond a cell's faces: north, west, above, below, east and south. Those above and below are the nearest active ones.
     pub fn neighbours(&self, beside: &[[u32; 4]], cell: usize) -> [Option<usize>; 6] {
         let ([layer, column], count) = (self.locate(cell), self.columns.len());
         let [north, west, east, south] =

@@ -1,6 +1,6 @@
 //! Where and when a result lies, as the coordinates and attributes that xarray and CF's conventions expect.
 
-use freewheel_model::{Grid, Legend, Origin, Result, Tile};
+use freewheel_model::{Grid, Hash, Legend, Origin, Result, Tile};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
@@ -119,9 +119,16 @@ impl Frame {
     pub(super) fn times_of(&self, when: &When) -> Vec<f64> {
         match when {
             When::Steady => Vec::new(),
+            When::Step(_) if self.has_other_times() => Vec::new(),
             When::Step(step) => self.times.get(*step as usize).copied().into_iter().collect(),
             When::Along(times) => times.clone(),
         }
+    }
+
+    /// Whether the store's times no longer begin with those that the model was loaded with.
+    fn has_other_times(&self) -> bool {
+        let found = |count| self.times.get(..count).map(|times| hash_of_times(times, self.dates.as_ref()));
+        self.legend.times.is_some_and(|(count, loaded)| found(count) != Some(loaded))
     }
 
     /// A time as a date, if the model has dates.
@@ -260,6 +267,10 @@ impl Values {
         let number = |name: &String| name.parse::<i32>().ok().filter(|it| it.to_string() == *name).map(i64::from);
         names.iter().map(number).collect::<Option<_>>().map_or(self, Self::Integers)
     }
+}
+
+pub(crate) fn hash_of_times(times: &[f64], dates: Option<&Dates>) -> Hash {
+    Hash::of(json!([times, dates]).to_string().as_bytes())
 }
 
 fn attributes(object: Value) -> Map<String, Value> {

@@ -15,7 +15,7 @@ mod zones;
 
 pub use files::{Files, Format, State};
 pub use frame::{Frame, When};
-pub(crate) use frame::{Label, Values};
+pub(crate) use frame::{Label, Values, hash_of_times};
 pub use gains::Gains;
 pub use geometry::Geometry;
 pub use piece::{Piece, WellFlows};
