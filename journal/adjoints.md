@@ -42,3 +42,26 @@ Seconds for the job, on two cores of a busy machine, with 1 to 1.6 million cells
 The frames failed on the last five: four diverged, and `delta` did not suit. The cause shows beforehand. In the first three no face pulls over 1.22 times harder one way. In `coast`, `mountains` and `deep`
 every block has a hundred or more that pull only one way. So a block refuses the frames if any ratio is over 3, and the job steps down after 45 ms. Nothing between 1.22 and 3 was measured at this size.
 One such face sends the whole job to `tiers`. Adding the steepness to the diagonal, as the nonlinear tiers do, was not tried: they need local solves besides on that ground.
+
+**The first trials were all of flows, and hid a floor.** One head on `hills` took 400 sweeps and 17 s. A point source must gain two more digits for its equilibrated residual, and the upper tiers gave
+a matrix that is not symmetric a dead band, which held the shares still at 1e-8. Now the frames' residuals are taken as flows and have no band. The two changes were made together.
+
+## Against the marks
+
+`bench/gradients --cells 8e5 --seed 21`, on two cores of a machine at a load of 90 to 115, with `api` and `cli` barely optimised. One run each, but the solve is a median of three. **A factor of two is noise.**
+
+| Seconds | Province | `hills` | `globe` | `coast` | `mountains` | `valleys` | `deep` | `delta` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| The cold job | 0.73 | 3.0 | 1.2 | 0.66 | 7.1 | 6.9 | 2.7 | 12.3 |
+| The adjoint job, of a flow | 1.5 | 0.92 | 0.56 | 0.37 | 6.0 | 3.2 | 3.0 | 7.0 |
+| The same, of a head | 0.65 | 1.1 | 0.93 | 0.68 | 3.1 | 1.8 | 2.8 | 9.7 |
+| From the store to heads in Zarr | 1.7 | 5.2 | 3.2 | 1.4 | 8.6 | 7.8 | 3.4 | 12.4 |
+| From heads to every derivative in Zarr | 2.7 | 5.1 | 3.9 | 4.6 | 7.3 | 4.9 | 4.0 | 8.5 |
+
+Job for job the median is 0.67 of a cold solve, and 12 of 16 are under one. **With making and writing, the mark is missed**: the median is 1.1 times a whole `simulate`, and 1.6 times its job alone.
+This `coast` was mild enough for the frames. This `delta` stepped down as far as `plain`, for a reason that was not looked into.
+
+In a profile of the province, writing 29 MB in five variables took 1.4 s of 2.5, and the largest single cost in processor time was fresh pages. Next would be to store the transpose as five numbers a cell
+with no column indices, which would more than halve what is made, hashed and read in each sweep.
+
+Of 35 small random models, 4 of them arid, the worst derivative missed central differences by 5e-6, and the median model's worst by about 3e-8. The differences take the best of up to five steps.

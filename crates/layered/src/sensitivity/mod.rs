@@ -15,7 +15,7 @@ use freewheel_model::{
     groundwater::tile::{self, Adjoint, Gain, Role, Withdrawals},
 };
 pub use gradient::{Derivatives, Gradient, Parameter};
-pub use objective::{Gauge, Gauges, Objective, Weights};
+pub use objective::{Ends, Flow, Gauge, Gauges, Head, Objective, Weights};
 
 use crate::{Aquifer, Change, Intake, invalid, sources::Sources, window::Cell};
 
