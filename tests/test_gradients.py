@@ -176,6 +176,7 @@ def test_a_member_with_other_conductivities_has_their_gradient_and_a_time_step_h
     )
 
 
+@pytest.mark.usefixtures("without_spares")
 def test_only_borders_cross_between_sites_and_a_death_or_a_deletion_spoils_no_gradient(tmp_path):
     centres, dice = 50.0 + 100 * np.arange(2500), np.random.default_rng(1)
     model = xr.Dataset(coords={"layer": [1, 2], "y": centres[:48], "x": centres})
