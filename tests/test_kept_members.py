@@ -9,11 +9,18 @@ from operated_cluster import OperatedCluster
 from test_edits import valley, write
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="L10: models are not archived")
-def test_the_model_of_an_archived_member_leaves_the_working_set(tmp_path):
+MEMBERS = {
+    "conductivity": lambda factor: {"conductivity": [{"factor": factor}]},
+    "wall": lambda factor: {"edits": [{"row": 5, "column": [8, 10], "scale_couplings": factor}]},
+}
+OPEN = pytest.mark.xfail(raises=AssertionError, strict=True, reason="N320: models are not archived")
+
+
+@pytest.mark.parametrize("kind", ["conductivity", pytest.param("wall", marks=OPEN)])
+def test_the_model_of_an_archived_member_leaves_the_working_set(tmp_path, kind):
     with OperatedCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
-        cluster.run("load", write(valley(), tmp_path / "valley.zarr"), "--blocks", 1).json()
-        scenarios = [{"conductivity": [{"factor": 1 + at / 100}]} for at in range(1, 25)]
+        model = cluster.run("load", write(valley(), tmp_path / "valley.zarr"), "--blocks", 1).json()
+        scenarios = [MEMBERS[kind](1 + at / 100) for at in range(1, 25)]
         (plan := tmp_path / "plan.json").write_text(json.dumps({"scenarios": scenarios}))
         members = cluster.run("series", "valley", plan).lines
 
@@ -22,4 +29,5 @@ def test_the_model_of_an_archived_member_leaves_the_working_set(tmp_path):
             return [member for member in members if f"catalog/archive/job/{member['id']:020}" in records]
 
         member, *_ = wait_until(archived, "a member to be archived", 120)
-        assert f"catalog/model/{member['model']:020}" not in cluster.records()
+        assert member["certified"] and f"catalog/job/{member['id']:020}" not in cluster.records()
+        assert member["model"] == model["id"] or f"catalog/model/{member['model']:020}" not in cluster.records()

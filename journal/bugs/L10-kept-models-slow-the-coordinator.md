@@ -1,6 +1,6 @@
 # L10 Every kept model slows the coordinator
 
-Status: open
+Status: fixed
 
 Found by: an independent review under heavy, ordinary use, at `c3f1440b`.
 
@@ -10,4 +10,5 @@ Tests: `tests/test_kept_members.py::test_the_model_of_an_archived_member_leaves_
 
 **Cause.** Each such member or step is a model, and only jobs are archived. The coordinator's orders and every lead's plans go through all models each time.
 
-**Why it is not fixed.** The cure is for a member to own its rows as a dataset, which is archived with its job. That belongs with moving the loop of a series into the coordinator.
+**Fix.** Such a member or step makes no model: its rows are in its forcing, which is archived with its job. The reproduction went from 64 to 37 ms a member, and says gone.
+Edited coefficients and steps that a client sends still make models, which is [N320](N320-kept-edited-models-slow-the-coordinator.md).

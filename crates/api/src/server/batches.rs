@@ -43,7 +43,7 @@ async fn start_batch(
     Query(Follows { follows }): Query<Follows>,
     Json(mut plan): Json<BatchPlan>,
 ) -> Result<Json<Batch>> {
-    let model = gateway.model(&plan.each.model).await?;
+    let model = gateway.model_to_submit_on(&plan.each.model).await?;
     gateway.check_same_model(&plan.each.model, &model, follows).await?;
     plan.each.model = model.id.to_string();
     let (described, layout) = ((&*model).into(), gateway.layout(model.id).await?);

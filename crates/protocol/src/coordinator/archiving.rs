@@ -20,6 +20,8 @@ use crate::{
 
 /// So many jobs are filed at a time, which also bounds what one write moves.
 const AT_ONCE: usize = 8;
+/// Each move has the leads' whole list drawn up again. Once that is longer than this, jobs wait a little to go together.
+const SHORT_LIST: usize = 1024;
 /// How long a move waits for some other write to take it along.
 const HITCHING: Duration = Duration::from_secs(1);
 
@@ -48,11 +50,15 @@ impl Coordinator {
             }
             return;
         }
-        for job in due {
-            if sites.have_filed(&self.ledger.wanted.layouts[&job.model], &job.datasets) {
-                self.ledger.archive(job);
-                self.archiving.moved_at = now;
-            }
+        let is_filed = |job: &ArchivedJob| sites.have_filed(&self.ledger.wanted.layouts[&job.model], &job.datasets);
+        let filed = Vec::from_iter(due.into_iter().filter(is_filed));
+        let is_long = self.archiving.list.datasets.len() > SHORT_LIST;
+        if is_long && filed.len() < AT_ONCE && now < self.archiving.moved_at + HITCHING {
+            return;
+        }
+        for job in filed {
+            self.ledger.archive(job);
+            self.archiving.moved_at = now;
         }
     }
 

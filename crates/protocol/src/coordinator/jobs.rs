@@ -169,7 +169,9 @@ impl Coordinator {
     }
 
     pub(super) fn has_key_at_hand(&mut self, key: &str) -> bool {
-        self.ledger.wanted.archive.with_key(key).is_none_or(|id| self.ledger.has_at_hand(id))
+        // A waiting request is looked at in every step, and only its first look need search the archive.
+        self.job_with_key(key).is_some()
+            || self.ledger.wanted.archive.with_key(key).is_none_or(|id| self.ledger.has_at_hand(id))
     }
 
     /// One that is only anticipated does not count.

@@ -34,7 +34,10 @@ impl Coordinator {
 
     pub(super) fn answer_requests(&mut self, now: Time, sites: &Sites) -> Vec<Errand> {
         let mut answered = Vec::new();
-        self.replies.retain(|_, (when, _)| now < *when + REMEMBER_FOR);
+        if now >= self.replies_swept_at + FORGET_AFTER {
+            self.replies.retain(|_, (when, _)| now < *when + REMEMBER_FOR);
+            self.replies_swept_at = now;
+        }
         // A refusal may end a draft. It is for all who wait for that draft, and not just one whose client has gone.
         let mut refused: Vec<(Request, Refusal)> = Vec::new();
         for (key, mut waiting) in std::mem::take(&mut self.waiting) {

@@ -90,8 +90,14 @@ impl Curator {
             return;
         }
         let (old, new) = (std::mem::replace(&mut self.archive, archive.clone()), archive);
+        let changed = crate::notice::differences(&old.datasets, &new.datasets);
         let only_in = |one: &Archive, other: &Archive| {
-            Vec::from_iter(one.datasets.keys().filter(|id| !other.datasets.contains_key(id)).map(|id| id.0))
+            Vec::from_iter(
+                changed
+                    .iter()
+                    .filter(|id| one.datasets.contains_key(id) && !other.datasets.contains_key(id))
+                    .map(|id| id.0),
+            )
         };
         let entered = only_in(new, &old);
         let is_whole = |dataset| (dataset, self.working.get(&dataset) == Some(&true));

@@ -76,3 +76,17 @@ impl Scope {
         singles.chain([self.window.clone(), self.from..u64::MAX])
     }
 }
+
+/// The datasets that two lists do not have alike, found in one pass over both.
+pub(crate) fn differences<V: PartialEq>(old: &BTreeMap<DatasetId, V>, new: &BTreeMap<DatasetId, V>) -> Vec<DatasetId> {
+    if std::ptr::eq(old, new) {
+        return Vec::new();
+    }
+    let (mut old, mut found) = (old.iter().peekable(), Vec::new());
+    for (&dataset, value) in new {
+        found.extend(std::iter::from_fn(|| old.next_if(|it| *it.0 < dataset)).map(|it| *it.0));
+        found.extend(old.next_if(|it| *it.0 == dataset).is_none_or(|it| it.1 != value).then_some(dataset));
+    }
+    found.extend(old.map(|it| *it.0));
+    found
+}

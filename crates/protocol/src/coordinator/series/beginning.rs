@@ -154,7 +154,8 @@ fn worth_keeping(former: &SeriesRecord, request: &SeriesRequest) -> Vec<Option<M
             .for_each(|(kept, _)| kept.fill(None));
         return members;
     }
-    let mut steps = Vec::from_iter(members.take_while(Option::is_some));
+    // A step may have been acknowledged before the one that it follows.
+    let mut steps = Vec::from_iter(members.zip(&former.members).take_while(|(kept, had)| kept == *had).map(|it| it.0));
     let latest = steps.iter().flatten().rfind(|step| step.is_certified());
     if latest.is_some_and(|step| step.is_deleted) {
         // A simulation that has lost its latest step begins anew, which is how its user has deleted steps solved again.

@@ -44,8 +44,11 @@ impl Spares {
                 };
                 let wards = self.wards.entry(account.care.model).or_insert_with(|| scene.wards(layout));
                 let before = account.cover.take();
+                self.bytes -= u128::from(account.spare_bytes);
                 needs.insert(dataset, scene.count(dataset, account, wards, self.most_copies));
                 account.blobs = blobs;
+                self.bytes += u128::from(account.spare_bytes);
+                self.open.insert(dataset);
                 self.has_news |= account.cover != before;
             }
         }

@@ -34,7 +34,7 @@ use super::{
 };
 use crate::{
     Config, DatasetId, ModelId, Time, WorkerId,
-    notice::{Archive, Care, Cover, Covers, Notice, Orders, Rank, Scope, Trade},
+    notice::{Archive, Care, Cover, Covers, Notice, Orders, Rank, Scope, Trade, differences},
     post::Post,
     worker::{Directory, Holder},
 };
@@ -57,6 +57,12 @@ pub(super) struct Spares {
     /// At one site.
     most_copies: usize,
     accounts: BTreeMap<DatasetId, Account>,
+    /// Every plan looks at these, and there may be very many others: all that are not complete, and perhaps some more.
+    open: BTreeSet<DatasetId>,
+    /// Those that have left the orders. They are remembered until the list has come that may have them.
+    leaving: BTreeSet<DatasetId>,
+    /// The sum of their spare bytes.
+    bytes: u128,
     /// What they were drawn up from.
     cares: (BTreeMap<DatasetId, Care>, Arc<Archive>, bool),
     sites: Vec<String>,
@@ -178,7 +184,7 @@ impl Spares {
 
     /// About how much of the site's disks would be free if all spares gave way.
     pub fn bytes(&self) -> u64 {
-        self.accounts.values().map(|account| account.spare_bytes).fold(0, u64::saturating_add)
+        u64::try_from(self.bytes).unwrap_or(u64::MAX)
     }
 
     /// Some worker has come, or has gone or lost a blob.
@@ -194,6 +200,7 @@ impl Spares {
 
     fn forget_counts(&mut self) {
         self.accounts.values_mut().for_each(|account| (account.cover, account.is_complete) = (None, false));
+        self.open.extend(self.accounts.keys());
         (self.has_news, self.tells_at) = (true, Time::ZERO);
     }
 
@@ -207,15 +214,23 @@ impl Spares {
         if Arc::ptr_eq(archive, &self.cares.1) && (&orders.cares, is_in_step) == (&self.cares.0, self.cares.2) {
             return;
         }
-        self.cares = (orders.cares.clone(), archive.clone(), is_in_step);
-        let before = self.accounts.len();
-        // One that has left the orders is remembered until the list has come that may have it.
-        self.accounts.retain(|it, _| !is_in_step || orders.cares.contains_key(it) || archive.cares.contains_key(it));
-        self.has_news |= self.accounts.len() < before;
+        let (ordered, listed, _) =
+            std::mem::replace(&mut self.cares, (orders.cares.clone(), archive.clone(), is_in_step));
+        let mut changed = std::mem::take(&mut self.leaving);
+        changed
+            .extend(differences(&ordered, &orders.cares).into_iter().chain(differences(&listed.cares, &archive.cares)));
         self.wards.retain(|model, _| orders.models.contains_key(model));
-        for (&dataset, &care) in archive.cares.iter().chain(&orders.cares) {
+        for dataset in changed {
             let both = [orders.cares.get(&dataset), archive.cares.get(&dataset)];
-            let care = both.into_iter().flatten().copied().min_by_key(|it| it.rank).unwrap_or(care);
+            let Some(care) = both.into_iter().flatten().copied().min_by_key(|it| it.rank) else {
+                if !is_in_step {
+                    self.leaving.insert(dataset);
+                } else if let Some(closed) = self.accounts.remove(&dataset) {
+                    (self.bytes, self.has_news) = (self.bytes - u128::from(closed.spare_bytes), true);
+                }
+                continue;
+            };
+            self.open.insert(dataset);
             let account = self.accounts.entry(dataset).or_insert_with(|| Account::new(*now, care));
             // More may now be asked of it, and other sites' blocks count only once a result depends on them.
             if std::mem::replace(&mut account.care, care) != care {
@@ -237,6 +252,7 @@ impl Spares {
         }
         if breadth != self.breadth {
             self.accounts.values_mut().for_each(|account| account.is_complete = false);
+            self.open.extend(self.accounts.keys());
         }
         (self.means, self.breadth) = (means, breadth);
     }
@@ -249,7 +265,8 @@ impl Spares {
             let settles = scene.has_jobs && account.care.rank > Rank::EquationsOfNight;
             account.rest.0.max(self.resumes_at).max(if settles { account.opened_at + SETTLING } else { Time::ZERO })
         };
-        let open = || self.accounts.iter().filter(|(_, account)| !account.is_complete);
+        self.open.retain(|dataset| self.accounts.get(dataset).is_some_and(|account| !account.is_complete));
+        let open = || self.open.iter().map(|dataset| (dataset, &self.accounts[dataset]));
         self.next_look = open().map(|(_, account)| due_at(account)).min();
         let due = open().filter(|(_, account)| now >= due_at(account));
         let mut agenda = Vec::from_iter(due.map(|(&dataset, account)| (account.rank(), Reverse(dataset))));

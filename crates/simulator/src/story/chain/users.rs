@@ -58,7 +58,8 @@ impl Plot {
         loop {
             let news = match client.ask(Request::WatchSeries { series: id, attempt, from }).await? {
                 Ok(Reply::SeriesNews(news)) if news.attempt == attempt || !self.is_chain => news,
-                Ok(Reply::SeriesNews(_)) => return Ok((series, false)),
+                // Two users would take up a step that cannot be certified for ever.
+                Ok(Reply::SeriesNews(_)) => return Ok((series, !self.simulation.auditor().setbacks.is_empty())),
                 // It has gone with the last of its jobs.
                 Err(Refusal::NotFound(_)) => return Ok((series, true)),
                 other => return Err(Promise::TrueAnswers.broken(format!("a reader was told {other:?}"))),
