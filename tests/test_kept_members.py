@@ -11,12 +11,12 @@ from test_edits import valley, write
 
 MEMBERS = {
     "conductivity": lambda factor: {"conductivity": [{"factor": factor}]},
-    "wall": lambda factor: {"edits": [{"row": 5, "column": [8, 10], "scale_couplings": factor}]},
+    "leak": lambda factor: {"edits": [{"row": 5, "add_diagonal": factor}]},
 }
 OPEN = pytest.mark.xfail(raises=AssertionError, strict=True, reason="N320: models are not archived")
 
 
-@pytest.mark.parametrize("kind", ["conductivity", pytest.param("wall", marks=OPEN)])
+@pytest.mark.parametrize("kind", ["conductivity", pytest.param("leak", marks=OPEN)])
 def test_the_model_of_an_archived_member_leaves_the_working_set(tmp_path, kind):
     with OperatedCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
         model = cluster.run("load", write(valley(), tmp_path / "valley.zarr"), "--blocks", 1).json()
