@@ -8,7 +8,6 @@ from lab import wait_until
 from operated_cluster import OperatedCluster
 from test_edits import valley, write
 
-
 MEMBERS = {
     "conductivity": lambda factor: {"conductivity": [{"factor": factor}]},
     "leak": lambda factor: {"edits": [{"row": 5, "add_diagonal": factor}]},
@@ -19,7 +18,8 @@ OPEN = pytest.mark.xfail(raises=AssertionError, strict=True, reason="N320: model
 @pytest.mark.parametrize("kind", ["conductivity", pytest.param("leak", marks=OPEN)])
 def test_the_model_of_an_archived_member_leaves_the_working_set(tmp_path, kind):
     with OperatedCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
-        model = cluster.run("load", write(valley(), tmp_path / "valley.zarr"), "--blocks", 1).json()
+        store = write(valley(convertible=kind == "conductivity"), tmp_path / "valley.zarr")
+        model = cluster.run("load", store, "--blocks", 1).json()
         scenarios = [MEMBERS[kind](1 + at / 100) for at in range(1, 25)]
         (plan := tmp_path / "plan.json").write_text(json.dumps({"scenarios": scenarios}))
         members = cluster.run("series", "valley", plan).lines

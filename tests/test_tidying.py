@@ -434,3 +434,15 @@ def test_a_series_does_not_start_from_a_member_of_a_batch_that_may_yet_delete_it
         assert cluster.run("series", basin, file, "--from-job", "last").json()["from_job"] == night
     finally:
         cluster.ask("POST", f"{batch}/cancel")
+
+
+def test_a_model_is_not_deleted_from_under_steps_that_are_on_other_models(cluster, basin, tmp_path):
+    batch = cluster.run("series", basin, steps_file(tmp_path / "long.json", [MONTH] * 5000), "--detach").json()
+    path = f"/v1/batches/{batch['id']}"
+    try:
+        wait_until(lambda: (cluster.ask("GET", path)["members"][0] or {}).get("outcome"), "the first step")
+        cluster.ask("DELETE", f"/v1/jobs/{cluster.ask('GET', path + '/plan')['each']['from_job']}")
+        status, answer = cluster.persist("DELETE", f"/v1/models/{batch['model']}")
+        assert status == 409 and f"batch {batch['id']} uses this model".encode() in answer
+    finally:
+        cluster.ask("POST", f"{path}/cancel")

@@ -5,7 +5,7 @@ Status: fixed
 Found by: a test of the project's own, on a very busy machine. Who ran it is not recorded.
 
 Tests: `tests/test_simulations.py::test_steps_with_other_rows_agree_with_those_that_a_client_sends_and_only_kept_ones_stay`,
-`tests/test_simulations.py::test_a_steps_model_that_has_outlived_its_job_goes_before_the_simulation_ends`
+`tests/test_tidying.py::test_a_batch_deletes_the_models_that_were_made_for_it_and_no_others`
 
 **How it showed.** That test failed once on a very busy machine, with one model too many left.
 

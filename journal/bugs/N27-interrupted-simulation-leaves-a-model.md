@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: the test that kills commands and repeats them.
 
-Tests: `tests/test_tidying.py::test_a_simulation_that_discards_deletes_a_model_whose_job_an_interrupted_run_had_deleted`, `tests/test_interruptions.py::test_a_command_that_is_killed_and_repeated_does_what_it_does_in_peace`
+Tests: `tests/test_tidying.py::test_a_simulation_that_is_sent_goes_on_where_it_stopped`, `tests/test_interruptions.py::test_a_command_that_is_killed_and_repeated_does_what_it_does_in_peace`
 
 **How it showed.** In 2 of 60 runs of the second test, more was left than after a run in peace.
 

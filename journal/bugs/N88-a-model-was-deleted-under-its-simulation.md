@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: an independent tester of the operator's tools.
 
-Tests: `tests/test_tidying.py::test_a_model_is_not_deleted_from_under_a_simulation_whose_steps_are_on_other_models`
+Tests: `tests/test_tidying.py::test_a_model_is_not_deleted_from_under_steps_that_are_on_other_models`
 
 **How it showed.** A simulation with steps of several lengths had discarded its first, so its model had no job. `delete --model` ended with 0, and the simulation was gone with all its progress.
 
