@@ -46,7 +46,7 @@ We had expected the arithmetic to be the cost, since a block is opened again for
 We estimate the roof at 0.3 s: 91 MB to the disk, and one pass over the tiles. What is left is flat. By the profile of six months, compression takes a sixth, much of it on zeros; the file system's locks and inodes a quarter; and opening blocks and finding
 their faces, each about three times, a fifth. Keeping opened blocks for their neighbours would save some of that, for hundreds of megabytes in each order, and was not built.
 
-A time step is solved sooner than a steady state, and has as many flows. Six months of side 500 took 4.0 and 4.7 s with their load, and 6.7 and 8.2 s with all their flows. So there the margin is thin.
+A time step is solved sooner than a steady state, and has as many flows. Six months of side 500 took 4.0 and 4.7 s with their load, and 6.7 and 8.2 s with all their flows. On a later build they took 4.4 and 4.2 s, and 5.9 and 6.3 s.
 
 ## Checking against MODFLOW
 
