@@ -187,10 +187,43 @@ fn random_tile(dice: &mut Dice) -> (Tile, Withdrawals, Vec<f64>) {
     (tile, wells.into(), extents.iter().map(|&extent| dice.head(extent)).collect())
 }
 
+/// With no barriers, a drain in every cell and heads that are nearly level, most rows take the quick ways.
+fn make_lowland(tile: &mut Tile, heads: &mut [f64], dice: &mut Dice) {
+    tile.tables.iter_mut().for_each(|table| (table.wall_east, table.wall_south) = Default::default());
+    let highest = tile.tables.iter().flat_map(|table| table.bottom.iter().copied()).fold(0.0, f64::max);
+    heads.iter_mut().for_each(|head| *head = highest + 0.2 * dice.unit());
+    let drain = |cell: usize| {
+        let (conductance, stage) = (dice.size(), highest + 0.2 * dice.unit());
+        Boundary { cell: cell as u32, conductance, stage, floor: stage, exchange: 0, system: 0 }
+    };
+    let active = (0..tile.cells()).filter(|&cell| tile.role(cell) != Role::Inactive);
+    tile.boundaries = Vec::from_iter(active.map(drain)).into();
+}
+
+#[test]
+fn the_layers_that_are_always_scanned_end_where_no_water_passes_through_an_inactive_cell() {
+    let depth = |stack: &str| {
+        let role = |it| match it {
+            'c' => Role::Confined as u8,
+            'l' => Role::Linear as u8,
+            _ => Role::Inactive as u8,
+        };
+        let below = stack.char_indices().map(|(at, it)| f64::from(it != '.' && stack[at + 1..].contains(['c', 'l'])));
+        let columns = Columns { starts: vec![0, 1].into(), x: vec![0].into(), ..Columns::default() };
+        let (layers, roles) = (stack.len(), stack.chars().map(role).collect());
+        let tile = Tile { columns, layers, roles, below: below.collect(), ..Tile::default() };
+        Window::new(&tile, &Beside::new(&tile.columns), 0..1, 0..1).switching_depth
+    };
+    assert_eq!(["lllll", "cllll", "cl.ll", "c.lll", "c..l.", "c....", "lc..l"].map(depth), [0, 1, 1, 3, 4, 1, 5]);
+}
+
 #[test]
 fn a_scan_finds_the_losses_and_slopes_of_the_rows() {
-    for seed in 0..200 {
-        let (tile, withdrawals, heads) = random_tile(&mut Dice(seed));
+    for seed in 0..400 {
+        let (mut tile, withdrawals, mut heads) = random_tile(&mut Dice(seed));
+        if seed >= 200 {
+            make_lowland(&mut tile, &mut heads, &mut Dice(seed));
+        }
         let (beside, count) = (tile.columns.beside(), tile.columns.len());
         let compact = Beside::new(&tile.columns);
         let window = Window::new(&tile, &compact, tile.columns.rows(), 0..u32::MAX);

@@ -234,11 +234,11 @@ impl Aquifer {
     }
 
     pub fn summary(&self) -> Result<Summary> {
-        let has_water_table = match self.store.get("convertible") {
+        let tables = match self.store.get("convertible") {
             Some(by_layer) if by_layer.check_axes(&["layer"]).is_ok() => {
-                by_layer.list("layer", self.layers.len() as u64)?.iter().any(|&flag| flag > 0.0)
+                by_layer.list("layer", self.layers.len() as u64)?.iter().filter(|&&flag| flag > 0.0).count() as u32
             }
-            by_cell => by_cell.is_some(),
+            by_cell => by_cell.is_some().into(),
         };
         let switches =
             ["river_stage", "drain_elevation", "evapotranspiration_rate"].into_iter().any(|name| self.has(name));
@@ -253,11 +253,12 @@ impl Aquifer {
         let (grid, times, has_mask) = (self.grid(), self.times.ends.clone(), self.has("active"));
         // A flaw in the conductivities is left for the load to find, and to report with its place.
         let has_lenses = has_lenses(grid, |window| self.conductivities(window)).unwrap_or(false);
-        let nonlinear = has_water_table || switches;
+        let nonlinear = tables > 0 || switches;
         let units = units::stated(&self.store, &StatedUnits::default())?.into();
         let (dates, mut legend) =
             (self.dates(), Box::new(Legend::new(self.systems()?, [&self.y.centres, &self.x.centres])));
         legend.times = Some((times.len(), hash_of_times(&times, dates.as_ref())));
+        legend.bulk.tables = tables;
         Ok(Summary { grid, times, dates, nonlinear, has_mask, has_lenses, origin, units, legend, gaps })
     }
 
@@ -383,6 +384,8 @@ impl Summary {
 
     /// `census` is needed if the model has a mask.
     pub fn layout(&self, origin: Origin, census: Option<&Census>, cutting: &Cutting) -> Result<Layout> {
+        let weighed = census.filter(|_| self.nonlinear).map(Census::under_switches);
+        let census = weighed.as_ref().or(census);
         let tiled = match census {
             Some(census) => Layout::of_census(census, cutting)?,
             None => Layout::of_grid(self.grid, &cutting.sites, cutting.blocks_for(self.grid.cells()))?,
@@ -398,7 +401,8 @@ impl Summary {
         };
         let nonlinear = self.nonlinear.then(|| Nonlinear { kind: Groundwater.name().into(), margin: 0.0 });
         let overlap = cutting.overlap.unwrap_or(tiled.overlap);
-        let legend = (*self.legend).clone();
+        let mut legend = (*self.legend).clone();
+        legend.bulk.ragged_part = census.map_or(0.0, Census::ragged_part) as f32;
         Ok(Layout { nonlinear, origin: Some(origin), overlap, has_lenses: self.has_lenses, legend, ..tiled })
     }
 }

@@ -1,4 +1,4 @@
-//! What a layered model's cells and systems are called, so that messages and budgets need no store.
+//! What a layered model's cells and systems are called, and how bulky its ground is, so that messages, budgets and admission need no store.
 
 use std::collections::BTreeMap;
 
@@ -17,6 +17,17 @@ pub struct Legend {
     /// How many times it was loaded with, and a hash of those. A store that has others by now cannot date its steps.
     #[serde(default)]
     pub times: Option<(usize, Hash)>,
+    #[serde(default)]
+    pub bulk: Bulk,
+}
+
+/// What makes some ground take more memory than its number of cells shows.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Bulk {
+    /// How many layers are said to be convertible as a whole.
+    pub tables: u32,
+    /// See [`Census::ragged_part`](crate::Census::ragged_part).
+    pub ragged_part: f32,
 }
 
 /// Evenly spaced centres.
@@ -29,7 +40,7 @@ struct Run {
 
 impl Legend {
     pub fn new(systems: BTreeMap<Exchange, Vec<String>>, [y, x]: [&[f64]; 2]) -> Self {
-        Self { systems, centres: [y, x].map(runs), times: None }
+        Self { systems, centres: [y, x].map(runs), times: None, bulk: Bulk::default() }
     }
 
     /// The names of the systems of rivers, drains or general heads. It is empty if the model has no such dimension.

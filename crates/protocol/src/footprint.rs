@@ -4,7 +4,7 @@
 //! the work and [learn to take less of it](crate::Lesson).
 
 use freewheel_iteration::{Method, Role};
-use freewheel_model::{BlockId, Layout};
+use freewheel_model::{BlockId, Bulk, Grid, Layout};
 
 /// A stored row has its number, its start and its right-hand side; an entry has a column and a value.
 const ROW_BYTES: f64 = 20.0;
@@ -14,15 +14,17 @@ const STENCIL_BYTES: f64 = 50.0;
 /// We reckon with one water table, which takes this much in each column of cells: in a tile, and as folded terms.
 const TABLE_COLUMN_BYTES: f64 = 100.0;
 const FOLDED_COLUMN_BYTES: f64 = 240.0;
-/// A cell under the tiers of a grid, which expand nothing: of a confined aquifer from Zarr, of any other linear grid (which may
-/// have come as a matrix, and is then held in two forms), and of a nonlinear one.
-///
-/// Ground that needs many coarse points takes up to three times as much, and no layout shows that (journal/stored-tiles.md).
-const CONFINED_BYTES: f64 = 150.0;
-const GRID_BYTES: f64 = 180.0;
-const NONLINEAR_BYTES: f64 = 220.0;
-/// The nonlinear tiers keep this much more for each column of cells.
-const TANGENT_COLUMN_BYTES: f64 = 110.0;
+/// A cell under the tiers of a grid, which expand nothing: its tile and its vectors, and each of the slots that a frame has for it.
+const CELL_BYTES: f64 = 65.0;
+const SLOT_BYTES: f64 = 55.0;
+/// So much more if it is nonlinear, and for each column of such cells.
+const NONLINEAR_BYTES: f64 = 20.0;
+const TANGENT_COLUMN_BYTES: f64 = 160.0;
+/// A grid that is not from Zarr may have come as a matrix, and is then held in two forms.
+const SECOND_FORM_BYTES: f64 = 30.0;
+/// Where layers end in every square, the bodies that they leave need coarse points, and a nonlinear cell takes so much more.
+/// A few long edges leave next to none, so it goes by the cube of that part (journal/lean-frames.md).
+const RAGGED_BYTES: f64 = 270.0;
 /// The terms of any other nonlinear row, for each entry. It is also what a copy of the slopes takes, with room to spare.
 const TERM_BYTES: f64 = 24.0;
 /// A block keeps two lists of points for each neighbour and distance, however empty, and a few letters to and from each.
@@ -78,10 +80,19 @@ impl<'a> Footprint<'a> {
     /// The same for any unit that does as much work as so many rows.
     fn memory_for_rows(self, rows: f64, method: Method) -> u64 {
         let Layout { origin, nonlinear, .. } = self.layout;
+        let Bulk { tables, ragged_part } = self.layout.legend.bulk;
+        let in_frames = |Grid { layers, .. }| {
+            let slots = if layers <= 8 { layers.next_power_of_two() } else { layers.next_multiple_of(4) };
+            let second_form = if origin.is_none() { SECOND_FORM_BYTES } else { 0.0 };
+            CELL_BYTES + SLOT_BYTES * f64::from(slots) / f64::from(layers) + second_form
+        };
         let bytes = match (method, self.layout.any_grid()) {
-            (Method::NonlinearTiers, Some(grid)) => NONLINEAR_BYTES + TANGENT_COLUMN_BYTES / f64::from(grid.layers),
-            (Method::GridTiers, Some(_)) if nonlinear.is_none() && origin.is_some() => CONFINED_BYTES,
-            (Method::GridTiers, Some(_)) if nonlinear.is_none() => GRID_BYTES,
+            (Method::NonlinearTiers, Some(grid)) => {
+                let of_column = TANGENT_COLUMN_BYTES + TABLE_COLUMN_BYTES * f64::from(tables.saturating_sub(1));
+                let of_bodies = RAGGED_BYTES * f64::from(ragged_part).clamp(0.0, 1.0).powi(3);
+                in_frames(grid) + NONLINEAR_BYTES + of_column / f64::from(grid.layers) + of_bodies
+            }
+            (Method::GridTiers, Some(grid)) if nonlinear.is_none() => in_frames(grid),
             _ => self.row_bytes() + self.entries_per_row * working_bytes(method),
         };
         (rows * bytes) as u64

@@ -12,7 +12,7 @@ pub(super) struct Weights {
 impl Weights {
     /// What each square would cost by itself.
     pub fn new(census: &Census) -> Self {
-        Self { all: census.whole(), weights: census.squares.iter().map(|count| count.cost() as f32).collect() }
+        Self { all: census.whole(), weights: census.squares.iter().map(|&count| census.cost(count) as f32).collect() }
     }
 
     /// Each row of some squares.

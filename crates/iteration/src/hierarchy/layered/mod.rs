@@ -8,6 +8,8 @@ mod nonlinear;
 mod reading;
 mod skewed;
 mod territory;
+#[cfg(test)]
+mod tests;
 mod transposition;
 
 use std::sync::Arc;
