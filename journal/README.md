@@ -104,6 +104,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [nights.md](nights.md) | Another night's recharge and wells, without the aquifer |
 | [national-models.md](national-models.md) | Systems of boundaries, screens, dates and degrees, and what `import` takes |
 | [routes.md](routes.md) | Why two routes were slower than MODFLOW, and what still is |
+| [variations.md](variations.md) | Other boundaries and properties as a job's forcing, and what members observe |
 | [stored-tiles.md](stored-tiles.md) | Storing the aquifer and not its rows, with its forcing apart |
 | [crossings.md](crossings.md) | Crossings outside the iteration: a night that begins before it is submitted, witnesses, and the last call |
 | [simulations.md](simulations.md) | Time steps that outlive their client, and cost a right-hand side each |

@@ -6,7 +6,9 @@ import numpy as np
 import pytest
 import xarray as xr
 
+import regions.store
 from freewheel import BadInput, layered
+from local_cluster import LocalCluster
 from polder import polder
 from test_zarr import plain
 from valley import write
@@ -115,3 +117,28 @@ def test_steps_of_any_length_and_with_any_boundaries_share_one_model(connected, 
             state.budget.inflow, sent.inflow[step].sel(boundary=state.budget.boundary), atol=0.02
         )
         assert connected._run("verify", state.job.id)["verified"]
+
+
+def bytes_of_a_kept_step(folder, family, cells):
+    """For each active cell, in all copies: what five more months take, whose stages, beds and recharge all change."""
+    active = regions.store.write(regions.FAMILIES[family].of_size(cells, 1), folder / "region.zarr", 7, processes=1)
+    model = xr.open_zarr(folder / "region.zarr", consolidated=False).load().drop_encoding()
+    model = model.assign_coords(time=np.cumsum([31.0, 28, 31, 30, 31, 30, 31]))
+    rise = 0.3 * np.sin(model.time / 58 + model.x / model.x.max())
+    model = model.assign({name: model[name] + rise for name in ("river_stage", "river_bottom")})
+    with LocalCluster(folder, "--sites", 1, "--workers", 2) as cluster:
+
+        def size():
+            files = [it.stat() for it in cluster.folder.rglob("*") if "blobs" in it.parts and it.is_file()]
+            return sum({it.st_ino: it.st_size for it in files}.values())
+
+        sizes = []
+        for steps in (2, 7):
+            store = write(model.isel(time=slice(steps)), folder / "months.zarr", seal=True)
+            assert [it["certified"] for it in cluster.run("simulate", store).lines] == [True] * steps
+            sizes.append(size())
+    return (sizes[1] - sizes[0]) / 5 / active
+
+
+def test_a_kept_step_with_other_stages_takes_few_bytes(tmp_path):
+    assert 4 < bytes_of_a_kept_step(tmp_path, "deep", 60_000) < 30

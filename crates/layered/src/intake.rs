@@ -39,6 +39,9 @@ pub struct Intake {
     pub(crate) outlets: Outlets,
     #[serde(skip)]
     is_of_tile: bool,
+    /// The point of the highest active cell under each place of `tile`. An annex has none.
+    #[serde(skip)]
+    first_points: Vec<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
@@ -90,17 +93,23 @@ impl Intake {
         intake.ok_or_else(Self::absent)
     }
 
-    pub(crate) fn of_tile(patch: &Patch) -> Option<Self> {
+    pub fn of_tile(patch: &Patch) -> Option<Self> {
         let (tile, _) = patch.stored_tile()?;
-        let (x, places) = (&*tile.columns.x, Vec::from_iter(tile.columns.places()));
+        let (x, mut fixed) = (&*tile.columns.x, Vec::new());
         let around = Tile { rows: tile.columns.rows(), columns: *x.iter().min()?..x.iter().max()? + 1 };
-        let firsts = Vec::from_iter(places.iter().map(|&[row, x]| around.index(row, x) * tile.layers));
-        let (mut roles, mut fixed) = (vec![Role::Inactive; around.area() as usize * tile.layers], Vec::new());
-        for (layer, of_layer) in tile.roles.chunks(places.len()).enumerate() {
-            of_layer
-                .iter()
-                .zip(&firsts)
-                .for_each(|(&role, first)| roles[first + layer] = Role::of(tile::Role::of(role)));
+        let (width, layers, area) = (around.columns.len(), tile.layers, around.area() as usize);
+        let (mut roles, mut first_points) = (vec![Role::Inactive; area * layers], vec![0; area]);
+        let (their_roles, their_points) = (&*tile.roles, &*tile.columns.first_points);
+        let role_of: [_; 8] = std::array::from_fn(|it| Role::of(tile::Role::of(it.min(6) as u8)));
+        let lines = roles.chunks_mut(width * layers).zip(first_points.chunks_mut(width));
+        for (row, (roles, first_points)) in around.rows.clone().zip(lines) {
+            for column in tile.columns.of_row(row) {
+                let place = (x[column] - around.columns.start) as usize;
+                first_points[place] = their_points[column];
+                for (layer, role) in roles[place * layers..][..layers].iter_mut().enumerate() {
+                    *role = role_of[usize::from(their_roles[layer * x.len() + column]) % 8];
+                }
+            }
         }
 
         let mut rest = Vec::new();
@@ -135,6 +144,7 @@ impl Intake {
             fixed,
             outlets: Outlets::default(),
             is_of_tile: true,
+            first_points,
         })
     }
 
@@ -159,14 +169,16 @@ impl Intake {
         let misfit = || invalid!("block {block} does not fit its layout; load the model again");
         let (grid, own) = layout.tile(block).ok_or_else(misfit)?;
         let stored = grid.around(own, layout.overlap);
-        let first_points = self.first_points(own, &stored, layout.overlap).ok_or_else(misfit)?;
+        let counted = (!self.is_of_tile).then(|| self.count_points(own, &stored, layout.overlap).ok_or_else(misfit));
+        let counted = counted.transpose()?;
+        let first_points = counted.as_ref().unwrap_or(&self.first_points);
         let surface = |row, column| self.column(row, column).iter().position(|&role| role != Role::Inactive);
         store.check_recharge(&stored, step, |row, column| surface(row, column).is_some())?;
         let wells = store.wells_of(wells, layout, block, &stored, |cell| self.role(cell) != Role::Inactive)?;
 
-        let (mut rhs, mut pumps, mut given) = (vec![0.0; self.stored_rows], Vec::new(), [None::<Flow>; 2]);
-        let mut supply = |cell: Cell, point: u32, exchange: Exchange, rate: f64| {
-            let (role, b) = (self.role(cell), &mut rhs[point as usize]);
+        let (mut rhs, mut pumps, mut given) = (vec![0.0_f64; self.stored_rows], Vec::new(), [None::<Flow>; 2]);
+        let mut supply = |cell: Cell, role: Role, point: u32, exchange: Exchange, rate: f64| {
+            let b = &mut rhs[point as usize];
             if role == Role::Fixed {
                 return Ok(());
             } else if !(rate + *b).is_finite() {
@@ -184,12 +196,19 @@ impl Intake {
             Ok(())
         };
         if let Some(depths) = store.field("recharge", &stored, step)? {
-            for ((row, column), &point) in stored.places().zip(&first_points) {
-                let depth =
-                    depths.at([row - stored.rows.start, column - stored.columns.start, 0, 0].map(|at| at as usize));
-                if let Some(layer) = surface(row, column).filter(|_| !depth.is_nan()) {
-                    let area = store.area([row, column]);
-                    supply([row, column, layer as u32], point, Exchange::Recharge, depth * area)?;
+            let (Tile { rows, columns }, layers) = (stored.intersection(&self.tile), self.layers as usize);
+            for row in rows {
+                let first = self.tile.index(row, columns.start);
+                let places = self.roles[first * layers..].chunks_exact(layers).zip(&first_points[first..]);
+                for (column, (roles, &point)) in columns.clone().zip(places) {
+                    let depth =
+                        depths.at([(row - stored.rows.start) as usize, (column - stored.columns.start) as usize, 0, 0]);
+                    if let Some(layer) =
+                        roles.iter().position(|&role| role != Role::Inactive).filter(|_| !depth.is_nan())
+                    {
+                        let rate = depth * store.area([row, column]);
+                        supply([row, column, layer as u32], roles[layer], point, Exchange::Recharge, rate)?;
+                    }
                 }
             }
         }
@@ -203,8 +222,8 @@ impl Intake {
                         format!("has wrong values for its wells: the rate of {} must be finite", store.a_well(well));
                     return Err(store.refuse(cell, &claim));
                 }
-                let point = first_points[stored.index(row, column)] + above as u32;
-                supply(cell, point, Exchange::Wells, rate)?;
+                let point = first_points[self.tile.index(row, column)] + above as u32;
+                supply(cell, self.role(cell), point, Exchange::Wells, rate)?;
                 if (point as usize) < self.own_rows {
                     items.names.extend(store.well_name(well)?.map(|name| (well, name.into())));
                     items.wells.push(Tap {
@@ -230,20 +249,21 @@ impl Intake {
         })
     }
 
-    /// The point of the highest active cell under each of the `stored` places, unless those have other cells than the block.
-    fn first_points(&self, own: &Tile, stored: &Tile, overlap: u32) -> Option<Vec<u32>> {
+    /// The `first_points` of an annex, unless the `stored` places have other cells than the block.
+    fn count_points(&self, own: &Tile, stored: &Tile, overlap: u32) -> Option<Vec<u32>> {
         let mut counts = vec![0; overlap as usize + 1];
         let within_shell = |(row, column)| {
             let count = &mut counts[own.distance(row, column) as usize];
             let depth = self.column(row, column).iter().filter(|&&role| role != Role::Inactive).count();
             std::mem::replace(count, *count + depth as u32)
         };
-        let mut points = Vec::from_iter(stored.places().map(within_shell));
+        let (in_shells, mut points) =
+            (Vec::from_iter(stored.places().map(within_shell)), vec![0; self.tile.area() as usize]);
         let starts = Vec::from_iter(counts.iter().scan(0, |sum, count| Some(std::mem::replace(sum, *sum + count))));
-        stored
-            .places()
-            .zip(&mut points)
-            .for_each(|((row, column), point)| *point += starts[own.distance(row, column) as usize]);
+        for ((row, column), point) in stored.places().zip(in_shells).filter(|&((row, x), _)| self.tile.contains(row, x))
+        {
+            points[self.tile.index(row, column)] = point + starts[own.distance(row, column) as usize];
+        }
         ([counts[0], counts.iter().sum()].map(|it| it as usize) == [self.own_rows, self.stored_rows]).then_some(points)
     }
 

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use freewheel_model::{
     BlockId, Forcing, Hash, Layout, Multiplier, Origin, Patch, Result, StatedUnits, Variation,
     groundwater::{IslandMark, LoosePiece},
@@ -156,15 +155,14 @@ impl Stresses {
         self.is_assembled || self.pace != 1.0
     }
 
-    /// A block's forcing with its variation of the stored `rows`, the intake of the varied rows, and their loose pieces. `marks` are those of
+    /// A block's forcing with its variation of the `stored` rows, the intake of the varied rows, and their loose pieces. `marks` are those of
     /// all the job's islands, which are known only once every block has been made without them.
     pub fn varied(
         &self,
         layout: &Layout,
-        rows: Bytes,
+        stored: &Patch,
         marks: &[IslandMark],
     ) -> Result<(Intake, Night, Vec<LoosePiece>)> {
-        let stored = Patch::decode(rows)?;
         let (block, step): (BlockId, _) =
             (stored.block, layout.origin.as_ref().and_then(|it| it.step).map(|_| self.step));
         let window = (self.is_assembled || stored.stored_tile().is_none())
@@ -178,7 +176,7 @@ impl Stresses {
             night = if self.is_own_step { window.after_initial_heads(&wanted, &intake, night) } else { night };
             (wanted, loose_pieces) = window.marked(wanted.loaded_with(&night.pumps)?, &night, marks);
         }
-        night.variation = Variation::between(&stored, &wanted, self.pace);
+        night.variation = Variation::between(stored, &wanted, self.pace);
         Ok((intake, night, loose_pieces))
     }
 }

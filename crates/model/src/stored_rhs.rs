@@ -33,10 +33,18 @@ pub struct StoredRhs {
 
 impl StoredRhs {
     pub fn encode(values: &[f64], pumps: &[Pump], annex: &[u8], variation: Option<&Variation>) -> Bytes {
-        let is_given = |value: &f64| value.to_bits() != 0;
-        let word = |values: &[f64]| values.iter().rev().fold(0, |bits, value| bits << 1 | u64::from(is_given(value)));
-        let bits = Vec::from_iter(values.chunks(64).map(word));
-        let given = Vec::from_iter(values.iter().copied().filter(is_given));
+        let (mut bits, mut given) = (Vec::with_capacity(values.len().div_ceil(64)), Vec::new());
+        for values in values.chunks(64) {
+            // No branch, since which rows have a value follows no pattern that a processor could learn.
+            let (mut word, mut kept, mut count) = (0, [0.0; 64], 0);
+            for (at, &value) in values.iter().enumerate() {
+                let is_given = value.to_bits() != 0;
+                kept[count % 64] = value;
+                (word, count) = (word | u64::from(is_given) << at, count + usize::from(is_given));
+            }
+            bits.push(word);
+            given.extend_from_slice(&kept[..count]);
+        }
         let (points, exchanges, rates): (Vec<_>, Vec<_>, Vec<_>) =
             pumps.iter().map(|&(point, exchange, rate)| (point, exchange as u8, rate)).collect();
         let mut to = ArrayWriter::default();

@@ -98,7 +98,7 @@ impl SeriesPlan {
             Self::Batch(plan) => Conduct {
                 window: match plan.members.iter().any(Scenario::changes_variables) {
                     _ if is_embedded => LEAST_WINDOW,
-                    // Each of these has rows of its own on the disks, a dozen times the size of a result.
+                    // Each of these may have faces of its own on the disks, five times the size of a result.
                     true => 4,
                     // Six run at once and tend to end together, so as many again must be ready, and more be in the making.
                     false => 16,

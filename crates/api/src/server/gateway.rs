@@ -237,8 +237,19 @@ impl Gateway {
         self.outlines.get_or_insert_async(&rows.hash, read).await
     }
 
+    pub(super) async fn patch(&self, rows: BlobName) -> Result<Arc<Patch>> {
+        if let Some(open) = self.handle.open_rows(rows.hash) {
+            return Ok(open);
+        }
+        let bytes = self.blob(rows).await?;
+        blocking(move || Ok(Patch::decode(bytes)?.into())).await
+    }
+
     pub(super) async fn intake(&self, rows: BlobName) -> Result<Arc<Intake>> {
         let read = async {
+            if let Some(open) = self.handle.open_rows(rows.hash).filter(|it| it.stored_tile().is_some()) {
+                return blocking(move || Ok(Arc::new(Intake::of_tile(&open).ok_or_else(Intake::absent)?))).await;
+            }
             let bytes = self.blob(rows).await?;
             blocking(move || Ok(Arc::new(Intake::of(&bytes)?))).await
         };

@@ -356,8 +356,8 @@ impl Forcer {
             return blocking(night).await.map_err(locate);
         }
         check_room(layout, block)?;
-        let rows = gateway.blob(rows.blob(block)).await?;
-        let varied = move || Ok(this.stresses.varied(&this.edited.layout, rows, &this.marks)?);
+        let rows = gateway.patch(rows.blob(block)).await?;
+        let varied = move || Ok(this.stresses.varied(&this.edited.layout, &rows, &this.marks)?);
         let (intake, night, loose_pieces) = blocking(varied).await.map_err(locate)?;
         let mut found = self.found.lock().await;
         found.loose_pieces.insert(block, loose_pieces);

@@ -266,6 +266,7 @@ impl Driver {
             Finished::Task(computed, news) => {
                 self.compute.note_finished();
                 news.into_iter().for_each(|news| self.handle(*news));
+                computed.rows().into_iter().for_each(|(hash, rows)| self.services.shelf.open_rows.note(hash, rows));
                 self.handle(Input::Computed(computed));
             }
             Finished::Probe(share) => {

@@ -187,6 +187,11 @@ impl Handle {
         self.with_services(|services| async move { services.shelf.load(name).await }).await
     }
 
+    /// The stored rows with this hash, if its host has them in memory.
+    pub fn open_rows(&self, hash: Hash) -> Option<Arc<freewheel_model::Patch>> {
+        self.0.services.shelf.open_rows.get(hash)
+    }
+
     /// A blob of any worker's, checked against its hash.
     pub async fn fetch(&self, from: WorkerId, name: BlobName) -> Result<Bytes, Refusal> {
         if from == self.config().id {

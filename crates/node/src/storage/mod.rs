@@ -11,6 +11,7 @@ mod folder;
 mod history;
 mod inheriting;
 mod label;
+mod open_rows;
 mod parcel;
 mod queue;
 mod reading;
@@ -46,6 +47,7 @@ use crate::{Error, Result};
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct Shelf {
+    pub open_rows: open_rows::OpenRows,
     held: Mutex<Contents<Place>>,
     unreadable: Mutex<BTreeMap<BlobName, Trust>>,
     disk: Option<Arc<Disk>>,
@@ -66,6 +68,7 @@ impl Shelf {
     pub fn in_memory(worker: UnboundedSender<Input>) -> Self {
         Self {
             held: Mutex::new(Contents::from_iter([])),
+            open_rows: Default::default(),
             unreadable: Default::default(),
             disk: None,
             writer: Default::default(),

@@ -145,7 +145,7 @@ impl Resident {
         self.own_rows = begun.equations.as_ref().map_or(0, |equations| equations.patch.own_rows());
         (self.equations, self.rhs_squared) = (begun.equations, begun.rhs_squared);
         (self.inputs, self.aside, self.progress) = (begun.inputs, begun.aside, Progress::of(begun.run));
-        (self.stored, self.progress.is_abandoned) = (begun.stored, is_again);
+        (self.stored, self.progress.is_abandoned) = (begun.stored.map(|(_, rows)| rows), is_again);
         self.progress.mutuality = self.equations.as_ref().map(|it| Mutuality::of(&it.patch)).unwrap_or_default();
         (self.scale_squared, self.gauged_at_squared) = (begun.rhs_squared, begun.rhs_squared);
         (self.last_step, self.has_just_swept, self.accorded) = (begun.step, false, None);

@@ -107,7 +107,7 @@ pub(super) struct Inputs {
 pub(super) struct Begun {
     pub run: RunId,
     pub unit: Box<Deferred>,
-    pub stored: Option<Arc<Patch>>,
+    pub stored: Option<(Hash, Arc<Patch>)>,
     pub equations: Option<Equations>,
     pub inputs: Option<Inputs>,
     pub step: Option<LastStep>,
@@ -162,6 +162,15 @@ impl Task {
 }
 
 impl Computed {
+    /// The stored rows that the task has checked or begun on, and their hash.
+    pub fn rows(&self) -> Option<(Hash, &Arc<Patch>)> {
+        match &*self.1 {
+            Done::Checked(name, rows) => Some((name.hash, rows.as_ref()?)),
+            Done::Begun(begun) => begun.stored.as_ref().map(|(hash, rows)| (*hash, rows)),
+            _ => None,
+        }
+    }
+
     /// Stands for a task that panicked. A task owns all that it changes, so nothing half done outlives it.
     pub fn panicked(ticket: Ticket, why: String) -> Self {
         Self(ticket, Box::new(Done::Failed(why)))
@@ -297,7 +306,7 @@ impl Beginning {
         Ok(Begun {
             run,
             unit,
-            stored: Some(stored),
+            stored: Some((patch_hash, stored)),
             equations: Some(equations),
             inputs: Some(inputs),
             step,
