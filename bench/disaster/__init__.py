@@ -8,7 +8,7 @@ from pathlib import Path
 from lab import Cluster, Fleet, Lab, Link
 from promises.record import Record, read
 
-from . import hung_disks, lost_copies, lost_etcd
+from . import hung_disks, lost_copies, lost_etcd, lost_site
 from .judge import Verdict, judge
 from .stage import Stage
 
@@ -18,6 +18,7 @@ SCENARIOS: dict[str, Callable[[Stage], None]] = {
     "etcd-without-backup": lost_etcd.without_a_backup,
     "etcd-with-old-backup": lost_etcd.with_an_old_backup,
     "etcd-rolled-back": lost_etcd.rolled_back,
+    "lost-site": lost_site.under_a_job,
     "hung-disks": hung_disks.at_most_of_a_site,
 }
 
@@ -28,7 +29,8 @@ def play(name: str, seed: int, folder: Path) -> Verdict:
     """Plays one scenario, and leaves its record and its logs in the folder."""
     record = Record(folder)
     with Lab(FLEET, keep=folder / "logs") as lab:
-        stage = Stage(Cluster(lab, fallible_disks=True), record, random.Random(f"{name} {seed}"))
+        cluster = Cluster(lab, ["--relocate-after", str(lost_site.RELOCATE_AFTER)], fallible_disks=True)
+        stage = Stage(cluster, record, random.Random(f"{name} {seed}"))
         try:
             SCENARIOS[name](stage)
         except Exception:

@@ -3,6 +3,7 @@
 from lab import SITES
 
 from . import models
+from .lost_site import RELOCATE_AFTER
 from .stage import Stage
 
 LONGEST_WAIT = 10
@@ -34,6 +35,8 @@ def at_most_of_a_site(stage: Stage) -> None:
             for path in ("/v1/jobs", "/v1/models", f"/v1/jobs/{kept['id']}"):
                 ask_once("GET", path, site)
             stage.see_through(stage.submit(pond, night, site=site), site=site)
+        with stage.within(RELOCATE_AFTER + 60, "work moved off the site"):
+            stage.await_jobs(2)
         for machine in sick:
             machine.sicken_disk(None)
         stage.await_jobs(3)

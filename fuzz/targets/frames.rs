@@ -64,7 +64,7 @@ impl Cluster {
                 makes_third_copies: true,
                 off_site_bytes_per_s: Config::OFF_SITE_BYTES_PER_S,
                 scrub_interval: 100 * TICK,
-                recent_jobs: Config::RECENT_JOBS, one_job_at_a_time: false, folder: Default::default(), nonce: index.into(),
+                recent_jobs: Config::RECENT_JOBS, one_job_at_a_time: false, relocate_after: std::time::Duration::MAX, folder: Default::default(), nonce: index.into(),
                 started_at: Default::default(), remembers_since: None,
             };
             Worker::new(config, Vec::new(), Lineage::default())
@@ -158,8 +158,7 @@ impl Cluster {
                     audit: false, priority: Default::default(), keep_last: None,
                 };
                 Request::Submit(JobSpec {
-                    replaces: None, inactive_wells: None,
- departure: None,
+                    replaces: None, original: None, is_by_name: false, inactive_wells: None, departure: None,
                     key: "job".into(),
                     model: model.id,
                     rhs: Rhs::Model,
@@ -177,10 +176,10 @@ impl Cluster {
                 let mut layout = basin.layout(&SiteShare::equal(SITES), Some(4)).expect("the basin can be cut");
                 layout.overlap = overlap;
                 let (name, layout) = ("basin".into(), Arc::new(layout));
-                Request::BeginLoad { name, layout, gallery: Some(basin), derivation: None, units: None, follows: None }
+                Request::BeginLoad { name, layout, gallery: Some(basin), derivation: None, units: None, follows: None, twin_of: None }
             }
         };
         let id = RequestId(self.frames_sent.into());
-        self.inputs.push_back((usize::from(WORKERS - 1), Input::Request { id, request, patience: TICKS * TICK }));
+        self.inputs.push_back((usize::from(WORKERS - 1), Input::Request { id, request: request.into(), patience: TICKS * TICK }));
     }
 }

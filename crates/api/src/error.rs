@@ -83,6 +83,11 @@ impl Error {
         self.kind == ErrorKind::NotFound && self.message.ends_with(&Refusal::Deleted.to_string())
     }
 
+    /// Whether the cluster is going to move the model to other sites, after which its name will mean a twin.
+    pub(crate) fn promises_a_move(&self) -> bool {
+        self.is_passing() && self.message.ends_with(Refusal::WILL_MOVE)
+    }
+
     /// Whether asking again, perhaps of another worker, may help.
     pub fn is_passing(&self) -> bool {
         self.kind == ErrorKind::Unavailable
@@ -100,9 +105,11 @@ impl From<Refusal> for Error {
             Refusal::TooLarge(_) => ErrorKind::TooLarge,
             Refusal::Defect(_) => ErrorKind::Defect,
             Refusal::UploadExpired => ErrorKind::UploadExpired,
-            Refusal::Unavailable | Refusal::Unwitnessed | Refusal::OutOfReach(_) | Refusal::ManifestWanted(_) => {
-                ErrorKind::Unavailable
-            }
+            Refusal::Unavailable
+            | Refusal::Unwitnessed
+            | Refusal::OutOfReach(_)
+            | Refusal::ManifestWanted(_)
+            | Refusal::ResultElsewhere { .. } => ErrorKind::Unavailable,
         };
         Self::new(kind, refusal)
     }

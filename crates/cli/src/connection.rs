@@ -45,7 +45,7 @@ pub struct Address {
 
 impl Connection {
     pub fn client(&self) -> Result<Client> {
-        Ok(self.address()?.client()?.with_patience(self.patience))
+        Ok(self.address()?.client()?.with_patience(self.patience).awaiting_moves(|why| crate::display::warn(why)))
     }
 
     /// Any flag outranks every variable, and those outrank what `cluster up` left. Each fills in only what is still open.

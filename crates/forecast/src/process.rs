@@ -81,6 +81,7 @@ impl Process {
             off_site_bytes_per_s: 0.0,
             scrub_interval: Duration::from_secs(86_400),
             recent_jobs: Config::RECENT_JOBS,
+            relocate_after: Duration::MAX,
             one_job_at_a_time: false,
             folder: Default::default(),
             nonce: (index as u64) << 32,

@@ -57,6 +57,8 @@ pub fn forecast(scenario: &Scenario, mut report: impl FnMut(Value)) -> Result<()
             options,
             member: None,
             replaces: None,
+            original: None,
+            is_by_name: false,
             inactive_wells: None,
             departure: None,
         })?;
@@ -96,6 +98,7 @@ impl User {
 
     fn load(&mut self, gallery: &Gallery, layout: Layout) -> Result<ModelId, String> {
         let begin = Request::BeginLoad {
+            twin_of: None,
             units: None,
             name: "basin".into(),
             layout: Arc::new(layout),

@@ -56,7 +56,11 @@ impl World {
     pub fn ask(&mut self, request: Request, patience: Duration) -> RequestId {
         self.requests_made += 1;
         let id = RequestId(self.requests_made);
-        self.deliver(1, self.now + NEAR_DELAY, Arrival::Input(Input::Request { id, request, patience }.into(), 0.0));
+        self.deliver(
+            1,
+            self.now + NEAR_DELAY,
+            Arrival::Input(Input::Request { id, request: request.into(), patience }.into(), 0.0),
+        );
         id
     }
 

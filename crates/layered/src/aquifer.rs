@@ -393,9 +393,7 @@ impl Summary {
         let tiled = match cutting.stored.as_deref() {
             _ if !self.nonlinear => tiled,
             // Its number of blocks does not tell whether a stored model's tiles were moved to coarse lines.
-            Some(stored) if (stored.grid, stored.active()) == (tiled.grid, tiled.active()) => {
-                Layout { sites: cutting.sites.iter().map(|site| site.name.clone()).collect(), ..stored.clone() }
-            }
+            Some(stored) if (stored.grid, stored.active()) == (tiled.grid, tiled.active()) => stored.clone(),
             // Hard ground needs the nonlinear tiers, however small the model and however finely it is cut.
             _ => tiled.on_coarse_lines(census, cutting)?,
         };
@@ -403,7 +401,14 @@ impl Summary {
         let overlap = cutting.overlap.unwrap_or(tiled.overlap);
         let mut legend = (*self.legend).clone();
         legend.bulk.ragged_part = census.map_or(0.0, Census::ragged_part) as f32;
-        Ok(Layout { nonlinear, origin: Some(origin), overlap, has_lenses: self.has_lenses, legend, ..tiled })
+        Ok(Layout {
+            nonlinear,
+            origin: Some(origin),
+            overlap,
+            has_lenses: self.has_lenses,
+            legend,
+            ..cutting.place(tiled)
+        })
     }
 }
 

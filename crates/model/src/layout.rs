@@ -6,10 +6,10 @@ use std::{
     ops::Range,
 };
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{
-    Grid, Hash, Legend, Result, SiteShare, Tile,
+    Grid, Hash, Legend, Result, Tile,
     error::{ensure, invalid},
     kind::{Kind, Nonlinear, groundwater::Groundwater},
 };
@@ -65,16 +65,24 @@ pub struct Layout {
     pub underlying: Option<Grid>,
     /// How many layers of its neighbours' rows are stored with each block.
     pub overlap: u32,
-    /// The site that holds each share of the blocks. A site is named twice if it has taken over the share of a lost one.
+    /// The site that holds each share of the blocks. Up to format 6, one that took over a lost one's share was named twice.
     pub sites: Vec<String>,
     /// A site's blocks are consecutive, and blocks with close ids tend to be close in the system.
     pub blocks: Vec<BlockInfo>,
-    /// Empty unless it has an `origin`. Formats 2 to 6 end before it.
-    #[serde(default, deserialize_with = "Legend::if_stored")]
+    /// Empty unless it has an `origin`.
+    #[serde(default, deserialize_with = "if_stored")]
     pub legend: Legend,
     /// Whether it is an aquifer's adjoint, and so near to symmetric that multigrid on the grid should be tried.
-    #[serde(default, deserialize_with = "Legend::if_stored")]
+    #[serde(default, deserialize_with = "if_stored")]
     pub is_adjoint: bool,
+    /// How many blocks each share had when the system was cut, if they have been [shared out anew](Self::reshared) since.
+    #[serde(default, deserialize_with = "if_stored")]
+    pub cut: Vec<u32>,
+}
+
+/// A layout of formats 2 to 6 ends after its blocks, or a byte later.
+fn if_stored<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> std::result::Result<T, D::Error> {
+    if from.is_human_readable() { T::deserialize(from) } else { Ok(T::deserialize(from).unwrap_or_default()) }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -196,19 +204,6 @@ impl Layout {
         self.sites.iter().map(String::as_str).collect()
     }
 
-    /// Shares that make the same cut again, since a cut depends on them only through their numbers of blocks.
-    pub fn shares(&self) -> Vec<SiteShare> {
-        let blocks = |share| self.blocks.iter().filter(|block| usize::from(block.site) == share).count() as f64;
-        self.sites.iter().enumerate().map(|(at, name)| SiteShare { name: name.clone(), share: blocks(at) }).collect()
-    }
-
-    /// Whether this is the other layout with some share moved to another site. The blocks then have the same bytes.
-    pub fn is_relocation_of(&self, other: &Self) -> bool {
-        self.sites != other.sites
-            && self.sites.len() == other.sites.len()
-            && *self == Self { sites: self.sites.clone(), ..other.clone() }
-    }
-
     /// Whether each row is known to be a cell's balance of water, so that a relative tolerance is of the outer flows.
     pub fn is_water_balance(&self) -> bool {
         self.is_aquifer
@@ -232,6 +227,8 @@ impl Layout {
         ensure!(self.grid.is_none() || self.underlying.is_none(), "a grid cannot be numbered in two ways");
         let grid = self.any_grid();
         ensure!(self.blocks.is_sorted_by_key(|block| block.site), "a site's blocks must be consecutive");
+        let as_cut: u64 = self.cut.iter().copied().map(u64::from).sum();
+        ensure!(self.cut.is_empty() || as_cut == self.blocks.len() as u64, "its shares do not add up to its blocks");
         for (id, block) in self.blocks.iter().enumerate() {
             let (rows, span) = (u64::from(block.rows), &block.span);
             ensure!(usize::from(block.site) < self.sites.len(), "block {id} is at a site that the layout lacks");

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use crate::{Hash, Layout, groundwater::Exchange};
 
@@ -57,11 +57,6 @@ impl Legend {
             format!("{:.11e}", run.first + run.step * f64::from(at)).parse().ok()
         };
         Some([along(0)?, along(1)?])
-    }
-
-    /// A layout of formats 2 to 6 ends where its legend would begin, or a byte later.
-    pub(crate) fn if_stored<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {
-        if from.is_human_readable() { T::deserialize(from) } else { Ok(T::deserialize(from).unwrap_or_default()) }
     }
 }
 

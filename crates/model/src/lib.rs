@@ -38,6 +38,7 @@ mod parallel;
 mod partition;
 mod patch;
 mod remedy;
+mod resharing;
 mod storage;
 mod stored_rhs;
 mod system;

@@ -34,6 +34,8 @@ pub struct Config {
     pub checkpoint_interval: Duration,
     /// How long it takes over reading and checking all of its blobs, which it does over and over.
     pub scrub_interval: Duration,
+    /// How long a site must have been silent, or unable to store, before the work that waits for it moves unasked.
+    pub relocate_after: Duration,
     /// How many of the jobs that ended last are kept out of the archive, where they are quicker to read and start from.
     pub recent_jobs: usize,
     /// Whether the jobs that it coordinates run strictly in turn, in the order in which they were submitted.
@@ -112,7 +114,7 @@ pub enum Input {
     /// Gets exactly one [`Output::Reply`], after `patience` at the latest.
     Request {
         id: RequestId,
-        request: Request,
+        request: Box<Request>,
         patience: Duration,
     },
     /// A new measurement of [`Config::speed`].

@@ -33,6 +33,8 @@ pub enum Request {
         /// The [version](crate::Catalog::version) that was read before the first try. Only a gallery model needs it,
         /// since no other is made by this request alone.
         follows: Option<u64>,
+        /// The model whose blocks this shares out anew, which must be the newest of that name.
+        twin_of: Option<ModelId>,
     },
     /// Waits until every block is stored and the model is recorded: [`Reply::Model`]. `uploaded` has the hashes of the
     /// rows and of the right-hand side that the client sent.
@@ -172,6 +174,19 @@ pub struct JobSpec {
     pub replaces: Option<JobId>,
     pub inactive_wells: Option<Arc<InactiveWells>>,
     pub departure: Option<Arc<Departure>>,
+    /// The user's own request, if it is short and brought no vector. The protocol never reads it, but [has it repeated](crate::ChoreWork::Resubmit).
+    pub original: Option<Arc<str>>,
+    /// The model is what a name has lately meant. If that has passed to a twin, the sender is to be told.
+    pub is_by_name: bool,
+}
+
+impl JobSpec {
+    pub const MOST_ORIGINAL_BYTES: usize = 16 << 10;
+
+    /// Whether its equations or its tolerance depend on its guess, which otherwise only saves time.
+    pub fn needs_its_guess(&self) -> bool {
+        self.options.tolerance.reduction > 0.0 || self.rhs.is_of_a_time_step()
+    }
 }
 
 /// How a job's forcing departs from its model, in more than the right-hand side.
@@ -261,6 +276,19 @@ pub enum Guess {
     Uploaded(Upload),
     /// The result of the member before it in a chain, for which the job waits if need be.
     Predecessor,
+    /// An earlier job's result that lies [at other sites](Refusal::ResultElsewhere), with a copy at this model's. There is none
+    /// if it could not be read.
+    Carried {
+        job: JobId,
+        copy: Option<Upload>,
+    },
+}
+
+impl Guess {
+    /// The earlier job whose result it is.
+    pub fn job(&self) -> Option<JobId> {
+        if let Self::Result { job, .. } | Self::Carried { job, .. } = self { Some(*job) } else { None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -304,6 +332,9 @@ pub enum Refusal {
     /// The guess is in the archive. Read its [manifest](Dataset::manifest_blob) from a worker, and ask again with that.
     #[error("the manifest of dataset {} must be sent along", .0.id)]
     ManifestWanted(Dataset),
+    /// The result that a job is to start from has its blocks at other sites. Submit again, with that [carried](Guess::Carried) over.
+    #[error("the result to start from must first be copied to the model's sites; it is safe to ask again")]
+    ResultElsewhere { is_spare: bool },
     /// Nothing was done, and nothing can be until a site, or some of its workers, are heard from again.
     #[error("{0}")]
     OutOfReach(String),
@@ -329,6 +360,10 @@ pub enum Refusal {
 }
 
 impl Refusal {
+    /// Ends the words of one that is [out of reach](Self::OutOfReach) only until the cluster has moved a model by itself.
+    pub const WILL_MOVE: &str =
+        "The cluster will move the model to the other sites unless that one returns, so keep asking";
+
     pub fn name_has_passed_on() -> Self {
         Self::Stale(
             "this name has lately meant something else, and the request may be from that time. If it is meant, give \

@@ -71,6 +71,11 @@ pub struct Chore {
     pub work: ChoreWork,
 }
 
+impl Chore {
+    /// That of one which moves work away from a site. No series has this number.
+    pub const NO_SERIES: SeriesId = SeriesId(0);
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ChoreWork {
     /// Submit a member under this key, from this job's result. A time step with none gets its past from the coordinator.
@@ -79,6 +84,10 @@ pub enum ChoreWork {
     Read { index: u32, job: JobId },
     /// Say how a series is to be conducted, which up to format 6 only its plan told.
     Describe,
+    /// Give the model a twin at the sites that are well.
+    Relocate,
+    /// Repeat a job's [own request](crate::JobSpec::original) on the model, which is a twin of that job's.
+    Resubmit { submission: std::sync::Arc<str> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +96,7 @@ pub enum ChoreOutcome {
     Made(Vec<(ModelId, u32)>),
     Read(String),
     Described(Conduct),
+    Moved,
     Failed(ChoreFailure),
 }
 

@@ -2,8 +2,8 @@
 
 use freewheel_simulator::{
     Breach, FIRST_THREADED_SEED, Statistics, VARIED_EVERY, simulate, simulate_chain, simulate_crowd,
-    simulate_failing_disks, simulate_hollows, simulate_lost_store, simulate_repair, simulate_restore, simulate_series,
-    simulate_sickness, simulate_switches,
+    simulate_failing_disks, simulate_hollows, simulate_lost_site, simulate_lost_store, simulate_repair,
+    simulate_restore, simulate_series, simulate_sickness, simulate_switches,
 };
 
 /// Runs them on two threads, and checks that they did not pass for want of these things to judge.
@@ -50,6 +50,12 @@ fn a_store_that_is_lost_is_restored_with_all_that_clients_were_told() {
     let having =
         ["stores restored from a replica", "stores restored from a backup", "sites passed over for their disks"];
     assert_clean(simulate_lost_store, (0..24).collect(), &having);
+}
+
+#[test]
+fn jobs_end_without_a_lost_site_and_go_on_from_their_results_once_it_is_rebuilt() {
+    let having = ["jobs ended without a site", "jobs submitted again by the cluster", "results carried to other sites"];
+    assert_clean(simulate_lost_site, (0..12).collect(), &having);
 }
 
 #[test]

@@ -69,11 +69,13 @@ impl Client {
         cutting: Cutting,
         survey: Survey,
     ) -> Result<(Layout, Contents)> {
-        let (store, sites) = (model.origin.store.clone(), cutting.sites.clone());
+        let shares = || cutting.sites.iter().map(|site| site.name.clone()).collect();
+        let (store, sites) =
+            (model.origin.store.clone(), cutting.stored.as_ref().map_or_else(shares, |it| it.sites.clone()));
         let has_steps_ahead = model.origin.step.is_some() && survey.seals == Seals::Trusted;
         // Which chunks a site needs matters only if it lacks some. Usually it has all, and nothing need wait for the cut.
         let early = async {
-            let sites = BTreeSet::from_iter(sites.iter().map(|site| site.name.as_str()));
+            let sites = BTreeSet::from_iter(sites.iter().map(String::as_str));
             let parts = self.inventories(&store, &sites, |_| Vec::new(), survey).await.ok()?;
             self.agree(Some(parts).filter(|parts| Inventory::are_complete(parts))?, &sites).await.ok()
         };

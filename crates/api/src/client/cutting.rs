@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// One site sweeps a model of so many unknowns several times while a message crosses a slow link once.
-const SMALL: u64 = 250_000;
+pub(super) const SMALL: u64 = 250_000;
 /// For a silent site. It would be absent by then, unless the coordinator has changed.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(100);
@@ -37,9 +37,7 @@ impl Client {
             Transport::Embedded { threads, .. } => (Cutting::default().sites, *threads),
             Transport::Tls { .. } => match self.model(name).await {
                 Ok(model) => {
-                    let layout = self.layout(model.id).await?;
-                    let sites = self.shares_in_reach(&layout).await?;
-                    return Ok((Cutting { sites, ..as_before(&layout) }, false));
+                    return Ok((as_before(&self.within_reach(&*self.layout(model.id).await?).await?), false));
                 }
                 Err(error) if error.kind == ErrorKind::NotFound => {
                     self.shares(blocks.is_none() && unknowns <= SMALL).await?
@@ -51,13 +49,20 @@ impl Client {
         Ok((Cutting { sites, blocks, most_blocks: MAX_BLOCKS as u32, overlap, workers, ..Cutting::default() }, is_new))
     }
 
-    /// A stored model's shares, with those of absent sites given to others. A site that has just fallen silent is waited for.
-    async fn shares_in_reach(&self, layout: &Layout) -> Result<Vec<SiteShare>> {
+    /// A stored layout, shared out anew if one of its sites is absent. One that has just fallen silent is waited for.
+    async fn within_reach(&self, layout: &Layout) -> Result<Layout> {
         let mut patience = self.patience();
         loop {
-            match reassign(layout.shares(), &self.cluster().await?.sites) {
-                Err(error) => patience.endure(error).await?,
-                shares => return shares,
+            // A site whose workers have all been forgotten is no longer listed.
+            let mut sites = self.cluster().await?.sites;
+            sites.retain(|site| layout.sites.contains(&site.name) && !site.absent);
+            match sites.iter().find(|site| !site.reachable) {
+                Some(Site { name, .. }) => {
+                    let silence = format!("site {name}, which has part of the model, does not answer");
+                    patience.endure(Error::unavailable(silence)).await?
+                }
+                None if sites.len() == layout.distinct_sites().len() => return Ok(layout.clone()),
+                None => return self.reshared(layout).await,
             }
         }
     }
@@ -73,7 +78,7 @@ impl Client {
     /// A small model gets one site: the coordinator's, if it can, where its snapshots need no crossing either.
     ///
     /// A share is for good, so a site that has just fallen silent is waited for: it may only be changing its lead.
-    async fn shares(&self, is_small: bool) -> Result<(Vec<SiteShare>, usize)> {
+    pub(super) async fn shares(&self, is_small: bool) -> Result<(Vec<SiteShare>, usize)> {
         let (mut patience, mut awaited, began) = (self.patience(), BTreeSet::new(), Instant::now());
         loop {
             let Cluster { mut sites, coordinator, .. } = self.cluster().await?;
@@ -110,25 +115,6 @@ fn can_store(site: &Site) -> bool {
     site.reachable && site.machines >= 2 && site.speed > 0.0
 }
 
-/// Each share of an absent site goes, whole, to the site that then has the least to do for its speed.
-fn reassign(mut shares: Vec<SiteShare>, sites: &[Site]) -> Result<Vec<SiteShare>> {
-    for at in 0..shares.len() {
-        // A site whose workers have all been forgotten is no longer listed.
-        let (name, listed) = (&shares[at].name, sites.iter().find(|site| site.name == shares[at].name));
-        if listed.is_some_and(|site| site.reachable) {
-            continue;
-        }
-        let burden = |site: &Site| {
-            let held: f64 = shares.iter().filter(|share| share.name == site.name).map(|share| share.share).sum();
-            (held + shares[at].share) / site.speed
-        };
-        let heir = sites.iter().filter(|site| can_store(site)).min_by(|a, b| burden(a).total_cmp(&burden(b)));
-        let out_of_reach = || Error::unavailable(format!("site {name}, which has part of the model, does not answer"));
-        shares[at].name = heir.filter(|_| listed.is_none_or(|site| site.absent)).ok_or_else(out_of_reach)?.name.clone();
-    }
-    Ok(shares)
-}
-
 fn as_before(layout: &Layout) -> Cutting {
     let (blocks, overlap) = (Some(layout.blocks.len() as u32), Some(layout.overlap));
     Cutting { sites: layout.shares(), blocks, overlap, stored: Some(layout.clone().into()), ..Cutting::default() }
@@ -151,7 +137,15 @@ mod tests {
                 let cutting = Cutting { sites: sites.clone(), blocks, workers: 5, ..Cutting::default() };
                 let layout = gallery.cut(&cutting).unwrap();
                 assert_eq!(gallery.cut(&as_before(&layout)).unwrap(), layout, "{name}");
+                let moved = layout.reshared(&SiteShare::equal(["west", "north"])).unwrap();
+                assert!(moved.is_relocation_of(&layout) && gallery.fits(&moved).is_ok(), "{name}");
+                assert_eq!(gallery.cut(&as_before(&moved)).unwrap(), moved, "{name}");
+                let rows =
+                    |layout: &Layout| Vec::from_iter(layout.block_ids().map(|it| gallery.patch(layout, it).encode()));
+                assert!(rows(&moved) == rows(&layout), "{name}");
                 let input = system.cut(&cutting).unwrap();
+                let moved = input.layout().reshared(&SiteShare::equal(["west", "north"])).unwrap();
+                assert_eq!(*system.cut(&as_before(&moved)).unwrap().layout(), moved, "{name}");
                 assert_eq!(system.cut(&as_before(input.layout())).unwrap().layout(), input.layout(), "{name}");
             }
         }

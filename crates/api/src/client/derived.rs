@@ -19,12 +19,17 @@ pub(super) struct Label {
     pub name: String,
     derivation: Option<Derivation>,
     units: Option<StatedUnits>,
+    twin_of: Option<u64>,
 }
 
 impl Label {
     /// Of a model that a user loads.
     pub fn given(name: &str) -> Self {
-        Self { name: name.into(), derivation: None, units: None }
+        Self { name: name.into(), derivation: None, units: None, twin_of: None }
+    }
+
+    pub fn twin_of(model: &Model) -> Self {
+        Self { twin_of: Some(model.id), ..Self::given(&model.name) }
     }
 
     pub fn in_units(self, units: StatedUnits) -> Self {
@@ -38,12 +43,12 @@ impl Label {
         let hash = Hash::of(json!([derivation, with_every_limit(inputs)]).to_string().as_bytes());
         let step = if let Difference::Step(step) = difference { format!("@{step}") } else { String::new() };
         let name = format!("{}{step}+{hash:.16}", &parent.name[..parent.name.floor_char_boundary(150)]);
-        Self { name, derivation: Some(derivation), units: None }
+        Self { name, derivation: Some(derivation), units: None, twin_of: None }
     }
 
     pub fn begin(&self, layout: Layout) -> BeginLoad {
         let (name, derivation, units) = (self.name.clone(), self.derivation.clone(), self.units.clone());
-        BeginLoad { name, layout, gallery: None, follows: None, derivation, units }
+        BeginLoad { name, layout, gallery: None, follows: None, derivation, units, twin_of: self.twin_of }
     }
 }
 

@@ -42,7 +42,7 @@ impl Source {
 
 /// Where the blocks come from, if the client sends them.
 #[derive(Clone)]
-enum Sent {
+pub(super) enum Sent {
     Matrix(Arc<Input>),
     Layered(Arc<Assembly>),
 }
@@ -82,13 +82,20 @@ impl Client {
         let mut restarts = None;
         loop {
             let (cutting, is_new) = self.cutting(name, source.unknowns(), cut).await?;
-            let sites = cutting.sites.clone();
+            let (sites, stored) = (cutting.sites.clone(), cutting.stored.clone());
             match self.load_as_cut(name, source.clone(), cutting, is_new, follows, progress).await {
                 // An earlier try at this very load may have been stored meanwhile, cut to suit other speeds.
                 Err(error) if is_new && error.kind == ErrorKind::Conflict => {
                     self.begin_again(&mut restarts, error).await?
                 }
                 Err(error) if is_new && error.kind == ErrorKind::Storage && self.has_sickened(&sites).await? => {
+                    self.begin_again(&mut restarts, error).await?
+                }
+                // Or somebody else has just shared the model out anew.
+                Err(error)
+                    if error.kind == ErrorKind::Conflict
+                        && self.cutting(name, source.unknowns(), cut).await?.0.stored != stored =>
+                {
                     self.begin_again(&mut restarts, error).await?
                 }
                 outcome => return outcome,
@@ -184,7 +191,7 @@ impl Client {
         self.store(label.begin(input.layout().clone()), Some(Sent::Matrix(input)), progress).await
     }
 
-    async fn store(&self, begin: BeginLoad, sent: Option<Sent>, progress: &Progress) -> Result<Model> {
+    pub(super) async fn store(&self, begin: BeginLoad, sent: Option<Sent>, progress: &Progress) -> Result<Model> {
         self.until_uploaded(|| self.store_once(&begin, sent.clone(), progress)).await
     }
 

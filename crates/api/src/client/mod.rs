@@ -34,6 +34,7 @@ mod pieces;
 mod pinning;
 mod points;
 mod read;
+mod resharing;
 mod scaled;
 mod sensitivity;
 mod series;
@@ -92,6 +93,7 @@ pub struct Client {
     patience: Duration,
     /// The one that was given to the submission in hand.
     head_start: Option<String>,
+    on_a_move: patience::OnAMove,
 }
 
 struct Shared {
@@ -147,7 +149,7 @@ impl Client {
             detours: Default::default(),
             file_lists: Default::default(),
         };
-        Self { shared: Arc::new(shared), patience: DEFAULT_PATIENCE, head_start: None }
+        Self { shared: Arc::new(shared), patience: DEFAULT_PATIENCE, head_start: None, on_a_move: Default::default() }
     }
 
     /// How long to go on trying when nothing gets through.

@@ -2,12 +2,25 @@
 
 use std::time::Duration;
 
+use freewheel_protocol::Refusal;
 use tokio::time::{Instant, sleep};
 
-use super::Client;
+use super::{Client, DEFAULT_PATIENCE};
 use crate::{Error, ErrorKind, Result};
 
+/// What a client does when it is told that the cluster will move a model to other sites.
+#[derive(Clone, Copy, Default)]
+pub(super) enum OnAMove {
+    #[default]
+    UsePatience,
+    /// However long that takes. The function is told why, once.
+    Wait(fn(&str)),
+    /// For a worker's own calls, which go by the model's number. Its client is to ask again, by the name.
+    PassOn,
+}
+
 pub(super) struct Patience {
+    on_a_move: OnAMove,
     limit: Duration,
     since: Instant,
     has_failed: bool,
@@ -23,18 +36,34 @@ impl Patience {
     const LONGEST_FIRST_TRY: Duration = Duration::from_secs(10);
 
     pub fn new(limit: Duration) -> Self {
-        Self { limit, since: Instant::now(), has_failed: false, pause: Self::FIRST_PAUSE, errors: Default::default() }
+        Self {
+            on_a_move: OnAMove::default(),
+            limit,
+            since: Instant::now(),
+            has_failed: false,
+            pause: Self::FIRST_PAUSE,
+            errors: Default::default(),
+        }
     }
 
     /// Something got through.
     pub fn renew(&mut self) {
-        *self = Self::new(self.limit);
+        *self = Self { on_a_move: self.on_a_move, ..Self::new(self.limit) };
     }
 
     /// Pauses before another try, or gives the error back if there is to be none.
     pub async fn endure(&mut self, error: Error) -> Result<()> {
         if !error.is_passing() {
             return Err(error);
+        }
+        match self.on_a_move {
+            OnAMove::PassOn if error.promises_a_move() => return Err(error),
+            OnAMove::Wait(tell) if error.promises_a_move() && self.limit >= DEFAULT_PATIENCE => {
+                let why = error.message.trim_end_matches(Refusal::WILL_MOVE);
+                tell(&format!("{why}Waiting for it to return, or for the cluster to move the model"));
+                (self.on_a_move, self.since) = (OnAMove::Wait(|_| {}), Instant::now());
+            }
+            _ => {}
         }
         if !std::mem::replace(&mut self.has_failed, true) {
             self.since += self.since.elapsed().saturating_sub(Self::LONGEST_FIRST_TRY);
@@ -57,7 +86,16 @@ impl Patience {
 
 impl Client {
     pub(super) fn patience(&self) -> Patience {
-        Patience::new(self.patience)
+        Patience { on_a_move: self.on_a_move, ..Patience::new(self.patience) }
+    }
+
+    /// The wait for a model to be moved away from a lost site then uses up no patience, unless that is shorter than usual.
+    pub fn awaiting_moves(self, tell_why: fn(&str)) -> Self {
+        Self { on_a_move: OnAMove::Wait(tell_why), ..self }
+    }
+
+    pub(crate) fn passing_moves_on(self) -> Self {
+        Self { on_a_move: OnAMove::PassOn, ..self }
     }
 
     /// An upload is forgotten with the coordinator that knew of it, and must then be begun again.

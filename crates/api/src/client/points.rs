@@ -24,7 +24,7 @@ impl Client {
     pub(crate) async fn result_to_follow(&self, job: Option<u64>, layout: &Layout) -> Result<Option<Reader>> {
         let Some(job) = job else { return Ok(None) };
         let reader = self.reader(job, Which::default()).await?;
-        if reader.layout.is_cut_like(layout) { Ok(Some(reader)) } else { Err(foreign(job)) }
+        if reader.layout.has_blocks_like(layout) { Ok(Some(reader)) } else { Err(foreign(job)) }
     }
 
     /// For each value that these zones give, whether this model, which has these `rows`, has its cell.

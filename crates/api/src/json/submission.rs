@@ -6,7 +6,7 @@ use freewheel_certificate::{Norm, Tolerance};
 use freewheel_iteration::Method;
 use freewheel_layered::Change;
 use freewheel_model::{Edit, Forcing, Gallery, Hash, InactiveWells, Layout, Span, TimeStep, limit, whole_number};
-use freewheel_protocol::{Derivation, Membership, Priority};
+use freewheel_protocol::{Derivation, JobSpec, Membership, Priority};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -56,6 +56,9 @@ pub struct Submission {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schema(value_type = Object)]
     pub stores: BTreeMap<String, Hash>,
+    /// This request as it first came, to be repeated if the job must move to other sites. The cluster fills it in.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub original: Option<String>,
     /// Take a right-hand side that was uploaded under the same key.
     pub rhs: Option<Pinned>,
     /// Changes to the model, which the workers apply in order. See docs/series.md.
@@ -176,6 +179,16 @@ impl Submission {
     /// The series that it is of, if that may delete what is made for it.
     pub(crate) fn owner(&self) -> Option<String> {
         self.member.map(|member| Derivation::owner_named(member.series))
+    }
+
+    /// Keeps it as it is now, if the cluster could repeat it unaided. A series repeats its own members.
+    pub(crate) fn note_original(&mut self) {
+        let is_short = self.edits.len() < JobSpec::MOST_ORIGINAL_BYTES / 8;
+        if is_short && self.original.is_none() && self.rhs.is_none() && self.x0.is_none() && self.member.is_none() {
+            let mut fields = serde_json::json!(self);
+            fields.as_object_mut().into_iter().for_each(|fields| fields.retain(|_, value| !value.is_null()));
+            self.original = Some(fields.to_string()).filter(|text| text.len() <= JobSpec::MOST_ORIGINAL_BYTES);
+        }
     }
 
     pub fn tolerance(&self) -> Result<Tolerance, String> {

@@ -83,6 +83,9 @@ pub struct BeginLoad {
     #[serde(default)]
     #[schema(value_type = Option<Object>)]
     pub units: Option<StatedUnits>,
+    /// The number of the model whose blocks this shares out anew among the sites. It must be the newest of that name.
+    #[serde(default)]
+    pub twin_of: Option<u64>,
 }
 
 /// The datasets to which a model's blocks should be sent.
@@ -173,6 +176,8 @@ pub enum Recipe {
     Layered(Arc<Layout>, Vec<IslandMark>),
     /// The adjoint equations at a job's heads: their right-hand side for some weights, or with none their rows and zeros.
     Adjoint { job: u64, weights: Option<Arc<freewheel_layered::sensitivity::Weights>> },
+    /// Stored blocks as they are, from whichever site has them, for a model with this layout.
+    Copy(Copied, Arc<Layout>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -190,6 +195,15 @@ pub struct Forced {
 pub struct GetPlaces {
     /// If the site is out of reach or lacks a block, add the copies at other sites. Other blocks may then be listed too.
     pub anywhere: Option<bool>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Copied {
+    /// The rows and the right-hand side of the model with this number.
+    Model(u64),
+    /// That of the job with this number.
+    Result(u64),
 }
 
 /// Where one block of a dataset is, or should go.

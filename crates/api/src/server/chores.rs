@@ -16,6 +16,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use super::{
     Gateway,
     gateway::{PATIENCE, ask},
+    rescues,
 };
 use crate::{
     Client, Error, ErrorKind, Result,
@@ -63,6 +64,13 @@ impl Hand {
     }
 
     async fn carry_out(&self, chore: &Chore) -> Result<ChoreOutcome> {
+        match &chore.work {
+            ChoreWork::Relocate => return Ok(rescues::relocate(&self.client, chore.model).await),
+            ChoreWork::Resubmit { submission } => {
+                return Ok(rescues::resubmit(&self.client, chore.model, submission).await);
+            }
+            _ => {}
+        }
         let read = async {
             let series = self.gateway.series(chore.series, &[keys::plan]).await?;
             Ok(Arc::new((SeriesPlan::of(&series)?, Inputs::of(&series))))
@@ -80,6 +88,7 @@ impl Hand {
                 self.make(chore, plan, *index, submission).await
             }
             ChoreWork::Read { job, .. } => self.read(chore, plan, *job).await,
+            ChoreWork::Relocate | ChoreWork::Resubmit { .. } => unreachable!("they need no plan"),
             ChoreWork::Describe => Ok(ChoreOutcome::Described(plan.conduct(false))),
         }
     }

@@ -126,6 +126,7 @@ async fn submit(
 
 async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Submission) -> Result<Job> {
     let key = submission.key.get_or_insert_with(fresh_key).clone();
+    submission.note_original();
     // The coordinator would refuse it too, but only after a model may have been made for it.
     let (is_member, replaces) = (submission.member.is_some(), submission.replaces.map(JobId));
     if !is_member && (submission.grown.is_some() || submission.past.is_some()) {
@@ -161,6 +162,7 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
         && let Ok(spec) = spec(&gateway, submission.clone(), &model).await
         && gateway.check_start(&client, submission.from_job, &model).await.is_ok()
     {
+        let spec = JobSpec { is_by_name: submission.model == model.name, ..spec };
         match gateway.handle.request(Request::Submit(spec), PATIENCE).await {
             // A repeat of a job that is paused may be meant to move it, to what the name means now.
             Ok(Reply::Job(job)) if job.state != JobState::Paused => return Ok(Job::from(&*job)),
@@ -181,6 +183,10 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
         (Ok(Reply::Job(job)), _) => return Ok(Job::from(&*job)),
         (Err(Refusal::ManifestWanted(result)), Guess::Result { manifest, .. }) => {
             *manifest = Some(gateway.manifest(result, model.id).await?);
+        }
+        (Err(Refusal::ResultElsewhere { is_spare }), &mut Guess::Result { job, .. }) => {
+            let copy = Box::pin(client.carry(job.0, model.id.0, &key, is_spare)).await?;
+            spec.guess = Guess::Carried { job, copy: copy.map(Into::into) };
         }
         (answer, _) => drop(answer?),
     }
@@ -256,10 +262,23 @@ async fn spec(gateway: &Gateway, mut submission: Submission, model: &ModelRecord
     let (status_share, priority) = (submission.status_share, submission.priority.unwrap_or_default());
     let options =
         JobOptions { tolerance, time_limit_s, status_share, method, audit, priority, keep_last: submission.keep_last };
+    let original = submission.original.map(Into::into);
     let (key, replaces) = (checked_key(key.unwrap_or_default())?, submission.replaces.map(JobId));
     let (matrix, changes) = (submission.matrix, submission.changed.map(|it| it.recorded().into()));
     let departure = (matrix.is_some() || changes.is_some()).then(|| protocol::Departure { matrix, changes }.into());
-    Ok(JobSpec { departure, key, model: model.id, rhs, guess, options, member, replaces, inactive_wells })
+    Ok(JobSpec {
+        departure,
+        original,
+        is_by_name: false,
+        key,
+        model: model.id,
+        rhs,
+        guess,
+        options,
+        member,
+        replaces,
+        inactive_wells,
+    })
 }
 
 fn checked_key(key: String) -> Result<String> {

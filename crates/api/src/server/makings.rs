@@ -91,6 +91,13 @@ async fn follow(gateway: Arc<Gateway>, client: Client, recipe: Recipe, batch: Ba
             let made = batch.each(&copier.layout, |block| copier.block(block)).await?;
             Ok(Made { readings: copier.readings().await?, ..made })
         }
+        Recipe::Copy(copied, layout) => {
+            layout.validate()?;
+            let sources = gateway.sources_of(copied, &layout).await?;
+            let copy =
+                async |block| try_join_all(Vec::from_iter(sources.iter().map(|it| gateway.blob(it.blob(block))))).await;
+            batch.each(&layout, &copy).await
+        }
         Recipe::Layered(layout, marks) => {
             layout.validate()?;
             let make = async {

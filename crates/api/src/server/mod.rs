@@ -27,6 +27,7 @@ mod pauses;
 mod queries;
 mod ranges;
 mod relay;
+mod rescues;
 mod sensitivity;
 mod series;
 mod shortfall;

@@ -102,7 +102,7 @@ async fn inspect(Extension(client): Extension<Client>, Path(name): Path<String>)
 /// Opens a model for loading. Loading the same data under the same name restores lost blocks.
 #[utoipa::path(post, path = "/v1/loads", tag = "transfer", responses((status = 200, body = Loading)))]
 async fn begin_load(State(gateway): Worker, Json(load): Json<BeginLoad>) -> Result<Json<Loading>> {
-    let BeginLoad { name, layout, gallery, derivation, follows, units } = load;
+    let BeginLoad { name, layout, gallery, derivation, follows, units, twin_of } = load;
     if !(1..=200).contains(&name.len()) || name.chars().all(|c| c.is_ascii_digit()) || name.contains(char::is_control) {
         return Err(Error::invalid("a model's name must be 1 to 200 printable characters, and not a number"));
     }
@@ -117,7 +117,7 @@ async fn begin_load(State(gateway): Worker, Json(load): Json<BeginLoad>) -> Resu
         None => units.map(Arc::new),
     };
     let (layout, derivation) = (Arc::new(layout), derivation.map(Arc::new));
-    ask!(gateway, Request::BeginLoad { name, layout, gallery, derivation, units, follows },
+    ask!(gateway, Request::BeginLoad { name, layout, gallery, derivation, units, follows, twin_of: twin_of.map(ModelId) },
         Reply::Loading { model, rows, rhs } => Json(Loading { model: model.0, rows: rows.0, rhs: rhs.0 }))
 }
 

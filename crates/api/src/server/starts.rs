@@ -22,7 +22,7 @@ impl Gateway {
             return Ok(());
         }
         let (theirs, own) = tokio::try_join!(self.layout(other.id), self.layout(model.id))?;
-        if !theirs.is_cut_like(&own) {
+        if !theirs.has_blocks_like(&own) {
             return Ok(());
         }
         let rows = tokio::try_join!(self.pinned(other.rows, other.id), self.pinned(model.rows, model.id))?;

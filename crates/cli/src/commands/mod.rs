@@ -16,6 +16,7 @@ mod layered;
 mod models;
 mod modflow;
 mod options;
+mod rebalance;
 mod results;
 mod seal;
 mod series;
@@ -73,6 +74,7 @@ pub enum Command {
     Forget(cluster::Forget),
     Backup(backup::Backup),
     Restore(backup::Restore),
+    Rebalance(rebalance::Rebalance),
     Doctor(doctor::Doctor),
     /// Print the workers and the credentials that a command would use. The Python package asks that once, and keeps it
     #[command(hide = true)]
@@ -127,6 +129,7 @@ impl Command {
             Self::Forget(command) => command.run(output).await,
             Self::Backup(command) => command.run(output).await,
             Self::Restore(command) => command.run(output).await,
+            Self::Rebalance(command) => command.run(output).await,
             Self::Doctor(command) => command.run(output).await,
             Self::Page(command) => command.run(output).await,
             Self::Floors(command) => command.run().await,

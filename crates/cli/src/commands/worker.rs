@@ -76,6 +76,9 @@ pub struct Worker {
     /// How long to take over reading and checking all of its data, which it does over and over
     #[arg(long, value_name = "SECONDS", default_value = "21600", value_parser = seconds)]
     scrub_interval: Duration,
+    /// How long a site may be silent, or unable to store, before the work that waits for it moves to the others
+    #[arg(long, env = "FREEWHEEL_RELOCATE_AFTER", value_name = "SECONDS", default_value = "300", value_parser = seconds)]
+    relocate_after: Duration,
     /// The most memory to take. It also keeps within its control groups, its ulimits and its share of the machine
     // It gains a limit that the worker keeps within from the start. It is off by default because a worker reads its
     // control groups, its ulimits and its machine for itself. Turn it on if anything but the kernel kills by size.
@@ -224,6 +227,7 @@ impl Worker {
             threads: self.threads,
             checkpoint_interval,
             scrub_interval,
+            relocate_after: self.relocate_after,
             one_job_at_a_time: self.one_job_at_a_time,
             memory_bytes: self.memory_mb.map(|mb| u64::from(mb) * 1_000_000),
         };

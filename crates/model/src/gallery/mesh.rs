@@ -197,6 +197,7 @@ impl Source for Mesh {
         };
         let layout = Layout {
             is_adjoint: false,
+            cut: Vec::new(),
             legend: Default::default(),
             unknowns,
             // A planar graph has fewer than six edges a vertex.

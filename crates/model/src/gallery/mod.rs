@@ -129,7 +129,7 @@ impl Gallery {
             Some(census) => Layout::of_census(&census, cutting)?,
             None => source.layout(&cutting.sites, cutting.blocks_for(self.unknowns()))?,
         };
-        let layout = Layout { overlap: cutting.overlap.unwrap_or(layout.overlap), ..layout };
+        let layout = cutting.place(Layout { overlap: cutting.overlap.unwrap_or(layout.overlap), ..layout });
         layout.validate().map(|()| layout)
     }
 

@@ -18,6 +18,10 @@ use crate::{
 impl System {
     /// Cuts the system into tiles if it is a grid, with or without its inactive cells, into runs of rows if it is a small world, and else by its graph.
     pub fn cut(&self, cutting: &Cutting) -> Result<Input> {
+        self.cut_to_suit(cutting).map(|input| Input { layout: cutting.place(input.layout), ..input })
+    }
+
+    fn cut_to_suit(&self, cutting: &Cutting) -> Result<Input> {
         let &Cutting { ref sites, overlap, workers, threads, .. } = cutting;
         let blocks = cutting.blocks_for(self.unknowns()).min(self.unknowns() as u32);
         let grid_cut = self.survey.grid.map(|grid| GridCut::choose(grid, blocks));

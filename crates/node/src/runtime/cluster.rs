@@ -57,6 +57,7 @@ pub struct NodeOptions {
     pub threads: Option<usize>,
     pub checkpoint_interval: Duration,
     pub scrub_interval: Duration,
+    pub relocate_after: Duration,
     // Off by default: see `Worker::one_job_at_a_time` in crates/cli/src/commands/worker.rs.
     pub one_job_at_a_time: bool,
     /// A limit on its memory, beside those that it can find for itself.
@@ -133,6 +134,7 @@ pub async fn start(options: NodeOptions) -> Result<Handle> {
         off_site_bytes_per_s: options.off_site_bytes_per_s,
         checkpoint_interval,
         scrub_interval,
+        relocate_after: options.relocate_after,
         recent_jobs: Config::RECENT_JOBS,
         one_job_at_a_time: options.one_job_at_a_time,
         folder,

@@ -284,7 +284,7 @@ impl Driver {
                 self.requests_made += 1;
                 let id = RequestId(self.requests_made);
                 self.replies.insert(id, reply);
-                self.handle(Input::Request { id, request: *request, patience });
+                self.handle(Input::Request { id, request, patience });
             }
             Command::Collect(finished) => self.collect(finished),
             Command::Look => {}

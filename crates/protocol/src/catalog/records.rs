@@ -13,8 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Joining;
 use crate::{
-    BlobName, Culprit, DatasetId, Derivation, Guess, JobId, JobOptions, JobSpec, Membership, ModelId, SnapshotNumber,
-    WorkerId,
+    BlobName, Culprit, DatasetId, Derivation, JobId, JobOptions, JobSpec, Membership, ModelId, SnapshotNumber, WorkerId,
 };
 
 /// A record is written whole at every change, so its lists are bounded.
@@ -162,6 +161,9 @@ pub struct JobRecord {
     /// The hash of an uploaded guess that it left behind when it moved, by which a repeat is still known.
     #[serde(default)]
     pub former_guess: Option<Hash>,
+    /// See [`JobSpec::original`]. It is kept until the job has ended.
+    #[serde(default)]
+    pub original: Option<Arc<str>>,
     pub options: JobOptions,
     /// What the deaths of workers are held against, if not its number.
     #[serde(default)]
@@ -297,7 +299,8 @@ impl JobRecord {
                 .and_then(|it| it.matrix)
                 .map(|mark| OwnMatrix { mark, amplification: None, witness: None }.into()),
             guess: None,
-            from_job: if let Guess::Result { job, .. } = spec.guess { Some(job) } else { None },
+            from_job: spec.guess.job(),
+            original: spec.original.clone().filter(|it| it.len() <= JobSpec::MOST_ORIGINAL_BYTES),
             former_guess: None,
             options: spec.options,
             submission: Culprit::of_submission(spec, rhs.hash),
@@ -398,7 +401,7 @@ impl JobRecord {
 
     pub(crate) fn end(&mut self, state: JobState, message: Option<String>) {
         (self.state, self.message, self.missing_blocks, self.enclosing) = (state, message, Vec::new(), None);
-        self.levelling = None;
+        (self.levelling, self.original) = (None, None);
         self.witness = self.witness.filter(|_| state == JobState::Converged);
     }
 

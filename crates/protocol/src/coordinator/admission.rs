@@ -12,7 +12,8 @@ use super::{
     sites::Sites,
 };
 use crate::{
-    Dataset, DatasetId, Guess, JobId, JobOptions, JobRecord, JobSpec, Manifest, ModelRecord, Refusal, Rhs, Time, Upload,
+    Dataset, DatasetId, Difference, Event, Guess, JobId, JobOptions, JobRecord, JobSpec, Manifest, ModelRecord,
+    Refusal, Rhs, Time, Upload,
 };
 
 impl Coordinator {
@@ -39,12 +40,24 @@ impl Coordinator {
         sites.check_room_for_job(&layout, method, self.copies, self.has_fitted(spec))?;
         sites.check_past_kills(&layout, &model, method, self.copies)?;
         let mut manifests = self.uploads_of(spec, &layout)?;
+        let is_step = model.derivation.as_ref().is_some_and(|it| it.difference == Difference::Stepped)
+            || layout.origin.as_ref().is_some_and(|origin| origin.after.is_some());
+        let is_spare = !(spec.needs_its_guess() || is_step);
         let (guess, of_result) = match &spec.guess {
             Guess::Zero | Guess::Predecessor => (None, None),
             Guess::Uploaded(upload) => (Some(upload.pinned()), None),
             // Its batch has moved away from that result, or has outlived it. That costs only time.
-            Guess::Result { job, .. } if self.can_spare_guess(spec) && self.result_of(*job, &layout).is_err() => {
-                (None, None)
+            Guess::Result { job, .. } if self.can_spare_guess(spec) && !self.lies_with(*job, &layout) => (None, None),
+            Guess::Result { job, .. } if !self.lies_with(*job, &layout) => {
+                self.result_of(*job, &layout)?;
+                return Err(Refusal::ResultElsewhere { is_spare });
+            }
+            Guess::Carried { job, copy } => {
+                let (result, copy) = (self.result_of(*job, &layout)?, copy.as_ref().map(Upload::pinned));
+                if !copy.map_or(is_spare, |copy| copy.hash == result.hash) {
+                    return Err(Refusal::Invalid(format!("what was sent is not the result of job {job}")));
+                }
+                (copy, None)
             }
             Guess::Result { job, manifest: sent } => {
                 let result = self.result_of(*job, &layout)?;
@@ -66,6 +79,10 @@ impl Coordinator {
         let id = JobId(self.ledger.take_number());
         let mut record = JobRecord { rhs_gallery, guess, ..JobRecord::queued(id, spec, rhs, method) };
         anticipated.iter().for_each(|anticipated| record.succeed(anticipated));
+        if let Guess::Carried { job, copy: None } = spec.guess {
+            let text = format!("started from zero, since part of the result of job {job} is out of reach");
+            record.add_event(Event { elapsed_s: 0.0, text });
+        }
         let id = record.id;
         let mut needs = vec![model.rows.id, rhs.id];
         needs.extend(guess.map(|guess| guess.id).filter(|guess| manifests.contains_key(guess)));
@@ -83,7 +100,7 @@ impl Coordinator {
         if let Rhs::Uploaded(upload) | Rhs::Forced(upload, _) = &spec.rhs {
             uploads.push((upload, reserved.map(|it| it.rhs)));
         }
-        if let Guess::Uploaded(upload) = &spec.guess {
+        if let Guess::Uploaded(upload) | Guess::Carried { copy: Some(upload), .. } = &spec.guess {
             uploads.push((upload, reserved.map(|it| it.guess)));
         }
         let checked = |(upload, reserved): (&Upload, _)| {
@@ -102,14 +119,18 @@ impl Coordinator {
 
     fn can_spare_guess(&self, spec: &JobSpec) -> bool {
         let series = spec.member.and_then(|member| self.series(member.series).ok());
-        series.is_some_and(|series| !series.spec.is_chain)
-            && spec.options.tolerance.reduction == 0.0
-            && !spec.rhs.is_of_a_time_step()
+        series.is_some_and(|series| !series.spec.is_chain) && !spec.needs_its_guess()
     }
 
-    /// An earlier job's result, if its blocks are those of this layout.
+    /// Whether an earlier job has a result, with its blocks at the very sites where this layout has them.
+    fn lies_with(&self, earlier: JobId, layout: &Layout) -> bool {
+        self.job(earlier)
+            .is_some_and(|job| job.result.is_some() && self.ledger.wanted.layouts[&job.model].is_cut_like(layout))
+    }
+
+    /// An earlier job's result, if its blocks are those of this layout, wherever they lie.
     pub(super) fn result_of(&self, earlier: JobId, layout: &Layout) -> Result<Dataset, Refusal> {
-        let is_cut_alike = |job: &&JobRecord| self.ledger.wanted.layouts[&job.model].is_cut_like(layout);
+        let is_cut_alike = |job: &&JobRecord| self.ledger.wanted.layouts[&job.model].has_blocks_like(layout);
         let result = self.job(earlier).filter(is_cut_alike).and_then(|job| job.result);
         result.ok_or_else(|| Refusal::Invalid(format!("job {earlier} has no certified result on this model")))
     }

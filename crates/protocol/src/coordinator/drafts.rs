@@ -51,6 +51,8 @@ pub(super) struct Load {
     pub gallery: Option<Gallery>,
     pub derivation: Option<Arc<Derivation>>,
     pub units: Option<Arc<StatedUnits>>,
+    /// See [`Request::BeginLoad`](crate::Request::BeginLoad).
+    pub twin_of: Option<ModelId>,
     pub rows: DatasetId,
     pub rhs: DatasetId,
     pub manifests: BTreeMap<DatasetId, Manifest>,
@@ -125,7 +127,7 @@ impl Coordinator {
         // One that waits for an absent site would keep its key from a twin.
         let layouts = &self.ledger.wanted.layouts;
         let is_stranded =
-            |draft: &JobDraft| layouts.get(&draft.record.model).is_some_and(|it| sites.absent(it).is_some());
+            |draft: &JobDraft| layouts.get(&draft.record.model).is_some_and(|it| sites.away(it).is_some());
         self.drafts.give_up(|draft| now >= draft.wait.asked_at + JOB_LIFETIME || is_stranded(draft));
         for model in Vec::from_iter(self.drafts.loads.keys().copied()) {
             self.admit_model(model, sites);

@@ -14,7 +14,7 @@ impl Coordinator {
     pub(super) fn begin_upload(&mut self, now: Time, key: &str, model: ModelId, sites: &Sites) -> Answer {
         check_name("a job's key", key)?;
         let own_rhs = self.model(model)?.rhs;
-        sites.check_presence(&self.ledger.wanted.layouts[&model])?;
+        self.check_reach(now, model, sites)?;
         if !self.has_key_at_hand(key) {
             return Ok(None);
         }
@@ -42,12 +42,15 @@ impl Coordinator {
 
     pub(super) fn submit(&mut self, now: Time, spec: &JobSpec, sites: &Sites) -> Answer {
         let model = self.model(spec.model)?;
-        let has_origin = if let Guess::Result { job, .. } = spec.guess { self.ledger.has_at_hand(job) } else { true };
+        let has_origin = spec.guess.job().is_none_or(|job| self.ledger.has_at_hand(job));
         if !(self.has_key_at_hand(&spec.key) && has_origin) {
             return Ok(None);
         }
         if self.job_with_key(&spec.key).is_none_or(|job| self.drafts.jobs.contains_key(&job.id)) {
-            sites.check_presence(&self.ledger.wanted.layouts[&model.id])?;
+            if spec.is_by_name && self.newest_model_called(&model.name).is_some_and(|newest| newest.id != model.id) {
+                return Err(Refusal::name_has_passed_on());
+            }
+            self.check_reach(now, model.id, sites)?;
         }
         let Some(job) = self.job_with_key(&spec.key) else { return self.draft_job(now, spec, sites).map(|_| None) };
         let (id, verdict) = (job.id, self.is_repeat(spec, &model, job).then_some(()).ok_or_else(|| key_is_taken(job)));
@@ -71,7 +74,19 @@ impl Coordinator {
 
     /// Whether a submission asks for just what this job does. It is taken apart so that no new input can be left out.
     fn is_repeat(&self, spec: &JobSpec, model: &ModelRecord, job: &JobRecord) -> bool {
-        let JobSpec { key: _, model: _, rhs, guess, options, member, replaces: _, departure: _, inactive_wells } = spec;
+        let JobSpec {
+            key: _,
+            model: _,
+            rhs,
+            guess,
+            options,
+            member,
+            replaces: _,
+            departure: _,
+            original: _,
+            is_by_name: _,
+            inactive_wells,
+        } = spec;
         let same_rhs = match rhs {
             // A twin that a later build assembled has its own bytes for the same forcing.
             Rhs::Model => self.ledger.wanted.models.get(&job.model).map_or(model, |its| its).rhs.hash == job.rhs.hash,
@@ -81,7 +96,7 @@ impl Coordinator {
         let its_guess = job.guess.map(|guess| guess.hash).or(job.former_guess);
         let same_guess = match guess {
             Guess::Zero => its_guess.is_none() && job.from_job.is_none(),
-            Guess::Result { job: earlier, .. } => job.from_job == Some(*earlier),
+            Guess::Result { job: earlier, .. } | Guess::Carried { job: earlier, .. } => job.from_job == Some(*earlier),
             Guess::Predecessor => job.is_time_step(),
             Guess::Uploaded(upload) => its_guess == Some(upload.pinned().hash),
         };

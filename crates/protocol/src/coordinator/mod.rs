@@ -24,6 +24,7 @@ mod orders;
 mod queue;
 mod relocation;
 mod requests;
+mod rescue;
 mod run;
 mod sequel;
 mod series;
@@ -45,6 +46,7 @@ use expiry::Expiry;
 use ledger::Ledger;
 use queue::Crowding;
 use requests::Waiting;
+use rescue::Rescues;
 use run::Run;
 use series::Conductor;
 use sites::{LastWell, Sites};
@@ -67,6 +69,7 @@ pub(crate) struct Coordinator {
     /// See [`Orders::sites`](crate::notice::Orders::sites). At first they are its predecessor's.
     pub keeping_sites: Vec<String>,
     checkpoint_interval: Duration,
+    relocate_after: Duration,
     recent_jobs: usize,
     one_job_at_a_time: bool,
     took_office: Time,
@@ -90,6 +93,7 @@ pub(crate) struct Coordinator {
     crowding: Crowding,
     expiry: Expiry,
     conductor: Conductor,
+    rescues: Rescues,
 }
 
 impl Coordinator {
@@ -101,6 +105,7 @@ impl Coordinator {
             copies_off_site: config.off_site_bytes_per_s > 0.0,
             keeping_sites: Vec::new(),
             checkpoint_interval: config.checkpoint_interval,
+            relocate_after: config.relocate_after,
             recent_jobs: config.recent_jobs,
             one_job_at_a_time: config.one_job_at_a_time,
             took_office: now,
@@ -121,6 +126,7 @@ impl Coordinator {
             crowding: Crowding::default(),
             expiry: Expiry::default(),
             conductor: Conductor::default(),
+            rescues: Rescues::default(),
         }
     }
 
@@ -139,7 +145,7 @@ impl Coordinator {
         if !self.ledger.open(may_write, out) {
             return self.stand_by(now, directory, post);
         }
-        let sites = Sites::survey(now, directory, post, self.copies, &mut self.sites_last_well);
+        let sites = Sites::survey(now, directory, post, self.copies, self.relocate_after, &mut self.sites_last_well);
         self.keeping_sites = sites.keeping(&self.keeping_sites);
         // A backup whose roster lacks a machine would not have it waited for as a witness, so it must be out of date.
         if std::mem::replace(&mut self.machines, sites.machines()) < self.machines
@@ -151,6 +157,7 @@ impl Coordinator {
         self.admit_drafts(now, &sites);
         self.relocate_jobs(&sites);
         self.relocate_series(&sites);
+        self.rescue(now, &sites);
         self.tend_runs(now, &sites);
         if self.tend_series() {
             self.tend_runs(now, &sites);

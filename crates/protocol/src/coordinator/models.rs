@@ -23,7 +23,7 @@ impl Coordinator {
         name: &str,
         layout: &Arc<Layout>,
         gallery: &Option<Gallery>,
-        (derivation, units): (&Option<Arc<Derivation>>, &Option<Arc<StatedUnits>>),
+        (derivation, units, twin_of): (&Option<Arc<Derivation>>, &Option<Arc<StatedUnits>>, Option<ModelId>),
         sites: &Sites,
     ) -> Answer {
         check_name("a model's name", name)?;
@@ -46,6 +46,7 @@ impl Coordinator {
         {
             return Err(Refusal::Conflict(format!("series {owner} has ended, and needs no more models")));
         }
+        derivation.iter().try_for_each(|it| self.check_reach(now, it.parent, sites))?;
         sites.check_presence(layout)?;
         let is_same = |other_layout: &Layout, other_gallery: &Option<Gallery>| {
             **layout == *other_layout && gallery == other_gallery
@@ -62,12 +63,20 @@ impl Coordinator {
             Some((model, stored)) if is_same(stored, &model.gallery) && !model.is_outdated(stored) => {
                 (model.id, model.rows.id, model.rhs.id)
             }
+            _ if twin_of.is_some() && twin_of != stored.map(|(model, _)| model.id) => {
+                return Err(Refusal::Stale(format!("{name} has been rebalanced or deleted meanwhile")));
+            }
             Some((model, stored))
-                if model.gallery == *gallery && relocation::may_be_called_for(layout, stored, sites) =>
+                if twin_of.is_none()
+                    && model.gallery == *gallery
+                    && relocation::may_be_called_for(layout, stored, sites) =>
             {
                 return Ok(None);
             }
-            Some((model, stored)) if model.gallery != *gallery || !relocation::is_called_for(layout, stored, sites) => {
+            Some((model, stored))
+                if model.gallery != *gallery
+                    || !relocation::is_called_for(layout, stored, twin_of.is_some(), sites) =>
+            {
                 return Err(name_is_taken(name));
             }
             _ => {
@@ -83,8 +92,11 @@ impl Coordinator {
         let (name, layout, gallery, wait) =
             (name.into(), layout.clone(), gallery.clone(), Wait::new(now, self.ledger.take_number()));
         self.drafts.ended_loads.remove(&model);
-        let (derivation, units, manifests) = (derivation.clone(), units.clone(), Default::default());
-        self.drafts.loads.insert(model, Load { name, layout, gallery, derivation, units, rows, rhs, manifests, wait });
+        let units = units.clone().or_else(|| self.ledger.wanted.models.get(&twin_of?)?.units.clone());
+        let (derivation, manifests) = (derivation.clone(), Default::default());
+        self.drafts
+            .loads
+            .insert(model, Load { name, layout, gallery, derivation, units, twin_of, rows, rhs, manifests, wait });
         Ok(Some(Reply::Loading { model, rows, rhs }))
     }
 
@@ -193,7 +205,7 @@ impl Coordinator {
         Ok((!self.ledger.agreed.models.contains_key(&id)).then_some(Reply::Done))
     }
 
-    fn newest_model_called(&self, name: &str) -> Option<&ModelRecord> {
+    pub(super) fn newest_model_called(&self, name: &str) -> Option<&ModelRecord> {
         self.ledger.wanted.models.values().rfind(|model| model.name == name).map(|model| &**model)
     }
 

@@ -1,6 +1,6 @@
 //! Carrying on without a site.
 //!
-//! A model that is loaded again while one of its sites is absent is cut as before, and that site's share goes to another.
+//! A model that is loaded again while one of its sites is absent is cut as before, and its blocks are shared among the others.
 //! The outcome is a *twin*: a new model, with the same name and the same bytes. Jobs that have not ended move to it.
 //! The old model stays, with the results of its jobs, because the site may only be cut off and may bring them back.
 //!
@@ -25,7 +25,7 @@ use crate::{Catalog, DatasetId, Event, FormerModel, Guess, JobId, JobRecord, Job
 
 impl Coordinator {
     pub(super) fn relocate_jobs(&mut self, sites: &Sites) {
-        let lacks_a_site = sites.0.values().any(|site| site.is_absent);
+        let lacks_a_site = sites.0.values().any(|site| site.is_away);
         let in_need = self.ledger.wanted.jobs.values().filter(|job| lacks_a_site || !job.missing_blocks.is_empty());
         let free = in_need.filter(|job| self.may_move(job) && !self.has_own_vectors(job));
         let moves = free.filter_map(|job| {
@@ -68,7 +68,7 @@ impl Coordinator {
     /// Whether this repeat of a job's submission is its way out from an absent site.
     pub(super) fn is_moved_by(&self, job: &JobRecord, repeat: &JobSpec, sites: &Sites) -> bool {
         let Catalog { jobs, layouts, .. } = &self.ledger.wanted;
-        let is_present = |model| sites.absent(&layouts[model]).is_none();
+        let is_present = |model| sites.away(&layouts[model]).is_none();
         jobs.contains_key(&job.id)
             && !is_present(&job.model)
             && is_present(&repeat.model)
@@ -148,8 +148,8 @@ impl Coordinator {
     /// The twin on which work can go on, if this model has blocks at an absent site.
     pub(super) fn refuge(&self, model: ModelId, sites: &Sites) -> Option<ModelId> {
         let catalog = &self.ledger.wanted;
-        sites.absent(catalog.layouts.get(&model)?)?;
-        let suits = |&twin: &ModelId| self.are_twins(twin, model) && sites.absent(&catalog.layouts[&twin]).is_none();
+        sites.away(catalog.layouts.get(&model)?)?;
+        let suits = |&twin: &ModelId| self.are_twins(twin, model) && sites.away(&catalog.layouts[&twin]).is_none();
         catalog.models.keys().rev().copied().find(suits)
     }
 
@@ -189,16 +189,12 @@ impl Coordinator {
     }
 }
 
-/// Whether a load may give a stored model a twin with this layout: only shares that are at absent sites may move.
-pub(super) fn is_called_for(layout: &Layout, stored: &Layout, sites: &Sites) -> bool {
-    (layout == stored || layout.is_relocation_of(stored))
-        && layout.sites.iter().zip(&stored.sites).all(|(to, from)| to == from || sites.is_absent(from))
+/// Whether a load may give a stored model a twin with this layout. Its blocks move only if that `is_asked`, or some site is away.
+pub(super) fn is_called_for(layout: &Layout, stored: &Layout, is_asked: bool, sites: &Sites) -> bool {
+    layout == stored || layout.is_relocation_of(stored) && (is_asked || sites.away(stored).is_some())
 }
 
 /// Whether it waits only for a silent site to be found absent, as after a change of coordinator.
 pub(super) fn may_be_called_for(layout: &Layout, stored: &Layout, sites: &Sites) -> bool {
-    let is_silent = |name: &String| sites.0.get(name).is_some_and(|site| !site.reachable);
-    layout.is_relocation_of(stored)
-        && !is_called_for(layout, stored, sites)
-        && layout.sites.iter().zip(&stored.sites).all(|(to, from)| to == from || is_silent(from))
+    layout.is_relocation_of(stored) && sites.away(stored).is_none() && sites.unreachable(stored).is_some()
 }

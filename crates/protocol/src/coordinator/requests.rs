@@ -120,9 +120,9 @@ impl Coordinator {
 
     fn evaluate(&mut self, now: Time, request: &Request, sites: &Sites) -> Answer {
         match request {
-            Request::BeginLoad { name, layout, gallery, derivation, units, follows } => {
+            Request::BeginLoad { name, layout, gallery, derivation, units, follows, twin_of } => {
                 self.check_load_not_late(name, gallery, *follows)?;
-                self.begin_load(now, name, layout, gallery, (derivation, units), sites)
+                self.begin_load(now, name, layout, gallery, (derivation, units, *twin_of), sites)
             }
             Request::FinishLoad { model, uploaded } => self.finish_load(now, *model, uploaded, sites),
             Request::DeleteModel(model) => self.delete_model(*model),

@@ -21,6 +21,9 @@ const REPORTING: Duration = Duration::from_secs(3);
 /// A site that has had trouble with storing for this long is *stuck*. Less may be a restart, or a disk that hesitates.
 const LASTING_TROUBLE: Duration = Duration::from_secs(2);
 
+pub(super) const ADVICE: &str =
+    "Bring it back, or load the model again under the same name, which puts those blocks at the other sites";
+
 /// When a site was last in reach, and when it last had no trouble with storing. At first, when it was looked for.
 pub(super) struct LastWell {
     heard_at: Time,
@@ -36,6 +39,9 @@ pub(super) struct Site {
     pub reachable: bool,
     pub is_absent: bool,
     pub covers: Option<Arc<Covers>>,
+    /// It is absent, or has been stuck for as long as work waits for a site while another is well. Work on it may move.
+    pub is_away: bool,
+    unwell_for: Duration,
     /// Why, if it is.
     stuck: Option<String>,
     pub round_trip: Duration,
@@ -52,6 +58,7 @@ impl Sites {
         directory: &Directory,
         post: &Post,
         copies: usize,
+        relocate_after: Duration,
         last_well: &mut BTreeMap<String, LastWell>,
     ) -> Self {
         let sites = directory.leads.iter().map(|(name, lead)| {
@@ -77,11 +84,53 @@ impl Sites {
             let report = heard.and_then(|heard| heard.site_witnessed.as_ref());
             let witnessed = (reachable || is_about_to_report).then(|| report.map(|it| it.synced).unwrap_or_default());
             let (lead, replicated) = (lead.worker, report.and_then(|it| it.replicated));
-            let site =
-                Site { lead, state, reachable, is_absent, covers, stuck, round_trip, progress, witnessed, replicated };
+            let site = Site {
+                lead,
+                state,
+                reachable,
+                is_absent,
+                is_away: is_absent,
+                unwell_for: now - last.heard_at.min(last.stored_at),
+                covers, stuck,
+                round_trip,
+                progress,
+                witnessed,
+                replicated,
+            };
             (name.clone(), site)
         });
-        Self(sites.collect())
+        let mut sites = Self(sites.collect());
+        if sites.has_one_that_is_well() {
+            sites
+                .0
+                .values_mut()
+                .for_each(|site| site.is_away |= site.stuck.is_some() && site.unwell_for >= relocate_after);
+        }
+        sites
+    }
+
+    pub fn has_one_that_is_well(&self) -> bool {
+        self.0.values().any(|site| site.reachable && site.stuck.is_none())
+    }
+
+    pub fn away<'a>(&self, layout: &'a Layout) -> Option<&'a str> {
+        layout.sites.iter().map(String::as_str).find(|site| self.0.get(*site).is_some_and(|site| site.is_away))
+    }
+
+    /// The longest that any of a layout's sites has been away.
+    pub fn time_away(&self, layout: &Layout) -> Duration {
+        let away = layout.sites.iter().filter_map(|site| self.0.get(site)).filter(|site| site.is_away);
+        away.map(|site| site.unwell_for).max().unwrap_or_default()
+    }
+
+    /// Which site of a layout's is away, in words.
+    pub fn why_away(&self, layout: &Layout) -> Option<String> {
+        let name = self.away(layout)?;
+        let (site, blocks) = (&self.0[name], name_blocks(&Vec::from_iter(layout.blocks_at(name))));
+        Some(match site.stuck.as_ref().filter(|_| !site.is_absent) {
+            Some(trouble) => format!("site {name} has {blocks} of the model, and cannot store anything ({trouble})"),
+            None => format!("site {name} is out of reach, and has {blocks} of the model"),
+        })
     }
 
     pub fn state(&self, site: &str) -> Option<&SiteState> {
@@ -141,13 +190,9 @@ impl Sites {
 
     /// Refuses new work on a layout that has blocks at an absent site.
     pub fn check_presence(&self, layout: &Layout) -> Result<(), Refusal> {
-        self.absent(layout).map_or(Ok(()), |site| {
-            Err(Refusal::OutOfReach(format!(
-                "site {site} is out of reach, and has {} of the model. Bring it back, or load the model again under \
-                 the same name, which puts those blocks at the other sites",
-                name_blocks(&Vec::from_iter(layout.blocks_at(site)))
-            )))
-        })
+        self.absent(layout)
+            .and(self.why_away(layout))
+            .map_or(Ok(()), |why| Err(Refusal::OutOfReach(format!("{why}. {ADVICE}"))))
     }
 
     pub fn longest_round_trip(&self, layout: &Layout) -> Duration {

@@ -86,7 +86,7 @@ impl Coordinator {
                  silent ones in `freewheel workers`, or `freewheel forget` those that are gone for good"
             );
         }
-        let sites = Sites::survey(now, directory, post, self.copies, &mut self.sites_last_well);
+        let sites = Sites::survey(now, directory, post, self.copies, self.relocate_after, &mut self.sites_last_well);
         self.give_orders(now, &sites, post);
         self.answer_monitors(now, &sites)
     }

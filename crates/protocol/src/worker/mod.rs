@@ -94,7 +94,7 @@ impl Worker {
             }
             (Stage::Registering(start), Input::Transacted(_, None)) => start.handle_failure(now),
             (Stage::Registering(start), Input::Request { id, request, patience }) => {
-                start.asked.push((id, now.saturating_add(patience), request));
+                start.asked.push((id, now.saturating_add(patience), *request));
             }
             (Stage::Registering(start), Input::Replicated { mark, has_failed }) => {
                 start.replica.handle_written(now, mark, has_failed);
@@ -207,7 +207,9 @@ impl Running {
             Input::Replicated { mark, has_failed } => self.replica.handle_written(now, mark, has_failed),
             Input::Disconnected(peer) => self.post.handle_disconnection(peer),
             Input::Transacted(id, outcome) => self.handle_outcome(now, id, outcome),
-            Input::Request { id, request, patience } => drop(self.asked.insert(id, Asked::new(now, request, patience))),
+            Input::Request { id, request, patience } => {
+                drop(self.asked.insert(id, Asked::new(now, *request, patience)))
+            }
             other => self.host.handle(now, other),
         }
         self.stirred = true;

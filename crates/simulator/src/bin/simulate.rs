@@ -13,8 +13,8 @@ use std::{
 use clap::Parser;
 use freewheel_simulator::{
     Statistics, VARIED_EVERY, print_trace, simulate, simulate_chain, simulate_crowd, simulate_failing_disks,
-    simulate_hollows, simulate_lost_store, simulate_repair, simulate_restore, simulate_series, simulate_sickness,
-    simulate_switches,
+    simulate_hollows, simulate_lost_site, simulate_lost_store, simulate_repair, simulate_restore, simulate_series,
+    simulate_sickness, simulate_switches,
 };
 
 #[global_allocator]
@@ -62,6 +62,9 @@ struct Arguments {
     /// Gives each seed a larger fleet, in racks, which loses a rack or a site, or runs short of disk.
     #[arg(long, conflicts_with_all = ["series", "sick", "switches", "chain", "crowd", "failing", "repair", "restore", "hollows"])]
     disaster: bool,
+    /// Has each seed's fleet lose a site under a job, and go on without an operator.
+    #[arg(long, conflicts_with_all = ["series", "sick", "switches", "chain", "crowd", "failing", "repair", "restore", "hollows", "lost_store"])]
+    lost_site: bool,
     /// Runs one seed, and prints what happens.
     #[arg(long, value_name = "SEED", conflicts_with = "seeds")]
     replay: Option<u64>,
@@ -102,6 +105,7 @@ fn main() -> ExitCode {
         repair,
         restore,
         lost_store,
+        lost_site,
         replay,
         level,
         threads,
@@ -121,6 +125,7 @@ fn main() -> ExitCode {
         _ if repair => (simulate_repair, "simulate --repair"),
         _ if restore => (simulate_restore, "simulate --restore"),
         _ if lost_store => (simulate_lost_store, "simulate --lost-store"),
+        _ if lost_site => (simulate_lost_site, "simulate --lost-site"),
         _ if crowd => (simulate_crowd, "simulate --crowd"),
         _ => (simulate, "simulate"),
     };

@@ -66,6 +66,8 @@ impl Order {
             options,
             member,
             replaces: None,
+            original: member.is_none().then(|| self.key.as_str().into()),
+            is_by_name: false,
             inactive_wells: None,
             departure: None,
         }
@@ -102,11 +104,21 @@ impl Client {
         problem: &Rc<Problem>,
         derivation: Option<Arc<Derivation>>,
     ) -> Result<Result<ModelId, Refusal>, Breach> {
+        self.try_to_load_as(problem, derivation, None).await
+    }
+
+    pub(crate) async fn try_to_load_as(
+        &self,
+        problem: &Rc<Problem>,
+        derivation: Option<Arc<Derivation>>,
+        twin_of: Option<ModelId>,
+    ) -> Result<Result<ModelId, Refusal>, Breach> {
         self.simulation.auditor().expect_model(problem, self.simulation.now());
         let (Problem { name, layout, gallery, .. }, asked_at) = (&**problem, self.simulation.now());
         let follows = Some(self.simulation.world().store.version());
         loop {
             let begin = Request::BeginLoad {
+                twin_of,
                 units: None,
                 name: name.clone(),
                 layout: layout.clone(),
@@ -183,19 +195,37 @@ impl Client {
         from_job: Option<JobId>,
     ) -> Result<Result<JobRecord, Refusal>, Breach> {
         self.simulation.auditor().expect_job(order, self.simulation.now());
-        let mut manifest = None;
+        let (mut manifest, mut is_elsewhere) = (None, false);
         loop {
-            let mut spec = match self.specify(model, order, None).await? {
+            let mut spec = match self.specify(model, order, manifest.clone()).await? {
                 Ok(spec) => spec,
                 Err(refusal) => return Ok(Err(refusal)),
             };
             spec.guess = from_job.map_or(spec.guess, |job| Guess::Result { job, manifest: manifest.take() });
+            if let Some(job) = spec.guess.job().filter(|_| is_elsewhere) {
+                spec.guess = Guess::Carried { job, copy: self.carry(job, model, order).await? };
+            }
             match self.ask_once(Request::Submit(spec)).await? {
+                Err(Refusal::ResultElsewhere { .. }) => is_elsewhere = true,
                 Ok(Reply::Job(job)) => return Ok(Ok(*job)),
                 Err(Refusal::ManifestWanted(guess)) => manifest = self.filed_manifest(&order.problem, guess).await?,
                 Err(refusal) => return Ok(Err(refusal)),
                 other => return Err(unexpected("a submission", other)),
             }
+        }
+    }
+
+    /// Copies a job's result to where this model has its blocks, unless part of it is gone.
+    async fn carry(&self, job: JobId, model: ModelId, order: &Order) -> Result<Option<Upload>, Breach> {
+        let result = self.simulation.auditor().catalog.jobs[&job].result;
+        let Some(result) = result.filter(|&result| !self.is_destroyed(result)) else { return Ok(None) };
+        let blobs = self.simulation.auditor().fetch(result.id, &self.simulation.world()).expect("it is whole");
+        self.simulation.auditor().count("results carried to other sites");
+        match self.ask(Request::BeginUpload { key: order.key.clone(), model }).await? {
+            Ok(Reply::Uploads { guess: dataset, .. }) => {
+                Ok(Some(Upload { dataset, manifest: self.upload(&order.problem, dataset, blobs).await? }))
+            }
+            other => Err(unexpected("an upload", other)),
         }
     }
 

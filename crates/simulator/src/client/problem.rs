@@ -14,6 +14,7 @@ use freewheel_model::{
 
 use crate::{Dice, Fleet};
 
+#[derive(Clone)]
 pub struct Problem {
     pub name: String,
     pub layout: Arc<Layout>,

@@ -94,7 +94,7 @@ pub(super) async fn lose_the_store(simulation: &Simulation, client: &Client, mut
 }
 
 /// Goes on with the `background` until the `plot` has ended.
-async fn during<B, T>(
+pub(super) async fn during<B, T>(
     background: impl Future<Output = Result<B, Breach>>,
     plot: impl Future<Output = Result<T, Breach>>,
 ) -> Result<T, Breach> {

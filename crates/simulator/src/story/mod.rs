@@ -7,6 +7,7 @@ mod disaster;
 mod failing;
 mod faults;
 mod hollows;
+mod lost_site;
 mod lost_store;
 mod repair;
 #[cfg(test)]
@@ -130,6 +131,11 @@ pub fn simulate_lost_store(seed: u64) -> Result<Statistics, Breach> {
 /// A larger fleet, in racks, keeps its results through the loss of a rack or a site, or through a want of room.
 pub fn simulate_disaster(seed: u64) -> Result<Statistics, Breach> {
     simulate_reshaped(seed, disaster::reshape, disaster::outlast)
+}
+
+/// The seed's fleet loses a site under a job, goes on without it, and gets it back.
+pub fn simulate_lost_site(seed: u64) -> Result<Statistics, Breach> {
+    simulate_story(seed, lost_site::lose_a_site)
 }
 
 /// From this seed on, workers have several threads.

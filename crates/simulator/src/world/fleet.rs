@@ -34,6 +34,8 @@ pub struct Fleet {
 }
 
 impl Fleet {
+    pub const SITES: [&str; 3] = ["north", "east", "west"];
+
     pub fn draw(dice: &mut Dice) -> Self {
         let (sites, crowding, slowness) =
             (dice.pick(&[1, 1, 2, 2, 3]), dice.pick(&[0.0, 0.0, 0.4]), dice.pick(&[0.0, 0.25]));
@@ -62,7 +64,7 @@ impl Fleet {
     }
 
     pub fn site_name(site: usize) -> String {
-        ["north", "east", "west"][site].into()
+        Self::SITES[site].into()
     }
 
     /// How many machines it starts with. Those that join later are numbered from there.

@@ -19,7 +19,7 @@ use futures::channel::oneshot;
 use network::Network;
 pub(crate) use process::Death;
 use process::Process;
-pub(crate) use process::SCRUB_INTERVAL;
+pub(crate) use process::{RELOCATE_AFTER, SCRUB_INTERVAL};
 use store::Store;
 
 use crate::{Dice, trace};

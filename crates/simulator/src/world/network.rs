@@ -26,7 +26,7 @@ pub(crate) struct Network {
 
 impl Network {
     pub fn new(fleet: &Fleet) -> Self {
-        let free_at = vec![vec![Duration::ZERO; fleet.sites.len()]; fleet.sites.len()];
+        let free_at = vec![vec![Duration::ZERO; Fleet::SITES.len()]; Fleet::SITES.len()];
         Self { cuts: Vec::new(), mishaps: fleet.mishaps, frames: 0, fingerprint: 0, free_at }
     }
 

@@ -12,6 +12,9 @@ use super::{Fleet, Happening, Life, Node, Sighting, World};
 /// Long enough that jobs still come upon rotten blobs first.
 pub(crate) const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
 
+/// Longer than any fault of a storm lasts.
+pub(crate) const RELOCATE_AFTER: Duration = Duration::from_secs(90);
+
 pub(super) struct Process {
     life: Life,
     worker: Worker,
@@ -78,6 +81,7 @@ impl World {
             scrub_interval: SCRUB_INTERVAL,
             // Stories have few jobs, and some must reach the archive.
             recent_jobs: [0, 0, 1, Config::RECENT_JOBS][life as usize % 4],
+            relocate_after: RELOCATE_AFTER,
             one_job_at_a_time: false,
             folder: Default::default(),
             remembers_since: self[node].disk.remembers_since(),
@@ -184,7 +188,7 @@ impl World {
         let ((caller, reply), id) = (oneshot::channel(), RequestId(self.next_serial()));
         if let Some(process) = &mut self[node].process {
             process.callers.insert(id, caller);
-            let request = Happening::Input(Input::Request { id, request, patience });
+            let request = Happening::Input(Input::Request { id, request: request.into(), patience });
             self.schedule(Duration::from_millis(1), node, self.life(node), request);
         }
         reply

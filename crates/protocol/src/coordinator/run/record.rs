@@ -23,6 +23,8 @@ impl Coordinator {
         }
         let may_move = self.job(id).is_some_and(|job| self.may_move(job));
         let lacks_room = may_move && self.job(id).is_some_and(|job| self.lacks_room_to_move(job, sites));
+        let stranded = self.runs.get(&id).filter(|run| may_move && sites.away(&run.layout).is_some());
+        let outlook = stranded.map(|run| self.outlook(run.order.model, sites)).unwrap_or_default();
         let sharers = self.runs.len() as u32;
         let Some(run) = self.runs.get_mut(&id) else { return };
         // Whatever a job does takes as many times longer as there are jobs to share the workers.
@@ -46,7 +48,7 @@ impl Coordinator {
         let (state, message, missing) = match run.vigil.lasting_hold_up(now).cloned() {
             Some(HoldUp::Missing(blocks)) => {
                 let advice = advice_on(job, may_move, lacks_room, &blocks, sites.unreachable(&run.layout));
-                (JobState::Paused, Some(advice), blocks)
+                (JobState::Paused, Some(advice + &outlook), blocks)
             }
             Some(HoldUp::Waiting(what)) => (JobState::Running, Some(what), Vec::new()),
             None if run.vigil.is_short_of_blocks() && job.state == JobState::Paused => {

@@ -72,6 +72,12 @@ impl Coordinator {
             .attempts
             .values()
             .flat_map(|it| it.chores.values().filter_map(|standing| standing.chore.as_ref()))
+            .chain(self.rescues.chores())
+    }
+
+    pub(in crate::coordinator) fn next_chore(&mut self) -> ChoreId {
+        self.conductor.chores_given += 1;
+        (self.ledger.term, self.conductor.chores_given - 1)
     }
 
     pub(in crate::coordinator) fn conduct_series(&mut self, now: Time) {
@@ -261,6 +267,7 @@ impl Coordinator {
             return Err(Refusal::Conflict("that is another coordinator's chore".into()));
         }
         self.end_chore(now, series, id, outcome);
+        self.rescues.end_chore(now, id, outcome);
         Ok(Some(Reply::Done))
     }
 

@@ -92,10 +92,11 @@ impl Coordinator {
         let members = BTreeSet::from_iter(others.flat_map(|it| it.members.iter().flatten().map(|member| member.job)));
         let recent = catalog.jobs.values().map(|job| (job.id, job.model, job.state));
         let all = recent.chain(catalog.archive.jobs().map(|job| (job.id, job.model, job.state)));
+        let name_of = |model| catalog.models.get(&model).map(|it| &it.name);
         let certified = all.filter(|&(id, model, state)| {
             state == JobState::Converged
                 && !members.contains(&id)
-                && [model, self.counted_as(model)].contains(&spec.model)
+                && [model, self.counted_as(model)].map(name_of).contains(&name_of(spec.model))
         });
         let mut certified = Vec::from_iter(certified.map(|(id, ..)| id));
         certified.sort_by_key(|&id| Reverse(id));

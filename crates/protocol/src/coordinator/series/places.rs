@@ -13,7 +13,7 @@ impl Coordinator {
     pub(in crate::coordinator) fn relocate_series(&mut self, sites: &Sites) {
         self.conductor.stranded.clear();
         let running = self.ledger.wanted.series.values().filter(|series| series.state == SeriesState::Running);
-        let absent = |series: &SeriesRecord| sites.absent(self.ledger.wanted.layouts.get(&series.model())?);
+        let absent = |series: &SeriesRecord| sites.away(self.ledger.wanted.layouts.get(&series.model())?);
         for (series, site) in Vec::from_iter(running.filter_map(|it| Some((it.clone(), absent(it)?.to_owned())))) {
             let SeriesRecord { id, spec, .. } = &*series;
             let remedy = if (spec.is_chain || spec.steps() > 1) && spec.is_batch() {
@@ -56,7 +56,7 @@ impl Coordinator {
         };
         let (record, layouts) = (self.series(member.series)?, &self.ledger.wanted.layouts);
         let series = &record.spec;
-        let from_job = if let Guess::Result { job, .. } = spec.guess { Some(job) } else { None };
+        let from_job = spec.guess.job();
         let has_its_input = match record.input_of(member.index) {
             MemberInput::Origin(origin) => !follows && (from_job == origin || !series.is_chain),
             MemberInput::Member(_) if follows => spec.rhs.is_of_a_time_step(),

@@ -43,6 +43,8 @@ fn submission(model: ModelId, order: &Order) -> Request {
         options,
         member: None,
         replaces: None,
+        original: None,
+        is_by_name: false,
         inactive_wells: None,
         departure: None,
     })

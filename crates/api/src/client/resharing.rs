@@ -1,0 +1,136 @@
+//! Sharing a stored model's blocks out among the sites anew, as a twin that takes over its name, and bringing an earlier
+//! result after them.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use freewheel_model::{Layout, SiteShare};
+use serde_json::json;
+
+use super::{
+    Call, Client, Progress, ReadBy, commission::Commission, cutting::SMALL, derived::Label, pinning::Sources,
+    upload::Reservation,
+};
+use crate::{
+    Error, ErrorKind, Result,
+    json::{BeginLoad, BeginUpload, Copied, Model, Pinned, Recipe, Uploading},
+};
+
+/// A site whose share is within this part of what its speed calls for is left as it is.
+const NEAR_ENOUGH: f64 = 0.1;
+
+impl Client {
+    /// Gives each site that is well a share of a model by its speed. Returns the model as it was if they have that already.
+    pub async fn rebalance(&self, name: &str, progress: &Progress) -> Result<Model> {
+        let model = self.model(name).await?;
+        if let Some(derivation) = &model.derivation {
+            return Err(Error::invalid(format!("{} was made for a job; rebalance {}", model.name, derivation.source)));
+        }
+        let stored = self.layout(model.id).await?;
+        let layout = self.reshared(&stored).await?;
+        if is_near(&stored, &layout) {
+            return Ok(model);
+        }
+        let outcome = match self.store_twin(&model, layout.clone(), progress).await {
+            // Quick sites need not be those with the most memory.
+            Err(error) if error.kind == ErrorKind::TooLarge => match self.by_memory(&layout).await? {
+                Some(other) if other != layout && other != *stored => self.store_twin(&model, other, progress).await,
+                _ => Err(error),
+            },
+            outcome => outcome,
+        };
+        match outcome {
+            // An earlier try has got through, or somebody else has done the same.
+            Err(error) if error.kind == ErrorKind::Stale => self.model(&model.name).await,
+            outcome => outcome,
+        }
+    }
+
+    /// The same blocks at the sites that are well now. Sites keep their order, and a new one goes where fewest blocks move.
+    pub(super) async fn reshared(&self, stored: &Layout) -> Result<Layout> {
+        let place = |share: &SiteShare| stored.sites.iter().position(|site| *site == share.name);
+        let (mut shares, mut new): (Vec<_>, Vec<_>) =
+            self.shares(false).await?.0.into_iter().partition(|share| place(share).is_some());
+        shares.sort_by_key(place);
+        let is_for_one_site = stored.shares().len() == 1 && stored.unknowns <= SMALL;
+        new.sort_by(|one, other| other.share.total_cmp(&one.share));
+        new.truncate((if is_for_one_site { 1 } else { stored.blocks.len() }).saturating_sub(shares.len()));
+        for share in new {
+            let with_it_at = |at| [&shares[..at], std::slice::from_ref(&share), &shares[at..]].concat();
+            let moves = |shares: &Vec<SiteShare>| {
+                let layout = stored.reshared(shares).ok()?;
+                Some(layout.block_ids().filter(|&block| layout.site_of(block) != stored.site_of(block)).count())
+            };
+            shares = (0..=shares.len()).map(with_it_at).min_by_key(moves).expect("there is a place");
+        }
+        Ok(stored.reshared(&shares)?)
+    }
+
+    async fn by_memory(&self, layout: &Layout) -> Result<Option<Layout>> {
+        let sites = self.cluster().await?.sites;
+        let share = |name: &String| {
+            let bytes = sites.iter().find(|site| site.name == *name)?.memory_bytes?;
+            Some(SiteShare { name: name.clone(), share: bytes as f64 })
+        };
+        let shares: Option<Vec<_>> = layout.sites.iter().map(share).collect();
+        Ok(shares.and_then(|shares| layout.reshared(&shares).ok()))
+    }
+
+    /// Blocks are made anew where that is possible, since the rows of a large model would take an hour to cross a slow link.
+    async fn store_twin(&self, model: &Model, layout: Layout, progress: &Progress) -> Result<Model> {
+        let label = Label::twin_of(model);
+        if model.gallery.is_some() {
+            return self
+                .store(BeginLoad { gallery: model.gallery.clone(), ..label.begin(layout) }, None, progress)
+                .await;
+        }
+        let mut from_the_store = None;
+        if layout.origin.as_ref().is_some_and(|origin| origin.after.is_none()) {
+            match self.store_layered(&label, layout.clone(), ReadBy::Workers, progress).await {
+                // Some site lacks the store, or it has changed. Rows that an earlier build made cannot pass for this one's.
+                Err(error) if matches!(error.kind, ErrorKind::Invalid | ErrorKind::Conflict) && model.has_flows => {
+                    from_the_store = Some(error)
+                }
+                outcome => return outcome,
+            }
+        }
+        let recipe = Recipe::Copy(Copied::Model(model.id), Arc::new(layout.clone()));
+        // Blocks that went with their site are not worth a long wait, if there is another cause to be told.
+        let client = self.clone().with_patience(self.patience / if from_the_store.is_some() { 6 } else { 1 });
+        let copied = client.store_made(&label, layout, &recipe, &Sources::default(), progress).await;
+        copied.map_err(|error| match from_the_store {
+            Some(first) if error.kind != ErrorKind::Stale => {
+                Error::new(first.kind, format!("{first}. Nor could its blocks be copied: {error}"))
+            }
+            _ => error,
+        })
+    }
+
+    /// Copies a job's result to where this model has the same blocks, as the guess that goes with a key.
+    /// `None` if that fails, and the guess `is_spare`.
+    pub(crate) async fn carry(&self, job: u64, model: u64, key: &str, is_spare: bool) -> Result<Option<Pinned>> {
+        const PATIENCE_FOR_A_SPARE: Duration = Duration::from_secs(3);
+        let client = if is_spare { self.clone().with_patience(PATIENCE_FOR_A_SPARE) } else { self.clone() };
+        let layout = self.layout(model).await?;
+        let call = Call::post("/v1/uploads", &BeginUpload { model: model.to_string(), key: key.into() });
+        let (uploading, recipe): (Uploading, _) =
+            (self.ask(call.clone()).await?, Recipe::Copy(Copied::Result(job), layout.clone()));
+        let reservation = Reservation { client, layout, call, answer: json!(uploading) };
+        match Commission::new(&reservation, &recipe, [uploading.x0]).fulfil(&Progress::default()).await {
+            Ok([guess]) => Ok(Some(guess)),
+            Err(error) if is_spare && error.kind != ErrorKind::UploadExpired => {
+                tracing::warn!("the result of job {job} could not be copied, so a job starts without it: {error}");
+                Ok(None)
+            }
+            Err(error) => Err(error),
+        }
+    }
+}
+
+fn is_near(stored: &Layout, wanted: &Layout) -> bool {
+    let sites: BTreeSet<_> = wanted.distinct_sites();
+    let suits = |site: &&str| {
+        let [has, should] = [stored, wanted].map(|layout| layout.blocks_at(site).count());
+        has.abs_diff(should) as f64 <= (NEAR_ENOUGH * should as f64).max(1.0)
+    };
+    stored.distinct_sites() == sites && sites.iter().all(suits)
+}

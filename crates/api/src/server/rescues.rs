@@ -1,0 +1,45 @@
+//! A worker's part in moving work away from a site: the coordinator's chores, and finding the blocks that are to be copied.
+
+use freewheel_model::Layout;
+use freewheel_protocol::{ChoreFailure, ChoreOutcome, Gravity, ModelId};
+use futures::future::try_join_all;
+
+use super::Gateway;
+use crate::{
+    Client, Error, Progress, Result,
+    json::{Copied, Pinned, Submission},
+};
+
+pub(super) async fn relocate(client: &Client, model: ModelId) -> ChoreOutcome {
+    outcome(Box::pin(client.rebalance(&model.to_string(), &Progress::default())).await)
+}
+
+pub(super) async fn resubmit(client: &Client, twin: ModelId, original: &str) -> ChoreOutcome {
+    let repeat = async {
+        let original: Submission = serde_json::from_str(original).map_err(Error::invalid)?;
+        client.submit_stored(&Submission { model: twin.to_string(), ..original }).await
+    };
+    outcome(repeat.await)
+}
+
+fn outcome<T>(result: Result<T>) -> ChoreOutcome {
+    let Err(error) = result else { return ChoreOutcome::Moved };
+    let gravity = if error.is_passing() { Gravity::Passing } else { Gravity::Lasting };
+    ChoreOutcome::Failed(ChoreFailure { gravity, note: error.message, extract: String::new() })
+}
+
+impl Gateway {
+    /// The datasets that are to be copied for a model with this layout.
+    pub(super) async fn sources_of(&self, copied: Copied, layout: &Layout) -> Result<Vec<Pinned>> {
+        let (model, datasets) = match copied {
+            Copied::Model(model) => {
+                self.numbered_model(ModelId(model)).await.map(|it| (it.id, vec![it.rows, it.rhs]))?
+            }
+            Copied::Result(job) => self.job(job).await.map(|job| (job.model, Vec::from_iter(job.result)))?,
+        };
+        if datasets.is_empty() || !self.layout(model).await?.has_blocks_like(layout) {
+            return Err(Error::invalid("what is to be copied does not have this model's blocks"));
+        }
+        try_join_all(Vec::from_iter(datasets.into_iter().map(|dataset| self.pinned(dataset, model)))).await
+    }
+}
