@@ -85,6 +85,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [deleting-on-record.md](deleting-on-record.md) | Deleting only on a record, and numbers that outlast a restore |
 | [restoring-etcd.md](restoring-etcd.md) | Replicas of the catalog on the workers, restoring from them, and passing over a site whose disks hang |
 | [losing-a-site.md](losing-a-site.md) | Pausing for a site, going on without it, and telling lost from out of reach |
+| [rebalancing.md](rebalancing.md) | Moving work off a lost site unasked, and giving a new site its share |
 | [archive.md](archive.md) | Ten thousand kept jobs, and what they may cost |
 | [room.md](room.md) | Memory and disk: refusing, waiting, shedding work, and learning a limit from being killed |
 | [pacing.md](pacing.md) | Floods: a relay or none, newest first or in order |

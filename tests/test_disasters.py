@@ -5,7 +5,7 @@ import pytest
 from disaster import judge, play
 
 
-@pytest.mark.parametrize("scenario", ["etcd-with-old-backup", "hung-disks"])
+@pytest.mark.parametrize("scenario", ["etcd-with-old-backup", "hung-disks", "lost-site"])
 def test_no_promise_is_broken(scenario, tmp_path):
     assert not play(scenario, 0, tmp_path).breaches
 

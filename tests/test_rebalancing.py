@@ -1,0 +1,78 @@
+"""A model follows the sites that there are: by one command, or by itself once one has stayed away."""
+
+import shutil
+
+import numpy as np
+
+from lab import wait_until
+from local_cluster import LocalCluster
+from support import aquifer, save_system
+from test_nights import varied, write_stresses
+from test_reloads import switch_off_a_site
+from test_zarr import write
+
+ENDLESS = {"method": "gauss-seidel", "rtol": 1e-30, "status_share": 0, "priority": "low"}
+
+
+def heads(cluster, job):
+    cluster.run("fetch", job["id"], "--out", cluster.home / "x.npy").json()
+    return np.load(cluster.home / "x.npy")
+
+
+def test_a_new_site_gets_its_share_of_every_kind_of_model_and_jobs_go_on_from_the_last_result(tmp_path):
+    loads = {
+        "matrix": save_system(tmp_path / "matrix", *aquifer(60)),
+        "mesh": "mesh:side=60",
+        "valley": write(varied("table"), tmp_path / "valley.zarr"),
+        "gone": write(varied("linear"), tmp_path / "gone.zarr"),
+    }
+    with LocalCluster(tmp_path, "--sites=3", "--workers=6") as cluster:
+        switch_off_a_site(cluster)
+        wait_until(lambda: any(site["absent"] for site in cluster.ask("GET", "/v1/cluster")["sites"]), "its absence")
+        models = {name: cluster.run("load", source, "--blocks", 12).json()["id"] for name, source in loads.items()}
+        results = {name: cluster.run("submit", name, "--rtol", 1e-6, "--wait").json() for name in loads}
+        shutil.rmtree(loads["gone"])
+        cluster.run("cluster", "up").json()
+
+        for name, last in results.items():
+            twin = cluster.run("rebalance", name).json()
+            assert twin["former"] == models[name] and len(twin["blocks"]) == 3
+            assert name == "gone" or cluster.run("load", loads[name]).json()["id"] == twin["id"]
+            # A reduction is measured from the guess, so only a start from that very result ends so far under it.
+            submit = ["submit", name, "--from-job", "last", "--reduction", 0.01, "--key", name, "--wait"]
+            job = cluster.run(*submit).json()
+            assert (job["model"], job["from_job"]) == (twin["id"], last["id"])
+            assert job["relative_residual"] < 0.011 * last["relative_residual"]
+            assert cluster.run(*submit).json()["id"] == job["id"]
+            np.testing.assert_allclose(heads(cluster, job), heads(cluster, last), rtol=0.01)
+            cluster.run("verify", job["id"]).json()
+
+
+def test_work_moves_by_itself_if_it_can_and_says_why_if_it_cannot(tmp_path, monkeypatch, without_spares):
+    def status(job):
+        return cluster.ask("GET", f"/v1/jobs/{job['id']}")
+
+    monkeypatch.setenv("FREEWHEEL_RELOCATE_AFTER", "11")
+    with LocalCluster(tmp_path, "--sites=3", "--workers=6") as cluster:
+        valley = varied("linear")
+        for name in ("valley", "gone", "idle"):
+            cluster.run("load", write(valley, tmp_path / f"{name}.zarr"), "--blocks", 6).json()
+        shutil.rmtree(tmp_path / "gone.zarr")
+        night = str(write_stresses(valley.assign(recharge=2 * valley.recharge), tmp_path / "night.zarr"))
+        kinds = [
+            {},
+            {"stresses": night, "edits": [{"row": 9, "column": 9, "layer": 1, "add": -1}]},
+            {"edits": [{"row": [5, 9], "scale_couplings": 0.5}]},
+            {"conductivity": [{"layer": 0, "factor": 2}]},
+        ]
+        jobs = [cluster.ask("POST", "/v1/jobs", {"model": "valley"} | ENDLESS | kind) for kind in kinds]
+        stranded = cluster.ask("POST", "/v1/jobs", {"model": "gone"} | ENDLESS)
+        switch_off_a_site(cluster)
+
+        assert cluster.run("submit", "valley", "--stresses", night, "--wait").json()["certified"]
+        for job in jobs:
+            wait_until(lambda: (it := status(job))["model"] != job["model"] and it["state"] == "running", "it to move")
+        wait_until(lambda: "gone.zarr" in (status(stranded)["message"] or ""), "the other to say why it stays")
+        assert [model["name"] for model in cluster.ask("GET", "/v1/models")].count("idle") == 1
+        cluster.run("cluster", "up").json()
+        wait_until(lambda: status(stranded)["state"] == "running", "it to go on where it was")
