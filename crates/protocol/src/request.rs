@@ -43,6 +43,8 @@ pub enum Request {
         uploaded: Option<(Manifest, Manifest)>,
     },
     DeleteModel(ModelId),
+    /// Refused just as a submission on this model would be for a site that is away, and with the same effect.
+    Reach(ModelId),
     /// Records which number a request by name was taken to mean, or 0 for none: [`Reply::Done`]. It is refused if the
     /// same request has lately meant another.
     HoldName {
@@ -150,6 +152,7 @@ impl Request {
                 | Self::EndChore { .. }
                 | Self::Anticipate { .. }
                 | Self::Withdraw(_)
+                | Self::Reach(_)
                 | Self::Cluster
                 | Self::Losses { .. }
                 | Self::Workers { .. }

@@ -93,7 +93,7 @@ pub struct Client {
     patience: Duration,
     /// The one that was given to the submission in hand.
     head_start: Option<String>,
-    on_a_move: patience::OnAMove,
+    on_a_move: Option<fn(&str)>,
 }
 
 struct Shared {
@@ -149,7 +149,7 @@ impl Client {
             detours: Default::default(),
             file_lists: Default::default(),
         };
-        Self { shared: Arc::new(shared), patience: DEFAULT_PATIENCE, head_start: None, on_a_move: Default::default() }
+        Self { shared: Arc::new(shared), patience: DEFAULT_PATIENCE, head_start: None, on_a_move: None }
     }
 
     /// How long to go on trying when nothing gets through.

@@ -8,19 +8,9 @@ use tokio::time::{Instant, sleep};
 use super::{Client, DEFAULT_PATIENCE};
 use crate::{Error, ErrorKind, Result};
 
-/// What a client does when it is told that the cluster will move a model to other sites.
-#[derive(Clone, Copy, Default)]
-pub(super) enum OnAMove {
-    #[default]
-    UsePatience,
-    /// However long that takes. The function is told why, once.
-    Wait(fn(&str)),
-    /// For a worker's own calls, which go by the model's number. Its client is to ask again, by the name.
-    PassOn,
-}
-
 pub(super) struct Patience {
-    on_a_move: OnAMove,
+    /// See [`Client::awaiting_moves`].
+    on_a_move: Option<fn(&str)>,
     limit: Duration,
     since: Instant,
     has_failed: bool,
@@ -37,7 +27,7 @@ impl Patience {
 
     pub fn new(limit: Duration) -> Self {
         Self {
-            on_a_move: OnAMove::default(),
+            on_a_move: None,
             limit,
             since: Instant::now(),
             has_failed: false,
@@ -56,14 +46,11 @@ impl Patience {
         if !error.is_passing() {
             return Err(error);
         }
-        match self.on_a_move {
-            OnAMove::PassOn if error.promises_a_move() => return Err(error),
-            OnAMove::Wait(tell) if error.promises_a_move() && self.limit >= DEFAULT_PATIENCE => {
-                let why = error.message.trim_end_matches(Refusal::WILL_MOVE);
-                tell(&format!("{why}Waiting for it to return, or for the cluster to move the model"));
-                (self.on_a_move, self.since) = (OnAMove::Wait(|_| {}), Instant::now());
-            }
-            _ => {}
+        if let Some(tell) = self.on_a_move.filter(|_| error.promises_a_move() && self.limit >= DEFAULT_PATIENCE) {
+            let why = error.message.trim_end_matches(Refusal::WILL_MOVE);
+            tell(&format!("{why}Waiting for it to return, or for the cluster to move the model"));
+            self.on_a_move = Some(|_| {});
+            self.since = Instant::now();
         }
         if !std::mem::replace(&mut self.has_failed, true) {
             self.since += self.since.elapsed().saturating_sub(Self::LONGEST_FIRST_TRY);
@@ -91,11 +78,7 @@ impl Client {
 
     /// The wait for a model to be moved away from a lost site then uses up no patience, unless that is shorter than usual.
     pub fn awaiting_moves(self, tell_why: fn(&str)) -> Self {
-        Self { on_a_move: OnAMove::Wait(tell_why), ..self }
-    }
-
-    pub(crate) fn passing_moves_on(self) -> Self {
-        Self { on_a_move: OnAMove::PassOn, ..self }
+        Self { on_a_move: Some(tell_why), ..self }
     }
 
     /// An upload is forgotten with the coordinator that knew of it, and must then be begun again.

@@ -24,6 +24,7 @@ use super::{
     anticipation::anticipate,
     gateway::{PATIENCE, ask},
     guard::still_contained,
+    rescues::unless_moving,
     watch,
 };
 use crate::{
@@ -117,7 +118,8 @@ async fn submit(
     share: Option<Extension<Share>>,
     Json(submission): Json<Submission>,
 ) -> Result<Response> {
-    let acknowledged = acknowledge(gateway.clone(), client, submission).inspect(|_| drop(share));
+    let (model, acknowledged) = (submission.model.clone(), Box::pin(acknowledge(gateway.clone(), client, submission)));
+    let acknowledged = unless_moving(gateway.clone(), model, acknowledged).inspect(|_| drop(share));
     Ok(match watch {
         Some(true) => watch::events(gateway, still_contained(acknowledged), live == Some(true)),
         _ => Json(acknowledged.await?).into_response(),

@@ -54,7 +54,7 @@ impl Server {
     /// A server for the worker that was started with these options.
     pub fn new(handle: Handle, options: NodeOptions) -> Self {
         let credentials = &options.credentials.clone();
-        let own_client = Client::new(vec![handle.config().api.clone()], &Access::from(credentials)).passing_moves_on();
+        let own_client = Client::new(vec![handle.config().api.clone()], &Access::from(credentials));
         let token = Hash::of(credentials.token().as_bytes());
         let gateway = Gateway::new(handle, Some(own_client.clone()));
         let admission = Arc::new(Admission::new(freewheel_layered::memory_limit() as usize));

@@ -1,14 +1,41 @@
 //! A worker's part in moving work away from a site: the coordinator's chores, and finding the blocks that are to be copied.
 
+use std::{sync::Arc, time::Duration};
+
 use freewheel_model::Layout;
-use freewheel_protocol::{ChoreFailure, ChoreOutcome, Gravity, ModelId};
+use freewheel_protocol::{ChoreFailure, ChoreOutcome, Gravity, ModelId, Request};
 use futures::future::try_join_all;
+use tokio::time::sleep;
 
 use super::Gateway;
 use crate::{
     Client, Error, Progress, Result,
     json::{Copied, Pinned, Submission},
 };
+
+/// A submission may wait for a lost site in many places. This ends the wait with the news that the model will move, so
+/// that its client asks again, by the name.
+pub(super) async fn unless_moving<T>(
+    gateway: Arc<Gateway>,
+    model: String,
+    submission: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
+    let promise = async {
+        sleep(BETWEEN_LOOKS).await;
+        let model = gateway.recent_model(&model).await?.id;
+        loop {
+            match gateway.request(Request::Reach(model)).await {
+                Err(error) if error.promises_a_move() => return Some(error),
+                _ => sleep(BETWEEN_LOOKS).await,
+            }
+        }
+    };
+    tokio::select! {
+        outcome = submission => outcome,
+        Some(promise) = promise => Err(promise),
+    }
+}
 
 pub(super) async fn relocate(client: &Client, model: ModelId) -> ChoreOutcome {
     outcome(Box::pin(client.rebalance(&model.to_string(), &Progress::default())).await)

@@ -75,6 +75,7 @@ impl Coordinator {
                     | Request::BeginUpload { .. }
                     | Request::Anticipate { .. }
                     | Request::Withdraw(_)
+                    | Request::Reach(_)
             );
             match waiting.reply.take() {
                 Some(reply) if is_current || (is_timeless && reply.is_ok()) => {
@@ -125,6 +126,7 @@ impl Coordinator {
                 self.begin_load(now, name, layout, gallery, (derivation, units, *twin_of), sites)
             }
             Request::FinishLoad { model, uploaded } => self.finish_load(now, *model, uploaded, sites),
+            Request::Reach(model) => self.check_reach(now, *model, sites).map(|()| Some(Reply::Done)),
             Request::DeleteModel(model) => self.delete_model(*model),
             Request::HoldName { request, number } => self.hold_name(*request, *number),
             Request::BeginUpload { key, model } => self.begin_upload(now, key, *model, sites),
