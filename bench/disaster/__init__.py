@@ -18,6 +18,7 @@ SCENARIOS: dict[str, Callable[[Stage], None]] = {
     "etcd-without-backup": lost_etcd.without_a_backup,
     "etcd-with-old-backup": lost_etcd.with_an_old_backup,
     "etcd-rolled-back": lost_etcd.rolled_back,
+    "etcd-and-a-site": lost_etcd.with_a_site,
     "lost-site": lost_site.under_a_job,
     "hung-disks": hung_disks.at_most_of_a_site,
 }

@@ -1,12 +1,13 @@
 """Every member of etcd loses its disk, or is put back from an old copy of it, while users are at work."""
 
+import json
 import shutil
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from lab import CommandFailed, Machine, wait_until
+from lab import SITES, CommandFailed, Machine, wait_until
 
 from .stage import Stage
 
@@ -46,6 +47,35 @@ def rolled_back(stage: Stage) -> None:
         member.data.with_suffix(".old").rename(member.data)
 
     _lose_etcd(stage, copy_folders, put_back)
+
+
+def with_a_site(stage: Stage) -> None:
+    """etcd is lost together with a whole site, and the other sites go on"""
+    cluster, models, lost = stage.cluster, stage.load_usual_models(), stage.dice.randrange(1, SITES)
+    for model in models:
+        stage.see_through(stage.submit(model, 0))
+
+    def are_all_safe() -> bool:
+        status, body = cluster.client.request("GET", "/v1/survival")
+        return status == 200 and all(result["site_with_equations"] for result in json.loads(body)["results"])
+
+    wait_until(are_all_safe, "the results to be copied off their sites", pause=0.3)
+    stage.delete(stage.see_through(stage.submit(models[0], 1)))
+    for machine in cluster.etcd.members + [worker for worker in cluster.workers if worker.site == lost]:
+        machine.wipe()
+    cluster.workers[:] = [worker for worker in cluster.workers if worker.site != lost]
+    with stage.within(FIVE_MINUTES, "all verified again"):
+        cluster.etcd.start()
+        try:
+            restore(stage, "--wait", 10)
+            stage.require(False, "etcd was restored without a site, though no loss was accepted")
+        except CommandFailed as refusal:
+            stage.require(f"site{lost}" in str(refusal), f"the refusal does not name the site: {refusal}")
+        restore(stage, "--wait", 10, "--accept-loss")
+        stage.audit()
+    for model in models:
+        stage.see_through(stage.submit(model, 2, "--from-job", "last"))
+    stage.audit()
 
 
 def _lose_etcd(stage: Stage, back_up: Callable[[], list[Path]], harm: Callable[[Machine], None]) -> None:
