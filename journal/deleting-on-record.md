@@ -52,7 +52,7 @@ This took the place of the workers' *unsettled* numbers, the three grades of a s
 
 ## What is not done
 
-- The catalog is not rebuilt from the workers' disks, so unclaimed results are kept but not served.
+- The catalog is not rebuilt from the workers' disks, so unclaimed results are kept but not served. ([It is now.](restoring-etcd.md))
 - Files from another history whose numbers are *above* this one's are kept, but are not counted as unclaimed, and hold up a drain. That takes a wrong clock, work on a backup, and a return to the true etcd.
 
 ## Checks

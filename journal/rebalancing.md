@@ -25,7 +25,7 @@ The coordinator says when and what, so that the simulator can break it. The API 
 - **Only what is waited for moves.** To move every model would double the disks for a site that is back in an hour.
 - **Nothing is recorded.** A paused job is in the catalog, and a refused client asks again. The price is that a new coordinator starts the wait anew.
 - **A job keeps its user's request**, up to 16 KiB, until it ends. Repeating that was already the way to move a job with edits or stresses. A recipe in the record would have needed a rule for each kind of derived model.
-- **The client waits.** A submission cannot be acknowledged before its data is stored, so its refusal promises the move, and that uses up no patience. A worker's own calls go by the model's number, so they pass that refusal on, and the name is read again.
+- **The client waits.** A submission cannot be acknowledged before its data is stored, so its refusal promises the move, and that uses up no patience.
 
 Five minutes was chosen, and not measured: it is longer than a reboot or a restart of a site, and a twin does not move back by itself.
 
@@ -38,3 +38,7 @@ If the copy fails and the guess only saves time, the job starts from zero and sa
 
 Workers remember what a name meant, and found out that it had passed to a twin only by being refused. After a rebalancing the old model refuses nothing, so each worker would have gone on using it.
 A submission from that memory now says so, and is refused if the name has passed on.
+
+At first the promise was only passed up from the worker's own calls. But a night also asks each site to compare its copy of the store, and `bench/disasters lost-site` showed that waiting out its own minute for the lost one.
+With the real five minutes the client would have given up. Now a submission that has taken two seconds asks the coordinator beside whatever else it is doing.
+That look first read the name after those two seconds, when it could mean the twin already, and the minute was waited again. It reads it at the start.

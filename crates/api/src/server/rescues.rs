@@ -22,12 +22,15 @@ pub(super) async fn unless_moving<T>(
 ) -> Result<T> {
     const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
     let promise = async {
-        sleep(BETWEEN_LOOKS).await;
-        let model = gateway.recent_model(&model).await?.id;
+        // A name must be read as early as the submission reads it, since it may pass to the twin at any moment.
+        let model = match model.parse() {
+            Ok(number) => ModelId(number),
+            Err(_) => gateway.recent_model(&model).await?.id,
+        };
         loop {
-            match gateway.request(Request::Reach(model)).await {
-                Err(error) if error.promises_a_move() => return Some(error),
-                _ => sleep(BETWEEN_LOOKS).await,
+            sleep(BETWEEN_LOOKS).await;
+            if let Some(promise) = gateway.request(Request::Reach(model)).await.err().filter(Error::promises_a_move) {
+                return Some(promise);
             }
         }
     };
