@@ -42,3 +42,8 @@ A submission from that memory now says so, and is refused if the name has passed
 At first the promise was only passed up from the worker's own calls. But a night also asks each site to compare its copy of the store, and `bench/disasters lost-site` showed that waiting out its own minute for the lost one.
 With the real five minutes the client would have given up. Now a submission that has taken two seconds asks the coordinator beside whatever else it is doing.
 That look first read the name after those two seconds, when it could mean the twin already, and the minute was waited again. It reads it at the start.
+
+## Checks
+
+In `bench/disasters lost-site`, with the stated time at 12 s, tonight's jobs on two small models were certified 23 s after the site was destroyed, and each rebalancing took under 2 s. No large model was timed.
+`simulate --lost-site` lets a storm strike just as the work is being moved.

@@ -44,3 +44,17 @@ So waiting for a sick site guarded against nothing that an absent one did not al
 Its well disks are still waited for.
 
 That was not enough. The first run of `bench/disasters hung-disks` confirmed a deletion in 2.4 s, and then had a load refused: a small model goes to the coordinator's site, which was the sick one. New models now avoid a site that cannot store.
+
+## Checks
+
+`bench/disasters --seed 0`, with nine workers behind the usual links, on three cores of a busy computer, in one run each:
+
+| etcd was | Restored in | Every result verified in |
+| --- | --- | --- |
+| lost, with no backup | 11 s | 21 s |
+| lost, with a backup ten jobs old | 10 s | 19 s |
+| put back from folders ten jobs old | 10 s | 18 s |
+| lost together with a site | | 50 s, with two waits of 10 s for that site |
+
+`simulate --lost-store` was clean for 10,000 seeds from 48,000,000, before results had spare copies. Its auditor compares every replica with the store at each write, in every story.
+Seven planted bugs were each caught within the first 15 seeds. No restore of a large catalog was timed.
