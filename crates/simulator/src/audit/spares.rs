@@ -74,8 +74,15 @@ impl Auditor {
     pub fn judge_spares(&self, job: JobId, world: &World) -> Result<(), Breach> {
         let [result, equations] = self.blobs_of(job);
         let sites = BTreeSet::from_iter(world.nodes().map(|node| world[node].site));
-        let [.., with_equations] = spread(result.iter().chain(&equations), world, has(world));
-        require!(Durable, with_equations >= sites.len().min(2), "part of job {job} is at {with_equations} sites");
+        for name in result.iter().chain(&equations) {
+            let [held, all] = [spread([name], world, has(world)), spread([name], world, |_, _| true)];
+            let holders = Vec::from_iter(world.nodes().filter(|&node| has(world)(node, *name)));
+            require!(
+                Durable,
+                (0..3).all(|at| held[at] >= all[at].min(2)),
+                "{name:?} of job {job} is only on {holders:?}"
+            );
+        }
         for name in &result {
             let is_well_kept = |&site: &usize| {
                 let [machines, racks, _] = spread([name], world, |node, _| world[node].site == site);
