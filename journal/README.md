@@ -86,6 +86,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [restoring-etcd.md](restoring-etcd.md) | Replicas of the catalog on the workers, restoring from them, and passing over a site whose disks hang |
 | [losing-a-site.md](losing-a-site.md) | Pausing for a site, going on without it, and telling lost from out of reach |
 | [rebalancing.md](rebalancing.md) | Moving work off a lost site unasked, and giving a new site its share |
+| [spares.md](spares.md) | Racks, third copies, and plain copies at another site against parity and an object store |
 | [archive.md](archive.md) | Ten thousand kept jobs, and what they may cost |
 | [room.md](room.md) | Memory and disk: refusing, waiting, shedding work, and learning a limit from being killed |
 | [pacing.md](pacing.md) | Floods: a relay or none, newest first or in order |

@@ -145,6 +145,20 @@ def test_on_a_narrow_link_a_night_goes_first_and_can_be_read_before_its_equation
         assert "is lost" in cluster.run("verify", later["id"]).json(1)["error"]["message"]
 
 
+def test_a_result_that_had_not_crossed_is_called_lost_with_its_site(tmp_path):
+    with Sites(tmp_path, "--sites=3", "--workers=6") as cluster:
+        cluster.restart(lambda _: {"off-site-mbit": 0.001})
+        cluster.run("load", "basin:side=100", "--blocks", 6).json()
+        job = cluster.run("submit", "basin", "--wait").json()
+        cluster.destroy(cluster.at(2))
+        wait_until(lambda: cluster.run("forget", "site2").status == 0, "the site to be forgotten", pause=0.5)
+        wait_until(
+            lambda: cluster.run("status", job["id"], "--live").json().get("loss", {}).get("for_good"), "the loss"
+        )
+        assert not cluster.survives(job)["readable"]
+        assert "is lost" in cluster.run("fetch", job["id"], "--out", tmp_path / "x.npy").json(1)["error"]["message"]
+
+
 def test_a_result_is_in_two_racks_when_it_is_certified(tmp_path):
     with Sites(tmp_path, "--sites=1", "--workers=6") as cluster:
         racks = {name: at // 3 for at, name in enumerate(cluster.workers)}

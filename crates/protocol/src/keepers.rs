@@ -20,6 +20,12 @@ impl<'a> Keepers<'a> {
         Self { layout, shares: shares.filter(|&(_, blocks)| blocks > 0).collect(), sites }
     }
 
+    /// The places of a block's two keepers among those sites.
+    pub fn pair(&self, block: BlockId) -> [Option<u16>; 2] {
+        let mut places = self.order(block).filter_map(|site| self.sites.iter().position(|it| it == site));
+        [(); 2].map(|()| places.next().map(|place| place as u16))
+    }
+
     /// All those sites, in the order in which they are to keep this block.
     pub fn order(&self, block: BlockId) -> impl Iterator<Item = &'a str> {
         let home = self.layout.site_of(block);

@@ -32,16 +32,14 @@ impl Coordinator {
             if named < MOST_BLOCKS || !blocks.is_empty() {
                 blocks.extend(away);
             }
-            let may_be_elsewhere = !blocks.is_empty() && sites.0.len() > 1;
-            let is_elsewhere = match result {
-                _ if !may_be_elsewhere => Some(false),
-                Some(result) => reckoning.survival(result).map(|it| it.is_readable),
-                // Its blocks are on their way back, if they have a site to come back to.
-                None => (*is_forgotten || reckoning.has_all_of(model, datasets) == Some(false)).then_some(false),
-            };
-            if !blocks.is_empty() && is_elsewhere != Some(true) {
+            let may_be_elsewhere = self.copies_off_site && sites.0.len() > 1;
+            let is_readable = |result| may_be_elsewhere && reckoning.survival(result).is_some_and(|it| it.is_readable);
+            if !blocks.is_empty() && !result.is_some_and(is_readable) {
                 named += blocks.len();
-                let is_for_good = is_elsewhere.is_some() && (*is_forgotten || sites.has_lost(layout, datasets));
+                // A model's blocks are of no use to a job without a site to come back to.
+                let is_nowhere =
+                    !may_be_elsewhere || reckoning.has_a_gap(datasets) || *is_forgotten && result.is_none();
+                let is_for_good = is_nowhere && (*is_forgotten || sites.has_lost(layout, datasets));
                 let job = result.map(|result| result.job);
                 losses.push(Loss { model, job, blocks: blocks.into_iter().collect(), is_for_good });
             }

@@ -77,11 +77,15 @@ impl<'a> Reckoning<'a> {
         })
     }
 
-    /// Whether each block of these datasets is at some site in reach.
-    pub fn has_all_of(&mut self, model: ModelId, datasets: &[DatasetId]) -> Option<bool> {
-        datasets
-            .iter()
-            .try_fold(true, |has_all, &dataset| Some(self.spread(model, dataset)?.sites_with_all > 0 && has_all))
+    /// Whether the sites in reach have all said that they lack one block of these datasets. Too few copies of a lot do not
+    /// show that, since its two keepers may lack different blocks.
+    pub fn has_a_gap(&self, datasets: &[DatasetId]) -> bool {
+        let in_reach = || self.sites.0.values().filter(|site| site.reachable);
+        // A worker that is down may have the one copy at its site.
+        let is_everybody_here = in_reach().flat_map(|site| &site.state).all(|state| state.room.is_everybody_here);
+        let covers = in_reach().flat_map(|site| &site.covers);
+        let mut lots = covers.flat_map(|covers| datasets.iter().filter_map(|it| covers.datasets.get(it))).flatten();
+        is_everybody_here && lots.any(|(_, held)| held.has_a_gap)
     }
 
     fn spread(&mut self, model: ModelId, dataset: DatasetId) -> Option<Spread> {
@@ -89,7 +93,9 @@ impl<'a> Reckoning<'a> {
         let lots = self.lots.entry(model).or_insert_with(|| {
             let (keepers, mut all) = (Keepers::new(layout, &self.keeping), BTreeSet::new());
             for block in layout.block_ids() {
-                let lots = [true, false].map(|is_first| Lot { share: layout.block(block).site, is_first });
+                let pair = keepers.pair(block);
+                let lots =
+                    [true, false].map(|is_first| Lot { share: layout.block(block).site, keepers: pair, is_first });
                 all.extend(lots.into_iter().zip(keepers.order(block)));
             }
             let mut lots = BTreeMap::<_, BTreeSet<_>>::new();
@@ -107,7 +113,12 @@ impl<'a> Reckoning<'a> {
                 });
             }
             let counts = [held.machines, held.racks, held.machines.min(1), u8::from(held.lacking_bytes == 0)];
-            shares.entry(lot.share).or_default().iter_mut().zip(counts).for_each(|(sum, it)| *sum += u32::from(it));
+            shares
+                .entry((lot.share, lot.keepers))
+                .or_default()
+                .iter_mut()
+                .zip(counts)
+                .for_each(|(sum, it)| *sum += u32::from(it));
         }
         let [machines, racks, sites, sites_with_all] =
             std::array::from_fn(|at| shares.values().map(|counts| counts[at]).min().unwrap_or(0));

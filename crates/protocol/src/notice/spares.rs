@@ -62,10 +62,12 @@ pub(crate) struct Covers {
 /// In order.
 pub(crate) type Cover = Vec<(Lot, Held)>;
 
-/// The blocks of one share of a model for which a site is the first [keeper](crate::keepers), or the second.
+/// The blocks of one share of a model that have the same two [keepers](crate::keepers), as the first has them or the second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Lot {
     pub share: u16,
+    /// Their places among the [sites](super::Orders::sites).
+    pub keepers: [Option<u16>; 2],
     pub is_first: bool,
 }
 
@@ -76,14 +78,17 @@ pub(crate) struct Held {
     pub racks: u8,
     /// An estimate for the blocks that are not there themselves. It is 0 only if there are none.
     pub lacking_bytes: u64,
+    /// Every other site in reach has said that it lacks one of those too.
+    pub has_a_gap: bool,
 }
 
 impl Held {
-    pub const NO_BLOCKS: Self = Self { machines: u8::MAX, racks: u8::MAX, lacking_bytes: 0 };
-    pub const OUT_OF_REACH: Self = Self { machines: 0, racks: 0, lacking_bytes: 1 };
+    pub const NO_BLOCKS: Self = Self { machines: u8::MAX, racks: u8::MAX, lacking_bytes: 0, has_a_gap: false };
+    pub const OUT_OF_REACH: Self = Self { machines: 0, racks: 0, lacking_bytes: 1, has_a_gap: false };
 
     pub fn include(&mut self, other: Self) {
         (self.machines, self.racks) = (self.machines.min(other.machines), self.racks.min(other.racks));
+        self.has_a_gap |= other.has_a_gap;
         self.lacking_bytes = self.lacking_bytes.saturating_add(other.lacking_bytes);
     }
 }

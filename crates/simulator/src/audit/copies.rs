@@ -41,7 +41,7 @@ impl Auditor {
         Ok(())
     }
 
-    fn manifest_blob(&self, id: DatasetId) -> BlobName {
+    pub(super) fn manifest_blob(&self, id: DatasetId) -> BlobName {
         Dataset { id, hash: Hash::of_list(self.catalog.manifests[&id].iter()) }.manifest_blob()
     }
 

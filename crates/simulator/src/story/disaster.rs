@@ -129,10 +129,8 @@ async fn await_spares(simulation: &Simulation, client: &Client, is_peaceful: boo
         let said_to_be_safe = glance(simulation, client, is_peaceful).await?;
         let verdict = (|| {
             let (auditor, world) = (simulation.auditor(), simulation.world());
-            let is_held = |name: &BlobName| world.nodes().any(|node| world[node].disk.synced.contains_key(name));
             let certified = auditor.catalog.jobs.values().filter(|job| job.result.is_some()).map(|job| job.id);
-            let whole =
-                BTreeSet::from_iter(certified.filter(|&job| auditor.blobs_of(job).concat().iter().all(is_held)));
+            let whole = BTreeSet::from_iter(certified.filter(|&job| auditor.is_whole(job, &world)));
             require!(Durable, world.nodes().all(|node| world[node].disk.rotten.is_empty()), "rot goes unnoticed");
             whole.iter().try_for_each(|&job| auditor.judge_spares(job, &world))?;
             require!(

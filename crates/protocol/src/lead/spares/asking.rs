@@ -63,7 +63,7 @@ impl Spares {
 
     /// Asks for as many of these blocks as the windows have room for. Returns whether any can be had.
     pub(super) fn open_requests(&mut self, scene: &Scene, dataset: DatasetId, lacking: &[BlockId]) -> bool {
-        let account = &self.accounts[&dataset];
+        let Some(account) = self.accounts.get_mut(&dataset) else { return false };
         let Some(layout) = scene.layout(account.care).filter(|_| !lacking.is_empty()) else { return false };
         let (keepers, mut can_be_had) = (Keepers::new(layout, &scene.orders.sites), false);
         let mut windows = BTreeMap::from_iter(scene.partners.keys().map(|site| (site.as_str(), (0, 0))));
@@ -73,6 +73,7 @@ impl Spares {
         for &block in lacking {
             let of_the_layout = RowList::listed_by(block).unwrap_or(block).min(BlockId(layout.blocks.len() as u32 - 1));
             let source = keepers.order(of_the_layout).find(|site| scene.may_have(account, block, site));
+            account.gaps.extend(source.is_none().then_some(block));
             let Some((site, (blobs, all_bytes))) = source.and_then(|site| Some((site, windows.get_mut(site)?))) else {
                 continue;
             };

@@ -72,7 +72,11 @@ impl Scene<'_> {
         let ward = |block| {
             let is_own = layout.site_of(block) == here;
             let is_first = is_own || keepers.order(block).take(2).position(|site| site == here)? == 0;
-            Some(Ward { block, lot: Lot { share: layout.block(block).site, is_first }, is_own })
+            Some(Ward {
+                block,
+                lot: Lot { share: layout.block(block).site, keepers: keepers.pair(block), is_first },
+                is_own,
+            })
         };
         layout.block_ids().filter_map(ward).collect()
     }
@@ -110,7 +114,7 @@ impl Scene<'_> {
             let (bytes, mut names) = (self.bytes(dataset, care, block), self.versions(dataset, block));
             let mut held = Held::NO_BLOCKS;
             if names.is_empty() {
-                held.lacking_bytes = bytes;
+                (held.lacking_bytes, held.has_a_gap) = (bytes, account.gaps.contains(&block));
                 needs.lacking.push(block);
                 if is_listed {
                     names = self.versions(dataset, RowList::block_for(block));
@@ -128,7 +132,7 @@ impl Scene<'_> {
                 let spread = self.disks.spread(self.lead.census.holders(name));
                 let (on_machines, on_racks) = (spread.machines.len(), spread.racks.len());
                 let [machines, racks_held] = [on_machines, on_racks].map(|count| count.min(100) as u8);
-                held.include(Held { machines, racks: racks_held, lacking_bytes: 0 });
+                held.include(Held { machines, racks: racks_held, ..Held::NO_BLOCKS });
                 if name.block == block {
                     account.spare_bytes += bytes * on_machines.saturating_sub(needed) as u64;
                 }

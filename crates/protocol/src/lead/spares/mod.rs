@@ -98,6 +98,8 @@ struct Account {
     rest: (Time, Duration),
     /// The sites that have said that they lack a block, since it last rested.
     refusals: BTreeSet<(BlockId, String)>,
+    /// The blocks that no site in reach could give, since anything last changed.
+    gaps: BTreeSet<BlockId>,
 }
 
 /// What one plan goes by.
@@ -151,8 +153,9 @@ impl Lead {
             post.tell(directory.leads[site].worker, Notice::Trade(Arc::new(trade)));
         }
         directory.leads.values().for_each(|lead| post.tell(lead.worker, Notice::Covers(spares.told.clone())));
-        spares.tended.retain(|dataset, until| now < *until && !orders.datasets.contains_key(dataset));
-        self.plan_is_stale |= self.curator.tend(spares.tended.keys().copied().collect());
+        spares.tended.retain(|_, until| now < *until);
+        self.plan_is_stale |=
+            self.curator.tend(spares.tended.keys().copied().filter(|it| !orders.datasets.contains_key(it)).collect());
         self.spares = spares;
     }
 
@@ -259,8 +262,8 @@ impl Spares {
 
     /// Counts what is in view, and then works on the datasets that come first: by rank, and then the newest.
     fn make(&mut self, scene: &Scene, plan: &mut Plan) {
-        let (now, mut needs) = (scene.now, self.count(scene));
         self.close_requests(scene);
+        let (now, mut needs) = (scene.now, self.count(scene));
         let due_at = |account: &Account| {
             let settles = scene.has_jobs && account.care.rank > Rank::EquationsOfNight;
             account.rest.0.max(self.resumes_at).max(if settles { account.opened_at + SETTLING } else { Time::ZERO })
@@ -284,11 +287,12 @@ impl Spares {
                 }
                 self.open_requests(scene, dataset, &lacking) || !copies.is_empty()
             });
+            // One more count takes in the gaps that have just been found.
+            self.keep_in_view(now, dataset);
             if !is_under_way {
                 self.accounts.entry(dataset).and_modify(|account| account.take_a_rest(now));
                 continue;
             }
-            self.keep_in_view(now, dataset);
             turns -= 1;
             if turns == 0 {
                 break;
@@ -320,6 +324,7 @@ impl Account {
             lacks_row_lists: false,
             rest: Default::default(),
             refusals: BTreeSet::new(),
+            gaps: BTreeSet::new(),
         }
     }
 
@@ -336,5 +341,6 @@ impl Account {
 
     fn wake(&mut self) {
         self.rest = Default::default();
+        self.gaps.clear();
     }
 }

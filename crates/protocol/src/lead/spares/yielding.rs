@@ -166,12 +166,13 @@ impl Scene<'_> {
                     .any(|cast| cast.work.run.model == care.model && cast.host_of(unit) == Some(worker));
             return are_enough_left && !(runs_it && orders.datasets.contains_key(&name.dataset));
         }
-        let at_home = self.partners.get(home).and_then(|lead| {
-            let covers = self.post.heard(lead.worker)?.covers.as_ref().filter(|covers| covers.term == lead.term)?;
-            let lot = Lot { share: layout.block(name.block).site, is_first: true };
-            covers.datasets.get(&name.dataset)?.iter().find(|(its, _)| *its == lot).map(|&(_, held)| held)
-        });
         let is_whole = |held: Held| held.lacking_bytes == 0 && usize::from(held.machines) >= lead.copies;
-        are_enough_left || at_home.is_some_and(is_whole)
+        let is_whole_at_home = self.partners.get(home).and_then(|lead| {
+            let covers = self.post.heard(lead.worker)?.covers.as_ref().filter(|covers| covers.term == lead.term)?;
+            let is_its = |lot: &Lot| lot.is_first && lot.share == layout.block(name.block).site;
+            let lots = covers.datasets.get(&name.dataset)?.iter().filter(|(lot, _)| is_its(lot));
+            lots.map(|&(_, held)| is_whole(held)).min()
+        });
+        are_enough_left || is_whole_at_home == Some(true)
     }
 }
