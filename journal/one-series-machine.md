@@ -54,3 +54,10 @@ All of this is from a busy machine, on three cores.
 
 `bench/scenarios` on a basin of 7,200 unknowns, across Riverbend's links, gave 11,300 members an hour against 10,800 at `c3f1440b`, with the two running at once. At 320,000 unknowns it gave 5,850 against 5,580.
 Wells alone on the small one end at about nine a second, after 2.3 s for the first. **We had expected the polling to matter, and it did not**: six jobs side by side hid it. A large scenario is [bound by its sweeps](sharing.md).
+
+At its full size, on a quiet machine with a worker killed, 20 scenarios gave 4,056 an hour against 3,586, in one run each with seed 4901. **The mark of four times is missed.**
+
+`bench/kept.py wells` cost the workers 27 ms of processor at the 100th member and 26 ms at the 9,900th, with 23 to 32 ms between, before results had spare copies. A profile put about an eighth of the later cost on walking the archive.
+Since then a long archive takes jobs eight at a time, and a lead's plan passes over complete spares. What each of those gains has not been measured.
+
+**A slip.** The digests of `time` and of the wells were first taken with the block that has the grid's first cell. On a coast no block has it, so the province was refused. Only `bench/months` showed that.

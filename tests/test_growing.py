@@ -135,3 +135,16 @@ def test_its_store_of_heads_grows_with_it_and_no_other_is_written_over(cluster, 
     assert list(heads.time) == [DAYS[at] for at in kept]
     assert list(heads.values) == pytest.approx([true_heads(whole)[at] for at in kept])
     assert freewheel("seal", out, "--check").status == 0
+
+
+def test_a_coast_whose_corner_lies_in_no_block_grows_and_has_its_wells_compared(cluster, name, tmp_path):
+    whole = through(DAYS, valley()).assign(active=lambda it: (it.y > 300) & (it.x > 0))
+    whole, store = whole.assign(well_rate=whole.well_rate + 0 * whole.time), tmp_path / "days.zarr"
+    command = "simulate", write(whole.isel(time=slice(3)), store), "--name", name
+    first = cluster.run(*command)
+    jobs, layout = ids(first), cluster.ask("GET", f"/v1/models/{first.json()['model']}/layout")
+    assert all(block["tile"]["rows"]["start"] > 0 for block in layout["blocks"])
+    write(whole.assign(well_rate=2 * whole.well_rate), store)
+    assert "well_rate has changed at step 0" in refusal(cluster.run(*command).json(BAD_INPUT))
+    write(whole, store)
+    assert ids(cluster.run(*command))[:3] == jobs

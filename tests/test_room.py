@@ -76,8 +76,9 @@ def test_a_batch_waits_for_a_machine_that_reboots_if_it_needs_its_memory(tmp_pat
         wait_until(lambda: b"too-large" in cluster.call("POST", "/v1/jobs", {"model": "basin"})[1], "it to be missed")
 
         batch = cluster.ask(*cluster.following("POST", "/v1/batches", plan))["id"]
-        # What its feeder is asking too.
+        # What its coordinator is asking too.
         member = plan["each"] | {"night": 2, "member": {"series": batch, "index": 1}}
+        member["key"] = f"series-{batch}-{read()['attempt']}-member-1"
         wait_until(lambda: b"no longer fits" in cluster.call("POST", "/v1/jobs", member)[1], "the member to wait")
         cluster.run("cluster", "up").json()
         wait_until(lambda: read()["state"] == "finished", "the batch to end")

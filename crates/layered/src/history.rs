@@ -31,9 +31,9 @@ impl History {
 }
 
 impl Aquifer {
-    /// One tile's part. What does not lie along rows or columns belongs to the tile with the grid's first cell.
-    pub fn history(&self, tile: &Tile) -> Result<History> {
-        let (mut history, is_first) = (History::default(), tile.contains(0, 0));
+    /// One tile's part. What does not lie along rows or columns belongs to the first tile.
+    pub fn history(&self, tile: &Tile, is_first: bool) -> Result<History> {
+        let mut history = History::default();
         for variable in self.store.variables().filter(|it| it.length("time").is_some()) {
             let is_here = is_first || variable.length("y").or(variable.length("x")).is_some();
             let digests = match variable.name.as_str() {

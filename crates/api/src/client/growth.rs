@@ -51,12 +51,12 @@ impl Client {
         let read = async |block: BlockId| {
             let (site, tile) = (layout.site_of(block), layout.tile(block).expect("it is a grid").1.clone());
             if read_by == ReadBy::Client {
-                return read_history(origin.clone(), tile).await;
+                return read_history(origin.clone(), tile, block.index() == 0).await;
             }
             let workers = quick(cluster.workers.iter().filter(|worker| worker.site == site));
             let worker = block.index().checked_rem(workers.len()).map(|turn| workers[turn]);
             let worker = worker.ok_or_else(|| Error::unavailable(format!("no worker at {site} can read the store")))?;
-            self.json_from(&worker.api, &Call::post("/v1/histories", &(origin, tile)).slow()).await
+            self.json_from(&worker.api, &Call::post("/v1/histories", &(origin, tile, block.index() == 0)).slow()).await
         };
         let at_once =
             if read_by == ReadBy::Client { 4 } else { MOST_WINDOWS_AT_ONCE.min(4 * cluster.workers.len().max(1)) };
@@ -90,10 +90,10 @@ impl Client {
     }
 }
 
-pub(crate) async fn read_history(origin: Origin, tile: Tile) -> Result<(History, Vec<Reading>)> {
+pub(crate) async fn read_history(origin: Origin, tile: Tile, is_first: bool) -> Result<(History, Vec<Reading>)> {
     blocking(move || {
         let aquifer = Aquifer::reopen(&origin)?;
-        Ok((aquifer.history(&tile)?, aquifer.readings()?))
+        Ok((aquifer.history(&tile, is_first)?, aquifer.readings()?))
     })
     .await
 }

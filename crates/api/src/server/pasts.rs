@@ -26,9 +26,12 @@ pub(super) fn routes() -> Routes {
 /// Digests of what one window of a transient Zarr store holds at each time. It is private to a release of Freewheel.
 #[utoipa::path(post, path = "/v1/histories", tag = "transfer",
     request_body(content = Object, content_type = "application/json"), responses((status = 200, body = Object)))]
-async fn history(State(gateway): Worker, Json(asked): Json<(Origin, Tile)>) -> Result<Json<(History, Vec<Reading>)>> {
+async fn history(
+    State(gateway): Worker,
+    Json(asked): Json<(Origin, Tile, bool)>,
+) -> Result<Json<(History, Vec<Reading>)>> {
     let _turn = gateway.makings.acquire().await;
-    read_history(asked.0, asked.1).await.map(Json).map_err(|error| gateway.locate(error))
+    read_history(asked.0, asked.1, asked.2).await.map(Json).map_err(|error| gateway.locate(error))
 }
 
 /// Makes the blocks of a vector from heads that lie elsewhere.
