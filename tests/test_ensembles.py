@@ -157,6 +157,8 @@ def test_members_of_a_model_with_times_take_every_step(connected, tmp_path):
     observe = [{"table": "observations"}, {"flow": "storage"}]
     found = series.batch(f"{tmp_path.name}-first", members, observe=observe, cluster=connected)
     assert found.certified.sel(member="broken").values.tolist() == [True, False, False]
+    base = series.batch(f"{tmp_path.name}-first", {"base": {}}, observe=observe, cluster=connected)
+    np.testing.assert_allclose(base.observed[0, :, :2], layered.solve(model).observation_head, atol=1e-5)
     for name, (_, variables) in cases.items():
         true, observed = layered.solve(model.assign(variables)), found.observed.sel(member=name)
         np.testing.assert_allclose(observed[:, :2], true.observation_head, atol=1e-5)

@@ -210,7 +210,6 @@ def test_no_failure_of_a_request_gives_a_cluster_another_model(served, kind):
             return None
         job = cluster.run("watch", json.loads(job)["id"]).json()
         cluster.ask("DELETE", f"/v1/jobs/{job['id']}")
-        cluster.call("DELETE", f"/v1/models/{job['model']}")
         return identity(job)
 
     def cut_short(request):

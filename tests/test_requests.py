@@ -70,7 +70,8 @@ def test_a_transient_model_takes_no_job_that_would_answer_for_one_step_alone(clu
             ["series", saved({"steps": [{"duration": 1}], "storage": [{"capacity": 1}]})],
         ]:
             assert "has times" in refusal(cluster.run(words[0], name, *words[1:]).json(BAD_INPUT)), words
-    assert "has times" in refused_by_api(cluster, "/v1/batches", {"each": {"model": "days"}, "members": [{}]})
+    edited = {"each": {"model": "days"}, "members": [{"edits": [PUMP]}]}
+    assert "has times" in refused_by_api(cluster, "/v1/batches", edited)
     assert "no time steps" in refused_by_api(cluster, "/v1/jobs", {"model": "valley", "time_step": 0})
     with pytest.raises(BadInput, match="has times"):
         series.batch("days", {"well": {"edits": [PUMP]}}, observe=[WELL], cluster=cluster.python)

@@ -197,7 +197,7 @@ impl Scenario {
     pub(crate) fn check_all(members: &[Self], model: &Model, layout: &Layout) -> Result<()> {
         let is_of_one_state =
             |it: &Self| !it.edits.is_empty() || it.night.is_some() || it.stresses.is_some() || it.duration.is_some();
-        if members.iter().any(is_of_one_state) || !members.iter().any(Self::changes_variables) {
+        if members.iter().any(is_of_one_state) {
             model.check_time(layout, None)?;
         }
         let mut names = BTreeSet::new();
