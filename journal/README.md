@@ -31,6 +31,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [thin-channels.md](thin-channels.md) | Why gravel in clay stalled it: four faults, none of them in the blocks |
 | [frame-set-up.md](frame-set-up.md) | What its set-up and its cycle cost, for any number of layers |
 | [frame-instructions.md](frame-instructions.md) | Fixed neighbours, regular squares and explicit vectors, and why its cycle hardly gained |
+| [lean-frames.md](lean-frames.md) | Scanning only the layers that switch, 16-bit levels, the cost of a narrow column, and admission's estimate |
 | [layered-grids.md](layered-grids.md) | The stencils that came before it, and the weights that it kept |
 | [slow-places.md](slow-places.md) | Why some seeds were slow, and sweeps by residual |
 | [algebraic-multigrid.md](algebraic-multigrid.md) | The cycle for any matrix |
