@@ -155,6 +155,21 @@ But halving the cycles took the upper tiers from 1,047 thread-seconds to 457 and
 A sweep now reads fewer bytes, and a block touches the memory for its freeze while it waits for the tiers. Blocks of 500,000 cells have a tenth less overlap. **Question:** do those gains show where
 the slowest machine and the upper tiers set the pace, and should such blocks be the default? They double a middle block's cycle and a successor's set-up, which only this fleet can price.
 
+The build was `68a97fd6`, on the model of run 6 in 3,888 blocks, and the older processor. The answers were not recomputed. Earlier results were being copied off their sites meanwhile.
+
+| | Seconds | Mean sweeps | Until the first sweep | Until the call |
+| --- | --- | --- | --- | --- |
+| Cold, by the coordinator's clock | 22.7 | 44 | 5.7 | 19.6 |
+| Warm | 15.8 | 34 | 2.5 | 12.7 |
+| Cold, set-up kept | 18.8 | 41 | 1.4 | 15.8 |
+
+A sweep took 35 ns a cell by the clock, for 55, and the median block gained 1.3 digits a second. **But the job gained only 0.85**, at a dozen blocks on the borders of sites and middle blocks.
+Some of those heard from their parents three times a second, although the parents cycled twelve times. Nearly every middle block was on another machine than its children, whose shares then queued for a round.
+
+## 9. Middle blocks with their children
+
+**Question:** with each middle block on the machine of most of its children, do those borders keep up, and what does the smaller traffic save? The queues were in these machines' tunnels.
+
 ## What ten seconds would take
 
 At the rate of run 3, 41 quick machines have about 1,300 ns of a core for each cell, after the tunnels. They spend:

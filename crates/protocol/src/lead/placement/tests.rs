@@ -208,3 +208,11 @@ fn only_a_host_that_is_well_behind_is_relieved_and_only_to_those_that_hold_its_r
     assert!((0.5..0.65).contains(&(site.units_of(0).len() as f64 / before.len() as f64)));
     assert!(before.iter().all(|unit| holders(*unit).contains(&site.placement.units[unit].home.unwrap())));
 }
+
+#[test]
+fn on_whole_machines_most_blocks_are_with_their_parents() {
+    let Site { placement: Placement { roles, units, line, .. }, .. } = Site::new(15_812, 8000, 18, 1);
+    let blocks = roles.iter().filter(|role| role.unit.tier == 0 && units.contains_key(&role.unit));
+    let together = blocks.filter(|role| units[&role.unit].home == units[&role.parent.unwrap()].home).count();
+    assert!(together > line.len() * 3 / 4, "{together} of {}", line.len());
+}
