@@ -170,6 +170,25 @@ Some of those heard from their parents three times a second, although the parent
 
 **Question:** with each middle block on the machine of most of its children, do those borders keep up, and what does the smaller traffic save? The queues were in these machines' tunnels.
 
+On the model of run 6, in 8,000 blocks. The answers were not recomputed. The load took 39 s.
+
+| | Seconds | Mean sweeps | Until the first sweep | Until the call |
+| --- | --- | --- | --- | --- |
+| Cold | **57.4** | 101 | 6.5 | 53.7 |
+| Warm | 21.3 | 38 | 3.8 | 18.3 |
+| Cold, set-up kept | 20.1 | 40 | 1.3 | 17.1 |
+| The same, with four times the window for updates within a site | 24.0 | 46 | 2.6 | 20.8 |
+| That, and the upper tiers cycling as often as before | 22.1 | 45 | 1.6 | 17.8 |
+
+The median block was done after nine seconds of sweeps, **and the job was slower.** Two things held it, each in a handful of blocks on the border of a site.
+
+- A block on the lead's machine heard from its parent, on the top's, three times a second. That link carries each top's share whole, to and from the lead, so every crossing between sites queued on two such links.
+- In the cold job one block took itself for hard ground, after its neighbour across the slow link had been moved. It then gained 0.1 digits a second. That is [N303](bugs/N303-a-block-behind-a-stale-border-takes-itself-for-hard-ground.md).
+
+## 10. The top at the lead
+
+**Question:** with each top on its lead's machine, do the sites' borders keep up with the rest?
+
 ## What ten seconds would take
 
 At the rate of run 3, 41 quick machines have about 1,300 ns of a core for each cell, after the tunnels. They spend:

@@ -11,6 +11,8 @@ use crate::WorkerId;
 
 /// With so many blocks on each worker, a middle block's children are on one or two. Their shares would fill a link to any other.
 const BLOCKS_FOR_A_FAMILY: usize = 32;
+/// A lead with so many can relay while it runs a top.
+const THREADS_FOR_BOTH: f64 = 4.0;
 
 impl Placement {
     /// Every block waits for its upper units. So each gets a thread of a brisk worker with little else to do, near its children.
@@ -18,15 +20,15 @@ impl Placement {
         let upper_units = self.units.iter().rev().take_while(|(unit, _)| unit.block().is_none());
         let homeless = upper_units.filter(|(_, place)| place.home.is_none()).map(|(&unit, _)| unit);
         // The heirs of a lost worker are chosen by their load, or its neighbour would get them all.
-        let is_first = self.units.iter().all(|(unit, place)| unit.tier != 1 || place.home.is_none());
+        let is_first = self.units.iter().all(|(unit, place)| unit.tier == 0 || place.home.is_none());
         let are_families_whole = is_first && self.line.len() >= BLOCKS_FOR_A_FAMILY * loads.len();
         for unit in homeless.collect::<Vec<_>>() {
-            self.house_upper_unit(unit, are_families_whole && unit.tier == 1, loads);
+            self.house_upper_unit(unit, are_families_whole, loads);
         }
     }
 
-    pub(super) fn house_upper_unit(&mut self, unit: UnitId, must_be_nearest: bool, loads: &mut Loads) {
-        let place = self.units[&unit];
+    pub(super) fn house_upper_unit(&mut self, unit: UnitId, are_families_whole: bool, loads: &mut Loads) {
+        let (place, must_be_nearest) = (self.units[&unit], are_families_whole && unit.tier == 1);
         // Where along the line each worker's blocks lie, if they are dealt out by speed.
         let speed = |load: &Load| if load.is_brisk || !must_be_nearest { load.speed } else { 0.0 };
         let (all, mut before) = (loads.iter().map(speed).sum::<f64>(), 0.0);
@@ -42,9 +44,11 @@ impl Placement {
         };
         let fewest = brisk().map(upper_units).min();
         let free = brisk().filter(|&index| Some(upper_units(index)) == fewest);
-        // A top is near nobody in particular, and takes the very best.
+        // A top is near nobody in particular, and takes the very best. But a large one's shares, which all pass through the
+        // lead, would queue on any link to that.
         let choice = if self.roles.iter().any(|role| role.unit == unit && role.parent.is_none()) {
-            loads.soonest(free, place.weight)
+            let can_bear_it = |&index: &usize| loads[index].is_lead && loads[index].threads >= THREADS_FOR_BOTH;
+            brisk().find(can_bear_it).filter(|_| are_families_whole).or_else(|| loads.soonest(free, place.weight))
         } else if must_be_nearest {
             least(brisk(), |index| (along[index] - place.along).abs())
         } else {

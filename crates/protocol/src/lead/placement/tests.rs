@@ -25,6 +25,7 @@ fn candidates<'a>(machines: &'a [String], speeds: &[f64]) -> Vec<Candidate<'a>> 
         speed: speeds[number],
         threads: 1.0,
         can_store: true,
+        is_lead: false,
     };
     machines.iter().enumerate().map(candidate).filter(|candidate| candidate.speed > 0.0).collect()
 }
@@ -126,6 +127,7 @@ fn work_goes_by_cores_but_none_to_a_machine_whose_many_cores_are_all_too_slow_fo
                 speed: threads * speed,
                 threads,
                 can_store: true,
+                is_lead: false,
             }
         };
         placement.settle(&[0, 1, 2].map(candidate), |_| Vec::new());
