@@ -24,7 +24,7 @@ use crate::{
     store::{Chunk, Field, Store, Variable, wide},
     times::Times,
     units,
-    variables::{OF_CELLS, check_mask, check_variables, is_boundary, is_of_the_aquifer, is_stress},
+    variables::{OF_CELLS, axes_of, check_mask, check_variables, is_boundary, is_of_the_aquifer, is_stress},
     window::Cell,
 };
 
@@ -144,7 +144,8 @@ impl Aquifer {
         let (globe, (times, strata, has_read_strata, well_names, formulation)) =
             (Globe::of(&store, [&y, &x], units)?, Default::default());
         let stresses = Self { store, y, x, layers, globe, times, strata, has_read_strata, well_names, formulation };
-        if !stresses.has_grid_of(origin) {
+        let has_other_depth = stresses.store.length("layer").is_some_and(|count| count != origin.layers.len() as u64);
+        if has_other_depth || !stresses.has_grid_of(origin) {
             return Err(invalid!(
                 "{path} has other coordinates y, x or layer than the model, or other widths dy or dx, or degrees on another ellipsoid"
             ));
@@ -414,12 +415,12 @@ impl Summary {
 
 /// `.sel(layer=1)` leaves a variable that would hold in every layer.
 fn check_is_no_slice(night: &Store, model: &Store, name: &str) -> Result<()> {
-    let (given, loaded) = (night.require(name)?, model.get(name));
-    let is_cut = |axis: &&String| {
-        let is_long = loaded.is_some_and(|it| it.length(axis) > Some(1));
+    let given = night.require(name)?;
+    let is_cut = |axis: &&&str| {
+        let is_long = model.length(axis) > Some(1);
         is_long && given.length(axis).is_none() && night.get(axis).is_some_and(|it| it.dimensions.is_empty())
     };
-    loaded.iter().flat_map(|it| &it.dimensions).find(is_cut).map_or(Ok(()), |axis| {
+    axes_of(name).iter().find(is_cut).map_or(Ok(()), |axis| {
         Err(invalid!("the night's {name} is of one {axis}; give it every {axis} of the model, or drop that coordinate if it is meant for all"))
     })
 }

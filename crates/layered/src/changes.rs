@@ -12,7 +12,7 @@ use crate::{
     boundaries::KINDS,
     invalid,
     store::{Field, Store, wide},
-    units,
+    times, units,
     variables::{axes_of, changeable},
 };
 
@@ -243,18 +243,38 @@ impl Aquifer {
             }
         }
         for &axis in axes_of(changed).iter().filter(|axis| !["y", "x", "layer"].contains(axis)) {
-            let Some(length) = variable.length(axis) else { continue };
-            let own_length = self.store.variables().filter_map(|it| it.length(axis)).max();
-            let has_other_names = || {
-                Ok::<_, freewheel_model::Error>(
-                    store.names(axis, axis, length)? != self.store.names(axis, axis, length)?,
-                )
-            };
-            if own_length != Some(length) || store.get(axis).is_some() && has_other_names()? {
+            let (length, own_length) = (variable.length(axis), self.store.length(axis));
+            if length.is_some() && length != own_length {
                 return other(axis);
+            }
+            let Some(own_length) = own_length else { continue };
+            let namings = if axis == "well" { vec![axis, "well_name"] } else { vec![axis] };
+            let own = namings.iter().map(|naming| labels(&self.store, naming, axis, own_length));
+            let (own, zone) = (own.collect::<Result<Vec<_>>>()?, adjustment.along(axis, 0..own_length));
+            for naming in namings.iter().filter_map(|naming| store.get(naming)) {
+                let given = labels(&store, &naming.name, axis, naming.length(axis).unwrap_or(1))?;
+                if own.iter().any(|own| given == *own || length.is_none() && given == own[zone.clone()]) {
+                    continue;
+                } else if length.is_some() {
+                    return other(&naming.name);
+                }
+                return Err(invalid!(
+                    "{path} says that it is of {axis} {}, but would change others too; limit the change to that one, or drop \
+                     its coordinate {} if it is meant for all",
+                    given.first().map_or("", String::as_str),
+                    naming.name
+                ));
             }
         }
         Ok((store, name.into()))
+    }
+}
+
+/// What a coordinate calls each place along an axis. The numbers that dates are saved as mean nothing in another store.
+fn labels(store: &Store, naming: &str, axis: &str, count: u64) -> Result<Vec<String>> {
+    match store.get(naming).filter(|it| units::is_dated(it)) {
+        Some(dates) => times::as_text(dates, count),
+        None => store.names(naming, axis, count),
     }
 }
 

@@ -7,6 +7,7 @@ use crate::{
     axis::coordinate,
     invalid,
     store::{Store, wide},
+    units,
 };
 
 /// The variable `head` of a store, at its last time if it has times.
@@ -26,6 +27,7 @@ impl SavedHeads {
                 return Err(invalid!("the head in {path} does not have the model's coordinate {axis}"));
             }
         }
+        units::check_length(head, &aquifer.store)?;
         let certified =
             store.attributes.get("certified").map(|it| it.as_array().and_then(|all| all.last()).unwrap_or(it));
         if certified.is_some_and(|it| *it == 0 || *it == false) {

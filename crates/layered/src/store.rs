@@ -145,6 +145,12 @@ impl Store {
         self.get(name).ok_or_else(|| invalid!("the model needs a variable {name}"))
     }
 
+    /// Of a dimension, unless no variable lies along it.
+    pub fn length(&self, dimension: &str) -> Option<u64> {
+        let names = self.variables.keys().chain(self.overlay.iter().flat_map(|(_, names)| names));
+        names.filter_map(|name| self.get(name)?.length(dimension)).max()
+    }
+
     pub fn under(self, night: Self, names: BTreeSet<String>) -> Self {
         Self { overlay: Some((night.into(), names)), ..self }
     }

@@ -9,7 +9,9 @@ use freewheel_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Aquifer, Change, Intake, Night, Reading, Window, invalid,
+    Aquifer, Change, Intake, Night, Reading, Window,
+    boundaries::KINDS,
+    invalid,
     variables::{is_boundary, is_of_the_aquifer, is_stress},
     wells::Well,
 };
@@ -98,8 +100,10 @@ impl Stresses {
             return night.with_strata_of(origin);
         }
         let aquifer = night.over(origin, replaced, keeps_sources)?;
-        match aquifer.systems()?.into_iter().find(|(exchange, names)| names != layout.legend.systems(*exchange)) {
-            Some((exchange, _)) => {
+        let systems = aquifer.systems()?;
+        let differs = |it: &_| systems.get(it).map_or(&[][..], Vec::as_slice) != layout.legend.systems(*it);
+        match KINDS.iter().map(|kind| kind.exchange).find(differs) {
+            Some(exchange) => {
                 Err(invalid!("{path} has other systems of {exchange} than the model, or has them in another order"))
             }
             None => Ok(aquifer),

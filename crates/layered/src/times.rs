@@ -102,6 +102,16 @@ impl Clock {
     }
 }
 
+/// So many dates of a variable along `time`, as ISO 8601 has them.
+pub(crate) fn as_text(dates: &Variable, count: u64) -> Result<Vec<String>> {
+    let clock = Clock::of(dates)?;
+    let text = |ticks| match clock.seconds(ticks) {
+        seconds if (0.0..LAST_DAY * DAY).contains(&seconds) => clock.calendar.format(seconds),
+        _ => "NaT".into(),
+    };
+    Ok(dates.list("time", count)?.into_iter().map(text).collect())
+}
+
 /// Between two of the units, each of which is a whole number of any smaller one.
 fn convert(time: f64, from: f64, to: f64) -> f64 {
     if from >= to { time * (from / to).round() } else { time / (to / from).round() }

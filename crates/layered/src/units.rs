@@ -55,7 +55,7 @@ pub(crate) fn check(store: &Store, of_model: &StatedUnits) -> Result<()> {
         let units = store.require(axis)?.text("units").to_lowercase();
         if !units.contains("deg") && ["radian", "arc"].iter().any(|word| units.contains(word)) {
             return Err(invalid!("{axis} is in {units:?}; give latitude and longitude in degrees"));
-        } else if !is_angle(store, other) {
+        } else if store.get(other).is_some() && !is_angle(store, other) {
             return Err(invalid!(
                 "by its attributes or its map projection {axis} is in degrees, but {other} is not; correct the attribute \
                  units of one of them"
@@ -78,12 +78,18 @@ pub(crate) fn stated(store: &Store, of_model: &StatedUnits) -> Result<StatedUnit
     })
 }
 
+/// Of one variable from outside a model's store.
+pub(crate) fn check_length(variable: &Variable, model: &Store) -> Result<()> {
+    let own = stated(model, &StatedUnits::default())?.length;
+    agreed(own.as_ref(), std::iter::once(variable), "length", LENGTHS).map(drop)
+}
+
 fn is_read(it: &&Variable) -> bool {
     is_known(&it.name) || ["y", "x", "time"].iter().any(|axis| it.dimensions == [*axis] && it.name == *axis)
 }
 
 fn is_timed(it: &&Variable) -> bool {
-    let is_named_so = ["k", "k_vertical", "recharge", "time"].contains(&it.name.as_str())
+    let is_named_so = ["k", "k_y", "k_vertical", "recharge", "time"].contains(&it.name.as_str())
         || ["_rate", "_conductance"].iter().any(|end| it.name.ends_with(end));
     is_named_so && is_read(it) && !is_dated(it)
 }

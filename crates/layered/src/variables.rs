@@ -58,7 +58,7 @@ pub(crate) fn is_boundary(name: &str) -> bool {
 /// Those that a job may [change](crate::Change). The others say which cells and wells there are, and what equations they have.
 pub(crate) fn changeable() -> impl Iterator<Item = &'static str> {
     let is_fixed = |name: &str| {
-        ["active", "convertible", "upstream_weighting", "dry_cells_seal"].contains(&name)
+        ["active", "convertible", "upstream_weighting", "dry_cells_seal", "transient"].contains(&name)
             || name != "well_rate" && ["well_", "observation_"].iter().any(|table| name.starts_with(table))
     };
     VARIABLES.iter().flat_map(|(names, _)| names.iter().copied()).filter(move |name| !is_fixed(name))

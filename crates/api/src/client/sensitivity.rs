@@ -16,7 +16,7 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use serde_json::json;
 
 use super::{
-    Call, Client, Progress, Reader, assembly::origin, derived::Label, edited::Approval, holders::Holders, pieces::Rims,
+    Call, Client, Progress, ReadBy, Reader, assembly::origin, derived::Label, edited::Approval, holders::Holders, pieces::Rims,
     pinning::Sources, transport::parse,
 };
 use crate::{
@@ -160,9 +160,14 @@ impl Reader {
         self.check_has_gradient()?;
         let (layout, objective) = (self.layout.clone(), Arc::new(objective));
         let wanted = objective.clone();
-        let Changed { multipliers, changes, .. } = self.changes(objective.heads.iter().any(|it| it.layer.is_none()))?;
-        let gauges =
-            blocking(move || Ok(wanted.gauges(&aquifer_of(&layout, &multipliers, &changes)?, &layout)?)).await?;
+        let changed = self.changes(objective.heads.iter().any(|it| it.layer.is_none()))?;
+        let sources = Sources::of_model(&layout).and_fields(&changed);
+        let (gauges, readings) = blocking(move || {
+            let aquifer = aquifer_of(&layout, &changed.multipliers, &changed.changes)?;
+            Ok((wanted.gauges(&aquifer, &layout)?, aquifer.readings_of_screens()?))
+        })
+        .await?;
+        self.values.client.hold(&readings, &sources, &self.layout, ReadBy::Workers).await?;
         let zone = |(cell, _): &([u32; 3], f64)| {
             let [row, column, layer] = cell.map(|at| Some(Span::One(at.into())));
             Zone { row, column, layer, unknown: None }

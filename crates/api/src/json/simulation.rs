@@ -136,7 +136,8 @@ impl Plan {
     pub(crate) fn continues(&self, other: &Self, steps: u32) -> bool {
         let first_steps = |plan: &Self| {
             let keep = plan.keep.as_ref().map(|all| all.iter().copied().filter(|step| step + 1 < steps).collect());
-            json!(Self { keep, sent: None, ..plan.clone() })
+            let each = Submission { atol: plan.each.atol.filter(|&atol| atol != 0.0), ..plan.each.clone() };
+            json!(Self { each, keep, sent: None, ..plan.clone() })
         };
         first_steps(self) == first_steps(other)
     }

@@ -139,13 +139,16 @@ impl Forward {
         Gradient { weights, parameters, had, .. }: &Gradient,
     ) -> Result<Derivatives> {
         let (tile, grid) = (self.tile().0, self.layout.grid.expect("it was checked to be one"));
-        let [heads, mut adjoint] = vectors.map(|(own, around)| {
+        let [mut heads, mut adjoint] = vectors.map(|(own, around)| {
             let mut values = tile.by_cell(own);
             let around = around.iter().filter_map(|&(id, value)| Some((self.cell(grid.cell(id).into())?, value)));
             around.for_each(|(cell, value)| values[cell] = value);
             values
         });
         tile.held.cell.iter().for_each(|&cell| adjoint[cell as usize] = 0.0);
+        // The faces of a fixed head carry what its given value drives, and a result has that only within its tolerance.
+        let fixed = tile.held.iter().filter(|it| tile.role(it.cell as usize) == Role::Fixed);
+        fixed.for_each(|it| heads[it.cell as usize] = it.head);
         let (weights, places) = (weights.within(&self.window(1)), tile.columns.places().collect());
         let fields = Fields { forward: self, weights, heads, adjoint, places };
         let needs_ground = parameters.iter().any(|it| it.is_conductivity());
