@@ -1,4 +1,4 @@
-"""What a field, a night or saved heads say of themselves is obeyed, or they are refused."""
+"""Fields, nights, starts and gradients together. What a store says of itself is obeyed, or it is refused."""
 
 import numpy as np
 import pytest
@@ -12,9 +12,9 @@ from valley import write
 OBSERVE = [{"table": "observations"}, {"flow": "rivers"}]
 
 
-def members(connected, tmp_path, changes):
+def members(connected, tmp_path, changes, **options):
     asked = {name: {"changes": [change]} for name, change in changes.items()}
-    return series.batch(f"{tmp_path.name}-first", asked, observe=OBSERVE, cluster=connected)
+    return series.batch(f"{tmp_path.name}-first", asked, observe=OBSERVE, cluster=connected, **options)
 
 
 def test_a_field_changes_only_what_its_labels_say(connected, tmp_path):
@@ -108,3 +108,33 @@ def test_an_atol_of_nothing_is_no_other_simulation(connected, tmp_path):
     first = stored(connected, tmp_path, polder(dated=True), atol=0.0)
     again = layered.simulate(tmp_path / "first.zarr", connected, name=f"{tmp_path.name}-first")
     assert [it.job.id for it in again] == [it.job.id for it in first]
+
+
+def test_members_start_from_no_job_on_other_coordinates(connected, tmp_path):
+    steady, model = (polder(dated=it).drop_vars("active") for it in (False, True))
+    (mirrored,) = stored(connected, tmp_path, steady.sortby("y"), "mirrored")
+    stored(connected, tmp_path, model)
+    with pytest.raises(BadInput, match="other coordinates y, x or layer"):
+        members(connected, tmp_path, {"wet": {"variable": "recharge", "scale": 2}}, start=mirrored.job)
+
+
+def test_members_take_the_steps_that_a_simulation_has_grown_by(connected, tmp_path):
+    model = polder(dated=True)
+    for steps in 2, 3:
+        stored(connected, tmp_path, model.isel(time=slice(steps)))
+    found = members(connected, tmp_path, {"loose": {"variable": "k", "scale": 2}})
+    assert found.certified.all(), found.message.values
+    loaded = layered.solve(model.assign(k=(2 * model.k).assign_attrs(model.k.attrs)))
+    np.testing.assert_allclose(found.observed[0, :, :2], loaded.observation_head, atol=1e-5)
+
+
+def test_a_step_with_no_drains_has_their_systems_too():
+    model = polder(dated=True)
+    model["drain_elevation"] = model.drain_elevation.where(model.time.dt.month != 2)
+    result = layered.solve(model, zones=(model.top > 10).astype(int))
+    for outflow in result.drain_outflow, result.zone_drain_outflow.sum("zone"):
+        assert (outflow > 0).values.tolist() == [[True, True], [False, False], [True, True]]
+
+
+def test_a_well_that_was_cut_out_has_its_flow():
+    assert layered.solve(polder().sel(well="north"), flows=True).flow_by_well.item() == pytest.approx(-900)

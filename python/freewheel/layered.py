@@ -104,6 +104,9 @@ def solve(
             results = [xr.merge(pair, compat="override", join="outer", fill_value=0.0) for pair in pairs]
         result = results[0]
         if "time" in dataset.dims:
+            # A step with no drains has no lines for their systems.
+            nothing = {name: xr.zeros_like(it) for step in results for name, it in step.items() if "flow" in str(name)}
+            results = [step.assign({name: it for name, it in nothing.items() if name not in step}) for step in results]
             result = xr.concat(results, dataset["time"], join="outer", fill_value=0.0)
         for axis, span in _spans(y=y, x=x).items():
             ends = list(map(float, span.split(":")))
@@ -111,6 +114,8 @@ def solve(
         for found in map(xr.load_dataset, maps):
             if "well" in found.dims and found.sizes["well"] < dataset.sizes.get("well", 1):
                 found = found.drop_dims("well")
+            elif "well" in found.dims and "well" not in dataset.dims:
+                found = found.squeeze("well")
             result = result.assign({name: _unlabelled(it, result) for name, it in found.items() if name != "head"})
         return result
 

@@ -16,8 +16,8 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use serde_json::json;
 
 use super::{
-    Call, Client, Progress, ReadBy, Reader, assembly::origin, derived::Label, edited::Approval, holders::Holders, pieces::Rims,
-    pinning::Sources, transport::parse,
+    Call, Client, Progress, ReadBy, Reader, assembly::origin, derived::Label, edited::Approval, holders::Holders,
+    pieces::Rims, pinning::Sources, transport::parse,
 };
 use crate::{
     Error, ErrorKind, Result, blocking,

@@ -63,8 +63,11 @@ async fn start_batch(
     let (name, length, is_chain) = (plan.series_name(), plan.length(), plan.has_steps());
     let stored = SeriesPlan::Batch(plan.without_wishes());
     let spec = SeriesSpec::new(name, model.id, stored.text(), length, is_chain, stored.conduct(!gateway.is_served()));
+    // The model's simulation knows what its store has grown to.
+    let simulated = others().filter(|it| !it.spec.is_batch() && Some(it.spec.length) == plan.steps);
+    let inputs = simulated.max_by_key(|it| it.id).map(|it| it.spec.inputs.clone()).unwrap_or_default();
     let request = SeriesRequest {
-        spec: SeriesSpec { method: plan.each.method, ..spec },
+        spec: SeriesSpec { method: plan.each.method, inputs, ..spec },
         follows,
         from_job: from_job.map(JobId),
         from_last: plan.from_last,

@@ -22,7 +22,11 @@ impl Gateway {
             return Ok(());
         }
         let (theirs, own) = tokio::try_join!(self.layout(other.id), self.layout(model.id))?;
-        if !theirs.has_blocks_like(&own) {
+        // For a time step it is no mere guess, but the state before.
+        let [given, wanted] = [&theirs, &own].map(|it| it.origin.as_ref().map(|origin| (origin.plan, &origin.layers)));
+        if own.origin.as_ref().is_some_and(|it| it.step.is_some()) && given != wanted {
+            return Err(Error::invalid(format!("job {job} is of a model with other coordinates y, x or layer")));
+        } else if !theirs.has_blocks_like(&own) {
             return Ok(());
         }
         let rows = tokio::try_join!(self.pinned(other.rows, other.id), self.pinned(model.rows, model.id))?;
