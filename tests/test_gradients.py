@@ -151,6 +151,8 @@ def test_on_a_cluster_the_adjoint_is_a_job_of_that_nights_equations_which_is_ver
 
     stored(model.assign(k=model["k"].where(model["fixed_head"].isnull(), 1.0)), tmp_path / "steps.zarr")
     with pytest.raises(BadInput, match="is not as it was for this job"):
+        sensitivity.gradient(state, out=tmp_path / "stale.zarr", discard=True, flows=of["flows"])
+    with pytest.raises(BadInput, match="the k of .* has changed"):
         sensitivity.gradient(state, out=tmp_path / "stale.zarr", discard=True, **of)
     assert (len(connected.jobs()), len(connected.models())) == before
 
