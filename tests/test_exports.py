@@ -86,7 +86,7 @@ def test_kept_steps_share_a_store_which_opens_only_once_the_last_is_in_it(connec
 
     # The export's own first step makes the store, so the obstacle can only be put there while it runs.
     with pytest.raises(BadInput, match="head/c/2"):
-        connected._run("simulate", store, keep=[0, 2], out=out, chunk=2, hear=obstruct)
+        connected._run("simulate", store, keep=[0, 2], atol=0.0, out=out, chunk=2, hear=obstruct)
     with pytest.raises(FileNotFoundError):
         xr.open_zarr(out, chunks=None)
 

@@ -321,7 +321,8 @@ def simulate(
         discard=discard,
         detach=detach,
         send=send,
-        **job_flags(options),
+        # An unfinished export is known by its plan as that was written, in which `atol` is stated.
+        **job_flags({"atol": 0.0, **options}),
     )
     return [
         State(it["time"], job.certified(), job, cluster, it.get("date")) for it in lines for job in [Job.from_json(it)]
