@@ -62,12 +62,20 @@ def test_other_conductivities_give_the_very_equations_of_a_store_that_has_them(c
         "field": {"conductivity": [{"field": str(tmp_path / "field.zarr"), "factor": 2}]},
     }
     lines = series._run(name, {"scenarios": list(members.values())}, {"cluster": connected, "rtol": 1e-10})
-    for line, factor in zip(lines, [by_zone, 2 * field], strict=True):
+
+    def stored_hash(of, member):
+        """An edit to the coefficients, which only a linear model takes, makes a member a model of its own."""
+        leak = {"edits": [{"row": 30, "column": 30, "layer": 2, "add_diagonal": 1}]}
+        return series._run(of, {"scenarios": [member | leak]}, {"cluster": connected})[0]["matrix_hash"]
+
+    for line, member, factor in zip(lines, members.values(), [by_zone, 2 * field], strict=True):
         scaled = model.assign({key: model[key] * factor for key in ("k", "k_vertical") if key in model})
         path = write(scaled, tmp_path / f"{line['name']}.zarr")
         (loaded,) = layered.simulate(path, connected, name=f"{name}-{line['name']}", rtol=1e-10)
         assert line["certified"] and line["model"] == first.job.json["model"]
         np.testing.assert_allclose(connected.fetch(line["id"]), connected.fetch(loaded.job), atol=1e-7, rtol=0)
+        if physics == "linear":
+            assert stored_hash(name, member) == stored_hash(f"{name}-{line['name']}", {})
     with pytest.raises(BadInput, match="positive"):
         series.batch(name, {"none": {"conductivity": [{"factor": 0}]}}, observe=[{"unknown": 0}], cluster=connected)
 

@@ -63,3 +63,38 @@ def test_last_copies_are_read_from_a_file_system_that_an_error_has_made_read_onl
         keeper.sicken_disk("aborted")
         wait_until(lambda: site.fewest_copies(last, without=[keeper]), "the copies to be made again")
         assert site.verifies(job)
+
+
+def test_the_last_of_three_copies_outlives_errors_of_reading_and_holds_up_a_drain(tmp_path):
+    with OneSite(tmp_path, "abc") as site:
+        job, (keeper, *losers) = site.solve(), site.workers
+        last = set().union(*(worker.blobs(job["snapshot"]) for worker in site.workers))
+        wait_until(lambda: site.fewest_copies(last) == 3, "the third copies")
+        # The model has only two copies, so the others lose nothing but the result.
+        for loser in losers:
+            loser.kill()
+            for blob in loser.blobs(job["snapshot"]):
+                (loser.data / "blobs" / blob).unlink()
+        keeper.sicken_disk("unreadable")
+        site.start(*losers)
+
+        def loss():
+            return site.run("status", job["id"], "--live").json().get("loss")
+
+        assert not wait_until(lambda: complains(site, keeper) and loss(), "the blocks to be missed")["for_good"]
+        assert site.run("drain", keeper.machine, "--patience", 1).status == 1
+        keeper.sicken_disk(None)
+        assert keeper.process.wait(60) == 0 and site.fewest_copies(last, without=[keeper]) == 2
+        assert site.verifies(job)
+
+
+def test_third_copies_are_made_again_without_a_failed_disk(tmp_path):
+    with OneSite(tmp_path, "abcd") as site:
+        job = site.solve()
+        result = set().union(*(worker.blobs(job["snapshot"]) for worker in site.workers))
+        wait_until(lambda: site.fewest_copies(result) >= 3, "the third copies")
+        sick = max(site.workers, key=lambda worker: len(worker.blobs(job["snapshot"])))
+        held = sick.blobs(job["snapshot"])
+        sick.sicken_disk("unreadable")
+        wait_until(lambda: site.fewest_copies(held, without=[sick]) == 3, "the copies to be made again")
+        assert held <= sick.blobs() and site.verifies(job)

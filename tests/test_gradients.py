@@ -178,8 +178,10 @@ def test_a_member_with_other_conductivities_has_their_gradient_and_a_time_step_h
     )
 
 
-@pytest.mark.usefixtures("without_spares")
-def test_only_borders_cross_between_sites_and_a_death_or_a_deletion_spoils_no_gradient(tmp_path):
+@pytest.mark.parametrize("has_spares", [False, True])
+def test_only_borders_cross_between_sites_and_a_death_or_a_deletion_spoils_no_gradient(tmp_path, request, has_spares):
+    if not has_spares:
+        request.getfixturevalue("without_spares")
     centres, dice = 50.0 + 100 * np.arange(2500), np.random.default_rng(1)
     model = xr.Dataset(coords={"layer": [1, 2], "y": centres[:48], "x": centres})
     model = model.assign(top=60.0, bottom=("layer", [0.0, -20]), convertible=("layer", [1, 0]), recharge=3e-4)
@@ -196,7 +198,7 @@ def test_only_borders_cross_between_sites_and_a_death_or_a_deletion_spoils_no_gr
 
         before = lab.traffic()
         client(*command, tmp_path / "calm.zarr")
-        if lab.can_partition:
+        if lab.can_partition and not has_spares:
             crossed = sum(link["bytes"] for link in lab.traffic().since(before).values())
             # The adjoint's rows have over 20 MB, and the gradient 6.7.
             assert 0 < crossed < 5e6

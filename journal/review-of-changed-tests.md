@@ -1,0 +1,39 @@
+# A review of the tests that format 7 changed
+
+An independent review read the changes to existing tests, stories and auditors from `cf76650f` to `96fdd1b7`. It ran Python's tests, and only read those in Rust.
+**One change hid a bug.** The others had a cause in the product, but some check less than before.
+
+## Made strict again
+
+| Test | The change | Now |
+| --- | --- | --- |
+| `test_exports`, taking up a store | It dropped `atol=0.0`, to agree with Python | That hid [N410](bugs/N410-python-could-not-take-up-its-old-export.md), which a real upgrade then showed. The test is as it was |
+| Seventeen tests of disks, drains and losses | They run without spares, with the same assertions | Two new tests fail a disk and drain its worker with third copies on |
+| `test_gradients`, `only_borders_cross` | Spares were turned off to count bytes, and so for its death and deletion too | It runs both ways |
+| `test_batches`, other conductivities | Equal hashes became heads within 1e-7, since a member has no matrix of its own | Hashes are compared again where a linear member is stored as a model |
+
+We ran the seventeen once with spares on. Of their 20 cases 13 passed. Four found no block with just two copies, and two waited for a loss that spares prevent.
+The last kills every holder of a block, and then waited in vain for two copies of the others: with three holders, one machine is left. So the fixture is needed, and it stages a state that every result passes through.
+
+## Still weaker
+
+| Test | What it no longer shows |
+| --- | --- |
+| The seventeen | Absent disks, and drains that meet a stopped worker, under the default settings |
+| `test_batches` | That a variation has a store's equations to the bit. `model/tests/tiles.rs` shows that of a difference in boundaries only |
+| The grid's transfers | They agree to 1e-4, for 1e-6, as weights of 15 bits must. New checks hold their symmetry and their sums. The finest level's product lost its check with its function |
+| `--disaster` | A result whose filed manifest is gone counts as not whole, and is excused from having spares. That is the symptom of [N331](bugs/N331-a-filed-manifest-has-no-spares-at-its-site.md) |
+| `--chain` | Taking a run up had to keep every certified step. Now a chain is excused once a user has *asked* to delete its latest, even if that was refused |
+
+## As strict, or rightly gone
+
+| Test | Why |
+| --- | --- |
+| The rest of `--chain` | It runs the real state machine, and also checks each step's input, each extract, and that no job loses its model |
+| The auditor's leave to delete a needed blob | Only on a disk that was made short, and with two machines left |
+| The scenes of a drain and of a late worker | The first now requires the hand-over and the way back. The second has the same assertions, with seven workers for three copies |
+| `test_keeping_data` | Its count is still exact |
+| `test_failing_reads`, `test_room` | The first would have deleted the loaded model, and still compares both hashes. The second gives a member its key |
+| Two deleted tests of steps' leftover models | Those steps have no models now, which `test_simulations` asserts. A batch's are still tested |
+| The test of a wiped cluster's notes | There are no notes now |
+| `test_requests`, `test_import`, `test_missing_values` | Each refusal that went is a feature, with a test of its answer |
