@@ -28,6 +28,7 @@ def test_a_field_changes_only_what_its_labels_say(connected, tmp_path):
         "a system": ("river_conductance", systems[0]),
         "a well": ("well_rate", wells[0]),
         "a date": ("recharge", times[0]),
+        "a meridian": ("recharge", columns.rename(x="lon")[0]),
         "other dates": ("recharge", times.assign_coords(time=model.time.values + np.timedelta64(366, "D"))),
         "another order": ("well_rate", wells[::-1]),
         "dates": ("recharge", times),
@@ -45,6 +46,7 @@ def test_a_field_changes_only_what_its_labels_say(connected, tmp_path):
         "a system": "says that it is of river_system main",
         "a well": "says that it is of well north",
         "a date": "says that it is of time 2020-01-31",
+        "a meridian": "says that it is of x 5.004",
         "other dates": "another coordinate time",
         "another order": "another coordinate well_name",
     }

@@ -6,7 +6,7 @@ Found by: an independent review, before the feature was released.
 
 Tests: `tests/test_labels.py::test_a_field_changes_only_what_its_labels_say`
 
-**How it showed.** A multiplier cut by `.sel(river_system="main")` scaled every system, and likewise one of a well or a date. A field with other dates, or with its `well_name` in another order, was applied by position. All were certified.
+**How it showed.** A multiplier cut by `.sel(river_system="main")` scaled every system, and likewise one of a well, a date or a `lon`. A field with other dates, or with its `well_name` in another order, was applied by position. All were certified.
 
 **Cause.** Only `y`, `x` and `layer` were searched for the coordinate that a cut leaves. Dates were compared by the numbers that they are saved as, which xarray counts from each store's first date. Wells were compared only by `well`.
 

@@ -229,7 +229,9 @@ impl Aquifer {
                 if !are_same(&coordinate(&store, axis)?, centres) {
                     return other(axis);
                 }
-            } else if store.folder.variables.contains(axis) && axes_of(changed).contains(&axis) {
+            } else if (store.folder.variables.contains(axis) || store.get(axis).is_some())
+                && axes_of(changed).contains(&axis)
+            {
                 // `.sel(layer=2)` leaves such a coordinate, whether the field is of that layer or only took its shape from it.
                 let (own, zone) = (store.require(axis)?, adjustment.along(axis, 0..centres.len() as u64));
                 let own = if own.dimensions.is_empty() { own.list(axis, 1)? } else { coordinate(&store, axis)? };

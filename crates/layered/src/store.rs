@@ -138,7 +138,7 @@ impl Store {
         }
         let aliases =
             ALIASES.iter().filter(|(_, axis)| *axis == name).filter_map(|(alias, _)| self.variables.get(*alias));
-        self.variables.get(name).or_else(|| aliases.into_iter().find(|it| it.dimensions == [name]))
+        self.variables.get(name).or_else(|| aliases.into_iter().find(|it| it.check_axes(&[name]).is_ok()))
     }
 
     pub fn require(&self, name: &str) -> Result<&Variable> {
