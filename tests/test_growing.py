@@ -148,3 +148,49 @@ def test_a_coast_whose_corner_lies_in_no_block_grows_and_has_its_wells_compared(
     assert "well_rate has changed at step 0" in refusal(cluster.run(*command).json(BAD_INPUT))
     write(whole, store)
     assert ids(cluster.run(*command))[:3] == jobs
+
+
+def exported(out):
+    return list(xr.open_zarr(out, chunks=None)["head"].isel(y=6, x=8, layer=0).values)
+
+
+def test_one_that_has_grown_refuses_the_store_that_it_began_with(cluster, name, tmp_path):
+    whole, store = through(DAYS, valley()), tmp_path / "days.zarr"
+    for length in (3, 5):
+        jobs = ids(cluster.run("simulate", write(whole.isel(time=slice(length)), store), "--name", name))
+    outcome = cluster.run("simulate", write(whole.isel(time=slice(3)), store), "--name", name)
+    assert "had 5 steps, and now has 3" in refusal(outcome.json(BAD_INPUT))
+    assert ids(cluster.run("simulate", write(whole, store), "--name", name))[:5] == jobs
+
+
+@pytest.mark.parametrize(("first", "bad", "every", "more"), [(3, 5, 1, 0), (3, 5, 2, 0), (0, 5, 1, 2), (67, 69, 2, 2)])
+def test_a_bad_time_can_be_mended_and_costs_no_discarded_step(cluster, name, tmp_path, first, bad, every, more):
+    whole = through(0.01 * np.arange(1, bad + more + 2), valley())
+    store, out = tmp_path / "days.zarr", tmp_path / "heads.zarr"
+
+    def simulate(model):
+        options = "--name", name, "--out", out, "--discard", "--keep-every", every
+        return cluster.run("simulate", write(model, store), *options)
+
+    def with_rain(step, rain):
+        return whole.assign(recharge=whole.recharge.where(whole.time != whole.time.values[step], rain))
+
+    if first:
+        simulate(whole.isel(time=slice(first))).json()
+    assert f"step {bad}" in refusal(simulate(with_rain(bad, np.inf).isel(time=slice(bad + 1))).json(BAD_INPUT))
+    assert f"changed at step {bad - 1}" in refusal(simulate(with_rain(bad - 1, 0)).json(BAD_INPUT))
+    simulate(whole).json()
+    assert exported(out) == pytest.approx(true_heads(whole)[every - 1 :: every])
+    assert freewheel("seal", out, "--check").status == 0
+    assert [it.name for it in out.iterdir() if it.is_file()] == ["zarr.json"]
+
+
+def test_a_store_that_cannot_grow_stays_as_it_was(cluster, name, tmp_path):
+    whole, store, out = through(DAYS, valley()), tmp_path / "days.zarr", tmp_path / "heads.zarr"
+    command = "simulate", write(whole.isel(time=slice(3)), store), "--name", name, "--discard", "--keep-every", 2
+    cluster.run("delete", "--job", cluster.run(*command, "--out", out).json()["id"]).json()
+    before = exported(out)
+    cluster.run(*command).json()
+    append(whole, store, 3)
+    assert "from another run" in refusal(cluster.run(*command, "--out", out).json(BAD_INPUT))
+    assert exported(out) == before

@@ -106,7 +106,10 @@ impl Reader {
 
         let places = match self.left_to_finish(&export).await? {
             Some(places) => places,
-            None => self.write_everywhere(&export, state, progress).await?,
+            None => {
+                let previous = known.iter().rev().nth(1).map(|it| it.attributes()).unwrap_or_default();
+                self.write_everywhere(&export, state, previous, progress).await?
+            }
         };
         // The sites' places may be the same after all, so they are finished in turn.
         for place in places.iter().filter(|_| state + 1 == export.states()) {
@@ -144,12 +147,19 @@ impl Reader {
     }
 
     /// Claims each place in turn, and sees that all have this state.
-    async fn write_everywhere(&self, export: &Export, state: usize, progress: &Progress) -> Result<Vec<Place>> {
+    async fn write_everywhere(
+        &self,
+        export: &Export,
+        state: usize,
+        previous: Map<String, Value>,
+        progress: &Progress,
+    ) -> Result<Vec<Place>> {
         let (mut places, vector) = (Vec::new(), self.hash());
         for block in self.blocks_at_places(export).await? {
             places.push(Place { block, nonce: self.order(block, export, 0, ExportPart::Begin).await?.nonce });
         }
-        let open = |place: &Place| self.order(place.block, export, place.nonce, ExportPart::Open { state, vector });
+        let part = ExportPart::Open { state, vector, previous };
+        let open = |place: &Place| self.order(place.block, export, place.nonce, part.clone());
         let opened = try_join_all(Vec::from_iter(places.iter().map(open))).await?;
         if opened.iter().all(|place| !place.has_state) {
             self.write_state(export, &places, state, progress).await?;

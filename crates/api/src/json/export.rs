@@ -31,6 +31,9 @@ pub enum ExportPart {
     Open {
         state: usize,
         vector: Hash,
+        /// Attributes that the state before it must have, if a finished store is to be changed.
+        #[serde(default)]
+        previous: Map<String, Value>,
     },
     /// Chunks of one snapshot of a job, in groups that lie close together.
     Chunks {

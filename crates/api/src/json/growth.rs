@@ -1,13 +1,16 @@
 //! How a simulation is known to have only grown: its store has the same values for the times that it had, and more times.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use freewheel_layered::History;
 use freewheel_model::{Hash, Origin, Slab};
 use serde::{Deserialize, Serialize};
 
-/// A record has at most so many digests of a variable, each of some steps in a row.
-const MOST_SPANS: usize = 64;
+/// A record has a digest of a variable for each of so many last steps, and at most as many for all the steps before.
+const SPANS: usize = 32;
 
 /// A transient store as a client has just found it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,7 +36,7 @@ impl Survey {
     /// As far as so many steps.
     pub(crate) fn inputs(&self, steps: usize) -> Inputs {
         let span = |digests: &[u64]| format!("{:.16}", Hash::of(Slab::from(digests.to_vec()).bytes()));
-        let spans = |all: &[u64]| all[..steps.min(all.len())].chunks(steps_per_span(steps)).map(span).collect();
+        let spans = |all: &[u64]| spans(steps).filter_map(|it| all.get(it)).map(span).collect();
         let spans = self.history.0.iter().map(|(name, digests)| (name.clone(), spans(digests))).collect();
         Inputs { origin: self.origin.clone(), steps, spans }
     }
@@ -44,9 +47,9 @@ impl Inputs {
         serde_json::from_str(&series.spec.inputs).ok()
     }
 
-    /// What is no longer as it was, if anything.
-    pub fn change_in(&self, survey: &Survey) -> Option<String> {
-        let (now, length) = (survey.inputs(self.steps), steps_per_span(self.steps));
+    /// What is no longer as it was, if anything. The steps after the first `fixed` may differ.
+    pub fn change_in(&self, survey: &Survey, fixed: usize) -> Option<String> {
+        let now = survey.inputs(self.steps);
         if survey.steps() < self.steps {
             return Some(format!("its time had {} steps, and now has {}", self.steps, survey.steps()));
         } else if (self.origin.plan, &self.origin.layers) != (now.origin.plan, &now.origin.layers) {
@@ -55,8 +58,9 @@ impl Inputs {
         let names = BTreeSet::from_iter(self.origin.variables.keys().chain(now.origin.variables.keys()));
         let change = |name: &String| match (self.spans.get(name), now.spans.get(name)) {
             (Some(was), Some(is)) => {
-                let first = length * (0..was.len().max(is.len())).find(|&at| was.get(at) != is.get(at))?;
-                Some(match (first + length).min(self.steps) - 1 {
+                let mut spans = spans(self.steps).take_while(|span| span.start < fixed).enumerate();
+                let (_, Range { start: first, end }) = spans.find(|&(at, _)| was.get(at) != is.get(at))?;
+                Some(match end - 1 {
                     last if last == first => format!("its {name} has changed at step {first}"),
                     last => format!("its {name} has changed in the steps from {first} to {last}"),
                 })
@@ -69,6 +73,9 @@ impl Inputs {
     }
 }
 
-fn steps_per_span(steps: usize) -> usize {
-    steps.div_ceil(MOST_SPANS).max(1)
+fn spans(steps: usize) -> impl Iterator<Item = Range<usize>> {
+    let old = steps.saturating_sub(SPANS);
+    let length = old.div_ceil(SPANS).max(1);
+    let long = (0..old).step_by(length).map(move |first| first..old.min(first + length));
+    long.chain((old..steps).map(|step| step..step + 1))
 }

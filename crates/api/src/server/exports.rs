@@ -59,8 +59,8 @@ async fn carry_out(gateway: Arc<Gateway>, client: Client, order: ExportOrder) ->
             Ok(Written { has_state, nonce, ..nothing })
         }
         ExportPart::Begin => blocking(move || Ok(Written { nonce: export.begin(&layout)?, ..nothing })).await,
-        ExportPart::Open { state, vector } => {
-            blocking(move || Ok(Written { has_state: !export.open(nonce, state, vector)?, ..nothing })).await
+        ExportPart::Open { state, vector, previous } => {
+            blocking(move || Ok(Written { has_state: !export.open(nonce, state, vector, &previous)?, ..nothing })).await
         }
         ExportPart::Chunks { job, snapshot, state, groups } => {
             let mut corners = BTreeSet::new();

@@ -87,10 +87,16 @@ fn checked_inputs<'a>(
     layout: &Layout,
     series: impl Iterator<Item = &'a Arc<SeriesRecord>>,
 ) -> Result<Inputs> {
-    let earlier = series.filter(|series| series.spec.model == model.id).find_map(|series| Inputs::of(series));
+    let earlier = series.filter(|it| it.spec.model == model.id).find_map(|it| Some((Inputs::of(it)?, it)));
+    let has_shrunk = earlier.as_ref().is_some_and(|(inputs, _)| survey.steps() < inputs.steps);
     let change = match earlier {
-        _ if layout.origin.as_ref().is_some_and(|own| own.variables == survey.origin.variables) => None,
-        Some(earlier) => earlier.change_in(survey),
+        _ if !has_shrunk && layout.origin.as_ref().is_some_and(|own| own.variables == survey.origin.variables) => None,
+        // The step at which it failed may be mended, unless that is the first, which the model itself has.
+        Some((inputs, series)) if series.spec.is_chain && series.state == SeriesState::Failed => {
+            let certified = series.members.iter().take_while(|step| step.is_some_and(|it| it.is_certified()));
+            inputs.change_in(survey, certified.count().max(1))
+        }
+        Some((inputs, _)) => inputs.change_in(survey, inputs.steps),
         None => Some("it is not recorded what its store held at each time".into()),
     };
     change.map_or(Ok(survey.inputs(survey.steps())), |change| {

@@ -17,7 +17,7 @@ use crate::{
     seal::{SEAL_FILE, Seal},
 };
 
-const LOCK: &str = SCAFFOLDING;
+pub(super) const LOCK: &str = SCAFFOLDING;
 const TOKEN_ATTRIBUTE: &str = "freewheel_export";
 
 pub(super) struct Claim {
@@ -28,10 +28,11 @@ pub(super) struct Claim {
 
 impl Claim {
     /// Takes up this token's unfinished store, or else claims an empty place once `prepare` has succeeded. So it does a
-    /// finished store that has an `inheritance` for it.
+    /// store that has an `inheritance` for it. The files of its `forerunners`, which are markers, are no rival's.
     pub fn stake(
         store: &str,
         token: Hash,
+        forerunners: &[String],
         inheritance: impl Fn(&Location) -> Result<Option<Vec<super::state::State>>>,
         prepare: impl FnOnce() -> Result<()>,
     ) -> Result<Self> {
@@ -41,6 +42,7 @@ impl Claim {
                 && file != LOCK
                 && !file.starts_with(DRAFT)
                 && !file.starts_with(&markers_of(token))
+                && !forerunners.iter().any(|marker| file.starts_with(marker))
         };
         let is_free = |location: &Location, top: &Listing| -> Result<bool> {
             Ok(is_vacant(location, top)? || !top.files.iter().any(is_rivals) && inheritance(location)?.is_some())
@@ -174,7 +176,7 @@ impl Claim {
     }
 }
 
-fn markers_of(token: Hash) -> String {
+pub(super) fn markers_of(token: Hash) -> String {
     format!("{SCAFFOLDING}-{token:.32}-")
 }
 

@@ -72,9 +72,12 @@ pub struct Writer {
 impl Export {
     /// Takes up an unfinished store of this export, and refuses to touch anything else. Returns the nonce of its claim.
     pub fn begin(&self, layout: &Layout) -> Result<u64> {
+        let forerunners = self.stop_forerunners()?;
+        let inheritance = |place: &_| self.inheritance(place, &forerunners);
         // So that a model's store which has lost its coordinates fails now, and not after all the work.
-        Ok(Claim::stake(&self.store, self.token, |place| self.inheritance(place), || self.frame(layout).map(drop))?
-            .nonce)
+        let claim = Claim::stake(&self.store, self.token, &forerunners, inheritance, || self.frame(layout).map(drop))?;
+        self.succeed(&claim, &forerunners)?;
+        Ok(claim.nonce)
     }
 
     /// Whether this export has finished its store here, and the nonce of its claim, or 0 if none stands. Changes nothing.
@@ -83,10 +86,10 @@ impl Export {
     }
 
     /// Lets a state be written from this vector. Returns false if an earlier attempt has finished the store.
-    pub fn open(&self, nonce: u64, state: usize, vector: Hash) -> Result<bool> {
+    pub fn open(&self, nonce: u64, state: usize, vector: Hash, previous: &Map<String, Value>) -> Result<bool> {
         let claim = self.claim(nonce)?;
         if self.lineage.is_some() {
-            claim.disinherit(state, vector)?;
+            claim.disinherit(state, vector, previous)?;
         }
         claim.open_state(state, vector)
     }
@@ -132,10 +135,7 @@ impl Export {
             None => Err(invalid!("{} cannot be finished: its state {state} was deleted unwritten", self.store)),
         };
         let (vectors, records): (Vec<Hash>, Vec<Record>) = (0..self.states()).map(read).collect::<Result<_>>()?;
-        let is_other = |(record, expected): (&Record, &Map<_, _>)| {
-            expected.iter().any(|(name, value)| record.attributes.get(name) != Some(value))
-        };
-        if let Some(state) = records.iter().zip(expected).position(is_other) {
+        if let Some(state) = records.iter().zip(expected).position(|(record, expected)| !record.has(expected)) {
             return Err(invalid!(
                 "{} cannot be finished: its state {state} is from another run of this simulation; \
                  run this one again or, if that step's job has been deleted, remove the store and solve it anew",

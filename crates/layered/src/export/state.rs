@@ -26,11 +26,17 @@ pub struct Record {
     pub wells: WellFlows,
 }
 
+impl Record {
+    pub(super) fn has(&self, attributes: &Map<String, Value>) -> bool {
+        attributes.iter().all(|(name, value)| self.attributes.get(name) == Some(value))
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct State {
     pub vector: Hash,
     pub record: Option<Record>,
-    /// Whether a finished store had it, before its simulation grew.
+    /// Whether the store had it before its simulation grew.
     #[serde(default)]
     pub is_inherited: bool,
 }
@@ -86,6 +92,10 @@ impl Claim {
     }
 
     pub(super) fn file_of(&self, state: usize) -> String {
-        format!("{}-{state}.json", self.marker())
+        file_of(&self.marker(), state)
     }
+}
+
+pub(super) fn file_of(marker: &str, state: usize) -> String {
+    format!("{marker}-{state}.json")
 }
