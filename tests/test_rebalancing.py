@@ -3,13 +3,17 @@
 import shutil
 
 import numpy as np
+import pytest
 
 from lab import wait_until
 from local_cluster import LocalCluster
 from support import aquifer, save_system
 from test_nights import varied, write_stresses
 from test_reloads import switch_off_a_site
+from test_spares import Sites
 from test_zarr import write
+from valley import refusal, through, true_head, valley
+from valley import write as write_anew
 
 ENDLESS = {"method": "gauss-seidel", "rtol": 1e-30, "status_share": 0, "priority": "low"}
 
@@ -76,3 +80,22 @@ def test_work_moves_by_itself_if_it_can_and_says_why_if_it_cannot(tmp_path, monk
         assert [model["name"] for model in cluster.ask("GET", "/v1/models")].count("idle") == 1
         cluster.run("cluster", "up").json()
         wait_until(lambda: status(stranded)["state"] == "running", "it to go on where it was")
+
+
+def test_a_simulation_that_has_grown_begins_anew_on_its_twin(tmp_path):
+    whole = through([1, 2, 3, 4], valley())
+    with Sites(tmp_path, "--sites=3", "--workers=6") as cluster:
+
+        def simulate(model):
+            return cluster.run("simulate", write_anew(model, tmp_path / "days.zarr"))
+
+        simulate(whole.isel(time=slice(2))).json()
+        cluster.await_spares([job := simulate(whole.isel(time=slice(3))).json()])
+        layout = cluster.ask("GET", f"/v1/models/{job['model']}/layout")
+        cluster.destroy(cluster.at(int(layout["sites"][layout["blocks"][0]["site"]].removeprefix("site"))))
+        wait_until(lambda: any(site["absent"] for site in cluster.run("workers").json()["sites"]), "its absence")
+        twin = cluster.run("rebalance", "days").json()["id"]
+        assert "its k has changed" in refusal(simulate(whole.assign(k=6.0)).lines[-1])
+        last = simulate(whole).json()
+        assert last["model"] == twin != job["model"]
+        assert heads(cluster, last)[6 * 12 + 8] == pytest.approx(true_head(whole))

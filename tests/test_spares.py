@@ -15,6 +15,7 @@ from support import freewheel as run_plainly
 from test_zarr import archipelago, write
 
 ROW_LISTS = 1 << 30
+MANIFEST = (1 << 32) - 1
 
 
 class Sites(OperatedCluster):
@@ -171,3 +172,24 @@ def test_a_result_is_in_two_racks_when_it_is_certified(tmp_path):
         before = cluster.fetched(job)
         cluster.destroy(cluster.workers[3:])
         assert cluster.fetched(job) == before and cluster.run("verify", job["id"]).json()["verified"]
+
+
+def test_a_lost_manifest_is_found_again_among_other_versions_of_its_blocks(tmp_path):
+    with Sites(tmp_path, "--sites=2", "--workers=6") as cluster:
+        cluster.run("load", "basin:side=30", "--blocks", 1).json()
+        job = cluster.run("submit", "basin", "--wait").json()
+        cluster.await_spares([job])
+        before = cluster.fetched(job)
+        others = [cluster.run("submit", "basin", "--night", night, "--wait").json() for night in range(1, 8)]
+
+        def files(job, block):
+            return [*cluster.folder.glob(f"*/data/blobs/{job['snapshot']}-{block}-*")]
+
+        wait_until(lambda: files(others[1], MANIFEST), "the first jobs to be archived")
+        cluster.stop(*cluster.workers)
+        for path in files(job, MANIFEST):
+            path.unlink()
+        for path in (path for other in others for path in files(other, 0)):
+            shutil.copy(path, path.with_name(f"{job['snapshot']}-{path.name.split('-', 1)[1]}"))
+        cluster.up().json()
+        assert cluster.fetched(job) == before

@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: the independent review of operators' changes and mistakes at `9350df9`.
 
-Tests: `tests/test_identity.py::test_a_folder_with_data_is_refused_under_another_sites_name`, `tests/test_identity.py::test_a_folder_without_data_may_change_its_site`, `crates/simulator/src/story/scenes/repair.rs::a_worker_that_holds_a_block_of_another_site_is_not_released`
+Tests: `tests/test_identity.py::test_a_folder_with_data_is_refused_under_another_sites_name`, `tests/test_identity.py::test_a_folder_without_data_may_change_its_site`, `crates/simulator/src/story/scenes/repair.rs::a_worker_hands_over_its_blocks_of_another_site_which_can_then_have_them_back`
 
 **How it showed.** The workers were restarted under another site's name, and accepted their folders. Nothing could be fetched, and `drain` answered "Drained" for every machine, the last included.
 

@@ -1,12 +1,15 @@
 //! Finding a dataset's manifest: in etcd, or on the workers' disks once its job has been archived.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freewheel_model::{BlockId, Hash, Layout};
 use freewheel_protocol::{BlobName, Dataset, Manifest, ModelId, keys};
 
 use super::Gateway;
-use crate::{Error, Result, hedge, json::Pinned};
+use crate::{Error, Result, blocking, hedge, json::Pinned};
+
+/// The search for a manifest among its blocks' versions reads at most so many hashes.
+const MOST_HASHED: usize = 1 << 24;
 
 impl Gateway {
     pub(super) async fn pinned(&self, dataset: Dataset, model: ModelId) -> Result<Pinned> {
@@ -50,10 +53,24 @@ impl Gateway {
                     let hash = Hash::default();
                     return Err(Error::lost(BlobName { dataset: dataset.id, block: location.block, hash }, site));
                 }
-                hashes.extend(location.copies.first().map(|&(hash, _)| (location.block, hash)));
+                let versions = BTreeSet::from_iter(location.copies.iter().map(|&(hash, _)| hash));
+                hashes.insert(location.block, Vec::from_iter(versions));
             }
         }
-        let manifest: Option<Manifest> = layout.block_ids().map(|block| hashes.get(&block).copied()).collect();
-        Ok(manifest.filter(|manifest| Hash::of_list(&**manifest) == dataset.hash))
+        let versions = Vec::from_iter(layout.block_ids().map(|block| hashes.remove(&block).unwrap_or_default()));
+        blocking(move || Ok(choose(&versions, dataset.hash))).await
     }
+}
+
+/// The version of each block that makes the manifest with this hash. A takeover may have left others beside it.
+fn choose(versions: &[Vec<Hash>], hash: Hash) -> Option<Manifest> {
+    let choices = versions.iter().fold(1, |count: usize, of_block| count.saturating_mul(of_block.len()));
+    let manifest = |mut choice: usize| {
+        Manifest::from_iter(versions.iter().map(|of_block| {
+            let version = of_block[choice % of_block.len()];
+            choice /= of_block.len();
+            version
+        }))
+    };
+    (0..choices.min(MOST_HASHED / versions.len())).map(manifest).find(|manifest| Hash::of_list(&**manifest) == hash)
 }

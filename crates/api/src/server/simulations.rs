@@ -39,14 +39,16 @@ async fn start(
     Query(Follows { follows }): Query<Follows>,
     Json(mut plan): Json<Plan>,
 ) -> Result<Json<Simulation>> {
-    let (model, catalog) = tokio::try_join!(gateway.model(&plan.each.model), gateway.read(keys::SERIES))?;
+    let catalog = gateway.read_together(vec![keys::MODELS.into(), keys::SERIES.into()]);
+    let (model, catalog) = tokio::try_join!(gateway.model(&plan.each.model), catalog)?;
     gateway.check_same_model(&plan.each.model, &model, follows).await?;
     plan.each.model = model.id.to_string();
     let (again, survey, name) = (std::mem::take(&mut plan.again), plan.survey.take(), plan.series_name(&model));
     let old = catalog.series.values().find(|series| series.spec.name == name);
     let layout = gateway.layout(model.id).await?;
+    let series = old.into_iter().chain(simulations_of_twins(&catalog, &model));
     let inputs = match survey {
-        Some(survey) => Some(checked_inputs(&survey, &model, &layout, old.into_iter().chain(catalog.series.values()))?),
+        Some(survey) => Some(checked_inputs(&survey, &model, &layout, series)?),
         None => old.and_then(|old| Inputs::of(old)),
     };
     let steps = match (&inputs, &plan.sent) {
@@ -80,19 +82,27 @@ async fn start(
     Simulation::of(&*gateway.begin_series(request).await?, &model).map(Json)
 }
 
-/// Refuses a store that is not the model's, unless the first of the model's series that can tell shows that it has only grown.
+/// Those of a model and of its twins, the newest first.
+fn simulations_of_twins<'a>(catalog: &'a Catalog, model: &ModelRecord) -> Vec<&'a Arc<SeriesRecord>> {
+    let is_a_twin =
+        |it: &Arc<ModelRecord>| (&it.name, it.rows.hash, it.rhs.hash) == (&model.name, model.rows.hash, model.rhs.hash);
+    let simulations = catalog.series.values().rev().filter(|it| !it.spec.is_batch());
+    simulations.filter(|it| catalog.models.get(&it.spec.model).is_some_and(is_a_twin)).collect()
+}
+
+/// Refuses a store that is not the model's, unless the first of these series that can tell shows that it has only grown.
 fn checked_inputs<'a>(
     survey: &Survey,
     model: &ModelRecord,
     layout: &Layout,
-    series: impl Iterator<Item = &'a Arc<SeriesRecord>>,
+    mut series: impl Iterator<Item = &'a Arc<SeriesRecord>>,
 ) -> Result<Inputs> {
-    let earlier = series.filter(|it| it.spec.model == model.id).find_map(|it| Some((Inputs::of(it)?, it)));
+    let earlier = series.find_map(|it| Some((Inputs::of(it)?, it)));
     let has_shrunk = earlier.as_ref().is_some_and(|(inputs, _)| survey.steps() < inputs.steps);
     let change = match earlier {
         _ if !has_shrunk && layout.origin.as_ref().is_some_and(|own| own.variables == survey.origin.variables) => None,
         // The step at which it failed may be mended, unless that is the first, which the model itself has.
-        Some((inputs, series)) if series.spec.is_chain && series.state == SeriesState::Failed => {
+        Some((inputs, series)) if series.state == SeriesState::Failed => {
             let certified = series.members.iter().take_while(|step| step.is_some_and(|it| it.is_certified()));
             inputs.change_in(survey, certified.count().max(1))
         }
