@@ -22,7 +22,7 @@ The last kills every holder of a block, and then waited in vain for two copies o
 | The seventeen | Absent disks, and drains that meet a stopped worker, under the default settings |
 | `test_batches` | That a variation has a store's equations to the bit. `model/tests/tiles.rs` shows that of a difference in boundaries only |
 | The grid's transfers | They agree to 1e-4, for 1e-6, as weights of 15 bits must. New checks hold their symmetry and their sums. The finest level's product lost its check with its function |
-| `--disaster` | A result whose filed manifest is gone counts as not whole, and is excused from having spares. That is the symptom of [N331](bugs/N331-a-filed-manifest-has-no-spares-at-its-site.md) |
+| `--disaster` | A result whose filed manifest is gone counts as not whole, and is excused from having spares. A storm may take every copy. Since [N331](bugs/N331-a-filed-manifest-has-no-spares-at-its-site.md), the manifest's own spares are checked |
 | `--chain` | Taking a run up had to keep every certified step. Now a chain is excused once a user has *asked* to delete its latest, even if that was refused |
 
 ## As strict, or rightly gone

@@ -160,6 +160,29 @@ def test_a_result_that_had_not_crossed_is_called_lost_with_its_site(tmp_path):
         assert "is lost" in cluster.run("fetch", job["id"], "--out", tmp_path / "x.npy").json(1)["error"]["message"]
 
 
+def test_another_version_of_a_block_does_not_hide_its_loss(tmp_path):
+    with Sites(tmp_path, "--sites=2", "--workers=6") as cluster:
+        cluster.run("load", "basin:side=30", "--blocks", 1).json()
+        job = cluster.run("submit", "basin", "--wait").json()
+        before = cluster.fetched(job)
+        other, *_ = [cluster.run("submit", "basin", "--night", night, "--wait").json() for night in range(1, 8)]
+        cluster.await_spares([job])
+
+        def files(job):
+            return [*cluster.folder.glob(f"*/data/blobs/{job['snapshot']}-0-*")]
+
+        wait_until(lambda: len(files(job)) == 4, "three copies at its site and one at the other")
+        cluster.stop(*cluster.workers)
+        by_site = [[path for path in files(job) if path.parents[2].name in cluster.at(site)] for site in (0, 1)]
+        rival = files(other)[0]
+        for path in max(by_site, key=len):
+            path.unlink()
+            shutil.copy(rival, path.with_name(f"{job['snapshot']}-{rival.name.split('-', 1)[1]}"))
+        cluster.up().json()
+        wait_until(lambda: [it.name for it in files(job)].count(path.name) == 4, "the true block to come home")
+        assert cluster.fetched(job) == before
+
+
 def test_a_result_is_in_two_racks_when_it_is_certified(tmp_path):
     with Sites(tmp_path, "--sites=1", "--workers=6") as cluster:
         racks = {name: at // 3 for at, name in enumerate(cluster.workers)}

@@ -79,11 +79,12 @@ fn results_outlast_racks_and_sites_and_their_spares_give_way() {
         "disasters: SiteRebuilt",
         "spares that gave way",
         "results certified in two racks",
+        "manifests filed with their spares",
         "results read after a disaster",
         "claims to survive a site",
         "claims not to survive a site",
     ];
-    assert_clean(freewheel_simulator::simulate_disaster, (0..40).chain([5001019, 5001182]).collect(), &having);
+    assert_clean(freewheel_simulator::simulate_disaster, (0..40).chain([5001019, 5001182, 6000414]).collect(), &having);
 }
 
 #[test]

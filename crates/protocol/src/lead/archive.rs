@@ -113,13 +113,20 @@ impl Lead {
         self.members.alive.keys().all(|&id| post.holdings_of(id).is_some_and(|it| it.scope.covers(dataset)))
     }
 
+    /// The store's manifest outlasts any worker. So it counts as filed only once it is on as many machines and racks as its
+    /// blocks may be, or archiving would take back what a result was said to survive.
     fn file_manifest(&mut self, dataset: DatasetId, orders: &Orders, post: &Post, plan: &mut Plan) -> Option<()> {
         let placement = self.placements.get(&orders.datasets.get(&dataset)?.model).filter(|it| it.blocks() > 0)?;
-        if self.census.versions(dataset, Dataset::MANIFEST).is_empty() {
-            let able = Vec::from_iter(self.members.fit().filter(|(_, profile)| profile.trouble.is_none()));
-            let (clerk, _) = able[(dataset.0 as usize).checked_rem(able.len())?];
+        let copies = self.census.versions(dataset, Dataset::MANIFEST);
+        let machines = if orders.cares.contains_key(&dataset) { self.spares.most_copies } else { self.copies };
+        // It is small enough to need no reserve.
+        let clerks = self.disks(0).complete(BlockId(dataset.0 as u32), copies.iter().map(|copy| copy.1), machines);
+        for &clerk in &clerks {
             plan.of(clerk).filings.push((dataset, post.library.manifests.get(&dataset)?.clone()));
-        } else if self.replicate(dataset, Dataset::MANIFEST, placement, plan).0 == 0 {
+        }
+        // Where too few disks are well, the second copy must go to one that is not.
+        if clerks.is_empty() && !copies.is_empty() && self.replicate(dataset, Dataset::MANIFEST, placement, plan).0 == 0
+        {
             self.storage.filed.insert(dataset);
         }
         Some(())

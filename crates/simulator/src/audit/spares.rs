@@ -85,8 +85,9 @@ impl Auditor {
     /// Whether a result has all the spares that the fleet has machines for.
     pub fn judge_spares(&self, job: JobId, world: &World) -> Result<(), Breach> {
         let [result, equations] = self.blobs_of(job);
-        let sites = BTreeSet::from_iter(world.nodes().map(|node| world[node].site));
-        for name in result.iter().chain(&equations) {
+        // One that was lost with its site is not filed again: the blocks that were shipped have no other versions.
+        let manifest = self.filed_manifest(job).filter(|&name| world.nodes().any(|node| has(world)(node, name)));
+        for name in result.iter().chain(&equations).chain(&manifest) {
             let [held, all] = [spread([name], world, has(world)), spread([name], world, |_, _| true)];
             let holders = Vec::from_iter(world.nodes().filter(|&node| has(world)(node, *name)));
             require!(
@@ -95,15 +96,21 @@ impl Auditor {
                 "{name:?} of job {job} is only on {holders:?}"
             );
         }
-        for name in &result {
-            let is_well_kept = |&site: &usize| {
-                let [machines, racks, _] = spread([name], world, |node, _| world[node].site == site);
-                let held = spread([name], world, |node, name| world[node].site == site && has(world)(node, name));
-                held[0] >= machines.min(3) && held[1] >= racks.min(2)
-            };
-            require!(Durable, sites.iter().any(is_well_kept), "no site has {name:?} on three machines in two racks");
+        result.into_iter().chain(manifest).try_for_each(|name| judge_keeping(name, world))
+    }
+
+    /// Whether the results' manifests had their spares before they left the store. A fault may excuse them.
+    pub fn judge_manifests(&mut self, world: &World) -> Result<(), Breach> {
+        for name in Vec::from_iter(self.catalog.jobs.keys().filter_map(|&job| self.filed_manifest(job))) {
+            judge_keeping(name, world)?;
+            self.count("manifests filed with their spares");
         }
         Ok(())
+    }
+
+    /// That of a job's result, once the store no longer has it.
+    fn filed_manifest(&self, job: JobId) -> Option<BlobName> {
+        self.catalog.jobs[&job].result.filter(|it| self.filed.contains(&it.id)).map(|it| it.manifest_blob())
     }
 
     /// Whether a result that has just been certified is in two racks at each site that has enough of them.
@@ -113,6 +120,17 @@ impl Auditor {
         self.count("results certified in two racks");
         Ok(())
     }
+}
+
+fn judge_keeping(name: BlobName, world: &World) -> Result<(), Breach> {
+    let is_well_kept = |site| {
+        let [machines, racks, _] = spread([&name], world, |node, _| world[node].site == site);
+        let held = spread([&name], world, |node, name| world[node].site == site && has(world)(node, name));
+        held[0] >= machines.min(3) && held[1] >= racks.min(2)
+    };
+    let sites = BTreeSet::from_iter(world.nodes().map(|node| world[node].site));
+    require!(Durable, sites.into_iter().any(is_well_kept), "no site has {name:?} on three machines in two racks");
+    Ok(())
 }
 
 fn has(world: &World) -> impl Fn(Node, BlobName) -> bool {

@@ -101,6 +101,9 @@ async fn work(
             if fleet.racks > 0 && fleet.mishaps == 0.0 && job.result.is_some() {
                 simulation.auditor().judge_racks(job.id, &simulation.world())?;
             }
+            if fleet.mishaps == 0.0 {
+                simulation.auditor().judge_manifests(&simulation.world())?;
+            }
             glance(simulation, client, true).await?;
         }
     }

@@ -60,6 +60,19 @@ impl<'a> Disks<'a> {
         Spread { machines, racks }
     }
 
+    /// The disks that would bring a blob to so many machines and to two racks, as far as there is room.
+    pub fn complete(&self, block: BlockId, holders: impl Iterator<Item = WorkerId>, machines: usize) -> Vec<WorkerId> {
+        let (mut spread, mut chosen) = (self.spread(holders), Vec::new());
+        while (spread.machines.len() < machines || spread.racks.len() < machines.min(2))
+            && let Some(&taker) = self.takers(block, &spread, spread.machines.len() < machines).first()
+        {
+            spread.machines.insert(self.all[&taker].machine);
+            spread.racks.insert(self.all[&taker].rack);
+            chosen.push(taker);
+        }
+        chosen
+    }
+
     /// The best first. They are in racks that lack the block, or if there are none and `any_will_do`, on machines that do.
     pub fn takers(&self, block: BlockId, spread: &Spread, any_will_do: bool) -> Vec<WorkerId> {
         let has_another_rack = self.roomy_racks.iter().any(|rack| !spread.racks.contains(rack));

@@ -1,12 +1,12 @@
 //! Counting a site's copies of the blocks that it is to keep, and finding what they still need.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freewheel_model::{BlockId, Layout};
 
 use super::{Account, Scene, Spares};
 use crate::{
-    BlobName, Dataset, DatasetId, RowList, WorkerId,
+    BlobName, Dataset, DatasetId, Manifest, RowList, WorkerId,
     footprint::Footprint,
     keepers::Keepers,
     notice::{Care, Held, Lot, Rank},
@@ -42,6 +42,9 @@ impl Spares {
                 let Some(layout) = scene.layout(account.care).filter(|_| !is_known && scene.can_count(dataset)) else {
                     continue;
                 };
+                if !scene.recall(dataset, &mut self.recalls) {
+                    continue;
+                }
                 let wards = self.wards.entry(account.care.model).or_insert_with(|| scene.wards(layout));
                 let before = account.cover.take();
                 self.bytes -= u128::from(account.spare_bytes);
@@ -65,6 +68,22 @@ impl Scene<'_> {
     pub(super) fn can_count(&self, dataset: DatasetId) -> bool {
         self.sees(dataset)
             && (self.post.library.manifests.contains_key(&dataset) || !self.orders.datasets.contains_key(&dataset))
+    }
+
+    /// Has a filed manifest read, which tells a block from the versions that takeovers left beside it. Returns false while
+    /// that is awaited.
+    pub(super) fn recall(&self, dataset: DatasetId, recalls: &mut BTreeSet<BlobName>) -> bool {
+        let filed = self.lead.census.versions(dataset, Dataset::MANIFEST).first().map(|&(name, _)| name);
+        let needed = filed.filter(|_| !self.post.library.manifests.contains_key(&dataset));
+        recalls.extend(needed);
+        needed.is_none() || self.manifest(dataset).is_some()
+    }
+
+    pub(super) fn manifest(&self, dataset: DatasetId) -> Option<&Manifest> {
+        self.post.library.manifests.get(&dataset).or_else(|| {
+            let mut filed = self.lead.census.versions(dataset, Dataset::MANIFEST).iter();
+            filed.find_map(|(name, holder)| self.post.heard(*holder)?.recalled.as_ref()?.get(name))
+        })
     }
 
     fn wards(&self, layout: &Layout) -> Vec<Ward> {
@@ -97,9 +116,9 @@ impl Scene<'_> {
         bytes.unwrap_or(0).max(1)
     }
 
-    /// The versions of a block that are here and may be the right one. Of an archived dataset, any may.
+    /// The versions of a block that are here and may be the right one. Without a manifest, any may.
     pub(super) fn versions(&self, dataset: DatasetId, block: BlockId) -> Vec<BlobName> {
-        let pinned = self.post.library.manifests.get(&dataset).and_then(|manifest| manifest.get(block.index()));
+        let pinned = self.manifest(dataset).and_then(|manifest| manifest.get(block.index()));
         let names = self.lead.census.versions(dataset, block).chunk_by(|one, other| one.0 == other.0);
         names.map(|copies| copies[0].0).filter(|name| pinned.is_none_or(|hash| name.hash == *hash)).collect()
     }
@@ -148,6 +167,17 @@ impl Scene<'_> {
             cover.entry(lot).or_insert(Held::NO_BLOCKS).include(held);
         }
         account.cover = Some(cover.into_iter().collect());
+        // A filed manifest says which version of each block counts, so it is spread as widely as they are.
+        let keeps_first = wards.iter().any(|ward| ward.lot.is_first);
+        for name in self.versions(dataset, Dataset::MANIFEST).into_iter().filter(|_| keeps_first) {
+            let spread = self.disks.spread(self.lead.census.holders(name));
+            let lacks_a_machine = spread.machines.len() < most.min(self.disks.machines);
+            if lacks_a_machine || spread.racks.len() < self.disks.racks.min(2) {
+                account.is_complete = false;
+                let takers = self.disks.takers(BlockId(dataset.0 as u32), &spread, lacks_a_machine);
+                needs.copies.extend((!takers.is_empty() && spread.machines.len() >= least).then_some((name, takers)));
+            }
+        }
         if !travels {
             // Another site may have its own blocks all the same, for the sake of a result that has been deleted.
             let is_own = |block| self.layout(care).is_some_and(|layout| layout.site_of(block) == self.lead.site);

@@ -33,7 +33,7 @@ use super::{
     plan::{Plan, ROUTINE_COPY},
 };
 use crate::{
-    Config, DatasetId, ModelId, Time, WorkerId,
+    BlobName, Config, DatasetId, ModelId, Time, WorkerId,
     notice::{Archive, Care, Cover, Covers, Notice, Orders, Rank, Scope, Trade, differences},
     post::Post,
     worker::{Directory, Holder},
@@ -55,7 +55,7 @@ const PAUSE_PER_COVER: Duration = Duration::from_micros(200);
 #[derive(Default)]
 pub(super) struct Spares {
     /// At one site.
-    most_copies: usize,
+    pub most_copies: usize,
     accounts: BTreeMap<DatasetId, Account>,
     /// Every plan looks at these, and there may be very many others: all that are not complete, and perhaps some more.
     open: BTreeSet<DatasetId>,
@@ -74,6 +74,8 @@ pub(super) struct Spares {
     resumes_at: Time,
     /// The archived datasets to keep in view, and until when.
     tended: BTreeMap<DatasetId, Time>,
+    /// The filed manifests that this plan needs to read.
+    recalls: BTreeSet<BlobName>,
     asked: BTreeMap<(DatasetId, BlockId), Asked>,
     shipping: Shipping,
     yielding: Yielding,
@@ -148,19 +150,25 @@ impl Lead {
         spares.ship(&scene, &mut trades, plan);
         spares.give_way(&scene, reserve, plan);
         spares.draw_up_covers(&scene);
+        let awaited =
+            Vec::from_iter(spares.recalls.iter().map(|it| it.dataset).filter(|&it| scene.manifest(it).is_none()));
 
         for (site, trade) in trades {
             post.tell(directory.leads[site].worker, Notice::Trade(Arc::new(trade)));
         }
         directory.leads.values().for_each(|lead| post.tell(lead.worker, Notice::Covers(spares.told.clone())));
         spares.tended.retain(|_, until| now < *until);
-        self.plan_is_stale |=
-            self.curator.tend(spares.tended.keys().copied().filter(|it| !orders.datasets.contains_key(it)).collect());
+        let recalls = std::mem::take(&mut spares.recalls);
+        for &manifest in &recalls {
+            self.sources(manifest).into_iter().for_each(|holder| plan.of(holder).recalls.push(manifest));
+        }
+        let tended = spares.tended.keys().copied().chain(awaited);
+        self.plan_is_stale |= self.curator.tend(tended.filter(|it| !orders.datasets.contains_key(it)).collect());
         self.spares = spares;
     }
 
     /// A disk takes spares only while it has twice the `reserve` free, so that they do not come and go.
-    fn disks(&self, reserve: u64) -> Disks<'_> {
+    pub(super) fn disks(&self, reserve: u64) -> Disks<'_> {
         let disk = |&id: &WorkerId| {
             let profile = self.members.keeper_profile(id)?;
             let is_well = profile.trouble.is_none() && !self.members.aside.contains_key(&id);
@@ -236,7 +244,10 @@ impl Spares {
             self.open.insert(dataset);
             let account = self.accounts.entry(dataset).or_insert_with(|| Account::new(*now, care));
             // More may now be asked of it, and other sites' blocks count only once a result depends on them.
-            if std::mem::replace(&mut account.care, care) != care {
+            // Once it is archived, a site that has none of its model's blocks must ask for its manifest.
+            let is_filed = !orders.cares.contains_key(&dataset);
+            let lacks_manifest = is_filed && lead.placements.get(&care.model).is_none_or(|it| it.blocks() == 0);
+            if std::mem::replace(&mut account.care, care) != care || lacks_manifest {
                 account.is_complete = false;
                 account.wake();
             }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use freewheel_model::BlockId;
 
 use super::{Scene, Spares, asking::turn, pace::Pace};
-use crate::{BlobName, Dataset, DatasetId, Manifest, RowList, Shipment, Time, lead::plan::Plan, notice::Trade};
+use crate::{BlobName, DatasetId, RowList, Shipment, Time, lead::plan::Plan, notice::Trade};
 
 #[derive(Default)]
 pub(super) struct Shipping {
@@ -36,7 +36,7 @@ impl Shipping {
 
 impl Spares {
     pub(super) fn ship(&mut self, scene: &Scene, trades: &mut BTreeMap<&str, Trade>, plan: &mut Plan) {
-        let (now, earlier, mut recalls) = (scene.now, std::mem::take(&mut self.shipping.since), BTreeSet::new());
+        let (now, earlier) = (scene.now, std::mem::take(&mut self.shipping.since));
         for (&site, answer) in trades {
             let mut cargo = Vec::new();
             for (&(dataset, block), &to) in scene.trade_of(site).iter().flat_map(|trade| &trade.wants) {
@@ -45,9 +45,9 @@ impl Spares {
                     continue;
                 }
                 self.keep_in_view(now, dataset);
-                let stock = match (scene.stock(dataset, block, &mut recalls), RowList::listed_by(block)) {
+                let stock = match (scene.stock(dataset, block, &mut self.recalls), RowList::listed_by(block)) {
                     _ if self.shipping.most_bytes_per_s == 0.0 => Stock::None,
-                    (Stock::None, Some(listed)) => scene.stock(dataset, listed, &mut recalls),
+                    (Stock::None, Some(listed)) => scene.stock(dataset, listed, &mut self.recalls),
                     (stock, _) => stock,
                 };
                 match stock {
@@ -68,28 +68,14 @@ impl Spares {
                 plan.of(sources[turn(now, since) % sources.len()]).shipments.push(shipment);
             }
         }
-        for manifest in recalls {
-            scene.lead.sources(manifest).into_iter().for_each(|holder| plan.of(holder).recalls.push(manifest));
-        }
     }
 }
 
 impl Scene<'_> {
     fn stock(&self, dataset: DatasetId, block: BlockId, recalls: &mut BTreeSet<BlobName>) -> Stock {
-        if !self.can_count(dataset) {
+        if !(self.can_count(dataset) && self.recall(dataset, recalls)) {
             return Stock::Unknown;
         }
-        let mut versions = self.versions(dataset, block);
-        let is_archived = !self.post.library.manifests.contains_key(&dataset);
-        if let Some(&filed) = self.versions(dataset, Dataset::MANIFEST).first().filter(|_| is_archived) {
-            recalls.insert(filed);
-            let Some(manifest) = self.recalled(filed) else { return Stock::Unknown };
-            versions.retain(|name| manifest.get(block.index()).is_none_or(|hash| name.hash == *hash));
-        }
-        if let [name] = versions[..] { Stock::Has(name) } else { Stock::None }
-    }
-
-    fn recalled(&self, filed: BlobName) -> Option<&Manifest> {
-        self.lead.census.holders(filed).find_map(|holder| self.post.heard(holder)?.recalled.as_ref()?.get(&filed))
+        if let [name] = self.versions(dataset, block)[..] { Stock::Has(name) } else { Stock::None }
     }
 }
