@@ -73,5 +73,5 @@ In a small run the emulator took half of it.
 - While a site is silent the other leads give up their seats in turn, to look for a way out. Each new coordinator began the count of that silence afresh, so the site was never stood in for. Every worker is now told which sites keep results.
 - [N330](bugs/N330-a-readable-result-was-called-lost.md).
 - If every copy of an archived manifest is lost, at all sites, a block with two versions is not shipped, since nobody can tell which counts (seed 5001098). That is left so, and shown as a backlog.
-- [N331](bugs/N331-a-filed-manifest-has-no-spares-at-its-site.md), which led to [N332](bugs/N332-another-version-hid-a-lost-block.md).
+- [N331](bugs/N331-a-filed-manifest-has-no-spares-at-its-site.md), which led to [N332](bugs/N332-another-version-hid-a-lost-block.md) and [N333](bugs/N333-a-spare-that-gave-way-was-still-counted.md).
 - Twice the story destroyed a second rack before a model had been repaired from the first. The auditor now wants equations in two racks as well.

@@ -84,7 +84,11 @@ fn results_outlast_racks_and_sites_and_their_spares_give_way() {
         "claims to survive a site",
         "claims not to survive a site",
     ];
-    assert_clean(freewheel_simulator::simulate_disaster, (0..40).chain([5001019, 5001182, 6000414]).collect(), &having);
+    assert_clean(
+        freewheel_simulator::simulate_disaster,
+        (0..40).chain([5001019, 5001182, 6000414, 2710900241]).collect(),
+        &having,
+    );
 }
 
 #[test]

@@ -88,6 +88,9 @@ impl Spares {
         for ((name, worker), (_, until)) in Vec::from_iter(alive.map(|(&copy, &order)| (copy, order))) {
             plan.of(worker).surplus.push((name, until));
             self.keep_in_view(scene.now, name.dataset);
+            // The number of its blobs may not show the change, if another arrives meanwhile.
+            self.accounts.entry(name.dataset).and_modify(|account| account.is_complete = false);
+            self.open.insert(name.dataset);
         }
     }
 
