@@ -16,6 +16,8 @@ pub(crate) const LAST_CHANGE: Channel = Channel::Start(4);
 pub(crate) const ACCORD: Channel = Channel::Start(5);
 /// A unit's part of the coarser matrix, for the present slopes of a nonlinear system.
 pub(crate) const REVISION: Channel = Channel::Start(6);
+/// Between neighbouring blocks, once for each round trip while either needs to know how long that takes.
+pub(crate) const ECHO: Channel = Channel::Start(7);
 /// In [a survey of levels](crate::levels): the heads on a neighbour's patch; the three messages of the flood; and the anchors there.
 pub(crate) const SURVEYED: Channel = Channel::Start(9);
 pub(crate) const FLOOD_OFFER: Channel = Channel::Start(10);

@@ -41,7 +41,7 @@ impl fmt::Display for UnitId {
 pub enum Channel {
     /// One step of set-up. It depends on A alone, bit for bit, and is kept from job to job for the sake of successors.
     Setup(u16),
-    /// Said once or twice in a run, such as the starting guess on the overlap. Delivered exactly.
+    /// Said seldom in a run, such as the starting guess on the overlap. Delivered exactly.
     Start(u8),
     /// The *live* channels, from here on, are published again and again for as long as the run lasts.
     Ring,

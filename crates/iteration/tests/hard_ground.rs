@@ -3,7 +3,8 @@
 mod rehearsal;
 
 use freewheel_iteration::Method;
-use rehearsal::{Fleet, Rehearsal, Store, block};
+use freewheel_model::{Cutting, SiteShare};
+use rehearsal::{Fleet, Prices, Rehearsal, Staging, Store, block};
 
 const PLAN: &[&str] = &["y", "x"];
 const CELLS: &[&str] = &["y", "x", "layer"];
@@ -113,4 +114,20 @@ fn a_run_that_is_given_up_while_the_drains_open_leaves_the_next_the_true_equatio
     }
     rehearsal.begin(rhs, |block| Some(answer[block].clone()));
     assert!(rehearsal.worst_residual_over(0.3) <= 1e-5);
+}
+
+#[test]
+fn quick_sweeps_behind_a_slow_link_are_not_taken_for_moves_that_lead_nowhere() {
+    let hills = drained(96, &[20.0], 1e3, |y, x| 100.0 + 15.0 * waves(y, x, 16.0))
+        .with("k", PLAN, |[y, x, _]| 5.0 * waves(x, y, 5.0).exp())
+        .with("convertible", &[], |_| 1.0)
+        .with("recharge", &[], |_| 1e-4);
+    let fleet = Fleet { workers_a_site: 3, delay_s: 0.3, ..Fleet::default() };
+    let prices = Some(Prices { sweep_s: 0.017, middle_s: 0.015, top_s: 0.025 });
+    let staging = Staging { prices, ..Staging::default() };
+    let sites = SiteShare::equal(["east", "west"].map(String::from));
+    let parts = hills.cut(&Cutting { sites, blocks: Some(6), ..Cutting::default() });
+    let mut rehearsal = Rehearsal::staged(&parts, Method::NonlinearTiers, fleet, staging);
+    let outcome = rehearsal.solve(1e-7, 17.0 * fleet.delay_s);
+    assert!(outcome.residual <= 1e-7, "{outcome:?}");
 }

@@ -117,6 +117,14 @@ pub trait Hierarchy: Send {
     /// Returns the squared norm, on the own rows, of a residual that the cycle met.
     fn relax(&mut self, u: &[f64]) -> f64;
 
+    /// Whether it wants to be told of [round trips](Self::note_round_trip).
+    fn counts_round_trips(&self) -> bool {
+        false
+    }
+
+    /// Since this was last called, every neighbour has heard from the block, swept, and been heard from.
+    fn note_round_trip(&mut self) {}
+
     /// About what the imports since, and a move of `u`, add to that squared norm, if it can tell without a cycle.
     fn disturbance(&self, _from: &[f64], _to: &[f64]) -> Option<f64> {
         None

@@ -60,7 +60,10 @@ impl Store {
 
     /// At one site.
     pub fn parts(&self, blocks: u32) -> Parts {
-        let cutting = Cutting { blocks: Some(blocks), ..Cutting::default() };
-        parts_of_store(self.folder.path().to_str().unwrap(), &cutting).unwrap()
+        self.cut(&Cutting { blocks: Some(blocks), ..Cutting::default() })
+    }
+
+    pub fn cut(&self, cutting: &Cutting) -> Parts {
+        parts_of_store(self.folder.path().to_str().unwrap(), cutting).unwrap()
     }
 }

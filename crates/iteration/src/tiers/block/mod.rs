@@ -3,12 +3,14 @@
 //! A guess `x` must be split into `d + P u` before it can be used. So each block sends its guess to its neighbours, and
 //! its guess at its coarse points to its parent, which answers with `u` at all the points that the block uses.
 
+mod echoes;
 mod exchanges;
 mod interim;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
+use echoes::Echoes;
 use exchanges::Exchanges;
 use freewheel_model::{Neighbour, Patch, Slab};
 use interim::Interim;
@@ -20,7 +22,7 @@ use super::{
 };
 use crate::{
     Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update,
-    channels::GUESS,
+    channels::{ECHO, GUESS},
     guess::{guess_for, is_guess, take_guess},
     hierarchy::{CoarsePart, Hierarchy, Progress, Revised, SetUp},
     patches::neighbour_index,
@@ -58,6 +60,7 @@ struct Run {
     /// The coarse values of the latest sweep, and how many were made on them.
     swept_on: Option<Slab<f64>>,
     sweeps_on_this_u: u32,
+    echoes: Echoes,
     /// The latest on which an accord was sought.
     occasion: Option<u64>,
 }
@@ -186,14 +189,18 @@ impl TieredBlock {
         run.has_started = true;
     }
 
-    fn sweep(&mut self) -> Step {
-        let Self { stage: Stage::Ready(hierarchy), part, circle, run, .. } = self else {
+    fn sweep(&mut self, publish: &mut Vec<Update>) -> Step {
+        let Self { patch, stage: Stage::Ready(hierarchy), part, circle, run, .. } = self else {
             unreachable!("it has started")
         };
         let is_news = circle.contacts.last().is_some_and(|parent| parent.run.is_fresh);
         let (parent, neighbours) = circle.contacts.split_last_mut().expect("a block has a parent");
         for (i, neighbour) in neighbours.iter_mut().enumerate().filter(|(_, neighbour)| neighbour.run.is_fresh) {
             hierarchy.import(i, &neighbour.take().expect("it is fresh"));
+            run.echoes.note_ring(i);
+        }
+        if run.echoes.take_answer() {
+            hierarchy.note_round_trip();
         }
         let residual_squared = hierarchy.relax(run.swept_on.insert(parent.take().expect("the parent has spoken")));
         neighbours.iter_mut().enumerate().for_each(|(i, neighbour)| neighbour.say(hierarchy.export(i)));
@@ -204,6 +211,10 @@ impl TieredBlock {
         if !circle.is_under_way() {
             return Step::Preparing;
         }
+        if hierarchy.counts_round_trips() {
+            run.echoes.call();
+        }
+        run.echoes.flush(patch, publish);
         Step::Swept { residual_squared }
     }
 
@@ -234,7 +245,7 @@ impl Unit for TieredBlock {
     fn begin(&mut self, start: Start) {
         self.circle.begin(&start, !start.late && start.guess.is_none());
         let interim = Interim::new(Arc::clone(&self.patch), &start);
-        self.run = Run { interim: Some(interim), start, ..Run::default() };
+        self.run = Run { interim: Some(interim), start, echoes: Echoes::new(&self.patch), ..Run::default() };
     }
 
     fn take_terms(&mut self, patch: &Arc<Patch>) -> bool {
@@ -259,6 +270,11 @@ impl Unit for TieredBlock {
             ) => {
                 if let Some(neighbour) = neighbour_index(&self.patch, peer) {
                     exchanges.receive(k, neighbour, message);
+                }
+            }
+            (_, Update { peer, channel: ECHO, payload: Payload::Values(message) }) => {
+                if let Some(neighbour) = neighbour_index(&self.patch, peer) {
+                    self.run.echoes.receive(neighbour, &message);
                 }
             }
             (_, update) => self.circle.receive(update),
@@ -300,7 +316,7 @@ impl Unit for TieredBlock {
             Task::SetUp => self.set_up(publish),
             Task::Start => self.start(),
             Task::Flush => {}
-            Task::Sweep => step = self.sweep(),
+            Task::Sweep => step = self.sweep(publish),
             Task::Wait => self.run.interim.iter_mut().for_each(|interim| interim.step(publish)),
         }
         self.circle.flush(publish);

@@ -5,8 +5,12 @@
 //! value and leaves the fixed point as it is. With enough of that everywhere, the tier above only passes values between
 //! neighbours. What is left is Schwarz's method, which on monotone equations converges under any delays.
 
-/// The moves are judged over so many sweeps.
-const SPELL: usize = 6;
+/// The moves are judged over so many sweeps...
+const SPELL: u32 = 6;
+/// ...and so many round trips to the neighbours. Until those have answered, the same move is asked again and again on any ground.
+const ROUND_TRIPS: u32 = 2;
+/// A neighbour that is at rest may be long in answering, so a spell ends after so many sweeps even so.
+const LONGEST_SPELL: u32 = 120;
 /// They lead nowhere if they are still this part of the last spell's, and the values have come only this part of the way.
 const UNDIMINISHED: f64 = 0.7;
 const FUTILE: f64 = 0.25;
@@ -24,7 +28,9 @@ pub(super) struct Inertia {
     /// The sum of each coarse point's at set-up. A point that has since dried has none left, and needs inertia most.
     /// It is zero for the points of other blocks, since two that each tied a point to their own value would never agree.
     links: Vec<f64>,
-    sweeps: usize,
+    /// In this spell.
+    sweeps: u32,
+    round_trips: u32,
     /// For each coarse point: its inertia, its value when the spell began, and the sum of the sizes of the moves asked since.
     of_points: Vec<f64>,
     marks: Vec<f64>,
@@ -44,13 +50,26 @@ impl Inertia {
 
     /// A sweep is about to move the `present` coarse values to those that are `wanted`.
     pub fn note_sweep(&mut self, present: &[f64], wanted: &[f64]) {
-        if self.sweeps.is_multiple_of(SPELL) {
+        let length = if self.awaits_round_trip() { LONGEST_SPELL } else { SPELL };
+        if self.sweeps == 0 || self.sweeps >= length {
             self.of_points.resize(present.len(), 0.0);
+            // A spell that was drawn out counts as one of the usual length.
+            self.asked.iter_mut().for_each(|asked| *asked *= f64::from(SPELL) / f64::from(self.sweeps));
             self.judge(present);
+            (self.sweeps, self.round_trips) = (0, 0);
             (self.marks, self.asked) = (present.to_vec(), vec![0.0; present.len()]);
         }
         self.asked.iter_mut().zip(present).zip(wanted).for_each(|((asked, from), to)| *asked += (to - from).abs());
         self.sweeps += 1;
+    }
+
+    /// The first spell is not judged, so trouble that soon passes costs no messages.
+    pub fn awaits_round_trip(&self) -> bool {
+        self.asked_before.is_some() && self.round_trips < ROUND_TRIPS
+    }
+
+    pub fn note_round_trip(&mut self) {
+        self.round_trips += 1;
     }
 
     fn judge(&mut self, present: &[f64]) {
