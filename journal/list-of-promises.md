@@ -216,6 +216,35 @@ Those do not count: the promise stands as it is given here. They are gathered [a
 | X4 | The token lets its holder have the workers read *models* from, and *create* stores in, any place that they reach. (So: not read other files, and not overwrite; see Z4.) | none |
 | X5 | A worker listens on loopback unless told otherwise. A new token takes effect when the workers restart. | none |
 
+## R. What format 7 adds (guarantees.md, copies.md, operating.md, series.md, python.md)
+
+`claims`, `rebuilt`, `restores` and `moving` are [scenarios that were added to the outside check](checks-of-the-promises.md#format-7s-promises-together). G26 now excepts a job with another `conductivity`.
+
+| ID | Promise | Held by |
+| --- | --- | --- |
+| R1 | Once racks are named, a result that is `converged` can be read after the loss of any rack, unless one has over four fifths of its site. | claims; own: disasters |
+| R2 | With a third copy or one at another site it can be read after the loss of any two machines, and with both, of any three. | claims |
+| R3 | Once its values have crossed it can be read without any one site, the same to the bit. Once its equations have, it can be verified too. | claims, rebuilt; own: disasters |
+| R4 | What `status`, `doctor` and `GET /v1/survival` say that a result would survive is so, but for the seconds that it takes to notice a failure. | claims (the API only) |
+| R5 | Spares are made unasked, and nobody waits for them. | rebuilt |
+| R6 | Nights cross first. Copies keep to their share of a link, and with `off_site_mbit = 0` nothing leaves its site. | own: test_spares, simulator |
+| R7 | A spare gives way to a short disk only while two other copies are left. | claims; own: simulator |
+| R8 | A site that comes back empty gets its blocks back, as far as they had crossed. | rebuilt |
+| R9 | A deletion reaches every copy, at every site that is in reach or comes back. | restores, rebuilt, moving |
+| R10 | After `restore`, every confirmed model, job and result is as it was, even if all of etcd was lost and there is no backup. | restores, rebuilt; own: disasters |
+| R11 | After it nothing deleted comes back, and no number is given out again. An old backup or an etcd that was rolled back changes neither. | restores; own: disasters |
+| R12 | It refuses if a change may be missing. With `--accept-loss` it still deletes no file. | rebuilt; own: test_restoring |
+| R13 | It refuses a cluster that is answering. One that is interrupted is simply run again. | own: test_restoring, simulator |
+| R14 | Unfinished jobs and series go on after it. | restores |
+| R15 | A site whose disks hang or fail is not waited for after two seconds, as long as another is well. | own: disasters |
+| R16 | Work that waits for a lost site moves to the others with no operator, but for time steps and right-hand sides from files. | moving; own: disasters |
+| R17 | `rebalance` gives a model a twin with the same data, and the old one keeps its results. | moving |
+| R18 | Time steps given as edits go on without their client. No member is lost, or solved into two results. | check, restores |
+| R19 | A series deletes only its own jobs, and the models that were made for it. | check =G38, T9 |
+| R20 | A simulation grows by appended times, and solves only those. A changed past is refused, with the variable and the step. | own: test_growing |
+| R21 | Its store of `--out` grows with it, and then holds what one run would have written. No other store is written over. | own: test_growing |
+| R22 | It can start from any certified job or export on the same grid, and refuses one that lacks a head in an active cell. | own: test_growing |
+
 ## Weakenings
 
 From `git log -p -- docs/guarantees.md`. The first version is `6768c00`. Its limits are the fault model, and they stand: one machine of a site loses data at a time, with time for the repair;
