@@ -139,9 +139,12 @@ def test_on_a_narrow_link_a_night_goes_first_and_can_be_read_before_its_equation
         cluster.await_spares([later], of="site")
         assert not cluster.survives(later)["site_with_equations"]
 
+        # No more rows may cross while it is read. Those of a site with a small share may all have crossed already.
+        cluster.restart(lambda _: {"off-site-mbit": 0.001})
         before = [cluster.readings(job) for job in (night, later)]
-        cluster.destroy(cluster.at(2))
-        cluster.run("forget", "site2").json()
+        [site] = min(({*map(cluster.site_of, names)} for names in cluster.holders(night["model"] + 1)), key=len)
+        cluster.destroy(cluster.at(site))
+        cluster.run("forget", f"site{site}").json()
         assert [cluster.readings(job) for job in (night, later)] == before
         assert "is lost" in cluster.run("verify", later["id"]).json(1)["error"]["message"]
 
