@@ -457,3 +457,48 @@ Both times `stall` had three threads a worker, so it has not run with the defaul
 
 With 36 threads on 4 cores, workers were set aside as slow 153 times in 8 runs, against 5 times in the 13 runs with default threads. That costs time. A likely cause is that a worker's vitals divide its processor time by its busy
 threads, so that one with more of them than its peers seems slow where cores are short.
+
+## `68a97fd6`, seeds 27109100 to 27109120
+
+An independent run, under a load of up to 210. It had 329 faults, and recomputed 1,487 results. No answer was wrong, nothing was lost, and all 91 forgeries were caught.
+As it was run, 81 promises held and two broke, in four runs: T9 and G26. Both assume that another `conductivity` makes a model, which it no longer does. Those runs were not repeated, and the guarantee's words were mended.
+
+| Adaptation of the copy | As strict? |
+| --- | --- |
+| Requests that begin or cancel a series say what they follow | Yes, but a bare request is not tried |
+| A7 wants NaN in a zone's inactive cells | Yes |
+| `shortfall` is not of a job's record | Yes |
+| Two runs in five have three threads a worker | It adds a case |
+| G39 excuses an idle worker only if each of its blocks has gone to a worker that was busy during the pause, and has swept there | Yes. In `stall` 27109103 it followed such blocks, which would have been N295 again |
+| From the next set on, T9 lets a member's model stay if it is the loaded one or its twin | Yes: a model that was made for a member must still go |
+| From the next set on, G26 holds for each conductivity by itself | Yes: each had its own model before |
+
+## Format 7's promises together
+
+Four scenarios were added to the copy, with its users of every kind and its judge. They also demand that no number has two meanings, and all but `claims` that no file stays once all is deleted.
+The seeds were 27109150 to 27109153 at `68a97fd6`, and 27109160 to 27109162 on a build that had just gained `rebalance`.
+
+| Scenario | What it does | Runs |
+| --- | --- | --- |
+| `restores` | Loses etcd three times under running series: after a partition, with disks hung at two sites, or with every lead's disk | 2 |
+| `rebuilt` | Destroys each site in turn together with all of etcd, and brings it back empty under load | 1 |
+| `claims` | Asks what each result would survive, at once kills those machines, that rack or that site, and reads all that was said to be safe. In one run disks keep running short | 2 |
+| `moving` | Takes a site away until its models move, and rebalances them when it is back | 2 |
+
+They recomputed 1,330 results across 12 restores. None was wrong or lost, nothing came back, and no number was used twice. Four runs broke T9 as above.
+In `moving` 27109161, 34 files of two datasets were still there 50 s after all had been deleted, and were not called unclaimed. By their numbers they are a twin that was begun just before its site returned.
+An unfinished load is kept for six hours, which would explain them. That was not proved.
+
+Trying growth as a careless user would found [N400](bugs/N400-a-grown-simulation-took-its-first-store-again.md), [N401](bugs/N401-one-bad-time-ended-a-simulation.md) and [N402](bugs/N402-a-grown-simulation-was-refused-on-its-twin.md).
+Nine ways of changing the past, such as other units, were refused, and so was a start that lacked heads. One wrong guess: losing both copies of an archived manifest did not by itself cost the result, since readers rebuild it.
+A first version of the manifest's spares made the crowded seed 96658840 outlast its story, and was not merged.
+
+**`bench/disasters`** kept all eight scenarios on the new seed 27109300. What it judges, it judges strictly, with residuals of its own. It leaves out these:
+
+- It runs no batch or simulation, deletes no model, and never looks whether deleted files have gone.
+- Its users stop before a restore. While they work they pass over every refusal, so a false "not found" that mends itself is missed.
+- `destroyed-site` has no audit: only four chosen results are read, and not all that were said to be safe.
+- It adds `--accept-loss` by itself when the refusal says that no client was told. The judge does check that.
+
+**The test of a narrow link** assumed that the third site's rows could not cross in time. With a small share they crossed in 11 s, and the result then verified, rightly.
+It now halts the copying, and destroys a site that alone has some rows. Its demands are the same.
