@@ -18,6 +18,8 @@ use crate::post::{Lane, Letter, Message, Slot, Stamp, encode};
 const GROUP: usize = Payload::GROUP;
 /// The width of a value that is not rounded.
 const EXACT: u8 = 8;
+/// Upper units' letters of more values than this go so within a site too. They would fill a link, and all else on it would wait.
+const LONG: usize = 8000;
 
 #[derive(Serialize, Deserialize)]
 enum Encoding {
@@ -42,10 +44,15 @@ struct Base {
     values: Slab<f64>,
 }
 
+fn is_long(letter: &Letter) -> bool {
+    let is_upper = letter.from.block().is_none() && letter.to.block().is_none();
+    is_upper && matches!(&letter.payload, Payload::Values(values) if values.len() > LONG)
+}
+
 impl Bases {
     pub fn encode(&mut self, transfer: u64, message: &Message, far: bool) -> Bytes {
         let difference = match message {
-            Message::Letter(letter) if far => self.subtract(transfer, letter),
+            Message::Letter(letter) if far || is_long(letter) => self.subtract(transfer, letter),
             _ => None,
         };
         encode(&difference.unwrap_or_else(|| Encoding::Exact(message.clone())))

@@ -95,7 +95,7 @@ impl Outbox {
         self.queues.iter().all(Queue::is_empty)
     }
 
-    /// The next piece of one of these classes. On a `far` link, live values go as differences.
+    /// The next piece of one of these classes. On a `far` link, all live values go as differences.
     pub fn take_piece(&mut self, classes: &[Class], most_bytes: usize, far: bool) -> Option<(Piece, Stub)> {
         let ready = classes.iter().filter(|&&class| !self.queues[class as usize].is_empty());
         let class = *ready.min_by_key(|&&class| self.queues[class as usize].service)?;
