@@ -189,6 +189,20 @@ The median block was done after nine seconds of sweeps, **and the job was slower
 
 **Question:** with each top on its lead's machine, do the sites' borders keep up with the rest?
 
+The same model, on the older processor. Three machines ran at a third of the others' pace, so this answered little. The answers were not recomputed, and the load took 34 s.
+
+| | Seconds | Mean sweeps | Until the first sweep | Until the call | |
+| --- | --- | --- | --- | --- | --- |
+| Cold | 30.4 | 47 | 7.4 | 26.5 | One machine was set aside at 15 s |
+| Warm | 32.4 | 37 | 12.7 | 28.5 | It was given its blocks back, set them up for twelve seconds, and was set aside again |
+| Cold, set-up kept | 25.0 | 41 | 1.7 | 20.3 | |
+
+The last blocks to converge were now those whose letters shared a link with the top's and a second tier's. A worker that comes back from quarantine should not be given a share at the start of a job, but still is.
+
+## 11. Differences within a site
+
+Upper units' long letters now take two bytes a value on every link. **Question:** does that end the queues, and is the answer of a new model right by the independent check, with the shorter weights and all the moves?
+
 ## What ten seconds would take
 
 At the rate of run 3, 41 quick machines have about 1,300 ns of a core for each cell, after the tunnels. They spend:

@@ -1,6 +1,6 @@
 //! Backing etcd up, and the runtime's side of a [restore](Restore).
 //!
-//! While one lasts, the store's [identity](super::identity) says so, and no worker's transaction holds. Afterwards it has
+//! While one lasts, the store's [identity] says so, and no worker's transaction holds. Afterwards it has
 //! a new *epoch*, so that a worker which has run on through it all must start again before it can talk to any other.
 
 use std::{collections::BTreeMap, io::Write, net::SocketAddr, path::Path, time::Duration};
