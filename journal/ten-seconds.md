@@ -203,6 +203,21 @@ The last blocks to converge were now those whose letters shared a link with the 
 
 Upper units' long letters now take two bytes a value on every link. **Question:** does that end the queues, and is the answer of a new model right by the independent check, with the shorter weights and all the moves?
 
+Seed 27109502 has 2,112,839,830 active cells. These machines had a still older processor, with no AVX-512. The load took 29 s. The cold and the warm answer were recomputed, as 6.07e-10 and 8.92e-10, where 6.09e-10 and 8.93e-10 were certified.
+
+| | Seconds | Mean sweeps | Until the first sweep | Snapshots called to finish |
+| --- | --- | --- | --- | --- |
+| Cold | **52.6** | 70 | 8.0 | 4 |
+| Warm | 32.7 | 45 | 6.0 | 4 |
+| Cold, set-up kept | 44.4 | 73 | 3.7 | 4 |
+
+No link queued. In the cold job all but a few blocks were done 20 s after the submit. Those few then gained 0.12 digits a second, in their discord alone, while the fleet stood nearly idle.
+A middle block tells its parent only after a quarter as many shares as it has children. With one child at work, that is twice a second.
+
+## 12. An insistent child
+
+**Question:** does that tail go, on the same model, if a middle block also tells its parent once any child has spoken three times? Or is it the rounding of the differences?
+
 ## What ten seconds would take
 
 At the rate of run 3, 41 quick machines have about 1,300 ns of a core for each cell, after the tunnels. They spend:
