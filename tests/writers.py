@@ -43,6 +43,7 @@ class Inputs:
 
     def __init__(self, folder, cluster):
         self.steady = [write(valley(k), folder / f"steady{k:.0f}.zarr") for k in (5.0, 20.0)]
+        self.place = ",".join(str(valley()[axis].values[at]) for axis, at in (("x", 4), ("y", 4), ("layer", 0)))
         self.days = [write(through([1, 3], valley(k)), folder / f"days{k:.0f}.zarr", True) for k in (5.0, 20.0)]
         self.modflow = [test_import.valley(folder / f"modflow{k}", npf=dict(k=k)) for k in (5, 20)]
         self.plain = [plain_modflow(folder / f"plain{k}", k) for k in (5, 20)]
@@ -149,6 +150,12 @@ WRITERS = {
     "simulate --here --out .zarr": export(lambda it, n: ["simulate", "--here", it.days[n]]),
     "simulate --out .zarr": export(lambda it, n: ["simulate", it.days[n]]),
     "fetch --out .zarr": export(lambda it, n: ["fetch", it.jobs[n]]),
+    "gradient --out .zarr": command(
+        lambda it, n: ["gradient", it.steady[n], f"--head={it.place}", "--by=k", "--out"],
+        store("k"),
+        "x.zarr",
+        replaces=False,
+    ),
     "modflow.solve(hds=)": python(
         lambda it, n: f"import freewheel.modflow as m; m.solve('{it.plain[n]}', hds=out)",
         file(lambda path: np.fromfile(path, [("header", "V52"), ("heads", "f8", 9)])["heads"].ravel()),
