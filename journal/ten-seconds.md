@@ -218,6 +218,16 @@ A middle block tells its parent only after a quarter as many shares as it has ch
 
 **Question:** does that tail go, on the same model, if a middle block also tells its parent once any child has spoken three times? Or is it the rounding of the differences?
 
+Neither. On the newer processor the load took 24 s, and all but a few blocks were done 15 s after the submit. **But the job was not certified in 70 s.** The discord of four blocks swung between 1 and 1e-3.
+It did the same with exact letters, and with the upper tiers telling each other far more often. The build of run 8, which cuts the model otherwise, certified it on the same machines in 26.1 s and 41 sweeps, after a load of 31 s.
+
+We take it for a loosely held part of the coast that two middle blocks share. Each corrects it, and once a block and its parent answer each other fifty times a second, they outrun the tier that reconciles them.
+That is a guess. **Middle blocks with their children, the top at the lead and the insistent child were all taken out again**, and are [a patch](families.patch). They are worth about a third of the iteration once that swing is damped.
+
+## 13. The build that is kept
+
+**Question:** with the old placement, the new cut and the differences, is that model certified? If not, the cut is to blame.
+
 ## What ten seconds would take
 
 At the rate of run 3, 41 quick machines have about 1,300 ns of a core for each cell, after the tunnels. They spend:

@@ -132,7 +132,6 @@ pub(super) fn candidates<'a>(members: &'a Members, lead: WorkerId) -> Vec<Candid
             speed,
             threads,
             can_store: profile.trouble.is_none(),
-            is_lead: id == lead,
         }
     };
     members.fit().map(candidate).collect()
