@@ -39,7 +39,14 @@ impl Shelf {
 
     pub async fn replicate(&self, write: ReplicaWrite) {
         let Some(disk) = &self.disk else { return };
-        let written = disk.run(|disk| disk.replica.lock().unwrap().write(write, |bytes| disk.queue.allow_for(bytes)));
+        let written = disk.run(|disk| {
+            let mut replica = disk.replica.lock().unwrap();
+            match disk.is_in_place() {
+                Some(true) => replica.write(write, |bytes| disk.queue.allow_for(bytes)),
+                // What is written to a bare mount point is hidden once the disk is back.
+                _ => replica.conclude(Err(io::Error::other("its disk is no longer there"))),
+            }
+        });
         self.tell(written.await);
     }
 }
@@ -76,11 +83,17 @@ impl Replica {
                 self.replace(draft, &writes, mark)
             }),
         };
-        if let Err(error) = &written {
+        if written.is_err() {
             fs::remove_file(self.folder.join(DRAFT)).ok();
-            if !self.is_failing {
-                tracing::warn!("cannot keep a replica of the catalog in {}: {error}", self.folder.display());
-            }
+        }
+        self.conclude(written)
+    }
+
+    fn conclude(&mut self, written: io::Result<()>) -> Input {
+        if let Err(error) = &written
+            && !self.is_failing
+        {
+            tracing::warn!("cannot keep a replica of the catalog in {}: {error}", self.folder.display());
         }
         self.is_failing = written.is_err();
         self.news()
