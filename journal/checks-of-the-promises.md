@@ -502,3 +502,11 @@ A first version of the manifest's spares made the crowded seed 96658840 outlast 
 
 **The test of a narrow link** assumed that the third site's rows could not cross in time. With a small share they crossed in 11 s, and the result then verified, rightly.
 It now halts the copying, and destroys a site that alone has some rows. Its demands are the same.
+
+## `af4f79ae`, seeds 27109200 to 27109220
+
+The build also had two small changes to the upper tiers. With all the adaptations above, all 21 runs were clean: 83 promises held, and all 91 forgeries were caught. It had 290 faults, and recomputed 1,202 results.
+The fixes of N303, of N332 to N334 and of the manifest's spares came later.
+
+At `f850b940`, `restores` 27109250 and `claims` 27109252 and 27109253 were clean. **`rebuilt` 27109251 failed**, which is N403. The workers of a destroyed site started with empty disks on the empty etcd, before `restore`,
+and founded a cluster, on which a user ran a simulation. `restore` kept that catalog, and called it complete. The other sites' workers stayed refused, and their models were denied. That seed was not run again.
