@@ -101,3 +101,29 @@ def test_a_worker_that_slept_through_a_restore_stops_and_then_joins(cluster):
     assert "start it again" in cluster.log("worker2")
     cluster.up().json()
     assert cluster.ask("GET", "/v1/jobs", api=cluster.apis[2]) == []
+
+
+def test_a_cluster_that_empty_workers_have_begun_does_not_pass_for_the_restored_one(cluster):
+    job, newcomers = solve(cluster), cluster.workers[:2]
+
+    def lose_all_but_one_disk():
+        cluster.stop(*filter(cluster.is_running, cluster.workers))
+        for name in [*newcomers, "etcd0"]:
+            if cluster.is_running(name):
+                cluster.stop(name)
+            shutil.rmtree(cluster.data(name))
+
+    solve(cluster), lose_all_but_one_disk()
+    plan = cluster.folder / "cluster.json"
+    whole = plan.read_text()
+    plan.write_text(json.dumps(cluster.plan | {"workers": cluster.plan["workers"][:2]}))
+    try:
+        cluster.run("cluster", "up").json()
+        cluster.run("load", "basin:side=12", "--name", "upstart").json()
+        cluster.stop(*newcomers)
+    finally:
+        plan.write_text(whole)
+    assert "begun a new cluster" in refusal(cluster.run("restore", "--wait", 5), BAD_INPUT)
+    lose_all_but_one_disk()
+    cluster.run("restore", "--wait", 5, "--accept-loss").json()
+    assert job in jobs(cluster)

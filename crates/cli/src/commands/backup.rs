@@ -151,7 +151,9 @@ impl Restore {
 fn explain(obstacle: Obstacle) -> Failure {
     match obstacle {
         Obstacle::OtherCluster => Failure::bad_input(
-            "the backup, the models in etcd and the workers' folders are not all of one cluster, so nothing was restored",
+            "the backup, the models in etcd and the workers' folders are not all of one cluster, so nothing was restored. \
+             If workers with empty folders have begun a new cluster, stop those, empty their folders and etcd's, and run \
+             this before you start them",
         ),
         Obstacle::NoCopy => Failure::failed(
             "no worker with a replica of the catalog has started, so nothing was restored; start the workers and run \

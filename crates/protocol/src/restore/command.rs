@@ -78,7 +78,9 @@ impl<S: RestoredStore> Restore<'_, S> {
             let labelled = || offers.iter().filter(|offer| offer.cluster.is_some());
             let eldest = labelled().max_by_key(|offer| offer.heard.version).and_then(|offer| offer.cluster);
             let cluster = wanted.or(eldest).or(plan.cluster);
-            let are_strangers = eldest.is_some() && labelled().all(|offer| offer.cluster != cluster);
+            // An upstart may have been given a model. To keep that catalog would pass for a restore of the elder's.
+            let has_an_elder = self.backup.is_none() && eldest != cluster;
+            let are_strangers = eldest.is_some() && (has_an_elder || labelled().all(|offer| offer.cluster != cluster));
             let stored = crate::Catalog::decode(&entries).ok().filter(|_| plan.cluster == cluster);
             let stored = stored.and_then(Summary::of).map(|copy| (Source::Store, copy));
             let copies = backup.iter().cloned().chain(stored).collect();
@@ -86,7 +88,8 @@ impl<S: RestoredStore> Restore<'_, S> {
             (self.progress)(count, survey.as_ref().and_then(Survey::expected));
             // An old copy may have a short roster, so those that it lacks are waited for.
             let is_final = survey.as_ref().is_some_and(|survey| survey.have_all_offered() && survey.is_recent());
-            let may_be_an_upstart = wanted.is_none() && cluster == plan.cluster;
+            let changes_nothing = survey.as_ref().is_some_and(|survey| survey.source == Source::Store);
+            let may_be_an_upstart = (wanted.is_none() || changes_nothing) && cluster == plan.cluster;
             if (is_final && !may_be_an_upstart) || waited >= self.wait {
                 return if are_strangers { Err(Obstacle::OtherCluster) } else { survey.ok_or(Obstacle::NoCopy) };
             }
