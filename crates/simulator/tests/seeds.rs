@@ -288,3 +288,10 @@ fn a_crowd_on_two_slow_machines_ends_within_its_story() {
 fn nothing_is_left_of_a_coordinator_that_died_as_it_began() {
     simulate(2710801249).unwrap_or_else(|breach| panic!("{breach}"));
 }
+
+#[test]
+// N335
+#[should_panic(expected = "Tidy")]
+fn the_first_upload_of_a_job_that_was_moved_is_collected() {
+    simulate_lost_site(2710901010).unwrap_or_else(|breach| panic!("{breach}"));
+}
