@@ -64,8 +64,8 @@ two layers that are tied a hundred thousand times harder than their sides would 
 ## The cut
 
 Two fifths of the province's columns have two or four layers. The cut took a column of two to cost a quarter of one of eight, and of four a half. Their sweeps really cost about 0.6 and 0.7, since the water table is the same.
-So the coast's tiles were up to twice as dear as the others. A nonlinear aquifer's columns are now charged ten cells more. Its gain was not measured, since only at full size does a tile lie within one zone.
-Linear models are cut as before, because a reload must find their stored tiles again.
+So the coast's tiles were up to twice as dear as the others. A nonlinear aquifer's columns were charged ten cells more (`7a602dfe`). Its gain was not measured, since only at full size does a tile lie within one zone.
+That was taken out again, and so was deciding a band's extra columns first (`16f8c06f`), which saves `delta` a tenth of its sweeps. With the two, [one model swung at full size](ten-seconds.md#13-the-old-placement-with-the-new-cut).
 
 ## Admission's estimate
 

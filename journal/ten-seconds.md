@@ -224,9 +224,16 @@ It did the same with exact letters, and with the upper tiers telling each other 
 We take it for a loosely held part of the coast that two middle blocks share. Each corrects it, and once a block and its parent answer each other fifty times a second, they outrun the tier that reconciles them.
 That is a guess. **Middle blocks with their children, the top at the lead and the insistent child were all taken out again**, and are [a patch](families.patch). They are worth about a third of the iteration once that swing is damped.
 
-## 13. The build that is kept
+## 13. The old placement with the new cut
 
 **Question:** with the old placement, the new cut and the differences, is that model certified? If not, the cut is to blame.
+
+It swung again, at other blocks of the same coast: 69.5 s cold and 48.0 warm, after a load of 25 s. **So the placement was not the cause.** Since run 8 the cut had changed, and so had the order in which a frame decides
+its extra columns. Both were taken back. Either may only have exposed a swing that other models can meet too, and no small model shows it yet.
+
+## 14. The cut and the coarsening of run 8
+
+**Question:** is that model now certified as it was by run 8's build?
 
 ## What ten seconds would take
 
