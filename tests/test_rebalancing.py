@@ -42,11 +42,12 @@ def test_a_new_site_gets_its_share_of_every_kind_of_model_and_jobs_go_on_from_th
             twin = cluster.run("rebalance", name).json()
             assert twin["former"] == models[name] and len(twin["blocks"]) == 3
             assert name == "gone" or cluster.run("load", loads[name]).json()["id"] == twin["id"]
-            # A reduction is measured from the guess, so only a start from that very result ends so far under it.
-            submit = ["submit", name, "--from-job", "last", "--reduction", 0.01, "--key", name, "--wait"]
+            # A job with a reduction reports the residual of its guess, which may be too near rounding to reduce.
+            tolerance = "--reduction", 0.01, "--rtol", 1e-8
+            submit = ["submit", name, "--from-job", "last", *tolerance, "--key", name, "--wait"]
             job = cluster.run(*submit).json()
             assert (job["model"], job["from_job"]) == (twin["id"], last["id"])
-            assert job["relative_residual"] < 0.011 * last["relative_residual"]
+            assert job["starting_residual"] <= 1.01 * last["absolute_residual"] and job["relative_residual"] <= 1e-8
             assert cluster.run(*submit).json()["id"] == job["id"]
             np.testing.assert_allclose(heads(cluster, job), heads(cluster, last), rtol=0.01)
             cluster.run("verify", job["id"]).json()

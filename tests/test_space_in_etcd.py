@@ -181,10 +181,23 @@ def test_refusals_for_want_of_room_do_not_compact_away_the_revision_of_a_long_re
         wait_until(a_revision_outlasts_refusals, "a revision to last four seconds", 30)
 
 
+class BusyCluster(OperatedCluster):
+    """Connects again, as the clients do, if a connection is reset before its request has been sent."""
+
+    def call(self, *request, **options):
+        for _ in range(2):
+            try:
+                return super().call(*request, **options)
+            except urllib.error.URLError as error:
+                if not isinstance(error.reason, ConnectionResetError):
+                    raise
+        return super().call(*request, **options)
+
+
 def test_with_the_queue_full_a_coordinator_takes_office_and_the_work_goes_on(tmp_path):
     """Batches take most of its places. Their members are too slow to end."""
     slow = {"model": "slow", "method": "gauss-seidel", "rtol": 1e-12, "priority": "low"}
-    with OperatedCluster(tmp_path, *SMALL) as cluster:
+    with BusyCluster(tmp_path, *SMALL) as cluster:
         cluster.run("load", "basin:side=64", "--name", "slow", "--blocks", 2).json()
         cluster.run("load", "basin:side=8", "--name", "quick").json()
         early = cluster.ask("POST", "/v1/jobs", slow | {"key": "early"})

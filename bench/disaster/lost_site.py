@@ -9,6 +9,9 @@ from .stage import Stage
 RELOCATE_AFTER = 12
 """Every worker is told this. It is five minutes by default."""
 
+WARM = "--from-job", "last", "--reduction", 0.5, "--rtol", 1e-8
+"""A job with a reduction reports the residual of its guess."""
+
 
 def under_a_job(stage: Stage) -> None:
     """A site is destroyed; tonight's jobs certify with no operator, and one command gives it its share again"""
@@ -46,8 +49,8 @@ def under_a_job(stage: Stage) -> None:
         stage.require(f"site{lost}" in twin["blocks"], f"the new site has no share: {json.dumps(twin)}")
         stage.require(stage.run("load", *model.load)["id"] == twin["id"], "loading it again made another model")
         for site in range(SITES):
-            job = stage.see_through(stage.submit(model, 3, "--from-job", "last", site=site))
+            job = stage.see_through(stage.submit(model, 3, *WARM, site=site))
             stage.require(job["model"] == twin["id"], f"job {job['id']} ran on the model from before")
-            is_warm = job["from_job"] == last["id"] and job["sweeps"] < last["sweeps"]
+            is_warm = job["from_job"] == last["id"] and job["starting_residual"] <= 1.01 * last["absolute_residual"]
             stage.require(is_warm or site > 0, f"job {job['id']} did not start from job {last['id']}")
     stage.audit()
