@@ -235,6 +235,12 @@ its extra columns. Both were taken back. Either may only have exposed a swing th
 
 **Question:** is that model now certified as it was by run 8's build?
 
+**No.** With `e19383de` the first night gave no figure: the benchmark failed about when the job's limit of 70 s was due, and its message was lost. The same job again was certified in 63.0 s and 102 sweeps.
+Its answer was not recomputed, and the quick machines' logs were not kept, so only the count of sweeps says that it is the same swing.
+
+**So taking back the cut and the order of columns did not cure it,** and they may be innocent. Either the swing comes and goes, and the one run of 26.1 s was lucky, or its cause is in `68a97fd6..e19383de`.
+To tell which, run both builds several times on one fleet, with seed 27109502.
+
 ## What ten seconds would take
 
 At the rate of run 3, 41 quick machines have about 1,300 ns of a core for each cell, after the tunnels. They spend:
