@@ -43,4 +43,4 @@ The last kills every holder of a block, and then waited in vain for two copies o
 | Test | Change |
 | --- | --- |
 | `test_rebalancing`, and the scene of a lost site | A warm start is judged by the job's starting residual. A count of sweeps depends on timing, and a guess near rounding cannot be reduced a hundredfold |
-| The test of a full queue | **Weaker.** It connects again, twice at most, if a connection is reset before its request is sent. That happened once, in a handshake on a busy machine. The cause was not traced: the API's thread may have been held past the handshake's limit of 10 s |
+| The test of a full queue | **Weaker.** It connects again, twice at most, if a connection is reset before its request is sent. That happened in two runs of the whole suite. The cause was not traced: the API's thread may have been held past the handshake's limit of 10 s |

@@ -267,4 +267,13 @@ The 13 slow machines, which are 6% of the fleet's speed, get no blocks.
 | Basin, s | 2.38, 2.53, 2.49 | 2.21, 2.16, 2.13 | 0.86 | |
 | Its bytes a cell | 288 | 201 to 204 | | 180 |
 
+`e19383de` likewise, on seeds 27109701 to 03:
+
+| | `c3f1440b` | `e19383de` | Ratio | Mark |
+| --- | --- | --- | --- | --- |
+| Province, cold, s | 9.33, 8.19, 9.29 | 3.88, 3.34, 3.70 | 0.40 | 0.33 |
+| Warm, s | 5.38, 11.39, 12.26 | 2.83, 2.59, 2.65 | 0.29 of the old cold | 0.25 |
+| Load, s | 5.81, 5.62, 4.97 | 4.36, 3.86, 3.88 | 0.69 | 0.42 |
+| Bytes a cell | 513, 514, 517 | 291, 293, 292 | | 220 |
+
 `bench/nightly --workers 1000 --blocks 8000 --kill worker` had not loaded after 205 s in all three runs of the new build, and in two of the old, whose third certified in 88 s. No logs were kept, and the cause is not known.
