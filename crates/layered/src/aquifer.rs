@@ -385,6 +385,8 @@ impl Summary {
 
     /// `census` is needed if the model has a mask.
     pub fn layout(&self, origin: Origin, census: Option<&Census>, cutting: &Cutting) -> Result<Layout> {
+        let weighed = census.filter(|_| self.nonlinear).map(Census::under_switches);
+        let census = weighed.as_ref().or(census);
         let tiled = match census {
             Some(census) => Layout::of_census(census, cutting)?,
             None => Layout::of_grid(self.grid, &cutting.sites, cutting.blocks_for(self.grid.cells()))?,

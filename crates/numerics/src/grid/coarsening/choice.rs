@@ -13,7 +13,9 @@ use super::{
 };
 use crate::grid::{
     Shape,
-    network::{BATCH, Column, Layers, Network, Place, Plan, Sparse, Stencils, compass::*, solve_ladder, solve_ladders},
+    network::{
+        BATCH, Band, Column, Layers, Network, Place, Plan, Sparse, Stencils, compass::*, solve_ladder, solve_ladders,
+    },
     vectorised, written_out,
 };
 
@@ -103,7 +105,7 @@ vectorised! {
         // The last side of a square is two bands after its first.
         for front in 0..plan.bands.len() + 2 {
             let (band, ahead) = (plan.band(front), plan.band(front + 2).all().start);
-            for (i, ahead) in band.all().zip(ahead..) {
+            for (i, ahead) in extra_first(band).chain(band.ring()).zip(ahead..) {
                 a.fetch_links(ahead);
                 a.fetch_upright(ahead);
                 let ([row, column], is_on_ring) = (plan.places[i], i >= band.ring().start);
@@ -118,7 +120,7 @@ vectorised! {
                 }
             }
             settle_all(chooser, &mut sides, may_stay);
-            for i in plan.band(front.wrapping_sub(2)).free() {
+            for i in extra_first(plan.band(front.wrapping_sub(2))) {
                 let [row, column] = plan.places[i];
                 if (row & within == 0) | (column & within == 0) {
                 } else if chooser.status[i] == Status::Coarse {
@@ -173,6 +175,12 @@ vectorised! {
         chooser.parents = weights.parents;
         chooser.parents.clear();
     }
+}
+
+/// A band's free columns. With the extra ones last, ground that has many takes a tenth more sweeps (journal/lean-frames.md).
+#[inline(always)]
+fn extra_first(band: Band) -> impl Iterator<Item = usize> {
+    band.extra().chain(band.free().start..band.extra().start)
 }
 
 /// A neighbour without weights stands in for the coarse columns beside it only as far as it is tied to them, by `onward` in all.
