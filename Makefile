@@ -86,7 +86,7 @@ tools:
 
 # A test installs what it needs, or says that it cannot. This only gets that done while the programs are compiled.
 test-tools: tools python
-	-for tool in mf6 petsc gfortran jq prometheus chromium slurm s3s-fs; do .ci/install $$tool >/dev/null; done
+	-for tool in mf6 petsc gfortran jq nft prometheus chromium slurm s3s-fs; do .ci/install $$tool >/dev/null; done
 
 clean:
 	rm -rf target .venv .tools

@@ -22,8 +22,8 @@ from .processor import V1, Cgroup, cgroup_root, cores_for_leads, deal_cores
 class Lab:
     """Use it in a `with`. If `keep` names a folder, the machines' logs are copied there at the end."""
 
-    def __init__(self, fleet=Fleet(), keep=None):
-        self.fleet, self.keep = fleet, keep
+    def __init__(self, fleet=Fleet(), keep=None, sites=Sites):
+        self.fleet, self.keep, self._sites = fleet, keep, sites
         self.machines, self.workers = [], []
         self._numbers = count(fleet.workers)
         self.shortcomings = []
@@ -47,7 +47,7 @@ class Lab:
         if reason := why_no_namespaces():
             self._fall_short(f"plain loopback, with no delay, rate limit or partitions ({reason})")
         else:
-            self._network = Sites(self._janitor, self.fleet.link, self.spare_cores)
+            self._network = self._sites(self._janitor, self.fleet.link, self.spare_cores)
         if not self._cgroup_root:
             self._fall_short("no worker is slowed (the cpu controller of cgroups is not ours to use)")
         # Wiring a machine is mostly waiting for the kernel.
@@ -119,6 +119,10 @@ class Lab:
         self.links.cut(
             [(site, other) for other in others if outgoing] + [(other, site) for other in others if incoming]
         )
+
+    def open_port(self, site, port, to):
+        """Has the firewall of one of `WalledSites` pass a public port on to an address and port inside."""
+        self._network.open_port(site, port, to)
 
     def heal(self):
         """Ends every partition, of sites and of single machines."""

@@ -64,7 +64,7 @@ def why_no_namespaces():
 
 
 class Sites:
-    def __init__(self, janitor, link, spare_cores):
+    def __init__(self, janitor, link, spare_cores) -> None:
         self._routers = [_router() for _ in range(SITES)] if link else [_router()] * SITES
         self._namespaces = set(self._routers)
         self._rules, self._lock = set(), threading.Lock()
@@ -78,7 +78,7 @@ class Sites:
     def add_host(self, site, number):
         namespace = Namespace()
         self._namespaces.add(namespace)
-        address, wire = f"10.{site}.{number // 250}.{number % 250 + 1}", f"wire{number}"
+        (address, near, far), wire = self._place(site, number), f"wire{number}"
         self._routers[site].ip(
             f"link add {wire} address {ROUTER_MAC} mtu 65535 type veth"
             f" peer name eth0 address {MACHINE_MAC} mtu 65535 netns {namespace.path}",
@@ -93,10 +93,14 @@ class Sites:
             "link set eth0 up",
             f"address add {address}/32 dev eth0",
             f"neighbour add {GATEWAY} lladdr {ROUTER_MAC} dev eth0 nud permanent",
-            f"route add {network_of(site)} {via}",
-            f"route add 10.0.0.0/8 {via} {SLOW_ROUTE if self.links else ''}",
+            f"route add {near} {via}",
+            f"route add {far} {via} {SLOW_ROUTE if self.links else ''}",
         )
         return Host(site, address, namespace)
+
+    def _place(self, site, number):
+        """A machine's address, its site's network, and the network beyond."""
+        return f"10.{site}.{number // 250}.{number % 250 + 1}", network_of(site), "10.0.0.0/8"
 
     def block(self, host, direction, other="all"):
         """Silently drops every packet "from" or "to" a host, if its other end is this address or network."""

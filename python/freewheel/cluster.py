@@ -1,6 +1,7 @@
 """Solving on a cluster: load a model once, submit jobs, watch them and fetch their results."""
 
 import contextlib
+import json
 import operator
 import os
 import uuid
@@ -35,7 +36,8 @@ def connect(
     urls = (url,) if isinstance(url, str) else tuple(url or ())
     # Asked once, since the variables and the last `cluster up` may name another cluster later.
     found = command.run("address", api=",".join(urls) or None, credentials=credentials or None)
-    cluster = Cluster(tuple(found["api"]), os.path.abspath(found["credentials"]), patience_s)
+    gateways = json.dumps(found["gateways"]) if "gateways" in found else None
+    cluster = Cluster(tuple(found["api"]), os.path.abspath(found["credentials"]), patience_s, gateways)
     cluster.models()
     return cluster
 
@@ -47,6 +49,7 @@ class Cluster:
     urls: tuple[str, ...]
     credentials: str | None
     patience_s: float
+    gateways: str | None = None
 
     # `cells` is off by default: see `InputOptions::cells` in crates/cli/src/commands/options/input.rs.
     def load(
@@ -282,6 +285,7 @@ class Cluster:
 
     def _run(self, name: str, /, *arguments: object, **options: Any) -> Any:
         options |= {"api": ",".join(self.urls) or None, "credentials": self.credentials, "patience": self.patience_s}
+        options["gateways"] = self.gateways
         return command.run(name, *arguments, **options)
 
     def _name(self, model: Model | str) -> str:

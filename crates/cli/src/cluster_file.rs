@@ -1,5 +1,7 @@
 //! The one file that describes a cluster's sites. Workers, members of etcd and clients all find their places in it.
 
+mod gateways;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
@@ -7,7 +9,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use freewheel_node::etcd::Member;
+use freewheel_node::{etcd::Member, gateways::GatewayMap};
+pub use gateways::known_as;
 use serde::Deserialize;
 
 use crate::exit::{Failure, Result};
@@ -42,6 +45,12 @@ struct Site {
     /// The names of the machines that can fail together, by the name of their rack.
     #[serde(default)]
     racks: BTreeMap<String, Vec<String>>,
+    /// By name. If it has any, other sites come in only through them.
+    #[serde(default)]
+    gateways: BTreeMap<String, gateways::Gateway>,
+    /// To how many workers on each machine they lead.
+    #[serde(default = "port::<1>")]
+    slots: u16,
 }
 
 impl Site {
@@ -87,6 +96,7 @@ pub struct Whereabouts {
     pub etcd: Vec<SocketAddr>,
     pub credentials: PathBuf,
     pub s3_endpoint: Option<String>,
+    pub gateways: GatewayMap,
 }
 
 impl ClusterFile {
@@ -99,7 +109,9 @@ impl ClusterFile {
     fn parse(text: &str, folder: &Path) -> std::result::Result<Self, String> {
         let file: Self = toml::from_str(text).map_err(|why| why.to_string())?;
         let (mut names, mut hosts) = (BTreeSet::new(), BTreeSet::new());
-        if let Some((_, name, _)) = file.machines().find(|&(_, name, host)| !names.insert(name) || !hosts.insert(host))
+        let network = |site| Some(site).filter(|&site: &&str| !file.sites[site].gateways.is_empty());
+        if let Some((_, name, _)) =
+            file.machines().find(|&(site, name, host)| !names.insert(name) || !hosts.insert((network(site), host)))
         {
             return Err(format!(
                 "machine {name} shares its name or address with another, so their copies are not apart"
@@ -117,6 +129,7 @@ impl ClusterFile {
         if [file.port, file.etcd_port].iter().any(|port| !(1..u16::MAX).contains(port)) {
             return Err("ports must be from 1 to 65534".into());
         }
+        file.check_gateways()?;
         Ok(Self { credentials: folder.join(file.credentials), data: folder.join(file.data), ..file })
     }
 
@@ -125,12 +138,19 @@ impl ClusterFile {
         self.sites.iter().flat_map(|(site, it)| it.machines.iter().map(move |(name, host)| (&**site, &**name, &**host)))
     }
 
-    /// Where a worker belongs: on the named machine, or else on the one whose address this computer has.
-    pub fn whereabouts(&self, machine: Option<&str>, slot: u16) -> Result<Whereabouts> {
-        let choices = self.machines().map(|(site, name, host)| (name, host, (site, name, host)));
+    /// Where a worker belongs: on the named machine, or else on the one whose address this computer has. Only
+    /// sites with gateways can share an address, and then `home` says which is meant.
+    pub fn whereabouts(&self, home: Option<&str>, machine: Option<&str>, slot: u16) -> Result<Whereabouts> {
+        let home = self.gateways(home)?.home;
+        let choices = self.machines().filter(|(site, ..)| home.as_ref().is_none_or(|home| home == site));
+        let choices = choices.map(|(site, name, host)| (name, host, (site, name, host)));
         let (site, machine, host) = choose(choices, machine, "machine")?;
         let port = slot.checked_mul(2).and_then(|offset| self.port.checked_add(offset)).filter(|&port| port < u16::MAX);
         let (ip, port) = (resolve(host)?, port.ok_or(Failure::bad_input(format!("there is no port for slot {slot}")))?);
+        if !self.sites[site].gateways.is_empty() && slot >= self.sites[site].slots {
+            let advice = format!("give that site `slots = {}` in the cluster file", slot + 1);
+            return Err(Failure::bad_input(format!("the gateways of {site} do not lead to slot {slot}; {advice}")));
+        }
         let mut members = self.members()?;
         members.sort_by_key(|member| member.name != site);
         Ok(Whereabouts {
@@ -144,16 +164,22 @@ impl ClusterFile {
             etcd: members.iter().map(|member| member.client).collect(),
             credentials: self.credentials.clone(),
             s3_endpoint: self.sites[site].s3_endpoint.clone(),
+            gateways: self.gateways(Some(site))?,
         })
     }
 
     /// The members of etcd. Each is named after its site.
     pub fn members(&self) -> Result<Vec<Member>> {
-        let member = |(site, host): (&str, &str)| {
-            let ip = resolve(host)?;
-            Ok(Member { name: site.into(), client: (ip, self.etcd_port).into(), peer: (ip, self.etcd_port + 1).into() })
+        let gateways = self.gateways(None)?;
+        let ips = self.etcd_hosts().map(|(_, host)| resolve(host)).collect::<Result<Vec<_>>>()?;
+        let member = |((site, _), &ip): ((&str, _), &IpAddr)| {
+            let client = known_as(&gateways, site, (ip, self.etcd_port).into())?;
+            // etcd has stored its peers' addresses, so they stay the same when a site is put behind gateways.
+            let is_shared = ips.iter().filter(|&&other| other == ip).count() > 1;
+            let peer = (if is_shared { client.ip() } else { ip }, self.etcd_port + 1).into();
+            Ok(Member { name: site.into(), client, peer })
         };
-        self.etcd_hosts().map(member).collect()
+        self.etcd_hosts().zip(&ips).map(member).collect()
     }
 
     /// The member of the named site, or else the one whose address this computer has, and its folder.
@@ -171,16 +197,17 @@ impl ClusterFile {
     /// Every address that certificates must be good for.
     pub fn addresses(&self) -> Result<Vec<IpAddr>> {
         let hosts = self.etcd_hosts().map(|(_, host)| host).chain(self.machines().map(|(.., host)| host));
-        hosts.collect::<BTreeSet<_>>().into_iter().map(resolve).collect()
+        let peers = self.members()?.into_iter().map(|member| Ok(member.peer.ip()));
+        Ok(Vec::from_iter(hosts.map(resolve).chain(peers).collect::<Result<BTreeSet<_>>>()?))
     }
 
     /// The API of each machine's first worker, those at the site `near` first.
-    pub fn apis(&self, near: Option<&str>) -> Vec<String> {
-        let mut machines: Vec<_> = self.machines().collect();
+    pub fn apis(&self, near: Option<&str>) -> Result<Vec<String>> {
+        let (mut machines, gateways) = (Vec::from_iter(self.machines()), self.gateways(None)?);
         machines.sort_by_key(|&(site, ..)| Some(site) != near);
-        let url = |(.., host): (_, _, &str)| match host.parse::<IpAddr>() {
-            Ok(ip) => format!("https://{}", SocketAddr::from((ip, self.port + 1))),
-            Err(_) => format!("https://{host}:{}", self.port + 1),
+        let url = |(site, _, host): (_, _, &str)| match host.parse::<IpAddr>() {
+            Ok(ip) => Ok(format!("https://{}", known_as(&gateways, site, (ip, self.port + 1).into())?)),
+            Err(_) => Ok(format!("https://{host}:{}", self.port + 1)),
         };
         machines.into_iter().map(url).collect()
     }
@@ -236,12 +263,13 @@ mod tests {
             etcd: vec![at("203.0.113.3:2379"), at("203.0.113.1:2379")],
             credentials: "/etc/keys".into(),
             s3_endpoint: Some("https://203.0.113.4:9000".into()),
+            gateways: GatewayMap::default(),
         };
-        assert_eq!(file.whereabouts(None, 3).unwrap(), expected);
-        assert_eq!(file.apis(Some("west")), ["https://127.0.0.1:7701", "https://203.0.113.2:7701"]);
+        assert_eq!(file.whereabouts(None, None, 3).unwrap(), expected);
+        assert_eq!(file.apis(Some("west")).unwrap(), ["https://127.0.0.1:7701", "https://203.0.113.2:7701"]);
         assert!(
-            file.whereabouts(Some("nowhere"), 0).is_err()
-                && file.whereabouts(None, 40_000).is_err()
+            file.whereabouts(None, Some("nowhere"), 0).is_err()
+                && file.whereabouts(None, None, 40_000).is_err()
                 && file.member(None).is_err()
         );
     }

@@ -9,6 +9,7 @@ use std::{
 
 use freewheel_api::{Access, Client};
 use freewheel_model::{Draft, create_folder};
+use freewheel_node::gateways::GatewayMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -23,7 +24,7 @@ pub struct Connection {
     /// The file that describes the sites [env: FREEWHEEL_CLUSTER] [default: the cluster that `cluster up` started]
     #[arg(long, value_name = "FILE")]
     cluster: Option<PathBuf>,
-    /// The site in that file whose workers to ask first
+    /// The site in that file whose workers to ask first. If it has gateways, this computer must be inside it
     #[arg(long, env = "FREEWHEEL_SITE", value_name = "SITE")]
     near: Option<String>,
     /// Workers to ask, the nearest first [env: FREEWHEEL_API]
@@ -32,6 +33,9 @@ pub struct Connection {
     /// A folder with the cluster's authority.pem and token [env: FREEWHEEL_CREDENTIALS]
     #[arg(long, value_name = "DIR")]
     credentials: Option<PathBuf>,
+    /// As `freewheel address` printed them, for the Python package
+    #[arg(long, hide = true, requires = "api", value_parser = |text: &str| serde_json::from_str::<GatewayMap>(text))]
+    gateways: Option<GatewayMap>,
     /// How long to go on trying when nothing gets through
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
     patience: Duration,
@@ -41,6 +45,8 @@ pub struct Connection {
 pub struct Address {
     pub api: Vec<String>,
     pub credentials: PathBuf,
+    #[serde(default, skip_serializing_if = "GatewayMap::is_empty")]
+    pub gateways: GatewayMap,
 }
 
 impl Connection {
@@ -52,12 +58,13 @@ impl Connection {
     pub fn address(&self) -> Result<Address> {
         let flags =
             Naming { cluster: self.cluster.clone(), api: self.api.clone(), credentials: self.credentials.clone() };
-        let (mut api, mut credentials) = (None, None);
+        let (mut api, mut credentials, mut gateways) = (None, None, self.gateways.clone());
         for naming in [flags, Naming::from_variables(), Naming::remembered()] {
             let named = naming.resolve(self.near.as_deref())?;
-            (api, credentials) = (api.or(named.0), credentials.or(named.1));
+            (api, credentials, gateways) =
+                (api.or(named.api), credentials.or(named.credentials), gateways.or(named.gateways));
             if let (Some(api), Some(credentials)) = (api.clone(), credentials.clone()) {
-                return Ok(Address { api, credentials });
+                return Ok(Address { api, credentials, gateways: gateways.unwrap_or_default() });
             }
         }
         Address::check_is_ours()?;
@@ -75,6 +82,13 @@ struct Naming {
     credentials: Option<PathBuf>,
 }
 
+/// The parts of an [`Address`] that they give.
+struct Named {
+    api: Option<Vec<String>>,
+    credentials: Option<PathBuf>,
+    gateways: Option<GatewayMap>,
+}
+
 impl Naming {
     fn from_variables() -> Self {
         let variable = |name| env::var_os(name).filter(|value| !value.is_empty());
@@ -87,16 +101,16 @@ impl Naming {
     }
 
     fn remembered() -> Self {
-        let named = |Address { api, credentials }| Self { cluster: None, api, credentials: Some(credentials) };
+        let named = |Address { api, credentials, .. }| Self { cluster: None, api, credentials: Some(credentials) };
         Address::remembered().map(named).unwrap_or_default()
     }
 
     /// Beside a file, the others may choose among its workers, or name a copy of its credentials.
-    fn resolve(self, near: Option<&str>) -> Result<(Option<Vec<String>>, Option<PathBuf>)> {
+    fn resolve(self, near: Option<&str>) -> Result<Named> {
         let api = Some(self.api).filter(|api| !api.is_empty());
-        let Some(path) = self.cluster else { return Ok((api, self.credentials)) };
+        let Some(path) = self.cluster else { return Ok(Named { api, credentials: self.credentials, gateways: None }) };
         let file = ClusterFile::read(&path)?;
-        let listed = file.apis(near);
+        let (listed, gateways) = (file.apis(near)?, Some(file.gateways(near)?));
         if let (Some(api), Some(credentials)) = (&api, &self.credentials) {
             let authority = |folder: &Path| fs::read(folder.join("authority.pem")).ok();
             let is_listed = api.iter().all(|url| listed.iter().any(|it| it == url.trim_end_matches('/')));
@@ -109,13 +123,17 @@ impl Naming {
                 )));
             }
         }
-        Ok((api.or(Some(listed)), self.credentials.or(Some(file.credentials))))
+        Ok(Named { api: api.or(Some(listed)), credentials: self.credentials.or(Some(file.credentials)), gateways })
     }
 }
 
 impl Address {
     pub fn client(&self) -> Result<Client> {
-        Ok(Client::new(self.api.clone(), &Access::load(&self.credentials)?))
+        Ok(Client::new(self.api.clone(), &self.access()?))
+    }
+
+    pub fn access(&self) -> Result<Access> {
+        Ok(Access::through(&self.credentials, &self.gateways)?)
     }
 
     pub fn remembered() -> Option<Self> {

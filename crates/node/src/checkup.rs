@@ -9,9 +9,9 @@ use std::{
 };
 
 use freewheel_model::Hash;
-use tokio::{net::TcpStream, sync::Mutex, task::JoinHandle, time::timeout_at};
+use tokio::{sync::Mutex, task::JoinHandle, time::timeout_at};
 
-use crate::{Handle, NodeOptions, etcd, runtime::present_speed};
+use crate::{Handle, NodeOptions, etcd, gateways::Knock, runtime::present_speed};
 
 /// Time enough to issue new certificates.
 const CERTIFICATE_NOTICE: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -29,6 +29,8 @@ pub struct Checkup {
     pub speed: f64,
     /// Those of the peers that it was asked about to which it could not connect.
     pub out_of_reach: Vec<SocketAddr>,
+    /// Those of the other sites.
+    pub gateways: Vec<Knock>,
     /// Whether the other workers will still accept this one's certificate in 30 days.
     pub certificate_lasts: bool,
     /// How long a linearizable read takes through each member, connecting included, or why it failed.
@@ -58,7 +60,10 @@ impl Checkup {
         let was_short = worker.found_etcd_short_of_space();
         let measure = |&member| tokio::spawn(etcd::is_half_full(options.credentials.clone(), member, was_short));
         let measurement = options.etcd.first().map(measure);
-        let call = |&peer| (peer, tokio::spawn(async move { TcpStream::connect(peer).await.is_ok() }));
+        let call = |&peer| {
+            let routes = options.credentials.routes().clone();
+            (peer, tokio::spawn(async move { routes.connect(peer).await.is_ok() }))
+        };
         let calls: Vec<_> = peers.iter().map(call).collect();
         let folder = options.folder.clone();
         let disk = async {
@@ -67,7 +72,8 @@ impl Checkup {
         };
         let hung = || io::Error::other(format!("it has not answered for {} s", PATIENCE.as_secs()));
         let threads = worker.threads();
-        let (disk, speed) = tokio::join!(
+        let (gateways, disk, speed) = tokio::join!(
+            options.credentials.routes().knock(PATIENCE),
             timeout_at(deadline, disk),
             by(deadline, tokio::task::spawn_blocking(move || present_speed(threads)))
         );
@@ -88,7 +94,7 @@ impl Checkup {
             None => false,
         };
         let certificate_lasts = options.credentials.lasts(CERTIFICATE_NOTICE);
-        Self { cluster, disk, speed, out_of_reach, certificate_lasts, etcd, etcd_is_full, etcd_is_half_full }
+        Self { cluster, disk, speed, out_of_reach, gateways, certificate_lasts, etcd, etcd_is_full, etcd_is_half_full }
     }
 }
 

@@ -12,6 +12,7 @@ pub mod etcd;
 mod format;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
+pub mod gateways;
 mod runtime;
 mod storage;
 mod transport;

@@ -6,6 +6,7 @@ mod batch;
 mod call;
 mod census;
 mod commission;
+mod connector;
 mod copies;
 mod cutting;
 mod derived;

@@ -14,7 +14,7 @@ use freewheel_node::{Credentials, MAX_BLOB_BYTES};
 use futures::{FutureExt, StreamExt, stream::BoxStream};
 use hyper_rustls::{FixedServerNameResolver, HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::{
-    client::legacy::{self, connect::HttpConnector},
+    client::legacy,
     rt::{TokioExecutor, TokioTimer},
 };
 use rustls::ClientConfig;
@@ -25,6 +25,7 @@ use tower::ServiceExt;
 use super::{
     Access, Call,
     call::BULK_PROBE_LIMIT,
+    connector::Connector,
     detours::{MOST_RELAYS, Way},
 };
 use crate::{
@@ -34,9 +35,6 @@ use crate::{
 
 /// A worker that is slow to answer is asked whether it lives, and given up on if it does not say so.
 const PROBE_INTERVAL: Duration = Duration::from_millis(700);
-/// A connection may be lost while its worker still answers on others.
-const KEEPALIVE: Duration = Duration::from_secs(30);
-const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(300);
 /// A larger request takes a detour only once its own way has been given up, since its link may just be full.
 const MOST_SENT_TWICE_BYTES: usize = 1 << 20;
 const HEALTH: &str = "/v1/health";
@@ -44,25 +42,18 @@ const HEALTH: &str = "/v1/health";
 pub(crate) const FROM_A_WORKER: &str = "freewheel-worker";
 
 pub(super) enum Transport {
-    Tls { pool: Box<legacy::Client<HttpsConnector<HttpConnector>, Body>>, authorization: String, is_a_workers: bool },
+    Tls { pool: Box<legacy::Client<HttpsConnector<Connector>, Body>>, authorization: String, is_a_workers: bool },
     Embedded { router: Router, threads: usize },
 }
 
 impl Transport {
     pub fn tls(access: &Access) -> Self {
-        let mut tcp = HttpConnector::new();
-        tcp.enforce_http(false);
-        tcp.set_nodelay(true);
-        tcp.set_keepalive(Some(KEEPALIVE));
-        tcp.set_keepalive_interval(Some(KEEPALIVE));
-        #[cfg(target_os = "linux")]
-        tcp.set_tcp_user_timeout(Some(UNACKNOWLEDGED_LIMIT));
         let connector = HttpsConnectorBuilder::new()
             .with_tls_config(ClientConfig::clone(&access.tls))
             .https_only()
             .with_server_name_resolver(FixedServerNameResolver::new(Credentials::server_name()))
             .enable_http1()
-            .wrap_connector(tcp);
+            .wrap_connector(Connector::new(access.routes.clone()));
         let pool = legacy::Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(Duration::from_secs(20))

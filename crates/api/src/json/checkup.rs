@@ -2,6 +2,7 @@
 
 use std::time::SystemTime;
 
+use freewheel_node::gateways::Knock;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -29,6 +30,9 @@ pub struct Checkup {
     pub speed: f64,
     /// Those of the `peers` to which it could not connect.
     pub out_of_reach: Vec<String>,
+    /// The gateways of the other sites.
+    #[serde(default)]
+    pub gateways: Vec<SiteGateway>,
     /// The members that it was told of, the nearest first.
     pub etcd: Vec<EtcdMember>,
     /// Whether etcd has reached its quota, and takes no write.
@@ -54,6 +58,21 @@ pub struct EtcdMember {
     pub trouble: Option<String>,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SiteGateway {
+    pub site: String,
+    /// Its public host and port.
+    pub address: String,
+    /// Why it does not answer this worker.
+    pub trouble: Option<String>,
+}
+
+impl From<Knock> for SiteGateway {
+    fn from(Knock { site, address, trouble }: Knock) -> Self {
+        Self { site, address, trouble }
+    }
+}
+
 impl From<freewheel_node::Checkup> for Checkup {
     fn from(checkup: freewheel_node::Checkup) -> Self {
         let freewheel_node::Checkup { cluster, disk, speed, out_of_reach, certificate_lasts, etcd, .. } = checkup;
@@ -75,6 +94,7 @@ impl From<freewheel_node::Checkup> for Checkup {
             }),
             speed,
             out_of_reach: out_of_reach.iter().map(ToString::to_string).collect(),
+            gateways: checkup.gateways.into_iter().map(Into::into).collect(),
             etcd: members.collect(),
             etcd_is_full: checkup.etcd_is_full,
             etcd_is_half_full: checkup.etcd_is_half_full,

@@ -25,6 +25,9 @@ struct Place {
     /// The file that describes the sites [env: FREEWHEEL_CLUSTER]
     #[arg(long, value_name = "FILE")]
     cluster: Option<PathBuf>,
+    /// The site in that file that this computer is in, which matters if it has gateways
+    #[arg(long, env = "FREEWHEEL_SITE", value_name = "SITE")]
+    near: Option<String>,
     /// The folder of a cluster from `cluster up` [default: that of the last, if no file is named]
     #[arg(long, value_name = "DIR", conflicts_with = "cluster")]
     dir: Option<PathBuf>,
@@ -39,7 +42,8 @@ impl Place {
         let (members, address, local) = match self.cluster.or(variable.map(PathBuf::from)) {
             Some(path) => {
                 let file = ClusterFile::read(&path)?;
-                (file.members()?, Address { api: file.apis(None), credentials: file.credentials }, None)
+                let (api, gateways) = (file.apis(self.near.as_deref())?, file.gateways(self.near.as_deref())?);
+                (file.members()?, Address { api, credentials: file.credentials, gateways }, None)
             }
             None => {
                 let local = LocalCluster::find(self.dir)?;
@@ -47,7 +51,8 @@ impl Place {
             }
         };
         let members = Vec::from_iter(members.iter().map(|member| member.client));
-        Ok((Records::new(&Credentials::load(&address.credentials)?, &members, &self.prefix), address, local))
+        let credentials = Credentials::load(&address.credentials)?.through(&address.gateways);
+        Ok((Records::new(&credentials, &members, &self.prefix), address, local))
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::{net::IpAddr, path::PathBuf};
 
-use freewheel_api::Access;
 use freewheel_node::Credentials;
 use serde_json::json;
 
@@ -82,9 +81,13 @@ pub struct Page {
 
 impl Page {
     pub async fn run(self, output: Output) -> Result {
-        let (client, credentials) = (self.connection.client()?, self.connection.address()?.credentials);
+        let (client, address) = (self.connection.client()?, self.connection.address()?);
+        let (access, credentials) = (address.access()?, address.credentials);
         client.cluster().await?;
-        let url = format!("{}/#token={}", client.endpoint_in_use(), Access::load(&credentials)?.token());
+        let api = access.direct_url(client.endpoint_in_use()).ok_or(Failure::failed(
+            "the worker that answers is behind a gateway, which a browser cannot pass; run this inside a site, with --near",
+        ))?;
+        let url = format!("{api}/#token={}", access.token());
         let advice = format!(
             "A browser warns of it unless it is told to trust {}.",
             credentials.join("authority.pem").display()

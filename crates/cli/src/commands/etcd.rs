@@ -2,6 +2,7 @@
 
 use std::{
     env, fs,
+    net::Ipv4Addr,
     os::unix::{fs::MetadataExt, process::CommandExt},
     path::{Path, PathBuf},
     process,
@@ -9,9 +10,12 @@ use std::{
 
 use freewheel_node::{
     Credentials,
-    etcd::{check_newcomer, make_room, replace_member},
+    etcd::{Member, check_newcomer, make_room, replace_member},
+    gateways::{Forwarder, inside},
 };
+use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
     cluster_file::ClusterFile,
@@ -27,12 +31,13 @@ Examples:
   freewheel etcd --cluster /etc/freewheel/cluster.toml --replace     After its disk was lost
   freewheel etcd --cluster /etc/freewheel/cluster.toml --make-room   If `doctor` says that it is full
 
-The process becomes etcd, which must be installed.")]
+The process becomes etcd, which must be installed. In a cluster with gateways it stays beside etcd,
+and takes its calls to the other members through them.")]
 pub struct Etcd {
     /// The file that describes the sites
     #[arg(long, env = "FREEWHEEL_CLUSTER", value_name = "FILE")]
     cluster: PathBuf,
-    /// Whose member to run [default: the one with this computer's address]
+    /// Whose member to run [default: $FREEWHEEL_SITE if there are gateways, or the one with this computer's address]
     #[arg(long)]
     site: Option<String>,
     /// Join as a new member, in place of one whose disk was lost or rolled back. The others must be running
@@ -46,15 +51,18 @@ pub struct Etcd {
 impl Etcd {
     pub async fn run(self, output: Output) -> Result {
         let file = ClusterFile::read(&self.cluster)?;
+        let variable = env::var("FREEWHEEL_SITE").ok().filter(|site| !site.is_empty());
+        let gateways = file.gateways(self.site.as_deref().or(variable.as_deref()))?;
         if self.make_room {
             let members = Vec::from_iter(file.members()?.iter().map(|member| member.client));
-            let was_full = make_room(&Credentials::load(&file.credentials)?, &members).await?;
+            let was_full = make_room(&Credentials::load(&file.credentials)?.through(&gateways), &members).await?;
             let news = if was_full { "etcd takes writes again." } else { "etcd is not full, so nothing was done." };
             output.result(&json!({ "was_full": was_full }), || display::done(news));
             return Ok(Exit::Done);
         }
-        let (mut members, (member, folder)) = (file.members()?, file.member(self.site.as_deref())?);
-        let (program, credentials) = (find_etcd()?, Credentials::load(&file.credentials)?);
+        let (mut members, (member, folder)) = (file.members()?, file.member(self.site.or(gateways.home).as_deref())?);
+        let gateways = file.gateways(Some(&member.name))?;
+        let (program, credentials) = (find_etcd()?, Credentials::load(&file.credentials)?.through(&gateways));
         if self.replace {
             if fs::read_dir(&folder).is_ok_and(|mut entries| entries.next().is_some()) {
                 let folder = folder.display();
@@ -67,7 +75,40 @@ impl Etcd {
             check_newcomer(&credentials, &members, &member).await?;
         }
         let arguments = member.arguments(&members, &folder, &credentials, self.replace);
-        Err(process::Command::new(&program).args(arguments).exec()).trying_to(format_args!("run {}", program.display()))
+        let mut etcd = process::Command::new(&program);
+        etcd.args(arguments);
+        if !gateways.is_empty() {
+            return escort(etcd, &member, &members, &credentials).await;
+        }
+        Err(etcd.exec()).trying_to(format_args!("run {}", program.display()))
+    }
+}
+
+/// Runs etcd as a child, with this process as its proxy. It knows of one proxy for all of its peers, and of no spare.
+async fn escort(mut etcd: process::Command, member: &Member, members: &[Member], credentials: &Credentials) -> Result {
+    let peers = members.iter().map(|it| (it.peer, (it.client.ip(), it.peer.port()).into())).collect();
+    let proxy = Forwarder::bind((Ipv4Addr::LOCALHOST, 0).into(), credentials.routes().clone(), peers);
+    let proxy = proxy.trying_to("listen for etcd's calls")?;
+    etcd.env("HTTPS_PROXY", proxy.proxy_url()).env("NO_PROXY", inside(member.client).ip().to_string());
+    // A peer still needs its certificate, but calls from the address of a gateway or a firewall, which that does not name.
+    etcd.arg("--experimental-peer-skip-client-san-verification");
+    // SAFETY: between the fork and the exec it makes one system call, and touches no memory.
+    unsafe { etcd.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+    let mut terminate = signal(SignalKind::terminate()).trying_to("listen for SIGTERM")?;
+    let mut changes = signal(SignalKind::child()).trying_to("listen for SIGCHLD")?;
+    let mut child = etcd.spawn().trying_to(format_args!("run {}", etcd.get_program().display()))?;
+    freewheel_node::wake_promptly();
+    tokio::spawn(proxy.serve());
+    let mut is_stopping = false;
+    loop {
+        match child.try_wait().trying_to("wait for etcd")? {
+            Some(status) if status.success() || is_stopping => return Ok(Exit::Done),
+            Some(status) => return Err(Failure::failed(format!("etcd has ended, with {status}"))),
+            None => tokio::select! {
+                _ = changes.recv() => {}
+                _ = terminate.recv() => is_stopping = kill_process(Pid::from_child(&child), Signal::TERM).is_ok(),
+            },
+        }
     }
 }
 

@@ -8,6 +8,7 @@ mod doctor;
 mod etcd;
 mod floors;
 mod following;
+mod gateway;
 mod gradient;
 mod hearer;
 mod inspect;
@@ -68,6 +69,7 @@ pub enum Command {
     Cluster(local_cluster::Command),
     Authority(cluster::Authority),
     Etcd(etcd::Etcd),
+    Gateway(gateway::Gateway),
     Worker(worker::Worker),
     Workers(cluster::Workers),
     Drain(cluster::Drain),
@@ -89,9 +91,9 @@ pub enum Command {
 }
 
 impl Command {
-    /// A service starts its own logs, and drains on SIGTERM. Any other command takes that as it takes Ctrl-C.
+    /// A service starts its own logs, and sees to SIGTERM itself. Any other command takes that as it takes Ctrl-C.
     pub fn is_service(&self) -> bool {
-        matches!(self, Self::Worker(_))
+        matches!(self, Self::Worker(_) | Self::Gateway(_) | Self::Etcd(_))
     }
 
     pub async fn run(self, output: Output) -> Result {
@@ -123,6 +125,7 @@ impl Command {
             Self::Cluster(command) => command.run(output).await,
             Self::Authority(command) => command.run(output),
             Self::Etcd(command) => command.run(output).await,
+            Self::Gateway(command) => command.run(output).await,
             Self::Worker(command) => command.run(output).await,
             Self::Workers(command) => command.run(output).await,
             Self::Drain(command) => command.run(output).await,

@@ -22,7 +22,7 @@ use tokio::{
 use tracing::level_filters::LevelFilter;
 
 use crate::{
-    cluster_file::{ClusterFile, Whereabouts},
+    cluster_file::{ClusterFile, Whereabouts, known_as},
     connection::seconds,
     display::Output,
     exit::{Context, Exit, Failure, Result},
@@ -159,7 +159,11 @@ impl Worker {
         } = &self.by_hand
         else {
             let file = self.cluster.as_deref().expect("one or the other is required");
-            return ClusterFile::read(file)?.whereabouts(self.machine.as_deref(), self.slot.unwrap_or(0));
+            return ClusterFile::read(file)?.whereabouts(
+                self.by_hand.site.as_deref(),
+                self.machine.as_deref(),
+                self.slot.unwrap_or(0),
+            );
         };
         let host_name =
             || fs::read_to_string("/proc/sys/kernel/hostname").trying_to("read the host's name; give --machine");
@@ -174,6 +178,7 @@ impl Worker {
             etcd: etcd.clone(),
             credentials: credentials.clone(),
             s3_endpoint: None,
+            gateways: Default::default(),
         })
     }
 
@@ -191,6 +196,7 @@ impl Worker {
             etcd,
             credentials,
             s3_endpoint,
+            gateways,
         } = self.whereabouts()?;
         if let Some(url) = self.s3_endpoint.clone().or(s3_endpoint) {
             freewheel_layered::use_s3_endpoint(url);
@@ -199,13 +205,15 @@ impl Worker {
         let take_over = if is_alone { other_slots(&data) } else { self.by_hand.take_over.clone() };
         let Self { prefix, checkpoint_interval, scrub_interval, by_hand: ByHand { advertise, .. }, .. } = self;
         let private = [credentials.clone(), data.clone()];
-        let credentials = Credentials::load(&credentials)?;
+        let credentials = Credentials::load(&credentials)?.through(&gateways);
 
         let listener = TcpListener::bind(api_listen).await.trying_to(format_args!("listen on {api_listen}"))?;
         let mut api = listener.local_addr().trying_to("find the API's port")?;
         if api.ip().is_unspecified() {
             api.set_ip(advertise.unwrap_or(listen).ip());
         }
+        let api = known_as(&gateways, &site, api)?;
+        let advertise = Some(known_as(&gateways, &site, advertise.unwrap_or(listen))?).filter(|&it| it != listen);
         let options = NodeOptions {
             listen,
             advertise,

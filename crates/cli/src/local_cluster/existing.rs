@@ -36,7 +36,7 @@ impl LocalCluster {
     }
 
     pub fn address(&self) -> Address {
-        Address { api: self.plan.apis(), credentials: self.folder.join("credentials") }
+        Address { api: self.plan.apis(), credentials: self.folder.join("credentials"), gateways: Default::default() }
     }
 
     /// Whatever was acknowledged is synced, so there is nothing to wait for, and nobody to hand over to.

@@ -78,7 +78,8 @@ impl Up {
         let _alone = folder::lock(&folder).await?;
         let plan = Plan::load_or_make(&folder, self.sites, self.workers, self.port)?;
         check_is_the_only_one(&folder, &plan).await?;
-        let address = Address { api: plan.apis(), credentials: folder.join("credentials") };
+        let address =
+            Address { api: plan.apis(), credentials: folder.join("credentials"), gateways: Default::default() };
         let credentials = folder::credentials(&address.credentials)?;
 
         let steps = Steps::new("starting");

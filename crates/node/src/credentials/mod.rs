@@ -29,7 +29,12 @@ use rustls::{
     server::{WebPkiClientVerifier, danger::ClientCertVerifier},
 };
 
-use crate::{Error, Result, error::Context};
+use crate::{
+    Error, Result,
+    error::Context,
+    gateways::{GatewayMap, Routes},
+    transport::Dialer,
+};
 
 const WORKER_NAME: &str = "worker.freewheel.internal";
 const ETCD_NAME: &str = "etcd.freewheel.internal";
@@ -44,6 +49,7 @@ pub struct Credentials {
     verifier: Arc<dyn ClientCertVerifier>,
     peer_server: Arc<ServerConfig>,
     api_server: Arc<ServerConfig>,
+    routes: Routes,
 }
 
 impl Credentials {
@@ -97,7 +103,27 @@ impl Credentials {
             api_server: server(WebPkiClientVerifier::no_client_auth())?,
             certificate: worker,
             verifier,
+            routes: Routes::default(),
         })
+    }
+
+    /// Has every call that is made with these credentials go through the gateways that it needs.
+    pub fn through(self, gateways: &GatewayMap) -> Self {
+        Self { routes: Routes::new(gateways, self.authority), ..self }
+    }
+
+    pub fn routes(&self) -> &Routes {
+        &self.routes
+    }
+
+    pub(crate) fn dialer(&self) -> Dialer {
+        Dialer { tls: self.client().into(), routes: self.routes.clone() }
+    }
+
+    /// The hash of the authority's certificate, for a gateway, which has no other file.
+    pub fn authority_in(folder: &Path) -> Result<Hash> {
+        let path = folder.join("authority.pem");
+        Ok(Hash::of(&CertificateDer::from_pem_file(&path).trying_to(format_args!("read {}", path.display()))?))
     }
 
     pub fn folder(&self) -> &Path {

@@ -12,7 +12,6 @@ use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::time::timeout;
-use tokio_rustls::TlsConnector;
 
 use crate::{Credentials, transport};
 
@@ -51,7 +50,7 @@ pub struct Gateway {
 impl Gateway {
     pub fn new(credentials: &Credentials, members: &[SocketAddr]) -> Self {
         let endpoint = |&address| {
-            let connector = credentials.client().into();
+            let connector = credentials.dialer();
             Endpoint { address, connector, idle: Mutex::default(), disgrace_ends: Mutex::default() }
         };
         Self { endpoints: members.iter().map(endpoint).collect() }
@@ -86,7 +85,7 @@ impl Gateway {
 
 pub struct Endpoint {
     address: SocketAddr,
-    connector: TlsConnector,
+    connector: transport::Dialer,
     idle: Mutex<Vec<Connection>>,
     disgrace_ends: Mutex<Option<Instant>>,
 }

@@ -14,7 +14,7 @@ use super::{
     messages::MemberList,
     roll_call,
 };
-use crate::{Credentials, Error, Result, error::Context};
+use crate::{Credentials, Error, Result, error::Context, gateways::inside};
 
 /// etcd refuses to change its membership until the others have been connected for five seconds.
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -39,9 +39,9 @@ impl Member {
         let mut arguments = vec![
             format!("--name={}", self.name),
             format!("--data-dir={}", folder.display()),
-            format!("--listen-client-urls={}", url(self.client)),
-            format!("--advertise-client-urls={}", url(self.client)),
-            format!("--listen-peer-urls={}", url(self.peer)),
+            format!("--listen-client-urls={}", url(inside(self.client))),
+            format!("--advertise-client-urls={}", url(inside(self.client))),
+            format!("--listen-peer-urls={}", url(inside(self.peer))),
             format!("--initial-advertise-peer-urls={}", url(self.peer)),
             format!("--initial-cluster={}", cluster.join(",")),
             format!("--initial-cluster-state={}", if joining { "existing" } else { "new" }),

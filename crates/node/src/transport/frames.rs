@@ -16,7 +16,7 @@ use tokio::{
 };
 
 use super::{
-    Transport, socket,
+    Transport,
     wire::{self, Purpose},
 };
 
@@ -58,8 +58,13 @@ impl Transport {
         loop {
             if let Err(error) = self.send_frames(to, &outbox).await {
                 tracing::debug!("the connection to {to} has ended: {error}");
-                // Silence is for the protocol to judge. The hint is for a process that is known to be gone.
-                if error.kind() != ErrorKind::TimedOut {
+                // Silence is for the protocol to judge. The hint is for a process that is known to be gone, which a
+                // broken tunnel does not show.
+                let is_gone = match self.connector.routes.direct(to.0) {
+                    Some(_) => error.kind() != ErrorKind::TimedOut,
+                    None => error.kind() == ErrorKind::ConnectionRefused,
+                };
+                if is_gone {
                     self.worker.send(Input::Disconnected(to)).await.ok();
                 }
                 if error.kind() == ErrorKind::InvalidData {
@@ -77,9 +82,7 @@ impl Transport {
     }
 
     async fn send_frames(&self, to: WorkerId, outbox: &Outbox) -> io::Result<()> {
-        let dialled = Instant::now();
         let stream = self.connect(to, Purpose::Frames).await?;
-        socket::give_up_quickly(&stream, dialled.elapsed());
         let (mut reader, mut writer) = tokio::io::split(stream);
         // Nothing follows the welcome, so reading on is only to hear at once when the peer dies.
         let broken = async {

@@ -24,10 +24,11 @@ use std::{
 
 use freewheel_model::Hash;
 use freewheel_protocol::{Input, WorkerId};
-pub use socket::{Outbound, bind, dial};
+pub use socket::{
+    Dialer, Outbound, Patience, SILENCE_TIMEOUT, allow_many_connections, bind, dial, first_to_connect, tune,
+};
 pub use strangers::Strangers;
 use tokio::sync::mpsc;
-use tokio_rustls::TlsConnector;
 use wire::{Hello, Purpose};
 
 use crate::{Credentials, storage::Shelf};
@@ -37,7 +38,7 @@ pub struct Transport {
     site: String,
     /// The identity of the cluster's store. Workers with the same credentials and different stores must not mix.
     cluster: Hash,
-    connector: TlsConnector,
+    connector: Dialer,
     shelf: Arc<Shelf>,
     worker: mpsc::Sender<Input>,
     outboxes: Mutex<HashMap<WorkerId, Arc<frames::Outbox>>>,
@@ -70,8 +71,7 @@ impl Transport {
         worker: mpsc::Sender<Input>,
         Carriers { runtime: carriers, width }: Carriers,
     ) -> Arc<Self> {
-        let (connector, outboxes, transfers) =
-            (credentials.client().into(), Mutex::default(), blobs::Transfers::new(width));
+        let (connector, outboxes, transfers) = (credentials.dialer(), Mutex::default(), blobs::Transfers::new(width));
         Arc::new(Self {
             me,
             site: site.into(),
@@ -96,7 +96,8 @@ impl Transport {
 
     /// Does not wait for the answer to its hello, which would cost a round trip.
     async fn connect(&self, to: WorkerId, purpose: Purpose) -> io::Result<Outbound> {
-        let mut stream = dial(&self.connector, to.0, Credentials::server_name()).await?;
+        let patience = if purpose == Purpose::Frames { Patience::Short } else { Patience::Usual };
+        let mut stream = socket::dial_with(&self.connector, to.0, Credentials::server_name(), patience).await?;
         Hello { cluster: self.cluster, from: self.me, purpose }.write(&mut stream).await?;
         Ok(stream)
     }

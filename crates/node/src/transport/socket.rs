@@ -2,9 +2,14 @@
 //!
 //! Left alone, TCP doubles its wait after each loss, so that it may sleep for minutes after a partition has ended.
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::{
+    io,
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use rustls::pki_types::ServerName;
+use rustls::{ClientConfig, pki_types::ServerName};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     net::{TcpSocket, TcpStream},
@@ -13,14 +18,34 @@ use tokio::{
 };
 use tokio_rustls::TlsConnector;
 
+use crate::gateways::{Routes, Wire};
+
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 const ATTEMPT_GAP: Duration = Duration::from_millis(500);
 /// Time for three retransmissions on a short path. A long one gets some round trips more.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
+pub const SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
 
-pub type Outbound = tokio_rustls::client::TlsStream<TcpStream>;
+pub type Outbound = tokio_rustls::client::TlsStream<Wire>;
 pub type Inbound = tokio_rustls::server::TlsStream<TcpStream>;
+
+/// Whom to trust, what to present, and by which way.
+pub struct Dialer {
+    pub tls: TlsConnector,
+    pub routes: Routes,
+}
+
+impl From<Arc<ClientConfig>> for Dialer {
+    fn from(tls: Arc<ClientConfig>) -> Self {
+        Self { tls: tls.into(), routes: Routes::default() }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Patience {
+    Usual,
+    /// The connection breaks as soon as what it sends goes unanswered, so that a fresh one can be tried.
+    Short,
+}
 
 pub fn bind(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -41,13 +66,27 @@ pub fn allow_many_connections() {
     }
 }
 
-pub async fn dial(connector: &TlsConnector, address: SocketAddr, name: ServerName<'static>) -> io::Result<Outbound> {
-    let stream = timeout(CONNECT_TIMEOUT, first_to_connect(address)).await??;
-    timeout(HANDSHAKE_TIMEOUT, connector.connect(name, stream)).await?
+pub async fn dial(dialer: &Dialer, address: SocketAddr, name: ServerName<'static>) -> io::Result<Outbound> {
+    dial_with(dialer, address, name, Patience::Usual).await
+}
+
+pub async fn dial_with(
+    dialer: &Dialer,
+    address: SocketAddr,
+    name: ServerName<'static>,
+    patience: Patience,
+) -> io::Result<Outbound> {
+    let dialled = Instant::now();
+    let wire = dialer.routes.connect_with(address, patience).await?;
+    let stream = timeout(HANDSHAKE_TIMEOUT, dialer.tls.connect(name, wire)).await??;
+    if patience == Patience::Short {
+        stream.get_ref().0.give_up_after(SILENCE_TIMEOUT + 2 * dialled.elapsed().min(SILENCE_TIMEOUT));
+    }
+    Ok(stream)
 }
 
 /// Makes fresh attempts while keeping the earlier ones, which on a long path are not lost but late.
-async fn first_to_connect(address: SocketAddr) -> io::Result<TcpStream> {
+pub async fn first_to_connect(address: SocketAddr) -> io::Result<TcpStream> {
     let (mut attempts, mut gaps) = (JoinSet::new(), interval(ATTEMPT_GAP));
     gaps.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     gaps.reset();
@@ -73,12 +112,4 @@ pub fn tune(stream: &TcpStream) -> io::Result<()> {
     // Frees the connections of peers that vanished without a word.
     let keepalive = TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(5));
     SockRef::from(stream).set_tcp_keepalive(&keepalive)
-}
-
-/// Breaks the connection as soon as what it sends goes unanswered, so that a fresh one can be tried.
-pub fn give_up_quickly(stream: &Outbound, handshake: Duration) {
-    #[cfg(target_os = "linux")]
-    SockRef::from(stream.get_ref().0)
-        .set_tcp_user_timeout(Some(SILENCE_TIMEOUT + 2 * handshake.min(SILENCE_TIMEOUT)))
-        .ok();
 }

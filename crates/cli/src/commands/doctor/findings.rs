@@ -149,6 +149,20 @@ pub fn etcd(examined: &[Examined]) -> Finding {
     Finding::new("etcd", summary, members.iter().filter_map(problem).chain(alarm.or(crowding)).collect())
 }
 
+/// `None` for a cluster that has none.
+pub fn gateways(examined: &[Examined]) -> Option<Finding> {
+    let mut gateways = BTreeMap::<_, Vec<&str>>::new();
+    for gateway in examined.iter().flat_map(|(_, checkup)| &checkup.gateways) {
+        gateways.entry((&gateway.site, &gateway.address)).or_default().extend(gateway.trouble.as_deref());
+    }
+    let problems = gateways.iter().filter_map(|((site, address), troubles)| {
+        let (why, workers) = (troubles.first()?, many(troubles.len() as u64, "worker"));
+        Some(format!("{workers} cannot enter {site} at {address} ({why}); start that gateway, or see to the firewalls"))
+    });
+    let summary = format!("{}, each tried from the other sites", many(gateways.len() as u64, "gateway"));
+    (!gateways.is_empty()).then(|| Finding::new("gateways", summary, problems.collect()))
+}
+
 pub fn links(cluster: &Cluster, examined: &[Examined]) -> Finding {
     let cut_off = cluster.sites.iter().filter(|site| !site.reachable);
     let cut_off = cut_off.map(|site| {

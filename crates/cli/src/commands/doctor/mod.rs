@@ -87,6 +87,7 @@ async fn examine(client: &Client, started: Instant) -> Result<Vec<Finding>> {
             findings::etcd(&examined),
         ]);
     }
+    all.extend(findings::gateways(&examined));
     all.extend(cluster.iter().map(|cluster| findings::links(cluster, &examined)));
     all.extend(of_the_whole.into_iter().flatten());
     Ok(all)
