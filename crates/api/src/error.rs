@@ -27,6 +27,8 @@ pub struct Error {
 pub enum ErrorKind {
     Invalid,
     Unauthorized,
+    /// The token is valid, but its role does not allow this, or the work is another's.
+    Forbidden,
     NotFound,
     Conflict,
     /// The request may be from before a change that it would undo. The message says how to show that it is not.
@@ -100,6 +102,7 @@ impl From<Refusal> for Error {
             Refusal::Invalid(_) => ErrorKind::Invalid,
             Refusal::NotFound(_) | Refusal::Deleted => ErrorKind::NotFound,
             Refusal::Conflict(_) => ErrorKind::Conflict,
+            Refusal::Forbidden(_) => ErrorKind::Forbidden,
             Refusal::Stale(_) => ErrorKind::Stale,
             Refusal::Storage(_) => ErrorKind::Storage,
             Refusal::TooLarge(_) => ErrorKind::TooLarge,
@@ -133,6 +136,7 @@ impl IntoResponse for Error {
         let status = match self.kind {
             ErrorKind::Invalid => StatusCode::BAD_REQUEST,
             ErrorKind::Unauthorized => StatusCode::UNAUTHORIZED,
+            ErrorKind::Forbidden => StatusCode::FORBIDDEN,
             ErrorKind::NotFound => StatusCode::NOT_FOUND,
             ErrorKind::Conflict => StatusCode::CONFLICT,
             ErrorKind::Stale => StatusCode::PRECONDITION_REQUIRED,

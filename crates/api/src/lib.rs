@@ -5,6 +5,7 @@
 //! run a client of their own. An [embedded](Client::embedded) client calls the same routes with no sockets between.
 
 mod advancing;
+mod caller;
 mod client;
 mod error;
 mod hedge;

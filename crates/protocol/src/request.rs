@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ChoreId, ChoreOutcome, Dataset, DatasetId, Derivation, Freshness, JobId, JobRecord, KeyDigest, Manifest,
-    Membership, ModelId, ModelRecord, SeriesId, SeriesNews, SeriesRecord, SeriesRequest, WorkerId,
+    Membership, ModelId, ModelRecord, SeriesId, SeriesNews, SeriesRecord, SeriesRequest, Token, User, WorkerId,
 };
 
 /// The most blocks that a model may have, so that its layout and hashes fit in one write to the store.
@@ -141,14 +141,27 @@ pub enum Request {
     },
     /// What this job's result would survive now, or every job's: [`Reply::Safety`].
     Safety(Option<JobId>),
+    /// Another request, from a user who owns what it makes, and who may have no right to it.
+    By(User, Box<Request>),
+    /// Whether its user has these reserved, and so may send blocks of them: [`Reply::Done`].
+    MayStore(Vec<DatasetId>),
+    /// Gives a name a token, or revokes the one that it has: [`Reply::Done`].
+    SetToken {
+        name: Arc<str>,
+        token: Option<Token>,
+        /// Whether the name may have another already.
+        replaces: bool,
+        follows: Option<u64>,
+    },
 }
 
 impl Request {
     /// Whether its answer tells of the catalog, and so must outlast a restored store.
     pub fn is_of_the_catalog(&self) -> bool {
         !matches!(
-            self,
+            if let Self::By(_, request) = self { request } else { self },
             Self::Witness(_)
+                | Self::MayStore(_)
                 | Self::EndChore { .. }
                 | Self::Anticipate { .. }
                 | Self::Withdraw(_)
@@ -304,7 +317,7 @@ pub struct Upload {
 pub enum Reply {
     Done,
     Loading { model: ModelId, rows: DatasetId, rhs: DatasetId },
-    Model(ModelRecord),
+    Model(Arc<ModelRecord>),
     Uploads { rhs: DatasetId, guess: DatasetId },
     Job(Box<JobRecord>),
     Series(Arc<SeriesRecord>),
@@ -360,6 +373,9 @@ pub enum Refusal {
     /// The request may be from before a change that it would undo or repeat.
     #[error("{0}")]
     Stale(String),
+    /// It would change another user's work.
+    #[error("{0}")]
+    Forbidden(String),
 }
 
 impl Refusal {

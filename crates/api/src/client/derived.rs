@@ -37,12 +37,19 @@ impl Label {
     }
 
     /// Of a model that this submission needs. `inputs` are all that it is made from, besides its parent.
-    pub fn derived(parent: &Model, submission: &Submission, difference: Difference, inputs: &Value) -> Self {
+    pub fn derived(
+        client: &Client,
+        parent: &Model,
+        submission: &Submission,
+        difference: Difference,
+        inputs: &Value,
+    ) -> Self {
         let (source, owner, is_of_gallery) = (source_of(parent).into(), submission.owner(), parent.is_of_gallery());
         let derivation = Derivation { parent: ModelId(parent.id), source, owner, difference, is_of_gallery };
         let hash = Hash::of(json!([derivation, with_every_limit(inputs)]).to_string().as_bytes());
         let step = if let Difference::Step(step) = difference { format!("@{step}") } else { String::new() };
-        let name = format!("{}{step}+{hash:.16}", &parent.name[..parent.name.floor_char_boundary(150)]);
+        let room = 150 - client.own(String::new()).len();
+        let name = client.own(format!("{}{step}+{hash:.16}", &parent.name[..parent.name.floor_char_boundary(room)]));
         Self { name, derivation: Some(derivation), units: None, twin_of: None }
     }
 
@@ -96,13 +103,8 @@ fn source_of(model: &Model) -> &str {
 }
 
 /// Of the models that were derived before there were records of it, only the name tells.
-fn parent_by_name(name: &str) -> Option<&str> {
-    let is_hash = |text: &str| text.len() == 16 && text.bytes().all(|digit| digit.is_ascii_hexdigit());
-    name.rsplit_once('+').filter(|(_, end)| is_hash(end)).map(|(parent, _)| parent)
-}
-
 fn is_edited(model: &Model) -> bool {
-    let looks_derived = parent_by_name(&model.name).is_some();
+    let looks_derived = Derivation::parent_by_name(&model.name).is_some();
     model.derivation.as_ref().map_or(looks_derived, |it| {
         matches!(it.difference, Difference::Edited | Difference::Stepped | Difference::Wells)
     })
@@ -111,7 +113,7 @@ fn is_edited(model: &Model) -> bool {
 impl Client {
     /// The model whose record says what this one's axes are: itself, unless it was derived before records said that.
     pub(super) async fn source_of_axes(&self, mut model: Model, layout: &Layout) -> Result<Model> {
-        while let Some(name) = parent_by_name(&model.name).filter(|_| model.derivation.is_none()) {
+        while let Some(name) = Derivation::parent_by_name(&model.name).filter(|_| model.derivation.is_none()) {
             let earlier = self.models().await?.into_iter().filter(|it| it.name == name && it.id < model.id);
             match earlier.max_by_key(|it| it.id) {
                 Some(parent) if self.layout(parent.id).await?.grid == layout.grid => model = parent,

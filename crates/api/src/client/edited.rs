@@ -65,8 +65,13 @@ impl Client {
         }
         let difference = if step.is_some() { Difference::Stepped } else { Difference::Edited };
         let recipe = Recipe::Model { model, edits: of_matrix, step, spared_pins: Vec::new() };
-        let label =
-            Label::derived(original, &submission, difference, &json!([recipe, "between free cells, and with pins"]));
+        let label = Label::derived(
+            self,
+            original,
+            &submission,
+            difference,
+            &json!([recipe, "between free cells, and with pins"]),
+        );
         // Most time steps find their model stored, and asking first would cost each a trip between sites.
         let outcome = on(label.name.clone()).await;
         let name = label.name.clone();
@@ -92,7 +97,7 @@ impl Client {
     ) -> Result<Option<Model>> {
         let inputs =
             json!([{ "edited-wells": { "model": original.id, "edits": edits } }, "with what was added over wells"]);
-        match self.model(&Label::derived(original, submission, Difference::Wells, &inputs).name).await {
+        match self.model(&Label::derived(self, original, submission, Difference::Wells, &inputs).name).await {
             Err(Error { kind: ErrorKind::NotFound, .. }) => Ok(None),
             found => found.map(Some),
         }

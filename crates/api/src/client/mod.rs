@@ -41,6 +41,7 @@ mod sensitivity;
 mod series;
 mod simulation;
 mod submit;
+mod tokens;
 mod transport;
 mod upload;
 mod verify;
@@ -95,6 +96,8 @@ pub struct Client {
     /// The one that was given to the submission in hand.
     head_start: Option<String>,
     on_a_move: Option<fn(&str)>,
+    /// Whose request a worker is serving with it.
+    caller: Option<Arc<crate::caller::Caller>>,
 }
 
 struct Shared {
@@ -150,7 +153,7 @@ impl Client {
             detours: Default::default(),
             file_lists: Default::default(),
         };
-        Self { shared: Arc::new(shared), patience: DEFAULT_PATIENCE, head_start: None, on_a_move: None }
+        Self { shared: Arc::new(shared), patience: DEFAULT_PATIENCE, head_start: None, on_a_move: None, caller: None }
     }
 
     /// How long to go on trying when nothing gets through.

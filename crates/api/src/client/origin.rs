@@ -10,10 +10,10 @@ use crate::{
 };
 
 impl Client {
-    /// Its key follows from the submission, so it shares its job with every series that asks the same. None of them deletes it.
+    /// Its key follows from the submission, so it shares its job with every series of its user that asks the same. None of them deletes it.
     pub(super) async fn run_once(&self, submission: Submission) -> Result<Job> {
         let key = Start::key_of_an_origin(Hash::of(serde_json::json!(["", submission]).to_string().as_bytes()));
-        let key = Some(self.unspoilt_key(key).await?);
+        let key = Some(self.unspoilt_key(self.own(key)).await?);
         self.run(Submission { key, ..submission }, &Vectors::default(), false, |_| {}).await
     }
 

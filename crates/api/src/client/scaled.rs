@@ -34,7 +34,7 @@ impl Client {
             origin = Stresses::adopt(&origin, &found.as_known_to(&origin));
         }
         let origin = Origin { multipliers: [origin.multipliers.clone(), multipliers].concat(), ..origin };
-        let label = Label::derived(original, &submission, Difference::Conductivity, &json!([origin, fields]));
+        let label = Label::derived(self, original, &submission, Difference::Conductivity, &json!([origin, fields]));
         let layout = Layout { origin: Some(origin), ..(*layout).clone() };
         let submit = async |model: Model| {
             self.submit_stored(&Submission { model: model.id.to_string(), ..submission.clone() }).await

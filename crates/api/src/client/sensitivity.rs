@@ -60,11 +60,11 @@ impl Client {
             )));
         }
         let (of, options) = (json!([forward.job.id, forward.hash()]), options.options_only());
-        let key = format!(
+        let key = self.own(format!(
             "adjoint-{}-{:.24}",
             forward.job.id,
             Hash::of(json!([of, weights, options]).to_string().as_bytes())
-        );
+        ));
         let mut must_be_made = false;
         match self.job_with_key(&key).await? {
             Some(job) if job.state.has_ended() && !job.certified => self.delete(format!("/v1/jobs/{}", job.id)).await?,
@@ -75,7 +75,7 @@ impl Client {
         let (tombstone, parent) = (Call::get("/v1/tombstone").query([("key", &key)]), forward.model.to_string());
         let (tombstone, parent) = tokio::try_join!(self.ask::<Tombstone>(tombstone), self.model(&parent))?;
         let submission = Submission { key: Some(key), replaces: tombstone.deleted_job, ..options };
-        let label = Label::derived(&parent, &submission, Difference::Adjoint, &of);
+        let label = Label::derived(self, &parent, &submission, Difference::Adjoint, &of);
         let layout = Arc::new(adjoint_layout(&forward.layout));
         let [rows, rhs] =
             [None, Some(Arc::new(weights.clone()))].map(|weights| Recipe::Adjoint { job: forward.job.id, weights });

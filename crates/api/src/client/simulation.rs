@@ -219,7 +219,7 @@ impl Client {
             let store = simulation.plan.survey.as_ref().map(|survey| &survey.origin);
             let layout = super::grown(self.layout(first.id).await?, store);
             let origin = Origin { step: Some(step), after: from_job, ..origin_to_assemble(first, &layout)?.clone() };
-            let label = Label::derived(first, &submission, Difference::Step(step), &json!(origin));
+            let label = Label::derived(self, first, &submission, Difference::Step(step), &json!(origin));
             let layout = Layout { origin: Some(origin), ..(*layout).clone() };
             submission.model =
                 self.store_layered(&label, layout, ReadBy::Client, &Progress::default()).await?.id.to_string();

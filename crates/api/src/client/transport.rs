@@ -6,7 +6,7 @@ use async_stream::try_stream;
 use axum::{
     Router,
     body::Body,
-    http::{self, HeaderValue, Method, header},
+    http::{self, HeaderMap, HeaderValue, Method, header},
 };
 use bytes::Bytes;
 use freewheel_layered::{Occupation, Pulse};
@@ -30,6 +30,7 @@ use super::{
 };
 use crate::{
     Client, Error, Result,
+    caller::ON_BEHALF_OF,
     json::{Failure, Onward},
 };
 
@@ -106,9 +107,12 @@ impl Client {
             return Ok(http::Response::new(self.bytes_from(&way.api, &knock).await?.into()));
         }
         let (head, body) = request.into_parts();
-        let (content_type, is_a_workers) =
-            (head.headers.get(header::CONTENT_TYPE), head.headers.contains_key(FROM_A_WORKER));
-        let answer = self.exchange(&way, &head.method, &onward.path, content_type.cloned(), is_a_workers, body);
+        // With its caller's token, so that it opens no more than if it had gone straight there.
+        let mut headers = HeaderMap::new();
+        for name in ["authorization", "content-type", FROM_A_WORKER, ON_BEHALF_OF] {
+            head.headers.get(name).map(|value| headers.insert(name, value.clone()));
+        }
+        let answer = self.exchange(&way, &head.method, &onward.path, headers, body);
         let answer = self.while_alive(&way, BULK_PROBE_LIMIT, answer);
         let (head, body) = self.or_by_detour(&way, answer, |_| None::<Ready<_>>).await?.into_parts();
         let (client, mut chunks) = (self.clone(), body.into_data_stream());
@@ -151,10 +155,17 @@ impl Client {
     }
 
     async fn send(&self, way: &Way, call: &Call) -> Result<Body> {
-        let (api, content_type) = (&way.api, Some(HeaderValue::from_static(call.content_type)));
-        let is_a_workers = matches!(self.shared.transport, Transport::Tls { is_a_workers: true, .. });
-        let response =
-            self.exchange(way, &call.method, &call.path, content_type, is_a_workers, call.body.clone().into()).await?;
+        let (api, mut headers) = (&way.api, HeaderMap::new());
+        headers.insert(header::CONTENT_TYPE, HeaderValue::from_static(call.content_type));
+        if let Transport::Tls { authorization, is_a_workers, .. } = &self.shared.transport {
+            let unfit = |_| Error::invalid("the token has a character that no token has");
+            headers.insert(header::AUTHORIZATION, authorization.try_into().map_err(unfit)?);
+            is_a_workers.then(|| headers.insert(FROM_A_WORKER, 1.into()));
+        }
+        if let Some(caller) = self.caller() {
+            headers.insert(ON_BEHALF_OF, serde_json::json!(caller).to_string().try_into().map_err(Error::invalid)?);
+        }
+        let response = self.exchange(way, &call.method, &call.path, headers, call.body.clone().into()).await?;
         let status = response.status();
         if status.is_success() {
             return Ok(response.into_body());
@@ -168,22 +179,20 @@ impl Client {
         Way { api, via, most_relays }: &Way,
         method: &Method,
         path: &str,
-        content_type: Option<HeaderValue>,
-        is_a_workers: bool,
+        headers: HeaderMap,
         body: Body,
     ) -> Result<http::Response<Body>> {
         let request = http::Request::builder().method(method);
-        let request = content_type.into_iter().fold(request, |request, it| request.header(header::CONTENT_TYPE, it));
-        let request = if is_a_workers { request.header(FROM_A_WORKER, "1") } else { request };
+        let request = headers.iter().fold(request, |request, (name, value)| request.header(name, value));
         let malformed = |why| Error::invalid(format!("{api}: {why}"));
         match &self.shared.transport {
-            Transport::Tls { pool, authorization, .. } => {
+            Transport::Tls { pool, .. } => {
                 let onward = || Onward { to: api.clone(), path: path.into(), most_relays: most_relays - 1 };
                 let (next, path) = match via {
                     Some(relay) => (relay, Call::get(Onward::PATH).query(onward()).path),
                     None => (api, path.into()),
                 };
-                let request = request.uri(format!("{next}{path}")).header(header::AUTHORIZATION, authorization);
+                let request = request.uri(format!("{next}{path}"));
                 let response = pool.request(request.body(body).map_err(malformed)?).await;
                 Ok(response.map_err(|error| unreachable(next, &error))?.map(Body::new))
             }

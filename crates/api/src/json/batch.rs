@@ -89,6 +89,9 @@ pub struct Scenario {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Batch {
     pub id: u64,
+    /// The name of the token with which it was made. Absent for the cluster's own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub user: Option<String>,
     /// It changes if the model is loaded again while a site is away.
     pub model: u64,
     /// It is `finished` once every member has ended, with a certificate or without.
@@ -266,6 +269,7 @@ impl From<&SeriesRecord> for Batch {
     fn from(series: &SeriesRecord) -> Self {
         Self {
             id: series.id.0,
+            user: series.owner.as_deref().map(Into::into),
             model: series.model().0,
             state: series.state.into(),
             attempt: series.spec.attempt,

@@ -17,6 +17,9 @@ pub struct Job {
     /// Rises with every committed change.
     pub version: u64,
     pub key: String,
+    /// The name of the token with which it was made. Absent for the cluster's own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub user: Option<String>,
     pub model: u64,
     /// The job whose result it starts from, which may since have been deleted.
     pub from_job: Option<u64>,
@@ -206,6 +209,7 @@ impl From<&JobRecord> for Job {
             id: record.id.0,
             version: record.version,
             key: record.key.clone(),
+            user: record.owner.as_deref().map(Into::into),
             model: record.model.0,
             from_job: record.from_job.map(|job| job.0),
             stresses: if let Some(Forcing::Stresses(store, _)) = &record.forcing { Some(store.clone()) } else { None },

@@ -23,6 +23,7 @@ mod shortfall;
 mod simulation;
 mod submission;
 mod survival;
+mod token;
 mod transfer;
 
 pub use batch::{Batch, BatchMember, BatchPlan, Extract, Scenario};
@@ -58,6 +59,7 @@ pub use simulation::{Past, Plan, Sent, Simulation, SimulationState};
 pub use submission::{Conductivity, Submission, Tombstone};
 pub(crate) use survival::OfJob;
 pub use survival::{KeptResult, Survival};
+pub use token::{NamedToken, NewToken};
 pub(crate) use transfer::*;
 pub use transfer::{Pinned, StoredVector, Which};
 

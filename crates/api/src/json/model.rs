@@ -11,6 +11,9 @@ use utoipa::ToSchema;
 pub struct Model {
     pub id: u64,
     pub name: String,
+    /// The name of the token with which it was made. Absent for the cluster's own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub user: Option<String>,
     /// The length of a vector. On a grid it counts the inactive cells too.
     pub unknowns: u64,
     /// How many of them are solved for: all but a grid's inactive cells.
@@ -142,6 +145,7 @@ impl From<&ModelRecord> for Model {
         Self {
             id: record.id.0,
             name: record.name.clone(),
+            user: record.owner.as_deref().map(Into::into),
             unknowns: record.unknowns,
             active: record.active,
             nonzeros: record.nonzeros,

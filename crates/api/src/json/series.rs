@@ -181,9 +181,9 @@ impl BatchPlan {
     }
 
     /// Whether it has the time steps of that series, and more.
-    pub(crate) fn extends(&self, other: &SeriesSpec) -> bool {
+    pub(crate) fn extends(&self, other: &SeriesSpec, client: &crate::Client) -> bool {
         let may = self.has_steps() && !self.from_last && other.is_chain && other.length < self.length();
-        may && self.part(0..other.length as usize).series_name() == other.name
+        may && client.own(self.part(0..other.length as usize).series_name()) == other.name
     }
 
     /// With only these members.

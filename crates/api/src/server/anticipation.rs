@@ -44,16 +44,22 @@ fn likeness(Making { recipe, datasets, blocks, head_start, .. }: &Making) -> Val
 }
 
 /// Has a job anticipated, until the answer is dropped.
-pub(super) fn anticipate(gateway: &Arc<Gateway>, spec: JobSpec, recipe: &Recipe, name: &str) -> oneshot::Sender<()> {
-    let (gateway, (guard, dropped)) = (gateway.clone(), oneshot::channel());
+pub(super) fn anticipate(
+    gateway: &Arc<Gateway>,
+    client: &Client,
+    spec: JobSpec,
+    recipe: &Recipe,
+    name: &str,
+) -> oneshot::Sender<()> {
+    let (gateway, client, (guard, dropped)) = (gateway.clone(), client.clone(), oneshot::channel());
     let work = Hash::of(json!([recipe, Suspect::asker()]).to_string().as_bytes());
     let recipe = json!([recipe, Suspect::asker(), name]).to_string();
     if recipe.len() <= MOST_RECIPE_BYTES {
         tokio::spawn(async move {
             let key = spec.key.clone();
-            gateway.request(Request::Anticipate { spec: spec.into(), recipe: recipe.into(), work }).await.ok();
+            gateway.change(&client, Request::Anticipate { spec: spec.into(), recipe: recipe.into(), work }).await.ok();
             dropped.await.ok();
-            gateway.request(Request::Withdraw(key)).await.ok();
+            gateway.change(&client, Request::Withdraw(key)).await.ok();
         });
     }
     guard

@@ -55,12 +55,13 @@ async fn start_batch(
     // A batch that was begun from the last job is also found by that job's number.
     if from_job.is_some() && !plan.from_last && !plan.has_steps() {
         let names = [plan.series_name(), BatchPlan { from_last: true, ..plan.clone() }.series_name()];
+        let names = names.map(|name| client.own(name));
         let [own, of_last] = names.map(|name| others().find(|series| series.spec.name == name));
         plan.from_last = own.is_none() && of_last.is_some_and(|it| it.spec.start.map(|start| start.job.0) == from_job);
     }
-    let shorter = others().filter(|series| plan.extends(&series.spec)).max_by_key(|series| series.spec.length);
+    let shorter = others().filter(|series| plan.extends(&series.spec, &client)).max_by_key(|series| series.spec.length);
 
-    let (name, length, is_chain) = (plan.series_name(), plan.length(), plan.has_steps());
+    let (name, length, is_chain) = (client.own(plan.series_name()), plan.length(), plan.has_steps());
     let stored = SeriesPlan::Batch(plan.without_wishes());
     let spec = SeriesSpec::new(name, model.id, stored.text(), length, is_chain, stored.conduct(!gateway.is_served()));
     // The model's simulation knows what its store has grown to.
@@ -78,7 +79,7 @@ async fn start_batch(
         spared: plan.spared,
         is_awaited: plan.is_awaited,
     };
-    Ok(Json(Batch::from(&*gateway.begin_series(request).await?)))
+    Ok(Json(Batch::from(&*gateway.begin_series(&client, request).await?)))
 }
 
 /// How far a batch has come, read linearizably.
@@ -123,20 +124,25 @@ async fn extract(
     responses((status = 200, body = Batch)))]
 async fn cancel_batch(
     State(gateway): Worker,
+    Extension(client): Extension<Client>,
     Path(id): Path<u64>,
     Query(Follows { follows }): Query<Follows>,
 ) -> Result<Json<Batch>> {
     let batch = gateway.batch(id, &[]).await?;
     gateway.check_same_attempt(&batch, follows).await?;
-    Ok(Json(Batch::from(&*gateway.cancel_series(&batch).await?)))
+    Ok(Json(Batch::from(&*gateway.cancel_series(&client, &batch).await?)))
 }
 
 /// Deletes a batch that has ended, with its extracts, its jobs and the models that were made for them.
 #[utoipa::path(delete, path = "/v1/batches/{batch}", tag = "jobs", params(("batch" = u64, Path)),
     responses((status = 200, description = "Deleted")))]
-async fn delete_batch(State(gateway): Worker, Path(id): Path<u64>) -> Result<Json<()>> {
+async fn delete_batch(
+    State(gateway): Worker,
+    Extension(client): Extension<Client>,
+    Path(id): Path<u64>,
+) -> Result<Json<()>> {
     let batch = gateway.batch(id, &[]).await?;
-    ask!(gateway, Request::DeleteBatch(batch.id), Reply::Done => Json(()))
+    ask!(gateway for client, Request::DeleteBatch(batch.id), Reply::Done => Json(()))
 }
 
 fn no_such_batch(id: u64) -> Error {

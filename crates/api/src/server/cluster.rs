@@ -21,7 +21,7 @@ use super::{
     losses::ROSTER_PATIENCE,
 };
 use crate::{
-    Error, ErrorKind, Result,
+    Client, Error, ErrorKind, Result,
     json::{Checkup, Cluster, Enrolled, Examination, Leaver, Link, Loss, OfJob, Survival},
 };
 
@@ -122,11 +122,16 @@ fn begin_draining(gateway: Arc<Gateway>) -> oneshot::Receiver<freewheel_node::Re
 ///
 /// It succeeds only once all that the worker holds is on two other machines.
 #[utoipa::path(post, path = "/v1/drain", tag = "cluster", params(Leaver), responses((status = 200, description = "Drained")))]
-async fn drain(State(gateway): Worker, Query(Leaver { worker }): Query<Leaver>) -> Result<Json<()>> {
+async fn drain(
+    State(gateway): Worker,
+    Extension(client): Extension<Client>,
+    Query(Leaver { worker }): Query<Leaver>,
+) -> Result<Json<()>> {
     let own = gateway.handle.config().id.to_string();
     if let Some(other) = worker.filter(|worker| *worker != own) {
         return Err(Error::conflict(format!("worker {own} answers where {other} did")));
     }
+    client.log(format_args!("asks to drain worker {own}"));
     match timeout(PATIENCE, begin_draining(gateway.clone())).await {
         Ok(Ok(drained)) => drained.map(Json).map_err(|error| Error::new(ErrorKind::Storage, error)),
         _ => {
@@ -156,8 +161,14 @@ async fn roster(State(gateway): Worker) -> Result<Json<Vec<Enrolled>>> {
 /// Takes a worker that is gone for good off the roster, so that it is no longer shown as silent.
 #[utoipa::path(delete, path = "/v1/workers/{worker}", tag = "cluster", params(("worker" = String, Path)),
     responses((status = 200, description = "Forgotten")))]
-async fn forget(State(gateway): Worker, Path(id): Path<String>) -> Result<Json<()>> {
-    Ok(Json(gateway.handle.forget(WorkerId(address_of_worker(&id)?)).await?))
+async fn forget(
+    State(gateway): Worker,
+    Extension(client): Extension<Client>,
+    Path(id): Path<String>,
+) -> Result<Json<()>> {
+    let worker = WorkerId(address_of_worker(&id)?);
+    client.log(format_args!("asks to forget worker {worker}"));
+    Ok(Json(gateway.handle.forget(worker).await?))
 }
 
 fn address_of_worker(id: &str) -> Result<SocketAddr> {

@@ -46,12 +46,20 @@ async fn export(State(gateway): Worker, Extension(client): Extension<Client>, Js
 }
 
 async fn carry_out(gateway: Arc<Gateway>, client: Client, order: ExportOrder) -> Result<Written> {
-    let ExportOrder { export, model, nonce, part } = order;
+    let ExportOrder { mut export, model, nonce, part } = order;
     let layout = gateway.layout(ModelId(model)).await?;
     if layout.grid != Some(export.grid) {
         return Err(Error::invalid("the export does not fit the model's grid"));
     }
     export.check()?;
+    if let Some(user) = client.user_name() {
+        export.make_own(user);
+    }
+    match part {
+        ExportPart::Begin => client.log(format_args!("asks to begin the store {:?}", export.store)),
+        ExportPart::Finish { .. } => client.log(format_args!("asks to finish the store {:?}", export.store)),
+        _ => {}
+    }
     let nothing = Written::default();
     match part {
         ExportPart::Survey => {

@@ -1,7 +1,7 @@
 //! What a change by name follows, so that one which was held up on its way [is refused](freewheel_protocol::Tombstone).
 
 use axum::{
-    Json,
+    Extension, Json,
     extract::{Query, State},
 };
 use freewheel_protocol::{Change, KeyDigest, ModelRecord, Refusal, Reply, Request, SeriesRecord, SeriesState, keys};
@@ -12,7 +12,7 @@ use super::{
     gateway::{ask, number_in},
 };
 use crate::{
-    Error, ErrorKind, Result,
+    Client, Error, ErrorKind, Result,
     json::{CatalogVersion, Follows},
 };
 
@@ -29,9 +29,13 @@ async fn catalog(State(gateway): Worker) -> Result<Json<CatalogVersion>> {
 /// Deletes the files that workers keep in case etcd is a backup which lacks them. It must say what it follows.
 #[utoipa::path(delete, path = "/v1/unclaimed", tag = "models", params(Follows),
     responses((status = 200, description = "Recorded as deleted")))]
-async fn delete_unclaimed(State(gateway): Worker, Query(Follows { follows }): Query<Follows>) -> Result<Json<()>> {
+async fn delete_unclaimed(
+    State(gateway): Worker,
+    Extension(client): Extension<Client>,
+    Query(Follows { follows }): Query<Follows>,
+) -> Result<Json<()>> {
     let unsaid = || Error::new(ErrorKind::Stale, "give `?follows=` with the `version` from /v1/catalog");
-    ask!(gateway, Request::DeleteUnclaimed { follows: follows.ok_or_else(unsaid)? }, Reply::Done => Json(()))
+    ask!(gateway for client, Request::DeleteUnclaimed { follows: follows.ok_or_else(unsaid)? }, Reply::Done => Json(()))
 }
 
 // Each check comes after the read that found what the request is to act on, and that is then changed by its number.
@@ -61,6 +65,7 @@ impl Gateway {
     /// That it found nothing is remembered too, since its user may next make what another try would find.
     pub(super) async fn unless_name_has_passed_on<T>(
         &self,
+        client: &Client,
         verb: &str,
         name: &str,
         found: Result<T>,
@@ -72,7 +77,7 @@ impl Gateway {
         let (request, number) = (KeyDigest::of(&format!("asked to {verb}\n{name}")), found.as_ref().map_or(0, number));
         let has_had_another =
             !self.read(keys::tombstone(Change::ModelDeleted(name).digest())).await?.tombstones.is_empty();
-        match ask!(self, Request::HoldName { request, number }, Reply::Done => ()) {
+        match ask!(self for client, Request::HoldName { request, number }, Reply::Done => ()) {
             Err(error) if error.kind != ErrorKind::Stale || found.is_ok() => Err(error),
             _ if has_had_another && found.is_ok() => Err(Refusal::name_has_passed_on().into()),
             _ => found,

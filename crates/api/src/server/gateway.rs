@@ -23,14 +23,20 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(4);
 
 const NEARBY_PATIENCE: Duration = Duration::from_millis(200);
 
-/// Asks the protocol, and takes apart the one reply that the request can have.
+/// Asks the protocol, and takes apart the one reply that the request can have. A change is asked `for` a client.
 macro_rules! ask {
-    ($gateway:expr, $request:expr, $reply:pat => $value:expr) => {
-        match $gateway.request($request).await {
+    ($gateway:ident for $client:expr, $request:expr, $reply:pat => $value:expr) => {
+        ask!(@ $gateway.change(&$client, $request).await.map_err($crate::Error::from), $reply => $value)
+    };
+    (@ $answer:expr, $reply:pat => $value:expr) => {
+        match $answer {
             Ok($reply) => Ok($value),
             Ok(_) => Err($crate::Error::unavailable("a worker answered another question; is it of another version?")),
             Err(error) => Err(error),
         }
+    };
+    ($gateway:expr, $request:expr, $reply:pat => $value:expr) => {
+        ask!(@ $gateway.request($request).await, $reply => $value)
     };
 }
 pub(super) use ask;
@@ -50,6 +56,8 @@ pub(crate) struct Gateway {
     client: Option<Client>,
     /// The APIs that have been found on the roster.
     pub(super) colleagues: Cache<String, ()>,
+    /// The datasets that each submitter has been found to own.
+    pub(super) open_datasets: Cache<(Arc<str>, Vec<u64>), Reply>,
     /// When each site was last found out of reach by a reader.
     pub(super) silent_sites: Cache<String, tokio::time::Instant>,
     /// Bounds how many blocks are in memory on behalf of clients.
@@ -96,6 +104,7 @@ impl Gateway {
         Arc::new(Self {
             client,
             colleagues: Cache::new(4096),
+            open_datasets: Cache::new(256),
             silent_sites: Cache::new(64),
             turns: Semaphore::new(3 + threads),
             loads: Semaphore::new(3 + threads),

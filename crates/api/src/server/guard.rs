@@ -2,32 +2,15 @@
 
 use axum::{
     body::{Body, HttpBody},
-    extract::{Request, State},
-    http::{HeaderMap, StatusCode, header},
+    extract::Request,
+    http::{StatusCode, header},
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use freewheel_model::Hash;
 use freewheel_node::containment::{Suspect, contain_future};
 
 use super::MAX_JSON_BYTES;
-use crate::{Error, ErrorKind, Result, advancing::while_advancing};
-
-/// Hashes are compared, so the time that it takes says nothing about the token.
-pub(super) fn shows_token(headers: &HeaderMap, expected: Hash) -> bool {
-    let token = headers.get(header::AUTHORIZATION).and_then(|header| header.as_bytes().strip_prefix(b"Bearer "));
-    token.is_some_and(|token| Hash::of(token) == expected)
-}
-
-pub(super) async fn require_token(State(expected): State<Hash>, request: Request, next: Next) -> Response {
-    // Only the body of a POST is read before it is routed, and a stranger must not make us hold one.
-    let asks_for_health = request.uri().path() == "/v1/health" && request.method().is_safe();
-    if asks_for_health || shows_token(request.headers(), expected) {
-        return next.run(request).await;
-    }
-    let advice = "send `Authorization: Bearer TOKEN`, with the token from this cluster's credentials folder";
-    ([(header::WWW_AUTHENTICATE, "Bearer")], Error::new(ErrorKind::Unauthorized, advice)).into_response()
-}
+use crate::{Error, Result, advancing::while_advancing};
 
 /// A handler that panics or stands still answers with the reason, and a request that keeps crashing this worker is refused.
 pub(super) async fn contain_failures(request: Request, next: Next) -> Result<Response> {

@@ -19,13 +19,8 @@ use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::{
-    Gateway, Routes, Worker,
-    admission::Share,
-    anticipation::anticipate,
-    gateway::{PATIENCE, ask},
-    guard::still_contained,
-    rescues::unless_moving,
-    watch,
+    Gateway, Routes, Worker, admission::Share, anticipation::anticipate, gateway::ask, guard::still_contained,
+    rescues::unless_moving, watch,
 };
 use crate::{
     Client, Error, Result,
@@ -165,11 +160,15 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
         && gateway.check_start(&client, submission.from_job, &model).await.is_ok()
     {
         let spec = JobSpec { is_by_name: submission.model == model.name, ..spec };
-        match gateway.handle.request(Request::Submit(spec), PATIENCE).await {
+        match gateway.change(&client, Request::Submit(spec)).await {
             // A repeat of a job that is paused may be meant to move it, to what the name means now.
             Ok(Reply::Job(job)) if job.state != JobState::Paused => return Ok(Job::from(&*job)),
             Err(
-                refusal @ (Refusal::Unavailable | Refusal::Unwitnessed | Refusal::Storage(_) | Refusal::UploadExpired),
+                refusal @ (Refusal::Unavailable
+                | Refusal::Unwitnessed
+                | Refusal::Storage(_)
+                | Refusal::UploadExpired
+                | Refusal::Forbidden(_)),
             ) => {
                 return Err(refusal.into());
             }
@@ -181,7 +180,7 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
     let model = gateway.model(&submission.model).await?;
     gateway.check_start(&client, submission.from_job, &model).await?;
     let mut spec = spec(&gateway, submission, &model).await?;
-    match (gateway.handle.request(Request::Submit(spec.clone()), PATIENCE).await, &mut spec.guess) {
+    match (gateway.change(&client, Request::Submit(spec.clone())).await, &mut spec.guess) {
         (Ok(Reply::Job(job)), _) => return Ok(Job::from(&*job)),
         (Err(Refusal::ManifestWanted(result)), Guess::Result { manifest, .. }) => {
             *manifest = Some(gateway.manifest(result, model.id).await?);
@@ -192,7 +191,7 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
         }
         (answer, _) => drop(answer?),
     }
-    ask!(gateway, Request::Submit(spec), Reply::Job(job) => Job::from(&*job))
+    ask!(gateway for client, Request::Submit(spec), Reply::Job(job) => Job::from(&*job))
 }
 
 /// It is begun on the model that the name has lately meant, while the name is read afresh.
@@ -207,7 +206,7 @@ async fn submit_night(gateway: &Arc<Gateway>, client: &Client, submission: Submi
                 Forced { grown: None, model: model.id.0, departure, marks: Vec::new() },
                 submission.edits.clone(),
             );
-            anticipate(gateway, spec, &recipe, &head_start)
+            anticipate(gateway, client, spec, &recipe, &head_start)
         });
         client.clone().with_head_start(head_start).submit_edited(&Model::from(&*model), submission.clone()).await
     };
@@ -306,8 +305,13 @@ async fn events(State(gateway): Worker, Path(id): Path<u64>, Query(Live { live }
 /// Ends a job. One that had ended already stays as it was.
 #[utoipa::path(post, path = "/v1/jobs/{job}/cancel", tag = "jobs", params(("job" = u64, Path)),
     responses((status = 200, body = Job)))]
-async fn cancel(State(gateway): Worker, Path(id): Path<u64>) -> Result<Json<Job>> {
-    let cancel = async { ask!(gateway, Request::Cancel(JobId(id)), Reply::Job(job) => Json(Job::from(&*job))) };
+async fn cancel(
+    State(gateway): Worker,
+    Extension(client): Extension<Client>,
+    Path(id): Path<u64>,
+) -> Result<Json<Job>> {
+    let cancel =
+        async { ask!(gateway for client, Request::Cancel(JobId(id)), Reply::Job(job) => Json(Job::from(&*job))) };
     // A coordinator that is silent gives no reason. A read says whether it is etcd or the workers that are waited for.
     match tokio::join!(cancel, gateway.read_together(Vec::new())) {
         (Err(error), Err(cause)) if error.kind == cause.kind => Err(cause),
@@ -318,8 +322,12 @@ async fn cancel(State(gateway): Worker, Path(id): Path<u64>) -> Result<Json<Job>
 /// Deletes a job that has ended, and its result.
 #[utoipa::path(delete, path = "/v1/jobs/{job}", tag = "jobs", params(("job" = u64, Path)),
     responses((status = 200, description = "Deleted")))]
-async fn delete_job(State(gateway): Worker, Path(id): Path<u64>) -> Result<Json<()>> {
-    ask!(gateway, Request::DeleteJob(JobId(id)), Reply::Done => Json(()))
+async fn delete_job(
+    State(gateway): Worker,
+    Extension(client): Extension<Client>,
+    Path(id): Path<u64>,
+) -> Result<Json<()>> {
+    ask!(gateway for client, Request::DeleteJob(JobId(id)), Reply::Done => Json(()))
 }
 
 /// Whether a key's job has been deleted lately, read linearizably.
@@ -337,9 +345,13 @@ impl Gateway {
 
 /// Reserves datasets for the right-hand side and the starting guess of a job.
 #[utoipa::path(post, path = "/v1/uploads", tag = "transfer", responses((status = 200, body = Uploading)))]
-async fn begin_upload(State(gateway): Worker, Json(upload): Json<BeginUpload>) -> Result<Json<Uploading>> {
+async fn begin_upload(
+    State(gateway): Worker,
+    Extension(client): Extension<Client>,
+    Json(upload): Json<BeginUpload>,
+) -> Result<Json<Uploading>> {
     let model = gateway.model_to_submit_on(&upload.model).await?;
     let rows = gateway.pinned(model.rows, model.id).await?;
-    ask!(gateway, Request::BeginUpload { key: checked_key(upload.key)?, model: model.id },
+    ask!(gateway for client, Request::BeginUpload { key: checked_key(upload.key)?, model: model.id },
         Reply::Uploads { rhs, guess } => Json(Uploading { model: model.id.0, rows, rhs: rhs.0, x0: guess.0 }))
 }

@@ -1,6 +1,7 @@
 //! The routes behind TLS and a token.
 
 use std::{
+    net::IpAddr,
     sync::{
         Arc, Mutex,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -9,11 +10,11 @@ use std::{
 };
 
 use axum::{Extension, Router, body::Body, middleware};
-use freewheel_model::Hash;
 use freewheel_node::{
     Handle, NodeOptions, Strangers,
     containment::{Suspect, contain_future},
 };
+use futures::FutureExt;
 use hyper::{Request, body::Incoming, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::{
@@ -28,11 +29,12 @@ use super::{
     admission::{Admission, Seat},
     anticipation::take_commissions,
     chores::do_chores,
-    guard, page,
+    doorman::{self, Doorman},
+    page,
     pauses::{Arrival, Pauses},
     relay, router,
 };
-use crate::{Access, Client};
+use crate::{Access, Client, client::FROM_A_WORKER};
 
 /// What a stranger can make us hold by a request that never ends.
 const MAX_BUFFER_BYTES: usize = 128 << 10;
@@ -47,7 +49,7 @@ pub struct Server {
     admission: Arc<Admission>,
     router: Router,
     tls: TlsAcceptor,
-    token: Hash,
+    doorman: Arc<Doorman>,
 }
 
 impl Server {
@@ -55,17 +57,16 @@ impl Server {
     pub fn new(handle: Handle, options: NodeOptions) -> Self {
         let credentials = &options.credentials.clone();
         let own_client = Client::new(vec![handle.config().api.clone()], &Access::from(credentials));
-        let token = Hash::of(credentials.token().as_bytes());
         let gateway = Gateway::new(handle, Some(own_client.clone()));
+        let doorman = Doorman::new(credentials.token(), gateway.clone(), own_client.clone());
         let admission = Arc::new(Admission::new(freewheel_layered::memory_limit() as usize));
         let router = router(gateway.clone())
             .merge(relay::router(gateway.clone()))
-            .layer(Extension(own_client.clone()))
             .layer(Extension(admission.answers.clone()))
             .layer(Extension(Arc::new(options)))
-            .layer(middleware::from_fn_with_state(token, guard::require_token))
+            .layer(middleware::from_fn_with_state(doorman.clone(), doorman::require_token))
             .merge(page::router());
-        Self { gateway, client: own_client, admission, router, tls: credentials.api_server().into(), token }
+        Self { gateway, client: own_client, admission, router, tls: credentials.api_server().into(), doorman }
     }
 
     /// Serves until a client has had the worker drained.
@@ -85,10 +86,15 @@ impl Server {
         loop {
             match listener.accept().await {
                 Ok((socket, peer)) => {
-                    let (token, admission, is_known) =
-                        (self.token, self.admission.clone(), Arc::new(AtomicBool::new(false)));
-                    let caller =
-                        Arc::new(Caller { token, is_known: is_known.clone(), admission, seat: Seat::default() });
+                    let (doorman, admission, is_known) =
+                        (self.doorman.clone(), self.admission.clone(), Arc::new(AtomicBool::new(false)));
+                    let caller = Arc::new(Caller {
+                        doorman,
+                        address: peer.ip(),
+                        is_known: is_known.clone(),
+                        admission,
+                        seat: Seat::default(),
+                    });
                     let first = Arrival { after: Instant::now(), pauses: pauses.clone() };
                     let conversation = converse(socket, self.tls.clone(), self.router.clone(), caller, first);
                     let task = tokio::spawn(async move {
@@ -111,7 +117,8 @@ impl Server {
 
 /// The other end of one connection. It is a *stranger* until it has shown the token, and then takes a client's seat.
 struct Caller {
-    token: Hash,
+    doorman: Arc<Doorman>,
+    address: IpAddr,
     is_known: Arc<AtomicBool>,
     admission: Arc<Admission>,
     seat: Seat,
@@ -134,11 +141,19 @@ async fn converse(
         request.extensions_mut().insert(Arrival { after, ..first.clone() });
         let (caller, router) = (caller.clone(), router.clone());
         async move {
-            if guard::shows_token(request.headers(), caller.token) {
-                caller.is_known.store(true, Relaxed);
-                return Ok(caller.admission.serve(&caller.seat, request.map(Body::new), router).await);
+            request.extensions_mut().insert(caller.address);
+            // Whether a worker lives is answered at once, whatever has become of etcd.
+            let user = caller.doorman.identify(request.headers());
+            let user = if doorman::asks_for_health(&request) { user.now_or_never() } else { Some(user.await) };
+            let Some(Ok(user)) = user else {
+                user.and_then(Result::err).map(|refusal| request.extensions_mut().insert(refusal));
+                return router.oneshot(request).await;
+            };
+            if user.is_some() {
+                request.headers_mut().remove(FROM_A_WORKER);
             }
-            router.oneshot(request).await
+            caller.is_known.store(true, Relaxed);
+            Ok(caller.admission.serve(&caller.seat, request.map(Body::new), router).await)
         }
     });
     let mut http = hyper::server::conn::http1::Builder::new();

@@ -41,7 +41,11 @@ async fn make(
 ) -> Result<Json<Made>> {
     match gateway.head_start.take(&making).await {
         Some(made) => made.map(Json),
-        None => carry_out(gateway, client, making).await.map(Json),
+        None if making.datasets.len() > 2 => Err(Error::invalid("no recipe makes more than two datasets")),
+        None => {
+            gateway.check_may_store(&client, &making.datasets).await?;
+            carry_out(gateway, client, making).await.map(Json)
+        }
     }
 }
 

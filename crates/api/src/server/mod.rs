@@ -4,8 +4,10 @@ mod admission;
 mod anticipation;
 mod batches;
 mod blocks;
+mod changes;
 mod chores;
 mod cluster;
+mod doorman;
 mod elsewhere;
 mod exports;
 mod flows;
@@ -28,18 +30,25 @@ mod queries;
 mod ranges;
 mod relay;
 mod rescues;
+mod roles;
 mod sensitivity;
 mod series;
 mod shortfall;
 mod simulations;
 mod starts;
+mod tokens;
 mod uploads;
 mod vectors;
 mod watch;
 
 use std::sync::Arc;
 
-use axum::{Router, extract::DefaultBodyLimit, http::StatusCode, middleware};
+use axum::{
+    Router,
+    extract::DefaultBodyLimit,
+    http::{Method, StatusCode},
+    middleware,
+};
 pub(crate) use chores::do_chores;
 pub(crate) use gateway::Gateway;
 pub use listener::Server;
@@ -74,6 +83,7 @@ fn routes() -> Routes {
     let parts = [
         cluster::routes(),
         metrics::routes(),
+        by_name(tokens::routes()),
         by_name(models::routes()),
         follows::routes(),
         jobs::routes(),
@@ -99,6 +109,7 @@ fn routes() -> Routes {
 pub(crate) fn router(gateway: Arc<Gateway>) -> Router {
     Router::from(routes().with_state::<()>(gateway))
         .route_layer(middleware::from_fn(queries::refuse_unknown_names))
+        .route_layer(middleware::from_fn(roles::require_role))
         .fallback(async || StatusCode::NOT_FOUND)
         .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
         .layer(middleware::from_fn(guard::contain_failures))
@@ -114,8 +125,13 @@ pub fn openapi() -> OpenApi {
 
     let content = ContentBuilder::new().schema(Some(Ref::from_schema_name("Failure"))).build();
     let failure = ResponseBuilder::new().description("A refusal").content("application/json", content).build();
-    for path in description.paths.paths.values_mut() {
-        for operation in [&mut path.get, &mut path.put, &mut path.post, &mut path.delete].into_iter().flatten() {
+    for (path, item) in &mut description.paths.paths {
+        let methods = [Method::GET, Method::PUT, Method::POST, Method::DELETE];
+        for (method, operation) in methods.iter().zip([&mut item.get, &mut item.put, &mut item.post, &mut item.delete])
+        {
+            let Some(operation) = operation else { continue };
+            let role = roles::least_role(method, path).map(|role| role.name());
+            operation.security.get_or_insert_with(|| vec![SecurityRequirement::new("token", role)]);
             operation.responses.responses.insert("default".into(), failure.clone().into());
         }
     }

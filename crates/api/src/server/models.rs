@@ -71,10 +71,14 @@ async fn model(State(gateway): Worker, Path(name): Path<String>) -> Result<Json<
 /// Deletes a model that no job refers to. Its name will do, unless that has lately meant another model or none.
 #[utoipa::path(delete, path = "/v1/models/{model}", tag = "models", params(("model" = String, Path)),
     responses((status = 200, description = "Deleted")))]
-async fn delete_model(State(gateway): Worker, Path(name): Path<String>) -> Result<Json<()>> {
+async fn delete_model(
+    State(gateway): Worker,
+    Extension(client): Extension<Client>,
+    Path(name): Path<String>,
+) -> Result<Json<()>> {
     let model = gateway.model(&name).await;
-    let model = gateway.unless_name_has_passed_on("delete", &name, model, |model| model.id.0).await?;
-    ask!(gateway, Request::DeleteModel(model.id), Reply::Done => Json(()))
+    let model = gateway.unless_name_has_passed_on(&client, "delete", &name, model, |model| model.id.0).await?;
+    ask!(gateway for client, Request::DeleteModel(model.id), Reply::Done => Json(()))
 }
 
 /// How a model is cut into blocks and shared among sites.
@@ -101,7 +105,11 @@ async fn inspect(Extension(client): Extension<Client>, Path(name): Path<String>)
 
 /// Opens a model for loading. Loading the same data under the same name restores lost blocks.
 #[utoipa::path(post, path = "/v1/loads", tag = "transfer", responses((status = 200, body = Loading)))]
-async fn begin_load(State(gateway): Worker, Json(load): Json<BeginLoad>) -> Result<Json<Loading>> {
+async fn begin_load(
+    State(gateway): Worker,
+    Extension(client): Extension<Client>,
+    Json(load): Json<BeginLoad>,
+) -> Result<Json<Loading>> {
     let BeginLoad { name, layout, gallery, derivation, follows, units, twin_of } = load;
     if !(1..=200).contains(&name.len()) || name.chars().all(|c| c.is_ascii_digit()) || name.contains(char::is_control) {
         return Err(Error::invalid("a model's name must be 1 to 200 printable characters, and not a number"));
@@ -117,16 +125,21 @@ async fn begin_load(State(gateway): Worker, Json(load): Json<BeginLoad>) -> Resu
         None => units.map(Arc::new),
     };
     let (layout, derivation) = (Arc::new(layout), derivation.map(Arc::new));
-    ask!(gateway, Request::BeginLoad { name, layout, gallery, derivation, units, follows, twin_of: twin_of.map(ModelId) },
+    ask!(gateway for client, Request::BeginLoad { name, layout, gallery, derivation, units, follows, twin_of: twin_of.map(ModelId) },
         Reply::Loading { model, rows, rhs } => Json(Loading { model: model.0, rows: rows.0, rhs: rhs.0 }))
 }
 
 /// Waits until every block is on two machines and the model is recorded. Repeat it while it is unavailable.
 #[utoipa::path(post, path = "/v1/loads/{model}/finish", tag = "transfer", params(("model" = u64, Path)),
     responses((status = 200, body = Model)))]
-async fn finish_load(State(gateway): Worker, Path(id): Path<u64>, Json(sent): Json<FinishLoad>) -> Result<Json<Model>> {
+async fn finish_load(
+    State(gateway): Worker,
+    Extension(client): Extension<Client>,
+    Path(id): Path<u64>,
+    Json(sent): Json<FinishLoad>,
+) -> Result<Json<Model>> {
     let uploaded = sent.rows.zip(sent.rhs).map(|(rows, rhs)| (rows.blocks.into(), rhs.blocks.into()));
-    let model = ask!(gateway, Request::FinishLoad { model: ModelId(id), uploaded }, Reply::Model(it) => Arc::new(it))?;
+    let model = ask!(gateway for client, Request::FinishLoad { model: ModelId(id), uploaded }, Reply::Model(it) => it)?;
     gateway.remember(&model);
     Ok(Json(Model::from(&*model)))
 }

@@ -3,13 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use freewheel_model::Layout;
-use freewheel_protocol::{ChoreFailure, ChoreOutcome, Gravity, ModelId, Request};
+use freewheel_protocol::{ChoreFailure, ChoreOutcome, Gravity, ModelId, Request, Role, User};
 use futures::future::try_join_all;
 use tokio::time::sleep;
 
 use super::Gateway;
 use crate::{
     Client, Error, Progress, Result,
+    caller::Caller,
     json::{Copied, Pinned, Submission},
 };
 
@@ -47,6 +48,10 @@ pub(super) async fn relocate(client: &Client, model: ModelId) -> ChoreOutcome {
 pub(super) async fn resubmit(client: &Client, twin: ModelId, original: &str) -> ChoreOutcome {
     let repeat = async {
         let original: Submission = serde_json::from_str(original).map_err(Error::invalid)?;
+        // In its owner's name, so that any model which is made for it is the owner's too.
+        let job = client.job_with_key(original.key.as_deref().unwrap_or_default()).await?;
+        let user = job.and_then(|job| job.user).map(|name| User { name: name.into(), role: Role::Operator });
+        let client = client.clone().on_behalf_of(Caller { user, from: None, has_shown_token: false });
         client.submit_stored(&Submission { model: twin.to_string(), ..original }).await
     };
     outcome(repeat.await)

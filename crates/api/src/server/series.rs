@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::{
-    Json,
+    Extension, Json,
     extract::{Path, Query, State},
 };
 use freewheel_protocol::{
@@ -14,7 +14,7 @@ use utoipa_axum::routes;
 
 use super::{Gateway, Routes, Worker, gateway::ask};
 use crate::{
-    Error, Result,
+    Client, Error, Result,
     json::{Collected, Discard, Members, MembersWanted},
 };
 
@@ -46,13 +46,14 @@ async fn members(
     params(("series" = u64, Path), ("member" = u32, Path)), responses((status = 200, description = "Deleted")))]
 async fn discard_member(
     State(gateway): Worker,
+    Extension(client): Extension<Client>,
     Path((series, index)): Path<(u64, u32)>,
     Json(Discard { job, extract }): Json<Discard>,
 ) -> Result<Json<()>> {
     let (member, extract) = (Membership { series: SeriesId(series), index }, extract.map(|it| json!(it).to_string()));
     // Nothing limits how many of these a batch has in all.
     let extract = extract.filter(|it| it.len() <= SeriesSpec::MOST_EXTRACT_BYTES / 16);
-    ask!(gateway, Request::DiscardMember { member, job: JobId(job), extract }, Reply::Done => Json(()))
+    ask!(gateway for client, Request::DiscardMember { member, job: JobId(job), extract }, Reply::Done => Json(()))
 }
 
 /// Says that an attempt has been read to its end.
@@ -60,10 +61,11 @@ async fn discard_member(
     responses((status = 200, description = "Noted")))]
 async fn collected(
     State(gateway): Worker,
+    Extension(client): Extension<Client>,
     Path(series): Path<u64>,
     Json(Collected { attempt, discards }): Json<Collected>,
 ) -> Result<Json<()>> {
-    ask!(gateway, Request::Collected { series: SeriesId(series), attempt, discards }, Reply::Done => Json(()))
+    ask!(gateway for client, Request::Collected { series: SeriesId(series), attempt, discards }, Reply::Done => Json(()))
 }
 
 impl Gateway {
@@ -74,15 +76,15 @@ impl Gateway {
         series.ok_or_else(|| Error::not_found(format!("there is no batch {id}")))
     }
 
-    pub(super) async fn begin_series(&self, request: SeriesRequest) -> Result<Arc<SeriesRecord>> {
+    pub(super) async fn begin_series(&self, client: &Client, request: SeriesRequest) -> Result<Arc<SeriesRecord>> {
         let most = SeriesSpec::MOST_PLAN_BYTES;
         if self.is_served() && request.spec.plan.len() > most {
             return Err(Error::invalid(format!("the plan of a series may have {most} bytes at most")));
         }
-        ask!(self, Request::BeginSeries(request.into()), Reply::Series(series) => series)
+        ask!(self for client, Request::BeginSeries(request.into()), Reply::Series(series) => series)
     }
 
-    pub(super) async fn cancel_series(&self, series: &SeriesRecord) -> Result<Arc<SeriesRecord>> {
-        ask!(self, Request::CancelSeries { series: series.id, attempt: series.spec.attempt }, Reply::Series(it) => it)
+    pub(super) async fn cancel_series(&self, client: &Client, series: &SeriesRecord) -> Result<Arc<SeriesRecord>> {
+        ask!(self for client, Request::CancelSeries { series: series.id, attempt: series.spec.attempt }, Reply::Series(it) => it)
     }
 }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use axum::{
-    Json,
+    Extension, Json,
     extract::{Path, Query, State},
 };
 use freewheel_model::{Hash, Layout};
@@ -14,7 +14,7 @@ use utoipa_axum::routes;
 
 use super::{Gateway, Routes, Worker};
 use crate::{
-    Error, ErrorKind, Result,
+    Client, Error, ErrorKind, Result,
     client::count_steps,
     json::{Follows, Inputs, Plan, SeriesPlan, Simulation, Survey},
 };
@@ -36,6 +36,7 @@ async fn simulations(State(gateway): Worker) -> Result<Json<Vec<Simulation>>> {
     responses((status = 200, body = Simulation)))]
 async fn start(
     State(gateway): Worker,
+    Extension(client): Extension<Client>,
     Query(Follows { follows }): Query<Follows>,
     Json(mut plan): Json<Plan>,
 ) -> Result<Json<Simulation>> {
@@ -63,7 +64,7 @@ async fn start(
     let same = earlier.filter(|(old, its)| old.spec.length as usize <= steps && plan.continues(its, old.spec.length));
     let (same, plan) = (same.map(|(old, _)| old), SeriesPlan::Simulation(plan));
     match old.filter(|old| same.is_none() && old.state == SeriesState::Running) {
-        Some(old) if old.spec.needs_its_client() => drop(gateway.cancel_series(old).await?),
+        Some(old) if old.spec.needs_its_client() => drop(gateway.cancel_series(&client, old).await?),
         Some(_) => {
             return Err(Error::conflict(format!(
                 "{} is being simulated with other options; cancel that first",
@@ -79,7 +80,7 @@ async fn start(
     spec.inputs = inputs.map(|inputs| serde_json::json!(inputs).to_string()).unwrap_or_default();
     let (again, extends) = (again.into_iter().map(JobId).collect(), same.map(|old| (old.id, old.spec.length)));
     let request = SeriesRequest { again, extends, from_job, needs_start: true, ..SeriesRequest::new(spec, follows) };
-    Simulation::of(&*gateway.begin_series(request).await?, &model).map(Json)
+    Simulation::of(&*gateway.begin_series(&client, request).await?, &model).map(Json)
 }
 
 /// Those of a model and of its twins, the newest first.
@@ -131,15 +132,18 @@ async fn simulation(State(gateway): Worker, Path(model): Path<String>) -> Result
     responses((status = 200, body = Simulation)))]
 async fn cancel_simulation(
     State(gateway): Worker,
+    Extension(client): Extension<Client>,
     Path(name): Path<String>,
     Query(Follows { follows }): Query<Follows>,
 ) -> Result<Json<Simulation>> {
     let (model, series) = match (gateway.simulation(&name).await, follows) {
-        (found, None) => gateway.unless_name_has_passed_on("cancel", &name, found, |(model, _)| model.id.0).await?,
+        (found, None) => {
+            gateway.unless_name_has_passed_on(&client, "cancel", &name, found, |(model, _)| model.id.0).await?
+        }
         (found, Some(_)) => found?,
     };
     tokio::try_join!(gateway.check_same_model(&name, &model, follows), gateway.check_same_attempt(&series, follows))?;
-    Simulation::of(&*gateway.cancel_series(&series).await?, &model).map(Json)
+    Simulation::of(&*gateway.cancel_series(&client, &series).await?, &model).map(Json)
 }
 
 fn mask(layout: &Layout) -> Option<Hash> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::{
-    Json,
+    Extension, Json,
     body::Body,
     extract::{Path, Query, State},
 };
@@ -20,7 +20,7 @@ use super::{
     blocks::{BlockPath, name, receive, row_ids},
 };
 use crate::{
-    Error, Result, blocking,
+    Client, Error, Result, blocking,
     json::{Extent, Hashed, PutRows, PutVector},
 };
 
@@ -45,10 +45,12 @@ async fn offer_layout(State(gateway): Worker, body: Bytes) -> Result<Json<Hashed
     request_body(content = String, content_type = "application/octet-stream"), responses((status = 200, body = Hashed)))]
 async fn put_rows(
     State(gateway): Worker,
+    Extension(client): Extension<Client>,
     Path(at): BlockPath,
     Query(put): Query<PutRows>,
     body: Body,
 ) -> Result<Json<Hashed>> {
+    gateway.check_may_store(&client, &[at.0]).await?;
     let _turn = gateway.turns.acquire().await;
     let bytes = receive(body, MAX_BLOB_BYTES).await?;
     let layout = gateway.offered_layouts.get(&put.layout).ok_or(Error::unavailable("send the layout first"))?;
@@ -76,10 +78,12 @@ async fn put_rows(
     request_body(content = String, content_type = "application/octet-stream"), responses((status = 200, body = Hashed)))]
 async fn put_vector(
     State(gateway): Worker,
+    Extension(client): Extension<Client>,
     Path(at): BlockPath,
     Query(put): Query<PutVector>,
     body: Body,
 ) -> Result<Json<Hashed>> {
+    gateway.check_may_store(&client, &[at.0]).await?;
     let _turn = gateway.turns.acquire().await;
     let ids = row_ids(&gateway, name((put.rows, at.1), put.rows_hash), put.extent).await?;
     // A layered model's forcing has its withdrawals too, of which a row may have any number.

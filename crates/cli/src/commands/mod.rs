@@ -25,6 +25,7 @@ mod shortfall;
 mod simulate;
 mod solve;
 mod table;
+mod tokens;
 mod worker;
 
 use clap::CommandFactory;
@@ -68,6 +69,9 @@ pub enum Command {
     #[command(subcommand, after_help = "Examples:\n  freewheel cluster up\n  freewheel cluster down")]
     Cluster(local_cluster::Command),
     Authority(cluster::Authority),
+    /// Give users tokens of their own, or revoke them
+    #[command(subcommand, after_help = "Examples:\n  freewheel token add ada --role submitter\n  freewheel token list")]
+    Token(tokens::Command),
     Etcd(etcd::Etcd),
     Gateway(gateway::Gateway),
     Worker(worker::Worker),
@@ -124,6 +128,7 @@ impl Command {
             Self::Gallery(command) => command.run(output).await,
             Self::Cluster(command) => command.run(output).await,
             Self::Authority(command) => command.run(output),
+            Self::Token(command) => command.run(output).await,
             Self::Etcd(command) => command.run(output).await,
             Self::Gateway(command) => command.run(output).await,
             Self::Worker(command) => command.run(output).await,

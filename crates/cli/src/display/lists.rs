@@ -2,7 +2,7 @@
 
 use console::style;
 use freewheel_api::{
-    json::{Batch, Cluster, Job, JobState, Link, Model, Simulation, SimulationState, Site, Worker},
+    json::{Batch, Cluster, Job, JobState, Link, Model, NamedToken, Simulation, SimulationState, Site, Worker},
     name_bytes,
 };
 
@@ -15,7 +15,7 @@ pub fn models(models: &[Model]) -> String {
     let row = |model: &Model| {
         let source = model.gallery.clone().unwrap_or_else(|| format!("matrix {:.12}", model.matrix_hash));
         let [unknowns, nonzeros, blocks] = [model.active, model.nonzeros, model.blocks.into()].map(count);
-        [model.id.to_string(), model.name.clone(), unknowns, nonzeros, blocks, source]
+        [model.id.to_string(), model.name.clone(), unknowns, nonzeros, blocks, signed(model.user.as_deref(), source)]
     };
     table([">MODEL", "NAME", ">UNKNOWNS", ">NONZEROS", ">BLOCKS", "SOURCE"], models.iter().map(row))
 }
@@ -33,7 +33,7 @@ pub fn jobs(jobs: &[Job], models: &[Model]) -> String {
             job.report.map_or("-".into(), |report| format!("{:.2e}", report.residual.relative_residual)),
             seconds(job.elapsed_s),
             job.method.to_string(),
-            job.message.clone().unwrap_or_default(),
+            signed(job.user.as_deref(), job.message.clone().unwrap_or_default()),
         ]
     };
     table([">JOB", "MODEL", "STATE", ">RESIDUAL", ">TIME", "METHOD", ""], jobs.iter().map(row))
@@ -50,9 +50,29 @@ pub fn batches(batches: &[Batch]) -> String {
         let [members, failed, certified] =
             [batch.members.len(), outcomes.len() - certified, certified].map(|it| it.to_string());
         let obstacle = batch.obstacle.as_ref().map(|error| error.message.clone()).unwrap_or_default();
-        [id, model, format!("{:?}", batch.state).to_lowercase(), members, certified, failed, obstacle]
+        [
+            id,
+            model,
+            format!("{:?}", batch.state).to_lowercase(),
+            members,
+            certified,
+            failed,
+            signed(batch.user.as_deref(), obstacle),
+        ]
     };
     table([">batch", ">model", "state", ">members", ">certified", ">failed", ""], batches.iter().map(row))
+}
+
+pub fn tokens(tokens: &[NamedToken]) -> String {
+    if tokens.is_empty() {
+        return "There is only the cluster's own token. Make another with `freewheel token add`.\n".into();
+    }
+    table(["NAME", "ROLE"], tokens.iter().map(|token| [token.name.clone(), token.role.name().into()]))
+}
+
+/// The last cell of a row, with its owner if it has one.
+fn signed(user: Option<&str>, note: String) -> String {
+    user.map(|user| format!("{note} {}", style(format!("by {user}")).dim()).trim_start().into()).unwrap_or(note)
 }
 
 pub fn simulations(simulations: &[Simulation]) -> String {

@@ -6,6 +6,11 @@
 //! 3. Every later write is [fenced](Location::write_while), so it has no effect once the claim has ended.
 //! 4. The store's description is written last, and then the lock and the marker are removed.
 
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+};
+
 use bytes::Bytes;
 use freewheel_model::{Error, Hash, Result};
 use serde_json::{Value, json};
@@ -173,6 +178,29 @@ impl Claim {
 
     fn lock(&self) -> Result<Option<String>> {
         Ok(self.location.read(LOCK)?.map(|marker| String::from_utf8_lossy(&marker).into()))
+    }
+}
+
+/// Its files would be strays there, or stand in the place of chunks. A folder that cannot be read is none that we wrote.
+pub(super) fn check_is_in_no_export(store: &str) -> Result<()> {
+    let is_an_export = |place: &str| -> Result<bool> {
+        let location = Location::open(place)?;
+        let root = location.read(DESCRIPTION)?.and_then(|root| serde_json::from_slice::<Value>(&root).ok());
+        Ok(root.is_some_and(|root| !root["attributes"][TOKEN_ATTRIBUTE].is_null()) || location.size(LOCK)?.is_some())
+    };
+    let parents = Path::new(store).ancestors().skip(1);
+    let parents: BTreeSet<PathBuf> = match is_at_object_store(store) {
+        true => parents.filter(|it| it.to_str().is_some_and(is_at_object_store)).map(Into::into).collect(),
+        false => {
+            let real = Vec::from_iter(parents.filter_map(|it| it.canonicalize().ok()));
+            real.iter().flat_map(|it| it.ancestors()).map(Into::into).collect()
+        }
+    };
+    match parents.iter().filter_map(|it| it.to_str()).find(|it| is_an_export(it).unwrap_or(false)) {
+        Some(outer) => {
+            Err(invalid!("{store} lies within {outer}, which another export has written; give another place"))
+        }
+        None => Ok(()),
     }
 }
 

@@ -70,8 +70,15 @@ pub struct Writer {
 }
 
 impl Export {
+    /// No other user can then take its store up or add to it, even with all that the store says of itself.
+    pub fn make_own(&mut self, user: &str) {
+        let own = |hash| Hash::of_list([&hash, &Hash::of(user.as_bytes())]);
+        (self.token, self.lineage) = (own(self.token), self.lineage.map(own));
+    }
+
     /// Takes up an unfinished store of this export, and refuses to touch anything else. Returns the nonce of its claim.
     pub fn begin(&self, layout: &Layout) -> Result<u64> {
+        claim::check_is_in_no_export(&self.store)?;
         let forerunners = self.stop_forerunners()?;
         let inheritance = |place: &_| self.inheritance(place, &forerunners);
         // So that a model's store which has lost its coordinates fails now, and not after all the work.

@@ -38,6 +38,12 @@ pub enum Difference {
 }
 
 impl Derivation {
+    /// What comes before the hash, if this is the kind of name that derived models have.
+    pub fn parent_by_name(name: &str) -> Option<&str> {
+        let is_hash = |text: &str| text.len() == 16 && text.bytes().all(|digit| digit.is_ascii_hexdigit());
+        name.rsplit_once('+').filter(|(_, end)| is_hash(end)).map(|(parent, _)| parent)
+    }
+
     /// What the models that are made for a series call it.
     pub fn owner_named(series: SeriesId) -> String {
         format!("series {series}")

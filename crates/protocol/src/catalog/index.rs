@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use freewheel_model::Hash;
 use serde::{Deserialize, Serialize};
 
-use crate::{DatasetId, JobId, JobState, ModelId};
+use crate::{DatasetId, JobId, JobState, ModelId, Owner, post::encode};
 
 const JOBS_PER_PAGE: usize = 128;
 
@@ -23,6 +23,23 @@ pub struct ArchivedJob {
     pub result: Option<DatasetId>,
     /// It was submitted under a [rule](crate::JobOptions::keep_last) that lets later results replace it.
     pub is_expendable: bool,
+    /// A page lists these after its jobs, and only if some job has one.
+    #[serde(skip)]
+    pub owner: Owner,
+}
+
+pub(super) fn encode_page(page: &Arc<Vec<ArchivedJob>>) -> bytes::Bytes {
+    let owners = Vec::from_iter(page.iter().map(|job| &job.owner));
+    if owners.iter().any(|it| it.is_some()) { encode(&(page, owners)) } else { encode(page) }
+}
+
+pub(super) fn decode_page(bytes: &[u8]) -> Option<Arc<Vec<ArchivedJob>>> {
+    let (mut page, rest) = postcard::take_from_bytes::<Vec<ArchivedJob>>(bytes).ok()?;
+    if !rest.is_empty() {
+        let owners = postcard::from_bytes::<Vec<Owner>>(rest).ok().filter(|it| it.len() == page.len())?;
+        page.iter_mut().zip(owners).for_each(|(job, owner)| job.owner = owner);
+    }
+    Some(page.into())
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -20,16 +20,29 @@ pub const TOMBSTONES: &str = "catalog/tombstone/";
 /// The pages of the [`Deletions`](crate::Deletions).
 pub const DELETIONS: &str = "catalog/deleted/";
 pub const NUMBERS: &str = "catalog/numbers";
+pub const TOKENS: &str = "catalog/tokens";
 pub const LINEAGE: &str = "catalog/lineage";
 
 /// The entries that can each be decoded alone. The rest are text.
-pub const RECORDS: [&str; 11] =
-    [LINEAGE, MODELS, LAYOUTS, JOBS, SERIES, ARCHIVE_INDEX, MANIFESTS, ARCHIVED_JOBS, TOMBSTONES, DELETIONS, NUMBERS];
+pub const RECORDS: [&str; 12] = [
+    LINEAGE,
+    MODELS,
+    LAYOUTS,
+    JOBS,
+    SERIES,
+    ARCHIVE_INDEX,
+    MANIFESTS,
+    ARCHIVED_JOBS,
+    TOMBSTONES,
+    DELETIONS,
+    NUMBERS,
+    TOKENS,
+];
 
 /// What a new coordinator reads with its claim. It must be little, since a rival deposes one that is slow to take office.
 pub(crate) const CLAIMED: [&str; 4] = [JOBS, MODELS, LINEAGE, NUMBERS];
 /// What it reads once it is in office, however long that takes.
-pub(crate) const BULK: [&str; 6] = [SERIES, LAYOUTS, MANIFESTS, ARCHIVE_INDEX, TOMBSTONES, DELETIONS];
+pub(crate) const BULK: [&str; 7] = [SERIES, LAYOUTS, MANIFESTS, ARCHIVE_INDEX, TOMBSTONES, DELETIONS, TOKENS];
 
 pub(crate) const SEATS: &str = "seat/";
 pub const COORDINATOR_SEAT: &str = "seat/coordinator";

@@ -99,6 +99,7 @@ mod tests {
         let members = (0..length as usize).map(|at| (at < certified).then(|| member(at))).collect();
         SeriesRecord {
             id: ID,
+            owner: None,
             spec,
             state: SeriesState::Running,
             note: None,

@@ -16,6 +16,7 @@ mod members;
 mod numbers;
 mod records;
 mod series;
+mod tokens;
 mod tombstones;
 
 use std::{
@@ -41,6 +42,7 @@ use serde::Serialize;
 pub use series::{
     Conduct, Keep, Making, Member, MemberInput, Membership, SeriesRecord, SeriesSpec, SeriesState, Start,
 };
+pub use tokens::{Owner, Role, Token, Tokens, User};
 pub use tombstones::{Change, KeyDigest, Tombstone};
 
 use crate::{DatasetId, Entry, JobId, ModelId, SeriesId};
@@ -63,6 +65,7 @@ pub struct Catalog {
     pub lineage: Arc<Lineage>,
     pub numbers: Option<Arc<Numbers>>,
     pub deletions: Arc<Deletions>,
+    pub tokens: Arc<Tokens>,
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -88,6 +91,9 @@ impl Catalog {
         if key == keys::NUMBERS {
             return serde_json::from_slice(value).ok().map(|numbers| self.numbers = Some(numbers));
         }
+        if key == keys::TOKENS {
+            return serde_json::from_slice(value).ok().map(|tokens| self.tokens = tokens);
+        }
         if key.starts_with(keys::EXTRACTS) {
             self.extracts.insert(key.clone(), value.clone());
             return Some(());
@@ -99,7 +105,7 @@ impl Catalog {
         let number = number.parse().ok()?;
         match kind {
             keys::MODELS => drop(self.models.insert(ModelId(number), serde_json::from_slice(value).ok()?)),
-            keys::ARCHIVE_INDEX => drop(self.archive.pages.insert(JobId(number), postcard::from_bytes(value).ok()?)),
+            keys::ARCHIVE_INDEX => drop(self.archive.pages.insert(JobId(number), index::decode_page(value)?)),
             keys::JOBS | keys::ARCHIVED_JOBS => {
                 drop(self.jobs.insert(JobId(number), serde_json::from_slice(value).ok()?))
             }
@@ -135,8 +141,9 @@ impl Catalog {
         let mut writes = changes(&before.models, &self.models, keys::model, json);
         writes.extend(changes(&before.jobs, &self.jobs, keys::job, json));
         writes.extend(changes(&before.tombstones, &self.tombstones, keys::tombstone, json));
+        writes.extend((self.tokens != before.tokens).then(|| (keys::TOKENS.into(), Some(json(&self.tokens)))));
         writes.extend(self.series_changes_since(before));
-        writes.extend(changes(&before.archive.pages, &self.archive.pages, keys::archive_page, crate::post::encode));
+        writes.extend(changes(&before.archive.pages, &self.archive.pages, keys::archive_page, index::encode_page));
         // A job is archived only once its end is committed, so `before` has its last record.
         let archived = self.archive.beyond(&before.archive);
         writes.extend(archived.map(|job| (keys::archived_job(job.id), Some(json(&before.jobs[&job.id])))));

@@ -11,7 +11,7 @@ use freewheel_model::{
 use freewheel_strategy::{Findings, Levelling};
 use serde::{Deserialize, Serialize};
 
-use super::Joining;
+use super::{Joining, Owner};
 use crate::{
     BlobName, Culprit, DatasetId, Derivation, JobId, JobOptions, JobSpec, Membership, ModelId, SnapshotNumber, WorkerId,
 };
@@ -77,6 +77,8 @@ pub struct FolderRecord {
 pub struct ModelRecord {
     pub id: ModelId,
     pub name: String,
+    #[serde(default)]
+    pub owner: Owner,
     pub unknowns: u64,
     /// See [`Layout::active`](freewheel_model::Layout::active).
     pub active: u64,
@@ -138,6 +140,8 @@ pub struct JobRecord {
     /// Rises with every committed change.
     pub version: u64,
     pub key: String,
+    #[serde(default)]
+    pub owner: Owner,
     pub model: ModelId,
     pub member: Option<Membership>,
     /// In a time step this is its forcing, to which the blocks add the water that was in storage.
@@ -286,6 +290,7 @@ impl JobRecord {
             id,
             version: 1,
             key: spec.key.clone(),
+            owner: None,
             model: spec.model,
             member: spec.member,
             rhs,

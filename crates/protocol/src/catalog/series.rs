@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use freewheel_iteration::Method;
 use serde::{Deserialize, Serialize};
 
-use crate::{JobId, JobState, ModelId, SeriesId, SeriesNews};
+use crate::{JobId, JobState, ModelId, Owner, SeriesId, SeriesNews, User};
 
 /// A reader is told of so many members at a time.
 const MOST_NEWS: usize = 256;
@@ -17,6 +17,8 @@ const MOST_NEWS: usize = 256;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SeriesRecord {
     pub id: SeriesId,
+    #[serde(default)]
+    pub owner: Owner,
     pub spec: SeriesSpec,
     pub state: SeriesState,
     /// What stands in its way, or why it failed, in the API's words.
@@ -156,9 +158,9 @@ impl Start {
         format!("series-{asked:.32}")
     }
 
-    /// A later try has a dot and its number after that.
+    /// After that may come its user's name, and a dot with the number of a later try.
     pub fn is_key_of_an_origin(key: &str) -> bool {
-        let hash = key.strip_prefix("series-").and_then(|rest| rest.split('.').next());
+        let hash = key.strip_prefix("series-").and_then(|rest| rest.split(['.', User::MARK]).next());
         hash.is_some_and(|hash| hash.len() == 32 && hash.bytes().all(|digit| digit.is_ascii_hexdigit()))
     }
 }

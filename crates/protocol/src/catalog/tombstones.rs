@@ -33,6 +33,8 @@ pub enum Change<'a> {
     SeriesUndone(&'a SeriesSpec),
     /// An attempt at a series with this name.
     SeriesBegun(&'a SeriesSpec),
+    /// The token with this name was revoked or replaced.
+    TokenChanged(&'a str),
     /// The latest of those whose tombstones have been dropped. Its own stays.
     Forgotten,
 }
@@ -45,6 +47,7 @@ impl Change<'_> {
             Self::GalleryModelDeleted(name, gallery) => format!("deleted\n{name}\n{gallery}"),
             Self::SeriesUndone(spec) => format!("undone\n{}\n{}", spec.name, spec.as_recorded().plan),
             Self::SeriesBegun(spec) => format!("begun\n{}", spec.name),
+            Self::TokenChanged(name) => format!("token\n{name}"),
             Self::Forgotten => "forgotten\n".into(),
         })
     }
@@ -59,6 +62,7 @@ impl Change<'_> {
                 format!("{} has been cancelled, replaced, or had answers deleted", series(spec))
             }
             Self::SeriesBegun(spec) => format!("{} has been begun again", series(spec)),
+            Self::TokenChanged(name) => format!("the token of {name} has been revoked or replaced"),
             Self::Forgotten => "the changes since the version that it follows have been forgotten".into(),
         }
     }

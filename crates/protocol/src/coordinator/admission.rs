@@ -77,7 +77,8 @@ impl Coordinator {
         };
 
         let id = JobId(self.ledger.take_number());
-        let mut record = JobRecord { rhs_gallery, guess, ..JobRecord::queued(id, spec, rhs, method) };
+        let owner = spec.member.and_then(|member| self.series(member.series).ok()?.owner.clone());
+        let mut record = JobRecord { owner, rhs_gallery, guess, ..JobRecord::queued(id, spec, rhs, method) };
         anticipated.iter().for_each(|anticipated| record.succeed(anticipated));
         if let Guess::Carried { job, copy: None } = spec.guess {
             let text = format!("started from zero, since part of the result of job {job} is out of reach");

@@ -80,6 +80,7 @@ impl JobRecord {
         let inputs = |job: &Self| (job.model, job.rhs.id, job.guess, job.options, job.member, job.is_time_step());
         if inputs(self) == inputs(anticipated) && self.own_matrix.is_none() {
             (self.id, self.submission) = (anticipated.id, anticipated.submission);
+            self.owner.clone_from(&anticipated.owner);
         }
     }
 }

@@ -86,6 +86,7 @@ impl Coordinator {
             state: job.state,
             datasets: Vec::from_iter(datasets),
             result: job.result.map(|result| result.id),
+            owner: job.owner.clone(),
             is_expendable: job.options.keep_last.is_some(),
         }
     }

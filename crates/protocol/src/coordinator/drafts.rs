@@ -9,7 +9,7 @@ use freewheel_model::{Gallery, Layout, StatedUnits, kind::groundwater::FaceRule}
 
 use super::{Coordinator, anticipation::Anticipation, sites::Sites};
 use crate::{
-    DatasetId, Derivation, JobId, JobRecord, KeyDigest, Manifest, Member, ModelId, ModelRecord, Refusal, Time,
+    DatasetId, Derivation, JobId, JobRecord, KeyDigest, Manifest, Member, ModelId, ModelRecord, Owner, Refusal, Time,
     name_blocks,
 };
 
@@ -47,6 +47,7 @@ impl Drafts {
 /// A model being loaded for the first time, or again to restore lost blocks.
 pub(super) struct Load {
     pub name: String,
+    pub owner: Owner,
     pub layout: Arc<Layout>,
     pub gallery: Option<Gallery>,
     pub derivation: Option<Arc<Derivation>>,
@@ -60,6 +61,7 @@ pub(super) struct Load {
 }
 
 pub(super) struct Uploads {
+    pub owner: Owner,
     pub model: ModelId,
     pub rhs: DatasetId,
     pub guess: DatasetId,
@@ -149,7 +151,7 @@ impl Coordinator {
         let [rows, rhs] =
             [load.rows, load.rhs].map(|dataset| self.receipts(sites, &load.layout, dataset, load.wait.since));
         let (rows, rhs) = (rows?, rhs?);
-        let Load { name, layout, gallery, derivation, units, rows: rows_id, rhs: rhs_id, wait, .. } =
+        let Load { name, owner, layout, gallery, derivation, units, rows: rows_id, rhs: rhs_id, wait, .. } =
             self.drafts.loads.remove(&id)?;
         self.drafts.ended_loads.insert(id, (Ok(()), wait.asked_at));
         if !self.ledger.wanted.models.contains_key(&id) {
@@ -159,6 +161,7 @@ impl Coordinator {
                 units,
                 id,
                 name,
+                owner,
                 unknowns,
                 active: layout.active(),
                 nonzeros,

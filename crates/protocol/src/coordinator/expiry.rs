@@ -1,6 +1,7 @@
 //! Deleting the results that later ones have replaced. Only jobs that were submitted with `keep_last` are ever deleted unasked.
 //!
-//! The rule counts results and not days, so a model whose jobs have stopped coming keeps its last heads for good.
+//! The rule counts results and not days, so a model whose jobs have stopped coming keeps its last heads for good. Each
+//! owner's results are counted apart.
 //!
 //! A job that is *overtaken* ends after a later one whose rule would have replaced it, or an older result because of it.
 //! That rule is applied again once its user has had time to fetch it.
@@ -12,7 +13,7 @@ use std::{
 };
 
 use super::Coordinator;
-use crate::{Derivation, JobId, JobState, ModelId, Time};
+use crate::{Derivation, JobId, JobState, ModelId, Owner, Time};
 
 const TIME_TO_FETCH: Duration = Duration::from_secs(600);
 
@@ -55,14 +56,15 @@ impl Coordinator {
     /// The coordinator before it may have been waiting to apply the latest rule of any model.
     fn take_over_rules(&mut self, now: Time) {
         let mut latest = BTreeMap::new();
-        for (id, model, state) in self.expendable_jobs() {
-            match latest.get(&self.counted_as(model)) {
+        for (id, model, owner, state) in self.expendable_jobs() {
+            let kind = (self.counted_as(model), owner);
+            match latest.get(&kind) {
                 Some(&newer) => {
                     self.expiry
                         .overtaken
                         .insert(if state.has_ended() { newer } else { id }, (newer, now + TIME_TO_FETCH));
                 }
-                None => latest.extend((state == JobState::Converged).then(|| (self.counted_as(model), id))),
+                None => latest.extend((state == JobState::Converged).then_some((kind, id))),
             }
         }
     }
@@ -101,11 +103,16 @@ impl Coordinator {
     }
 
     /// The newest first.
-    fn expendable_jobs(&self) -> Vec<(JobId, ModelId, JobState)> {
+    fn expendable_jobs(&self) -> Vec<(JobId, ModelId, Owner, JobState)> {
         let catalog = &self.ledger.agreed;
         let recent = catalog.jobs.values().filter(|job| job.options.keep_last.is_some());
-        let archived = catalog.archive.jobs().filter(|job| job.is_expendable).map(|job| (job.id, job.model, job.state));
-        let mut jobs = Vec::from_iter(archived.chain(recent.map(|job| (job.id, job.model, job.state))));
+        let archived = catalog
+            .archive
+            .jobs()
+            .filter(|job| job.is_expendable)
+            .map(|job| (job.id, job.model, job.owner.clone(), job.state));
+        let mut jobs =
+            Vec::from_iter(archived.chain(recent.map(|job| (job.id, job.model, job.owner.clone(), job.state))));
         jobs.sort_by_key(|&(id, ..)| Reverse(id));
         jobs
     }
@@ -113,13 +120,14 @@ impl Coordinator {
     /// The expendable jobs of this one's model that have ended, and are older than the results that it wants kept. Each
     /// comes with the model that it ran on.
     fn replaced_by(&self, id: JobId) -> Vec<(JobId, ModelId)> {
-        let Some((model, Some(kept))) = self.job(id).map(|job| (self.counted_as(job.model), job.options.keep_last))
+        let Some((model, owner, Some(kept))) =
+            self.job(id).map(|job| (self.counted_as(job.model), &job.owner, job.options.keep_last))
         else {
             return Vec::new();
         };
         let mut jobs = self.expendable_jobs();
-        jobs.retain(|&(other, its_model, state)| {
-            self.counted_as(its_model) == model && other <= id && state.has_ended()
+        jobs.retain(|&(other, its_model, ref its_owner, state)| {
+            (self.counted_as(its_model), its_owner) == (model, owner) && other <= id && state.has_ended()
         });
         let oldest_kept = jobs.iter().filter(|(.., state)| *state == JobState::Converged).nth(kept.get() as usize - 1);
         let is_replaced = |&(other, _): &(JobId, ModelId)| oldest_kept.is_some_and(|oldest| other < oldest.0);

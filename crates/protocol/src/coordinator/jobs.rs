@@ -31,7 +31,7 @@ impl Coordinator {
         };
         if self.drafts.uploads.get(key).is_none_or(|uploads| uploads.model != model) {
             let (rhs, guess) = (DatasetId(self.ledger.take_number()), DatasetId(self.ledger.take_number()));
-            self.drafts.uploads.insert(key.into(), Uploads { model, rhs, guess, asked_at: now });
+            self.drafts.uploads.insert(key.into(), Uploads { owner: None, model, rhs, guess, asked_at: now });
         }
         let fresh = &self.drafts.uploads[key];
         Ok(Some(Reply::Uploads {

@@ -21,6 +21,7 @@ mod losses;
 mod models;
 mod numbering;
 mod orders;
+mod ownership;
 mod queue;
 mod relocation;
 mod requests;

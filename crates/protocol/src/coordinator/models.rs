@@ -94,9 +94,10 @@ impl Coordinator {
         self.drafts.ended_loads.remove(&model);
         let units = units.clone().or_else(|| self.ledger.wanted.models.get(&twin_of?)?.units.clone());
         let (derivation, manifests) = (derivation.clone(), Default::default());
-        self.drafts
-            .loads
-            .insert(model, Load { name, layout, gallery, derivation, units, twin_of, rows, rhs, manifests, wait });
+        self.drafts.loads.insert(
+            model,
+            Load { name, owner: None, layout, gallery, derivation, units, twin_of, rows, rhs, manifests, wait },
+        );
         Ok(Some(Reply::Loading { model, rows, rhs }))
     }
 
@@ -141,7 +142,7 @@ impl Coordinator {
             }
         }
         let Some(load) = self.drafts.loads.get_mut(&id) else {
-            return Ok(self.ledger.agreed.models.get(&id).map(|model| Reply::Model(ModelRecord::clone(model))));
+            return Ok(self.ledger.agreed.models.get(&id).cloned().map(Reply::Model));
         };
         sites.check_presence(&load.layout)?;
         load.manifests.extend(sent);

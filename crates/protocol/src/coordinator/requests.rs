@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Coordinator, sites::Sites};
-use crate::{ClusterView, JobRecord, Refusal, Reply, Request, Time, post::Errand};
+use crate::{ClusterView, JobRecord, Refusal, Reply, Request, Time, User, post::Errand};
 
 /// A worker repeats a request for as long as its client waits, so one that is not repeated is given up.
 const FORGET_AFTER: Duration = Duration::from_secs(4);
@@ -16,6 +16,7 @@ pub(super) type Answer = Result<Option<Reply>, Refusal>;
 
 pub(super) struct Waiting {
     errand: Errand,
+    user: Option<User>,
     repeated_at: Time,
     /// How many writes had begun when it came.
     writes_before: u64,
@@ -23,12 +24,18 @@ pub(super) struct Waiting {
 }
 
 impl Coordinator {
-    pub fn receive(&mut self, now: Time, errand: Errand) {
+    pub fn receive(&mut self, now: Time, mut errand: Errand) {
+        let mut user = None;
+        if let Some(Request::By(asker, request)) = errand.request.take_if(|it| matches!(it, Request::By(..))) {
+            (user, errand.request) = (Some(asker), Some(*request));
+        }
         let (key, writes_before) = ((errand.asker, errand.incarnation, errand.id), self.ledger.writes_begun);
         if self.waiting.len() < MOST_WAITING {
             let reply = self.replies.get(&key).map(|(_, reply)| reply.clone());
-            self.waiting.entry(key).or_insert(Waiting { errand, repeated_at: now, writes_before, reply }).repeated_at =
-                now;
+            self.waiting
+                .entry(key)
+                .or_insert(Waiting { errand, user, repeated_at: now, writes_before, reply })
+                .repeated_at = now;
         }
     }
 
@@ -53,7 +60,7 @@ impl Coordinator {
                     self.ledger.touch();
                 }
             } else if waiting.reply.is_none() && self.ledger.has_room() {
-                waiting.reply = self.evaluate(now, request, sites).transpose();
+                waiting.reply = self.evaluate_for(now, waiting.user.as_ref(), request, sites).transpose();
                 if let Some(Err(refusal @ (Refusal::Storage(_) | Refusal::Defect(_)))) = &waiting.reply {
                     refused.push((request.clone(), refusal.clone()));
                 }
@@ -76,6 +83,7 @@ impl Coordinator {
                     | Request::Anticipate { .. }
                     | Request::Withdraw(_)
                     | Request::Reach(_)
+                    | Request::MayStore(_)
             );
             match waiting.reply.take() {
                 Some(reply) if is_current || (is_timeless && reply.is_ok()) => {
@@ -119,7 +127,7 @@ impl Coordinator {
         }
     }
 
-    fn evaluate(&mut self, now: Time, request: &Request, sites: &Sites) -> Answer {
+    pub(super) fn evaluate(&mut self, now: Time, request: &Request, sites: &Sites) -> Answer {
         match request {
             Request::BeginLoad { name, layout, gallery, derivation, units, follows, twin_of } => {
                 self.check_load_not_late(name, gallery, *follows)?;
@@ -166,6 +174,9 @@ impl Coordinator {
                 Ok(Some(Reply::Losses(self.losses(sites, enrolled_sites.as_deref()))))
             }
             Request::Safety(job) => Ok(Some(Reply::Safety(self.safety(sites, *job)))),
+            Request::SetToken { name, token, replaces, follows } => self.set_token(name, *token, *replaces, *follows),
+            Request::MayStore(_) => Ok(Some(Reply::Done)),
+            Request::By(..) => Err(invalid("a request has only one user")),
             Request::Workers { .. } | Request::Locate { .. } | Request::Copies { .. } => {
                 unreachable!("leads answer these")
             }

@@ -73,8 +73,9 @@ impl Coordinator {
         }
         let (state, is_awaited) = (SeriesState::Running, request.is_awaited);
         let moved_to = same.and_then(|same| same.moved_to).filter(|_| is_running);
+        let owner = same.and_then(|same| same.owner.clone());
         self.record_attempt(
-            SeriesRecord { id, spec, state, note: None, members, moved_to, is_awaited },
+            SeriesRecord { id, owner, spec, state, note: None, members, moved_to, is_awaited },
             &request.spec.plan,
         );
         Ok(None)
