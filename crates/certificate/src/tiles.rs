@@ -43,7 +43,7 @@ impl Equations {
 impl<'a> Tiled<'a> {
     pub fn sums(self, rows: &Rows) -> (Sums, Option<Flows<'a>>) {
         let (mut sums, mut flows) = (Sums::default(), Flows::new(self.patch, self.rhs));
-        let (mut equations, mut near, mut room) = (self.patch.equations(), Vec::new(), Vec::new());
+        let (mut equations, mut near, mut room) = (None, Vec::new(), Vec::new());
         let heads = Heads { own: rows.own, outside: rows.outside, freeboard: FREEBOARD };
         self.tile.for_each_balance(self.withdrawals, self.rhs, heads, |batch| {
             let columns = residuals(batch, rows.underflow);
@@ -63,7 +63,8 @@ impl<'a> Tiled<'a> {
                 for at in (0..batch.len).filter(|&at| is_doubtful[at]) {
                     let (rhs, may_trickle) = (batch.rhs[at], may_trickle[at]);
                     let row = batch.points[at] as usize;
-                    let equation = equations.at(row);
+                    // Most blocks have no such row, and a patch keeps what its first cursor has worked out.
+                    let equation = equations.get_or_insert_with(|| self.patch.equations()).at(row);
                     near.clear();
                     near.extend(equation.columns.iter().map(|&column| rows.x(column)));
                     sums.levels.include(row, equation, rhs, &near, &mut room);

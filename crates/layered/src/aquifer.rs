@@ -25,6 +25,7 @@ use crate::{
     times::Times,
     units,
     variables::{OF_CELLS, axes_of, check_mask, check_variables, is_boundary, is_of_the_aquifer, is_stress},
+    wells::Well,
     window::Cell,
 };
 
@@ -42,6 +43,8 @@ pub struct Aquifer {
     pub(crate) has_read_strata: AtomicBool,
     /// Once one has been asked for. It is empty if the wells have none.
     pub(crate) well_names: OnceLock<Vec<String>>,
+    /// Those of the step whose blocks are being loaded, once one has been made.
+    pub(crate) loaded_wells: OnceLock<(u32, Vec<Well>)>,
     pub(crate) formulation: Formulation,
 }
 
@@ -124,8 +127,8 @@ impl Aquifer {
         let is_newton = is_set("upstream_weighting")?;
         let formulation = if is_newton { Formulation::Newton } else { Formulation::Standard };
         let globe = Globe::of(&store, [&y, &x], &StatedUnits::default())?;
-        let (strata, has_read_strata, well_names) = Default::default();
-        Ok(Self { store, y, x, layers, globe, times, strata, has_read_strata, well_names, formulation })
+        let (strata, has_read_strata, well_names, loaded_wells) = Default::default();
+        Ok(Self { store, y, x, layers, globe, times, strata, has_read_strata, well_names, loaded_wells, formulation })
     }
 
     /// A store of which only the stresses will be read, for the model with this origin.
@@ -141,9 +144,10 @@ impl Aquifer {
         let numbers_its_layers = store.get("layer").is_some_and(|layer| layer.length("layer").is_some());
         let layers = if numbers_its_layers { coordinate(&store, "layer")? } else { origin.layers.clone() };
         let (y, x) = (Axis::read(&store, "y")?, Axis::read(&store, "x")?);
-        let (globe, (times, strata, has_read_strata, well_names, formulation)) =
+        let (globe, (times, strata, has_read_strata, well_names, loaded_wells, formulation)) =
             (Globe::of(&store, [&y, &x], units)?, Default::default());
-        let stresses = Self { store, y, x, layers, globe, times, strata, has_read_strata, well_names, formulation };
+        let stresses =
+            Self { store, y, x, layers, globe, times, strata, has_read_strata, well_names, loaded_wells, formulation };
         let has_other_depth = stresses.store.length("layer").is_some_and(|count| count != origin.layers.len() as u64);
         if has_other_depth || !stresses.has_grid_of(origin) {
             return Err(invalid!(

@@ -1,6 +1,6 @@
 //! A model's wells, and what each gives to or takes from the cells of one block.
 
-use std::collections::BTreeMap;
+use std::{borrow::Cow, collections::BTreeMap};
 
 use freewheel_model::{
     BlockId, Error, Layout, Result, Tile,
@@ -54,6 +54,17 @@ impl Aquifer {
             Err(claim) => Err(self.named("well", at, borehole).refuse("well", claim)),
         };
         table.iter().enumerate().map(well).collect()
+    }
+
+    /// The same, read only once for all the blocks of a load.
+    pub(crate) fn wells_to_load(&self, step: u32) -> Result<Cow<'_, [Well]>> {
+        if self.loaded_wells.get().is_none() {
+            _ = self.loaded_wells.set((step, self.wells(step)?));
+        }
+        match self.loaded_wells.get() {
+            Some((loaded, wells)) if *loaded == step => Ok(wells.into()),
+            _ => self.wells(step).map(Cow::Owned),
+        }
     }
 
     /// By cell of a block's window: each well's place in the table, and the cell's share of its rate. Every well must be

@@ -90,7 +90,7 @@ impl<'a> Window<'a> {
     fn parts(&self) -> Result<(Patch, Intake, Night)> {
         let (Self { aquifer, layout, block, .. }, patch) = (self, self.rows()?);
         let (mut intake, step) = (Intake::of_tile(&patch).expect("it is a tile"), self.step.unwrap_or(0));
-        let night = intake.night_in(layout, *block, aquifer, step, &aquifer.wells(step)?)?;
+        let night = intake.night_in(layout, *block, aquifer, step, &aquifer.wells_to_load(step)?)?;
         let night = self.after_initial_heads(&patch, &intake, night);
         intake.pumps.clone_from(&night.pumps);
         Ok((patch.loaded_with(&night.pumps)?, intake, night))

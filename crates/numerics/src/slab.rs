@@ -66,7 +66,9 @@ impl<T: Pod> Deref for Slab<T> {
 
     #[inline(always)]
     fn deref(&self) -> &[T] {
-        if self.bytes.is_empty() { &[] } else { bytemuck::cast_slice(&self.bytes) }
+        let start = if self.bytes.is_empty() { std::ptr::dangling() } else { self.bytes.as_ptr().cast() };
+        // SAFETY: any bits are a `T`, and every way to make a slab sees to it that its bytes are aligned, if it has any.
+        unsafe { std::slice::from_raw_parts(start, self.bytes.len() / size_of::<T>()) }
     }
 }
 

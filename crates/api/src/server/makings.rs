@@ -1,6 +1,12 @@
 //! The route by which a worker makes blocks from a recipe, and stores them as if a client had sent them.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use axum::{Extension, Json, extract::State};
 use bytes::Bytes;
@@ -26,6 +32,10 @@ use crate::{
 const BYTES_PER_CELL: u64 = 450;
 /// A matrix's entry is held as it was stored, expanded, edited and encoded.
 const BYTES_PER_ENTRY: u64 = 48;
+/// A block of up to this size gives up its turn once it is made, as long as all such that are being saved stay within the next two.
+const SMALL_BYTES: usize = 2 << 20;
+const SAVING_BYTES: u64 = 256 << 20;
+const MOST_UNDER_WAY: usize = 512;
 
 pub(super) fn routes() -> Routes {
     Routes::new().routes(routes!(make))
@@ -53,7 +63,7 @@ pub(super) async fn carry_out(gateway: Arc<Gateway>, client: Client, making: Mak
     let Making { recipe, datasets, blocks, asker, .. } = making;
     // Another try has other datasets and perhaps other blocks, so its crashes are counted by its recipe and its asker.
     let suspect = Suspect::request(&[serde_json::json!(recipe).to_string().as_bytes(), &asker.to_le_bytes()]);
-    let batch = Batch { gateway: &gateway, datasets, blocks };
+    let batch = Batch { gateway: &gateway, datasets, blocks, made_bytes: 0.into() };
     contain_future(suspect, follow(gateway.clone(), client, recipe, batch)).await?
 }
 
@@ -114,6 +124,7 @@ async fn follow(gateway: Arc<Gateway>, client: Client, recipe: Recipe, batch: Ba
                     assembly.clone().block(block).await.map(Vec::from)
                 };
                 let made = batch.each(&layout, &in_turn).await?;
+                gateway.handle.expect_job(batch.made_bytes.load(Relaxed));
                 // The first night then need not read the rows.
                 for (&(block, _), hashes) in batch.blocks.iter().zip(&made.hashes) {
                     hashes
@@ -157,6 +168,7 @@ struct Batch<'a> {
     gateway: &'a Gateway,
     datasets: Vec<u64>,
     blocks: Vec<(BlockId, Option<WorkerId>)>,
+    made_bytes: AtomicU64,
 }
 
 impl Batch<'_> {
@@ -167,19 +179,30 @@ impl Batch<'_> {
         make: impl Fn(BlockId) -> F,
     ) -> Result<Made> {
         let most = Gateway::most_makings(&self.gateway.handle);
+        let (own_turns, saving) =
+            (Semaphore::new(most), Semaphore::new(SAVING_BYTES.min(memory_limit() / 32) as usize));
         let one = async |(block, mirror): (BlockId, _)| {
             if block.index() >= layout.blocks.len() {
                 return Err(Error::invalid(format!("the model has no block {block}")));
             }
             self.gateway.check_site(layout, block)?;
-            // The turns share half of the memory.
+            // The turns share half of the memory. Only a few of one batch's blocks queue for them, so that others get theirs.
             let turns = bytes_to_make(layout, block).div_ceil((memory_limit() / (2 * most as u64)).max(1));
-            let _turns = self.gateway.makings.acquire_many(turns.clamp(1, most as u64) as u32).await;
-            let made = self.datasets.iter().zip(make(block).await?);
+            let turns = (
+                own_turns.acquire().await,
+                self.gateway.makings.acquire_many(turns.clamp(1, most as u64) as u32).await,
+            );
+            let made = make(block).await?;
+            let bytes = made.iter().map(Bytes::len).sum::<usize>();
+            self.made_bytes.fetch_add(bytes as u64, Relaxed);
+            // A job can begin on a forcing that is synced here, so the next need not wait until it has reached its mirror.
+            let room = (bytes <= SMALL_BYTES).then(|| saving.try_acquire_many(bytes as u32).ok()).flatten();
+            let _turns = room.is_none().then_some(turns);
+            let made = self.datasets.iter().zip(made);
             try_join_all(Vec::from_iter(made.map(|(&dataset, bytes)| self.save(dataset, block, bytes, mirror)))).await
         };
         let blocks: Vec<_> = self.blocks.iter().copied().map(one).collect();
-        let hashes = stream::iter(blocks).buffered(most).try_collect().await?;
+        let hashes = stream::iter(blocks).buffered(MOST_UNDER_WAY.max(most)).try_collect().await?;
         Ok(Made { hashes, ..Made::default() })
     }
 

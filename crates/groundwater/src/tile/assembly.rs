@@ -69,6 +69,7 @@ impl Tile {
             formulation,
             count: columns.len(),
             places: columns.places().collect(),
+            widths: columns.places().map(|place| ground.widths(place)).collect(),
             beside: columns.beside(),
             has_rows: columns.first_points.iter().map(|&first| first < rows).collect(),
             roles: vec![Role::Inactive; cells],
@@ -120,6 +121,7 @@ struct Draft<'a, G> {
     /// Of columns.
     count: usize,
     places: Vec<[u32; 2]>,
+    widths: Vec<[f64; 2]>,
     beside: Vec<[u32; 4]>,
     has_rows: Vec<bool>,
     roles: Vec<Role>,
@@ -177,7 +179,7 @@ impl<G: Ground> Draft<'_, G> {
         let mut above = vec![None::<(usize, f64)>; columns.len()];
         for layer in 0..self.has_table.len() {
             for (column, above) in columns.clone().zip(&mut above) {
-                let (at @ [row, x, _], index) = (self.at(layer, column), layer * self.count + column);
+                let (at, index) = (self.at(layer, column), layer * self.count + column);
                 match self.ground.presence(at) {
                     Presence::Active => {}
                     Presence::PassedThrough => continue,
@@ -194,7 +196,7 @@ impl<G: Ground> Draft<'_, G> {
                     continue;
                 }
                 self.roles[index] = if cell.is_convertible { Role::Convertible } else { Role::Linear };
-                let (widths, thickness) = (self.ground.widths([row, x]), cell.thickness());
+                let (widths, thickness) = (self.widths[column], cell.thickness());
                 for ((halves, width), k) in self.sides.iter_mut().zip(widths).zip(cell.k) {
                     halves[index] = width / 2.0 / (k * thickness);
                 }
@@ -209,25 +211,25 @@ impl<G: Ground> Draft<'_, G> {
 
     /// Turns the half sides of one layer into conductances. The cells to the east and south come later, and still have theirs.
     fn join_sides(&mut self, layer: usize) {
-        let first = layer * self.count;
-        for column in (0..self.count).filter(|&column| self.roles[first + column].is_free()) {
-            let (at, [_, _, east, south]) = (self.at(layer, column), self.beside[column]);
-            for (axis, other) in [(0, south as usize), (1, east as usize)] {
-                let is_open = other != NO_COLUMN as usize
-                    && self.roles[first + other].is_free()
-                    && (self.has_rows[column] || self.has_rows[other]);
-                let breadth = |column: usize| self.ground.widths(self.places[column])[1 - axis];
-                self.sides[axis][first + column] = if !is_open {
+        let cells = layer * self.count..(layer + 1) * self.count;
+        for axis in 0..2 {
+            let mut all = std::mem::take(&mut self.sides[axis]);
+            let (sides, roles) = (&mut all[cells.clone()], &self.roles[cells.clone()]);
+            for column in (0..roles.len()).filter(|&column| roles[column].is_free()) {
+                let (at, other) = (self.at(layer, column), self.beside[column][3 - axis] as usize);
+                let is_open =
+                    roles.get(other).is_some_and(|it| it.is_free()) && (self.has_rows[column] || self.has_rows[other]);
+                sides[column] = if !is_open {
                     0.0
                 } else if self.ground.wall(axis, at) == 0.0 {
-                    let ([near, far], [own, others]) =
-                        ([column, other].map(|it| self.sides[axis][first + it]), [column, other].map(breadth));
-                    own / (near + if own == others { far } else { far * (own / others) })
+                    let (own, others) = (self.widths[column][1 - axis], self.widths[other][1 - axis]);
+                    own / (sides[column] + if own == others { sides[other] } else { sides[other] * (own / others) })
                 } else {
                     let beyond = self.at(layer, other);
                     self.side(axis, at, beyond).conductance(&self.known(at), &self.known(beyond))
                 };
             }
+            self.sides[axis] = all;
         }
     }
 

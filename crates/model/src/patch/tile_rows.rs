@@ -223,7 +223,7 @@ impl TileRows {
 
     /// About the sum of the squares of each own row's entries.
     pub(super) fn squares(&self, own_rows: usize) -> Vec<f64> {
-        let (tile, beside, mut squares) = (&*self.tile, self.points.beside(), vec![0.0; own_rows]);
+        let (tile, beside, mut squares) = (&*self.tile, self.tile.columns.beside(), vec![0.0; own_rows]);
         let ([east, south, below], mut above) = ([&*tile.east, &*tile.south, &*tile.below], vec![0.0; beside.len()]);
         let elastic = tile.storage.as_ref().map_or(&[][..], |stores| &stores.elastic);
         tile.for_each_active(|layer, column, point| {

@@ -26,6 +26,8 @@ use super::{commons::Commons, limits, memory};
 use crate::containment::{self, Suspect};
 
 const SMALL_LIMIT_BYTES: u64 = 1 << 30;
+/// It turns thrifty once it is half full, unless it still has room for this much.
+const AMPLE_BYTES: u64 = 6 << 30;
 /// It is within its plan up to so many times the estimate of its work, and this much for the program.
 const LEEWAY: f64 = 1.25;
 const UNPLANNED_BYTES: u64 = 64 << 20;
@@ -124,7 +126,7 @@ impl Allowance {
 pub fn has_room(bytes: u64) -> bool {
     let Some(allowance) = ALLOWANCE.get() else { return true };
     let fullness = allowance.fullness(bytes);
-    if fullness > 0.5 {
+    if fullness > 0.5 && allowance.fullness(bytes.saturating_add(AMPLE_BYTES)) > 1.0 {
         memory::be_thrifty();
     }
     fullness <= 1.0 || {
@@ -132,6 +134,12 @@ pub fn has_room(bytes: u64) -> bool {
         allowance.sizes().into_iter().for_each(|[resident, ..]| FULL_AT_BYTES.store(resident, Relaxed));
         allowance.fullness(bytes) <= 1.0
     }
+}
+
+/// Whether it could take so much more, and still be far from its own limits and from any that it shares.
+pub fn has_room_to_spare(bytes: u64) -> bool {
+    let is_ample = |it: &Commons| it.left_bytes().is_some_and(|left| left.saturating_sub(bytes) > AMPLE_BYTES);
+    ALLOWANCE.get().is_some_and(|it| it.fullness(bytes + AMPLE_BYTES) <= 1.0 && it.commons.iter().all(is_ample))
 }
 
 /// To be called by the allocator before anything large. A request cannot be given up halfway, so the jobs make way for it.

@@ -16,7 +16,7 @@ use crossbeam_channel::{Receiver, Sender, unbounded};
 use freewheel_numerics::headroom::{self, HasRoom};
 use freewheel_protocol::{Computed, Input, Task, express_threads};
 
-use super::{allowance, memory, scheduling, speed};
+use super::{allowance, memory, priming, scheduling, speed};
 use crate::{
     Result,
     containment::{Suspect, contain},
@@ -177,6 +177,9 @@ fn serve(to_do: &Receiver<Work>, is_express: bool, hand_in: &HandIn, gauges: &Ga
 
 fn run(task: Task) -> Finished {
     let ticket = task.0;
+    if ticket.unit.is_some() {
+        priming::call_off();
+    }
     // Only a unit's task can be given up, since only a set-up can be ordered anew.
     let has_room: HasRoom = if ticket.unit.is_some() { allowance::has_room } else { |_| true };
     match contain(Suspect::Task(ticket.suspect), || headroom::within(has_room, || task.run())) {

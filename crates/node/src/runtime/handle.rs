@@ -170,16 +170,21 @@ impl Handle {
     pub async fn save(&self, name: BlobName, bytes: Bytes, mirror: Option<WorkerId>) -> Result<(), Refusal> {
         let mirror = mirror.filter(|&mirror| mirror != self.config().id);
         self.with_services(|services| async move {
-            let bytes = storage::verified(name, services.shelf.pack(bytes).await).await?;
-            let (sender, offered) = (services.clone(), Some(bytes.clone()));
+            let blob = storage::verified(name, services.shelf.pack(bytes.clone()).await).await?;
+            let (sender, offered) = (services.clone(), Some(blob.clone()));
             let offer = mirror.map(|to| tokio::spawn(async move { sender.offer(to, name, offered).await }));
-            services.shelf.save(name, bytes).await?;
+            services.shelf.save_fresh(name, blob, bytes).await?;
             if let Some(offer) = offer {
                 timeout(MIRROR_PATIENCE, offer).await.ok();
             }
             Ok(())
         })
         .await
+    }
+
+    /// Says that rows of so many bytes have just been loaded here, and so are likely to be solved.
+    pub fn expect_job(&self, rows_bytes: u64) {
+        super::priming::prime_for(rows_bytes, self.threads());
     }
 
     /// A blob of this worker's, checked against its hash.

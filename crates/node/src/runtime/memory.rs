@@ -161,6 +161,11 @@ pub(super) fn keep_one_heap(is_crowded: bool) {
     }
 }
 
+/// Whether what one thread frees is kept for any other.
+pub(super) fn has_one_heap() -> bool {
+    matches!(MANNER.load(Relaxed), ONE_HEAP | ONE_HEAP_BUT_FOR_THE_TINY)
+}
+
 /// Gives back what has been freed, once nearly all of that has lain for a while. A job would have to touch it anew, so
 /// none must be running.
 pub(super) struct Sweeper {

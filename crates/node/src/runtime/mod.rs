@@ -16,6 +16,7 @@ mod huge_pages;
 mod inheritance;
 mod limits;
 mod memory;
+mod priming;
 mod room;
 mod scheduling;
 mod services;

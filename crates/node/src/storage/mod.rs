@@ -46,10 +46,15 @@ use crate::{Error, Result};
 /// How soon a disk that dies or hangs is found out, even if nobody has any use for it.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
+/// A worker that wants a new blob asks for it as soon as it hears of it.
+const FRESH_FOR: Duration = Duration::from_millis(50);
+
 pub struct Shelf {
     pub open_rows: open_rows::OpenRows,
     held: Mutex<Contents<Place>>,
     unreadable: Mutex<BTreeMap<BlobName, Trust>>,
+    /// The plain bytes of what has only just been made or uploaded.
+    fresh: Mutex<BTreeMap<BlobName, Bytes>>,
     disk: Option<Arc<Disk>>,
     writer: Writer,
     history: History,
@@ -70,6 +75,7 @@ impl Shelf {
             held: Mutex::new(Contents::from_iter([])),
             open_rows: Default::default(),
             unreadable: Default::default(),
+            fresh: Default::default(),
             disk: None,
             writer: Default::default(),
             history: History::new(Lineage::default()),
@@ -148,6 +154,17 @@ impl Shelf {
         Ok(())
     }
 
+    /// The same, and spares the worker from reading it back if it asks for the `plain` bytes at once.
+    pub async fn save_fresh(self: &Arc<Self>, name: BlobName, blob: Packed, plain: Bytes) -> Result<(), Refusal> {
+        self.fresh.lock().unwrap().insert(name, plain);
+        let (outcome, shelf) = (self.save(name, blob).await, self.clone());
+        tokio::spawn(async move {
+            tokio::time::sleep(FRESH_FOR).await;
+            shelf.fresh.lock().unwrap().remove(&name);
+        });
+        outcome
+    }
+
     /// Puts a blob on the shelf by giving a twin a second name. Twins have one turn, so it cannot go meanwhile.
     async fn share_twin(&self, name: BlobName) -> bool {
         let twin = self.held.lock().unwrap().twin_of(name).map(|(twin, place)| (twin, place.clone()));
@@ -203,7 +220,10 @@ impl Shelf {
 
     pub async fn load_for_worker(&self, name: BlobName) {
         let _turn = self.turn(name).lock().await;
-        if let Some(blob) = self.read(name, Trust::Cache).await {
+        let fresh = self.fresh.lock().unwrap().remove(&name);
+        if let Some(plain) = fresh.filter(|_| self.holds(&name)) {
+            self.tell(Input::Loaded(name, plain));
+        } else if let Some(blob) = self.read(name, Trust::Cache).await {
             self.tell(Input::Loaded(name, unpacked(blob).await));
         }
     }

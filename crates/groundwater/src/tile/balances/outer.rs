@@ -13,23 +13,24 @@ impl Tile {
     pub fn squared_outer_flows(&self, withdrawals: &Withdrawals, rhs: &[f64], heads: Option<&[f64]>) -> f64 {
         let (count, roles, first_points) = (self.columns.len(), &*self.roles, &*self.columns.first_points);
         let (mut points, mut gains, mut squares) = (first_points.to_vec(), vec![Rounded::default(); count], 0.0);
-        let (mut is_listed, mut listed) = (vec![false; rhs.len()], Vec::new());
+        let (mut is_listed, mut listed) = (vec![false; rhs.len()], Vec::with_capacity(count));
         for layer in 0..self.layers {
             let (cells, table) = (self.layer(layer), self.table(layer));
-            let is_own = |column: usize| {
-                roles[cells.start + column] != Role::Inactive as u8 && (points[column] as usize) < rhs.len()
-            };
-            let mut lose = |cell: u32, term: Term| {
-                let column = cell as usize - cells.start;
-                if is_own(column) {
-                    if !std::mem::replace(&mut is_listed[points[column] as usize], true) {
-                        listed.push(column);
+            // Written out for each list, whose sort of term is then known.
+            macro_rules! lose {
+                ($cell:expr, $term:expr) => {{
+                    let column = $cell as usize - cells.start;
+                    let point = points[column] as usize;
+                    if roles[cells.start + column] != Role::Inactive as u8 && point < rhs.len() {
+                        if !std::mem::replace(&mut is_listed[point], true) {
+                            listed.push(column as u32);
+                            gains[column] = Rounded::exact(rhs[point]);
+                        }
+                        let extent = table.map_or(Extent::new(f64::NEG_INFINITY, 1.0), |table| table.extent(column));
+                        gains[column] = gains[column] - $term.outer_loss(extent, heads.map_or(0.0, |it| it[point]));
                     }
-                    let extent = table.map_or(Extent::new(f64::NEG_INFINITY, 1.0), |table| table.extent(column));
-                    gains[column] =
-                        gains[column] - term.outer_loss(extent, heads.map_or(0.0, |it| it[points[column] as usize]));
-                }
-            };
+                }};
+            }
             let leak = |conductance| Term::Boundary { conductance, stage: 0.0, floor: f64::NEG_INFINITY, label: 0.0 };
             let items = |listed: &[u32]| {
                 let [start, end] =
@@ -38,7 +39,9 @@ impl Tile {
             };
             macro_rules! lose_by {
                 ($list:expr, |$item:ident| $term:expr) => {
-                    items(&$list.cell).map(|at| $list.get(at)).for_each(|$item| lose($item.cell, $term));
+                    for $item in items(&$list.cell).map(|at| $list.get(at)) {
+                        lose!($item.cell, $term);
+                    }
                 };
             }
             lose_by!(self.held, |it| leak(it.weight));
@@ -49,12 +52,11 @@ impl Tile {
             lose_by!(self.boundaries, |it| it.term());
             lose_by!(withdrawals, |it| it.term());
             if let Some(stores) = &self.storage {
-                let free = cells.clone().filter(|&cell| roles[cell] >= Role::Linear as u8);
-                free.for_each(|cell| lose(cell as u32, stores.term(cell, table, cell - cells.start)));
+                for cell in cells.clone().filter(|&cell| roles[cell] >= Role::Linear as u8) {
+                    lose!(cell, stores.term(cell, table, cell - cells.start));
+                }
             }
-            for column in listed.drain(..) {
-                squares += (std::mem::take(&mut gains[column]) + rhs[points[column] as usize]).least_size().powi(2);
-            }
+            squares += listed.drain(..).map(|column| gains[column as usize].least_size().powi(2)).sum::<f64>();
             for (point, &role) in points.iter_mut().zip(&roles[cells]) {
                 *point += u32::from(role != Role::Inactive as u8);
             }

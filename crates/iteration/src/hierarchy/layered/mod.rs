@@ -36,17 +36,17 @@ pub(crate) fn set_up(layout: Arc<Layout>, patch: Arc<Patch>) -> Box<dyn SetUp> {
 struct LayeredSetUp {
     layout: Arc<Layout>,
     patch: Arc<Patch>,
-    built: Option<Box<dyn Hierarchy>>,
+    built: Option<(Layered, Vec<CoarsePoint>)>,
 }
 
 impl SetUp for LayeredSetUp {
     fn advance(&mut self, _: &[Bytes]) -> Progress {
-        if let Some(built) = self.built.take() {
-            return Progress::Done(built);
+        if let Some((built, points)) = self.built.take() {
+            return Progress::Done(built.finish(self.layout.symmetric, &points));
         }
         let built = Geometry::of(&self.layout).and_then(|geometry| Layered::build(&geometry, &self.patch));
         let Some((built, part)) = built else { return Progress::Failed };
-        self.built = Some(built);
+        self.built = Some((built, part.points.clone()));
         Progress::Coarse(part)
     }
 }
@@ -60,7 +60,7 @@ struct Layered {
 
 impl Layered {
     /// `None` if the equations are not those of a layered aquifer, or of any other network of conductances.
-    fn build(geometry: &Geometry, patch: &Arc<Patch>) -> Option<(Box<dyn Hierarchy>, CoarsePart)> {
+    fn build(geometry: &Geometry, patch: &Arc<Patch>) -> Option<(Self, CoarsePart)> {
         (geometry.is_symmetric() || skewed::is_mild(patch)).then_some(())?;
         let shape = geometry.shape(patch.block);
         let neighbours = Vec::from_iter(patch.neighbours.iter().map(|neighbour| geometry.shape(neighbour.block)));
@@ -87,14 +87,16 @@ impl Layered {
         let part = CoarsePart { entries: frame.matrix().entries(points.len()), points };
         // Single precision has not the range for every choice of units, and the tier above would wait for ever for a sound revision.
         (patch.terms.is_none() || part.entries.iter().all(|entry| entry.2.is_finite())).then_some(())?;
-        let linear = Self { patch: Arc::clone(patch), frame, cells, rhs: Vec::new().into() };
-        if !geometry.is_symmetric() {
-            return Some((Box::new(skewed::Skewed::new(linear)), part));
+        Some((Self { patch: Arc::clone(patch), frame, cells, rhs: Vec::new().into() }, part))
+    }
+
+    /// All that the tier above need not wait for.
+    fn finish(self, is_symmetric: bool, points: &[CoarsePoint]) -> Box<dyn Hierarchy> {
+        match (is_symmetric, self.patch.terms.is_some()) {
+            (false, _) => Box::new(skewed::Skewed::new(self)),
+            (true, true) => Box::new(Nonlinear::new(self, points)),
+            (true, false) => Box::new(self),
         }
-        Some((
-            if patch.terms.is_some() { Box::new(Nonlinear::new(linear, &part.points)) } else { Box::new(linear) },
-            part,
-        ))
     }
 }
 
@@ -136,8 +138,7 @@ impl Hierarchy for Layered {
 
     fn values(&mut self, u: &[f64]) -> Vec<f64> {
         let (moves, x) = (self.frame.moves(u), self.frame.x());
-        let of_slot = |slot: usize| x.get(slot).map_or(0.0, |x| x + f64::from(moves[slot]));
-        let mut values = self.cells.by_point(self.patch.own_rows(), 0.0, of_slot);
+        let mut values = self.cells.values(self.patch.own_rows(), x, &moves);
         self.cells.solve_held(&self.rhs, &mut values);
         values
     }

@@ -50,7 +50,7 @@ pub(super) fn read_sides(patch: &Patch, cells: &Cells, column: usize, stack: &mu
 
 impl Skewed {
     pub fn new(even: Layered) -> Self {
-        let (slots, tile) = (even.cells.by_point(even.patch.ids.len(), NO_SLOT, |slot| slot as u32), &even.cells.tile);
+        let (slots, tile) = (even.cells.slots(even.patch.ids.len()), &even.cells.tile);
         let mut ends = tile.columns.first_points.to_vec();
         for roles in tile.roles.chunks(ends.len()) {
             ends.iter_mut().zip(roles).for_each(|(end, &role)| *end += u32::from(role != Role::Inactive as u8));

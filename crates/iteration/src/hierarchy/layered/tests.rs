@@ -7,7 +7,8 @@ fn the_residual_that_is_kept_under_a_water_table_is_the_true_one_while_cells_str
     let gallery: Gallery = "wetland:side=60".parse().unwrap();
     let parts = gallery.parts(&gallery.layout(&Cutting::default().sites, Some(1)).unwrap());
     let (patch, rhs) = (Arc::new(parts.patches[0].clone()), &parts.rhs[0]);
-    let (mut block, _) = Layered::build(&Geometry::of(&parts.layout).unwrap(), &patch).unwrap();
+    let (built, part) = Layered::build(&Geometry::of(&parts.layout).unwrap(), &patch).unwrap();
+    let mut block = built.finish(true, &part.points);
     block.begin(rhs.clone());
     // From a guess the drains are the true ones at once.
     block.start_from(&vec![100.0; rhs.len()], &[]);

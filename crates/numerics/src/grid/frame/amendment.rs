@@ -5,6 +5,7 @@ use super::Frame;
 impl Frame {
     /// Changes `x`. The residuals must then be [taken](Self::take_afresh).
     pub fn amend(&mut self, change: impl FnOnce(&mut [f64])) {
+        self.make_vectors();
         change(&mut self.x);
         self.coarse = self.points.values(&self.x);
     }

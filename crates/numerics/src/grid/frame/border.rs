@@ -7,7 +7,8 @@
 use super::Shape;
 use crate::grid::{
     coarsening::Interpolation,
-    network::{Column, Network},
+    network::{Column, Network, fetch},
+    vectorised,
 };
 
 /// A face of the border, and one of the coarsest columns that take its flow.
@@ -40,10 +41,20 @@ impl<const N: usize> Border<N> {
     }
 
     pub fn add_outflow(&self, coarsest: &mut [[f64; N]], edges: &[Column<N>], x: &[[f64; N]]) {
-        for &Outlet { inside, outside, edge, coarse, weights } in &self.0 {
-            for layer in 0..N {
-                let conductance = edges[edge].0[layer] * weights.0[layer];
-                coarsest[coarse][layer] += f64::from(conductance) * (x[inside][layer] - x[outside][layer]);
+        add_outflow(&self.0, coarsest, edges, x);
+    }
+}
+
+vectorised! {
+    fn add_outflow<const N: usize>(outlets: &[Outlet<N>], coarsest: &mut [[f64; N]], edges: &[Column<N>], x: &[[f64; N]]) {
+        for (k, outlet) in outlets.iter().enumerate() {
+            let ahead = outlets.get(k + 16).unwrap_or(outlet);
+            fetch(x, ahead.inside);
+            fetch(x, ahead.outside);
+            fetch(edges, ahead.edge);
+            let (conductance, inside, outside) = (edges[outlet.edge] * outlet.weights, &x[outlet.inside], &x[outlet.outside]);
+            for (layer, sum) in coarsest[outlet.coarse].iter_mut().enumerate() {
+                *sum += f64::from(conductance.0[layer]) * (inside[layer] - outside[layer]);
             }
         }
     }

@@ -32,6 +32,7 @@ use self::{drift::Drift, levels::AnyLevels, points::Points, ring::Ring};
 #[cfg(doc)]
 use super::Plan;
 use super::Slopes;
+use crate::headroom;
 
 /// Given `x`, sets `b − A x` in the slot of every unknown that is not on the ring.
 pub trait Residual: FnOnce(&[f64], &mut [f32]) {}
@@ -43,6 +44,8 @@ pub type Take<'a> = &'a mut dyn FnMut(u32, &mut [f64], &mut [f32], Slopes);
 
 pub struct Frame {
     shape: Shape,
+    slots: usize,
+    /// This and `r` are empty until a run starts, since the tiers above wait for the set-up and need neither.
     x: Vec<f64>,
     /// `b − A x`. It means nothing on the ring.
     r: Vec<f32>,
@@ -68,13 +71,22 @@ impl Frame {
 
     /// Starts a run from `x = 0`, with no detail on the ring.
     pub fn begin(&mut self, residual: impl Residual) {
-        self.x.fill(0.0);
+        self.x.clear();
+        self.make_vectors();
         self.ring.clear();
         self.drift = Drift::default();
         self.take_residual(residual);
     }
 
-    /// Moves to the `x` that `write` leaves.
+    fn make_vectors(&mut self) {
+        if self.r.is_empty() {
+            headroom::expect(self.slots * (size_of::<f64>() + size_of::<f32>()));
+        }
+        self.x.resize(self.slots, 0.0);
+        self.r.resize(self.slots, 0.0);
+    }
+
+    /// Moves a run that has [begun](Self::begin) to the `x` that `write` leaves.
     pub fn start_from(&mut self, write: impl FnOnce(&mut [f64]), residual: impl Residual) {
         write(&mut self.x);
         // The ring has yet to be given its detail.

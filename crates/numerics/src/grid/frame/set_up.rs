@@ -85,10 +85,10 @@ fn build<const N: usize>(
     drop(interpolations);
     let inlets = Inlets::new(&a, &p, &shape);
     let (finest, own_residual) = (Finest::new(a, p, &shape, switching), coarser.first().b.clone());
-    expect_floats(3);
     Some(Frame {
-        x: vec![0.0; slots],
-        r: vec![0.0; slots],
+        slots,
+        x: Vec::new(),
+        r: Vec::new(),
         drift: Drift::default(),
         coarse: vec![0.0; points.cells.len()],
         matrix: CoarseMatrix::new(&coarser.bottom.a, &on_border, &shape, &points),
