@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeSet,
+    convert::Infallible,
     ops::Range,
     sync::{Arc, Mutex},
 };
@@ -173,6 +174,12 @@ impl Holders {
         accept: impl Fn(Bytes) -> Option<T> + Clone + Send + Sync + 'static,
     ) -> Result<T> {
         self.ask_in_turn(block, Whom::Listers, call, accept).await
+    }
+
+    /// Finds where a block lies, for a later call. It never returns, so that nothing comes to wait for it.
+    pub async fn look_ahead(&self, block: BlockId) -> Infallible {
+        self.places_near(block, None).await.ok();
+        std::future::pending().await
     }
 
     /// The address of the block's home, as far as is known, or else of a worker that stands in for it.

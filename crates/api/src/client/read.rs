@@ -140,7 +140,11 @@ impl Reader {
 
     /// Returns how many of the range's rows the block had.
     async fn read_block(&self, block: BlockId, range: Range<u64>, sink: Sink) -> Result<u64> {
-        let ids = self.rows.ids(block, Extent::Own).await?;
+        // Where the values lie is asked meanwhile, which saves a round trip to the block's site.
+        let ids = tokio::select! {
+            ids = self.rows.ids(block, Extent::Own) => ids?,
+            never = self.values.look_ahead(block), if self.rows.full_tile(block).is_none() => match never {},
+        };
         // A block's own rows are in order.
         let within = ids.partition_point(|&id| id < range.start)..ids.partition_point(|&id| id < range.end);
         let bytes = match within.len() {

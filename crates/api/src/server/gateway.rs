@@ -240,8 +240,8 @@ impl Gateway {
 
     pub(super) async fn outline(&self, rows: BlobName) -> Result<Outline> {
         let read = async {
-            let bytes = self.blob(rows).await?;
-            blocking(|| Ok(Outline::of(&Patch::decode(bytes)?))).await
+            let patch = self.patch(rows).await?;
+            blocking(move || Ok(Outline::of(&patch))).await
         };
         self.outlines.get_or_insert_async(&rows.hash, read).await
     }
