@@ -72,6 +72,24 @@ async fn a_blob_that_rots_is_reported_lost_and_can_be_saved_again() {
 }
 
 #[tokio::test]
+async fn a_fresh_blob_is_not_read_back_for_the_worker_nor_handed_over_once_deleted() {
+    let folder = tempdir().unwrap();
+    let ((shelf, mut news), (name, bytes)) = (open(folder.path()), blob(0, 1000));
+    let mut loaded = async || {
+        shelf.load_for_worker(name).await;
+        let last = std::iter::from_fn(|| news.try_recv().ok()).last();
+        if let Some(Input::Loaded(_, bytes)) = last { Some(bytes) } else { None }
+    };
+    shelf.save_fresh(name, bytes.clone().into(), bytes.clone()).await.unwrap();
+    assert_eq!(loaded().await.unwrap().as_ptr(), bytes.as_ptr());
+    assert!(loaded().await.is_some_and(|read| read == bytes && read.as_ptr() != bytes.as_ptr()));
+
+    shelf.save_fresh(name, bytes.clone().into(), bytes.clone()).await.unwrap();
+    drop(shelf.delete(name));
+    assert_eq!(loaded().await, None);
+}
+
+#[tokio::test]
 async fn a_slow_deletion_does_not_remove_a_later_save() {
     let folder = tempdir().unwrap();
     let ((shelf, _), (name, bytes)) = (open(folder.path()), blob(0, 1000));
