@@ -9,11 +9,13 @@ import signal
 import socket
 import subprocess
 import tempfile
+from pathlib import Path
 
 import numpy as np
 import pytest
 
 from basin import Basin
+from host_site import HostSite
 from lab import wait_until
 from lab.build import ROOT, program, tool
 from ports import reserved_port
@@ -160,3 +162,31 @@ def test_workers_under_slurm_outlive_a_task_and_their_results_outlive_the_alloca
         allocate("--cpus-per-task=2", 3)
         run("fetch", job["id"], "--out", tmp_path / "x.npy")
     assert Basin(60).relative_residual(np.load(tmp_path / "x.npy")) <= 1e-8
+
+
+def test_guests_under_slurm_come_back_from_a_crash_and_leave_nothing_on_their_nodes(slurm, tmp_path):
+    environment, cancel_all = slurm
+
+    def guests_on(node):
+        listing = ["scontrol", "listpids", "--all"]
+        tasks = subprocess.check_output(listing, env=environment | {"SLURMD_NODENAME": node}, text=True)
+        processes = [Path("/proc", line.split()[0]) for line in tasks.splitlines()[1:]]
+        return [int(it.name) for it in processes if (it / "comm").read_text() == "freewheel\n"]
+
+    with HostSite(tmp_path) as site:
+        site.open().run("load", "basin:side=60", "--blocks", 12).json()
+        jobs = []
+        for night, nodes in enumerate([{"node1", "node2"}, {"node3"}]):
+            script = ROOT / "deploy/guests.sbatch", site.guests_file, "hall", "--scratch", site.scratch
+            subprocess.run(
+                ["sbatch", "--nodelist", ",".join(nodes), *script], env=environment, cwd=tmp_path, check=True
+            )
+            wait_until(lambda nodes=nodes: set(site.guests()) == nodes, "the guests")
+            if "node1" in nodes:
+                first = site.guests()["node1"]
+                os.kill(*guests_on("node1"), signal.SIGKILL)
+                wait_until(lambda first=first: site.guests().get("node1", first)["id"] != first["id"], "its return")
+            jobs.append(site.night_with_guests(night))
+            cancel_all()
+            assert not list(site.scratch.iterdir())
+        assert all(site.run("verify", job).json()["verified"] for job in jobs)

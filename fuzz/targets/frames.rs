@@ -58,6 +58,7 @@ impl Cluster {
                 api: String::new(),
                 speed: 1.0,
                 copies: 2,
+                guest_of: Vec::new(),
                 threads: 1,
                 checkpoint_interval: 20 * TICK,
                 rack: String::new(),

@@ -71,7 +71,7 @@ export class JobView {
   }
 
   hearCluster(cluster) {
-    if (cluster.estimate?.job === this.id && !hasEnded(this.job)) this.blocks?.hear(cluster.workers);
+    if (cluster.estimate?.job === this.id && !hasEnded(this.job)) this.blocks?.hear([...cluster.workers, ...(cluster.guests ?? [])]);
   }
 
   draw() {

@@ -168,6 +168,16 @@ impl ClusterFile {
         })
     }
 
+    /// Where the first worker of each of a site's machines listens for others.
+    pub fn workers_at(&self, site: Option<&str>) -> Result<Vec<SocketAddr>> {
+        let staffed =
+            Vec::from_iter(self.sites.iter().filter(|(_, it)| !it.machines.is_empty()).map(|(name, _)| &**name));
+        let site = site.or((staffed.len() == 1).then(|| staffed[0])).filter(|site| staffed.contains(site));
+        let site =
+            site.ok_or_else(|| Failure::bad_input(format!("give --site, with one of {}", staffed.join(", "))))?;
+        self.sites[site].machines.values().map(|host| Ok((resolve(host)?, self.port).into())).collect()
+    }
+
     /// The members of etcd. Each is named after its site.
     pub fn members(&self) -> Result<Vec<Member>> {
         let gateways = self.gateways(None)?;

@@ -73,6 +73,7 @@ impl Process {
             machine: format!("machine{site}-{}", fleet.machine_of(index)),
             api: String::new(),
             speed: share,
+            guest_of: Vec::new(),
             copies: 2,
             threads: 1,
             checkpoint_interval: Duration::from_secs(60),

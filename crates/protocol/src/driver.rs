@@ -20,6 +20,8 @@ pub struct Config {
     pub rack: String,
     /// Where clients reach this worker.
     pub api: String,
+    /// Empty, unless this is a *guest*, which only computes. Then they are workers of its site, through any of which it can join.
+    pub guest_of: Vec<WorkerId>,
     /// How fast each of its threads computes while all do, in any unit that the whole cluster shares.
     pub speed: f64,
     /// How many tasks it runs at once.
@@ -55,6 +57,10 @@ impl Config {
     pub const RECENT_JOBS: usize = 4;
     /// Four fifths of a link of 200 Mbit/s.
     pub const OFF_SITE_BYTES_PER_S: f64 = 20e6;
+
+    pub fn is_guest(&self) -> bool {
+        !self.guest_of.is_empty()
+    }
 
     /// Writes its entry on the roster, if that still has this revision, and otherwise reads it.
     /// Without a `joining`, the outcome [has one](crate::Joining::found_by) to write next.

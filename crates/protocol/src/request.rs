@@ -153,6 +153,10 @@ pub enum Request {
         replaces: bool,
         follows: Option<u64>,
     },
+    /// The guests that a site has now: [`Reply::Workers`], with no links.
+    Guests {
+        site: String,
+    },
 }
 
 impl Request {
@@ -169,6 +173,7 @@ impl Request {
                 | Self::Cluster
                 | Self::Losses { .. }
                 | Self::Workers { .. }
+                | Self::Guests { .. }
                 | Self::Locate { .. }
                 | Self::Copies { .. }
                 | Self::Safety(_)

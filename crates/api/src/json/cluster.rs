@@ -20,6 +20,9 @@ pub struct Cluster {
     pub sites: Vec<Site>,
     /// Every worker that has not been drained or forgotten, unless its site is in reach and was slow to answer.
     pub workers: Vec<Worker>,
+    /// Those that only compute, and are there now. They keep no copies, and their `api` is empty.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub guests: Vec<Worker>,
     pub links: Vec<Link>,
 }
 
@@ -35,11 +38,11 @@ pub struct Site {
     #[serde(default)]
     pub trouble: Option<String>,
     pub workers: u32,
-    /// The sum of its workers' threads.
+    /// The sum of its workers' and its guests' threads.
     #[serde(default)]
     pub threads: u32,
     pub machines: u32,
-    /// The sum of its workers' speeds.
+    /// The sum of their speeds.
     pub speed: f64,
     /// Blobs that are on fewer machines than they should be, or on none in reach.
     pub short_of_copies: u32,
@@ -160,6 +163,7 @@ impl Cluster {
             estimates: view.activities.into_iter().map(Estimate::from).collect(),
             sites: view.sites.into_iter().map(Site::from).collect(),
             workers: workers.into_iter().map(Worker::from).collect(),
+            guests: Vec::new(),
             links,
         }
     }

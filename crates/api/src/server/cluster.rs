@@ -53,18 +53,25 @@ pub(super) async fn survey(gateway: &Gateway) -> Result<Cluster> {
     let view = ask!(gateway, Request::Cluster, Reply::Cluster(view) => view)?;
     let ask = |site: &SiteView| {
         let patience = if site.reachable { SITE_PATIENCE } else { SILENT_SITE_PATIENCE };
-        gateway.handle.request(Request::Workers { site: site.name.clone() }, patience)
+        futures::future::join(
+            gateway.handle.request(Request::Workers { site: site.name.clone() }, patience),
+            gateway.handle.request(Request::Guests { site: site.name.clone() }, patience),
+        )
     };
     let replies = join_all(view.sites.iter().map(ask).collect::<Vec<_>>());
     let (replies, roster) = tokio::join!(replies, timeout(ROSTER_PATIENCE, gateway.handle.roster_nearby()));
-    let (mut workers, mut links) = (Vec::new(), Vec::new());
-    for (site, reply) in view.sites.iter().zip(replies) {
+    let (mut workers, mut guests, mut links) = (Vec::new(), Vec::new(), Vec::new());
+    for (site, (reply, of_guests)) in view.sites.iter().zip(replies) {
+        if let Ok(Reply::Workers(its_guests, _)) = of_guests {
+            guests.extend(its_guests.into_iter().map(Into::into));
+        }
         if let Ok(Reply::Workers(its_workers, its_links)) = reply {
             workers.extend(its_workers);
             links.extend(its_links.into_iter().map(|link| Link::new(&site.name, link)));
         }
     }
     let mut cluster = Cluster::new(gateway.handle.config().site.clone(), view, workers, links);
+    cluster.guests = guests;
     if let Ok(Ok(roster)) = roster {
         cluster.compare_with(roster);
     }

@@ -21,7 +21,8 @@ Examples:
   freewheel authority --cluster cluster.toml
   freewheel authority credentials/ --host 10.1.0.2,10.2.0.2,10.3.0.2
 
-Users need only authority.pem and token. Workers and etcd need all but authority.key.")]
+Users need only authority.pem and token. Workers and etcd need all but authority.key.
+Guests need only authority.pem, guest.pem and guest.key. Workers let them in once restarted with guest.pem.")]
 pub struct Authority {
     /// The folder to create [default: that of the cluster file]
     #[arg(required_unless_present = "cluster")]
@@ -32,17 +33,25 @@ pub struct Authority {
     /// An address of a member of etcd, or one at which other programs will call the API
     #[arg(long, value_name = "IP", value_delimiter = ',')]
     host: Vec<IpAddr>,
+    /// Make guest.pem and guest.key too, or add them to the credentials that are there
+    #[arg(long)]
+    guests: bool,
 }
 
 impl Authority {
     pub fn run(self, output: Output) -> Result {
-        let Self { mut folder, cluster, host: mut addresses } = self;
+        let Self { mut folder, cluster, host: mut addresses, guests } = self;
         if let Some(file) = cluster.as_deref().map(ClusterFile::read).transpose()? {
             addresses.extend(file.addresses()?);
             folder.get_or_insert(file.credentials);
         }
         let folder = folder.expect("one or the other is required");
-        Credentials::create(&folder, &addresses)?;
+        if !(guests && folder.join("authority.pem").exists()) {
+            Credentials::create(&folder, &addresses)?;
+        }
+        if guests {
+            Credentials::create_for_guests(&folder)?;
+        }
         let folder = folder.to_string_lossy();
         output.result(&json!({ "credentials": folder }), || display::done(format!("Created credentials in {folder}.")));
         Ok(Exit::Done)

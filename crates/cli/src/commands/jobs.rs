@@ -1,7 +1,7 @@
 //! Commands about jobs.
 
 use std::{
-    num::NonZeroU32,
+    num::{NonZero, NonZeroU32},
     path::PathBuf,
     time::{Duration, Instant},
 };
@@ -27,6 +27,7 @@ use crate::{
 
 /// A job's record is read from etcd, and can be shown even when no coordinator answers to say what is lost.
 const PATIENCE_FOR_LOSSES: Duration = Duration::from_secs(2);
+const PATIENCE_FOR_GUESTS: Duration = Duration::from_secs(1);
 
 /// Submit a job on a stored model
 #[derive(clap::Args)]
@@ -182,6 +183,9 @@ struct Live<'a> {
     /// The oldest job at work, if this one is queued.
     #[serde(skip_serializing_if = "Option::is_none")]
     behind: Option<u64>,
+    /// How many guests the cluster has, if it has any and the job is running.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    guests: Option<NonZero<usize>>,
 }
 
 impl Status {
@@ -200,16 +204,32 @@ impl Status {
             _ => Vec::new(),
         };
         let ahead = unended.iter().find(|other| other.state == JobState::Running && other.id != job.id);
-        let estimate = match self.live {
-            true => client.cluster().await?.estimates.into_iter().find(|estimate| estimate.job == job.id),
+        let is_running = job.state == JobState::Running;
+        let cluster = match self.live {
+            true => Some(client.cluster().await?),
+            false if is_running && !output.json => {
+                tokio::time::timeout(PATIENCE_FOR_GUESTS, client.cluster()).await.ok().and_then(|it| it.ok())
+            }
             false => None,
         };
-        let live = self.live.then(|| Live { estimate, loss, survives, behind: ahead.map(|ahead| ahead.id) });
+        let estimate =
+            cluster.iter().filter(|_| self.live).flat_map(|it| &it.estimates).find(|it| it.job == job.id).copied();
+        let guests = cluster.filter(|_| is_running).map_or_else(Vec::new, |cluster| cluster.guests);
+        let live = self.live.then(|| Live {
+            estimate,
+            loss,
+            survives,
+            behind: ahead.map(|ahead| ahead.id),
+            guests: NonZero::new(guests.len()),
+        });
         let job = output.placed(&client, job.clone()).await;
         output.result(&JobNow { job: &job, live }, || {
             display::status(&job, None)
                 + &display::ahead(ahead)
                 + &display::estimate(estimate)
+                + &display::guests_by_site(&guests)
+                    .map(|guests| display::hint(format!("The cluster has {guests}.")))
+                    .unwrap_or_default()
                 + &display::loss(loss)
                 + &display::survival(survival.as_ref().filter(|_| loss.is_none()))
         });

@@ -10,6 +10,7 @@ mod floors;
 mod following;
 mod gateway;
 mod gradient;
+mod guest;
 mod hearer;
 mod inspect;
 mod jobs;
@@ -75,6 +76,7 @@ pub enum Command {
     Etcd(etcd::Etcd),
     Gateway(gateway::Gateway),
     Worker(worker::Worker),
+    Guest(guest::Guest),
     Workers(cluster::Workers),
     Drain(cluster::Drain),
     Forget(cluster::Forget),
@@ -97,7 +99,7 @@ pub enum Command {
 impl Command {
     /// A service starts its own logs, and sees to SIGTERM itself. Any other command takes that as it takes Ctrl-C.
     pub fn is_service(&self) -> bool {
-        matches!(self, Self::Worker(_) | Self::Gateway(_) | Self::Etcd(_))
+        matches!(self, Self::Worker(_) | Self::Guest(_) | Self::Gateway(_) | Self::Etcd(_))
     }
 
     pub async fn run(self, output: Output) -> Result {
@@ -132,6 +134,7 @@ impl Command {
             Self::Etcd(command) => command.run(output).await,
             Self::Gateway(command) => command.run(output).await,
             Self::Worker(command) => command.run(output).await,
+            Self::Guest(command) => command.run(output).await,
             Self::Workers(command) => command.run(output).await,
             Self::Drain(command) => command.run(output).await,
             Self::Forget(command) => command.run(output).await,

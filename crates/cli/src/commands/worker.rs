@@ -139,7 +139,11 @@ const COPIES: usize = 2;
 /// How long a worker with an empty folder tries to join after SIGTERM.
 const EMPTY_WORKERS_PATIENCE: Duration = Duration::from_secs(30);
 
-fn address(text: &str) -> std::result::Result<SocketAddr, String> {
+pub(super) fn host_name() -> Result<String> {
+    fs::read_to_string("/proc/sys/kernel/hostname").trying_to("read the host's name; give --machine")
+}
+
+pub(super) fn address(text: &str) -> std::result::Result<SocketAddr, String> {
     let mut found =
         text.trim_start_matches("https://").trim_end_matches('/').to_socket_addrs().map_err(|why| why.to_string())?;
     found.next().ok_or_else(|| "that name has no address".into())
@@ -165,8 +169,7 @@ impl Worker {
                 self.slot.unwrap_or(0),
             );
         };
-        let host_name =
-            || fs::read_to_string("/proc/sys/kernel/hostname").trying_to("read the host's name; give --machine");
+
         Ok(Whereabouts {
             site: site.clone(),
             machine: self.machine.clone().map_or_else(host_name, Ok)?.trim().into(),

@@ -103,7 +103,8 @@ pub fn simulations(simulations: &[Simulation]) -> String {
 }
 
 pub fn cluster(cluster: &Cluster) -> String {
-    let fastest = cluster.workers.iter().map(|worker| worker.speed).fold(f64::MIN_POSITIVE, f64::max);
+    let everybody = || cluster.workers.iter().chain(&cluster.guests);
+    let fastest = everybody().map(|worker| worker.speed).fold(f64::MIN_POSITIVE, f64::max);
     let whole = cluster.sites.iter().map(|site| site.speed).sum::<f64>().max(f64::MIN_POSITIVE);
     let site = |site: &Site| {
         let condition = match site {
@@ -122,6 +123,7 @@ pub fn cluster(cluster: &Cluster) -> String {
         let notes = [
             (worker.id == cluster.coordinator).then(|| style("coordinator").cyan()),
             cluster.sites.iter().any(|site| site.lead == worker.id).then(|| style("site lead").cyan()),
+            worker.api.is_empty().then(|| style("guest").cyan()),
             (!worker.alive).then(|| style("silent").red()),
             worker.draining.then(|| style("draining").yellow()),
             worker.set_aside.is_some().then(|| style("set aside").yellow()),
@@ -137,8 +139,18 @@ pub fn cluster(cluster: &Cluster) -> String {
     };
     table(["SITE", ">WORKERS", ">MACHINES", ">SPEED", ">MEMORY", ">FREE DISK", ""], cluster.sites.iter().map(site))
         + "\n"
-        + &table(["SITE", "MACHINE", "WORKER", "SPEED", ">BLOCKS", ">SWEEPS", ""], cluster.workers.iter().map(worker))
+        + &table(["SITE", "MACHINE", "WORKER", "SPEED", ">BLOCKS", ">SWEEPS", ""], everybody().map(worker))
         + &links(&cluster.links)
+}
+
+/// "2 guests with 64 threads at north", unless there are none.
+pub fn guests_by_site(guests: &[Worker]) -> Option<String> {
+    let at_site = |guests: &[Worker]| {
+        let threads = many(guests.iter().map(|guest| u64::from(guest.threads)).sum::<u64>(), "thread");
+        format!("{} with {threads} at {}", many(guests.len() as u64, "guest"), guests[0].site)
+    };
+    let sites = Vec::from_iter(guests.chunk_by(|one, other| one.site == other.site).map(at_site));
+    (!sites.is_empty()).then(|| sites.join(", "))
 }
 
 fn links(links: &[Link]) -> String {

@@ -18,7 +18,7 @@ use std::{
 use console::style;
 use freewheel_api::{Client, json::Job};
 pub use inspection::inspection;
-pub use lists::{batches, cluster, jobs, models, simulations, tokens};
+pub use lists::{batches, cluster, guests_by_site, jobs, models, simulations, tokens};
 pub use modflow::modflow;
 pub use progress::{Descent, Steps};
 pub use reports::{ahead, estimate, loss, member, refused, status, verdict, verification};

@@ -71,6 +71,6 @@ fn issue(hosts: &[IpAddr]) -> Result<Vec<(String, String)>, rcgen::Error> {
 }
 
 /// The library's default, P-384, makes a handshake ten times as dear, and a job begins with one for each neighbour.
-fn new_key() -> Result<KeyPair, rcgen::Error> {
+pub(super) fn new_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }

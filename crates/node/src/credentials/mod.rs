@@ -9,8 +9,11 @@
 //! | `authority.key` | nobody, until another certificate is to be signed |
 //! | `worker.pem`, `worker.key` | workers |
 //! | `etcd.pem`, `etcd.key` | etcd's members |
+//! | `guest.pem` | guests, and the workers of their sites |
+//! | `guest.key` | guests |
 //! | `token` | workers, and clients of the API |
 
+mod guests;
 mod issuing;
 
 use std::{
@@ -62,19 +65,21 @@ impl Credentials {
         if token.is_empty() {
             return Err(Error::Invalid(format!("the API token in {} is empty", folder.display())));
         }
-        Self::configure(folder, authority, worker, key, token)
+        Self::configure(folder, authority, None, worker, key, token)
             .trying_to(format_args!("use the credentials in {}", folder.display()))
     }
 
     fn configure(
         folder: &Path,
         authority: CertificateDer<'static>,
+        guests: Option<CertificateDer<'static>>,
         worker: CertificateDer<'static>,
         key: PrivateKeyDer<'static>,
         token: String,
     ) -> Result<Self, Box<dyn std::error::Error>> {
         let mut roots = RootCertStore::empty();
         roots.add(authority.clone())?;
+        guests.map_or(Ok(()), |guests| roots.add(guests))?;
         let (roots, provider) = (Arc::new(roots), Arc::new(provider()));
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())

@@ -68,7 +68,7 @@ pub struct NodeOptions {
 impl NodeOptions {
     pub const OFF_SITE_BYTES_PER_S: f64 = Config::OFF_SITE_BYTES_PER_S;
 
-    fn check(&self) -> Result<()> {
+    fn check(&self, guest_of: &[WorkerId]) -> Result<()> {
         let is_name = |name: &str| (1..=255).contains(&name.len()) && !name.contains('/');
         let flaw = if self.advertise.unwrap_or(self.listen).ip().is_unspecified() {
             "a worker that listens on every address must also be told the one to advertise to the others"
@@ -78,7 +78,7 @@ impl NodeOptions {
             "the name of a rack must have at most 255 characters, and no slash"
         } else if !(self.off_site_bytes_per_s.is_finite() && self.off_site_bytes_per_s >= 0.0) {
             "the rate for copies to other sites must be 0 or more"
-        } else if self.etcd.is_empty() {
+        } else if self.etcd.is_empty() && guest_of.is_empty() {
             "a worker needs the address of at least one member of etcd"
         } else if self.threads.is_some_and(|threads| !(1..=MOST_THREADS).contains(&threads)) {
             &format!("a worker can have 1 to {MOST_THREADS} threads")
@@ -93,7 +93,21 @@ impl NodeOptions {
 
 /// Checks the data folder, measures the machine and joins the cluster. Waits for as long as etcd cannot be reached.
 pub async fn start(options: NodeOptions) -> Result<Handle> {
-    options.check()?;
+    set_going(options.clone(), Vec::new(), |carriers| open_services(options, carriers)).await
+}
+
+pub(super) type Opened = (WorkerId, FolderRecord, Services, Inbox);
+
+/// Measures the machine while the services `open`.
+pub(super) async fn set_going<F>(
+    options: NodeOptions,
+    guest_of: Vec<WorkerId>,
+    open: impl FnOnce(Carriers) -> F,
+) -> Result<Handle>
+where
+    F: Future<Output = Result<Opened>> + Send + 'static,
+{
+    options.check(&guest_of)?;
     let cores = Cores::claim(options.threads, memory_limit(options.memory_bytes));
     allowance::keep_within(options.memory_bytes, cores.most);
     let mut thread = ProtocolThread::spawn(cores.most)?;
@@ -108,7 +122,7 @@ pub async fn start(options: NodeOptions) -> Result<Handle> {
         found.map(|(threads, speedometer)| measured.send((threads, speedometer, cores)).ok())
     };
     std::thread::Builder::new().name("compute".into()).spawn(calibrate).trying_to("start a thread")?;
-    let opened = thread.runtime.spawn(open_services(options.clone(), carriers));
+    let opened = thread.runtime.spawn(open(carriers));
     let (id, folder, services, inbox) = opened.await.trying_to("start the worker")??;
     let (threads, speedometer, cores) = speedometer.await.trying_to("measure this machine's speed")?;
 
@@ -127,6 +141,7 @@ pub async fn start(options: NodeOptions) -> Result<Handle> {
         machine,
         rack: options.rack,
         api,
+        guest_of,
         speed,
         threads,
         copies,
@@ -146,9 +161,10 @@ pub async fn start(options: NodeOptions) -> Result<Handle> {
     launch(thread, config, services, inbox, Some(Instruments { speedometer, surveyor, cores }))
 }
 
-async fn open_services(options: NodeOptions, carriers: Carriers) -> Result<(WorkerId, FolderRecord, Services, Inbox)> {
+async fn open_services(options: NodeOptions, carriers: Carriers) -> Result<Opened> {
     let NodeOptions { listen, advertise, site, folder, credentials, etcd, prefix, .. } = options.clone();
     let folder = Folder::open(&folder, credentials.authority(), &site)?;
+    let peers = credentials.among_peers()?;
     // Bound now to fail early, but refusing connections until the worker can answer them.
     let socket = transport::bind(listen).trying_to(format_args!("listen on {listen}"))?;
     let id = WorkerId(advertise.unwrap_or(socket.local_addr().trying_to("find the worker's own address")?));
@@ -169,8 +185,8 @@ async fn open_services(options: NodeOptions, carriers: Carriers) -> Result<(Work
     let folder = Arc::into_inner(folder).expect("it has been given back");
     let shelf = Arc::new(off_thread(move || Shelf::on_disk(folder, completions)).await?);
     let transport =
-        Transport::new(id, &site, etcd.epoch(), &credentials, shelf.clone(), inbox.senders.frames.clone(), carriers);
-    transport.listen(socket, &credentials).trying_to(format_args!("listen on {listen}"))?;
+        Transport::new(id, &site, etcd.epoch(), &peers, shelf.clone(), inbox.senders.frames.clone(), carriers);
+    transport.listen(socket, &peers).trying_to(format_args!("listen on {listen}"))?;
     let (etcd, store) = (etcd.clone(), Store::Etcd(etcd));
     tokio::spawn(async move { inheritance.settle(id, record, &etcd).await.map_err(|error| tracing::warn!("{error}")) });
     Ok((id, record, Services { shelf, transport: Some(transport), store }, inbox))

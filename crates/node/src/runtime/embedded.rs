@@ -31,6 +31,7 @@ pub fn start_embedded(threads: usize) -> Result<Handle> {
         site: "local".into(),
         machine: "local".into(),
         api: format!("embedded:{id}"),
+        guest_of: Vec::new(),
         speed: 1.0,
         threads,
         copies: 1,

@@ -11,6 +11,7 @@ mod driver;
 mod embedded;
 mod enrolment;
 mod growth;
+mod guest;
 mod handle;
 mod huge_pages;
 mod inheritance;
@@ -26,6 +27,7 @@ mod witnessing;
 
 pub use cluster::{NodeOptions, start};
 pub use embedded::start_embedded;
+pub use guest::{Guest, GuestOptions};
 pub use handle::Handle;
 
 pub use huge_pages::try_huge_pages;

@@ -133,6 +133,13 @@ impl Folder {
         Ok(())
     }
 
+    /// For a guest, whose blobs may be of any cluster's.
+    pub fn without_blobs(self) -> Result<Self> {
+        let blobs = self.path.join(BLOBS);
+        let emptied = fs::remove_dir_all(&blobs).and_then(|()| freewheel_model::create_folder(&blobs, 0o700));
+        emptied.trying_to(format_args!("empty {}", blobs.display())).map(|()| self)
+    }
+
     /// `None` if the folder is new.
     pub fn store_identity(&self) -> Option<Hash> {
         self.label.as_ref().map(|label| label.store)

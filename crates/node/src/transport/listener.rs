@@ -68,6 +68,7 @@ impl Transport {
         match hello.purpose {
             Purpose::Frames => self.receive_frames(hello.from, stream).await,
             Purpose::Blobs => self.serve_blobs(stream).await,
+            Purpose::Introduction => self.introduce_itself(stream).await,
         }
     }
 

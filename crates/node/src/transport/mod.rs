@@ -5,6 +5,7 @@
 
 mod blobs;
 mod frames;
+mod introduction;
 mod listener;
 #[cfg(target_os = "linux")]
 mod resending;
@@ -24,6 +25,7 @@ use std::{
 
 use freewheel_model::Hash;
 use freewheel_protocol::{Input, WorkerId};
+pub use introduction::Introduction;
 pub use socket::{
     Dialer, Outbound, Patience, SILENCE_TIMEOUT, allow_many_connections, bind, dial, first_to_connect, tune,
 };

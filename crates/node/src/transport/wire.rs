@@ -26,6 +26,8 @@ pub struct Hello {
 pub enum Purpose {
     Frames,
     Blobs,
+    /// A guest asks whom it has called. It cannot name the cluster yet.
+    Introduction,
 }
 
 impl Hello {
@@ -48,7 +50,7 @@ impl Hello {
         let rest = packet.strip_prefix(MAGIC).and_then(|rest| rest.split_first_chunk());
         let (version, rest) = rest.ok_or("the caller is not a Freewheel worker")?;
         match (u16::from_le_bytes(*version), postcard::from_bytes::<Self>(rest)) {
-            (VERSION, Ok(hello)) if hello.cluster == cluster => Ok(hello),
+            (VERSION, Ok(hello)) if hello.cluster == cluster || hello.purpose == Purpose::Introduction => Ok(hello),
             (VERSION, Ok(_)) => {
                 Err("the two workers use different etcd clusters or prefixes; give them the same".into())
             }

@@ -54,6 +54,8 @@ pub const RESERVATION: &str = "reservation";
 pub const WORKERS: &str = "worker/";
 /// Written whenever a worker leaves the roster. Its revision tells a lead that the roster which it has read is old.
 pub(crate) const DEPARTURE: &str = "departure";
+/// Written whenever guests join. Its revision is their incarnation, and nothing else is stored of them.
+pub(crate) const VISIT: &str = "visit";
 /// For each site, what one of its workers [noted](crate::Joining::alone_until) as it joined. It stays, as the seat does.
 pub(crate) const SITES: &str = "site/";
 /// What tells how the roster has grown, together with the seats.

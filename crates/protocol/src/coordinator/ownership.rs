@@ -83,6 +83,7 @@ impl Coordinator {
             | Request::Cluster
             | Request::Losses { .. }
             | Request::Workers { .. }
+            | Request::Guests { .. }
             | Request::Locate { .. }
             | Request::Copies { .. }
             | Request::Safety(_) => Ok(()),

@@ -177,7 +177,7 @@ impl Coordinator {
             Request::SetToken { name, token, replaces, follows } => self.set_token(name, *token, *replaces, *follows),
             Request::MayStore(_) => Ok(Some(Reply::Done)),
             Request::By(..) => Err(invalid("a request has only one user")),
-            Request::Workers { .. } | Request::Locate { .. } | Request::Copies { .. } => {
+            Request::Workers { .. } | Request::Guests { .. } | Request::Locate { .. } | Request::Copies { .. } => {
                 unreachable!("leads answer these")
             }
         }

@@ -12,7 +12,7 @@ impl Host {
             let dataset = assignment.work.run.rhs;
             let Some(recipe) = self.briefing.recipes.get(&dataset) else { continue };
             let duties = assignment.duties.iter().filter(|(_, duty)| !duty.late && duty.rhs.is_none());
-            let blocks = Vec::from_iter(duties.filter_map(|(unit, duty)| Some((unit.block()?, duty.mirror))));
+            let blocks = Vec::from_iter(duties.filter_map(|(unit, duty)| Some((unit.block()?, duty.mirror.first()))));
             if self.commissioned.insert(dataset) && !blocks.is_empty() {
                 out.push(Output::Commission(Commission { recipe: recipe.clone(), dataset, blocks }));
             }

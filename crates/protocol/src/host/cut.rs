@@ -14,8 +14,8 @@ use super::{
     troupe::Troupe,
 };
 use crate::{
-    BlobName, SnapshotNumber, Time, WorkerId,
-    notice::Subject,
+    BlobName, SnapshotNumber, Time,
+    notice::{Mirror, Subject},
     post::{Lane, Mailbox},
     worker::Outputs,
 };
@@ -26,7 +26,7 @@ pub(super) struct Cut {
     pub tally: Option<(Tally, Islands)>,
     /// A tally has been tried. It fails only on a malformed border, and then the snapshot is never completed.
     pub attempted: bool,
-    saved: Option<(Time, Option<WorkerId>)>,
+    saved: Option<(Time, Mirror)>,
 }
 
 impl Troupe {
@@ -78,7 +78,7 @@ impl Cut {
     }
 
     /// Saves the frozen values, and again if that failed or if the mirror has changed.
-    pub fn keep(&mut self, now: Time, block: BlockId, mirror: Option<WorkerId>, shelf: &mut Shelf, out: &mut Outputs) {
+    pub fn keep(&mut self, now: Time, block: BlockId, mirror: Mirror, shelf: &mut Shelf, out: &mut Outputs) {
         let Held::Vector(frozen) = &self.frozen else { return };
         let name = BlobName { dataset: self.snapshot.into(), block, hash: frozen.hash() };
         let failed = |when| now >= when + RETRY && !shelf.is_saved_or_saving(&name);
@@ -86,7 +86,10 @@ impl Cut {
             self.saved = Some((now, mirror));
             // The next run may well start from them.
             shelf.handle_loaded(name, frozen.values().bytes().clone());
-            shelf.save(name, frozen.values().bytes().clone(), mirror, out);
+            shelf.save(name, frozen.values().bytes().clone(), mirror.first(), out);
+            if let Mirror::Two(_, second) = mirror {
+                shelf.save(name, frozen.values().bytes().clone(), Some(second), out);
+            }
         }
     }
 }

@@ -63,6 +63,7 @@ pub(crate) struct Host {
     /// As on the roster, once it has registered.
     pub joining: Option<Joining>,
     api: String,
+    is_guest: bool,
     folder_replaced_at: u64,
     speed: f64,
     threads: usize,
@@ -117,6 +118,7 @@ impl Host {
             rack: config.rack.clone(),
             joining: None,
             api: config.api.clone(),
+            is_guest: config.is_guest(),
             folder_replaced_at: config.folder.replaced_at,
             speed: config.speed,
             threads: config.threads,
@@ -277,7 +279,9 @@ impl Host {
         self.troupes.values_mut().for_each(|troupe| troupe.tend_cuts(now, &mut self.shelf, out));
         self.shelf.offer(now, copies, out);
         filings.iter().for_each(|(dataset, manifest)| self.shelf.file(now, *dataset, manifest, out));
-        if self.shelf.discard_dead(live, review, out) {
+        if self.is_guest {
+            self.shelf.keep_only_the_working_set(live, out);
+        } else if self.shelf.discard_dead(live, review, out) {
             (self.holdings.surprises, self.changed) = (self.holdings.surprises + 1, true);
         }
         self.scrub.poll(now, self.shelf.on_disk(), out);

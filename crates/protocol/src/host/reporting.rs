@@ -15,7 +15,8 @@ const DISK_HALF_LIFE: Duration = Duration::from_secs(2);
 impl Host {
     pub(super) fn report(&self, now: Time, beat: bool, lead: Holder, post: &mut Post) {
         post.tell(lead.worker, Notice::Holdings(Holdings { term: lead.term, ..self.holdings.clone() }));
-        post.tell(lead.worker, Notice::Profile(Arc::new(self.profile(now, lead, post))));
+        let introduce = if self.is_guest { Notice::Guest } else { Notice::Profile };
+        post.tell(lead.worker, introduce(Arc::new(self.profile(now, lead, post))));
         post.tell(lead.worker, Notice::Tallied(self.troupes.values().filter_map(Troupe::tallied).collect()));
         post.tell(lead.worker, Notice::Witnessed(self.shelf.witness()));
         post.tell(lead.worker, Notice::Recalled(self.dock.recalled.clone()));

@@ -220,6 +220,12 @@ impl Shelf {
         }
     }
 
+    /// A guest's blobs are only a cache, so it needs no licence to delete them, and keeps no history.
+    pub fn keep_only_the_working_set(&mut self, live: &Live, out: &mut Outputs) {
+        let unneeded = self.files(0..live.horizon).filter(|name| live.omits(name.dataset.0)).collect();
+        self.delete(unneeded, out);
+    }
+
     /// A list from earlier in this disk's history is old news, and one from another history is no licence at all.
     /// Returns whether the archive must be reviewed again, for what could not be collected the last time.
     pub fn discard_dead(&mut self, live: &Live, review: &Review, out: &mut Outputs) -> bool {
@@ -255,7 +261,11 @@ impl Shelf {
         self.unclaimed.extend(in_view.iter().map(|name| name.dataset).filter(|&it| review.is_unclaimed(it)));
         let recent = self.files(live.archived_below..live.horizon).filter(|name| live.omits(name.dataset.0));
         let recorded = in_view.into_iter().filter(|name| review.is_deleted(name.dataset));
-        for name in BTreeSet::from_iter(recent.chain(recorded)) {
+        self.delete(recent.chain(recorded).collect(), out);
+    }
+
+    fn delete(&mut self, names: BTreeSet<BlobName>, out: &mut Outputs) {
+        for name in names {
             self.on_disk.remove(&name);
             self.doubts.forget(name);
             out.push(Output::Delete(name));

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use super::{Lead, cast::Cast};
+use super::{Lead, cast::Cast, members::Member};
 use crate::{JobId, Time, WorkerId, notice::Heard, post::Post};
 
 /// Shorter waits are the ordinary course of a job.
@@ -28,12 +28,12 @@ impl Lead {
         let name = |worker| format!("worker {worker} on machine {}", self.members.machine_of(worker).unwrap_or("?"));
         // Its neighbours wait for a worker that is stuck, and so are behind too. It is the likelier one if it is sick.
         let behind = |is_done: &dyn Fn(&Heard, usize) -> bool| {
-            let is_behind = |worker: &WorkerId| {
-                let units = self.members.alive[worker].profile.units(run.track);
+            let is_behind = |(worker, host): &(&WorkerId, &Member)| {
+                let units = host.profile.units(run.track);
                 let blocks = units.filter(|unit| unit.block().is_some()).count();
-                blocks > 0 && !post.heard(*worker).is_some_and(|heard| is_done(heard, blocks))
+                blocks > 0 && !post.heard(**worker).is_some_and(|heard| is_done(heard, blocks))
             };
-            let workers = self.members.alive.keys().copied().filter(is_behind);
+            let workers = self.members.hosts().filter(is_behind).map(|(&worker, _)| worker);
             workers.min_by_key(|worker| !self.lateness.stragglers.contains(worker)).map(name)
         };
 

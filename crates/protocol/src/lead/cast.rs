@@ -19,8 +19,12 @@ pub(super) struct Cast {
     /// As of the latest plan.
     pub work: Work,
     pub layout: Arc<Layout>,
-    /// Its blocks are at home where its model's are, unless there is no memory for them there.
+    /// Its blocks are at home where its model's are, unless there is no memory for them there, or the site has guests.
     pub placement: Placement,
+    /// If it has ever been [lent](super::lending), how many parties of guests had come by the last time.
+    pub lent_to: Option<u64>,
+    /// Guests have come with most of the speed, and some units have yet to go to them.
+    pub is_in_upheaval: bool,
     pub parts: BTreeMap<UnitId, Part>,
     /// The sum over the site's blocks, once the snapshot under way has one.
     pub tallied: Option<Tallied>,
@@ -43,9 +47,20 @@ impl Cast {
     /// Starts on a new set-up. Units that are running already, under an earlier lead, stay where they are.
     pub fn adopt(term: Term, work: Work, layout: Arc<Layout>, placement: Placement, members: &Members) -> Self {
         let parts = BTreeMap::new();
-        let mut cast = Self { work, layout, placement, parts, tallied: None, awaited: None, term, tenures: 0 };
+        let mut cast = Self {
+            work,
+            layout,
+            placement,
+            lent_to: None,
+            is_in_upheaval: false,
+            parts,
+            tallied: None,
+            awaited: None,
+            term,
+            tenures: 0,
+        };
         let mut claims = Vec::new();
-        for (&worker, member) in members.alive.iter().filter(|(id, _)| !members.is_unfit_to_host(**id)) {
+        for (&worker, member) in members.hosts().filter(|(id, _)| !members.is_unfit_to_host(**id)) {
             let hosting = member.profile.tracks.get(&work.run.track).filter(|it| it.run.setup == work.run.setup);
             claims.extend(hosting.iter().flat_map(|it| &it.units).map(|&(unit, tenure)| (tenure, unit, worker)));
         }
@@ -119,12 +134,14 @@ impl Cast {
 impl Lead {
     /// A worker that was wrongly suspected still has its units. It gets back those whose successors have yet to sweep.
     pub(super) fn reinstate(&mut self, worker: WorkerId, post: &Post) -> Option<()> {
-        let profile = self.members.usable_profile(worker).filter(|_| !self.members.is_unfit_to_host(worker))?;
+        let profile = self.members.usable_host(worker).filter(|_| !self.members.is_unfit_to_host(worker))?;
         let mut reinstated = 0;
         for (track, cast) in &mut self.casts {
             let is_current = profile.tracks.get(track).is_some_and(|hosting| hosting.run == cast.work.run);
             let count = if is_current { cast.reinstate(worker, post) } else { 0 };
-            if let Some(placement) = self.placements.get_mut(&cast.work.run.model).filter(|_| count > 0) {
+            if let Some(placement) =
+                self.placements.get_mut(&cast.work.run.model).filter(|_| count > 0 && !self.members.has_guests())
+            {
                 placement.follow(&cast.placement);
             }
             reinstated += count;

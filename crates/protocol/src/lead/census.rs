@@ -10,7 +10,7 @@ use std::{
 
 use freewheel_model::{BlockId, Hash};
 
-use super::members::Members;
+use super::members::Member;
 use crate::{BlobName, DatasetId, WorkerId, notice::Scope, post::Post};
 
 #[derive(Default)]
@@ -22,18 +22,13 @@ pub(super) struct Census {
 
 impl Census {
     /// A worker that has just started tells of all its blobs, but only those within the `scope` are counted.
-    pub fn take(members: &Members, scope: &Scope, post: &Post) -> Self {
+    pub fn take(holders: &BTreeMap<WorkerId, Member>, scope: &Scope, post: &Post) -> Self {
         let holdings = |&id| Some(post.heard(id)?.holdings.as_ref()?.blobs.iter().map(move |&name| (name, id)));
-        let mut copies: Vec<_> = members
-            .alive
-            .keys()
-            .filter_map(holdings)
-            .flatten()
-            .filter(|(name, _)| scope.covers(name.dataset))
-            .collect();
+        let mut copies: Vec<_> =
+            holders.keys().filter_map(holdings).flatten().filter(|(name, _)| scope.covers(name.dataset)).collect();
         copies.sort_unstable();
         let made = |&id| Some((id, post.heard(id)?.holdings.as_ref()?.made.clone()));
-        Self { copies, made: members.alive.keys().filter_map(made).collect() }
+        Self { copies, made: holders.keys().filter_map(made).collect() }
     }
 
     pub fn leave_out(&mut self, is_to_go: impl Fn(&(BlobName, WorkerId)) -> bool) {

@@ -2,14 +2,10 @@
 
 use freewheel_iteration::UnitId;
 
-use super::{
-    Lead,
-    cast::Cast,
-    plan::{Plan, URGENT_COPY},
-};
+use super::{Lead, cast::Cast, plan::Plan};
 use crate::{
     BlobName, DatasetId, WorkerId,
-    notice::{Duty, Guessing, Orders, TrackOrder, Work},
+    notice::{Duty, Guessing, Mirror, Orders, TrackOrder, Work},
     post::Post,
 };
 
@@ -47,11 +43,15 @@ impl Lead {
     /// Between runs a move costs no sweeps. Within one, the worker must be leaving, or be late by the price of a move, or be
     /// [stranded](Self::is_stranded). So a sick disk does not spoil a snapshot that others can store.
     fn may_move_from(&self, host: WorkerId, work: &Work, post: &Post) -> bool {
-        let is_new = |planned: &Orders| !planned.works().any(|it| it.running && it.run.run == work.run.run);
-        let is_free = !work.running || self.planned.as_deref().is_some_and(is_new);
-        let is_leaving = self.members.usable_profile(host).is_none();
+        let is_free = !work.running || self.begins(work);
+        let is_leaving = self.members.usable_host(host).is_none();
         let is_late = self.lateness.stragglers.contains(&host) || self.relief.givers.contains(&host);
         is_free || is_leaving || is_late || self.is_stranded(host, post)
+    }
+
+    /// Whether this is the first plan in which a run is running.
+    fn begins(&self, work: &Work) -> bool {
+        self.planned.as_ref().is_some_and(|planned| !planned.works().any(|it| it.running && it.run.run == work.run.run))
     }
 
     /// Moves each unit to its home once it may and that has its rows.
@@ -66,6 +66,8 @@ impl Lead {
     ) {
         let Work { run, running, snapshot, .. } = order.work;
         let joined_underway = order.underway || self.inherited.contains(&run.run);
+        let is_in_upheaval =
+            cast.is_in_upheaval && self.members.has_guests() && snapshot.is_none_or(|it| !it.is_pressing);
         let places: Vec<(UnitId, _)> = cast.placement.units.iter().map(|(&unit, &place)| (unit, place)).collect();
         for (unit, place) in places {
             let Some(home) = (if place.is_cramped { cast.host_of(unit) } else { place.home }) else { continue };
@@ -74,13 +76,15 @@ impl Lead {
                 Some(BlobName { dataset, block, hash: *post.library.manifests.get(&dataset)?.get(block.index())? })
             };
             let (rows, rhs) = (blob(run.rows), blob(run.rhs));
-            let lacks = |worker, name: &BlobName| !self.census.holders(*name).any(|holder| holder == worker);
+            let lacks = |worker, name: &BlobName| !self.has(worker, *name);
             // Rows with no copy left will never get there. Between jobs they must not keep a worker from draining.
             let is_hopeless = |rows: &BlobName| !running && self.census.holders(*rows).next().is_none();
             let home_is_ready = !rows.iter().any(|rows| lacks(home, rows) && !is_hopeless(rows));
             let may_leave =
                 |host| rows.iter().any(|rows| lacks(host, rows)) || self.may_move_from(host, &order.work, post);
-            let must_leave = |host| host != home && home_is_ready && may_leave(host);
+            // To wait for the rows is then quicker than to begin without the guests.
+            let goes_to_guests = is_in_upheaval && (home_is_ready || running && self.begins(&order.work));
+            let must_leave = |host| host != home && (goes_to_guests || home_is_ready && may_leave(host));
 
             let part = cast.parts.get(&unit).copied();
             if part.and_then(|part| part.host).is_none_or(must_leave) {
@@ -113,11 +117,14 @@ impl Lead {
             let vectors = [past, guess, centre, next_rhs].map(|vector| (host, vector.filter(|_| running)));
             for (worker, name) in [(home, rows), (host, rows), (host, rhs)].into_iter().chain(vectors) {
                 if let Some(name) = name.filter(|name| lacks(worker, name)) {
-                    plan.copy(name, &self.sources(name), &[worker], URGENT_COPY);
+                    self.provide(worker, name, Some(name) == rows, plan);
                 }
             }
             let [rows, rhs, next_rhs] = [rows, rhs, next_rhs].map(|name| name.map(|name| name.hash));
-            let mirror = if host == home { place.mirror } else { Some(home) };
+            let mirror = match cast.lent_to {
+                Some(_) => self.mirror_for(host, cast, unit),
+                None => Mirror::among(if host == home { place.mirror } else { Some(home) }),
+            };
             plan.duties(host, order.work)
                 .insert(unit, Duty { tenure, late, rows, rhs, next_rhs, past, guess, centre, mirror });
         }

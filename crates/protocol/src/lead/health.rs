@@ -36,8 +36,13 @@ impl Lead {
     /// Returns whether something may have to be moved or copied.
     pub(super) fn examine(&mut self, now: Time, post: &Post) -> bool {
         let pulse_of = |(worker, profile)| Some((worker, profile, post.heard(worker)?.pulse.as_ref()?));
-        let pulses: Vec<_> = self.members.usable().filter_map(pulse_of).collect();
-        let (sightings, mut ailments) = (self.sightings(&pulses, post.me()), sick_disks(&pulses));
+        let pulses: Vec<_> = self.members.usable_hosts().filter_map(pulse_of).collect();
+        // The members' disks have far more to do than the guests', and so are not judged by those.
+        let members = &pulses[..pulses.partition_point(|it| !self.members.is_guest(it.0))];
+        let (sightings, mut ailments) = (self.sightings(&pulses, post.me()), sick_disks(members));
+        if self.members.has_guests() {
+            ailments.extend(sick_disks(&pulses).into_iter().filter(|it| self.members.is_guest(it.0)));
+        }
         let some_are_stranded = self.members.aside.keys().any(|&worker| self.is_stranded(worker, post));
         // Leavers too, or they would be asked for the very copies that they are waiting for.
         let disk_wait_s = |worker| Some(post.heard(worker)?.pulse.as_ref()?.vitals.disk_wait_s);
@@ -61,7 +66,9 @@ impl Lead {
     /// Returns whether that has changed.
     pub(super) fn set_aside(&mut self, now: Time) -> bool {
         let machines = self.members.usable().map(|(worker, profile)| (worker, profile.machine.as_str())).collect();
-        let aside = self.quarantine.choose(now, machines, self.copies);
+        let mut aside = self.quarantine.choose(now, machines, self.copies);
+        let guests = self.members.guests.alive.iter().map(|(&guest, it)| (guest, it.profile.machine.as_str()));
+        aside.extend(self.quarantine.choose(now, guests.collect(), 0));
         for (worker, ailment) in aside.iter().filter(|(worker, it)| self.members.aside.get(worker) != Some(it)) {
             tracing::warn!("set worker {worker} aside, since {ailment}");
         }
@@ -77,7 +84,7 @@ impl Lead {
     /// Whether a worker is set aside, with units that cannot get on there.
     pub(super) fn is_stranded(&self, worker: WorkerId, post: &Post) -> bool {
         let hosts_any = |profile: &Profile| profile.tracks.values().any(|hosting| !hosting.units.is_empty());
-        let has_units = || self.members.usable_profile(worker).is_some_and(hosts_any);
+        let has_units = || self.members.usable_host(worker).is_some_and(hosts_any);
         let is_stuck = |pulse: &Pulse| pulse.needs_its_disk || pulse.vitals.disk_wait_s > LONGEST_STALL_S;
         let pulse = || post.heard(worker)?.pulse.as_ref();
         self.members.aside.contains_key(&worker) && has_units() && pulse().is_none_or(is_stuck)

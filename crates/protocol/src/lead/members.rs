@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use super::Ailment;
+use super::{Ailment, guests::Guests};
 use crate::{
     Contact, Incarnation, Term, Time, WorkerId,
     notice::{Bulletin, Profile},
@@ -27,7 +27,8 @@ pub(super) struct Members {
     pub alive: BTreeMap<WorkerId, Member>,
     /// When each of the others was given up, and in which incarnation.
     pub lost: BTreeMap<WorkerId, (Time, Incarnation)>,
-    /// The living that are in [quarantine](super::quarantine).
+    pub guests: Guests,
+    /// The living members and guests that are in [quarantine](super::quarantine).
     pub aside: BTreeMap<WorkerId, Ailment>,
     /// Those whose disks have hung for so long that they may never be read again.
     pub hung: BTreeSet<WorkerId>,
@@ -119,6 +120,28 @@ impl Members {
         self.usable().filter(|(id, _)| !self.aside.contains_key(id))
     }
 
+    /// All that may be running units: the members that are alive, and then the guests.
+    pub fn hosts(&self) -> impl Iterator<Item = (&WorkerId, &Member)> + Clone {
+        self.alive.iter().chain(&self.guests.alive)
+    }
+
+    /// Those of them that are not draining.
+    pub fn usable_hosts(&self) -> impl Iterator<Item = (WorkerId, &Profile)> {
+        self.hosts().map(|(&id, member)| (id, &*member.profile)).filter(|(_, profile)| !profile.draining)
+    }
+
+    pub fn usable_host(&self, id: WorkerId) -> Option<&Profile> {
+        self.usable_profile(id).or_else(|| Some(&self.guests.alive.get(&id)?.profile))
+    }
+
+    pub fn is_guest(&self, id: WorkerId) -> bool {
+        self.guests.alive.contains_key(&id)
+    }
+
+    pub fn has_guests(&self) -> bool {
+        !self.guests.alive.is_empty()
+    }
+
     /// Whether it is set aside for its processor, so that the units that it still has are better given to others.
     pub fn is_unfit_to_host(&self, id: WorkerId) -> bool {
         self.aside.get(&id).is_some_and(|ailment| !ailment.is_of_the_disk())
@@ -135,7 +158,7 @@ impl Members {
     }
 
     pub fn machine_of(&self, id: WorkerId) -> Option<&str> {
-        self.alive.get(&id).map(|member| member.profile.machine.as_str())
+        self.alive.get(&id).or_else(|| self.guests.alive.get(&id)).map(|member| member.profile.machine.as_str())
     }
 
     /// That of a worker whose copies count: it is here to stay, and nothing speaks against its disk.

@@ -13,9 +13,11 @@ mod census;
 mod curator;
 mod directing;
 mod growth;
+mod guests;
 mod health;
 mod hedging;
 mod lateness;
+mod lending;
 mod losses;
 mod members;
 mod placement;
@@ -91,6 +93,8 @@ pub(crate) struct Lead {
     mustering: BTreeSet<WorkerId>,
     muster_ends: Time,
     census: Census,
+    /// The same of the guests, whose blobs are no copies.
+    caches: Census,
     placements: BTreeMap<ModelId, Placement>,
     casts: BTreeMap<TrackId, Cast>,
     setups_adopted: u64,
@@ -150,6 +154,7 @@ impl Lead {
             muster_ends: now + MUSTER + MUSTER_PER_MEMBER * known.len() as u32,
             members: Members { known, ..Members::default() },
             census: Census::default(),
+            caches: Census::default(),
             placements: BTreeMap::new(),
             casts: BTreeMap::new(),
             setups_adopted: 0,
@@ -242,7 +247,7 @@ impl Lead {
             self.plan(now, directory, post);
             let units: usize = self.placements.values().map(|placement| placement.units.len()).sum();
             let haste = if self.is_pressed() { HASTE } else { 1 };
-            self.next_plan = now + PAUSE_PER_COPY * (self.census.len() + 2 * units) as u32 / haste;
+            self.next_plan = now + PAUSE_PER_COPY * (self.census.len() + self.caches.len() + 2 * units) as u32 / haste;
         } else if beat.is_none() {
             return;
         }

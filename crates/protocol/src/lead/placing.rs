@@ -24,10 +24,19 @@ use crate::{
 impl Lead {
     pub(super) fn place(&mut self, orders: &Orders, post: &Post) {
         self.placements.retain(|model, _| orders.models.contains_key(model));
-        self.casts.retain(|track, cast| {
-            let run = orders.tracks.get(track).map(|order| order.work.run);
-            run.is_some_and(|run| run.setup == cast.work.run.setup && orders.models.contains_key(&run.model))
-        });
+        let former = Vec::from_iter(
+            self.casts
+                .extract_if(.., |track, cast| {
+                    let run = orders.tracks.get(track).map(|order| order.work.run);
+                    !run.is_some_and(|run| run.setup == cast.work.run.setup && orders.models.contains_key(&run.model))
+                })
+                .map(|(_, cast)| cast),
+        );
+        let is_under_way =
+            |work: &Work| self.casts.values().any(|cast| cast.work.running && cast.work.run.run == work.run.run);
+        if orders.works().any(|work| work.running && !is_under_way(work)) {
+            self.members.guests.let_newcomers_in();
+        }
         let mut placed = Vec::new();
         for (&model, order) in &orders.models {
             let Some(layout) = post.library.layouts.get(&model) else { continue };
@@ -46,6 +55,14 @@ impl Lead {
             }
             works.iter().for_each(|work| self.cast(**work, layout));
 
+            if self.members.has_guests() {
+                self.place_data(model, order.rows, post.me());
+                for track in works.iter().map(|work| work.run.track) {
+                    self.lend(orders, track, &placed, &former, post.me());
+                    placed.push(track);
+                }
+                continue;
+            }
             let (candidates, holders) = (candidates(&self.members, post.me()), holders(&self.census, order.rows));
             let first = works.first().map(|work| work.run.track);
             let rooms = self.memory_left_for(orders, first, &placed);
@@ -93,7 +110,9 @@ impl Lead {
             false => Placement::new(layout, &self.site, work.run.method, Some(of_the_model)),
         };
         let cast = Cast::adopt(self.term, work, layout.clone(), placement, &self.members);
-        of_the_model.follow(&cast.placement);
+        if !self.members.has_guests() {
+            of_the_model.follow(&cast.placement);
+        }
         self.casts.insert(work.run.track, cast);
         self.setups_adopted += 1;
     }
@@ -101,7 +120,7 @@ impl Lead {
     /// A model with no track has only its data placed, and is taken to have the workers to itself.
     ///
     /// The tracks that have been `placed` in this plan have no hosts yet for their new units, whose room is taken all the same.
-    fn memory_left_for(&self, orders: &Orders, track: Option<TrackId>, placed: &[TrackId]) -> FreeMemory {
+    pub(super) fn memory_left_for(&self, orders: &Orders, track: Option<TrackId>, placed: &[TrackId]) -> FreeMemory {
         let mix = orders.workloads().filter(|_| track.is_some()).collect();
         let mut free = self.free_memory(&mix, |other| track.is_some_and(|track| track != other));
         let arrivals = placed.iter().filter(|_| track.is_some()).flat_map(|other| self.casts[other].arrivals());
@@ -119,9 +138,10 @@ pub(super) fn holders(census: &Census, rows: DatasetId) -> impl Fn(UnitId) -> Ve
 
 pub(super) fn candidates<'a>(members: &'a Members, lead: WorkerId) -> Vec<Candidate<'a>> {
     // How much of one thread's time the lead has for units and copies: with a few workers most, and with hundreds none.
-    let spare = 0.8 / (1.0 + (members.alive.len() as f64 / 50.0).powi(2));
+    let hosts = members.alive.len() + members.guests.alive.len();
+    let spare = 0.8 / (1.0 + (hosts as f64 / 50.0).powi(2));
     // Its other threads wait for the lock while it plans and relays.
-    let unhindered = 1.0 - 0.01 * members.alive.len().saturating_sub(4).min(15) as f64;
+    let unhindered = 1.0 - 0.01 * hosts.saturating_sub(4).min(15) as f64;
     let candidate = |(id, profile): (WorkerId, &'a Profile)| {
         let threads = f64::from(profile.threads.get());
         let speed = profile.speed * if id == lead { (threads - 1.0) * unhindered + spare } else { threads };
@@ -134,5 +154,6 @@ pub(super) fn candidates<'a>(members: &'a Members, lead: WorkerId) -> Vec<Candid
             can_store: profile.trouble.is_none(),
         }
     };
-    members.fit().map(candidate).collect()
+    let is_fit = |id| !members.aside.contains_key(&id) && !members.guests.newcomers.contains(&id);
+    members.usable_hosts().filter(|&(id, _)| is_fit(id)).map(candidate).collect()
 }

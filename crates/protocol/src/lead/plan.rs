@@ -18,6 +18,11 @@ const COPIES_AT_ONCE: usize = 6;
 pub(super) const URGENT_COPY: Duration = Duration::from_millis(500);
 pub(super) const ROUTINE_COPY: Duration = Duration::from_secs(10);
 
+/// A member feeds its guests so many vectors at a time, or so many blocks of rows. Fewer would wait for the next plan.
+const VECTORS_AT_ONCE: usize = 256;
+const ROWS_AT_ONCE: usize = 32;
+const FEEDING: Duration = Duration::from_millis(1500);
+
 /// When each copy that is still wanted was first asked for, by the workers that could take it.
 pub(super) type Requests = BTreeMap<(BlobName, Vec<WorkerId>), Time>;
 
@@ -26,8 +31,8 @@ pub(super) struct Plan {
     pub requests: Requests,
     now: Time,
     earlier_requests: Requests,
-    /// How many copies each worker has been asked for, by whether they are late.
-    counts: BTreeMap<(WorkerId, bool), usize>,
+    /// How many copies each worker has been asked for, by whether they are late and by their limit.
+    counts: BTreeMap<(WorkerId, bool, usize), usize>,
 }
 
 impl Plan {
@@ -47,6 +52,22 @@ impl Plan {
     /// Asks one of the `holders` to copy a blob to one of the `takers`, the best of each first, unless it has enough to
     /// copy already. So the most urgent must be asked for first.
     pub fn copy(&mut self, name: BlobName, holders: &[WorkerId], takers: &[WorkerId], expected: Duration) {
+        self.request(name, holders, takers, expected, COPIES_AT_ONCE);
+    }
+
+    /// The same for a guest, which needs every blob of its blocks sent.
+    pub fn feed(&mut self, name: BlobName, holders: &[WorkerId], guest: WorkerId, are_rows: bool) {
+        self.request(name, holders, &[guest], FEEDING, if are_rows { ROWS_AT_ONCE } else { VECTORS_AT_ONCE });
+    }
+
+    fn request(
+        &mut self,
+        name: BlobName,
+        holders: &[WorkerId],
+        takers: &[WorkerId],
+        expected: Duration,
+        at_once: usize,
+    ) {
         let key = (name, takers.to_vec());
         if holders.is_empty() || takers.is_empty() || self.requests.contains_key(&key) {
             return;
@@ -55,8 +76,8 @@ impl Plan {
         let waited = self.now - asked_at.unwrap_or(self.now);
         let turn = (1 + waited.as_millis() / expected.as_millis()).ilog2() as usize;
         let (from, to) = (holders[turn % holders.len()], takers[turn % takers.len()]);
-        let count = self.counts.entry((from, turn > 0)).or_default();
-        let has_room = *count < COPIES_AT_ONCE;
+        let count = self.counts.entry((from, turn > 0, at_once)).or_default();
+        let has_room = *count < at_once;
         *count += 1;
         if has_room {
             self.of(from).copies.push((name, to));

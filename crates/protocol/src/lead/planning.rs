@@ -15,7 +15,9 @@ impl Lead {
         let Some(orders) = self.orders(directory, post).filter(|_| self.mustering.is_empty()) else { return };
         self.look_at_archive(now, &orders, directory, post);
         let review = self.curator.review.clone();
-        self.census = Census::take(&self.members, &Scope::new(&orders.live, &review), post);
+        let scope = Scope::new(&orders.live, &review);
+        [self.census, self.caches] =
+            [&self.members.alive, &self.members.guests.alive].map(|it| Census::take(it, &scope, post));
         self.census.leave_out(|copy| self.spares.is_giving_way(copy));
         self.place(&orders, post);
 
@@ -40,7 +42,7 @@ impl Lead {
 
         let routes = share(&mut self.routes, self.casts.iter().map(|(&track, cast)| (track, cast.routes())).collect());
         let layouts = post.library.layouts.clone();
-        for (&worker, member) in &self.members.alive {
+        for (&worker, member) in self.members.hosts() {
             for (&model, layout) in layouts.iter().filter(|(model, _)| self.placements.contains_key(model)) {
                 post.tell(worker, Notice::Layout(model, layout.clone()));
             }
@@ -52,7 +54,7 @@ impl Lead {
             let (incarnation, live) = (member.incarnation, orders.live.clone());
             post.tell(worker, Notice::Routes(routes.clone()));
             let (term, review) = (self.term, review.clone());
-            let briefing = Briefing {
+            let mut briefing = Briefing {
                 term,
                 incarnation,
                 live,
@@ -62,6 +64,10 @@ impl Lead {
                 sites: orders.sites.clone(),
                 ..own
             };
+            if self.members.is_guest(worker) {
+                // It has no part in the archive, and cannot read a store.
+                (briefing.review, briefing.recipes) = Default::default();
+            }
             post.tell(worker, Notice::Briefing(Arc::new(briefing)));
         }
     }

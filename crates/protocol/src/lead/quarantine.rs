@@ -89,7 +89,7 @@ impl Quarantine {
         let sick = BTreeSet::from_iter(cases.iter().filter_map(|((worker, _), _)| staying.get(worker))).len();
         for (&(worker, ailment), _) in cases {
             let others = staying.iter().filter(|(other, _)| **other != worker).map(|(_, machine)| machine);
-            let can_be_spared = if ailment.is_of_the_disk() {
+            let can_be_spared = if ailment.is_of_the_disk() || copies == 0 && ailment == Ailment::Crawling {
                 BTreeSet::from_iter(others).len() >= copies
             } else {
                 2 * others.count() >= workers || ailment == Ailment::Crawling && 2 * sick < machines

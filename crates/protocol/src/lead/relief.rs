@@ -77,7 +77,7 @@ impl Lead {
         let cast = running.next().filter(|cast| running.next().is_none() && can_be_relieved(cast))?;
         let run = cast.work.run;
         let host = |worker: Candidate<'_>| {
-            let units = self.members.usable_profile(worker.id)?.units(run.track);
+            let units = self.members.usable_host(worker.id)?.units(run.track);
             let (blocks, pulse) = (units.filter_map(UnitId::block).count(), post.heard(worker.id)?.pulse.as_ref()?);
             Some((blocks, pulse, pulse.of(run.run).filter(|_| blocks >= FEWEST_BLOCKS)?))
         };
@@ -95,7 +95,11 @@ impl Lead {
         let paced = Vec::from_iter(hosts.iter().filter_map(|it| Some(Candidate { speed: paced(it)?, ..it.worker })));
         let holders = holders(&self.census, run.rows);
         let takers = |unit| if movable.as_ref().is_none_or(|it| it.contains(&unit)) { holders(unit) } else { vec![] };
-        let givers = self.placements.get_mut(&run.model)?.relieve(&paced, least_excess_s, takers);
+        let placement = match self.members.has_guests() {
+            true => &mut self.casts.get_mut(&run.track)?.placement,
+            false => self.placements.get_mut(&run.model)?,
+        };
+        let givers = placement.relieve(&paced, least_excess_s, takers);
         givers.first()?;
         self.relief.givers.extend(givers);
         self.relief.moves += u32::from(movable.is_none());

@@ -118,9 +118,13 @@ impl Lead {
         let hash = match manifest {
             Some(manifest) => *manifest.get(block.index())?,
             None if order.recipe.is_some() => self.census.made_hash(dataset, block)?,
-            None => self.frozen_hash(dataset, block).or_else(|| self.census.any_hash(dataset, block))?,
+            None => self
+                .frozen_hash(dataset, block)
+                .or_else(|| [&self.census, &self.caches].iter().find_map(|it| it.any_hash(dataset, block)))?,
         };
-        Some(BlobName { dataset, block, hash }).filter(|&name| self.census.holders(name).next().is_some())
+        // What only a guest has is on no machine yet, but can be fetched from there.
+        let is_held = |&name: &BlobName| self.census.holders(name).chain(self.caches.holders(name)).next().is_some();
+        Some(BlobName { dataset, block, hash }).filter(is_held)
     }
 
     /// A worker that died just before may not be suspected yet, so a receipt needs a sign of life.
@@ -129,13 +133,14 @@ impl Lead {
         self.members.machines(present).len() >= self.copies
     }
 
-    /// The holders of a blob, those that are well first. Those whose disks hang get no turn, unless there are no others.
+    /// The holders of a blob, those that are well first and guests last. Those whose disks hang get no turn, unless there are no others.
     pub(super) fn sources(&self, name: BlobName) -> Vec<WorkerId> {
         let mut holders = Vec::from_iter(self.census.holders(name));
         if holders.iter().any(|holder| !self.members.hung.contains(holder)) {
             holders.retain(|holder| !self.members.hung.contains(holder));
         }
         holders.sort_by_key(|holder| self.members.aside.contains_key(holder));
+        holders.extend(self.caches.holders(name));
         holders
     }
 

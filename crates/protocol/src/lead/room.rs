@@ -12,7 +12,7 @@ impl Lead {
     /// The memory that is left beside the set-ups of the tracks that `count`, while the site has this `mix` of work.
     pub(super) fn free_memory(&self, mix: &BTreeSet<Workload>, count: impl Fn(TrackId) -> bool) -> FreeMemory {
         let mut free = FreeMemory::new(self.memory_pools());
-        for (&id, member) in &self.members.alive {
+        for (&id, member) in self.members.hosts() {
             let lessons = member.profile.room.lessons.iter().filter(|lesson| lesson.most.mix.is_subset(mix));
             lessons.for_each(|lesson| free.heed(id, lesson));
         }
@@ -22,7 +22,7 @@ impl Lead {
     }
 
     fn memory_pools(&self) -> impl Iterator<Item = (WorkerId, &[Pool])> + Clone {
-        self.members.alive.iter().map(|(&id, member)| (id, &*member.profile.room.memory))
+        self.members.hosts().map(|(&id, member)| (id, &*member.profile.room.memory))
     }
 
     /// Workers that are set aside count, since they are soon tried again.
@@ -32,8 +32,10 @@ impl Lead {
             (shares(self.memory_pools()), shares(usable.iter().map(|(id, it)| (*id, it.room.disk.as_slice()))));
         let (mut room, mut disk_by_machine) = (SiteRoom::default(), BTreeMap::<_, u128>::new());
         for (id, profile) in &usable {
-            *room.memory.entry(memories[id]).or_default() += 1;
             *disk_by_machine.entry(&profile.machine).or_default() += u128::from(disks[id]);
+        }
+        for (id, profile) in self.members.usable_hosts() {
+            *room.memory.entry(memories[&id]).or_default() += 1;
             for (culprit, lesson) in profile.room.lessons.iter().filter_map(|it| Some((it.culprit()?, it))) {
                 let taught = room.taught.entry((culprit, lesson.teacher)).or_default();
                 taught.workers += 1;
@@ -41,7 +43,7 @@ impl Lead {
                 taught.most_bytes = taught.most_bytes.saturating_add(lesson.most.bytes);
             }
         }
-        for (&setup, &is_too_large) in self.members.alive.values().flat_map(|member| &member.profile.shed) {
+        for (&setup, &is_too_large) in self.members.hosts().flat_map(|(_, member)| &member.profile.shed) {
             *room.shed.entry(setup).or_default() |= is_too_large;
         }
         // However large one machine's disk is, the other copies must go elsewhere.
@@ -58,8 +60,9 @@ impl Lead {
             is_cramped: self.casts.values().any(|cast| cast.work.running && leaves_some_out(cast)),
             // One that is draining may only be rebooting.
             is_everybody_here: self.attendance.is_full(&self.members)
+                && !self.members.guests.are_missed()
                 && self.members.alive.values().all(|member| !member.profile.draining),
-            is_anybody_aside: self.members.fit().count() < usable.len(),
+            is_anybody_aside: self.members.usable_hosts().any(|(id, _)| self.members.aside.contains_key(&id)),
             ..room
         }
     }

@@ -23,7 +23,7 @@ impl Cast {
             let tallied = post.heard(worker)?.tallied.as_ref()?.iter().find(|tallied| tallied.snapshot == snapshot)?;
             Some((worker, tallied))
         };
-        let tallies: Vec<_> = members.alive.keys().filter_map(tally_of).collect();
+        let tallies: Vec<_> = members.hosts().map(|(id, _)| id).filter_map(tally_of).collect();
         let blocks = self.parts.keys().filter(|unit| unit.block().is_some()).count();
         if tallies.iter().map(|(_, tallied)| tallied.tally.frozen().len()).sum::<usize>() < blocks.max(1) {
             return false;
@@ -65,14 +65,14 @@ impl Lead {
             term: self.term,
             workers: self.members.usable().count() as u32,
             machines: self.members.usable().map(|(_, profile)| &profile.machine).collect::<BTreeSet<_>>().len() as u32,
-            speed: self.members.usable().map(|(_, profile)| profile.whole_speed()).sum(),
-            threads: self.members.usable().map(|(_, profile)| u32::from(profile.threads.get())).sum(),
+            speed: self.members.usable_hosts().map(|(_, profile)| profile.whole_speed()).sum(),
+            threads: self.members.usable_hosts().map(|(_, profile)| u32::from(profile.threads.get())).sum(),
             runs: self.highest_runs.clone(),
             upsets: self.upsets,
             latest_upset: self.latest_upset.clone(),
             silent_sites: self.silent_sites.clone(),
             trouble: self.members.fit().find_map(troubled),
-            defects: Defects::sum(self.members.usable().map(|(_, profile)| &profile.defects))
+            defects: Defects::sum(self.members.usable_hosts().map(|(_, profile)| &profile.defects))
                 .trimmed(|culprit| self.planned.as_ref().is_some_and(|orders| orders.have_work_for(culprit))),
             awaited: self.lasting_waits(now),
             tallied: self.tallies().cloned().collect(),
@@ -86,7 +86,7 @@ impl Lead {
         let sum = |cast: &Cast| {
             let run = cast.work.run.run;
             let mut progress = Progress { snapshot_link_s: post.snapshot_link_s(), ..Progress::of(run) };
-            let pulses = self.members.alive.keys().filter_map(|&worker| post.heard(worker)?.pulse.as_ref()?.of(run));
+            let pulses = self.members.hosts().filter_map(|(&worker, _)| post.heard(worker)?.pulse.as_ref()?.of(run));
             pulses.for_each(|pulse| progress.include(&pulse.progress));
             progress
         };

@@ -6,8 +6,10 @@ use freewheel_model::{BlockId, Hash};
 
 use super::Lead;
 use crate::{
-    Contact, Dataset, DatasetId, Lesson, LinkView, Location, ModelId, Teacher, Time, WorkerView, name_bytes,
-    notice::Orders, post::Post, worker::Directory,
+    Contact, Dataset, DatasetId, Lesson, LinkView, Location, ModelId, Teacher, Time, WorkerId, WorkerView, name_bytes,
+    notice::{Orders, Profile},
+    post::Post,
+    worker::Directory,
 };
 
 const UNREADABLE: &str =
@@ -15,10 +17,25 @@ const UNREADABLE: &str =
 
 impl Lead {
     pub fn workers(&self, now: Time, post: &Post) -> Vec<WorkerView> {
+        let profile = |&id| Some((id, &**post.heard(id)?.profile.as_ref()?, self.members.alive.contains_key(&id)));
+        self.views(now, self.members.known.iter().filter_map(profile), post)
+    }
+
+    /// One that has gone is not missed, and so is not shown.
+    pub fn guests(&self, now: Time, post: &Post) -> Vec<WorkerView> {
+        self.views(now, self.members.guests.alive.iter().map(|(&id, guest)| (id, &*guest.profile, true)), post)
+    }
+
+    fn views<'a>(
+        &self,
+        now: Time,
+        workers: impl Iterator<Item = (WorkerId, &'a Profile, bool)>,
+        post: &Post,
+    ) -> Vec<WorkerView> {
         let run = self.foremost().map(|cast| cast.work.run);
-        let view = |&id| {
+        let view = |(id, profile, alive): (WorkerId, &Profile, bool)| {
             let heard = post.heard(id)?;
-            let (profile, alive) = (heard.profile.as_ref()?, self.members.alive.contains_key(&id));
+
             let run = run.filter(|_| alive);
             let pulse = run.and_then(|run| heard.pulse.as_ref()?.of(run.run));
             Some(WorkerView {
@@ -42,7 +59,7 @@ impl Lead {
                 progress: pulse.iter().flat_map(|pulse| pulse.blocks.clone()).collect(),
             })
         };
-        self.members.known.iter().filter_map(view).collect()
+        workers.filter_map(view).collect()
     }
 
     pub fn links(&self, now: Time, directory: &Directory, post: &Post) -> Vec<LinkView> {

@@ -13,9 +13,16 @@ use crate::{
 impl Lead {
     pub(super) fn keep_watch(&mut self, now: Time, beat: Option<Duration>, directory: &Directory, post: &mut Post) {
         self.members.forget_strangers(&self.site, post);
-        let Turnover { changed, lost, arrived } = self.members.update(now, self.term, post);
+        let mut turnover = self.members.update(now, self.term, post);
+        let has_jobs = self.casts.values().any(|cast| cast.work.running);
+        self.members.guests.update(now, self.term, has_jobs, post, &mut turnover);
+        let Turnover { changed, lost, arrived } = turnover;
         for worker in lost {
-            tracing::warn!("lost worker {worker}");
+            if self.members.guests.known.contains_key(&worker) {
+                tracing::info!("guest {worker} has gone");
+            } else {
+                tracing::warn!("lost worker {worker}");
+            }
             self.casts.values_mut().for_each(|cast| cast.lose(worker));
             self.lately_lost = Some(worker);
         }
@@ -32,7 +39,7 @@ impl Lead {
         self.muster(now, post);
         self.plan_is_stale |= changed;
 
-        for Hosting { run, .. } in self.members.alive.values().flat_map(|member| member.profile.tracks.values()) {
+        for Hosting { run, .. } in self.members.hosts().flat_map(|(_, member)| member.profile.tracks.values()) {
             if self.highest_runs.get(&run.track).is_none_or(|highest| highest.rank() < run.rank()) {
                 self.highest_runs.insert(run.track, *run);
             }
@@ -49,7 +56,10 @@ impl Lead {
     /// Stops waiting for those of the last lead's members that have reported, or fallen silent, or had long enough.
     fn muster(&mut self, now: Time, post: &Post) {
         let was_mustering = !self.mustering.is_empty();
-        let has_reported = |id: &WorkerId| self.members.alive.contains_key(id) || !self.members.known.contains(id);
+        let has_reported = |id: &WorkerId| match self.members.guests.known.contains_key(id) {
+            true => self.members.is_guest(*id),
+            false => self.members.alive.contains_key(id) || !self.members.known.contains(id),
+        };
         self.mustering.retain(|id| now < self.muster_ends && !has_reported(id) && !post.is_silent(now, *id, 1));
         if was_mustering && self.mustering.is_empty() {
             tracing::debug!(target: "timeline", "mustered");
@@ -69,6 +79,7 @@ impl Lead {
             post.tell(worker, Notice::Bulletin(bulletin.clone()));
             beat.into_iter().for_each(|beat| post.watch(now, worker, false, beat));
         }
+        self.tell_of_guests(now, beat, &bulletin, post);
     }
 
     fn watch_sites(&mut self, now: Time, directory: &Directory, post: &Post) {

@@ -257,6 +257,14 @@ pub(crate) struct Bulletin {
     pub aside: BTreeMap<WorkerId, Ailment>,
 }
 
+/// The guests that a lead has not forgotten. A site that has never had any is told no list.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct GuestList {
+    pub guests: BTreeMap<WorkerId, Incarnation>,
+    /// Some have left, whose memory a job may have counted on.
+    pub are_missed: bool,
+}
+
 /// Where a site's units of one track are. Letters for any other unit go to the lead.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Routes {
@@ -344,7 +352,30 @@ pub(crate) struct Duty {
     /// Of [the run](RunOrder::centre), if that has one. Otherwise the run's own guess, for a successor that starts from a checkpoint: it must pin
     /// closed parts at the levels that its neighbours have heard of.
     pub centre: Option<BlobName>,
-    pub mirror: Option<WorkerId>,
+    pub mirror: Mirror,
+}
+
+/// Where a block's frozen values are stored, beside their host.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Mirror {
+    None,
+    One(WorkerId),
+    /// The host is a guest, whose own copy does not count.
+    Two(WorkerId, WorkerId),
+}
+
+impl Mirror {
+    pub fn among(workers: impl IntoIterator<Item = WorkerId>) -> Self {
+        let mut workers = workers.into_iter();
+        match (workers.next(), workers.next()) {
+            (Some(first), Some(second)) => Self::Two(first, second),
+            (first, _) => first.map_or(Self::None, Self::One),
+        }
+    }
+
+    pub fn first(self) -> Option<WorkerId> {
+        if let Self::One(first) | Self::Two(first, _) = self { Some(first) } else { None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

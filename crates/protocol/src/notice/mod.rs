@@ -96,6 +96,9 @@ notices! {
     Covers covers: Arc<Covers>,
     SiteState site_state: Arc<SiteState>,
     SitePulse site_pulse: Arc<[Progress]>,
+    // A guest says this in place of a profile, so that nothing which looks for members can take it for one.
+    Guest guest: Arc<Profile>,
+    GuestList guest_list: Arc<GuestList>,
 }
 
 /// The layouts, manifests and deltas that this worker has been told.

@@ -4,6 +4,7 @@
 //! slot arrives sooner or later. No queue can therefore grow beyond one message a slot, however fast its producer.
 
 mod detour;
+mod guests;
 mod letter;
 mod link;
 mod mailbox;
@@ -16,6 +17,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 pub(crate) use detour::Relays;
 use detour::Search;
+use guests::Dropped;
+pub(crate) use guests::Visit;
 pub(crate) use letter::{Lane, Letter, Stamp};
 pub(crate) use link::Office;
 use link::{Frame, Link, Sender};
@@ -46,7 +49,11 @@ pub(crate) struct Post {
     suspicion: Suspicion,
     pub library: Library,
     pub office: Office,
+    pub is_guest: bool,
     pub relays: Relays,
+    /// Those that the worker has yet to deal with.
+    pub visits: Vec<(WorkerId, Visit)>,
+    dropped: Dropped,
     news: News,
 }
 
@@ -60,6 +67,8 @@ struct Peer {
     restarts: u32,
     /// It has left the cluster, and is not called until it calls.
     has_left: bool,
+    /// If it is or may be a guest: when it was last heard, or else first waited for.
+    guest_seen_at: Option<Time>,
 }
 
 /// What has changed since the roles last looked.
@@ -84,7 +93,10 @@ impl Post {
             suspicion: Default::default(),
             library: Default::default(),
             office: Default::default(),
+            is_guest: false,
             relays: Default::default(),
+            visits: Default::default(),
+            dropped: Default::default(),
             news: Default::default(),
         }
     }
@@ -95,7 +107,7 @@ impl Post {
 
     /// Makes a notice stand. Costs nothing if it does already.
     pub fn tell(&mut self, to: WorkerId, notice: Notice) {
-        let (peer, topic) = (self.peers.entry(to).or_default(), notice.topic());
+        let (peer, topic) = (self.peers.entry(to).or_insert_with(|| self.dropped.new_peer()), notice.topic());
         let immutable = matches!(topic, Topic::Layout(_) | Topic::Manifest(..));
         if peer.told.get(&topic).is_some_and(|told| immutable || *told == notice) {
             return;
@@ -107,12 +119,12 @@ impl Post {
 
     /// Sends a message until the peer has it, or a newer one for the same slot.
     pub fn send(&mut self, to: WorkerId, message: Message) {
-        self.peers.entry(to).or_default().link.put(message);
+        self.peers.entry(to).or_insert_with(|| self.dropped.new_peer()).link.put(message);
         self.stirred.insert(to);
     }
 
     pub fn send_letter(&mut self, now: Time, to: WorkerId, letter: Letter) {
-        self.peers.entry(to).or_default().link.put_letter(now, letter);
+        self.peers.entry(to).or_insert_with(|| self.dropped.new_peer()).link.put_letter(now, letter);
         self.stirred.insert(to);
     }
 
@@ -142,8 +154,9 @@ impl Post {
         self.peers.iter().map(|(&id, peer)| (id, &peer.heard))
     }
 
+    /// A guest's say nothing of the worker that had its address before.
     pub fn holdings_of(&self, id: WorkerId) -> Option<&crate::notice::Holdings> {
-        self.heard(id)?.holdings.as_ref()
+        self.heard(id).filter(|heard| heard.guest.is_none())?.holdings.as_ref()
     }
 
     pub fn take_news(&mut self) -> News {
@@ -154,7 +167,7 @@ impl Post {
         if frame.route.via.is_some_and(|relay| [self.me, from].contains(&relay)) {
             return Vec::new();
         }
-        let peer = self.peers.entry(from).or_default();
+        let peer = self.peers.entry(from).or_insert_with(|| self.dropped.new_peer());
         match peer.link.incarnation() {
             Some(known) if frame.sender.incarnation < known => return Vec::new(),
             Some(known) if frame.sender.incarnation > known => {
@@ -166,6 +179,7 @@ impl Post {
             }
             _ => {}
         }
+        peer.guest_seen_at = frame.sender.is_guest.then_some(now);
         if std::mem::take(&mut peer.has_left) {
             self.news.notices = true;
         }
@@ -201,18 +215,19 @@ impl Post {
             Topic::Orders
                 | Topic::Trade
                 | Topic::Profile
+                | Topic::Guest
                 | Topic::Holdings
                 | Topic::Archive
                 | Topic::Layout(_)
                 | Topic::Manifest(..)
         );
-        notice.file(&mut self.peers.entry(from).or_default().heard, &mut self.library);
+        notice.file(&mut self.peers.entry(from).or_insert_with(|| self.dropped.new_peer()).heard, &mut self.library);
     }
 
     /// Asks a peer for a sign of life, unless it has been asked within `interval`.
     pub fn watch(&mut self, now: Time, id: WorkerId, far: bool, interval: Time) {
         if id != self.me {
-            let peer = self.peers.entry(id).or_default();
+            let peer = self.peers.entry(id).or_insert_with(|| self.dropped.new_peer());
             (peer.link.far, peer.has_left) = (far, false);
             peer.link.ping_if_quiet(now, interval);
             self.stirred.insert(id);
@@ -239,7 +254,7 @@ impl Post {
             self.knock(now, out);
         }
         self.next_wake = None;
-        let sender = Sender { incarnation: self.incarnation, office: self.office };
+        let sender = Sender { incarnation: self.incarnation, office: self.office, is_guest: self.is_guest };
         for to in std::mem::take(&mut self.stirred) {
             let link = &mut self.peers.get_mut(&to).expect("a stirred link exists").link;
             let (hold_acks, via) = (brisk && !beat && !link.far, link.route().via);
@@ -282,6 +297,7 @@ impl Post {
     /// This worker was not listening for a while, so that much of the others' silence proves nothing.
     pub fn forgive_silence(&mut self, lapse: Time) {
         self.peers.values_mut().for_each(|peer| peer.link.forgive_silence(lapse));
+        self.peers.values_mut().flat_map(|peer| &mut peer.guest_seen_at).for_each(|at| *at += lapse);
     }
 
     pub fn incarnation_of(&self, id: WorkerId) -> Option<Incarnation> {

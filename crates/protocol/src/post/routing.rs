@@ -26,6 +26,7 @@ impl Post {
             Some(Packet::Frame(frame)) => return self.handle_frame(now, from, frame),
             Some(Packet::Knock(sent_at)) => out.push(send(from, via, encode(&Packet::Answer(sent_at)))),
             Some(Packet::Answer(knocked_at)) => self.handle_answer(now, from, via, knocked_at),
+            Some(Packet::Visit(visit)) => self.visits.push((from, visit)),
             _ => {}
         }
         Vec::new()

@@ -72,9 +72,12 @@ impl Running {
             None if errand.site == self.config.site => Some(errand.asker),
             None => lead_of(&errand.site),
             Some(_) if self.lead.is_none() => lead_of(&self.config.site),
-            Some(Request::Workers { site } | Request::Locate { site, .. } | Request::Copies { site, .. }) => {
-                lead_of(site)
-            }
+            Some(
+                Request::Workers { site }
+                | Request::Guests { site }
+                | Request::Locate { site, .. }
+                | Request::Copies { site, .. },
+            ) => lead_of(site),
             Some(_) => self.directory.coordinator.map(|coordinator| coordinator.worker),
         }
     }
@@ -83,10 +86,17 @@ impl Running {
         let reply = match (&errand.request, &mut self.lead, &mut self.coordinator) {
             (None, ..) => return self.deliver(errand),
             // That site's seat still names an earlier worker at this address.
-            (Some(Request::Workers { site } | Request::Locate { site, .. } | Request::Copies { site, .. }), ..)
-                if *site != self.config.site =>
-            {
-                None
+            (
+                Some(
+                    Request::Workers { site }
+                    | Request::Guests { site }
+                    | Request::Locate { site, .. }
+                    | Request::Copies { site, .. },
+                ),
+                ..,
+            ) if *site != self.config.site => None,
+            (Some(Request::Guests { .. }), Some(lead), _) => {
+                Some(Reply::Workers(lead.guests(now, &self.post), Vec::new()))
             }
             (Some(Request::Workers { .. }), Some(lead), _) => {
                 Some(Reply::Workers(lead.workers(now, &self.post), lead.links(now, &self.directory, &self.post)))

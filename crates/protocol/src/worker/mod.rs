@@ -8,6 +8,7 @@ mod outputs;
 mod registering;
 mod replica;
 mod seat;
+mod visits;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -18,6 +19,7 @@ pub(crate) use outputs::Outputs;
 use registering::Registering;
 use replica::Replica;
 use seat::Seat;
+use visits::Visits;
 
 use crate::{
     BlobName, Config, Incarnation, Input, Lineage, Output, RequestId, Time, TrackId, TransactionId, WorkerId,
@@ -25,8 +27,8 @@ use crate::{
     host::Host,
     keys,
     lead::Lead,
-    notice::{Bulletin, Notice, Routes},
-    post::{Errand, Letter, Mailbox, Mailboxes, Message, Post, Relays},
+    notice::{Bulletin, GuestList, Notice, Routes},
+    post::{Errand, Letter, Mailbox, Mailboxes, Message, Post, Relays, Visit},
 };
 
 /// Its driver calls [`Worker::handle`] for everything that has happened, then [`Worker::poll`], carries out the
@@ -62,8 +64,10 @@ struct Running {
     seat_check: Option<(TransactionId, Arc<Lineage>)>,
     /// The latest from any lead. They stand in until a new lead has issued its own.
     bulletin: Option<Arc<Bulletin>>,
+    guest_list: Option<Arc<GuestList>>,
     routes: Arc<BTreeMap<TrackId, Routes>>,
 
+    visits: Visits,
     asked: BTreeMap<RequestId, Asked>,
     unanswered: Vec<(Time, Errand)>,
     awaiting_witnesses: BTreeMap<(WorkerId, RequestId), (Time, Errand)>,
@@ -89,6 +93,15 @@ impl Worker {
                 if start.handle_outcome(now, &outcome) {
                     let mut running = Running::new(now, start, Incarnation(outcome.revision));
                     running.directory.learn_from_store(&outcome.entries);
+                    self.0 = Stage::Running(Box::new(running));
+                }
+            }
+            (Stage::Registering(start), Input::Frame { frame, .. }) if start.config.is_guest() => {
+                if let Some(Visit::Welcome { nonce, incarnation, lead }) = Visit::decode(&frame)
+                    && nonce == start.config.nonce
+                {
+                    let mut running = Running::new(now, start, incarnation);
+                    lead.into_iter().for_each(|lead| running.directory.learn_lead(&start.config.site, lead));
                     self.0 = Stage::Running(Box::new(running));
                 }
             }
@@ -139,7 +152,16 @@ impl Worker {
         running.host.load()
     }
 
-    /// Just the second of those.
+    /// Those to which it keeps a link.
+    pub fn peers(&self) -> Vec<WorkerId> {
+        if let Stage::Running(running) = &self.0 {
+            running.post.all_heard().map(|(id, _)| id).collect()
+        } else {
+            Vec::new()
+        }
+    }
+
+    /// Just the second part of its [load](Self::load).
     pub fn load_bytes(&self) -> u64 {
         let Stage::Running(running) = &self.0 else { return 0 };
         running.host.load_bytes()
@@ -155,9 +177,11 @@ impl Running {
     fn new(now: Time, start: &mut Registering, incarnation: Incarnation) -> Self {
         let config = start.config.clone();
         let ask = |(id, deadline, request): (_, Time, _)| (id, Asked::new(now, request, deadline.saturating_sub(now)));
+        let mut post = Post::new(config.id, incarnation);
+        post.is_guest = config.is_guest();
         Self {
             incarnation,
-            post: Post::new(config.id, incarnation),
+            post,
             mailboxes: Mailboxes::default(),
             out: std::mem::take(&mut start.out),
             host: std::mem::replace(&mut start.host, Host::new(&config, Vec::new(), Lineage::default())),
@@ -172,6 +196,8 @@ impl Running {
             next_seat_check: now,
             seat_check: None,
             bulletin: None,
+            guest_list: None,
+            visits: Visits::default(),
             routes: Arc::default(),
             asked: start.asked.drain(..).map(ask).collect(),
             unanswered: Vec::new(),
@@ -197,6 +223,7 @@ impl Running {
                         Message::Notice(_) => unreachable!("the post files notices itself"),
                     }
                 }
+                self.handle_visits();
                 return;
             }
             Input::Computed(computed) => return self.host.handle_computed(now, computed, &mut self.mailboxes),
@@ -239,6 +266,8 @@ impl Running {
         self.set_beat(now);
         if beat {
             self.post.relays = self.relays();
+            let members = self.bulletin.as_ref().map_or(&[][..], |bulletin| &bulletin.members);
+            self.post.follow_guest_list(now, members, self.guest_list.as_deref());
         }
         self.post.flush(now, beat, self.is_busy(), &mut self.out.list);
         std::mem::take(&mut self.out.list)
@@ -286,6 +315,12 @@ impl Running {
             }
             self.routes = routes.clone();
         }
+        match (&heard.guest_list, &mut self.guest_list) {
+            (Some(list), own) => *own = Some(list.clone()),
+            // This lead has started since, and never knew them.
+            (None, Some(own)) if heard.briefing.is_some() && !own.guests.is_empty() => *own = Arc::default(),
+            (None, _) => {}
+        }
         // A briefing that was meant for an earlier start of this worker has tenures that are used up. One from an earlier
         // term of the same lead may be of any age.
         let term = self.directory.lead(&self.config.site).map(|lead| lead.term);
@@ -326,9 +361,10 @@ impl Running {
         Relays { near: heirs.chain(leads(own)).collect(), far: leads(others) }
     }
 
-    /// How many workers its site has, as far as it has heard.
+    /// How many workers and guests its site has, as far as it has heard.
     fn site_size(&self) -> u32 {
-        self.bulletin.as_ref().map_or(0, |bulletin| bulletin.members.len() as u32)
+        let guests = self.guest_list.as_ref().map_or(0, |list| list.guests.len() as u32);
+        guests + self.bulletin.as_ref().map_or(0, |bulletin| bulletin.members.len() as u32)
     }
 
     fn next_wake(&self) -> Time {

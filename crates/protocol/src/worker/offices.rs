@@ -70,7 +70,7 @@ impl Running {
         }
     }
 
-    fn note_new_directory(&mut self) {
+    pub(super) fn note_new_directory(&mut self) {
         self.mailboxes.reconsider_all();
         self.asked.values_mut().for_each(|asked| asked.next_try = Time::ZERO);
     }
@@ -84,6 +84,9 @@ impl Running {
                 self.post.office_of(worker).lead == Some(term) && !self.post.is_silent(now, worker, self.patience());
             let bulletin = self.post.heard(worker).and_then(|heard| heard.bulletin.clone());
             self.bulletin = bulletin.filter(|bulletin| bulletin.term == term).or(self.bulletin.take());
+        }
+        if self.config.is_guest() {
+            return self.keep_in_touch(now, in_office);
         }
         let bulletin =
             self.bulletin.as_ref().filter(|bulletin| Some(bulletin.term) == holder.map(|holder| holder.term));
@@ -177,7 +180,9 @@ impl Running {
         {
             return self.out.push(Output::StoreRolledBack);
         }
-        if self.replica.handle_outcome(now, id, outcome.as_ref(), &mut self.out) {
+        if self.replica.handle_outcome(now, id, outcome.as_ref(), &mut self.out)
+            || self.welcome_guests(id, outcome.as_ref())
+        {
             return;
         }
         let before = self.directory.clone();
@@ -195,6 +200,7 @@ impl Running {
                 let former = before.lead(&self.config.site).map(|lead| lead.worker);
                 let (term, bulletin) = (Term(outcome.revision), self.bulletin.as_deref());
                 let lead = self.lead.insert(Lead::new(now, &self.config, term, bulletin, former));
+                self.guest_list.iter().for_each(|list| lead.inherit_guests(now, list));
                 if let Some(former) = former.filter(|&it| self.host.is_busy() && self.post.is_unresponsive(now, it)) {
                     lead.distrust(now, former);
                 }

@@ -6,7 +6,7 @@
 use super::{Outputs, Replica, beat::IDLE_BEAT};
 use crate::{
     Config, Joining, Outcome, Output, Refusal, Registration, Request, RequestId, Time, Transaction, TransactionId,
-    host::Host, keys,
+    host::Host, keys, post::Visit,
 };
 
 pub(super) struct Registering {
@@ -16,6 +16,8 @@ pub(super) struct Registering {
     pub out: Outputs,
     step: Step,
     attempt: Option<TransactionId>,
+    /// How often it has [asked to join](super::visits), if it is a guest.
+    visits: usize,
     pub next_attempt: Time,
     /// Clients' requests that came too early, each with its deadline.
     pub asked: Vec<(RequestId, Time, Request)>,
@@ -40,6 +42,7 @@ impl Registering {
             out: Outputs::default(),
             step: Step::Reading,
             attempt: None,
+            visits: 0,
             next_attempt: Time::ZERO,
             asked: Vec::new(),
         }
@@ -90,8 +93,14 @@ impl Registering {
         }
         if now >= self.next_attempt {
             self.next_attempt = now + IDLE_BEAT;
-            let transaction = self.transaction();
-            self.attempt.get_or_insert_with(|| self.out.transact(|_| transaction));
+            if self.config.is_guest() {
+                let arrival = Visit::Arrival { site: self.config.site.clone(), nonce: self.config.nonce };
+                self.out.list.extend(self.config.workers_to_ask(self.visits).map(|worker| arrival.clone().to(worker)));
+                self.visits += 1;
+            } else {
+                let transaction = self.transaction();
+                self.attempt.get_or_insert_with(|| self.out.transact(|_| transaction));
+            }
         }
         std::mem::take(&mut self.out.list)
     }

@@ -159,6 +159,7 @@ impl Auditor {
         match sighting {
             Sighting::Committed(writes) => self.judge_commit(writes, world).map(|()| self.note_version(world)),
             Sighting::Replicated { node, is_new } => self.judge_replica(node, is_new, world),
+            Sighting::Deleted(node, _) if world[node].is_guest => Ok(()),
             // A worker that joins a restored store may be given a spare copy, and be told to delete that.
             Sighting::Deleted(node, _)
                 if world.store.set_aside.is_some() && world[node].machine >= world.fleet.machines() =>
@@ -264,7 +265,7 @@ impl Auditor {
     }
 
     /// The datasets that a user could still ask for, or that a job could.
-    fn needed(&self) -> BTreeSet<DatasetId> {
+    pub fn needed(&self) -> BTreeSet<DatasetId> {
         let mut needed = Vec::from_iter(self.catalog.models.values().flat_map(|model| [model.rows, model.rhs]));
         needed.extend(self.catalog.models.values().filter_map(|model| model.witness));
         for job in self.catalog.jobs.values() {

@@ -65,6 +65,9 @@ struct Arguments {
     /// Has each seed's fleet lose a site under a job, and go on without an operator.
     #[arg(long, conflicts_with_all = ["series", "sick", "switches", "chain", "crowd", "failing", "repair", "restore", "hollows", "lost_store"])]
     lost_site: bool,
+    /// Adds to each seed's storm guests that come, suffer and go.
+    #[arg(long, conflicts_with_all = ["series", "sick", "switches", "chain", "crowd", "failing", "repair", "restore", "hollows", "lost_store", "disaster", "lost_site"])]
+    guests: bool,
     /// Runs one seed, and prints what happens.
     #[arg(long, value_name = "SEED", conflicts_with = "seeds")]
     replay: Option<u64>,
@@ -106,6 +109,7 @@ fn main() -> ExitCode {
         restore,
         lost_store,
         lost_site,
+        guests,
         replay,
         level,
         threads,
@@ -120,6 +124,7 @@ fn main() -> ExitCode {
         (_, true, _) => (simulate_sickness, "simulate --sick"),
         (.., true) => (simulate_switches, "simulate --switches"),
         _ if disaster => (freewheel_simulator::simulate_disaster, "simulate --disaster"),
+        _ if guests => (freewheel_simulator::simulate_guests, "simulate --guests"),
         _ if hollows => (simulate_hollows, "simulate --hollows"),
         _ if failing => (simulate_failing_disks, "simulate --failing"),
         _ if repair => (simulate_repair, "simulate --repair"),

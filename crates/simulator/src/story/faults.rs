@@ -261,7 +261,7 @@ impl Strike<'_> {
     }
 }
 
-fn remove_once<T: PartialEq>(list: &mut Vec<T>, items: &[T]) {
+pub(super) fn remove_once<T: PartialEq>(list: &mut Vec<T>, items: &[T]) {
     for item in items {
         list.remove(list.iter().position(|listed| listed == item).expect("this fault put it there"));
     }

@@ -6,6 +6,7 @@ mod crowd;
 mod disaster;
 mod failing;
 mod faults;
+mod guests;
 mod hollows;
 mod lost_site;
 mod lost_store;
@@ -136,6 +137,11 @@ pub fn simulate_disaster(seed: u64) -> Result<Statistics, Breach> {
 /// The seed's fleet loses a site under a job, goes on without it, and gets it back.
 pub fn simulate_lost_site(seed: u64) -> Result<Statistics, Breach> {
     simulate_story(seed, lost_site::lose_a_site)
+}
+
+/// The seed's fleet works in a storm, with guests that come and go.
+pub fn simulate_guests(seed: u64) -> Result<Statistics, Breach> {
+    simulate_reshaped(seed, guests::reshape, guests::work_with_guests)
 }
 
 /// From this seed on, workers have several threads.

@@ -76,6 +76,8 @@ pub(crate) struct Slot {
     /// Where its address was before, if it has moved, and until when.
     pub former_site: Option<(usize, Duration)>,
     pub machine: usize,
+    /// It is none of the [nodes](World::nodes), so no user calls it, and the auditor counts nothing that it has.
+    pub is_guest: bool,
     pub disk: Disk,
     pub slowdown: f64,
     /// It is this many times slower again, in its messages too, and never measures that.
@@ -173,6 +175,15 @@ impl World {
     }
 
     pub fn add_machine(&mut self, site: usize, workers: usize, slowdown: f64) {
+        self.add_slots(site, workers, slowdown, false);
+    }
+
+    pub fn add_guest(&mut self, site: usize, slowdown: f64) -> Node {
+        self.add_slots(site, 1, slowdown, true);
+        Node(self.slots.len() as u16 - 1)
+    }
+
+    fn add_slots(&mut self, site: usize, workers: usize, slowdown: f64, is_guest: bool) {
         let machine = self.slots.last().map_or(0, |slot| slot.machine + 1);
         for _ in 0..workers {
             let (former_site, disk, retired, refuses, process) = Default::default();
@@ -180,6 +191,7 @@ impl World {
                 site,
                 former_site,
                 machine,
+                is_guest,
                 disk,
                 slowdown,
                 throttle: 1.0,
@@ -197,8 +209,13 @@ impl World {
         self.all_nodes().filter(|&node| !self[node].retired)
     }
 
-    pub fn all_nodes(&self) -> impl Iterator<Item = Node> + use<> {
-        (0..self.slots.len() as u16).map(Node)
+    pub fn all_nodes(&self) -> impl Iterator<Item = Node> {
+        (0..self.slots.len() as u16).map(Node).filter(|&node| !self[node].is_guest)
+    }
+
+    /// Those that have not retired.
+    pub fn guests(&self) -> impl Iterator<Item = Node> {
+        (0..self.slots.len() as u16).map(Node).filter(|&node| self[node].is_guest && !self[node].retired)
     }
 
     pub fn note_fault(&mut self, lasts: Duration) {

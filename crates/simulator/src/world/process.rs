@@ -74,6 +74,11 @@ impl World {
             makes_third_copies: true,
             off_site_bytes_per_s: Config::OFF_SITE_BYTES_PER_S,
             api: String::new(),
+            guest_of: self
+                .nodes()
+                .filter(|&it| self[node].is_guest && self[it].site == self[node].site)
+                .map(Node::id)
+                .collect(),
             speed: self[node].slowdown.recip(),
             copies: 2,
             threads,
@@ -129,6 +134,11 @@ impl World {
     #[cfg(test)]
     pub fn load_bytes(&self, node: Node) -> u64 {
         self[node].process.as_ref().map_or(0, |process| process.worker.load_bytes())
+    }
+
+    /// Those to which it keeps a link.
+    pub fn peers(&self, node: Node) -> Vec<Node> {
+        self[node].process.iter().flat_map(|process| process.worker.peers()).map(Node::of).collect()
     }
 
     pub fn crash(&mut self, node: Node, death: Death) {
@@ -351,6 +361,7 @@ impl World {
                 self.schedule(took, node, Some(life), Happening::Remembered(lineage));
             }
             Output::Replicate(write) => self.replicate(node, write),
+            Output::Transact(..) if slot.is_guest => panic!("guest {node} has called the store"),
             Output::Transact(id, transaction) => self.transact(node, life, id, transaction),
             Output::Reply(id, reply) => {
                 process.callers.remove(&id).expect("a request gets one reply").send(reply).ok();

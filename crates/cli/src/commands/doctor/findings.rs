@@ -41,6 +41,22 @@ pub fn workers(cluster: &freewheel_api::Result<Cluster>, examined: &[Examined], 
     Finding::new("workers", summary, problems)
 }
 
+/// `None` if there are none. That one has gone is no problem.
+pub fn guests(cluster: &Cluster) -> Option<Finding> {
+    let problem = |guest: &Worker| {
+        let (name, why) = (name_of(guest), guest.trouble.as_ref().or(guest.set_aside.as_ref()));
+        let detour = || {
+            Some(format!(
+                "{name} reaches {} only through a worker; mend the network between them",
+                guest.detours.first()?
+            ))
+        };
+        why.map(|why| format!("{name} is of little use: {why}; see to its machine, or stop it")).or_else(detour)
+    };
+    let summary = crate::display::guests_by_site(&cluster.guests)?;
+    Some(Finding::new("guests", summary, cluster.guests.iter().filter_map(problem).collect()))
+}
+
 /// The workers that belong to another cluster than the first does.
 pub fn strangers<'a>(mut examined: impl Iterator<Item = &'a Examined>) -> Vec<String> {
     let Some((first, ours)) = examined.next() else { return Vec::new() };

@@ -80,6 +80,7 @@ async fn examine(client: &Client, started: Instant) -> Result<Vec<Finding>> {
         tokio::join!(check_up(client, patients, deadline), unlisted, of_the_whole);
     problems.extend(findings::strangers(examined.iter().chain(&unlisted)));
     let mut all = vec![findings::workers(&cluster, &examined, problems)];
+    all.extend(cluster.iter().filter_map(findings::guests));
     if !examined.is_empty() {
         all.extend([
             findings::certificates(&examined),

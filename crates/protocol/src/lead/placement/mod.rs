@@ -4,6 +4,7 @@
 //! that most rings stay within it and it has few peers. A unit then stays where it is, unless its worker is lost or
 //! [set aside](super::quarantine), or the load is far from even.
 
+mod dealing;
 mod homes;
 mod loads;
 mod memory;

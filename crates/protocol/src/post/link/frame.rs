@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Incarnation, Term, Time, WorkerId,
-    post::{detour::Route, message::Class},
+    post::{Visit, detour::Route, message::Class},
 };
 
 pub const MAX_FRAME_BYTES: usize = 128 << 10;
@@ -27,6 +27,8 @@ pub(in crate::post) enum Packet {
         from: WorkerId,
         packet: Bytes,
     },
+    Visit(Visit),
+    GuestsFrame(Frame),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -47,6 +49,9 @@ pub(in crate::post) struct Frame {
 pub(in crate::post) struct Sender {
     pub incarnation: Incarnation,
     pub office: Office,
+    /// The kind of packet says so.
+    #[serde(skip)]
+    pub is_guest: bool,
 }
 
 /// The seats that a worker is acting in. Every frame says so, since being alive is not the same as leading.
@@ -79,7 +84,12 @@ pub(in crate::post) struct Piece {
 
 impl Packet {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        (bytes.len() <= MAX_FRAME_BYTES - RELAY_BYTES).then(|| postcard::from_bytes(bytes).ok())?
+        match (bytes.len() <= MAX_FRAME_BYTES - RELAY_BYTES).then(|| postcard::from_bytes(bytes).ok())?? {
+            Self::GuestsFrame(frame) => {
+                Some(Self::Frame(Frame { sender: Sender { is_guest: true, ..frame.sender }, ..frame }))
+            }
+            packet => Some(packet),
+        }
     }
 }
 

@@ -113,6 +113,17 @@ pub(super) struct Arrival {
 }
 
 impl Link {
+    /// It numbers its frames and messages as if it had sent so many.
+    pub fn counting_from(count: u64) -> Self {
+        let mut link = Self { frames_sent: count, ..Self::default() };
+        link.outbox.transfers = count;
+        link
+    }
+
+    pub fn count(&self) -> u64 {
+        self.frames_sent.max(self.outbox.transfers)
+    }
+
     pub fn put(&mut self, message: Message) {
         self.outbox.put(message, None);
     }
@@ -178,16 +189,8 @@ impl Link {
         }
         let (receiver, number) = (self.incarnation(), self.frames_sent);
         let acks = self.acks.drain(..self.acks.len().min(MOST_ACKS)).collect();
-        Some(encode(&Packet::Frame(Frame {
-            sender,
-            route: self.route,
-            receiver,
-            number,
-            sent_at: now,
-            ping,
-            acks,
-            pieces,
-        })))
+        let packet = if sender.is_guest { Packet::GuestsFrame } else { Packet::Frame };
+        Some(encode(&packet(Frame { sender, route: self.route, receiver, number, sent_at: now, ping, acks, pieces })))
     }
 
     /// Whatever the window says, an update that set out now would be old when it arrived.

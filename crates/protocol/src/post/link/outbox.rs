@@ -16,7 +16,7 @@ pub(super) struct Outbox {
     queues: [Queue; Class::ALL.len()],
     /// The service that the class last served had had.
     level: u64,
-    transfers: u64,
+    pub transfers: u64,
     /// Each slot's latest message, from when it sets out until all of it is acknowledged.
     unconfirmed: BTreeMap<Slot, Unconfirmed>,
     bases: Bases,

@@ -14,7 +14,8 @@ use crate::{
 
 const TICK: Duration = Duration::from_millis(1);
 const DELAY: Duration = Duration::from_millis(40);
-const SENDER: Sender = Sender { incarnation: Incarnation(1), office: Office { lead: None, coordinator: None } };
+const SENDER: Sender =
+    Sender { incarnation: Incarnation(1), office: Office { lead: None, coordinator: None }, is_guest: false };
 
 struct Wire {
     now: Time,
