@@ -10,7 +10,9 @@ import pytest
 
 from basin import Basin
 from host_site import MACHINES, HostSite, stop
+from institutions import play
 from lab import wait_until
+from lab.network import why_no_namespaces
 from support import BAD_INPUT, freewheel
 
 SIDE = 90
@@ -122,3 +124,8 @@ def test_a_guest_says_what_it_lacks(tmp_path):
     ]:
         outcome = freewheel("guest", "--cluster", file, *options)
         assert outcome.status == BAD_INPUT and advice in outcome.stderr
+
+
+@pytest.mark.skipif(bool(why_no_namespaces()), reason="firewalls need root")
+def test_guests_come_and_go_behind_gateways():
+    assert not play("guests", seed=0, is_slice=True)

@@ -16,6 +16,8 @@ __all__ = ["CHAPTERS", "Consortium", "Trial", "play"]
 CHAPTERS = [
     "gateways",
     "gateway_cost",
+    "guests",
+    "lost_guests",
 ]
 
 

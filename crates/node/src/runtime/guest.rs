@@ -24,6 +24,7 @@ use crate::{
     Credentials, Error, Result,
     credentials::random,
     error::Context,
+    gateways::{GatewayMap, alias, is_alias},
     storage::{Folder, Shelf, off_thread},
     transport::{self, Introduction, Transport},
 };
@@ -68,16 +69,25 @@ impl Guest {
         let address = options.address.map_or_else(|| address_towards(first), Ok);
         let listen = SocketAddr::new(address.trying_to(format_args!("find a route to {first}"))?, options.port);
         let socket = transport::bind(listen).trying_to(format_args!("listen on {listen}"))?;
-        let id = WorkerId(socket.local_addr().trying_to("find the guest's own address")?);
+        let listen = socket.local_addr().trying_to("find the guest's own address")?;
         fs::create_dir_all(&options.scratch).trying_to(format_args!("use {}", options.scratch.display()))?;
 
-        let Introduction { cluster, site, .. } = options.be_introduced().await;
+        let Introduction { cluster, site, worker } = options.be_introduced().await;
+        // It calls no other site, so it needs no gateway. But at a site that has any, all go by their aliases.
+        let credentials = credentials.through(&GatewayMap { home: Some(site.clone()), ..GatewayMap::default() });
+        let known_as = |address: SocketAddr| match address {
+            SocketAddr::V4(inside) if is_alias(worker.0) => {
+                WorkerId((alias(&site, *inside.ip()), inside.port()).into())
+            }
+            _ => WorkerId(address),
+        };
+        let (id, guest_of) = (known_as(listen), join.into_iter().map(known_as).collect());
         let folder = claim_folder(&options.scratch)?;
         let path = folder.path().to_owned();
         // A guest never leads, so most of a worker's settings mean nothing to it.
         let settings = NodeOptions {
-            listen: id.0,
-            advertise: None,
+            listen,
+            advertise: Some(id.0),
             site: site.clone(),
             machine,
             rack: String::new(),
@@ -107,7 +117,7 @@ impl Guest {
             let services = Services { shelf, transport: Some(transport), store: Store::Memory(Arc::default()) };
             Ok((id, Default::default(), services, inbox))
         };
-        let worker = set_going(settings, join.into_iter().map(WorkerId).collect(), open).await?;
+        let worker = set_going(settings, guest_of, open).await?;
         Ok(Self { worker, options, cluster, folder: path })
     }
 
