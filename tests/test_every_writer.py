@@ -145,8 +145,7 @@ class Place:
         else:
             assert all(holds.get(part) in (before.get(part), 1) for part in {*before, *holds}), (holds, self.said)
             if not holds:
-                if self.write(1) != 0 and not self.holds():
-                    raise NotTakenUp(f"the same command cannot be run again: {self.said}")
+                assert self.write(1) == 0 or self.holds(), f"the same command cannot be run again: {self.said}"
                 assert self.holds() == self.whole(1)
 
 
@@ -190,15 +189,6 @@ QUICK = [kind for kind in EVERYWHERE if kind not in SLOW]
 
 def each(kinds):
     return pytest.mark.parametrize("kind", kinds)
-
-
-class NotTakenUp(AssertionError):
-    pass
-
-
-def each_cut_short(kinds):
-    known = pytest.mark.xfail(raises=NotTakenUp, reason="N304: its unfinished store must be removed by hand")
-    return each([pytest.param(kind, marks=[known] * kind.startswith("gradient")) for kind in kinds])
 
 
 @pytest.fixture(autouse=True)
@@ -252,7 +242,7 @@ def test_what_is_there_is_replaced_whole_or_left_alone_by_whatever_path_it_is_na
         assert place.is_bucket or (place.path.parent / f"link{place.path.suffix}").is_symlink()
 
 
-@each_cut_short(EVERYWHERE)
+@each(EVERYWHERE)
 def test_a_disk_that_fills_costs_nothing_that_was_there(workshop, kind):
     for moment, place, before in moments(workshop, kind):
 
@@ -268,12 +258,12 @@ def test_a_disk_that_fills_costs_nothing_that_was_there(workshop, kind):
         place.check(status, before)
 
 
-@each_cut_short(QUICK)
+@each(QUICK)
 def test_ctrl_c_leaves_the_old_or_the_new_and_no_other_file(workshop, kind):
     stop_at_each_moment(workshop, kind, signal.SIGINT)
 
 
-@each_cut_short(QUICK)
+@each(QUICK)
 def test_a_command_that_is_killed_leaves_the_old_or_the_new(workshop, kind):
     stop_at_each_moment(workshop, kind, signal.SIGKILL)
 

@@ -57,6 +57,13 @@ pub struct TimeSlot {
     pub earlier: Vec<KnownAs>,
 }
 
+impl TimeSlot {
+    /// The only one of a steady result, which may be solved again for whoever asks the same.
+    pub fn steady(asked: Value) -> Self {
+        Self { simulation: asked, lineage: Value::Null, times: Vec::new(), index: 0, earlier: Vec::new() }
+    }
+}
+
 /// What a state of a store was written from.
 #[derive(Clone, Copy, Debug)]
 pub enum KnownAs {
@@ -100,7 +107,12 @@ impl Reader {
         };
         let token = Hash::of(json!([identity, times, to.chunk, to.is_by_site]).to_string().as_bytes());
         let Destination { store, chunk, content, is_by_site } = to.clone();
-        let token = if content.is_heads() { token } else { Hash::of(json!([token, content]).to_string().as_bytes()) };
+        let token = match &content {
+            _ if content.is_heads() => token,
+            // Its adjoint may be solved again, which the state's source tells.
+            Content::Gradient(gradient) => Hash::of(json!([token, gradient.parameters]).to_string().as_bytes()),
+            _ => Hash::of(json!([token, content]).to_string().as_bytes()),
+        };
         let when = times.map_or_else(|| self.when(), When::Along);
         let export = Export { store, token, lineage, grid, chunk, when, content, is_by_site };
 
@@ -154,7 +166,7 @@ impl Reader {
         previous: Map<String, Value>,
         progress: &Progress,
     ) -> Result<Vec<Place>> {
-        let (mut places, vector) = (Vec::new(), self.hash());
+        let (mut places, vector) = (Vec::new(), export.source(self.hash()));
         for block in self.blocks_at_places(export).await? {
             places.push(Place { block, nonce: self.order(block, export, 0, ExportPart::Begin).await?.nonce });
         }
@@ -187,7 +199,7 @@ impl Reader {
             let elsewhere = BTreeSet::from_iter(others.flat_map(|(_, written)| written.chunks.keys().cloned()));
             let attributes = self.provenance(&export.content);
             let record = Record { attributes, chunks: chunks.clone(), elsewhere, wells: wells.clone() };
-            self.order(block, export, nonce, ExportPart::Record { state, vector: self.hash(), record })
+            self.order(block, export, nonce, ExportPart::Record { state, vector: export.source(self.hash()), record })
         };
         try_join_all(Vec::from_iter(places.into_iter().map(record))).await.map(drop)
     }

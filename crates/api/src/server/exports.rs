@@ -77,7 +77,7 @@ async fn carry_out(gateway: Arc<Gateway>, client: Client, order: ExportOrder) ->
                 return Err(Error::invalid("each tile must be a chunk of the export, and be named once"));
             }
             let reader = client.reader(job, Which { snapshot: Some(snapshot), ..Which::default() }).await?;
-            let vector = reader.hash();
+            let vector = export.source(reader.hash());
             let writer = blocking(move || Ok(export.writer(nonce, state, vector)?)).await?;
             let _turn = gateway.windows.acquire().await;
             reader.write_chunks(writer, groups, Instant::now() + SHIFT, gateway.handle.threads()).await

@@ -9,7 +9,7 @@ use std::{
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use freewheel_api::{
-    Client, Cut, Destination, FileOrder, Source, Vectors,
+    Client, Cut, Destination, FileOrder, Source, TimeSlot, Vectors,
     json::{Job, Submission, Which},
 };
 use freewheel_layered::{
@@ -20,7 +20,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::{
-    options::{JobOptions, Writing, ZarrOutput, open_layered, read_json},
+    options::{JobOptions, ZarrOutput, open_layered, read_json},
     solve::embedded,
 };
 use crate::{
@@ -135,6 +135,12 @@ impl Gradient {
         }
         let parameters = Vec::from_iter(had.iter().copied().filter(|it| self.by.is_empty() || self.by.contains(it)));
         let values = Vec::from_iter(measures.iter().map(|it| it.value));
+        // A store is solved again by each run, to other last digits, and perhaps in other blocks.
+        let heads = match number_in(&self.source) {
+            Some(job) => json!([job, reader.hash()]),
+            None => json!(client.layout(forward.model).await?.origin.as_ref().map(|origin| &origin.variables)),
+        };
+        let asked = json!([heads, objective, self.each]);
         let wanted = if self.each {
             let each = objective.names().zip(measures).zip(values.chunks(1));
             each.map(|((name, measure), values)| (name, measure.value, values, measure.weights)).collect()
@@ -161,10 +167,13 @@ impl Gradient {
                     parameters: parameters.clone(),
                     had: had.clone(),
                 }));
-                let store = self.zarr.destination(Some(&out))?.map(|it| Destination { content: content.clone(), ..it });
-                let files =
-                    format.map(|format| FileOrder { files: vec![(out.clone(), format)], content, ends: [None; 2] });
-                written = Writing { store, files, plain: None }.write(&reader).await;
+                if let Some(store) = self.zarr.destination(Some(&out))? {
+                    let (store, slot) = (Destination { content, ..store }, TimeSlot::steady(json!([asked, at])));
+                    written = reader.export(&store, Some(slot), &Steps::new("writing").progress()).await;
+                } else if let Some(format) = format {
+                    let files = vec![(out.clone(), format)];
+                    written = reader.write_files(&FileOrder { files, content, ends: [None; 2] }).await;
+                }
             }
             if self.discard {
                 client.discard_adjoint(&job, at + 1 == wanted.len() || !job.certified || written.is_err()).await?;

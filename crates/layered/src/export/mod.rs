@@ -92,6 +92,14 @@ impl Export {
         Claim::find(&self.store, self.token)?.map_or(Ok((false, 0)), |claim| Ok((claim.is_finished()?, claim.nonce)))
     }
 
+    /// What stands for the vector from which a state is written, given the hash of its heads. A gradient has its adjoint too.
+    pub fn source(&self, heads: Hash) -> Hash {
+        match &self.content {
+            Content::Gradient(gradient) => Hash::of(json!([heads, gradient]).to_string().as_bytes()),
+            _ => heads,
+        }
+    }
+
     /// Lets a state be written from this vector. Returns false if an earlier attempt has finished the store.
     pub fn open(&self, nonce: u64, state: usize, vector: Hash, previous: &Map<String, Value>) -> Result<bool> {
         let claim = self.claim(nonce)?;
