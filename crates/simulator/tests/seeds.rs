@@ -296,8 +296,6 @@ fn nothing_is_left_of_a_coordinator_that_died_as_it_began() {
 }
 
 #[test]
-// N335
-#[should_panic(expected = "Tidy")]
-fn the_first_upload_of_a_job_that_was_moved_is_collected() {
+fn a_job_that_was_moved_keeps_only_what_its_audited_reports_need() {
     simulate_lost_site(2710901010).unwrap_or_else(|breach| panic!("{breach}"));
 }

@@ -270,6 +270,8 @@ impl Auditor {
         needed.extend(self.catalog.models.values().filter_map(|model| model.witness));
         for job in self.catalog.jobs.values() {
             needed.extend([job.rhs].iter().chain(&job.result).chain(&job.witness).chain(&job.audited));
+            // The vectors that it audited before it moved are checked against these.
+            needed.extend(job.former_models.iter().map(|former| former.rhs));
             needed.extend(job.checkpoint.map(|checkpoint| checkpoint.vector));
             needed.extend(job.enclosing.and_then(|enclosing| enclosing.origin).map(|origin| origin.vector));
             needed.extend(job.levelling.map(|levelling| levelling.heads));
