@@ -64,7 +64,7 @@ At full size that took 3.1 s, or 500 ns of a core for each cell. We could not re
 | 700, 24 | 97.3 | | 78.2 |
 
 We had expected a member's own model to be most of its cost. But at side 700 the three cores were full, and making and storing took 17% of them, the iteration 50%, and the protocol, the links and etcd 31%.
-So no cheaper making could give 5 times there. The lab was not run on a whole machine. The wider window was dropped: its gain is within the noise, and it trebles the disk.
+So no cheaper making could give 5 times there. The lab was not run on a whole machine. The wider window was dropped: its gain is within the noise, and it trebles the disk. [A whole machine](members-an-hour.md) later showed the gain.
 
 ## Observations
 

@@ -98,7 +98,8 @@ impl SeriesPlan {
             Self::Batch(plan) => Conduct {
                 window: match plan.members.iter().any(Scenario::changes_variables) {
                     _ if is_embedded => LEAST_WINDOW,
-                    // Each of these may have faces of its own on the disks, five times the size of a result.
+                    // Each of these may have faces of its own on the disks, five times the size of a result. The
+                    // coordinator widens it as far as they fit side by side.
                     true => 4,
                     // Six run at once and tend to end together, so as many again must be ready, and more be in the making.
                     false => 16,

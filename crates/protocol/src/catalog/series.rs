@@ -64,7 +64,7 @@ pub struct SeriesSpec {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Conduct {
     pub making: Making,
-    /// How many members may be unfinished at once.
+    /// How many members may be unfinished at once, while they run one at a time.
     pub window: u32,
     /// Each scenario of a batch is so many members in a row, which are its time steps.
     pub steps: u32,

@@ -23,7 +23,7 @@ const PLACES: usize = 5000;
 /// Each priority has so many more than the one below, so that a flood of lesser work cannot keep out an urgent job.
 const RESERVED_PLACES: usize = 100;
 /// No more of its members are submitted at a time. It takes their places as it begins, so that none is refused later.
-const PLACES_PER_SERIES: usize = 16;
+pub(super) const PLACES_PER_SERIES: usize = 16;
 /// Units are placed by speed and not by size, so jobs run side by side only if they would fit at this many times theirs.
 const HEADROOM: f64 = 1.25;
 /// A new set-up replaces one that is idle, unless all would fit at this many times their size.
@@ -300,7 +300,19 @@ impl Coordinator {
             .find(|it| (it.latest.model, it.latest.matrix, it.latest.method) == (job.model, job.matrix(), job.method));
         let has_ample_room =
             || sites.can_hold_all(&Vec::from_iter(self.setups().into_iter().chain(self.setup_of(id))), AMPLE_ROOM);
-        let reused = set_up.or(idle.first().filter(|_| self.tracks.vacant().is_none() || !has_ample_room()));
+        // Scenarios seldom share a matrix of their own. In the memory that the last one's had, a set-up touches no new pages.
+        let batch = job
+            .member
+            .and_then(|it| self.series(it.series).ok())
+            .filter(|it| !it.spec.is_chain && it.spec.steps() == 1);
+        let spent = batch.and_then(|batch| {
+            let was_a_members = |run: &RunOrder| match self.model(run.model) {
+                Ok(model) => model.series() == Some(batch.id) || model.id == batch.model() && run.matrix.is_some(),
+                Err(_) => true,
+            };
+            idle.iter().find(|it| !it.is_proven && was_a_members(&it.latest))
+        });
+        let reused = set_up.or(spent).or(idle.first().filter(|_| self.tracks.vacant().is_none() || !has_ample_room()));
         reused.map(|it| it.latest.track).or(self.tracks.vacant()).expect("fewer jobs run than there are tracks")
     }
 

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use crate::{
     Chore, ChoreFailure, ChoreId, ChoreOutcome, ChoreWork, Conduct, Gravity, JobId, JobState, Keep, Making, Member,
     MemberInput, Membership, ModelId, Refusal, Reply, SeriesId, SeriesRecord, SeriesSpec, SeriesState, Time,
-    coordinator::{Coordinator, requests::Answer},
+    coordinator::{Coordinator, queue::PLACES_PER_SERIES, requests::Answer},
 };
 
 /// An obstacle such as a full disk does not go away in a moment.
@@ -148,7 +148,11 @@ impl Coordinator {
     /// How many members may be unfinished. Those of a paced series count until its reader has discarded them.
     fn room_in_window(&mut self, series: &SeriesRecord, conduct: &Conduct) -> u32 {
         if !conduct.is_paced {
-            return conduct.window;
+            // Members that run side by side tend to end together, so each needs one more to be ready.
+            let is_its =
+                |job: &&JobId| self.job(**job).and_then(|it| it.member).is_some_and(|it| it.series == series.id);
+            let beside = self.runs.keys().filter(is_its).skip(1).count() as u32;
+            return (conduct.window + 2 * beside).min(conduct.window.max(PLACES_PER_SERIES as u32));
         }
         let unread = &mut self.attempt(series.id).unread;
         while series.member(*unread).is_some_and(|member| member.is_deleted) {

@@ -1,0 +1,41 @@
+# Where a member's time goes
+
+**The problem.** Ensembles were to run 5 times as fast as at `c3f1440b`, well scenarios 4 times, and twelve months in 0.3 of the time. On crowded cores we had measured 1.1 to 1.3 times, and could not tell waiting from starving.
+All figures here are from one quiet machine of 32 cores, with Riverbend's fleet of 24 workers of one thread.
+
+## Members went in convoy
+
+Only four members with their own conductivities could be unfinished, since each has five times a result's bytes on the disks. Jobs share the workers fairly, so the four ended together, and nothing ran until the next four were made.
+The coordinator's log showed gaps of 1 to 2 s in every 9.
+
+| Option | Verdict |
+| --- | --- |
+| A window of 12 | Tried [before](variations.md#ensembles). A model so large that its members run one at a time would keep eleven on the disks for nothing |
+| **Two more places for each member that runs beside the first** | The disk grows only as far as memory has shown that there is room |
+
+Seconds for `bench/sharing ensemble`, in turns, with a worker killed. Resting models came in the same build, and these members have no models.
+
+| Side, members | Window of 4 | Widening |
+| --- | --- | --- |
+| 400, 36; seeds 1 to 3 | 21.7, 21.4, 23.2 | 18.0, 16.5, 19.3 |
+| 1510, 16; one run | 47.9 | 38.3 |
+
+## The rest is the solver's
+
+The seconds that the workers' tasks took, for each job, from their timelines. Single runs. Making and storing are not tasks, and come on top.
+
+| | Sweeps of blocks | Set-up and beginning | Tops | Gauging, freezing, tallying | All | Sweeps |
+| --- | --- | --- | --- | --- | --- | --- |
+| A member with its own conductivities, 10 million cells | 16.5 | 12.2 | 2.4 | 2.5 | 33.5 | 28 |
+| A scenario, 3.9 million | 4.2 | 1.2 | 0.5 | 0.7 | 6.7 | 28 |
+| One of five months, 24 million | 33.4 | 8.3 | 3.8 | 8.6 | 54 | 22 |
+
+| Suspect | Finding |
+| --- | --- |
+| Slow links and etcd | Hidden. A scenario's or a step's run is ordered within 0.1 s of the tally before it, and five others go on meanwhile |
+| Spares of results that are about to be deleted | **A wrong guess.** While jobs run, spares wait for a result to settle |
+| Making a member | The first four of 10 million cells took 5 s. Its profile is flat: assembly, hashing and decompression lead |
+| Set-up | With six at once it rose from 130 to 181 s in all. Each member took a vacant track, so sixteen set-ups were held, all in new pages. A member now replaces a finished one's |
+
+Some 18 quick workers have these tasks. So a month's alone take 3 s, where the mark allows 1.2 s for everything, and even its sweeps take 1.9 s. No order of jobs can meet these marks.
+They need a third of the sweeps, or several right-hand sides in one pass over the matrix. That was not built, and would serve neither water tables nor other conductivities.
