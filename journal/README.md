@@ -115,6 +115,8 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [crossings.md](crossings.md) | Crossings outside the iteration: a night that begins before it is submitted, witnesses, and the last call |
 | [simulations.md](simulations.md) | Time steps that outlive their client, and cost a right-hand side each |
 | [one-series-machine.md](one-series-machine.md) | Batches, steps and simulations as one state machine in the coordinator, and how a simulation grows |
+| [members-an-hour.md](members-an-hour.md) | Where a member's and a step's time goes, and how many are made ahead |
+| [resting-models.md](resting-models.md) | Derived models that only archived jobs use, kept out of the orders |
 | [transient-runs.md](transient-runs.md) | Time steps as one series, with a predicted start and no pause between them |
 | [sealing.md](sealing.md) | Telling a lost chunk of Zarr from an empty one, and a stale copy from a true one |
 | [missing-values.md](missing-values.md) | One reader decides what is missing, and refuses what tools disagree on |

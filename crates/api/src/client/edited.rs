@@ -72,20 +72,26 @@ impl Client {
             difference,
             &json!([recipe, "between free cells, and with pins"]),
         );
-        // Most time steps find their model stored, and asking first would cost each a trip between sites.
-        let outcome = on(label.name.clone()).await;
-        let name = label.name.clone();
-        let must_be_made = match outcome {
-            Err(Error { kind: ErrorKind::NotFound, .. }) => self.model(&name).await.is_err(),
-            // Making it again restores any blocks that were lost.
-            Ok(job) if !job.missing_blocks.is_empty() => true,
-            Err(Error { kind: ErrorKind::Storage, .. }) => true,
-            outcome => return outcome,
+        // Nobody else makes a series' models, and to make one again after a takeover does no harm.
+        let known = match submission.member {
+            Some(_) => self.shared.edited_models.get(&label.name).map(|model| model.to_string()),
+            None => Some(label.name.clone()),
         };
-        if must_be_made {
-            self.store_made(&label, edited_layout, &recipe, &Sources::default(), &Progress::default()).await?;
+        // Most time steps find their model stored, and asking first would cost each a trip between sites.
+        if let Some(model) = known {
+            match on(model.clone()).await.inspect_err(|_| _ = self.shared.edited_models.remove(&label.name)) {
+                Err(Error { kind: ErrorKind::NotFound, .. }) if self.model(&model).await.is_ok() => {
+                    return on(model).await;
+                }
+                // Making it again restores any blocks that were lost.
+                Ok(job) if !job.missing_blocks.is_empty() => {}
+                Err(Error { kind: ErrorKind::NotFound | ErrorKind::Storage, .. }) => {}
+                outcome => return outcome,
+            }
         }
-        on(name).await
+        let made = self.store_made(&label, edited_layout, &recipe, &Sources::default(), &Progress::default()).await?;
+        self.shared.edited_models.insert(label.name, made.id);
+        on(made.id.to_string()).await
     }
 
     /// Up to format 5, edits to the wells in a water table made a model of their own. A repeat must be compared with its job there.

@@ -110,6 +110,8 @@ struct Shared {
     endpoint_search: tokio::sync::Mutex<()>,
     detours: detours::Detours,
     file_lists: pinning::RecentLists,
+    /// The numbers of the models that it has lately made from edits, by their names.
+    edited_models: quick_cache::sync::Cache<String, u64>,
 }
 
 /// Told how many blocks are done, and how many there are.
@@ -152,6 +154,7 @@ impl Client {
             endpoint_search: Default::default(),
             detours: Default::default(),
             file_lists: Default::default(),
+            edited_models: quick_cache::sync::Cache::new(256),
         };
         Self { shared: Arc::new(shared), patience: DEFAULT_PATIENCE, head_start: None, on_a_move: None, caller: None }
     }

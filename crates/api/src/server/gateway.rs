@@ -46,6 +46,11 @@ pub(super) fn number_in(name: &str) -> Option<ModelId> {
     name.parse().ok().filter(|_| name.bytes().all(|digit| digit.is_ascii_digit())).map(ModelId)
 }
 
+/// A name must be sought among all models, of which a batch may have made thousands.
+fn keys_for(name: &str) -> String {
+    number_in(name).map_or(keys::MODELS.into(), keys::model)
+}
+
 fn find_model<'a>(models: &'a BTreeMap<ModelId, Arc<ModelRecord>>, name: &str) -> Option<&'a Arc<ModelRecord>> {
     models.values().rfind(|model| model.name == name).or_else(|| models.get(&number_in(name)?))
 }
@@ -184,12 +189,15 @@ impl Gateway {
 
     /// Reads the newest model with this name, or else this number.
     pub(super) async fn model(&self, name: &str) -> Result<Arc<ModelRecord>> {
-        let models = self.read(keys::MODELS).await?.models;
+        let models = self.read(keys_for(name)).await?.models;
         let Some(model) = find_model(&models, name) else {
             self.models.remove(name);
             return Err(Error::not_found(format!("there is no model {name:?}; load it first")));
         };
-        models.values().filter(|twin| twin.name == model.name).for_each(|twin| self.remember(twin));
+        match number_in(name) {
+            Some(id) => self.models.insert(id.to_string(), model.clone()),
+            None => models.values().filter(|twin| twin.name == model.name).for_each(|twin| self.remember(twin)),
+        }
         Ok(model.clone())
     }
 
@@ -198,7 +206,7 @@ impl Gateway {
         if let Some(model) = self.models.get(name) {
             return Some(model);
         }
-        find_model(&self.read_nearby(vec![keys::MODELS.into()]).await?.models, name).cloned()
+        find_model(&self.read_nearby(vec![keys_for(name)]).await?.models, name).cloned()
     }
 
     /// Whether the homes of blocks are served, and so take [commissions](super::anticipation).

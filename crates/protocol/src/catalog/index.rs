@@ -18,7 +18,7 @@ pub struct ArchivedJob {
     pub key: Hash,
     pub model: ModelId,
     pub state: JobState,
-    /// Those that are kept for its sake alone.
+    /// Those that are kept for its sake alone, and its model's if that is derived and so may rest.
     pub datasets: Vec<DatasetId>,
     pub result: Option<DatasetId>,
     /// It was submitted under a [rule](crate::JobOptions::keep_last) that lets later results replace it.

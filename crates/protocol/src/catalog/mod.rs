@@ -130,6 +130,12 @@ impl Catalog {
         of_models.chain(self.jobs.values().flat_map(|job| job.datasets().map(|(dataset, model)| (dataset.id, model))))
     }
 
+    /// Those of them that the other may not need.
+    pub(crate) fn datasets_beyond(&self, other: &Self) -> impl Iterator<Item = DatasetId> {
+        let of_models = unshared(&self.models, &other.models).flat_map(|(_, model)| model.datasets());
+        of_models.chain(self.jobs.values().flat_map(|job| job.datasets().map(|it| it.0))).map(|it| it.id)
+    }
+
     /// Adds the [bulk](keys::BULK) to the [records](keys::CLAIMED) that came with a claim.
     pub(crate) fn with_bulk(self, entries: &[Entry]) -> Result<Self, UnreadableEntry> {
         let Self { models, jobs, lineage, numbers, .. } = self;
@@ -178,14 +184,32 @@ pub(crate) fn json(record: &impl Serialize) -> Bytes {
     serde_json::to_vec(record).expect("records have a JSON form").into()
 }
 
-/// An unchanged entry is the very same allocation, so nothing needs comparing.
+/// Tells whether each key that it is given is among these. Both come in order, so it need not search.
+pub(crate) fn in_step_with<K: Ord>(keys: impl Iterator<Item = K>) -> impl FnMut(K) -> bool {
+    let mut keys = keys.peekable();
+    move |key| {
+        while keys.next_if(|other| *other < key).is_some() {}
+        keys.peek() == Some(&key)
+    }
+}
+
+/// The entries that the other does not have. An unchanged entry is the very same allocation, so nothing needs comparing.
+fn unshared<'a, K: Ord + Copy, V: ?Sized>(
+    one: &'a BTreeMap<K, Arc<V>>,
+    other: &BTreeMap<K, Arc<V>>,
+) -> impl Iterator<Item = (&'a K, &'a Arc<V>)> {
+    let identity = |(&key, value): (&K, &Arc<V>)| (key, Arc::as_ptr(value).addr());
+    let mut is_shared = in_step_with(other.iter().map(identity));
+    one.iter().filter(move |&entry| !is_shared(identity(entry)))
+}
+
 fn changes<K: Ord + Copy, V: ?Sized>(
     before: &BTreeMap<K, Arc<V>>,
     after: &BTreeMap<K, Arc<V>>,
     key: fn(K) -> String,
     encode: fn(&Arc<V>) -> Bytes,
 ) -> Vec<(String, Option<Bytes>)> {
-    let written = after.iter().filter(|(id, new)| !before.get(id).is_some_and(|old| Arc::ptr_eq(old, new)));
-    let deleted = before.keys().filter(|id| !after.contains_key(id));
+    let (written, mut stays) = (unshared(after, before), in_step_with(after.keys()));
+    let deleted = before.keys().filter(|&id| !stays(id));
     written.map(|(&id, value)| (key(id), Some(encode(value)))).chain(deleted.map(|&id| (key(id), None))).collect()
 }

@@ -6,6 +6,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    iter::repeat,
     sync::Arc,
     time::Duration,
 };
@@ -77,8 +78,9 @@ impl Coordinator {
     }
 
     fn index_entry(&self, job: &JobRecord) -> ArchivedJob {
-        let of_the_model = self.ledger.wanted.models[&job.model].rhs.id;
-        let datasets = BTreeSet::from_iter(job.datasets().map(|(it, _)| it.id).filter(|&id| id != of_the_model));
+        let model = &self.ledger.wanted.models[&job.model];
+        let mut datasets = BTreeSet::from_iter(job.datasets().map(|(it, _)| it.id).filter(|&id| id != model.rhs.id));
+        datasets.extend(model.datasets().map(|it| it.id).filter(|_| model.derivation.is_some()));
         ArchivedJob {
             id: job.id,
             key: Hash::of(job.key.as_bytes()),
@@ -96,19 +98,23 @@ impl Coordinator {
         let Archiving { list, listed, compared, cared_for, ranks, .. } = &mut self.archiving;
         let indexes = || self.ledger.possible_catalogs().map(|catalog| &catalog.archive);
         let mut datasets = list.datasets.clone();
-        if !indexes().all(|index| listed.contains(index)) || !listed.iter().all(|it| indexes().any(|index| index == it))
+        if !indexes().all(|index| listed.contains(index))
+            || !listed.iter().all(|it| indexes().any(|index| index == it))
+            || *cared_for != self.ledger.agreed.archive
         {
             *listed = indexes().cloned().collect();
             listed.dedup();
             let jobs = listed.iter().flat_map(ArchiveIndex::jobs);
-            let all: BTreeMap<_, _> = jobs.flat_map(|job| job.datasets.iter().map(|&id| (id, job.model))).collect();
+            let all: BTreeMap<_, _> = jobs
+                .flat_map(|job| job.datasets.iter().copied().zip(repeat(self.resting.stand_in(job.model))))
+                .collect();
             if all != *datasets {
                 datasets = Arc::new(all);
             }
         }
         let mut cares = list.cares.clone();
         if *cared_for != self.ledger.agreed.archive {
-            let Cares { datasets, models } = Cares::of_archive(&self.ledger.agreed);
+            let Cares { datasets, models } = Cares::of_archive(&self.ledger.agreed, &self.resting);
             (cares, *ranks, *cared_for) = (Arc::new(datasets), models, self.ledger.agreed.archive.clone());
         }
         let below = datasets.last_key_value().map_or(0, |(last, _)| last.0 + 1).max(self.first_number);

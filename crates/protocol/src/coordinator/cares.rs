@@ -1,9 +1,13 @@
 //! Which datasets get spare copies, and in what order.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
+use super::resting::Resting;
 use crate::{
-    Catalog, DatasetId, JobId, ModelId,
+    Catalog, DatasetId, JobId, ModelId, ModelRecord,
     notice::{Care, Rank},
 };
 
@@ -15,20 +19,28 @@ pub(super) struct Cares {
 }
 
 impl Cares {
-    pub fn of_archive(catalog: &Catalog) -> Self {
+    pub fn of_archive(catalog: &Catalog, resting: &Resting) -> Self {
         let (mut cares, members) = (Self::default(), members_of_series(catalog));
         for job in catalog.archive.jobs() {
+            let filed = catalog.models.get(&job.model).filter(|model| job.datasets.contains(&model.rows.id));
             if let Some(result) = job.result {
                 let is_night = is_night(catalog, job.model, members.contains(&job.id));
-                cares.add_result(job.model, is_night, result, job.datasets.iter().copied());
+                let is_own = |id: &DatasetId| filed.is_none_or(|model| model.datasets().all(|it| it.id != *id));
+                cares.add_result(job.model, is_night, result, job.datasets.iter().copied().filter(is_own));
             }
+            filed.into_iter().for_each(|model| cares.add_model(catalog, model, None));
         }
+        cares.datasets.values_mut().for_each(|care| care.model = resting.stand_in(care.model));
         cares
     }
 
-    /// `models` are those of the archive.
-    pub fn of_working_set(catalog: &Catalog, models: &BTreeMap<ModelId, Rank>) -> Self {
-        let mut cares = Self { datasets: BTreeMap::new(), models: models.clone() };
+    /// The `ranks` are those that the archive gives.
+    pub fn of_working_set<'a>(
+        catalog: &Catalog,
+        models: impl Iterator<Item = &'a Arc<ModelRecord>>,
+        ranks: &BTreeMap<ModelId, Rank>,
+    ) -> Self {
+        let mut cares = Self::default();
         for job in catalog.jobs.values() {
             let of_the_model = catalog.models.get(&job.model).map(|model| model.rhs);
             let own = job.datasets().filter(|&(dataset, model)| model == job.model && Some(dataset) != of_the_model);
@@ -37,23 +49,27 @@ impl Cares {
                 cares.add_result(job.model, is_night, result.id, own.map(|(dataset, _)| dataset.id));
             } else if !job.state.has_ended() && Some(job.rhs) != of_the_model {
                 let is_irreplaceable = job.rhs_gallery.is_none() && job.forcing.is_none();
-                cares.add(job.rhs.id, Care { model: job.model, rank: Rank::Input, is_irreplaceable });
+                cares.add(job.rhs.id, Care { model: job.model, rank: Rank::Input, is_irreplaceable, is_rows: false });
             }
         }
-        for (&id, model) in &catalog.models {
-            let has_a_store = catalog.layouts.get(&id).is_some_and(|layout| layout.origin.is_some());
-            let is_irreplaceable = !has_a_store && model.gallery.is_none() && model.derivation.is_none();
-            let rank = cares.models.get(&id).copied().unwrap_or(Rank::Input);
-            model.datasets().for_each(|dataset| cares.add(dataset.id, Care { model: id, rank, is_irreplaceable }));
-        }
+        models.for_each(|model| cares.add_model(catalog, model, ranks.get(&model.id)));
         cares
+    }
+
+    fn add_model(&mut self, catalog: &Catalog, model: &ModelRecord, in_archive: Option<&Rank>) {
+        let has_a_store = || catalog.layouts.get(&model.id).is_some_and(|layout| layout.origin.is_some());
+        let is_irreplaceable = model.gallery.is_none() && model.derivation.is_none() && !has_a_store();
+        let rank = self.models.get(&model.id).into_iter().chain(in_archive).min().copied().unwrap_or(Rank::Input);
+        for dataset in model.datasets() {
+            self.add(dataset.id, Care { model: model.id, rank, is_irreplaceable, is_rows: dataset == model.rows });
+        }
     }
 
     fn add_result(&mut self, model: ModelId, is_night: bool, result: DatasetId, all: impl Iterator<Item = DatasetId>) {
         let of_equations = if is_night { Rank::EquationsOfNight } else { Rank::EquationsOfResult };
         for dataset in all {
             let rank = if dataset == result { of_equations.of_its_results() } else { of_equations };
-            self.add(dataset, Care { model, rank, is_irreplaceable: true });
+            self.add(dataset, Care { model, rank, is_irreplaceable: true, is_rows: false });
         }
         self.models.entry(model).and_modify(|rank| *rank = of_equations.min(*rank)).or_insert(of_equations);
     }

@@ -16,8 +16,8 @@ use bytes::Bytes;
 use super::numbering::Numbering;
 use crate::{
     ArchivedJob, Catalog, Dataset, DatasetId, Deletions, Delta, Deltas, JobId, JobRecord, Manifest, Outcome, Output,
-    Refusal, SeriesId, StoreSpace, Term, Transaction, TransactionId, UnreadableEntry, keys, name_bytes,
-    worker::Outputs,
+    Refusal, SeriesId, StoreSpace, Term, Transaction, TransactionId, UnreadableEntry, catalog::in_step_with, keys,
+    name_bytes, worker::Outputs,
 };
 
 /// No one step of the coordinator takes more numbers than this.
@@ -45,6 +45,8 @@ pub(super) struct Ledger {
     must_confirm: bool,
     /// Changes to `wanted` since the last write began.
     changes: usize,
+    /// How many hashes its new manifests have.
+    new_hashes: usize,
     /// Entries for the next write that are not kept in memory.
     attachments: BTreeMap<String, Option<Bytes>>,
     /// Its latest confirmations, for the workers' replicas, and the deletions as of the last.
@@ -87,6 +89,7 @@ impl Ledger {
             writing: None,
             must_confirm: false,
             changes: 0,
+            new_hashes: 0,
             attachments: BTreeMap::new(),
             deltas: Deltas::default(),
             replicated_deletions: None,
@@ -210,13 +213,13 @@ impl Ledger {
 
     /// Manifests are large, so a write adds those of many small jobs, but of only one large one.
     pub fn has_room_for_manifests(&self) -> bool {
-        let base = self.base();
-        let new = self.wanted.manifests.iter().filter(|(dataset, _)| !base.manifests.contains_key(dataset));
-        self.has_room() && new.map(|(_, manifest)| manifest.len()).sum::<usize>() < MOST_HASHES
+        self.has_room() && self.new_hashes < MOST_HASHES
     }
 
     pub fn pin(&mut self, id: DatasetId, manifest: Manifest) -> Dataset {
-        self.changes += usize::from(!self.wanted.manifests.contains_key(&id));
+        if !self.wanted.manifests.contains_key(&id) {
+            (self.changes, self.new_hashes) = (self.changes + 1, self.new_hashes + manifest.len());
+        }
         let manifest = self.wanted.manifests.entry(id).or_insert(manifest);
         Dataset { id, hash: freewheel_model::Hash::of_list(manifest.iter()) }
     }
@@ -242,6 +245,11 @@ impl Ledger {
         [&self.agreed, &self.wanted].into_iter().chain(self.writing.as_ref().map(|(_, catalog)| catalog))
     }
 
+    /// It is another whenever a model has come to or gone from any of those.
+    pub fn edition(&self) -> (u64, u64, usize) {
+        (self.writes_begun, self.writes_confirmed, self.changes)
+    }
+
     pub fn is_write_due(&self) -> bool {
         self.writing.is_none() && (self.changes > 0 || self.numbering.is_short() || self.numbering.wants_a_write)
     }
@@ -249,9 +257,10 @@ impl Ledger {
     /// Any dataset that leaves the catalog, or was never in it, is recorded as deleted unless it is `in_use`.
     pub fn write(&mut self, in_use: &BTreeSet<DatasetId>, out: &mut Outputs) {
         assert!(self.writing.is_none(), "one write is outstanding at a time");
-        let needed: BTreeSet<_> = self.wanted.datasets().map(|(dataset, _)| dataset).collect();
-        self.wanted.manifests.retain(|dataset, _| needed.contains(dataset));
-        self.changes = 0;
+        let needed: BTreeSet<_> = self.wanted.datasets().map(|(dataset, _)| dataset.0).collect();
+        let mut is_needed = in_step_with(needed.iter().copied());
+        self.wanted.manifests.retain(move |dataset, _| is_needed(dataset.0));
+        (self.changes, self.new_hashes) = (0, 0);
 
         let mut writes = self.wanted.changes_since(&self.agreed);
         writes.extend(std::mem::take(&mut self.attachments));
@@ -259,7 +268,7 @@ impl Ledger {
         if std::mem::take(&mut self.must_confirm) || self.numbering.is_short() || !writes.is_empty() {
             writes.push(self.wanted.confirm(self.token));
         }
-        self.numbering.prepare(&self.agreed, &mut self.wanted, in_use);
+        self.numbering.prepare(&self.agreed, &mut self.wanted, needed, in_use);
         let [from, to] = [&self.agreed, &self.wanted].map(|catalog| catalog.lineage.mark());
         if from != to {
             let had = self.replicated_deletions.replace(self.wanted.deletions.clone());

@@ -26,6 +26,7 @@ mod queue;
 mod relocation;
 mod requests;
 mod rescue;
+mod resting;
 mod run;
 mod sequel;
 mod series;
@@ -48,6 +49,7 @@ use ledger::Ledger;
 use queue::Crowding;
 use requests::Waiting;
 use rescue::Rescues;
+use resting::Resting;
 use run::Run;
 use series::Conductor;
 use sites::{LastWell, Sites};
@@ -82,6 +84,7 @@ pub(crate) struct Coordinator {
     ledger: Ledger,
     drafts: Drafts,
     archiving: Archiving,
+    resting: Resting,
     burials: Burials,
     sites_last_well: BTreeMap<String, LastWell>,
     /// How many the sites had when it last looked.
@@ -116,6 +119,7 @@ impl Coordinator {
             ledger,
             drafts: Drafts::default(),
             archiving: Archiving::default(),
+            resting: Resting::default(),
             burials: Burials::default(),
             sites_last_well: BTreeMap::new(),
             machines: 0,
@@ -170,6 +174,7 @@ impl Coordinator {
         self.sweep_tombstones(now);
         self.archive_old_jobs(now, &sites);
         self.dispel_doubts(directory, post);
+        self.wake_models();
         if self.ledger.is_write_due() {
             self.ledger.write(&self.datasets_with([&self.ledger.wanted]).into_keys().collect(), out);
         }

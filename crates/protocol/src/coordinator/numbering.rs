@@ -92,13 +92,17 @@ impl Numbering {
         self.wants_a_write = true;
     }
 
-    /// Brings `wanted`'s records of numbers up to date, for the write that is to turn `agreed` into it. `in_use` has
-    /// the datasets of drafts and snapshots.
-    pub fn prepare(&mut self, agreed: &Catalog, wanted: &mut Catalog, in_use: &BTreeSet<DatasetId>) {
-        let mut kept = BTreeSet::from_iter(wanted.datasets().map(|(dataset, _)| dataset.0));
+    /// Brings `wanted`'s records of numbers up to date, for the write that is to turn `agreed` into it. `kept` has
+    /// its [datasets](Catalog::datasets), and `in_use` those of drafts and snapshots.
+    pub fn prepare(
+        &mut self,
+        agreed: &Catalog,
+        wanted: &mut Catalog,
+        mut kept: BTreeSet<u64>,
+        in_use: &BTreeSet<DatasetId>,
+    ) {
         let unarchived = agreed.archive.beyond(&wanted.archive).flat_map(|job| job.datasets.iter().copied());
-        let dropped =
-            agreed.datasets().map(|(dataset, _)| dataset).chain(unarchived).filter(|it| !kept.contains(&it.0));
+        let dropped = agreed.datasets_beyond(wanted).chain(unarchived).filter(|it| !kept.contains(&it.0));
         let next = self.free.start.max(self.first);
         let given_out = self.record.open.drain(..).map(|open| open.start..open.end.min(next));
         let open = merged(given_out.chain(dropped.map(|it| it.0..it.0 + 1)));

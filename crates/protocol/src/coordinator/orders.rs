@@ -6,7 +6,7 @@ use freewheel_model::Layout;
 
 use super::{Coordinator, cares::Cares, run::Run, sites::Sites};
 use crate::{
-    Catalog, DatasetId, JobState, ModelId, Priority, Time,
+    Catalog, DatasetId, JobState, ModelId, ModelRecord, Priority, Time,
     notice::{Aim, Care, DatasetOrder, Guessing, Live, ModelOrder, Notice, Orders, Recipe, RunOrder, TrackOrder, Work},
     post::Post,
 };
@@ -49,15 +49,17 @@ impl Coordinator {
         }
         let guesses = self.jobs().filter(|job| !job.state.has_ended()).filter_map(|job| Some((job.guess?.id, job.id)));
         let recalled_by: BTreeMap<_, _> = guesses.filter(|(guess, _)| archive.datasets.contains_key(guess)).collect();
+        let since = |number: u64, model| number.max(self.resting.awake.get(&model).copied().unwrap_or(0));
         for (lead, replicated) in sites.0.values().map(|site| (site.lead, site.replicated)) {
             for delta in replicated.into_iter().flat_map(|version| self.ledger.deltas.beyond(version)) {
                 post.tell(lead, Notice::Delta(delta.clone()));
             }
             for (&model, (_, layout)) in &layouts {
-                post.tell(lead, Notice::Layout(model, Arc::clone(layout)));
+                post.tell(lead, Notice::Layout { model, since: since(model.0, model), layout: Arc::clone(layout) });
             }
             for (&dataset, manifest) in orders.datasets.keys().filter_map(|id| Some((id, self.manifest(*id)?))) {
-                let since = recalled_by.get(&dataset).map_or(dataset.0, |job| job.0);
+                let number = recalled_by.get(&dataset).map_or(dataset.0, |job| job.0);
+                let since = since(number, orders.datasets[&dataset].model);
                 post.tell(lead, Notice::Manifest { dataset, since, manifest: manifest.clone() });
             }
             post.tell(lead, Notice::Archive(archive.clone()));
@@ -66,7 +68,8 @@ impl Coordinator {
     }
 
     pub(super) fn cares(&self) -> BTreeMap<DatasetId, Care> {
-        Cares::of_working_set(&self.ledger.agreed, &self.archiving.ranks).datasets
+        let catalog = &self.ledger.agreed;
+        Cares::of_working_set(catalog, self.models_awake(catalog), &self.archiving.ranks).datasets
     }
 
     fn track_order(&self, latest: RunOrder, sites: &Sites) -> TrackOrder {
@@ -89,10 +92,10 @@ impl Coordinator {
         TrackOrder { work, underway, guessing, last_resort }
     }
 
-    /// Every model that is or may come to be in the catalog.
+    /// Every model that is or may come to be in the catalog, unless it is [resting](super::resting).
     fn layouts(&self) -> BTreeMap<ModelId, (ModelOrder, &Arc<Layout>)> {
         let recorded = self.ledger.possible_catalogs().flat_map(|catalog| {
-            catalog.models.values().filter_map(|model| {
+            self.models_awake(catalog).filter_map(|model| {
                 Some((
                     model.id,
                     (ModelOrder { rows: model.rows.id, rhs: model.rhs.id }, catalog.layouts.get(&model.id)?),
@@ -107,6 +110,10 @@ impl Coordinator {
                     .map(|(&model, load)| (model, (ModelOrder { rows: load.rows, rhs: load.rhs }, &load.layout))),
             )
             .collect()
+    }
+
+    pub(super) fn models_awake<'a>(&self, catalog: &'a Catalog) -> impl Iterator<Item = &'a Arc<ModelRecord>> {
+        self.resting.awake.keys().filter_map(|model| catalog.models.get(model))
     }
 
     /// Every dataset that is or may come to be needed, outside the archive.
@@ -125,8 +132,10 @@ impl Coordinator {
             let order = datasets.entry(dataset).or_insert(DatasetOrder { model, pinned, awaited, recipe: None });
             (order.awaited, order.recipe) = (order.awaited || awaited, order.recipe.take().or(recipe));
         };
-        for (dataset, model) in catalogs.into_iter().flat_map(|catalog| catalog.datasets()) {
-            need(dataset, model, false, None);
+        for catalog in catalogs {
+            let of_models = self.models_awake(catalog).flat_map(|model| model.datasets().map(|it| (it, model.id)));
+            let all = of_models.chain(catalog.jobs.values().flat_map(|job| job.datasets()));
+            all.for_each(|(dataset, model)| need(dataset.id, model, false, None));
         }
         for (&model, load) in &self.drafts.loads {
             need(load.rows, model, true, load.gallery.clone().map(Recipe::Rows));

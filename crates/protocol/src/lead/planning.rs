@@ -41,11 +41,9 @@ impl Lead {
         self.room = self.site_room();
 
         let routes = share(&mut self.routes, self.casts.iter().map(|(&track, cast)| (track, cast.routes())).collect());
-        let layouts = post.library.layouts.clone();
+        let layouts = Vec::from_iter(self.placements.keys().filter_map(|&model| post.library.notice_of(model)));
         for (&worker, member) in self.members.hosts() {
-            for (&model, layout) in layouts.iter().filter(|(model, _)| self.placements.contains_key(model)) {
-                post.tell(worker, Notice::Layout(model, layout.clone()));
-            }
+            layouts.iter().for_each(|layout| post.tell(worker, layout.clone()));
             orders.works().for_each(|&work| _ = plan.duties(worker, work));
             let own = plan.briefings.remove(&worker).unwrap_or_default();
             let may_leave = own.tracks.values().all(|assignment| assignment.duties.is_empty())

@@ -38,6 +38,7 @@ impl Lead {
         let (mut short_since, mut arrivals, takers) = (BTreeMap::new(), BTreeMap::new(), self.takers());
         // Then a copy that there once was is not coming back.
         let is_everybody_here = self.members.alive.len() == self.members.known.len();
+        let scopes = Vec::from_iter(self.members.alive.keys().filter_map(|&id| Some(&post.holdings_of(id)?.scope)));
         let mut datasets: Vec<_> = orders.datasets.iter().collect();
         datasets.sort_by_key(|(_, order)| !order.awaited);
         for (&dataset, order) in datasets {
@@ -47,11 +48,13 @@ impl Lead {
                 storage.short_of_copies += 1;
                 continue;
             };
+            // One that has just come back from the archive is not missing before the workers have been asked about it.
+            let is_in_scope = dataset.0 >= orders.live.archived_below || scopes.iter().all(|it| it.covers(dataset));
             let (mut receipts, mut short, mut all_have_one) = (Some(Vec::new()), Vec::new(), true);
             for (block, place) in placement.units.iter().filter_map(|(unit, place)| Some((unit.block()?, place))) {
                 let Some(name) = self.held_blob(dataset, block, order, manifest) else {
                     (receipts, all_have_one) = (None, false);
-                    if !make(dataset, block, order, place, plan) && order.pinned {
+                    if !make(dataset, block, order, place, plan) && order.pinned && is_in_scope {
                         storage.missing.entry(dataset).or_default().push(block);
                     }
                     continue;

@@ -16,6 +16,7 @@ use crate::{DatasetId, Deletions, ModelId, Term, Time};
 pub(crate) struct Archive {
     pub edition: (Term, u64),
     pub below: u64,
+    /// Each with a model that is cut as it is.
     pub datasets: Arc<BTreeMap<DatasetId, ModelId>>,
     /// The spares that those of certified jobs are to have.
     pub cares: Arc<BTreeMap<DatasetId, super::Care>>,

@@ -237,9 +237,9 @@ impl Live {
         number < self.horizon && !self.numbers.contains(&number)
     }
 
-    /// An archived dataset may be needed again, which a list from before `since` cannot know.
-    pub fn is_done_with(&self, dataset: DatasetId, since: u64) -> bool {
-        since < self.horizon && self.omits(dataset.0)
+    /// An archived dataset or a resting model may be needed again, which a list from before `since` cannot know.
+    pub fn is_done_with(&self, number: u64, since: u64) -> bool {
+        since < self.horizon && self.omits(number)
     }
 }
 

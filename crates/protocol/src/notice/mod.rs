@@ -30,7 +30,8 @@ macro_rules! notices {
         #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
         pub(crate) enum Notice {
             $($variant($content),)*
-            Layout(ModelId, Arc<Layout>),
+            /// It is needed `since` that number was given out: its own, or the next as it was woken from its rest.
+            Layout { model: ModelId, since: u64, layout: Arc<Layout> },
             /// It is needed `since` that number was given out: its own, or that of a job which starts from the archive.
             Manifest { dataset: DatasetId, since: u64, manifest: Manifest },
             Delta(Arc<Delta>),
@@ -39,7 +40,7 @@ macro_rules! notices {
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
         pub(crate) enum Topic {
             $($variant,)*
-            Layout(ModelId),
+            Layout(ModelId, u64),
             Manifest(DatasetId, u64),
             /// Versions take these places in turn, so that no more can pile up for a peer that is away.
             Delta(u64),
@@ -55,7 +56,7 @@ macro_rules! notices {
             pub fn topic(&self) -> Topic {
                 match self {
                     $(Self::$variant(_) => Topic::$variant,)*
-                    Self::Layout(model, _) => Topic::Layout(*model),
+                    Self::Layout { model, since, .. } => Topic::Layout(*model, *since),
                     Self::Manifest { dataset, since, .. } => Topic::Manifest(*dataset, *since),
                     Self::Delta(delta) => Topic::Delta(delta.to.version % Deltas::MOST),
                 }
@@ -65,7 +66,7 @@ macro_rules! notices {
             pub fn file(self, heard: &mut Heard, library: &mut Library) {
                 match self {
                     $(Self::$variant(content) => heard.$field = Some(content),)*
-                    Self::Layout(model, layout) => library.shelve_layout(model, layout),
+                    Self::Layout { model, since, layout } => library.shelve_layout(model, since, layout),
                     Self::Manifest { dataset, since, manifest } => library.shelve_manifest(dataset, since, manifest),
                     Self::Delta(delta) => library.deltas.insert(delta),
                 }
@@ -106,12 +107,14 @@ notices! {
 pub(crate) struct Library {
     pub layouts: BTreeMap<ModelId, Arc<Layout>>,
     pub manifests: BTreeMap<DatasetId, Manifest>,
-    needed_since: BTreeMap<DatasetId, u64>,
+    /// By the number of each of those.
+    needed_since: BTreeMap<u64, u64>,
     pub deltas: Deltas,
 }
 
 impl Library {
-    fn shelve_layout(&mut self, model: ModelId, layout: Arc<Layout>) {
+    fn shelve_layout(&mut self, model: ModelId, since: u64, layout: Arc<Layout>) {
+        self.note_need(model.0, since);
         if !self.layouts.contains_key(&model) && layout.validate().is_ok() {
             self.layouts.insert(model, layout);
         }
@@ -119,13 +122,26 @@ impl Library {
 
     fn shelve_manifest(&mut self, dataset: DatasetId, since: u64, manifest: Manifest) {
         self.manifests.insert(dataset, manifest);
-        let latest = self.needed_since.entry(dataset).or_default();
+        self.note_need(dataset.0, since);
+    }
+
+    fn note_need(&mut self, number: u64, since: u64) {
+        let latest = self.needed_since.entry(number).or_default();
         *latest = since.max(*latest);
     }
 
+    /// To pass a layout on.
+    pub fn notice_of(&self, model: ModelId) -> Option<Notice> {
+        Some(Notice::Layout {
+            model,
+            since: *self.needed_since.get(&model.0)?,
+            layout: self.layouts.get(&model)?.clone(),
+        })
+    }
+
     pub fn discard_dead(&mut self, live: &Live) {
-        self.layouts.retain(|model, _| !live.omits(model.0));
-        self.needed_since.retain(|&dataset, since| !live.is_done_with(dataset, *since));
-        self.manifests.retain(|dataset, _| self.needed_since.contains_key(dataset));
+        self.needed_since.retain(|&number, since| !live.is_done_with(number, *since));
+        self.layouts.retain(|model, _| self.needed_since.contains_key(&model.0));
+        self.manifests.retain(|dataset, _| self.needed_since.contains_key(&dataset.0));
     }
 }

@@ -10,10 +10,12 @@ use crate::{DatasetId, ModelId, Term, WorkerId};
 /// From the coordinator: which spares a dataset is to have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Care {
+    /// Its own, or in the archive perhaps another that is cut alike.
     pub model: ModelId,
     pub rank: Rank,
     /// It cannot be made again from a store or the gallery, and so gets a third copy at its site.
     pub is_irreplaceable: bool,
+    pub is_rows: bool,
 }
 
 /// The order in which spares are made. *Equations* are all that a result is verified with.

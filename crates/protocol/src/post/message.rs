@@ -85,7 +85,7 @@ impl Slot {
     pub fn class(self) -> Class {
         match self {
             Self::Notice(
-                Topic::Layout(_)
+                Topic::Layout(..)
                 | Topic::Manifest(..)
                 | Topic::Archive
                 | Topic::Delta(_)

@@ -108,7 +108,7 @@ impl Post {
     /// Makes a notice stand. Costs nothing if it does already.
     pub fn tell(&mut self, to: WorkerId, notice: Notice) {
         let (peer, topic) = (self.peers.entry(to).or_insert_with(|| self.dropped.new_peer()), notice.topic());
-        let immutable = matches!(topic, Topic::Layout(_) | Topic::Manifest(..));
+        let immutable = matches!(topic, Topic::Layout(..) | Topic::Manifest(..));
         if peer.told.get(&topic).is_some_and(|told| immutable || *told == notice) {
             return;
         }
@@ -139,8 +139,8 @@ impl Post {
         self.library.discard_dead(live);
         for peer in self.peers.values_mut() {
             peer.told.retain(|topic, _| match topic {
-                Topic::Layout(model) => !live.omits(model.0),
-                Topic::Manifest(dataset, since) => !live.is_done_with(*dataset, *since),
+                Topic::Layout(model, since) => !live.is_done_with(model.0, *since),
+                Topic::Manifest(dataset, since) => !live.is_done_with(dataset.0, *since),
                 _ => true,
             });
         }
@@ -218,7 +218,7 @@ impl Post {
                 | Topic::Guest
                 | Topic::Holdings
                 | Topic::Archive
-                | Topic::Layout(_)
+                | Topic::Layout(..)
                 | Topic::Manifest(..)
         );
         notice.file(&mut self.peers.entry(from).or_insert_with(|| self.dropped.new_peer()).heard, &mut self.library);

@@ -19,6 +19,7 @@ pub(crate) struct Network {
     /// See [`Fleet::mishaps`].
     pub mishaps: f64,
     pub frames: u64,
+    pub frame_bytes: u64,
     pub fingerprint: u64,
     /// When each link between sites will have sent what it has.
     free_at: Vec<Vec<Duration>>,
@@ -27,7 +28,7 @@ pub(crate) struct Network {
 impl Network {
     pub fn new(fleet: &Fleet) -> Self {
         let free_at = vec![vec![Duration::ZERO; Fleet::SITES.len()]; Fleet::SITES.len()];
-        Self { cuts: Vec::new(), mishaps: fleet.mishaps, frames: 0, fingerprint: 0, free_at }
+        Self { cuts: Vec::new(), mishaps: fleet.mishaps, frames: 0, frame_bytes: 0, fingerprint: 0, free_at }
     }
 
     fn is_cut(&self, from: Node, to: Node) -> bool {
@@ -40,6 +41,7 @@ impl World {
         assert!(frame.len() <= MAX_FRAME_BYTES, "a frame of {} bytes is too long", frame.len());
         let network = &mut self.network;
         network.frames += 1;
+        network.frame_bytes += frame.len() as u64;
         network.fingerprint = (network.fingerprint.rotate_left(7) ^ self.now.as_nanos() as u64) ^ frame.len() as u64;
 
         let Some(delay) = self.travel(from, to, frame.len()) else { return };

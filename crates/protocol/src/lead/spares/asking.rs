@@ -79,7 +79,7 @@ impl Spares {
             };
             if *blobs < WINDOW_BLOBS && *all_bytes < WINDOW_BYTES && !self.asked.contains_key(&(dataset, block)) {
                 let Some(to) = scene.taker(block, 0) else { return false };
-                let bytes = scene.bytes(dataset, account.care, block);
+                let bytes = scene.bytes(account.care, block);
                 (*blobs, *all_bytes) = (*blobs + 1, *all_bytes + bytes);
                 self.asked.insert((dataset, block), Asked { site: site.into(), to, bytes, since: scene.now, turn: 0 });
             }

@@ -100,14 +100,10 @@ impl Scene<'_> {
         layout.block_ids().filter_map(ward).collect()
     }
 
-    fn are_rows(&self, dataset: DatasetId, care: Care) -> bool {
-        self.orders.models.get(&care.model).is_some_and(|model| model.rows == dataset)
-    }
-
     /// An estimate of a blob's size. A manifest or a list of rows takes next to nothing.
-    pub(super) fn bytes(&self, dataset: DatasetId, care: Care, block: BlockId) -> u64 {
+    pub(super) fn bytes(&self, care: Care, block: BlockId) -> u64 {
         let bytes = self.layout(care).filter(|layout| block.index() < layout.blocks.len()).map(|layout| {
-            match (self.are_rows(dataset, care), care.rank) {
+            match (care.is_rows, care.rank) {
                 (true, _) => Footprint::of(layout).model_on_disk(block),
                 (_, Rank::Night | Rank::Result) => RESULT_BYTES * u64::from(layout.block(block).rows),
                 _ => FORCING_BYTES * u64::from(layout.block(block).rows),
@@ -126,11 +122,11 @@ impl Scene<'_> {
     fn count(&self, dataset: DatasetId, account: &mut Account, wards: &[Ward], most: usize) -> Needs {
         let (care, least) = (account.care, self.lead.copies);
         let travels = care.rank < Rank::Input && self.orders.copies_off_site;
-        let is_listed = self.are_rows(dataset, care) && self.layout(care).is_some_and(RowList::is_enough_for);
+        let is_listed = care.is_rows && self.layout(care).is_some_and(RowList::is_enough_for);
         let (mut needs, mut unlisted, mut cover) = (Needs::default(), Vec::new(), BTreeMap::new());
         (account.is_complete, account.spare_bytes) = (true, 0);
         for &Ward { block, lot, is_own } in wards {
-            let (bytes, mut names) = (self.bytes(dataset, care, block), self.versions(dataset, block));
+            let (bytes, mut names) = (self.bytes(care, block), self.versions(dataset, block));
             let mut held = Held::NO_BLOCKS;
             if names.is_empty() {
                 (held.lacking_bytes, held.has_a_gap) = (bytes, account.gaps.contains(&block));

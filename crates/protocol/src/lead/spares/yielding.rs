@@ -131,7 +131,7 @@ impl Spares {
                     has_more = true;
                     continue;
                 };
-                *deficit = deficit.saturating_sub(scene.bytes(dataset, care, name.block));
+                *deficit = deficit.saturating_sub(scene.bytes(care, name.block));
                 ordered.insert(copy, (incarnation, clock.saturating_add(VALIDITY)));
             }
             searched.extend((!has_more).then_some(dataset));

@@ -1,6 +1,7 @@
 //! Tests that each stage one fault at one moment, which a storm would seldom hit or could not judge.
 
 mod audits;
+mod batches;
 mod crossings;
 mod expiry;
 mod floor;
