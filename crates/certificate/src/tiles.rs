@@ -136,8 +136,10 @@ fn doubts(batch: &Balances, levels: Levels) -> [Batched<bool>; 2] {
 #[multiversion(targets("x86_64+avx2"))]
 fn include_flows(flows: &mut Flows, batch: &Balances) {
     let mut rows = FlowRows::new(batch.len, &batch.points, &batch.rhs, &batch.heads[OWN]);
-    for entries in &batch.entries {
-        entries.iter().enumerate().for_each(|(at, &entry)| rows.add_entry(at, entry));
+    for at in 0..BATCH {
+        for entries in &batch.entries {
+            rows.add_entry(at, entries[at]);
+        }
     }
     let of_terms = batch.terms.as_ref().map(|terms| (&batch.has_terms, &terms.outer_loss, &terms.start));
     flows.include(&rows, of_terms);

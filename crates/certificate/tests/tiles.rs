@@ -146,3 +146,20 @@ fn a_tile_has_the_tally_of_its_rows() {
     }
     assert!(trickling > 0 && failing > 0, "{trickling} tallies had a trickle, and {failing} a failing cell");
 }
+
+#[test]
+fn trimming_a_tile_adds_a_fair_part_of_the_noise_allowed() {
+    let (noise, mut squares, mut rows) = (1e-10, 0.0, 0);
+    for patch in (0..40).flat_map(|seed| random_aquifer(seed).patches) {
+        let exact = Vec::from_iter((0..patch.own_rows()).map(|row| 0.01 + 0.001 * (row as f64).sin()));
+        let mut trimmed = exact.clone();
+        freewheel_model::Trimmer::new(&patch).trim(&mut trimmed, noise);
+        let change = |&j: &u32| trimmed.get(j as usize).map_or(0.0, |trimmed| trimmed - exact[j as usize]);
+        for (columns, entries) in (0..exact.len()).map(|row| patch.row(row)) {
+            squares += columns.iter().map(change).zip(entries).map(|(change, it)| change * it).sum::<f64>().powi(2);
+        }
+        rows += exact.len();
+    }
+    let added = (squares / rows as f64).sqrt();
+    assert!((0.3 * noise..noise).contains(&added), "{added:e}");
+}

@@ -20,6 +20,8 @@ const SLOT_BYTES: f64 = 55.0;
 /// So much more if it is nonlinear, and for each column of such cells.
 const NONLINEAR_BYTES: f64 = 20.0;
 const TANGENT_COLUMN_BYTES: f64 = 160.0;
+/// With no confined layer beneath it, water thins to sheets that take local solves.
+const SHEET_COLUMN_BYTES: f64 = 50.0;
 /// A grid that is not from Zarr may have come as a matrix, and is then held in two forms.
 const SECOND_FORM_BYTES: f64 = 30.0;
 /// Where layers end in every square, the bodies that they leave need coarse points, and a nonlinear cell takes so much more.
@@ -89,6 +91,7 @@ impl<'a> Footprint<'a> {
         let bytes = match (method, self.layout.any_grid()) {
             (Method::NonlinearTiers, Some(grid)) => {
                 let of_column = TANGENT_COLUMN_BYTES + TABLE_COLUMN_BYTES * f64::from(tables.saturating_sub(1));
+                let of_column = of_column + if tables >= grid.layers { SHEET_COLUMN_BYTES } else { 0.0 };
                 let of_bodies = RAGGED_BYTES * f64::from(ragged_part).clamp(0.0, 1.0).powi(3);
                 in_frames(grid) + NONLINEAR_BYTES + of_column / f64::from(grid.layers) + of_bodies
             }

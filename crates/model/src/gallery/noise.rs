@@ -42,10 +42,13 @@ impl Noise {
         let mut total = vec![0.0; window.area() as usize];
         for (octave, &length) in (0..).zip(wavelengths) {
             let fraction = |at: u32| f64::from(at % length) / f64::from(length);
+            let first = window.columns.start / length;
+            let places =
+                Vec::from_iter(window.columns.clone().map(|at| ((at / length - first) as usize, fraction(at))));
             let lattice_row = |row: u32| -> Vec<f64> {
                 let corner = |column| self.uniform(stream * 16 + octave, row, column) - 0.5;
-                let between = |at| (1.0 - fraction(at)) * corner(at / length) + fraction(at) * corner(at / length + 1);
-                window.columns.clone().map(between).collect()
+                let corners = Vec::from_iter((first..window.columns.end / length + 2).map(corner));
+                places.iter().map(|&(west, s)| (1.0 - s) * corners[west] + s * corners[west + 1]).collect()
             };
             let (mut north, mut south) = (Vec::new(), lattice_row(window.rows.start / length));
             for (row, total) in window.rows.clone().zip(total.chunks_exact_mut(window.columns.len())) {

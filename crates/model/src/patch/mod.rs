@@ -226,7 +226,7 @@ impl Patch {
         let mean = |rows: std::ops::Range<usize>| {
             let sum = match &self.entries {
                 Entries::Stencils(stencils) => stencils.squares(rows.clone()),
-                Entries::Tile(tile) => of_tile.get_or_insert_with(|| tile.squares(own))[rows.clone()].iter().sum(),
+                Entries::Tile(tile) => of_tile.get_or_insert_with(|| tile.squares(own, group))[rows.start / group],
                 Entries::Sparse(Sparse { starts, values, .. }) => {
                     Self::squares(&values[starts[rows.start] as usize..starts[rows.end] as usize])
                 }

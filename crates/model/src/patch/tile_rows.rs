@@ -221,35 +221,19 @@ impl TileRows {
         Self::new(tile.into(), self.withdrawals.clone(), self.points.clone())
     }
 
-    /// About the sum of the squares of each own row's entries.
-    pub(super) fn squares(&self, own_rows: usize) -> Vec<f64> {
-        let (tile, beside, mut squares) = (&*self.tile, self.tile.columns.beside(), vec![0.0; own_rows]);
-        let ([east, south, below], mut above) = ([&*tile.east, &*tile.south, &*tile.below], vec![0.0; beside.len()]);
-        let elastic = tile.storage.as_ref().map_or(&[][..], |stores| &stores.elastic);
-        tile.for_each_active(|layer, column, point| {
-            if let Some(square) = squares.get_mut(point) {
-                let first = layer * beside.len();
-                let earlier = |side: usize, faces: &[f64]| match beside[column][side] {
-                    NO_COLUMN => 0.0,
-                    other => faces[first + other as usize],
-                };
-                let (cell, upward) = (first + column, std::mem::replace(&mut above[column], below[first + column]));
-                let links = [earlier(0, south), earlier(1, east), upward, below[cell], east[cell], south[cell]];
-                let diagonal = links.iter().sum::<f64>() + elastic.get(cell).unwrap_or(&0.0);
-                *square = links.iter().fold(diagonal * diagonal, |sum, link| sum + link * link);
+    /// About the sum of the squares of the entries in each `group` of the own rows. A column counts whole in each that it meets.
+    pub(super) fn squares(&self, own_rows: usize, group: usize) -> Vec<f64> {
+        let (of_columns, first_points) = (self.tile.squares_by_column(own_rows), &*self.tile.columns.first_points);
+        let columns = self.points.order.iter().map(|&it| (first_points[it as usize] as usize, of_columns[it as usize]));
+        let (mut columns, mut last) = (columns.peekable(), 0.0);
+        let sum = |first: usize| {
+            let mut sum = if columns.peek().is_some_and(|&(point, _)| point == first) { 0.0 } else { last };
+            while let Some((_, square)) = columns.next_if(|&(point, _)| point < own_rows.min(first + group)) {
+                (sum, last) = (sum + square, square);
             }
-        });
-        let pores =
-            tile.tables.iter().flat_map(|table| tile.layer(table.layer).map(|cell| cell as u32).zip(&*table.pores));
-        let lists = [(&tile.held.cell, &tile.held.weight), (&tile.fixed_faces.cell, &tile.fixed_faces.conductance)];
-        let lists = lists.into_iter().chain([&tile.leaks, &tile.boundaries].map(|it| (&it.cell, &it.conductance)));
-        for (cell, conductance) in lists.flat_map(|(cells, numbers)| cells.iter().copied().zip(&**numbers)).chain(pores)
-        {
-            if let Some(square) = squares.get_mut(tile.point(cell as usize) as usize) {
-                *square = (square.sqrt() + conductance).powi(2);
-            }
-        }
-        squares
+            sum
+        };
+        (0..own_rows).step_by(group).map(sum).collect()
     }
 
     pub(super) fn expand(&self) -> Sparse {

@@ -28,6 +28,8 @@ use super::allowance::make_room_for;
 const SMALL_BYTES: usize = 512 << 10;
 /// Up to this size, blocks are so many that threads would queue for one heap. Frames and letters are among them.
 const TINY_BYTES: usize = 128 << 10;
+/// Any larger block is a multiple of this with the system's header, since that searches among the distinct sizes that are free.
+const GRAIN_BYTES: usize = 16 << 10;
 /// The one heap grows by this much at a time, since no thread can touch a new page of it meanwhile.
 const GROWTH_BYTES: libc::c_int = 64 << 20;
 /// Large blocks are kept four times as long.
@@ -60,6 +62,11 @@ fn goes_to_system(size: usize) -> bool {
     }
 }
 
+fn in_grains(layout: Layout) -> Layout {
+    let size = (layout.size() + size_of::<usize>()).next_multiple_of(GRAIN_BYTES) - size_of::<usize>();
+    if layout.size() > TINY_BYTES { Layout::from_size_align(size, layout.align()).unwrap_or(layout) } else { layout }
+}
+
 fn is_the_systems(block: *mut u8) -> bool {
     // SAFETY: it takes any address.
     !unsafe { mi_any_heap_contains(block.cast()) }
@@ -87,15 +94,19 @@ unsafe impl GlobalAlloc for BySize {
         let size = layout.size();
         prepare_for(size);
         // SAFETY: the caller's promises are passed on.
-        noted(unsafe { if goes_to_system(size) { System.alloc(layout) } else { MiMalloc.alloc(layout) } }, size)
+        noted(
+            unsafe { if goes_to_system(size) { System.alloc(in_grains(layout)) } else { MiMalloc.alloc(layout) } },
+            size,
+        )
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         let size = layout.size();
         prepare_for(size);
         // SAFETY: as above.
-        let block =
-            unsafe { if goes_to_system(size) { System.alloc_zeroed(layout) } else { MiMalloc.alloc_zeroed(layout) } };
+        let block = unsafe {
+            if goes_to_system(size) { System.alloc_zeroed(in_grains(layout)) } else { MiMalloc.alloc_zeroed(layout) }
+        };
         noted(block, size)
     }
 
@@ -104,7 +115,13 @@ unsafe impl GlobalAlloc for BySize {
             FREED_BYTES.fetch_add(layout.size(), Relaxed);
         }
         // SAFETY: as above.
-        unsafe { if is_the_systems(block) { System.dealloc(block, layout) } else { MiMalloc.dealloc(block, layout) } }
+        unsafe {
+            if is_the_systems(block) {
+                System.dealloc(block, in_grains(layout))
+            } else {
+                MiMalloc.dealloc(block, layout)
+            }
+        }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
@@ -113,11 +130,14 @@ unsafe impl GlobalAlloc for BySize {
         let is_long_copy = size > layout.size() && !is_small(size) && MANNER.load(Relaxed) != THRIFTY;
         // SAFETY: as above. A block that moves is copied into a new one, no further than the shorter's end.
         unsafe {
+            let new = Layout::from_size_align_unchecked(size, layout.align());
             match (is_the_systems(block), goes_to_system(size)) {
-                (true, true) if !is_long_copy => noted(System.realloc(block, layout, size), size),
+                (true, true) if !is_long_copy => {
+                    noted(System.realloc(block, in_grains(layout), in_grains(new).size()), size)
+                }
                 (false, false) => noted(MiMalloc.realloc(block, layout, size), size),
                 _ => {
-                    let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+                    let moved = self.alloc(new);
                     if !moved.is_null() {
                         moved.copy_from_nonoverlapping(block, size.min(layout.size()));
                         self.dealloc(block, layout);

@@ -11,7 +11,7 @@ use std::{
 use super::{allowance, memory, scheduling};
 
 /// A job's frames and vectors take about so many times the bytes of its rows.
-const JOB_OVER_ROWS: f64 = 1.5;
+const JOB_OVER_ROWS: f64 = 1.75;
 /// A smaller job finds most of its memory among what the load has freed.
 const LEAST_BYTES: u64 = 1 << 30;
 const PIECE_BYTES: u64 = 1 << 20;

@@ -17,7 +17,6 @@ mod inventory;
 mod outcome;
 mod posed;
 mod prediction;
-mod provision;
 mod reporting;
 mod resident;
 mod rounds;

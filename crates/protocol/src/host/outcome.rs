@@ -95,7 +95,6 @@ impl Troupe {
                 resident.take_back(unit);
                 resident.handle_frozen(snapshot, Held::Vector(frozen), mailbox);
             }
-            Done::Provided => {}
             Done::Held(held, snapshot) => resident.handle_frozen(snapshot, held, mailbox),
             Done::Tallied(tally, snapshot) => {
                 if let Some(cut) = resident.cut.as_mut().filter(|cut| cut.snapshot == snapshot) {
@@ -117,12 +116,7 @@ impl Troupe {
                 self.effort.detection_s += seconds;
                 self.effort.snapshot_s += seconds / self.threads.min(self.residents.len()).max(1) as f64;
             }
-            Done::Begun(_)
-            | Done::Checked(..)
-            | Done::Gauged(..)
-            | Done::Provided
-            | Done::Failed(_)
-            | Done::Abandoned => {}
+            Done::Begun(_) | Done::Checked(..) | Done::Gauged(..) | Done::Failed(_) | Done::Abandoned => {}
         }
         let most_s = MOST_CREDIT_S * self.threads as f64;
         self.credit_s = self.credit_s.clamp(-most_s, most_s);

@@ -1,15 +1,19 @@
 //! A unit on this worker: its letters in and out, and how far it has come.
 
-use std::{cell::OnceCell, collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    cell::OnceCell,
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use freewheel_certificate::Equations;
 use freewheel_iteration::{Channel, Claim, Deferred, PART, Payload, Readiness, Step, Unit, UnitId, Update};
-use freewheel_model::Patch;
+use freewheel_model::{Patch, Trimmer};
 
 use super::{
     cut::Cut,
     prediction::LastStep,
-    provision::Provision,
     rounds::Rounds,
     task::{Begun, Inputs, Stepped, Work},
 };
@@ -44,9 +48,7 @@ pub(super) struct Resident {
     /// Its progress in the run that it has begun.
     pub progress: Progress,
     pub cut: Option<Cut>,
-    pub provision: Arc<Provision>,
-    /// That has been made, or it is too late.
-    pub is_provided: bool,
+    pub trimmer: Arc<OnceLock<Trimmer>>,
     pub stepped_at: Time,
     /// Which of its host's steps was its last.
     pub turn: u64,
@@ -97,8 +99,7 @@ impl Resident {
             aside: None,
             progress: Progress::default(),
             cut: None,
-            provision: Arc::default(),
-            is_provided: false,
+            trimmer: Arc::default(),
             stepped_at: Time::ZERO,
             turn: 0,
             is_set_up: false,
@@ -240,7 +241,6 @@ impl Resident {
         let Stepped { unit, step, updates, discord_squared } = stepped;
         self.take_back(unit);
         self.has_just_swept = matches!(step, Step::Swept { .. }) && self.id.block().is_some();
-        self.is_provided |= self.has_just_swept;
         self.is_set_up |= self.has_just_swept || updates.iter().any(|update| update.channel == PART);
         updates.iter().for_each(|update| self.rounds.handle_update(update.peer, update.channel));
         // The upper tiers pass news on in steps that are only half a cycle, too.

@@ -60,9 +60,6 @@ impl Host {
                     return Some(choice);
                 }
             }
-            if let Some(choice) = queue.iter().find_map(|&(_, track)| self.provide(track)) {
-                return Some(choice);
-            }
         }
         self.make(now, library).map(|work| (None, work))
     }
@@ -116,11 +113,6 @@ impl Host {
 
     fn step(&mut self, track: TrackId, lowest: Rank, now: Time, mailboxes: &mut Mailboxes) -> Option<Choice> {
         let (unit, work) = self.troupes.get_mut(&track)?.step(now, lowest, mailboxes.of(track))?;
-        Some((Some((track, unit)), work))
-    }
-
-    fn provide(&mut self, track: TrackId) -> Option<Choice> {
-        let (unit, work) = self.troupes.get_mut(&track)?.provide()?;
         Some((Some((track, unit)), work))
     }
 
@@ -237,8 +229,8 @@ impl Troupe {
             let equations = resident.aside.clone().or(resident.equations.clone())?;
             let work = match (subject, run.guess) {
                 (Subject::Iterate, _) => {
-                    let (unit, provision) = (resident.unit.take()?, resident.provision.clone());
-                    Work::Freeze(Freezing { unit, equations, order, provision })
+                    let (unit, trimmer) = (resident.unit.take()?, resident.trimmer.clone());
+                    Work::Freeze(Freezing { unit, equations, order, trimmer })
                 }
                 (Subject::Guess, None) => Work::FreezeGuess(None, equations, number),
                 (Subject::Guess, Some(_)) => {

@@ -1,13 +1,16 @@
 //! The protocol's heavy work, packed so that the driver can run it on another thread.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::Bytes;
 use freewheel_certificate::{BadBorder, Equations, Frozen, Tally, Territory};
 use freewheel_iteration::{Deferred, Lacking, Method, Start, Step, Unit, UnitId, Update};
-use freewheel_model::{BlockId, Hash, Layout, Patch, Slab, StoredRhs, inspection::Islands};
+use freewheel_model::{BlockId, Hash, Layout, Patch, Slab, StoredRhs, Trimmer, inspection::Islands};
 
-use super::{held::Held, posed::Posed, prediction::LastStep, provision::Provision};
+use super::{held::Held, posed::Posed, prediction::LastStep};
 use crate::{
     BlobName, Culprit, RunId, SnapshotNumber,
     notice::{Aim, Levelling, Make, Recipe, SnapshotOrder},
@@ -36,7 +39,6 @@ pub(super) enum Work {
     Begin(Box<Beginning>),
     Step(Box<Deferred>),
     GaugeFlows(Box<Deferred>, Equations),
-    Provide(Arc<Provision>, Arc<Patch>),
     Freeze(Freezing),
     FreezeGuess(Option<Bytes>, Equations, SnapshotNumber),
     Weigh(Equations, SnapshotNumber),
@@ -49,7 +51,6 @@ pub(super) enum Done {
     Begun(Box<Begun>),
     Stepped(Stepped),
     Gauged(Box<Deferred>, f64),
-    Provided,
     Froze(Box<Deferred>, Frozen, SnapshotNumber),
     Held(Held, SnapshotNumber),
     Tallied(Box<Result<(Tally, Islands), BadBorder>>, SnapshotNumber),
@@ -94,7 +95,7 @@ pub(super) struct Freezing {
     pub unit: Box<Deferred>,
     pub equations: Equations,
     pub order: SnapshotOrder,
-    pub provision: Arc<Provision>,
+    pub trimmer: Arc<OnceLock<Trimmer>>,
 }
 
 /// The hashes of the vectors that a block's equations were made from.
@@ -148,10 +149,6 @@ impl Task {
                     let flows_squared = equations.outer_flows_squared(&unit.values());
                     Done::Gauged(unit, flows_squared)
                 }
-                Work::Provide(provision, patch) => {
-                    provision.make(&patch);
-                    Done::Provided
-                }
                 Work::Freeze(freezing) => freezing.freeze(),
                 Work::FreezeGuess(guess, equations, snapshot) => Done::Held(Held::guess(equations, guess), snapshot),
                 Work::Weigh(equations, snapshot) => Done::Held(Held::matrix(equations), snapshot),
@@ -201,7 +198,6 @@ impl Done {
             Self::Stepped(Stepped { step: Step::Swept { .. }, .. }) => format!("swept tier {tier}"),
             Self::Stepped(..) => format!("prepared tier {tier}"),
             Self::Gauged(..) => "gauged the flows".into(),
-            Self::Provided => "provided for the freeze".into(),
             Self::Froze(.., snapshot) | Self::Held(_, snapshot) => format!("froze {snapshot}"),
             Self::Tallied(_, snapshot) => format!("tallied {snapshot}"),
             Self::Failed(_) => "failed".into(),
@@ -318,11 +314,10 @@ impl Beginning {
 
 impl Freezing {
     fn freeze(self) -> Done {
-        let Self { mut unit, equations, order, provision } = self;
-        provision.release();
+        let Self { mut unit, equations, order, trimmer } = self;
         let mut values = unit.values();
         if order.noise > 0.0 {
-            provision.trimmer(&equations.patch).trim(&mut values, order.noise);
+            trimmer.get_or_init(|| Trimmer::new(&equations.patch)).trim(&mut values, order.noise);
         }
         let frozen = Frozen::new(equations, values.into()).with_holding(unit.holding());
         Done::Froze(unit, frozen, order.number)

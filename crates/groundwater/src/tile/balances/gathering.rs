@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use freewheel_numerics::prefetch;
 use multiversion::multiversion;
 
 use super::{
@@ -104,6 +105,7 @@ impl<'a> Band<'a> {
     fn gather(&self, cells: &Selection, rhs: &[f64], own: &[f64], batch: &mut Balances) {
         let (tile, layer, first) = (self.tile, self.tile.layer(cells.layer), self.columns.start);
         let [east, south, below] = [&tile.east, &tile.south, &tile.below].map(|faces| (0, &faces[layer.clone()]));
+        let next = cells.runs.last().map_or(0, |(run, _)| run.columns.end);
         let faces = [
             (south, Some(0)),
             (east, Some(1)),
@@ -124,10 +126,14 @@ impl<'a> Band<'a> {
         cells.copy((first, &self.points), None, 0, &mut batch.points);
         (batch.len, batch.has_terms) = (cells.len(), roles.map(|role| role >= Role::Confined as u8));
         batch.has_own_west = west.map(|point| point < own.len() as u32);
-        for (at, &point) in batch.points[..batch.len].iter().enumerate() {
-            let head = |point: u32| own.get(point as usize).copied().unwrap_or(0.0);
-            (batch.heads[ABOVE][at], batch.heads[OWN + 1][at]) = (head(point.wrapping_sub(1)), head(point + 1));
-            batch.rhs[at] = rhs[point as usize];
+        let head = |point: u32| own.get(point as usize).copied().unwrap_or(0.0);
+        // A line has eight cells. It fetches a little faster than it reads, since it passes over the overlap.
+        for (line, points) in batch.points[..batch.len].chunks(6).enumerate() {
+            [east, south, below].iter().for_each(|(_, faces)| prefetch(faces.as_ptr().wrapping_add(next + 8 * line)));
+            for (at, &point) in (6 * line..).zip(points) {
+                (batch.heads[ABOVE][at], batch.heads[OWN + 1][at]) = (head(point.wrapping_sub(1)), head(point + 1));
+                batch.rhs[at] = rhs[point as usize];
+            }
         }
         as_entries(&mut batch.entries, &mut batch.heads);
     }

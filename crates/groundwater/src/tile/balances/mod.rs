@@ -7,6 +7,7 @@ mod gathering;
 mod losses;
 mod outer;
 mod selection;
+mod stiffness;
 
 use freewheel_numerics::kind::Rounded;
 

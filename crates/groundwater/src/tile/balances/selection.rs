@@ -77,7 +77,8 @@ impl Selection {
     #[inline(always)]
     pub fn for_each_listed(&self, tile: &Tile, cells: &[u32], mut visit: impl FnMut(usize, usize)) {
         let (first, mut item) = (tile.layer(self.layer).start, 0);
-        for (run, places) in self.runs.iter().filter(|_| !cells.is_empty()) {
+        let reaches_layer = cells.last().is_some_and(|&last| last as usize >= first);
+        for (run, places) in self.runs.iter().filter(|_| reaches_layer) {
             let start = first + run.columns.start;
             item += cells[item..].partition_point(|&cell| (cell as usize) < start);
             while let Some(offset) = cells.get(item).map(|&cell| cell as usize - start).filter(|&it| it < places.len())

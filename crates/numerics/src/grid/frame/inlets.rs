@@ -3,7 +3,7 @@
 use crate::grid::{
     Shape,
     cycle::{Finest, Selection, Transfer},
-    network::{Column, Network, fetch},
+    network::{Column, Network},
     vectorised,
 };
 
@@ -39,10 +39,7 @@ impl Inlets {
 vectorised! {
     fn follow<const N: usize>(inlets: &Inlets, finest: &Finest<N>, r: &mut [Column<N>], restricted: &mut [Column<N>]) {
         let (mut inflows, mut numbers) = (vec![Column::ZERO; inlets.links.len() + 1], inlets.numbers.iter());
-        for (k, link @ &[inside, outside, edge, number]) in inlets.links.iter().enumerate() {
-            let ahead = inlets.links.get(k + 12).unwrap_or(link);
-            fetch(r, ahead[0] as usize);
-            fetch(&finest.edges, ahead[2] as usize);
+        for &[inside, outside, edge, number] in &inlets.links {
             let inflow = finest.edges[edge as usize] * r[outside as usize];
             r[inside as usize] += inflow;
             inflows[number as usize] += inflow;

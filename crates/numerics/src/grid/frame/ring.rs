@@ -4,11 +4,6 @@
 //! the cells' owner both know. What they differ by is their *detail*, which the owner sends. So a frame can move its
 //! ring to newer coarse values than the owner had.
 
-use crate::grid::network::fetch;
-
-/// Along a frame's sides each column is in another part of memory, so it is fetched so many cells early.
-const AHEAD: usize = 64;
-
 /// A cell on a coarse line, and the two coarse points that it follows.
 #[derive(Clone, Copy)]
 pub(super) struct Follower {
@@ -69,12 +64,7 @@ impl Ring {
     }
 
     pub fn export(&self, neighbour: usize, x: &[f64], coarse: &[f64]) -> Vec<f64> {
-        let cells = &self.0[neighbour].exports;
-        let detail = |(k, cell): (usize, &Follower)| {
-            fetch(x, cells.get(k + AHEAD).unwrap_or(cell).slot as usize);
-            x[cell.slot as usize] - cell.interpolate(coarse)
-        };
-        cells.iter().enumerate().map(detail).collect()
+        self.0[neighbour].exports.iter().map(|cell| x[cell.slot as usize] - cell.interpolate(coarse)).collect()
     }
 
     /// The sum of the squared inflows that setting it would cause.
@@ -87,10 +77,7 @@ impl Ring {
     pub fn set(&mut self, coarse: &[f64], x: &mut [f64], rises: &mut [f32]) {
         for side in &mut self.0 {
             side.applied.copy_from_slice(&side.detail);
-            for (k, (cell, detail)) in side.imports.iter().zip(&side.detail).enumerate() {
-                let ahead = side.imports.get(k + AHEAD).unwrap_or(cell).slot as usize;
-                fetch(x, ahead);
-                fetch(rises, ahead);
+            for (cell, detail) in side.imports.iter().zip(&side.detail) {
                 let new = cell.interpolate(coarse) + detail;
                 rises[cell.slot as usize] = (new - std::mem::replace(&mut x[cell.slot as usize], new)) as f32;
             }

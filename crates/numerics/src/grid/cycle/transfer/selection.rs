@@ -1,6 +1,8 @@
 //! Work on a few of the weights, for what changes between cycles.
 
-use super::{Transfer, WHOLE, shares};
+use std::ops::Range;
+
+use super::{AHEAD, Transfer, WHOLE, shares};
 use crate::grid::{
     network::{Column, Sparse, fetch},
     vectorised, written_out,
@@ -22,16 +24,16 @@ impl<const N: usize> Transfer<N> {
     /// What has a fine column, or else a coarse one, whose number is not 0. The void has a number too.
     pub fn select(&self, numbers: &[u32], is_fine: bool) -> Selection {
         let mut selection = Selection::default();
-        for part in 0..2 * self.bands() {
-            let ([squares, listed], [of_squares, of_listed]) = (self.spans(part..part + 1), &mut selection.0[part % 2]);
-            let has_square = |&k: &usize| {
+        for (side, [of_squares, of_listed]) in selection.0.iter_mut().enumerate() {
+            let parts = || (side..2 * self.bands()).step_by(2).map(|part| self.spans(part..part + 1));
+            *of_squares = sifted(parts().map(|[squares, _]| squares), |k| {
                 let columns = if is_fine { &self.squares[k].fine } else { &self.squares[k].coarse };
+                fetch(&self.squares, k + AHEAD);
                 columns.iter().fold(0, |any, &i| any | numbers[i as usize]) != 0
-            };
-            let has_listed =
-                |&k: &usize| numbers[if is_fine { self.listed[k].fine } else { self.listed[k].coarse } as usize] != 0;
-            of_squares.extend(squares.filter(has_square).map(|k| k as u32));
-            of_listed.extend(listed.filter(has_listed).map(|k| k as u32));
+            });
+            *of_listed = sifted(parts().map(|[_, listed]| listed), |k| {
+                numbers[if is_fine { self.listed[k].fine } else { self.listed[k].coarse } as usize] != 0
+            });
         }
         selection
     }
@@ -40,11 +42,15 @@ impl<const N: usize> Transfer<N> {
     pub fn reach(&self, of_fine: &[u32]) -> Reach {
         let mut numbers = vec![0; self.coarse + 1];
         for [squares, listed] in self.select(of_fine, true).0 {
-            squares.iter().flat_map(|&k| self.squares[k as usize].coarse).for_each(|i| numbers[i as usize] = 1);
+            for &k in &squares {
+                self.squares[k as usize].coarse.iter().for_each(|&i| numbers[i as usize] = 1);
+            }
             listed.iter().for_each(|&k| numbers[self.listed[k as usize].coarse as usize] = 1);
         }
         numbers[self.coarse] = 0;
-        let columns = Vec::from_iter((0..self.coarse).filter(|&i| numbers[i] != 0));
+        let columns = Vec::from_iter(
+            sifted(std::iter::once(0..self.coarse), |i| numbers[i] != 0).into_iter().map(|i| i as usize),
+        );
         (1..).zip(&columns).for_each(|(number, &i)| numbers[i] = number);
         Reach { selection: self.select(&numbers, false), columns, numbers }
     }
@@ -92,6 +98,21 @@ impl<const N: usize> Transfer<N> {
     }
 }
 
+/// The numbers in some spans that pass a test. It has no branch, since the fronts of switches follow no pattern.
+#[inline(always)]
+fn sifted(spans: impl Iterator<Item = Range<usize>> + Clone, test: impl Fn(usize) -> bool) -> Vec<u32> {
+    let (mut passed, mut count) = (vec![0; spans.clone().map(|span| span.len()).sum()], 0);
+    for span in spans {
+        for k in span {
+            passed[count] = k as u32;
+            count += usize::from(test(k));
+        }
+    }
+    passed.truncate(count);
+    passed.shrink_to_fit();
+    passed
+}
+
 #[inline(always)]
 fn shortfall<const N: usize>(pair: Column<N>) -> Column<N> {
     let [_, root] = pair.unpaired();
@@ -121,7 +142,8 @@ vectorised! {
 
     fn scale<const N: usize>(p: &mut Transfer<N>, selection: &Selection, shortfalls: &Sparse<N>, numbers: &[u32], scales: &[Column<N>]) {
         for [squares, listed] in std::hint::black_box(&selection.0[..]) {
-            for &k in squares {
+            for (at, &k) in squares.iter().enumerate() {
+                fetch(&p.weights, *squares.get(at + 24).unwrap_or(&k) as usize);
                 for (&i, pair) in p.squares[k as usize].fine[1..].iter().zip(&mut p.weights[k as usize]) {
                     if let Some(at) = numbers[i as usize].checked_sub(1) {
                         *pair = scaled(*pair, shortfalls.get(i as usize), scales[at as usize]);
