@@ -18,6 +18,8 @@ CHAPTERS = [
     "gateway_cost",
     "guests",
     "lost_guests",
+    "tokens",
+    "upgrades",
 ]
 
 

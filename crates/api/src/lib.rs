@@ -19,7 +19,7 @@ pub use client::{
 pub use error::{Error, ErrorKind, Result};
 use freewheel_layered::Pulse;
 use freewheel_node::containment::{Suspect, contain};
-pub use server::{Server, openapi};
+pub use server::{Server, openapi, refuse_while_waiting};
 
 /// Runs arithmetic or file access off the runtime's thread.
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {

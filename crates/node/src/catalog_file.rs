@@ -13,7 +13,7 @@ use std::{
 use freewheel_model::Hash;
 use freewheel_protocol::{Backup, Mark, Writes};
 
-use crate::format::{self, FORMAT};
+use crate::format;
 
 const TITLE: &str = "freewheel catalog of ";
 const LONGEST_TITLE: u64 = 128;
@@ -22,14 +22,15 @@ const LONGEST_TITLE: u64 = 128;
 #[derive(Clone, Copy)]
 pub struct Extent {
     pub cluster: Hash,
+    pub format: u32,
     pub mark: Mark,
     pub bytes: u64,
     /// How many of them the first version takes.
     pub first_bytes: u64,
 }
 
-pub fn write_title(file: &mut impl Write, cluster: Hash) -> io::Result<()> {
-    file.write_all(format!("{TITLE}{cluster} format {FORMAT}\n").as_bytes())
+pub fn write_title(file: &mut impl Write, cluster: Hash, format: u32) -> io::Result<()> {
+    file.write_all(format!("{TITLE}{cluster} format {format}\n").as_bytes())
 }
 
 pub fn frame(writes: &Writes, completes: Option<Mark>) -> Vec<u8> {
@@ -49,7 +50,7 @@ pub fn scan(path: &Path, mut visit: impl FnMut(Writes) -> io::Result<()>) -> io:
         visit(writes)?;
         bytes += size;
         let first_bytes = extent.map_or(bytes, |extent| extent.first_bytes);
-        extent = completes.map(|mark| Extent { cluster, mark, bytes, first_bytes });
+        extent = completes.map(|mark| Extent { cluster, format, mark, bytes, first_bytes });
     }
     Ok(extent)
 }

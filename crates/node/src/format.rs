@@ -1,8 +1,9 @@
 //! The number of the format in which a cluster is stored: its records in etcd, and its workers' folders.
 //!
 //! Layouts and manifests are binary and carry no field names, so a build may misread another's and never know. etcd and
-//! each folder therefore say their format. A worker checks both at its start, and raises them to its own before it writes
-//! anything else, so that an earlier build stops at the number and not at some record.
+//! each folder therefore say their format. A worker checks both at its start. It stores nothing until etcd's has been
+//! [raised](crate::etcd::Upgrade) to its own, and then its folder's, so that an earlier build stops at the number and not
+//! at some record.
 
 use std::fmt::Display;
 

@@ -51,6 +51,9 @@ impl Client {
         let failures = leavers.iter().zip(outcomes).filter_map(|(worker, it)| Some((worker.id.as_str(), it.err()?)));
         let (left, errors): (Vec<_>, Vec<_>) = failures.unzip();
         let Some(error) = errors.first() else { return Ok(()) };
+        if error.kind == crate::ErrorKind::Forbidden {
+            return Err(error.clone());
+        }
         Err(Error::unavailable(format!(
             "{name} is not drained, so keep its disks. Still to hand over: {} ({error}). Start any worker that is down \
              and drain again, or give up what it holds with `freewheel forget`",

@@ -39,6 +39,7 @@ mod starts;
 mod tokens;
 mod uploads;
 mod vectors;
+mod waiting;
 mod watch;
 
 use std::sync::Arc;
@@ -57,6 +58,7 @@ use utoipa::openapi::{
     security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme},
 };
 use utoipa_axum::router::OpenApiRouter;
+pub use waiting::refuse_while_waiting;
 
 use crate::json::Failure;
 

@@ -21,7 +21,7 @@ use crate::{
 const SIGN_OF_LIFE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
-struct Place {
+pub(super) struct Place {
     /// The file that describes the sites [env: FREEWHEEL_CLUSTER]
     #[arg(long, value_name = "FILE")]
     cluster: Option<PathBuf>,
@@ -37,7 +37,7 @@ struct Place {
 }
 
 impl Place {
-    fn find(self) -> Result<(Records, Address, Option<LocalCluster>)> {
+    pub(super) fn find(self) -> Result<(Records, Address, Option<LocalCluster>)> {
         let variable = std::env::var_os("FREEWHEEL_CLUSTER").filter(|it| !it.is_empty() && self.dir.is_none());
         let (members, address, local) = match self.cluster.or(variable.map(PathBuf::from)) {
             Some(path) => {

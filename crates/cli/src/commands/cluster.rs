@@ -21,7 +21,7 @@ Examples:
   freewheel authority --cluster cluster.toml
   freewheel authority credentials/ --host 10.1.0.2,10.2.0.2,10.3.0.2
 
-Users need only authority.pem and token. Workers and etcd need all but authority.key.
+Users need only authority.pem and a token. Workers and etcd need all but authority.key.
 Guests need only authority.pem, guest.pem and guest.key. Workers let them in once restarted with guest.pem.")]
 pub struct Authority {
     /// The folder to create [default: that of the cluster file]
@@ -81,7 +81,7 @@ Examples:
   freewheel page
   freewheel page --json
 
-The link carries the cluster's token, so share it as you would the token. Paste it into the browser:
+The link carries your token, so share it as you would the token. Paste it into the browser:
 on a command line, other users of the machine could read it.")]
 pub struct Page {
     #[command(flatten)]

@@ -27,6 +27,7 @@ mod simulate;
 mod solve;
 mod table;
 mod tokens;
+mod upgrade;
 mod worker;
 
 use clap::CommandFactory;
@@ -82,6 +83,7 @@ pub enum Command {
     Forget(cluster::Forget),
     Backup(backup::Backup),
     Restore(backup::Restore),
+    Upgrade(upgrade::Upgrade),
     Rebalance(rebalance::Rebalance),
     Doctor(doctor::Doctor),
     /// Print the workers and the credentials that a command would use. The Python package asks that once, and keeps it
@@ -140,6 +142,7 @@ impl Command {
             Self::Forget(command) => command.run(output).await,
             Self::Backup(command) => command.run(output).await,
             Self::Restore(command) => command.run(output).await,
+            Self::Upgrade(command) => command.run(output).await,
             Self::Rebalance(command) => command.run(output).await,
             Self::Doctor(command) => command.run(output).await,
             Self::Page(command) => command.run(output).await,

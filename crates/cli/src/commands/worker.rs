@@ -260,10 +260,16 @@ impl Worker {
                 std::future::pending().await
             }
         };
+        let awaits_an_upgrade = async {
+            terminated.clone().await;
+            _ = freewheel_node::etcd::why_waiting().wait_for(Option::is_some).await;
+        };
         // Dropping either would wait for the disk.
         let mut starting = ManuallyDrop::new(Box::pin(freewheel_node::start(options.clone())));
         let worker = tokio::select! {
             worker = starting.as_mut() => ManuallyDrop::new(worker?),
+            never = freewheel_api::refuse_while_waiting(&listener, &options.credentials) => match never {},
+            () = awaits_an_upgrade => return Err(Error::NotDrained("it was waiting for an upgrade".into()).into()),
             () = waits_in_vain => return Err(Error::NotDrained("it could not join, to learn whether it had another".into()).into()),
             () = out_of_time.clone() => return Err(too_late()),
         };

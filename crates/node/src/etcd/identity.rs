@@ -48,7 +48,7 @@ impl Identity {
 impl fmt::Display for Identity {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
-            Self { cluster, format: OLDEST_FORMAT, .. } => write!(f, "{cluster}"),
+            Self { cluster, format: OLDEST_FORMAT, epoch: None } => write!(f, "{cluster}"),
             Self { cluster, format, epoch: None } => write!(f, "{cluster} format {format}"),
             Self { cluster, format, epoch: Some(epoch) } => write!(f, "{cluster} format {format} epoch {epoch}"),
         }

@@ -38,17 +38,12 @@ impl Etcd {
         if expected.is_none() {
             let is_founded = insist(&gateway, &txn).await.entries(&prefix).next().is_some();
             check_members(credentials, members, is_founded).await?;
-            txn = swap(&key, Compare::written_at(&key, 0), Identity { cluster: random(), format: FORMAT, epoch: None });
+            txn = founding(&key);
         }
-        let (mut identity, mut revision) = match identity_after(&gateway, &prefix, &txn, expected).await {
+        let (identity, revision) = match identity_after(&gateway, &prefix, &txn, expected).await {
             Err(Error::StoreReplaced) => return Err(why_replaced(credentials, members).await),
             found => found?,
         };
-        if identity.format < FORMAT {
-            check_records(&gateway, &prefix).await?;
-            let raise = swap(&key, Compare::holds(&key, identity.to_string().into()), identity);
-            (identity, revision) = identity_after(&gateway, &prefix, &raise, Some(identity.cluster)).await?;
-        }
         let (credentials, members) = (credentials.clone(), members.to_vec());
         Ok(Self {
             credentials,
@@ -82,10 +77,14 @@ pub(super) async fn why_replaced(credentials: &Credentials, members: &[SocketAdd
     roll_call::absentees(credentials, members).await.err().unwrap_or(Error::StoreReplaced)
 }
 
-/// Gives the store this build's format if `condition` holds, and reads its identity either way.
-fn swap(key: &str, condition: Compare, identity: Identity) -> Txn {
-    let put = Operation::put(key, Identity { format: FORMAT, ..identity }.to_string().into());
-    Txn { compare: vec![condition], success: vec![put, Operation::get(key)], failure: vec![Operation::get(key)] }
+/// Gives the store an identity if it has none, and reads it either way.
+fn founding(key: &str) -> Txn {
+    let put = Operation::put(key, Identity { cluster: random(), format: FORMAT, epoch: None }.to_string().into());
+    Txn {
+        compare: vec![Compare::written_at(key, 0)],
+        success: vec![put, Operation::get(key)],
+        failure: vec![Operation::get(key)],
+    }
 }
 
 /// The identity that a transaction reads, if this worker can serve it, and the store's revision.
@@ -99,7 +98,7 @@ async fn identity_after(gateway: &Gateway, prefix: &str, txn: &Txn, expected: Op
 }
 
 /// Several builds wrote the oldest format, each in its own way, so its number alone does not show that it can be read.
-async fn check_records(gateway: &Gateway, prefix: &str) -> Result<()> {
+pub(super) async fn check_records(gateway: &Gateway, prefix: &str) -> Result<()> {
     for kind in keys::RECORDS.map(|kind| format!("{prefix}{kind}")) {
         let mut from = kind.clone();
         loop {

@@ -17,6 +17,7 @@ mod space;
 #[cfg(test)]
 mod tests;
 mod translation;
+mod upgrading;
 
 use std::{
     net::SocketAddr,
@@ -39,6 +40,7 @@ pub use restoring::{Contents, Records, read_backup};
 use space::Upkeep;
 pub(crate) use space::is_half_full;
 pub use space::make_room;
+pub use upgrading::{Upgrade, why_waiting};
 
 use crate::{Credentials, Error, NodeOptions, Result, format};
 
@@ -82,6 +84,16 @@ pub(crate) struct Etcd {
 impl Etcd {
     pub fn identity(&self) -> Hash {
         self.identity.cluster
+    }
+
+    /// Nothing may then be stored, until an [upgrade](Upgrade).
+    pub fn has_earlier_format(&self) -> bool {
+        self.identity.format < format::FORMAT
+    }
+
+    /// As the nearest member has it now.
+    pub async fn measure_space(&self) -> Option<freewheel_protocol::StoreSpace> {
+        space::measure(&self.gateway).await.ok()
     }
 
     /// What a worker shows its peers. It changes with a restore, after which terms and incarnations begin again.

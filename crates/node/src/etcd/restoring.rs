@@ -27,10 +27,12 @@ use crate::{
 /// Time for members that have just been started to elect a leader.
 const PATIENCE: Duration = Duration::from_secs(20);
 
+const FORMAT_OF_UNMARKED_OFFERS: u32 = 7;
+
 /// A cluster's part of etcd, whatever identity that has.
 pub struct Records {
-    gateway: Gateway,
-    prefix: String,
+    pub(super) gateway: Gateway,
+    pub(super) prefix: String,
 }
 
 /// What a copy of the catalog holds.
@@ -80,7 +82,7 @@ impl Records {
         let (models, jobs) = (count(keys::MODELS), count(keys::JOBS) + count(keys::ARCHIVED_JOBS));
         let write = || {
             let mut file = std::io::BufWriter::new(draft.file());
-            catalog_file::write_title(&mut file, backup.cluster)?;
+            catalog_file::write_title(&mut file, backup.cluster, identity.map_or(FORMAT, |it| it.format))?;
             for (key, value) in backup.entries {
                 file.write_all(&catalog_file::frame(&vec![(key, Some(value))], None))?;
             }
@@ -95,7 +97,7 @@ impl Records {
     /// `progress` is told how many workers have offered their disks, and how many are expected.
     pub async fn restore(
         &self,
-        backup: Option<&Backup>,
+        backup: Option<&(Backup, u32)>,
         wait: Duration,
         accepts_loss: bool,
         progress: &dyn Fn(usize, Option<usize>),
@@ -104,7 +106,15 @@ impl Records {
         found.iter().try_for_each(|found| format::check(found.format, "etcd"))?;
         let (epoch, cluster) = (random(), found.map(|found| found.cluster));
         let identity = |text: String| Writes::from([(identity::KEY.into(), Some(text.into()))]);
-        let opening = &|cluster| identity(Identity { cluster, format: FORMAT, epoch: Some(epoch) }.to_string());
+        let (backup, of_backup) = backup.map(|(backup, format)| (backup, *format)).unzip();
+        // A restore is no upgrade, whichever build's command makes it.
+        let opening = &|survey: &Survey| {
+            let folders = survey.offers.iter().filter(|offer| offer.cluster.is_some());
+            let folders = folders.map(|offer| offer.format.unwrap_or(FORMAT_OF_UNMARKED_OFFERS));
+            let stored = found.filter(|found| found.cluster == survey.cluster).map(|found| found.format);
+            let format = folders.chain(stored).chain(of_backup).max().unwrap_or(FORMAT);
+            identity(Identity { cluster: survey.cluster, format, epoch: Some(epoch) }.to_string())
+        };
         let (token, closing) = (u64::from_le_bytes(epoch.0.as_chunks().0[0]), identity(identity::RESTORING.into()));
         Ok(Restore { store: self, token, cluster, backup, wait, accepts_loss, closing, opening, progress }.run().await)
     }
@@ -123,6 +133,7 @@ impl Records {
         let offer = Offer {
             worker: Registration { id, site, machine, api, folder: record, joining: None },
             cluster,
+            format: folder.format(),
             heard: folder.lineage()?.mark(),
             replica: replica.filter(|replica| Some(replica.cluster) == cluster).and_then(|replica| replica.summary()),
         };
@@ -130,7 +141,7 @@ impl Records {
         Ok(())
     }
 
-    async fn read(&self, prefixes: &[&str]) -> Result<Outcome> {
+    pub(super) async fn read(&self, prefixes: &[&str]) -> Result<Outcome> {
         let read = Transaction { reads: prefixes.iter().copied().map(String::from).collect(), ..Default::default() };
         let deadline = tokio::time::Instant::now() + PATIENCE;
         loop {
@@ -141,7 +152,7 @@ impl Records {
         }
     }
 
-    async fn attempt(&self, transaction: &Transaction) -> Result<Outcome, Failure> {
+    pub(super) async fn attempt(&self, transaction: &Transaction) -> Result<Outcome, Failure> {
         let repeat = if transaction.writes.is_empty() { Repeat::Harmless } else { Repeat::Never };
         let txn = translation::translate(&self.prefix, None, transaction);
         let response = self.gateway.transact_in_pages(&txn, repeat).await?;
@@ -150,11 +161,12 @@ impl Records {
     }
 }
 
-/// Reads a backup, and checks every record in it.
-pub fn read_backup(path: &Path) -> Result<Backup> {
+/// Reads a backup, and checks every record in it. It comes with its format.
+pub fn read_backup(path: &Path) -> Result<(Backup, u32)> {
     let invalid = |why: &dyn std::fmt::Display| Error::Invalid(format!("cannot restore {}: {why}", path.display()));
     let backup = catalog_file::read(path, |_| true).map_err(|error| invalid(&error))?;
     let backup = backup.filter(|backup| backup.summary().is_some());
     let backup = backup.ok_or_else(|| invalid(&"it is damaged, or was not written by `freewheel backup`"))?;
-    backup.read(&[keys::CATALOG]).map(|_: Catalog| backup).map_err(|error| invalid(&error))
+    let format = catalog_file::scan(path, |_| Ok(())).ok().flatten().map_or(FORMAT, |extent| extent.format);
+    backup.read(&[keys::CATALOG]).map(|_: Catalog| (backup, format)).map_err(|error| invalid(&error))
 }

@@ -175,6 +175,11 @@ async fn quota(member: &Endpoint) -> Result<u64, Failure> {
     Ok(figure.filter(|&bytes: &f64| bytes > 0.0).map_or(USUAL_QUOTA_BYTES, |bytes| bytes as u64))
 }
 
+pub async fn measure(gateway: &Gateway) -> Result<StoreSpace, Failure> {
+    let (status, quota_bytes) = tokio::try_join!(status(gateway.best()), quota(gateway.best()))?;
+    Ok(StoreSpace { used_bytes: status.used_bytes, quota_bytes, was_short: false })
+}
+
 async fn compact(member: &Endpoint, revision: u64, patience: Duration) -> Result<(), Failure> {
     let request = json!({ "revision": revision.to_string(), "physical": true });
     match member.call_within::<IgnoredAny>("kv/compaction", &request, patience).await {

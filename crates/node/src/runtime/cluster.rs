@@ -172,6 +172,10 @@ async fn open_services(options: NodeOptions, carriers: Carriers) -> Result<Opene
     let etcd = loop {
         match Etcd::join(&credentials, &etcd, &prefix, folder.store_identity()).await {
             Err(Error::StoreRestored) => Records::take_part(&options, id, &folder).await?,
+            Ok(joined) if joined.has_earlier_format() => {
+                let succeeds = |roster| Inheritance::foreseen(&folder, id, &options, roster);
+                Records::new(&credentials, &etcd, &prefix).await_upgrade(id, &options.machine, succeeds).await?;
+            }
             joined => break Arc::new(joined?),
         }
     };

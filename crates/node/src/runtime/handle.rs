@@ -81,6 +81,13 @@ impl Handle {
         matches!(&self.0.services.store, Store::Etcd(etcd) if etcd.was_short_of_space())
     }
 
+    /// How full the nearest member of etcd is, if it answers.
+    pub async fn etcd_space(&self) -> Option<freewheel_protocol::StoreSpace> {
+        let Store::Etcd(etcd) = &self.0.services.store else { return None };
+        let etcd = etcd.clone();
+        self.0.thread.runtime.spawn(async move { etcd.measure_space().await }).await.ok()?
+    }
+
     pub async fn request(&self, request: Request, patience: Duration) -> Result<Reply, Refusal> {
         let is_of_the_catalog = request.is_of_the_catalog();
         let answer = self.ask(request, patience).await;

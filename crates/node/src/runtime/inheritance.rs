@@ -48,15 +48,17 @@ impl Inheritance {
         }
         // Its own history must be this store's too, or the longer of two could hide the other.
         belonging::check_contents(&heir, &options.site, etcd).await?;
-        let mut workers = roster(etcd, keys::WORKERS.into()).await?;
-        let has_nameless = folders.iter().any(|it| it.store_identity().is_some() && !it.has_lasting_id());
-        workers.retain(|worker| match worker.folder.id {
-            _ if worker.id == id || worker.site != options.site => false,
-            Some(id) => folders.iter().any(|folder| folder.id() == id),
-            None => has_nameless && worker.machine == options.machine,
-        });
+        let workers = owners_of(&Vec::from_iter(&folders), id, options, roster(etcd, keys::WORKERS.into()).await?);
         let inherit = move || folders.iter().try_for_each(|folder| heir.inherit(folder)).map(|()| folders);
         Ok(Self { folders: off_thread(inherit).await?, workers })
+    }
+
+    /// The other workers whose folders the heir has, or would take over now.
+    pub fn foreseen(heir: &Folder, id: WorkerId, options: &NodeOptions, roster: Vec<Registration>) -> Vec<WorkerId> {
+        let open = |path: &PathBuf| Folder::open(path, options.credentials.authority(), &options.site).ok();
+        let others = Vec::from_iter(options.take_over.iter().filter(|path| path.is_dir()).filter_map(open));
+        let folders = Vec::from_iter(others.iter().chain(heir.has_lasting_id().then_some(heir)));
+        owners_of(&folders, id, options, roster).iter().map(|worker| worker.id).collect()
     }
 
     /// The latest time that one of those workers came back [without its folder](freewheel_protocol::FolderRecord).
@@ -79,6 +81,21 @@ impl Inheritance {
         };
         off_thread(move || self.folders.into_iter().try_for_each(dissolve)).await
     }
+}
+
+fn owners_of(
+    folders: &[&Folder],
+    heir: WorkerId,
+    options: &NodeOptions,
+    mut roster: Vec<Registration>,
+) -> Vec<Registration> {
+    let has_nameless = folders.iter().any(|it| it.store_identity().is_some() && !it.has_lasting_id());
+    roster.retain(|worker| match worker.folder.id {
+        _ if worker.id == heir || worker.site != options.site => false,
+        Some(id) => folders.iter().any(|folder| folder.id() == id),
+        None => has_nameless && worker.machine == options.machine,
+    });
+    roster
 }
 
 async fn roster(etcd: &Etcd, prefix: String) -> Result<Vec<Registration>> {

@@ -145,6 +145,10 @@ impl Folder {
         self.label.as_ref().map(|label| label.store)
     }
 
+    pub fn format(&self) -> Option<u32> {
+        self.label.as_ref().map(|label| label.format)
+    }
+
     /// Whether its label is in this build's format, and names this worker's site.
     pub fn has_current_label(&self) -> bool {
         self.label.as_ref().is_some_and(|label| *label == self.label_for(label.store))

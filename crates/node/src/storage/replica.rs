@@ -119,7 +119,7 @@ impl Replica {
             return File::options().append(true).open(path);
         }
         let mut draft = File::create(path)?;
-        catalog_file::write_title(&mut draft, self.cluster).map(|()| draft)
+        catalog_file::write_title(&mut draft, self.cluster, crate::format::FORMAT).map(|()| draft)
     }
 
     fn replace(&mut self, mut draft: File, writes: &Writes, mark: Mark) -> io::Result<()> {

@@ -22,7 +22,7 @@ pub struct Restore<'a, S> {
     pub accepts_loss: bool,
     /// What the driver wants written as it begins, to keep workers out, and as it ends, to let this cluster's in.
     pub closing: Writes,
-    pub opening: &'a dyn Fn(Hash) -> Writes,
+    pub opening: &'a dyn Fn(&Survey) -> Writes,
     /// Is told how many workers have offered, and how many are expected.
     pub progress: &'a dyn Fn(usize, Option<usize>),
 }
@@ -131,7 +131,7 @@ impl<S: RestoredStore> Restore<'_, S> {
         put_all(self.store, revision, roster.chain(seats).collect()).await.ok_or(Obstacle::Superseded)?;
 
         let lineage = Lineage::after_a_restore(survey.latest(), self.token);
-        let mut writes = (self.opening)(survey.cluster);
+        let mut writes = (self.opening)(survey);
         writes.extend([(keys::LINEAGE.into(), Some(json(&lineage))), (keys::OFFERS.into(), None)]);
         if !survey.is_beyond_doubt() {
             // Every disk accepts the new lineage, so none could show later that these numbers were put to use.

@@ -12,6 +12,9 @@ pub struct Offer {
     pub worker: Registration,
     /// By its folder's label.
     pub cluster: Option<Hash>,
+    /// The same. Workers of format 7 do not say.
+    #[serde(default)]
+    pub format: Option<u32>,
     /// The end of its lineage.
     pub heard: Mark,
     pub replica: Option<Summary>,

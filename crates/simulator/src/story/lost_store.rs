@@ -219,7 +219,8 @@ async fn restore(
         let workers = join_all(Vec::from_iter(nodes.iter().map(|&node| offer(&store, node, dice.fork()))));
         let (tokens, interrupted_after) = ([(); 2].map(|()| dice.count(1..=1 << 30) as u64), dice.seconds(0.01, 3.0));
         let run = |token| {
-            let (wait, closing, opening, progress) = (Duration::from_secs(60), Vec::new(), &|_| Vec::new(), &|_, _| {});
+            let (wait, closing, opening, progress) =
+                (Duration::from_secs(60), Vec::new(), &|_: &_| Vec::new(), &|_, _| {});
             let cluster = (simulation.world().store.version() > 0).then(Default::default);
             Restore { store: &store, token, cluster, backup, wait, accepts_loss, closing, opening, progress }.run()
         };
@@ -262,7 +263,7 @@ async fn offer(store: &Link<'_>, node: Node, mut dice: Dice) {
         let (api, folder, joining) = Default::default();
         let (heard, replica) = (slot.disk.lineage.mark(), slot.disk.replica.contents.clone());
         let worker = Registration { id: node.id(), site, machine, api, folder, joining };
-        (Offer { worker, cluster: Some(Default::default()), heard, replica: replica.summary() }, replica)
+        (Offer { worker, cluster: Some(Default::default()), format: None, heard, replica: replica.summary() }, replica)
     };
     let play = || take_part(store, &offer, || async { Some(replica.clone()) });
     store.sleep(dice.seconds(0.3, 1.0)).await;

@@ -144,6 +144,9 @@ async fn check_up(client: &Client, patients: Vec<Patient>, deadline: Instant) ->
                 }
                 examined.push((name, checkup));
             }
+            Err(error) if error.kind == freewheel_api::ErrorKind::Forbidden => {
+                return (Vec::new(), vec!["the workers were not examined, which takes an operator's token".into()]);
+            }
             Err(error) => problems.push(format!("{name}: {error}; start it, or let clients reach its --api-listen")),
         }
     }

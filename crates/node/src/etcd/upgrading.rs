@@ -1,0 +1,198 @@
+//! Raising the stored format, which shuts every earlier build out for good.
+//!
+//! A worker never runs on an earlier format. It leaves a *note* in etcd, beside the catalog, and waits. The format rises
+//! once every worker on the roster has such a note, or an operator says so. Every build writes its entry on the roster as
+//! it starts, so a note that is older than that entry is of a worker that has gone back, and does not count.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::LazyLock,
+    time::Duration,
+};
+
+use freewheel_protocol::{Entry, Registration, Transaction, WorkerId, keys};
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
+
+use super::{
+    Records,
+    identity::{self, Identity},
+    joining::check_records,
+};
+use crate::{
+    Error, Result,
+    error::Context,
+    format::{self, FORMAT},
+};
+
+const NOTES: &str = "upgrade/";
+/// Between a waiting worker's looks at the format, and its counts of the whole roster.
+const LOOK_INTERVAL: Duration = Duration::from_millis(500);
+const COUNT_INTERVAL: Duration = Duration::from_secs(60);
+
+static WHY_WAITING: LazyLock<watch::Sender<Option<String>>> = LazyLock::new(watch::Sender::default);
+
+/// Has the reason for as long as this process's worker waits for an upgrade.
+pub fn why_waiting() -> watch::Receiver<Option<String>> {
+    WHY_WAITING.subscribe()
+}
+
+#[derive(Serialize, Deserialize)]
+struct Note {
+    machine: String,
+    /// Its writer, and those that it succeeds.
+    workers: Vec<WorkerId>,
+}
+
+/// How far an upgrade to this build has come.
+#[derive(Serialize)]
+pub struct Upgrade {
+    pub stored_format: u32,
+    pub build_format: u32,
+    /// The machines whose workers wait with this build, and those with a worker that was last started with another.
+    pub waiting: BTreeSet<String>,
+    pub older: BTreeSet<String>,
+    /// With its revision.
+    #[serde(skip)]
+    identity: (Identity, u64),
+}
+
+impl Upgrade {
+    fn of(entries: &[Entry]) -> Result<Self> {
+        let entry = entries.iter().find(|entry| entry.key == identity::KEY);
+        let identity = identity::unless_restoring(entry.cloned())?.zip(entry.map(|entry| entry.revision));
+        let identity = identity.ok_or_else(|| Error::Invalid("etcd has no cluster under this prefix".into()))?;
+        let stored_format = identity.0.format;
+        format::check(stored_format, "etcd")?;
+        let entries = if stored_format < FORMAT { entries } else { &[] };
+        let (mut waiting, mut older) = (BTreeSet::new(), BTreeMap::from_iter(roster(entries).map(|it| (it.1.id, it))));
+        for entry in entries.iter().filter(|entry| entry.key.starts_with(NOTES)) {
+            let Ok(Note { machine, workers }) = serde_json::from_slice(&entry.value) else { continue };
+            // One that drained as it was stopped is not on the roster.
+            for worker in workers {
+                if older.get(&worker).is_none_or(|(revision, _)| *revision < entry.revision) {
+                    older.remove(&worker);
+                    waiting.insert(machine.clone());
+                }
+            }
+        }
+        let older = older.into_values().map(|(_, worker)| worker.machine).collect();
+        Ok(Self { stored_format, build_format: FORMAT, waiting, older, identity })
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.stored_format == self.build_format
+    }
+
+    /// Names a few of the older machines.
+    pub fn name_older(&self) -> String {
+        const NAMED: usize = 8;
+        let named = Vec::from_iter(self.older.iter().take(NAMED).cloned()).join(", ");
+        if self.older.len() > NAMED { format!("{named} and {} more", self.older.len() - NAMED) } else { named }
+    }
+
+    fn reason_to_wait(&self) -> String {
+        format!(
+            "this worker waits, and has stored nothing: its build has format {FORMAT}, and the cluster {}. That rises once \
+             every machine has been started with this build, and at the last count these had not: {}. Upgrade them, or start \
+             the earlier build here, or go on without them by `freewheel upgrade --finalize`",
+            self.stored_format,
+            self.name_older()
+        )
+    }
+}
+
+fn roster(entries: &[Entry]) -> impl Iterator<Item = (u64, Registration)> {
+    let workers = entries.iter().filter(|entry| entry.key.starts_with(keys::WORKERS));
+    workers.filter_map(|entry| Some((entry.revision, serde_json::from_slice(&entry.value).ok()?)))
+}
+
+impl Records {
+    pub async fn upgrade(&self) -> Result<Upgrade> {
+        Upgrade::of(&self.read_notes().await?)
+    }
+
+    async fn read_notes(&self) -> Result<Vec<Entry>> {
+        Ok(self.read(&[identity::KEY, keys::WORKERS, &format!("{NOTES}{FORMAT}/")]).await?.entries)
+    }
+
+    /// Raises the format, whoever is left out, and says how things then stand.
+    pub async fn finalize(&self, upgrade: &Upgrade) -> Result<Upgrade> {
+        check_records(&self.gateway, &self.prefix).await?;
+        let (identity, revision) = (Identity { format: FORMAT, ..upgrade.identity.0 }, upgrade.identity.1);
+        let writes = vec![(identity::KEY.into(), Some(identity.to_string().into())), (NOTES.into(), None)];
+        _ = self
+            .attempt(&Transaction { guard: Some((identity::KEY.into(), revision)), writes, ..Default::default() })
+            .await;
+        self.upgrade().await
+    }
+
+    /// Returns once etcd's identity has changed. The worker `succeeds` those on the roster that can never start again.
+    pub(crate) async fn await_upgrade(
+        &self,
+        id: WorkerId,
+        machine: &str,
+        succeeds: impl Fn(Vec<Registration>) -> Vec<WorkerId>,
+    ) -> Result<()> {
+        let waited = async {
+            loop {
+                let upgrade = match self.take_place(id, machine, &succeeds).await {
+                    Ok(upgrade) if upgrade.is_done() => return Ok(()),
+                    Err(error @ Error::StoreUnreadable(_)) => return Err(error),
+                    // Joining again meets the same, and knows what to do about it.
+                    Err(_) => return Ok(()),
+                    Ok(upgrade) => upgrade,
+                };
+                tracing::warn!("{}", upgrade.reason_to_wait());
+                WHY_WAITING.send_replace(Some(upgrade.reason_to_wait()));
+                let (guard, next_count) = ((identity::KEY.into(), upgrade.identity.1), Instant::now() + COUNT_INTERVAL);
+                let look = Transaction {
+                    guard: Some(guard),
+                    reads: vec![identity::KEY.into()],
+                    may_lag: true,
+                    ..Default::default()
+                };
+                while Instant::now() < next_count {
+                    sleep(LOOK_INTERVAL).await;
+                    if upgrade.older.is_empty() || self.attempt(&look).await.is_ok_and(|outcome| !outcome.held) {
+                        return Ok(());
+                    }
+                }
+            }
+        };
+        let outcome = waited.await;
+        WHY_WAITING.send_replace(None);
+        outcome
+    }
+
+    /// Each worker counts after it has left its note, so the last to come sees all of them.
+    async fn take_place(
+        &self,
+        id: WorkerId,
+        machine: &str,
+        succeeds: &impl Fn(Vec<Registration>) -> Vec<WorkerId>,
+    ) -> Result<Upgrade> {
+        let mut entries = self.read_notes().await?;
+        let workers = [vec![id], succeeds(roster(&entries).map(|(_, worker)| worker).collect())].concat();
+        let (key, value) = (
+            format!("{NOTES}{FORMAT}/{id}"),
+            bytes::Bytes::from(serde_json::json!(Note { machine: machine.into(), workers }).to_string()),
+        );
+        entries.push(Entry { key: key.clone(), value: value.clone(), revision: u64::MAX });
+        let mut upgrade = Upgrade::of(&entries)?;
+        if !upgrade.older.is_empty() {
+            let (guard, writes) = (Some((identity::KEY.into(), upgrade.identity.1)), vec![(key, Some(value))]);
+            let noted = self.attempt(&Transaction { guard, writes, ..Default::default() }).await;
+            noted.trying_to("write to etcd")?;
+            upgrade = self.upgrade().await?;
+        }
+        if upgrade.is_done() || !upgrade.older.is_empty() {
+            return Ok(upgrade);
+        }
+        tracing::info!("every machine has this build, so the format rises from {} to {FORMAT}", upgrade.stored_format);
+        self.finalize(&upgrade).await
+    }
+}
