@@ -4,7 +4,7 @@ PYTHON := .venv/bin/python
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 export PATH := $(PATH):/usr/sbin:$(CURDIR)/.tools/usr/bin
 
-.PHONY: build wheel demo test lint compile test-rust test-processes test-tools simulate cc python tools clean
+.PHONY: build wheel deb demo test lint compile test-rust test-processes test-tools simulate cc python tools clean
 
 build: cc
 	cargo build --release --quiet
@@ -12,6 +12,10 @@ build: cc
 # One file in dist/, with the package, the command and the C library. It installs where there is no Rust.
 wheel: cc python
 	PATH=$(CURDIR)/.venv/bin:$$PATH $(PYTHON) -m pip wheel --quiet --no-deps --no-build-isolation --wheel-dir dist .
+
+# Another, for Debian: the command, the units, the alert rules and the C library.
+deb: build
+	deploy/make-deb $(TARGET)/release dist
 
 # Solves a basin on a small three-site cluster, with a live display, and prints the certificate.
 demo: build tools python

@@ -76,6 +76,16 @@ def install(computer, folder):
     """Runs the lines of docs/operating.md."""
     bundle = subprocess.run(["tar", "-chC", folder, "."], capture_output=True, check=True).stdout
     computer.run("mkdir /tmp/files; cd /tmp/files; tar -x; cp -r freewheel /etc; cp etcd /usr/local/bin", bundle)
+    if (folder / "dist").exists():
+        # Only this machine sees what is then written under /usr. Its dpkg knows of no other package.
+        lines = re.search(r"With the package:\n\n```sh\n(.*?)```", (ROOT / "docs/operating.md").read_text(), re.S)[1]
+        computer.run(f"""
+            mkdir /run/usr /run/usr-work; mkdir -p /var/lib/dpkg
+            mount -t overlay overlay -o lowerdir=/usr,upperdir=/run/usr,workdir=/run/usr-work /usr
+            mount --bind /run/units /lib/systemd/system
+            cd /tmp/files; cp etcd /usr/local/bin; export DPKG_FORCE=depends
+            {lines.replace("/data", DATA)}""")
+        return
     lines = re.search(r"With systemd:\n\n```sh\n(.*?)```", (ROOT / "docs/operating.md").read_text(), re.S)[1]
     computer.run(f"sed -i s,/data,{DATA},g /tmp/files/deploy/freewheel-worker.service")
     computer.run("cd /tmp/files\n" + lines.replace("/data", DATA))
@@ -102,6 +112,7 @@ def set_up(computers, tmp_path):
 
 
 def test_under_systemd_workers_solve_come_back_from_a_kill_and_drain_when_stopped(computers, tmp_path):
+    subprocess.run([ROOT / "deploy/make-deb", program("freewheel").parent, tmp_path / "dist"], check=True)
     file, (first, second, third) = set_up(computers, tmp_path), computers
 
     def run(*arguments):
@@ -121,6 +132,10 @@ def test_under_systemd_workers_solve_come_back_from_a_kill_and_drain_when_stoppe
     wait_until(lambda: second.show("freewheel-etcd", "NRestarts") == "1", "etcd to be restarted")
     wait_for_workers(3)
 
+    first.run("systemctl kill --signal=INT freewheel-worker")
+    wait_until(lambda: first.show("freewheel-worker", "NRestarts") == "1", "the restart that an upgrade relies on")
+    wait_for_workers(3)
+
     third.run(f"systemctl stop {WORKERS}")
     assert third.show(WORKERS, "Result") == "success"
     journal = third.run("journalctl -o cat -t freewheel").splitlines()
@@ -134,6 +149,11 @@ def test_under_systemd_workers_solve_come_back_from_a_kill_and_drain_when_stoppe
     third.run("echo 'misspelt = 1' >>/etc/freewheel/cluster.toml; systemctl start freewheel-worker")
     wait_until(lambda: third.show("freewheel-worker", "ActiveState") == "failed", "wrong settings to stop a worker")
     assert third.show("freewheel-worker", "NRestarts") == "0"
+
+    third.run(
+        "dpkg --purge freewheel; test ! -e /usr/bin/freewheel; ls /var/lib/freewheel/* /etc/freewheel/credentials"
+    )
+    assert third.show("freewheel-etcd", "ActiveState") == "inactive"
 
 
 def test_under_systemd_workers_write_heads_as_zarr(computers, tmp_path):

@@ -1,18 +1,22 @@
 //! Metrics for Prometheus. They are of the whole cluster and gathered when asked for, so scrape one worker a site.
 
-use std::sync::atomic::AtomicU64;
+use std::{collections::BTreeMap, sync::atomic::AtomicU64};
 
 use axum::{extract::State, http::header, response::IntoResponse};
-use freewheel_protocol::{ArchiveIndex, keys};
+use freewheel_protocol::{ArchiveIndex, Catalog, ModelId, keys};
 use prometheus_client::{
     encoding::text,
     metrics::{counter::Counter, family::Family, gauge::Gauge},
     registry::Registry,
 };
+use tokio::time::timeout;
 use utoipa_axum::routes;
 
-use super::{Routes, Worker, cluster::survey};
-use crate::json::{Cluster, Job, JobState, Link, Site};
+use super::{Routes, Worker, cluster::survey, gateway::PATIENCE};
+use crate::json::{Cluster, Job, JobState, Link, Site, Survival};
+
+/// All the figures of one worker take about a kilobyte. A larger cluster shows who is alive, and what is wrong.
+const MOST_WORKERS_IN_FULL: usize = 1000;
 
 type Labels = Vec<(&'static str, String)>;
 
@@ -24,9 +28,11 @@ pub(super) fn routes() -> Routes {
 #[utoipa::path(get, path = "/metrics", tag = "cluster",
     responses((status = 200, content_type = "application/openmetrics-text", body = String)))]
 async fn metrics(State(gateway): Worker) -> impl IntoResponse {
-    let jobs = gateway.read_together(vec![keys::JOBS.into(), keys::ARCHIVE_INDEX.into()]);
+    let jobs = gateway.read_together(vec![keys::JOBS.into(), keys::ARCHIVE_INDEX.into(), keys::MODELS.into()]);
     let losses = async { gateway.losses().await.map(|losses| losses.len()) };
-    let (cluster, catalog, losses, survival) = tokio::join!(survey(&gateway), jobs, losses, gateway.survival(None));
+    let space = async { timeout(PATIENCE, gateway.handle.etcd_space()).await.ok().flatten() };
+    let (cluster, catalog, losses, survival, space) =
+        tokio::join!(survey(&gateway), jobs, losses, gateway.survival(None), space);
     let mut page = Page(Registry::with_prefix("freewheel"));
     page.gauge(
         "coordinator_reachable",
@@ -39,7 +45,14 @@ async fn metrics(State(gateway): Worker) -> impl IntoResponse {
         "Models and results with a block that has no copy",
         losses.map(|count| (vec![], count as f64)),
     );
+    page.gauge("etcd_used_bytes", "At the nearest member", space.map(|it| (vec![], it.used_bytes as f64)));
+    page.gauge(
+        "etcd_quota_bytes",
+        "New work is refused at half of it",
+        space.map(|it| (vec![], it.quota_bytes as f64)),
+    );
     if let Ok(survival) = survival {
+        catalog.iter().for_each(|catalog| page.nights(&survival, catalog));
         let exposed = survival.results.iter().filter(|result| !result.site).count();
         page.gauge(
             "results_at_one_site",
@@ -70,6 +83,13 @@ impl Page {
         let sites = |of: fn(&Site) -> f64| cluster.sites.iter().map(move |it| (labels([("site", &it.name)]), of(it)));
         self.gauge("site_reachable", "Whether the coordinator hears the site", sites(|site| site.reachable.into()));
         self.gauge("site_workers", "Workers that can be given work", sites(|site| site.workers.into()));
+        self.gauge("site_speed", "The sum of its workers' speeds", sites(|site| site.speed));
+        let guests = |site: &Site| cluster.guests.iter().filter(|it| it.site == site.name && it.alive).count() as f64;
+        self.gauge(
+            "site_guests",
+            "Guests at work",
+            cluster.sites.iter().map(|it| (labels([("site", &it.name)]), guests(it))),
+        );
         self.gauge("site_machines", "Machines that can hold a copy", sites(|site| site.machines.into()));
         self.gauge(
             "site_blobs_short_of_copies",
@@ -93,15 +113,21 @@ impl Page {
             workers.map(|it| (labels([("site", &it.site), ("machine", &it.machine), ("worker", &it.id)]), it))
         };
         self.gauge("worker_alive", "Whether its lead hears it", workers().map(|(at, it)| (at, it.alive.into())));
-        self.gauge("worker_speed", "As it measured itself", workers().map(|(at, it)| (at, it.speed)));
-        self.gauge("worker_blocks", "Blocks that it runs", workers().map(|(at, it)| (at, it.blocks.len() as f64)));
+        let is_in_full = cluster.workers.len() <= MOST_WORKERS_IN_FULL;
+        let (in_full, is_shown) = (|| workers().filter(|_| is_in_full), |it: &(Labels, f64)| is_in_full || it.1 != 0.0);
+        self.gauge("worker_speed", "As it measured itself", in_full().map(|(at, it)| (at, it.speed)));
+        self.gauge("worker_blocks", "Blocks that it runs", in_full().map(|(at, it)| (at, it.blocks.len() as f64)));
         let troubled = workers().map(|(at, it)| (at, it.trouble.is_some().into()));
-        self.gauge("worker_in_trouble", "Whether it has lately failed to write or to start a block", troubled);
+        self.gauge(
+            "worker_in_trouble",
+            "Whether it has lately failed to write or to start a block",
+            troubled.filter(is_shown),
+        );
         let aside = workers().map(|(at, it)| (at, it.set_aside.is_some().into()));
-        self.gauge("worker_set_aside", "Whether it is given no work, for being sick", aside);
+        self.gauge("worker_set_aside", "Whether it is given no work, for being sick", aside.filter(is_shown));
         let detours = workers().map(|(at, it)| (at, it.detours.len() as f64));
-        self.gauge("worker_detours", "Peers that it reaches only through a third worker", detours);
-        self.counter("worker_sweeps", "Steps of its blocks", workers().map(|(at, it)| (at, it.sweeps)));
+        self.gauge("worker_detours", "Peers that it reaches only through a third worker", detours.filter(is_shown));
+        self.counter("worker_sweeps", "Steps of its blocks", in_full().map(|(at, it)| (at, it.sweeps)));
 
         let links = || cluster.links.iter().map(|it: &Link| (labels([("from", &it.from), ("to", &it.to)]), it));
         self.counter("link_sent_bytes", "Sent from one site to another", links().map(|(at, it)| (at, it.sent_bytes)));
@@ -111,6 +137,20 @@ impl Page {
 
         let estimate = cluster.estimate.and_then(|estimate| Some((vec![], estimate.estimated_relative_residual?)));
         self.gauge("estimated_relative_residual", "Of the running job, from live values: never certified", estimate);
+    }
+
+    /// Jobs' numbers only rise, so one that stands still for a day is a missed night, whatever the workers' clocks say.
+    fn nights(&mut self, survival: &Survival, catalog: &Catalog) {
+        let nights = survival.results.iter().filter(|result| result.night).filter_map(|result| {
+            let model = catalog.models.get(&ModelId(result.model))?;
+            Some((model.derivation.as_ref().map_or(&model.name, |it| &it.source), result.job as f64))
+        });
+        let newest = BTreeMap::from_iter(nights).into_iter().map(|(name, job)| (labels([("model", name)]), job));
+        self.gauge(
+            "last_certified_job",
+            "The number of a model's newest result, outside batches and simulations",
+            newest,
+        );
     }
 
     fn jobs(&mut self, jobs: &[Job], archive: &ArchiveIndex) {
@@ -152,4 +192,37 @@ impl Page {
 /// The library leaves escaping to its user.
 fn labels<const N: usize>(labels: [(&'static str, &str); N]) -> Labels {
     labels.map(|(name, value)| (name, value.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n"))).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_scrape_of_three_thousand_sick_machines_with_long_names_is_under_two_megabytes() {
+        let worker = |number| crate::json::Worker {
+            id: format!("[fd46:5701:89ab:cdef:123:4567:a01:{number:x}]:7700"),
+            site: "riverbend-university".into(),
+            machine: format!("node{number:04}.hpc.riverbend.example"),
+            speed: 1e9 / 3.0,
+            sweeps: u64::MAX,
+            trouble: Some("its disk".into()),
+            set_aside: Some("its disk".into()),
+            detours: vec![String::new()],
+            ..Default::default()
+        };
+        let empty =
+            r#"{"coordinator": "", "asked_site": "", "estimates": [], "sites": [], "workers": [], "links": []}"#;
+        for machines in [MOST_WORKERS_IN_FULL, 3000] {
+            let (mut page, mut body) = (Page(Registry::with_prefix("freewheel")), String::new());
+            page.cluster(&Cluster {
+                workers: (0..machines).map(worker).collect(),
+                ..serde_json::from_str(empty).unwrap()
+            });
+            text::encode(&mut body, &page.0).unwrap();
+            println!("{machines} machines: {} bytes", body.len());
+            assert!(body.len() < 2_000_000);
+            assert_eq!(["alive{", "in_trouble{"].map(|name| body.matches(name).count()), [machines; 2]);
+        }
+    }
 }
