@@ -6,7 +6,7 @@ All figures here are from one quiet machine of 32 cores, with Riverbend's fleet 
 ## Members went in convoy
 
 Only four members with their own conductivities could be unfinished, since each has five times a result's bytes on the disks. Jobs share the workers fairly, so the four ended together, and nothing ran until the next four were made.
-The coordinator's log showed gaps of 1 to 2 s in every 9.
+The coordinator's log showed gaps of up to 2 s between convoys.
 
 | Option | Verdict |
 | --- | --- |
@@ -35,7 +35,25 @@ The seconds that the workers' tasks took, for each job, from their timelines. Si
 | Slow links and etcd | Hidden. A scenario's or a step's run is ordered within 0.1 s of the tally before it, and five others go on meanwhile |
 | Spares of results that are about to be deleted | **A wrong guess.** While jobs run, spares wait for a result to settle |
 | Making a member | The first four of 10 million cells took 5 s. Its profile is flat: assembly, hashing and decompression lead |
-| Set-up | With six at once it rose from 130 to 181 s in all. Each member took a vacant track, so sixteen set-ups were held, all in new pages. A member now replaces a finished one's |
+| Set-up | With six at once it rose from 130 to 181 s in all. Each member took a vacant track, so sixteen set-ups were held, all in new pages. A member now replaces a finished one's. What that gains by itself was not measured |
 
-Some 18 quick workers have these tasks. So a month's alone take 3 s, where the mark allows 1.2 s for everything, and even its sweeps take 1.9 s. No order of jobs can meet these marks.
-They need a third of the sweeps, or several right-hand sides in one pass over the matrix. That was not built, and would serve neither water tables nor other conductivities.
+Some 18 quick workers have these tasks. So in that run a month's alone took 3 s, where the mark allows 1.2 s for everything, and even its sweeps took 1.9 s. No order of jobs can meet these marks.
+They need far fewer or cheaper sweeps, or several right-hand sides in one pass over the matrix. That was not built, and would serve neither water tables nor other conductivities.
+
+## Against the marks
+
+[The figures](../docs/results.md#series) are single runs. The two batches ran at side 700, and not at their benchmarks' full size.
+
+| | Mark | Measured | |
+| --- | --- | --- | --- |
+| Twelve months | 0.3 | 0.56 | **Missed.** A later step takes 16 to 20 sweeps. The fourth took 40, and we did not find why |
+| Ensembles | 5 times | 1.54 | **Missed**, as above |
+| Scenarios | 4 times | 0.99 | **Missed.** Wells took 35 sweeps for 24 in the same time. So cheaper sweeps were spent waiting, and at this size more than six at once might pay. That was not tried |
+| A gradient | 1 cold solve | 1.15 of the job, 0.76 of a whole `simulate` | **Missed** by the stricter measure. The adjoint job is 0.66, and the rest is making and writing. On `delta` it steps down to `plain`, and takes 2.7 |
+| A kept step | 30 bytes | 19 and 25 | Met |
+| The 10,000th member | 1.2 | 1.7 | **Missed** |
+
+Members with conductivities took 44, 35, 43, 80, 74 and 75 ms of processor at the 100th, 1,900th, 3,900th, 5,900th, 7,900th and 9,900th. That is a step and no slope, and its cause is not known.
+Four such series and the gradients shared the machine, each on its own cores. The series of 10,000 wells and of 10,000 steps gave no figure in their 220 s.
+
+On `hills` the gradient missed the benchmark's one-sided difference by between 1e-4 and 1e-2; the output was cut short. The other seven were under 6e-5.

@@ -17,3 +17,5 @@ Only the last was built. A worker deletes an old file only when its number is re
 - **A model's number now comes back to life.** A worker that had an older list would have thrown away the layout that it had just been told, and never been told again. Layouts now carry the `since` that manifests had.
 - A lead took a woken model's rows for missing until its workers had answered for them. It now waits for that.
 - The API read every model to find one by number, and a member asked for its own by name five times. It now reads one key, and a member makes its model without asking first.
+
+`bench/kept.py walls` now takes 64 ms of processor at the 100th member and 66 ms at the 2,900th, in one run. The build just before was not measured. `c3f1440b` did not finish 1,000 in 69 s.
