@@ -71,8 +71,7 @@ impl Residual {
         let extra = (swamping / SWAMPED).min(MOST_EXTRA).min(relative * rhs / (MOST_EXTRA * size.rounding)).max(1.0);
         let asked = relative * rhs * if self.outer_flows.is_some() { SLACK_OF_AQUIFERS } else { extra.recip() };
         // All of an aquifer's `b` may lie under stiff drains that are idle, and so be tiny. But its levels tell if it has run away.
-        let is_in_place = self.outer_flows.is_some() && !self.may_have_run_away();
-        let floor = if is_in_place || unmet <= MOST_UNMET * max.rhs { FLOOR * size.rounding } else { 0.0 };
+        let floor = if self.is_in_place() || unmet <= MOST_UNMET * max.rhs { FLOOR * size.rounding } else { 0.0 };
         Some(Demand { on: Quantity::Equilibrated, size, limit: asked.max(floor) })
     }
 }

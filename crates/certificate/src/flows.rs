@@ -262,6 +262,10 @@ impl Residual {
         self.outer_flows.map(|flows| flows.levels).unwrap_or_default()
     }
 
+    pub(crate) fn is_in_place(&self) -> bool {
+        self.outer_flows.is_some() && !self.may_have_run_away()
+    }
+
     /// Whether it is of an aquifer, some of whose heads are far beyond all of its levels.
     pub fn may_have_run_away(&self) -> bool {
         let furthest = self.least_value.abs().max(self.greatest_value.abs());

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Residual;
+use crate::{Residual, flows::OPEN_BUDGET};
 
 /// A residual within this factor of its bound on rounding is as small as float64 heads allow.
 const FLOOR: f64 = 2.0;
@@ -75,10 +75,12 @@ impl Tolerance {
     /// An aquifer at rest has no flows to be relative to, and one that lies high above its datum may have too few. So
     /// where none was named, an absolute tolerance at float64's floor is added, which the certificate then shows.
     /// The floor includes what trickles through sealed cells, which on an island has nowhere to go.
-    /// It is at most `relative · ‖b‖`, since a vector that has run away has a floor as high as you like.
+    /// A vector that has run away has a floor as high as you like, so it is at most `relative · ‖b‖`. But where heads of zero
+    /// would lie under every drain, `b` is only the rain. So heads that are in place may also have a small part of the outer flows.
     pub fn settled_by(self, residual: &Residual) -> Self {
         let least = residual.size(self.norm).rounding + residual.trickle(self.norm);
-        let floor = (FLOOR * least).min(self.relative * residual.rhs_size(self.norm));
+        let of_flows = if residual.is_in_place() { OPEN_BUDGET * residual.scale(self.norm) } else { 0.0 };
+        let floor = (FLOOR * least).min(of_flows.max(self.relative * residual.rhs_size(self.norm)));
         let gives_way = self.is_default && floor > self.relative * residual.scale(self.norm);
         Self { absolute: if gives_way { floor.max(self.absolute) } else { self.absolute }, is_default: false, ..self }
     }
