@@ -12,6 +12,9 @@ use crate::matrix::Matrix;
 const STEEPEST_LINK: f64 = 40.0;
 /// A row passes on all that it gets. An estimate by which one link brings it this logarithm more is of no use.
 const WORST_EXCESS: f64 = 3.0;
+/// A link that is under this part of both its rows' diagonals is *faint*. It says little of where the flow gathers, and mixes nothing,
+/// so it is taken only to rows that no other leads to.
+const FAINT: f64 = 1e-3;
 
 /// Estimates the distribution by detailed balance, along a tree of the links. That is exact unless the drift goes round in circles.
 #[derive(Default)]
@@ -52,8 +55,15 @@ impl Drift {
         let with_share = |i, share| Logarithms { share, flow: share + libm::log(size(i, i)) };
         self.0.resize(rows, None);
         let (mut reached, mut done) = (vec![(first, *self.0[first].insert(with_share(first, 0.0)))], 0);
-        while let Some(&(i, own)) = reached.get(done) {
+        let mut with_faint_links = Vec::new();
+        while let Some((i, own)) = reached.get(done).copied().or_else(|| with_faint_links.pop()) {
+            let (is_first_visit, mut has_left_any) = (done < reached.len(), false);
             for (j, value) in row(i).filter(|&(j, value)| j != i && value != 0.0) {
+                let may_wait = is_first_visit && self.0[j].is_none();
+                if may_wait && value.abs() < FAINT * size(j, j).min(libm::exp(own.flow - own.share)) {
+                    has_left_any = true;
+                    continue;
+                }
                 let other = *self.0[j].get_or_insert_with(|| {
                     let rise = libm::log(value.abs() / size(j, i)).clamp(-STEEPEST_LINK, STEEPEST_LINK);
                     let other = with_share(j, if rows_sum_to_zero { own.share + rise } else { own.share - rise });
@@ -63,7 +73,8 @@ impl Drift {
                 let (from, to) = if rows_sum_to_zero { (own, other) } else { (other, own) };
                 is_sound &= !(from.share + libm::log(value.abs()) > to.flow + WORST_EXCESS);
             }
-            done += 1;
+            with_faint_links.extend(has_left_any.then_some((i, own)));
+            done += usize::from(is_first_visit);
         }
         let busiest = reached.into_iter().max_by(|(_, one), (_, other)| one.flow.total_cmp(&other.flow));
         busiest.map(|(row, _)| row).filter(|_| is_sound)
@@ -93,9 +104,23 @@ pub(super) fn busiest_by_aggregation(matrix: &Matrix, first: u32, rows_sum_to_ze
 /// The rows that links lead to, in order, and the most steps that any takes.
 fn reached(matrix: &Matrix, first: u32) -> (Vec<u32>, usize) {
     let (mut members, mut shell, mut radius) = (BTreeSet::from([first]), vec![first], 0);
+    let mut behind_faint_links = Vec::new();
     while !shell.is_empty() {
-        let links = shell.iter().flat_map(|&row| matrix.row(row)).filter(|&(_, value)| value != 0.0);
-        (shell, radius) = (links.map(|(column, _)| column).filter(|&it| members.insert(it)).collect(), radius + 1);
+        for row in std::mem::take(&mut shell) {
+            let own = diagonal(matrix, row).abs();
+            for (column, value) in matrix.row(row).filter(|&(_, value)| value != 0.0) {
+                let is_faint_beside = |diagonal: f64| value.abs() < FAINT * diagonal.abs();
+                if is_faint_beside(own) && !members.contains(&column) && is_faint_beside(diagonal(matrix, column)) {
+                    behind_faint_links.push(column);
+                } else if members.insert(column) {
+                    shell.push(column);
+                }
+            }
+        }
+        if shell.is_empty() {
+            shell.extend(behind_faint_links.drain(..).filter(|&it| members.insert(it)));
+        }
+        radius += 1;
     }
     (Vec::from_iter(members), radius)
 }

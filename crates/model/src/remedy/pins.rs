@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::{ClosedPart, Drift, drift::busiest_by_aggregation};
 use crate::{inspection::Forest, matrix::Matrix, mix};
 
-/// A row or a column whose sum is this part of its size leaks nothing but rounding.
+/// A row or a column whose sum is this part of its size, for every eight terms, leaks nothing but rounding.
 const ROUNDING: f64 = 4.0 * f64::EPSILON;
 
 #[derive(Default)]
@@ -27,14 +27,14 @@ struct Part {
 /// A part with a link that acts only one way may have several levels, and is not pinned.
 pub(super) fn of(matrix: &Matrix) -> Pins {
     let rows = 0..matrix.rows() as u32;
-    let leaks = |[sum, size]: [f64; 2]| !(sum.abs() <= ROUNDING * size);
-    let add = |[sum, size]: [f64; 2], value: f64| [sum + value, size + value.abs()];
-    let mut columns = vec![[0.0; 2]; matrix.rows()];
+    let leaks = |[sum, size, terms]: [f64; 3]| !(sum.abs() <= ROUNDING * size * (terms / 8.0).max(1.0));
+    let add = |[sum, size, terms]: [f64; 3], value: f64| [sum + value, size + value.abs(), terms + 1.0];
+    let mut columns = vec![[0.0; 3]; matrix.rows()];
     for (column, value) in rows.clone().flat_map(|row| matrix.row(row)) {
         columns[column as usize] = add(columns[column as usize], value);
     }
     let own_leaks =
-        |row| [matrix.row(row).map(|(_, value)| value).fold([0.0; 2], add), columns[row as usize]].map(leaks);
+        |row| [matrix.row(row).map(|(_, value)| value).fold([0.0; 3], add), columns[row as usize]].map(leaks);
     if rows.clone().all(|row| own_leaks(row) == [true; 2]) {
         return Pins::default();
     }
