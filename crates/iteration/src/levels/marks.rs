@@ -18,10 +18,11 @@ const SUBMERGED: f64 = 1e-2;
 const NEAR: f64 = 1e-5;
 const UNMARKED: f64 = f64::INFINITY;
 const HELD: f64 = -1.0;
+const REACHED: f64 = f64::NEG_INFINITY;
 
 #[derive(Clone, Copy)]
 enum Mark {
-    /// 0 if water from some source reaches the cell.
+    /// [`REACHED`] if water from some source reaches the cell. Where it only fills a pond through an [inlet](bottoms_at), minus that level.
     Reached,
     /// Where the cell's water would come to rest from its initial head, with no sources.
     Rest,
@@ -96,8 +97,13 @@ impl Marks {
                     let (known, beyond) = (self.marks[other as usize][mark as usize], self.heads[other as usize]);
                     let offered = match mark {
                         _ if known <= value => continue,
-                        Mark::Rest => value.max(sill),
+                        Mark::Rest => value.max(bottoms_at(entry, equation).map_or(sill, |[_, other]| other.min(sill))),
+                        Mark::Reached if value != REACHED && -value > sill => value,
+                        Mark::Reached if value != REACHED => continue,
                         Mark::Reached if head > sill + freeboard || head > sill && sill == bottom(equation) => value,
+                        Mark::Reached if bottoms_at(entry, equation).is_some_and(|[own, _]| head > own + freeboard) => {
+                            self.behind_an_inlet(head.min(sill), self.flow_to(entry, equation, &mut x))
+                        }
                         Mark::Body if head.min(beyond) > sill + SUBMERGED => value,
                         Mark::Body if self.flow_to(entry, equation, &mut x).abs() > self.survey.noise => value,
                         Mark::Reached | Mark::Body => continue,
@@ -119,7 +125,8 @@ impl Marks {
         let (mut rows, mut x) = (patch.equations(), Vec::new());
         for (point, &[reached, rest, body]) in self.marks[..patch.own_rows()].iter().enumerate() {
             let head = self.heads[point];
-            if reached == UNMARKED && rest.is_finite() {
+            if reached != REACHED && rest.is_finite() {
+                let rest = rest.max(-reached);
                 settings.still.push((point as u32, rest));
                 let is_anchored = self.survey.anchors_still_cells || is_pin(patch, point);
                 settings.stages[point] = if is_anchored { rest } else { f64::INFINITY };
@@ -188,7 +195,21 @@ impl Marks {
         } else {
             UNMARKED
         };
-        [if ties.is_stirred { 0.0 } else { UNMARKED }, rest, body]
+        let fixed_inlets = terms(equation).filter_map(|term| match term {
+            Term::Upstream { beyond: beyond @ Beyond::Fixed(head), extent, .. } if head > extent.bottom => {
+                Some(self.behind_an_inlet(head, -self.loss(equation, |term| term.beyond() == Some(beyond), x)))
+            }
+            _ => None,
+        });
+        match fixed_inlets.fold(UNMARKED, f64::min) {
+            REACHED => [REACHED, rest, HELD],
+            filled => [if ties.is_stirred { REACHED } else { filled }, rest, body],
+        }
+    }
+
+    /// The first mark of a cell that gets this `flow` from water at this `level`, through a face by which none could go back.
+    fn behind_an_inlet(&self, level: f64, flow: f64) -> f64 {
+        if flow > self.survey.noise { REACHED } else { -level }
     }
 
     fn initial_head(&self, patch: &Patch, point: usize) -> Option<f64> {
@@ -252,6 +273,17 @@ fn terms(equation: Equation<'_>) -> impl Iterator<Item = Term> {
 
 fn bottom(equation: Equation) -> f64 {
     if let Some(Term::Cell(own)) = terms(equation).next() { own.bottom } else { f64::NEG_INFINITY }
+}
+
+/// The own cell's and the other's, if the face to an entry has upstream weighting. That conducts while the cell with the higher head is wet,
+/// even if the other is dry. So under its sill it is an *inlet*: water passes one way, down through the dry cell into whatever lies beneath.
+fn bottoms_at(entry: usize, equation: Equation) -> Option<[f64; 2]> {
+    terms(equation).find_map(|term| match term {
+        Term::Upstream { beyond, extent, .. } if beyond == Beyond::Entry(entry) => {
+            Some([bottom(equation), extent.bottom])
+        }
+        _ => None,
+    })
 }
 
 fn is_on_an_island(patch: &Patch, point: usize) -> bool {
