@@ -68,7 +68,7 @@ impl Layered {
         let (cells, plan, columns) = Cells::new(tile, withdrawals, shape.clone());
         let layers = [cells.tile.layers, cells.window.switching.last().map_or(0, |deepest| deepest + 1)];
         let mut read = cells.reader();
-        let frame = Frame::new(shape, plan, layers, &neighbours, &mut |column, stack| {
+        let mut frame = Frame::new(shape, plan, layers, &neighbours, &mut |column, stack| {
             read(columns[column] as usize, stack);
             if !geometry.is_symmetric() {
                 skewed::read_sides(patch, &cells, columns[column] as usize, stack);
@@ -76,6 +76,10 @@ impl Layered {
             true
         })?;
         drop(read);
+        // A tile that is made from rows lacks the bottoms at its ring's corners, and would differ from its neighbours.
+        if patch.stored_tile().is_some() {
+            cells.give_bottoms(&mut frame);
+        }
 
         let point = |&slot: &u32| {
             let (layer, column) = (slot as usize % cells.width, columns[slot as usize / cells.width] as usize);

@@ -53,6 +53,11 @@ impl Frame {
         self.levels.follow_ring(&mut self.r);
     }
 
+    /// Gives the head under which each coarse point is dry, or −∞. The neighbours must be given the same.
+    pub fn set_bottoms(&mut self, bottoms: Vec<f64>) {
+        self.ring.bottoms = self.points.cells.iter().copied().zip(bottoms).collect();
+    }
+
     /// Takes the ring's present values for its detail, until the neighbours say otherwise.
     pub fn keep_ring(&mut self) {
         self.ring.keep(&self.coarse, &self.x);

@@ -3,6 +3,9 @@
 //! The ring lies on coarse lines, and its cells follow the coarse values on those lines by weights that the frame and
 //! the cells' owner both know. What they differ by is their *detail*, which the owner sends. So a frame can move its
 //! ring to newer coarse values than the owner had.
+//!
+//! The weights are those of set-up, when every cell is wet. A cell that has dried has let go of those beside it, and its head may then
+//! move a thousand times as far as theirs. So other cells follow a coarse value only down to its *bottom*.
 
 /// A cell on a coarse line, and the two coarse points that it follows.
 #[derive(Clone, Copy)]
@@ -17,8 +20,11 @@ pub(super) struct Follower {
 
 impl Follower {
     #[inline]
-    fn interpolate(&self, coarse: &[f64]) -> f64 {
-        let [first, second] = self.points.map(|point| coarse.get(point as usize).copied().unwrap_or(0.0));
+    fn interpolate(&self, coarse: &[f64], bottoms: &[(u32, f64)]) -> f64 {
+        let [first, second] = self.points.map(|point| {
+            let value = coarse.get(point as usize).copied().unwrap_or(0.0);
+            bottoms.get(point as usize).filter(|it| it.0 != self.slot).map_or(value, |it| value.max(it.1))
+        });
         f64::from(self.weights[0]) * first + f64::from(self.weights[1]) * second
     }
 }
@@ -33,7 +39,11 @@ struct Side {
     applied: Vec<f64>,
 }
 
-pub(super) struct Ring(Vec<Side>);
+pub(super) struct Ring {
+    sides: Vec<Side>,
+    /// Each coarse point's slot and bottom. Empty if none can dry.
+    pub bottoms: Vec<(u32, f64)>,
+}
 
 impl Ring {
     /// From each neighbour's imports and exports.
@@ -42,43 +52,51 @@ impl Ring {
             let detail = vec![0.0; imports.len()];
             Side { imports, exports, applied: detail.clone(), detail }
         };
-        Self(sides.map(side).collect())
+        Self { sides: sides.map(side).collect(), bottoms: Vec::new() }
     }
 
     pub fn clear(&mut self) {
-        self.0.iter_mut().for_each(|side| side.detail.fill(0.0));
+        self.sides.iter_mut().for_each(|side| side.detail.fill(0.0));
     }
 
     /// Sets the detail to that of the ring's values in `x`.
     pub fn keep(&mut self, coarse: &[f64], x: &[f64]) {
-        for side in &mut self.0 {
-            side.detail = side.imports.iter().map(|cell| x[cell.slot as usize] - cell.interpolate(coarse)).collect();
+        for side in &mut self.sides {
+            side.detail = side
+                .imports
+                .iter()
+                .map(|cell| x[cell.slot as usize] - cell.interpolate(coarse, &self.bottoms))
+                .collect();
         }
     }
 
     pub fn import(&mut self, neighbour: usize, detail: &[f64]) {
-        let side = &mut self.0[neighbour];
+        let side = &mut self.sides[neighbour];
         if detail.len() == side.detail.len() {
             side.detail.copy_from_slice(detail);
         }
     }
 
     pub fn export(&self, neighbour: usize, x: &[f64], coarse: &[f64]) -> Vec<f64> {
-        self.0[neighbour].exports.iter().map(|cell| x[cell.slot as usize] - cell.interpolate(coarse)).collect()
+        self.sides[neighbour]
+            .exports
+            .iter()
+            .map(|cell| x[cell.slot as usize] - cell.interpolate(coarse, &self.bottoms))
+            .collect()
     }
 
     /// The sum of the squared inflows that setting it would cause.
     pub fn pending_squared(&self) -> f64 {
-        let cells = self.0.iter().flat_map(|side| side.imports.iter().zip(&side.detail).zip(&side.applied));
+        let cells = self.sides.iter().flat_map(|side| side.imports.iter().zip(&side.detail).zip(&side.applied));
         cells.map(|((cell, new), old)| (f64::from(cell.conductance) * (new - old)).powi(2)).sum()
     }
 
     /// Gives the ring its latest detail, and notes in `rises` how far that moves each of its cells.
     pub fn set(&mut self, coarse: &[f64], x: &mut [f64], rises: &mut [f32]) {
-        for side in &mut self.0 {
+        for side in &mut self.sides {
             side.applied.copy_from_slice(&side.detail);
             for (cell, detail) in side.imports.iter().zip(&side.detail) {
-                let new = cell.interpolate(coarse) + detail;
+                let new = cell.interpolate(coarse, &self.bottoms) + detail;
                 rises[cell.slot as usize] = (new - std::mem::replace(&mut x[cell.slot as usize], new)) as f32;
             }
         }

@@ -1,42 +1,36 @@
-//! Making up for a coarse matrix that is too stiff.
+//! Making up for slopes that are too stiff.
 //!
-//! An aquifer that is drawn down under dry layers is fed by water that falls into it, whatever its own head. The coarse matrix
-//! cannot say that, and ties it to the water above. The tier above then holds it near the values that the blocks report, and it
-//! creeps. So a block whose coarse values drift steadily reports them a little ahead: the heavy ball of Polyak (1964).
+//! As a water table is drawn down it conducts less, and must fall further. Symmetric slopes cannot say that, so the whole aquifer
+//! creeps, by as little as a tenth of the way a sweep. So a block whose coarse values drift steadily adds a part of its last move to each
+//! sweep: the heavy ball of Polyak (1964).
 
 /// The drift is measured over so many sweeps.
 const SPELL: usize = 3;
 /// It is steady if the next spell's has this cosine with it, and is at least this part as long.
 const ALIGNED: f64 = 0.9;
-const CREEPING: f64 = 0.5;
+const CREEPING: f64 = 0.2;
 /// It has ended once either is under these.
 const TURNED: f64 = 0.5;
 const DIED_AWAY: f64 = 0.15;
-/// For each steady spell the values are reported this part of a sweep's move ahead, up to the most.
-const LEAD: f64 = 0.25;
-const MOST_LEAD: f64 = 0.75;
-/// A sweep keeps this part of the velocity, since not every sweep has news.
-const SMOOTHING: f64 = 0.3;
+/// Each steady spell adds this part of the last move, up to the most.
+const PUSH: f64 = 0.1;
+const MOST_PUSH: f64 = 0.3;
 
 #[derive(Default)]
 pub(super) struct Momentum {
     sweeps: usize,
-    /// The coarse values after the last sweep, and after the last spell.
-    latest: Vec<f64>,
+    /// The coarse values after the last spell, and how far they moved in it.
     mark: Vec<f64>,
-    /// How far they have lately moved in a sweep, and how far in that spell.
-    velocity: Vec<f64>,
     drift: Vec<f64>,
     steady_spells: u32,
+    /// The heads before the last sweep, while the drift is steady.
+    former: Vec<f64>,
 }
 
 impl Momentum {
     pub fn note_sweep(&mut self, values: &[f64]) {
         if self.sweeps == 0 {
-            (self.latest, self.mark, self.velocity) = (values.to_vec(), values.to_vec(), vec![0.0; values.len()]);
-        }
-        for ((velocity, latest), &value) in self.velocity.iter_mut().zip(&mut self.latest).zip(values) {
-            *velocity = SMOOTHING * *velocity + (1.0 - SMOOTHING) * (value - std::mem::replace(latest, value));
+            self.mark = values.to_vec();
         }
         if self.sweeps.is_multiple_of(SPELL) {
             let dot = |a: &[f64], b: &[f64]| a.iter().zip(b).map(|(a, b)| a * b).sum::<f64>();
@@ -51,10 +45,14 @@ impl Momentum {
         self.sweeps += 1;
     }
 
-    /// The values to report.
-    pub fn ahead_of(&self, values: &[f64]) -> Vec<f64> {
-        let lead = MOST_LEAD.min(LEAD * f64::from(self.steady_spells));
-        let moves = self.velocity.iter().chain(std::iter::repeat(&0.0));
-        values.iter().zip(moves).map(|(value, velocity)| value + lead * velocity).collect()
+    /// Adds to what a cycle has made of the heads `before` it.
+    pub fn push(&self, x: &mut [f64], before: &[f64]) {
+        let part = MOST_PUSH.min(PUSH * f64::from(self.steady_spells));
+        x.iter_mut().zip(before).zip(&self.former).for_each(|((x, before), former)| *x += part * (before - former));
+    }
+
+    /// Takes the heads that this sweep began with.
+    pub fn keep(&mut self, before: Vec<f64>) {
+        self.former = if self.steady_spells > 0 { before } else { Vec::new() };
     }
 }

@@ -6,7 +6,7 @@ use freewheel_groundwater::{
     scan::{Single, Singles},
 };
 
-use super::{local::LocalSolves, tangents::Tangents};
+use super::{floors::Floors, local::LocalSolves, tangents::Tangents};
 use crate::hierarchy::layered::{
     cells::{Cells, NO_SLOT},
     transposition::read_layer,
@@ -17,6 +17,7 @@ const HALVINGS: u32 = 48;
 
 pub(super) struct Strays<'a> {
     cells: &'a Cells,
+    floors: &'a Floors,
     local: &'a LocalSolves,
     singles: Singles<'a>,
     /// The layers and columns of those in the row before, which are yet to be solved, and where the cycle left them.
@@ -28,9 +29,9 @@ pub(super) struct Strays<'a> {
 
 impl<'a> Strays<'a> {
     /// The columns that have `local` solves are left to those.
-    pub fn new(cells: &'a Cells, local: &'a LocalSolves) -> Self {
+    pub fn new(cells: &'a Cells, floors: &'a Floors, local: &'a LocalSolves) -> Self {
         let singles = Singles::new(&cells.tile, &cells.beside, &cells.window, &cells.withdrawals);
-        Self { cells, local, singles, restrained: Vec::new(), heads: Vec::new(), marks: Vec::new() }
+        Self { cells, floors, local, singles, restrained: Vec::new(), heads: Vec::new(), marks: Vec::new() }
     }
 
     /// Restrains those of one row, and then solves those of the row before, whose neighbours have now all been restrained.
@@ -38,10 +39,11 @@ impl<'a> Strays<'a> {
     pub fn advance(&mut self, row: u32, x: &mut [f64], r: &mut [f32], tangents: &Tangents) {
         let waiting = self.restrained.len();
         self.restrain(row, x, tangents);
+        self.floors.lift(self.cells, self.cells.window.columns(row), x);
         for at in 0..waiting {
             let (layer, column, _) = self.restrained[at];
             let (cell, slot) = (self.equation(layer, column, x), self.cells.slot(layer, column));
-            x[slot] = cell.solve(x[slot], self.cells.b(layer, column));
+            x[slot] = cell.solve(x[slot], self.cells.b(layer, column)).max(self.floors.of(column));
             if self.is_loose(layer, column, x) {
                 self.balance_stack(layer, column, &cell, x);
             }
@@ -58,7 +60,7 @@ impl<'a> Strays<'a> {
     /// The cells above a stray go with it. A column's cells are tied far more to each other than to those beside them, so one
     /// that is solved against another which a cycle has flung far away follows it there, however it was restrained itself.
     fn restrain(&mut self, row: u32, x: &mut [f64], tangents: &Tangents) {
-        let Self { cells, local, singles, restrained, heads, marks } = self;
+        let Self { cells, local, singles, restrained, heads, marks, .. } = self;
         let columns = cells.window.columns(row);
         heads.resize(columns.len(), 0.0);
         marks.resize(columns.len(), 0);

@@ -17,7 +17,7 @@ const MOST_SHRUNK: f64 = 0.02;
 /// Each has a value for each coarse point.
 pub(super) struct Told {
     pub ground: Vec<f64>,
-    sideways: Vec<f64>,
+    pub sideways: Vec<f64>,
     upright: Vec<f64>,
 }
 

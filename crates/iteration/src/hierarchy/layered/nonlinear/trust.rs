@@ -1,20 +1,107 @@
-//! A trust region for the coarse values.
+//! A trust region for each sweep.
 //!
 //! With every drain off the coarse problem is all but singular, and would send the heads up by miles. One rough cycle on the way
-//! back would undershoot every drain, and it would all begin again.
+//! back would undershoot every drain, and it would all begin again. So the coarse values' moves are always limited.
+//!
+//! Under a water table the block's own levels may be singular too, as on an island or in a pond that has yet to spill, and its slopes may
+//! hold for only a part of a thin bed. There each column is *held* by its residual over a radius. By the maximum principle the
+//! exact step is then about that long at most, in every tier, and the hold vanishes at the answer (Levenberg, 1944).
+
+use freewheel_groundwater::{scan::Strip, tile::Role};
+
+use super::local::LocalSolves;
+use crate::hierarchy::layered::{Layered, cells::Cells};
 
 /// A value that is within this part of the span below its start counts as having reached it.
 const NEARLY: f64 = 0.01;
+/// A sweep may go this many times as far as one of the steps that the local solves take after it.
+const STEPS_A_SWEEP: f64 = 3.0;
+/// A column is held by at least this part of its support, or the trickle through sealed faces would move ponds by millimetres a sweep.
+const LEAST_HOLD: f64 = 1e-3;
 
-/// A value moves by no more than the span of the block's present values and of the `starts` that its kind names, which may double
-/// at each sweep. One that rises also stops at its start, where its switches are on, so that the next move takes them into account.
-pub(super) fn trusted(wanted: &[f64], present: &[f64], starts: &[f64]) -> Vec<f64> {
-    let most = span(present.iter().chain(starts)).unwrap_or(f64::INFINITY);
-    let trusted = |((&wanted, &present), &start): ((&f64, &f64), &f64)| {
-        let ceiling = if present < start - NEARLY * most { start } else { present + most };
-        wanted.min(ceiling).max(present - most)
-    };
-    wanted.iter().zip(present).zip(starts).map(trusted).collect()
+#[derive(Default)]
+pub(super) struct Trust {
+    /// The lowest bottom and the highest top of the cells that may hold a water table.
+    relief: Option<[f64; 2]>,
+    can_run_dry: bool,
+    has_undrained_island: bool,
+    /// Both are absent if there is no water table.
+    span: Option<f64>,
+    radius: Option<f64>,
+    is_holding: bool,
+}
+
+impl Trust {
+    pub fn new(Layered { cells: Cells { tile, .. }, patch, .. }: &Layered) -> Self {
+        let mut relief = [f64::INFINITY, f64::NEG_INFINITY];
+        for table in tile.tables.iter() {
+            let cells = table.bottom.iter().zip(&*table.thickness).zip(&tile.roles[tile.layer(table.layer)]);
+            for ((&bottom, thickness), _) in cells.filter(|&(_, &role)| role == Role::Convertible as u8) {
+                relief = [relief[0].min(bottom), relief[1].max(bottom + thickness)];
+            }
+        }
+        let has_undrained_island = patch.remedy.as_ref().is_some_and(|remedy| {
+            remedy.islands.chunk_by(PartialEq::eq).any(|run| run[0] > 0 && !remedy.drained.contains_key(&run[0]))
+        });
+        let (relief, can_run_dry) = (relief[0].is_finite().then_some(relief), !tile.supports.cell.is_empty());
+        Self { relief, can_run_dry, has_undrained_island, ..Self::default() }
+    }
+
+    /// Before each sweep. The local solves try the true equations, so they know how far slopes hold.
+    pub fn adapt(&mut self, present: &[f64], starts: &[f64], local: &LocalSolves) {
+        self.span = self.relief.and_then(|relief| span(present.iter().chain(starts).chain(&relief)));
+        let most = self.radius.map_or(f64::INFINITY, |last| 2.0 * last).min(STEPS_A_SWEEP * local.radius());
+        self.radius = self.span.map(|span| span.min(most));
+        self.is_holding = self.has_undrained_island || self.can_run_dry && local.has_any() || local.has_had_a_setback();
+    }
+
+    /// About how far the heads of a water table may differ across the frame.
+    pub fn span(&self) -> Option<f64> {
+        self.span
+    }
+
+    /// A value moves by no more than the radius, nor the span of the block's present values and of the `starts` that its kind names. Either
+    /// may double at each sweep. One that rises also stops at its start, where its switches are on, so that the next move takes them into account.
+    pub fn coarse_values(&self, wanted: &[f64], present: &[f64], starts: &[f64]) -> Vec<f64> {
+        let most = span(present.iter().chain(starts)).into_iter().chain(self.reach()).fold(f64::INFINITY, f64::min);
+        let trusted = |((&wanted, &present), &start): ((&f64, &f64), &f64)| {
+            let ceiling = if present < start - NEARLY * most { start } else { f64::INFINITY };
+            wanted.min(ceiling).min(present + most).max(present - most)
+        };
+        wanted.iter().zip(present).zip(starts).map(trusted).collect()
+    }
+
+    /// A cycle on stale levels is no exact step, so what it has made of the heads `before` it is cut to the radius too.
+    pub fn limit(&self, x: &mut [f64], before: &[f64]) {
+        if let Some(most) = self.reach() {
+            x.iter_mut().zip(before).for_each(|(x, before)| *x = x.min(before + most).max(before - most));
+        }
+    }
+
+    /// Adds the hold to a row's slopes. Flows within a column move no water to or from it, so only its net residual counts.
+    pub fn hold(&self, cells: &Cells, row: u32, Strip { columns, layers }: &mut Strip) {
+        let Some(per_radius) = self.reach().map(f64::recip) else { return };
+        let (across, switching) = (&*cells.tile.columns.x, &cells.window.switching);
+        for (k, column) in columns.clone().enumerate().filter(|&(_, it)| !cells.shape.is_on_ring([row, across[it]])) {
+            if let Some(&lowest) = switching.iter().rfind(|&&layer| cells.role(layer, column).has_terms()) {
+                let residual: f64 = layers.iter().filter_map(|line| line.losses.get(k)).sum();
+                layers[lowest].ground[k] += residual.abs() * per_radius;
+            }
+        }
+        let (supports, count) = (&cells.tile.supports, cells.tile.columns.len());
+        for &layer in switching {
+            let [from, to] = [columns.start, columns.end]
+                .map(|it| supports.cell.partition_point(|&cell| (cell as usize) < layer * count + it));
+            for (&cell, conductance) in supports.cell[from..to].iter().zip(&supports.conductance[from..to]) {
+                layers[layer].ground[cell as usize % count - columns.start] += LEAST_HOLD * conductance;
+            }
+        }
+    }
+
+    /// The radius, while it is in force.
+    pub fn reach(&self) -> Option<f64> {
+        self.radius.filter(|_| self.is_holding)
+    }
 }
 
 /// The greatest value less the least, unless they are all the same.

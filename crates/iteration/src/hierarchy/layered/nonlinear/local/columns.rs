@@ -7,7 +7,7 @@ use std::collections::BinaryHeap;
 use super::flows::Flows;
 
 /// A column is solved no more than so many times in one pass.
-const MOST_VISITS: u8 = 2;
+const MOST_VISITS: u8 = 5;
 const COLUMN_REDUCTION: f64 = 0.05;
 const MOST_COLUMN_STEPS: usize = 6;
 /// So many halvings of a distance span all that float64 can tell apart.

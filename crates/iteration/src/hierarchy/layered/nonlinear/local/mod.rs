@@ -65,7 +65,25 @@ pub(super) struct LocalSolves {
 impl LocalSolves {
     /// The unknowns, to be kept through a cycle. Empty if there is nothing to solve.
     pub fn values(&self, x: &[f64]) -> Vec<f64> {
-        if self.region.parts.is_empty() && self.spots.region.parts.is_empty() { Vec::new() } else { x.to_vec() }
+        if self.has_any() { x.to_vec() } else { Vec::new() }
+    }
+
+    pub fn has_any(&self) -> bool {
+        !(self.region.parts.is_empty() && self.spots.region.parts.is_empty())
+    }
+
+    /// Whether the block has stagnated by its own fault in this run.
+    pub fn has_had_a_setback(&self) -> bool {
+        self.progress.setbacks > 0 && self.has_any()
+    }
+
+    /// How far a step may move a head, in the part that has most to mend.
+    pub fn radius(&self) -> f64 {
+        self.region
+            .parts
+            .iter()
+            .max_by(|a, b| a.imbalance.total_cmp(&b.imbalance))
+            .map_or(f64::INFINITY, |it| it.radius)
     }
 
     pub fn is_on_hard_ground(&self) -> bool {
@@ -79,9 +97,10 @@ impl LocalSolves {
     /// Solves each part of the region and each spot, from where the cycle has left it or from where it was `before`, whichever is better.
     /// `span` is about how far the unknowns differ across the frame.
     pub fn solve(&mut self, system: &System, x: &mut [f64], before: &[f64], span: f64) {
+        let must_gain = self.has_had_a_setback();
         ROOM.with_borrow_mut(|newton| {
             for part in self.region.parts.iter_mut().chain(&mut self.spots.region.parts) {
-                newton.solve(system, part, x, before, span);
+                newton.solve(system, part, x, before, span, must_gain);
             }
         });
     }

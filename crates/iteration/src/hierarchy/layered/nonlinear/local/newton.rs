@@ -8,10 +8,14 @@ use super::{System, columns::Relaxation, flows::Flows, linear::Linear, region::P
 
 /// A part is solved once this much of its imbalance is left. The next cycle moves its surroundings anyway.
 const REDUCTION: f64 = 0.1;
+/// Where the cycle undoes that much, a part must also come to this part of what its last solve left, unless that asks for this reduction.
+const GAIN: f64 = 0.5;
+const MOST_REDUCTION: f64 = 1e-3;
 /// It gets up to so many steps, each with so many of the linear solver's. As a rule the first is enough.
 const MOST_STEPS: [usize; 4] = [3, 20, 20, 20];
 /// A column is solved by itself if it has this many times its share of the imbalance: before the first step, and after each.
-const OUTSTANDING: [f64; 2] = [10.0, 3.0];
+/// If one step is not enough, many columns are crossing switches, and none of them stands out.
+const OUTSTANDING: [f64; 5] = [10.0, 3.0, 0.1, 0.1, 0.1];
 /// A step may raise the imbalance by this factor. A pond that fills gains nothing until it spills, and must be let fill.
 const MOST_RISE: f64 = 1.2;
 /// Any other is cut to this part, up to so many times.
@@ -29,9 +33,17 @@ pub(super) struct Newton {
 }
 
 impl Newton {
-    /// Improves a part's heads in `x`, or starts from those `before` the cycle if they are better. `span` is about how far the heads
+    /// Improves a part's heads in `x`, or starts from those `before` the cycle if they are clearly better. `span` is about how far the heads
     /// differ across the frame.
-    pub fn solve(&mut self, system: &System, part: &mut Part, x: &mut [f64], before: &[f64], span: f64) {
+    pub fn solve(
+        &mut self,
+        system: &System,
+        part: &mut Part,
+        x: &mut [f64],
+        before: &[f64],
+        span: f64,
+        must_gain: bool,
+    ) {
         self.flows.excerpt.copy(system, &part.columns);
         self.flows.read(x);
         let (rows, mut imbalance) = (self.flows.excerpt.free_rows.clone(), self.flows.evaluate());
@@ -39,33 +51,39 @@ impl Newton {
             self.flows.heads.clone_into(&mut self.from);
             rows.clone().for_each(|i| self.flows.heads[i] = before[self.flows.excerpt.rows[i].slot as usize]);
             let of_before = self.flows.evaluate();
-            imbalance = if imbalance <= of_before { self.go_back() } else { of_before };
+            // Where the imbalance is all rounding, the heads before may be the better by chance, and would then be so for ever.
+            imbalance = if imbalance <= MOST_RISE * of_before { self.go_back() } else { of_before };
         }
         (part.imbalance, part.radius) = (imbalance, span.min(2.0 * part.radius));
-        let enough = REDUCTION * imbalance;
+        let to_gain = if must_gain { (GAIN * part.left).max(MOST_REDUCTION * imbalance) } else { f64::INFINITY };
+        let enough = to_gain.min(REDUCTION * imbalance);
         imbalance = self.relax(OUTSTANDING[0] * imbalance, span);
-        for most_linear_steps in MOST_STEPS {
+        for (most_linear_steps, &outstanding) in MOST_STEPS.into_iter().zip(&OUTSTANDING[1..]) {
             if !(imbalance > enough && imbalance > self.linear.factor(&self.flows, part.radius)) {
                 break;
             }
             self.linear.solve(&self.flows.residuals, most_linear_steps, &mut self.step);
-            imbalance = self.take(imbalance, enough, &mut part.radius, span);
+            imbalance = self.take(imbalance, enough, outstanding, &mut part.radius, span);
         }
+        part.left = imbalance;
         for i in rows.filter(|&i| self.flows.heads[i].is_finite()) {
             x[self.flows.excerpt.rows[i].slot as usize] = self.flows.heads[i];
         }
     }
 
     /// Takes as much of the step as does no harm, and returns the imbalance that is left. Only the longest moves are cut, so one pond
-    /// that would overflow does not hold back all the other rows.
-    fn take(&mut self, imbalance: f64, enough: f64, radius: &mut f64, span: f64) -> f64 {
+    /// that would overflow does not hold back all the other rows. A column is cut as a whole, or its cells would be torn apart.
+    fn take(&mut self, imbalance: f64, enough: f64, outstanding: f64, radius: &mut f64, span: f64) -> f64 {
         self.flows.heads.clone_into(&mut self.from);
-        let mut reach = self.step.iter().fold(0.0_f64, |longest, rise| rise.abs().max(longest)).min(*radius);
+        let mut reach = longest(&self.step).min(*radius);
         for cuts in 0..=MOST_CUTS {
-            let heads = self.flows.heads.iter_mut().zip(&self.from).zip(&self.step);
-            heads.for_each(|((head, from), rise)| *head = from + rise.min(reach).max(-reach));
+            let Flows { excerpt, heads, .. } = &mut self.flows;
+            for rows in excerpt.columns[excerpt.free_columns.clone()].iter().map(|column| column.rows()) {
+                let part = (reach / longest(&self.step[rows.clone()])).min(1.0);
+                rows.for_each(|i| heads[i] = self.from[i] + part * self.step[i]);
+            }
             let left = self.flows.evaluate();
-            let left = if left > enough { self.relax(OUTSTANDING[1] * left.min(imbalance), span) } else { left };
+            let left = if left > enough { self.relax(outstanding * left.min(imbalance), span) } else { left };
             if left <= MOST_RISE * imbalance {
                 *radius *= if cuts == 0 && left < imbalance { 2.0 } else { 1.0 };
                 return left;
@@ -86,4 +104,8 @@ impl Newton {
         let share = imbalance / self.flows.excerpt.free_columns.len() as f64;
         self.relaxation.pass(&mut self.flows, share, span)
     }
+}
+
+fn longest(step: &[f64]) -> f64 {
+    step.iter().fold(0.0, |longest, rise| rise.abs().max(longest))
 }

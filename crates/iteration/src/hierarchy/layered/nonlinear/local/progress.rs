@@ -27,7 +27,7 @@ pub(super) struct Progress {
     marks: [f64; 2],
     /// The sum over this window of the logarithm of what each sweep left over what its news brought.
     unexplained: f64,
-    setbacks: u32,
+    pub setbacks: u32,
 }
 
 impl Progress {

@@ -21,8 +21,9 @@ pub(super) struct Part {
     pub columns: Vec<u32>,
     /// How far a step may move a head. It follows how the steps fare.
     pub radius: f64,
-    /// What its last solve began with.
+    /// What its last solve began with, and what it left.
     pub imbalance: f64,
+    pub left: f64,
 }
 
 impl Region {
@@ -47,7 +48,7 @@ impl Region {
         };
         let mut groups = Vec::from_iter(groups.into_iter().map(|columns| (level(&columns), columns)));
         groups.sort_by(|a, b| b.0.total_cmp(&a.0));
-        let part = |(_, columns)| Part { columns, radius: f64::INFINITY, imbalance: 0.0 };
+        let part = |(_, columns)| Part { columns, radius: f64::INFINITY, imbalance: 0.0, left: f64::INFINITY };
         Self { is_chosen, parts: groups.into_iter().map(part).collect() }
     }
 

@@ -1,0 +1,86 @@
+//! Keeping the heads of a column that can run dry above its *floor*, the level under which no water leaves it.
+//!
+//! The floors are a lower solution of the equations, so raising a head to its floor never takes it further from the answer.
+//! Under its floor almost nothing holds a head, and each block that has the cell would leave it somewhere else.
+//!
+//! A coarse point in a column that has dried has lost its links. But on a tile's border it still gets its part of what two blocks differ
+//! by, since the weights there cannot change. The tier above would move it by miles, so its owner *ties* it to where it is.
+
+use freewheel_groundwater::{laws::NEARLY_DRY, tile::Role};
+
+use crate::hierarchy::layered::{
+    Layered,
+    cells::{Cells, NO_SLOT},
+};
+
+/// A tie is this part of the links that the point had when it was wet.
+const TIE: f64 = 1e-2;
+const BOTTOMLESS: f64 = f64::NEG_INFINITY;
+
+/// Both are empty if no column can run dry.
+#[derive(Default)]
+pub(super) struct Floors {
+    of_columns: Vec<f64>,
+    /// For each coarse point: the value under which it is tied, and how hard.
+    ties: Vec<(f64, f64)>,
+}
+
+impl Floors {
+    /// `links` are those of each coarse point, or 0 if it is another block's.
+    pub fn new(
+        Layered { frame, cells: cells @ Cells { tile, b, first_slots, .. }, .. }: &Layered,
+        links: &[f64],
+    ) -> Self {
+        if tile.supports.cell.is_empty() {
+            return Self::default();
+        }
+        let mut of_columns = vec![f64::INFINITY; tile.columns.len()];
+        let mut lower = |column: usize, level: f64| of_columns[column] = level.min(of_columns[column]);
+        for (layer, b) in b.iter().enumerate() {
+            let bottoms = tile.table(layer).map(|table| &*table.bottom);
+            for (column, _) in tile.layer(layer).enumerate().filter(|&(_, cell)| tile.role(cell).is_free()) {
+                // A confined cell's bottom is −∞, and what the right-hand side takes, it takes at any head.
+                lower(column, bottoms.filter(|_| b.get(column) >= 0.0).map_or(BOTTOMLESS, |it| it[column]));
+            }
+        }
+        let stages = tile.boundaries.iter().map(|it| (it.cell, it.stage));
+        for (cell, level) in stages.chain(tile.evapotranspiration.iter().map(|it| (it.cell, it.surface - it.depth))) {
+            lower(cell as usize % tile.columns.len(), level);
+        }
+        for (floor, &first) in of_columns.iter_mut().zip(first_slots) {
+            *floor = if floor.is_finite() && first != NO_SLOT { *floor } else { BOTTOMLESS };
+        }
+        let tie = |((layer, column), links): ((usize, usize), &f64)| {
+            let thickness = tile.table(layer).map_or(0.0, |table| table.thickness[column]);
+            (of_columns[column] + NEARLY_DRY * thickness, TIE * links)
+        };
+        Self { ties: cells.coarse_cells(frame).zip(links).map(tie).collect(), of_columns }
+    }
+
+    #[inline(always)]
+    pub fn of(&self, column: usize) -> f64 {
+        self.of_columns.get(column).copied().unwrap_or(BOTTOMLESS)
+    }
+
+    /// Raises the heads of some columns, but for those on the ring.
+    pub fn lift(&self, cells: &Cells, columns: impl Iterator<Item = usize>, x: &mut [f64]) {
+        let floors = columns.map_while(|column| Some((column, *self.of_columns.get(column)?)));
+        for (column, floor) in floors.filter(|it| it.1.is_finite()) {
+            for layer in 0..cells.tile.layers {
+                let head = &mut x[cells.slot(layer, column)];
+                if *head < floor
+                    && cells.role(layer, column) == Role::Convertible
+                    && !cells.shape.is_on_ring(cells.tile.columns.place(column))
+                {
+                    *head = floor;
+                }
+            }
+        }
+    }
+
+    /// The coarse points that are dry at these values, each with its tie.
+    pub fn tied_points(&self, values: &[f64]) -> impl Iterator<Item = (usize, f64)> {
+        let points = self.ties.iter().zip(values).enumerate();
+        points.filter_map(|(point, (&(dry_level, tie), &value))| (value < dry_level).then_some((point, tie)))
+    }
+}
