@@ -175,7 +175,7 @@ Those do not count: the promise stands as it is given here. They are gathered [a
 | ID | Promise | Held by |
 | --- | --- | --- |
 | K1 | If `b` is 0, `--rtol` alone returns 0. | own: test_tolerances |
-| K2 | With no `rtol` named, a groundwater job may settle for twice the bound on rounding, shown as its `atol`, never over `1e-8·‖b‖`. An `rtol` that is named is met, or the job is not certified. | check =G1 |
+| K2 | With no `rtol` named, a groundwater job may settle for twice the bound on rounding, shown as its `atol`, never over the greater of `1e-8·‖b‖` and 1e-4 of the outer flows. An `rtol` that is named is met, or the job is not certified. | check =G1 |
 | K3 | `fetch --witness` gives a vector by which anybody can check the bound. | own: test_tolerances |
 | K4 | When `inspect` says `guaranteed`, the last method converges under any delays, in float64, and the error can be bounded. | own: test_inspect |
 | K5 | A job that cannot be certified ends by itself and names the cause, the best residual and its row. | check =G41; own: test_endings |

@@ -4,8 +4,7 @@ import numpy as np
 import pytest
 import xarray as xr
 
-from freewheel import NotCertified, layered
-from open_bugs import Breach, promised
+from freewheel import layered
 from test_nights import write_stresses
 from test_zarr import write
 
@@ -31,11 +30,9 @@ def mainland_and_island(rates):
     )
 
 
-@pytest.mark.xfail(raises=Breach, reason="N271: the heads run away once the island's pin is let go")
 def test_an_island_that_a_night_overdraws_falls_until_its_well_fails(connected, tmp_path):
     connected.load("overdrawn", write(mainland_and_island([-32.0, 32.0]), tmp_path / "model.zarr"), blocks=6)
     night = write_stresses(mainland_and_island([-64.0, 32.0]), tmp_path / "night.zarr")
     for _ in range(10):
-        with promised(NotCertified):
-            state = layered.night("overdrawn", night, connected, time_limit_s=60)
+        state = layered.night("overdrawn", night, connected, time_limit_s=60)
         assert state.shortfall.total == pytest.approx(32, rel=1e-5)

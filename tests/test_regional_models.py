@@ -13,6 +13,7 @@ from regions.balance import relative_residual
 from regions.store import write
 from regions.trial import attempt, judge
 from support import freewheel
+from terrains.trial import run
 
 
 def assert_unaided(outcome):
@@ -86,7 +87,7 @@ def test_drains_do_not_turn_for_ever(tmp_path, land, seed):
     assert_unaided(judge([job], []))
 
 
-@pytest.mark.xfail(raises=Breach, reason="N126: the coarse matrix ties it to the water above")
+@pytest.mark.xfail(raises=Breach, reason="N126: symmetric slopes do not see that it conducts less as it falls")
 def test_an_aquifer_that_is_drawn_down_under_dry_layers_takes_few_more_sweeps_than_another():
     outcome = attempt(FAMILIES["deep"](41, 24), "cold", blocks=6, workers=2, time_limit=120)
     assert outcome.verdict in ("unaided", "aided")
@@ -94,10 +95,16 @@ def test_an_aquifer_that_is_drawn_down_under_dry_layers_takes_few_more_sweeps_th
         assert outcome.sweeps <= 50
 
 
-@pytest.mark.xfail(raises=Breach, reason="N240: it reaches its floor and is not certified")
-def test_time_steps_on_high_hills_are_certified():
-    """The time limit only bounds the wait for the failure."""
-    outcome = attempt(FAMILIES["hills"](144, 20657), "steps", blocks=1, workers=2, time_limit=3)
-    assert outcome.verdict != "wrong"
-    with promised():
-        assert outcome.verdict == "unaided"
+def test_time_steps_on_high_hills_are_certified(tmp_path):
+    """The second step's rounding is just under the tolerance, and the third's just over."""
+    region, store, before = FAMILIES["hills"](144, 20657), tmp_path / "model.zarr", None
+    write(region, store, 3, processes=1)
+    for step, job in zip(
+        range(3),
+        run("simulate", store, "--here", "--no-budget", "--out", tmp_path / "x", "--time-limit", 120),
+        strict=True,
+    ):
+        assert job["certified"] and job["method"] == "nonlinear-tiers" and "method" not in str(job["events"]), job
+        heads = np.load(tmp_path / "x" / f"{step}.npy")
+        assert relative_residual(region, heads, step, before, processes=1) <= 1e-8
+        before = heads

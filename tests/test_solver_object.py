@@ -15,7 +15,6 @@ from scipy import sparse
 from scipy.sparse.linalg import spsolve
 
 import freewheel
-from open_bugs import Breach, promised
 from support import aquifer, relative_residual
 
 
@@ -329,7 +328,6 @@ def test_so_is_any_such_channel(seed):
     assert abs(freewheel.solve(*channel(seed), blocks=1, time_limit_s=30).x).max() < 1e3
 
 
-@pytest.mark.xfail(raises=Breach, strict=False, reason="N133: the hub hides where the flow gathers")
 def test_so_is_a_spiral_with_a_faint_link_from_every_cell_to_one():
     random = np.random.default_rng(0)
     swirl = random.uniform(2, 10) * 1j + random.uniform(-8, 4)
@@ -338,8 +336,7 @@ def test_so_is_a_spiral_with_a_faint_link_from_every_cell_to_one():
     hub[0, 1:] = hub[1:, 0] = 2.0**-20
     a = sparse.csr_matrix(sparse.diags(np.ravel((rates + hub).sum(axis=0))) - rates - hub)
     b = a @ np.random.default_rng(0).normal(size=45**2)
-    with promised(freewheel.NotCertified):
-        assert abs(freewheel.solve(a, b, blocks=1, time_limit_s=30).x).max() < 1e3
+    assert abs(freewheel.solve(a, b, blocks=1, time_limit_s=30).x).max() < 1e3
 
 
 def test_so_is_a_chain_on_a_small_world_whose_sweeps_a_pin_would_stall():

@@ -52,18 +52,12 @@ def test_newtons_steps_solve_a_desert_basin(tmp_path):
         assert is_right(outcome)
 
 
-@pytest.mark.xfail(
-    raises=Breach, strict=True, reason="N176: the default tolerance cannot give way where b is only rain"
-)
 def test_a_high_hillslope_with_only_rain_and_drains_is_certified_by_default(tmp_path):
     [outcome] = outcomes(235, 2500, ["cold"], tmp_path)
-    with promised():
-        assert is_right(outcome)
+    assert is_right(outcome)
 
 
-@pytest.mark.xfail(raises=Breach, reason="N177: the default method stands still on some stacks of thin beds")
-def test_a_hard_stack_of_thin_beds_needs_no_restart(tmp_path):
-    """The time limit only bounds the wait for the failure."""
-    [outcome] = attempt(107, 20_000, ["cold"], 8, tmp_path)["outcomes"].values()
-    with promised():
-        assert outcome["verdict"] == "unaided"
+@pytest.mark.parametrize(("seed", "cells", "way"), [(107, 20_000, "cold"), (117, 10_000, "cut")])
+def test_a_hard_stack_of_thin_beds_needs_no_restart(tmp_path, seed, cells, way):
+    [outcome] = outcomes(seed, cells, [way], tmp_path)
+    assert outcome["verdict"] == "unaided", outcome

@@ -34,16 +34,22 @@ def is_beyond_float64(job: dict[str, Any]) -> bool:
     return bool(job["outer_flows"]) and RTOL < job["rounding_bound"] / job["outer_flows"] < 1e-3
 
 
+def allowed(job: dict[str, Any]) -> float:
+    """The relative residual that docs/accuracy.md allows a certified job, whose tolerance may give way to rounding."""
+    return max(RTOL, min(2 * job["rounding_bound"] / job["outer_flows"], 1e-4))
+
+
 def judge(jobs: list[dict[str, Any]], residuals: list[float]) -> Outcome:
     """By the worst of the jobs. Each that was certified has its checked residual."""
     events = [event["text"] for job in jobs for event in job["events"]]
     # Other events tell of a busy machine.
     changes = [it for it in events if any(word in it for word in ("method", "stepped down", "went back"))]
+    checked = [job for job in jobs if job["certified"]]
     why = str(jobs[-1].get("message") or jobs[-1]["state"])
-    if not all(residual <= RTOL for residual in residuals):
+    if not all(residual <= allowed(job) for residual, job in zip(residuals, checked)):
         verdict, changes = "wrong", [f"residuals of {residuals}"]
     elif any(is_beyond_float64(job) for job in jobs):
-        verdict = "rounding"
+        verdict, changes = "rounding", changes if jobs[-1]["certified"] else [*changes, why]
     elif not jobs[-1]["certified"]:
         verdict, changes = "uncertified", [*changes, why]
     else:
@@ -77,8 +83,8 @@ def attempt(region: Region, start: str, blocks: int, workers: int, time_limit: f
             region, store, out = replace(region, night=night), folder / f"{night}.zarr", folder / f"{night}.npy"
             write(region, store, processes=1)
             jobs = run("solve", store, "--out", out, *options)
-            if not jobs[-1]["certified"]:
+            residuals = [relative_residual(region, np.load(out), processes=1)] if jobs[-1]["certified"] else []
+            if not (residuals and residuals[0] <= allowed(jobs[-1])):
                 break
-            residuals.append(relative_residual(region, np.load(out), processes=1))
             options += ["--x0", out]
         return judge(jobs, residuals)

@@ -8,8 +8,8 @@ Tests: `tests/test_regional_models.py::test_an_aquifer_that_is_drawn_down_under_
 
 **How it shows.** Where wells draw a deep aquifer down by 50 m or more, and dry the layers above it, a job in several blocks takes 60 to 150 sweeps or more. The answer is right.
 
-**Cause.** The whole aquifer sinks by a tenth of the way at each sweep, so the coarse matrix is too stiff for that error. We believe that this is because a dry cell is interpolated from cells of its own layer, which may be wet and held fast,
-while it really follows the aquifer beneath. We did not prove it.
+**Cause.** The whole aquifer sinks by a tenth of the way at each sweep, because a water table that falls conducts less, and the symmetric slopes leave that out.
+[Exact linear solves take as many steps](../dry-ground.md#an-aquifer-that-creeps), so it is not the coarse matrix, as we first believed. A cure needs levels that are not symmetric.
 
 **What was tried.** Momentum takes off up to 40%. [The journal](../local-solves.md#the-tier-above) has what did not help.
 [Cheaper local solves](../cheaper-local-solves.md) and the changes that came with them took the test's model to 43 to 49 sweeps, but `deep` at 26 million cells still takes 73.

@@ -1,6 +1,6 @@
 # N133 A faint hub hides where a closed matrix should be pinned
 
-Status: open
+Status: fixed
 
 Found by: a review of an earlier fix of [N54](N54-a-closed-box-with-a-current-was-pinned-upstream.md).
 
@@ -12,4 +12,4 @@ The matrix is singular and those are solutions too, so the certificates are true
 **Cause.** Two things. The hub's column of 2,025 terms sums to up to 400 roundings, where a load allows 4, so the part is not seen to be closed and gets no pin.
 Where the sums are exact, by reading, the tree of links reaches every row through the hub. Its even estimate then contradicts nothing, so the aggregation is never tried. By itself that finds the right row.
 
-**Fix.** None. Passing over faint links in the test for a small world changed nothing, and was removed. Not tried: an allowance that grows with the terms, as `Solver` has, and aggregation wherever the tree takes a faint link.
+**The fix.** The allowance grows with the terms, as `Solver`'s does. Both the tree and the test for a small world take a faint link only to rows that no other leads to. Doing so in that test alone had changed nothing.

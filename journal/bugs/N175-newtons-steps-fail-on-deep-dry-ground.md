@@ -11,4 +11,4 @@ Tests: `tests/test_terrains.py::test_newtons_steps_solve_a_desert_basin`
 
 The default method solves them. But it needs a layered grid, so an aquifer in which none is found has only Newton's steps, and then Gauss-Seidel. Two stacks of beds that pinch out, given as `aquifer.npz`, took 4,000 and 6,000 sweeps that way.
 
-**What might cure it.** The nonlinear tiers' local solves have a trust region and solve whole columns. Newton's steps have neither. This has not been tried.
+**What might cure it.** The nonlinear tiers' local solves have a trust region and solve whole columns. Newton's steps have neither. Giving a failed step to the last resort [helped only in one block](../dry-ground.md#what-failed).

@@ -1,6 +1,6 @@
 # N176 A high model whose `b` is only rain may not be certified by default
 
-Status: open
+Status: fixed
 
 Found by: [an independent review](../review-of-one-answer.md).
 
@@ -12,4 +12,5 @@ A plateau with drains of 1e7 m²/d fails so at a datum of 0 or 4,000 m, and pass
 **Cause.** The default tolerance gives way to rounding, but by [a documented promise](../../docs/accuracy.md#in-a-groundwater-model) never beyond `1e-8 · ‖b‖`. There `b` is the residual of heads of zero.
 If those lie under every bottom and every drain, it is little more than the rain.
 
-**What would cure it.** Apply that limit only to heads that may have run away, as for [N172](N172-a-high-aquifer-under-idle-drains-was-refused.md). That changes the promise, so it has not been done.
+**The fix.** Unless heads may have run away, the tolerance gives way up to the greater of that and 1e-4 of the outer flows. **This changes promise K2.** It still gives way only to twice the bound on rounding, and the demands on each row and on the budget stay.
+The same model was always certified so at a datum where `b` is large. Lifting the limit altogether for heads that are in place was simpler, but would have left no bound that a user can state.

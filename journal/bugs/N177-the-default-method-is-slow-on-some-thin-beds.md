@@ -1,6 +1,6 @@
 # N177 The default method is slow on some stacks of thin beds
 
-Status: open
+Status: fixed
 
 Found by: [an independent review](../review-of-one-answer.md).
 
@@ -12,4 +12,7 @@ In 12 blocks it was still at 0.4 after 73 sweeps. The only one that was tried at
     bench/other-terrains --seeds 107:108
     bench/other-terrains --seeds 307:308 --cells 200000 --ways cut
 
-**Cause.** Every column is in the region of the local solves, and still each bed drains as a slow front. Why Newton's steps gain so little there is not traced.
+**Causes.** In one block, a local step that was too long was cut cell by cell, which tore its columns apart, and only the few worst columns were then solved again.
+In several, a dry coarse point moved by metres, and wet cells on the neighbours' rings followed it.
+
+**The fix** is in [the journal](../dry-ground.md). Such stacks still take 40 to 80 sweeps, and each costs over ten times the province's.

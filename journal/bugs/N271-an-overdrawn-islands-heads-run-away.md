@@ -1,6 +1,6 @@
 # N271 The heads of an island that a night overdraws run away
 
-Status: open
+Status: fixed
 
 Found by: an independent test of nights on real processes.
 
@@ -21,6 +21,7 @@ The later builds had six workers at three sites, and `dea0063c` had three at one
 **What a second look found.** The run with the pin always converges, and leaves the 32 that the pin carries. The trouble is all in the next run, which lets it go.
 With three workers at one site, 3 jobs of 3 were certified, in about 100 sweeps. With six at three sites, 9 of 10 were within 3 s, in 470 to 1,040 sweeps, and three of those had started again.
 
-The rest is from reading, and is not confirmed. The island must fall 15 m, and nothing holds it but within a few decimetres of the level at which the well's cell is dry. Elsewhere its coarse problem is singular, so each move is as long as the trust region allows, and jumps that band from either side.
+**What a trace showed.** Once the pin is let go, the island's slopes are singular, and the first cycle sent it to −5e10. Only the coarse values had a trust region, and the block's own cycle had none.
+The radius of the local solves was the span of the starting heads, which under a level top is nothing.
 
-**Not tried.** To anchor a body whose anchor gave water at the bottom of its first pumped cell, before it is let go, so that the free run starts within the band. That needs another round in `strategy/src/levelling.rs`, a way out where another well fails first, and a campaign on random islands.
+**The fix.** A block with a water table and an undrained island [holds each column](../dry-ground.md) by its residual over a radius, from its first sweep. No step is then much longer than the aquifer is high.
