@@ -55,12 +55,17 @@ class Computer:
         wait_until(is_gone, "its control groups to empty")
 
 
-@pytest.fixture
-def computers(tmp_path_factory):
+def control_groups():
     mounts = [line.split() for line in Path("/proc/mounts").read_text().splitlines()]
     cgroups = next((Path(folder) for _, folder, kind, *_ in mounts if kind == "cgroup2"), None)
     if os.geteuid() != 0 or not (cgroups and os.access(cgroups, os.W_OK) and Path("/lib/systemd/systemd").exists()):
         pytest.skip("this needs root, systemd and control groups of version 2, so the units were not started")
+    return cgroups
+
+
+@pytest.fixture
+def computers(tmp_path_factory):
+    cgroups = control_groups()
     with Lab(Fleet.ideal(3)) as lab, contextlib.ExitStack() as afterwards:
         if lab.workers[0].address.startswith("127."):
             pytest.skip("this needs network namespaces, so the units were not started")

@@ -36,7 +36,7 @@ class Consortium:
         self.public: dict[Machine, tuple[str, int]] = {}
         for site in list(range(SITES)) * gateways:
             gateway = self.add_gateway(site, PUBLIC[site])
-            lab.open_port(site, self.public[gateway][1], f"{gateway.address}:{GATEWAY_PORT}")
+            lab.firewalls.open_port(site, self.public[gateway][1], f"{gateway.address}:{GATEWAY_PORT}")
         self.file, self.credentials = lab.folder / "cluster.toml", lab.folder / "credentials"
         self.write_file()
         self.must("authority")

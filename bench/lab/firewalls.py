@@ -49,6 +49,9 @@ class WalledSites(Sites):
     def open_port(self, site: int, port: int, to: str) -> None:
         self._nft(site, f'add rule ip wall arriving iifname "wan0" tcp dport {port} dnat to {to}')
 
+    def router(self, site: int) -> Any:
+        return self._routers[site]
+
     def _place(self, site: int, number: int) -> tuple[str, str, str]:
         number = next(self._numbers[site])
         return f"192.168.{number // 250}.{number % 250 + 1}", PRIVATE, "default"

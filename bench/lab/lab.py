@@ -120,9 +120,10 @@ class Lab:
             [(site, other) for other in others if outgoing] + [(other, site) for other in others if incoming]
         )
 
-    def open_port(self, site, port, to):
-        """Has the firewall of one of `WalledSites` pass a public port on to an address and port inside."""
-        self._network.open_port(site, port, to)
+    @property
+    def firewalls(self):
+        """For a lab of `WalledSites`."""
+        return self._network
 
     def heal(self):
         """Ends every partition, of sites and of single machines."""
