@@ -36,3 +36,34 @@ a full link, a partition or a pause of the listener silences both alike, and bre
 
 A worker gives each address a fair share of its handshakes, but all that comes through a gateway has the gateway's address. A stranger's flood would have displaced the other sites' calls.
 So a gateway asks for a hash of `authority.pem`, which every user and machine has already. A second layer of TLS would hide that hash, at the price of another round trip, and of a key on the most exposed machine.
+
+## A process that names the wrong site
+
+The first build trusted `FREEWHEEL_SITE`. All workers share a certificate, so a user at east who said north reached east's machine of the same address, and `drain` began on the wrong one ([N420](bugs/N420-wrong-site.md)).
+Now a hello and an HTTP request each name the alias that was meant. A worker or a member of etcd with no folder yet also calls its own alias through the public gateways, and stops if another answers.
+Asking the site's own gateway to vouch for it was rejected: one on the same machine has the same wrong setting.
+
+## What it costs
+
+`bench/consortium --only gateway_cost`, on 32 cores that ran nothing else: 24 workers, 24 million unknowns, and links of 200 Mbit/s and 40 ms. Five fresh clusters of each kind, in turns.
+
+| Seconds: median (range) | Open networks | Firewalls, NAT and a gateway a site | Ratio |
+| --- | --- | --- | --- |
+| Load | 2.16 (1.76 to 2.21) | 1.98 (1.92 to 2.23) | 0.92 |
+| The main job | 2.25 (2.13 to 2.39) | 2.27 (2.17 to 2.46) | 1.01 |
+| The next night | 1.87 (1.75 to 1.88) | 1.85 (1.68 to 1.96) | 0.99 |
+| Fetching all heads | 6.02 (5.71 to 6.63) | 6.13 (5.67 to 7.10) | 1.02 |
+
+So the round trip of `CONNECT` does not show, since the leads' connections are warm. Sending TLS's first message without waiting for the gateway's answer would save it, and was not built.
+
+The three gateways together took 15 processor seconds in each of those runs, far more than copying their bytes should. A profile of fetches has 85% in the kernel, in sending and waking:
+the lab's links deliver single packets, and a gateway with a core to itself wakes for each. On a shared core it finds more waiting at each wake, and took 6.7 ms a megabyte, the lab's routing included.
+That is two thirds of a core for two full links in both directions. `splice` would save only the copies, so it was not tried.
+
+| The busier of a site's two gateways, in mid-job | Seconds added to a job of 0.9 s, at each of the three sites |
+| --- | --- |
+| Is killed | 0.69, 0.64, 0.61 |
+| Loses power | 1.00, 1.52, 1.22 |
+| Hangs | 1.63, 0.80, 1.41 |
+
+Beside 20,000 silent and babbling callers, a gateway had 1,011 more sockets and 2 MB more memory, and the slowest of 22 jobs took 1.2 s. Those two trials ran on three cores of a busy computer.

@@ -15,6 +15,7 @@ from lab import Fleet, Lab
 from lab.build import ROOT, program, tool
 from lab.firewalls import WalledSites
 from lab.network import why_no_namespaces
+from support import BAD_INPUT
 from test_systemd import DATA, Computer, control_groups
 
 pytestmark = pytest.mark.skipif(bool(why_no_namespaces()), reason="firewalls need root")
@@ -35,11 +36,38 @@ def test_everything_works_through_gateways_and_outlives_one():
     assert not play("gateways", seed=0, is_slice=True)
 
 
-def test_python_keeps_the_gateways_and_the_page_has_an_address_that_a_browser_can_reach():
-    with Trial("users", 0, True, None).consortium(machines=2) as sites:
-        variables = sites.command(1)[:-1] + [f"PYTHONPATH={ROOT / 'python'}"]
-        assert sites.desks[1].spawn([*variables, sys.executable, "-c", SOLVE]).wait(120) == 0
-        assert re.match(r"https://192\.168\.0\.1[12]:7701/#", sites.must("page", site=1)["url"])
+@pytest.fixture(scope="module")
+def sites():
+    with Trial("users", 0, True, None).consortium() as sites:
+        yield sites
+
+
+def test_python_keeps_the_gateways(sites):
+    variables = sites.command(1)[:-1] + [f"PYTHONPATH={ROOT / 'python'}"]
+    assert sites.desks[1].spawn([*variables, sys.executable, "-c", SOLVE]).wait(120) == 0
+
+
+def test_a_user_who_names_the_wrong_site_drains_no_worker_with_the_same_address(sites):
+    outcome = sites.run("drain", sites.workers[0].name, "--near", "north", "--patience", 10, site=1)
+    assert outcome.status == BAD_INPUT and "FREEWHEEL_SITE must be" in outcome.lines[-1]["error"]["message"]
+    assert all(worker.alive for worker in sites.workers)
+
+
+@pytest.mark.parametrize("service", [["worker"], ["etcd", "--replace"]])
+def test_a_service_that_is_told_the_wrong_site_takes_nobodys_place(sites, service, tmp_path):
+    machine = sites.etcd[1] if "etcd" in service else sites.workers[3]
+    shutil.copy(sites.file, tmp_path)
+    (tmp_path / "credentials").symlink_to(sites.credentials)
+    machine.kill()
+    command = sites.command(0, *service, "--cluster", tmp_path / sites.file.name)
+    impostor = machine.spawn(command, stderr=subprocess.PIPE, text=True)
+    assert "another machine answers" in impostor.communicate(timeout=30)[1] and impostor.returncode == BAD_INPUT
+    machine.start()
+    sites.wait_for_workers()
+
+
+def test_the_page_has_an_address_that_a_browser_can_reach(sites):
+    assert re.match(r"https://192\.168\.0\.1[123]:7701/#", sites.must("page", site=1)["url"])
 
 
 def test_the_tutorial_of_three_institutions_runs_as_written_under_systemd(tmp_path):

@@ -1,5 +1,6 @@
 """Everything works through one opening in each firewall, under a flood, and when one of a site's two gateways fails."""
 
+import shutil
 import socket
 import statistics
 import threading
@@ -39,6 +40,8 @@ def play(trial: Trial) -> None:
     with trial.consortium(machines=2 if trial.is_slice else 3, gateways=2) as sites:
         use(trial, sites)
         fail_over(trial, sites)
+        if not trial.is_slice:
+            endure(trial, sites)
 
 
 def night(trial: Trial, sites: Consortium) -> tuple[int, Basin, float]:
@@ -128,8 +131,7 @@ def mend(trial: Trial, sites: Consortium) -> None:
     member.kill()
     job, basin, _ = night(trial, sites)
     trial.check(sites.is_right(job, basin, site), "a site without its member of etcd uses the others")
-    folder = sites.lab.folder / "data" / f"etcd-{sites.names[site]}"
-    folder.rename(folder.with_suffix(".lost"))
+    shutil.rmtree(sites.lab.folder / "data" / f"etcd-{sites.names[site]}")
     member.start(sites.command(site, "etcd", "--replace"))
     sites.workers.append(newcomer := sites.lab.add_machine("newcomer", site))
     sites.write_file()
@@ -184,10 +186,45 @@ def fail_over(trial: Trial, sites: Consortium) -> None:
         wait_until(lambda: connects(sites.desks[site - 1], sites.public[victim]), "the gateway to start")
 
 
-def strike(gateway: Machine, fault: str) -> None:
+def endure(trial: Trial, sites: Consortium) -> None:
+    """Other faults than a gateway's own, which a gateway could hide from the far end."""
+    for fault in FAULTS:
+        name = sites.must("workers")["coordinator_machine"]
+        coordinator = next(it for it in sites.workers if it.name == name)
+        (timer := threading.Timer(trial.dice.uniform(0.1, 0.6), strike, (coordinator, fault))).start()
+        job, basin, seconds = night(trial, sites)
+        timer.join()
+        trial.check(sites.is_right(job, basin), f"the coordinator {fault}, and the job is right after {seconds:.1f} s")
+        coordinator.rejoin()
+        coordinator.restart()
+        wait_until(lambda: is_well(sites), "the doctor's approval", 120)
+
+    sites.lab.partition(trial.dice.randrange(SITES))
+    threading.Timer(8, sites.lab.heal).start()
+    job, basin, seconds = night(trial, sites)
+    trial.check(sites.is_right(job, basin), f"a site is cut off for 8 s, and the job is right after {seconds:.1f} s")
+
+    sites.lab.links.shape(loss=0.02)
+    nights = [night(trial, sites) for _ in range(5)]
+    are_right = all(sites.is_right(job, basin) for job, basin, _ in nights)
+    trial.check(are_right, f"links lose 2% of packets, and jobs are right within {max(it[2] for it in nights):.1f} s")
+    sites.lab.links.shape(loss=0)
+
+    for machine in (*sites.workers, *sites.etcd):
+        machine.kill()
+    for member in sites.etcd:
+        shutil.rmtree(sites.lab.folder / "data" / f"etcd-{sites.names[member.site]}")
+        member.start()
+    for worker in sites.workers:
+        worker.start(["sh", "-c", 'until "$@"; do sleep 1; done', "as-systemd-would", *worker.command])
+    sites.must("restore", "--accept-loss", site=1)
+    trial.check(sites.is_right(job, basin), "all of etcd is lost and restored, and the result is still there")
+
+
+def strike(victim: Machine, fault: str) -> None:
     if fault == "hangs":
-        gateway.pause()
+        victim.pause()
         return
     if fault == "loses power":
-        gateway.isolate()
-    gateway.kill()
+        victim.isolate()
+    victim.kill()

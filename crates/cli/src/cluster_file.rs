@@ -10,7 +10,7 @@ use std::{
 };
 
 use freewheel_node::{etcd::Member, gateways::GatewayMap};
-pub use gateways::known_as;
+pub use gateways::{check_is_ours, known_as};
 use serde::Deserialize;
 
 use crate::exit::{Failure, Result};

@@ -1,13 +1,18 @@
 //! What every request and response passes through.
 
+use std::net::SocketAddr;
+
 use axum::{
     body::{Body, HttpBody},
-    extract::Request,
+    extract::{Request, State},
     http::{StatusCode, header},
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use freewheel_node::containment::{Suspect, contain_future};
+use freewheel_node::{
+    containment::{Suspect, contain_future},
+    gateways::is_alias,
+};
 
 use super::MAX_JSON_BYTES;
 use crate::{Error, Result, advancing::while_advancing};
@@ -33,6 +38,22 @@ pub(super) async fn contain_failures(request: Request, next: Next) -> Result<Res
 pub(super) fn still_contained<T>(work: impl Future<Output = Result<T>>) -> impl Future<Output = Result<T>> {
     let suspect = Suspect::of_this_thread();
     async move { while_advancing(contain_future(suspect, work)).await?? }
+}
+
+/// A client that is wrong about its own site reaches another worker with the same private address, and could drain that.
+pub(super) async fn require_to_be_meant(
+    State(me): State<SocketAddr>,
+    request: Request,
+    next: Next,
+) -> Result<Response> {
+    let meant = request.headers().get(header::HOST).and_then(|host| host.to_str().ok()?.parse().ok());
+    if meant.is_some_and(|meant| is_alias(meant) && meant.ip() != me.ip()) {
+        return Err(Error::invalid(
+            "a call has reached a worker of another site than was meant; --near or FREEWHEEL_SITE must be the site that \
+             this computer is in",
+        ));
+    }
+    Ok(next.run(request).await)
 }
 
 /// Gives the framework's own refusals, such as of a malformed body, the same shape as ours.

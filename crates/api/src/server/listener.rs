@@ -65,6 +65,7 @@ impl Server {
             .layer(Extension(admission.answers.clone()))
             .layer(Extension(Arc::new(options)))
             .layer(middleware::from_fn_with_state(doorman.clone(), doorman::require_token))
+            .layer(middleware::from_fn_with_state(gateway.handle.config().id.0, super::guard::require_to_be_meant))
             .merge(page::router());
         Self { gateway, client: own_client, admission, router, tls: credentials.api_server().into(), doorman }
     }

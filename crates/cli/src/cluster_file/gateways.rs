@@ -3,13 +3,21 @@
 use std::{
     collections::BTreeSet,
     net::{IpAddr, Ipv4Addr, SocketAddr},
+    time::Duration,
 };
 
-use freewheel_node::gateways::{GatewayMap, Targets, alias};
+use freewheel_node::{
+    Credentials,
+    gateways::{GatewayMap, Targets, alias, inside, is_alias},
+};
 use serde::Deserialize;
+use tokio::time::timeout;
 
-use super::{ClusterFile, choose, resolve};
+use super::{ClusterFile, Site, choose, resolve};
 use crate::exit::{Failure, Result};
+
+/// Many firewalls drop a site's calls to its own public address, so a first start often waits this long.
+const OWNERS_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -23,6 +31,12 @@ pub(super) struct Gateway {
 impl Gateway {
     fn listen(&self) -> &str {
         self.listen.as_ref().unwrap_or(&self.public)
+    }
+}
+
+impl Site {
+    fn hosts(&self) -> impl Iterator<Item = &String> {
+        self.machines.values().chain(&self.etcd)
     }
 }
 
@@ -42,6 +56,20 @@ pub fn known_as(gateways: &GatewayMap, site: &str, address: SocketAddr) -> Resul
     }
 }
 
+/// For a process that is about to listen at an alias for the first time. If it has been told the wrong site, it would
+/// take the place of the machine that has the same private address there.
+pub async fn check_is_ours(address: SocketAddr, gateways: &GatewayMap, credentials: &Credentials) -> Result<()> {
+    let Some(site) = gateways.home.as_ref().filter(|_| is_alias(address)) else { return Ok(()) };
+    let from_outside = credentials.clone().through(&GatewayMap { home: None, ..gateways.clone() });
+    match timeout(OWNERS_TIME, from_outside.routes().connect(address)).await {
+        Ok(Ok(_)) => Err(Failure::bad_input(format!(
+            "another machine answers at {} in {site}; --site or FREEWHEEL_SITE must be the site that this one is in",
+            inside(address)
+        ))),
+        _ => Ok(()),
+    }
+}
+
 fn needs_ipv4(site: &str, host: &str) -> String {
     format!("site {site} has gateways, so its machines and its etcd must be given by IPv4 address, and {host} is none")
 }
@@ -58,9 +86,16 @@ impl ClusterFile {
                 return Err(format!("the name of site {name} has the same hash as another's; choose another"));
             }
             // A private name means nothing at another site, or something else.
-            let mut hosts = site.machines.values().chain(&site.etcd).filter(|_| !site.gateways.is_empty());
+            let mut hosts = site.hosts().filter(|_| !site.gateways.is_empty());
             if let Some(host) = hosts.find(|host| host.parse::<Ipv4Addr>().is_err()) {
                 return Err(needs_ipv4(name, host));
+            }
+            let is_open = |it: &&Site| it.gateways.is_empty() && !site.gateways.is_empty();
+            let open = BTreeSet::from_iter(self.sites.values().filter(is_open).flat_map(Site::hosts));
+            if let Some(host) = site.hosts().find(|host| open.contains(host)) {
+                return Err(format!(
+                    "site {name} shares the address {host} with a site that has no gateways; give that some"
+                ));
             }
             if site.slots == 0 || u32::from(self.port) + 2 * u32::from(site.slots) > 1 << 16 {
                 return Err(format!("there are no ports for {} slots at site {name}", site.slots));
@@ -189,6 +224,7 @@ mod tests {
             ("127.0.0.3:7443", "127.0.0.3:0", "a host and a port"),
             ("door.west.example:443", "203.0.113.1:7443", "shares its public address"),
             ("127.0.0.1", "node1", "by IPv4 address"),
+            ("gateways.west", "# ", "a site that has no gateways"),
             ("slots = 2", "slots = 0", "no ports"),
             ("slots = 2", "slots = 40000", "no ports"),
             ("gateways.", "# ", "shares its name or address"),

@@ -18,7 +18,7 @@ use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
-    cluster_file::ClusterFile,
+    cluster_file::{ClusterFile, check_is_ours},
     display::{self, Output},
     exit::{Context, Exit, Failure, Result},
 };
@@ -63,6 +63,10 @@ impl Etcd {
         let (mut members, (member, folder)) = (file.members()?, file.member(self.site.or(gateways.home).as_deref())?);
         let gateways = file.gateways(Some(&member.name))?;
         let (program, credentials) = (find_etcd()?, Credentials::load(&file.credentials)?.through(&gateways));
+        let is_new = !folder.join("member").exists();
+        if is_new {
+            check_is_ours(member.client, &gateways, &credentials).await?;
+        }
         if self.replace {
             if fs::read_dir(&folder).is_ok_and(|mut entries| entries.next().is_some()) {
                 let folder = folder.display();
@@ -71,7 +75,7 @@ impl Etcd {
                 )));
             }
             members = replace_member(&credentials, &members, &member, &[]).await?;
-        } else if !folder.join("member").exists() {
+        } else if is_new {
             check_newcomer(&credentials, &members, &member).await?;
         }
         let arguments = member.arguments(&members, &folder, &credentials, self.replace);

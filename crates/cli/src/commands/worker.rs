@@ -22,7 +22,7 @@ use tokio::{
 use tracing::level_filters::LevelFilter;
 
 use crate::{
-    cluster_file::{ClusterFile, Whereabouts, known_as},
+    cluster_file::{ClusterFile, Whereabouts, check_is_ours, known_as},
     connection::seconds,
     display::Output,
     exit::{Context, Exit, Failure, Result},
@@ -217,6 +217,9 @@ impl Worker {
         }
         let api = known_as(&gateways, &site, api)?;
         let advertise = Some(known_as(&gateways, &site, advertise.unwrap_or(listen))?).filter(|&it| it != listen);
+        if !gateways.is_empty() && !data.exists() {
+            check_is_ours(advertise.unwrap_or(listen), &gateways, &credentials).await?;
+        }
         let options = NodeOptions {
             listen,
             advertise,

@@ -79,7 +79,7 @@ impl Transport {
 
     async fn greet(&self, stream: TcpStream, acceptor: TlsAcceptor) -> io::Result<(Inbound, Hello)> {
         let mut stream = acceptor.accept(stream).await?;
-        match Hello::answer(&mut stream, self.cluster).await {
+        match Hello::answer(&mut stream, self.cluster_for(self.me)).await {
             Ok(hello) => Ok((stream, hello)),
             Err(error) => {
                 // Closing with bytes unread would reset the connection, and the caller might never see the reason.

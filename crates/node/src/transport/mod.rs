@@ -33,7 +33,7 @@ pub use strangers::Strangers;
 use tokio::sync::mpsc;
 use wire::{Hello, Purpose};
 
-use crate::{Credentials, storage::Shelf};
+use crate::{Credentials, gateways::is_alias, storage::Shelf};
 
 pub struct Transport {
     me: WorkerId,
@@ -96,11 +96,20 @@ impl Transport {
         self.carriers.spawn(work(self.clone())).await.ok()
     }
 
+    /// What a hello to this worker names. A call from a process that is wrong about its own site reaches another worker
+    /// with the same private address, which must refuse it.
+    fn cluster_for(&self, worker: WorkerId) -> Hash {
+        match is_alias(worker.0) {
+            true => Hash::of_list(&[self.cluster, Hash::of(worker.to_string().as_bytes())]),
+            false => self.cluster,
+        }
+    }
+
     /// Does not wait for the answer to its hello, which would cost a round trip.
     async fn connect(&self, to: WorkerId, purpose: Purpose) -> io::Result<Outbound> {
         let patience = if purpose == Purpose::Frames { Patience::Short } else { Patience::Usual };
         let mut stream = socket::dial_with(&self.connector, to.0, Credentials::server_name(), patience).await?;
-        Hello { cluster: self.cluster, from: self.me, purpose }.write(&mut stream).await?;
+        Hello { cluster: self.cluster_for(to), from: self.me, purpose }.write(&mut stream).await?;
         Ok(stream)
     }
 }

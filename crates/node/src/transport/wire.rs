@@ -51,9 +51,9 @@ impl Hello {
         let (version, rest) = rest.ok_or("the caller is not a Freewheel worker")?;
         match (u16::from_le_bytes(*version), postcard::from_bytes::<Self>(rest)) {
             (VERSION, Ok(hello)) if hello.cluster == cluster || hello.purpose == Purpose::Introduction => Ok(hello),
-            (VERSION, Ok(_)) => {
-                Err("the two workers use different etcd clusters or prefixes; give them the same".into())
-            }
+            (VERSION, Ok(_)) => Err("the two workers use different etcd clusters or prefixes; give them the same. \
+                     Behind gateways, one may instead be wrong about which site it is in"
+                .into()),
             (VERSION, Err(_)) => Err("the caller's hello is malformed".into()),
             (version, _) => Err(format!(
                 "the caller speaks version {version} of the protocol and the listener {VERSION}; \
