@@ -8,7 +8,7 @@ use tokio::{io::AsyncReadExt, net::TcpStream};
 
 /// A `GET` of this is answered by a byte at every [`BEAT`], for ever.
 pub const PULSE: &str = "/pulse";
-pub const BEAT: Duration = Duration::from_millis(200);
+pub const BEAT: Duration = Duration::from_millis(100);
 /// The header by which a caller has the gateway give up on a silent target as quickly as it would itself.
 pub const IMPATIENT: &str = "freewheel-impatient";
 pub const AUTHORIZATION: &str = "proxy-authorization";

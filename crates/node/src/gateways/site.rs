@@ -11,7 +11,7 @@ use std::{
         Arc, Mutex, Weak,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use hyper::StatusCode;
@@ -32,7 +32,10 @@ use crate::transport::{Patience, tune};
 /// How long a gateway has before the next is tried as well.
 const ATTEMPT_GAP: Duration = Duration::from_millis(400);
 /// Silence is measured in another gateway's beats. So neither a cut link nor a pause of this process looks like it.
-const MOST_MISSED_BEATS: usize = 5;
+///
+/// Two round trips are allowed besides, for a beat to be sent again. etcd's members must have connected anew within a
+/// second in all, or they hold an election, which may take two more.
+const MOST_MISSED_BEATS: usize = 3;
 const PULSE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Site {
@@ -49,6 +52,12 @@ pub struct Gateway {
     /// A host and a port.
     pub address: String,
     silence: Arc<Notify>,
+}
+
+struct Beat {
+    gateway: usize,
+    /// How many of this gateway's beats another may miss.
+    allowance: usize,
 }
 
 impl Site {
@@ -128,12 +137,14 @@ impl Site {
         tasks
     }
 
-    async fn listen(self: Arc<Self>, at: usize, heard: mpsc::Sender<usize>) {
+    async fn listen(self: Arc<Self>, at: usize, heard: mpsc::Sender<Beat>) {
         loop {
+            let asked = Instant::now();
             if let Ok(Ok(mut pulse)) = timeout(PULSE_TIMEOUT, self.pulse(at)).await {
+                let allowance = MOST_MISSED_BEATS + asked.elapsed().div_duration_f64(BEAT).ceil() as usize;
                 // Beats that were held up and come together count as one.
                 while let Ok(Ok(1..)) = timeout(PULSE_TIMEOUT, pulse.read(&mut [0; 1024])).await {
-                    heard.send(at).await.ok();
+                    heard.send(Beat { gateway: at, allowance }).await.ok();
                     sleep(BEAT * 3 / 4).await;
                 }
             }
@@ -141,17 +152,17 @@ impl Site {
         }
     }
 
-    async fn judge(self: Arc<Self>, mut beats: mpsc::Receiver<usize>) {
+    async fn judge(self: Arc<Self>, mut beats: mpsc::Receiver<Beat>) {
         // For each gateway, how many beats each has had since its own last.
         let mut missed = vec![vec![0; self.gateways.len()]; self.gateways.len()];
-        while let Some(beating) = beats.recv().await {
+        while let Some(Beat { gateway: beating, allowance }) = beats.recv().await {
             missed[beating].fill(0);
             for (at, missed) in missed.iter_mut().enumerate() {
                 missed[beating] += 1;
-                if missed[beating] == MOST_MISSED_BEATS {
-                    tracing::debug!("gateway {} of {} is silent", self.gateways[at].address, self.name);
+                if missed[beating] >= allowance {
                     missed.fill(0);
                     self.favourite.compare_exchange(at, beating, Relaxed, Relaxed).ok();
+                    tracing::debug!("gateway {} of {} is silent", self.gateways[at].address, self.name);
                     self.gateways[at].silence.notify_waiters();
                 }
             }
