@@ -36,6 +36,10 @@ def test_everything_works_through_gateways_and_outlives_one():
     assert not play("gateways", seed=0, is_slice=True)
 
 
+def test_users_change_only_their_own_work_and_a_revocation_reaches_a_site_that_is_cut_off():
+    assert not play("tokens", seed=0, is_slice=True)
+
+
 @pytest.fixture(scope="module")
 def sites():
     with Trial("users", 0, True, None).consortium() as sites:
@@ -73,9 +77,7 @@ def test_the_page_has_an_address_that_a_browser_can_reach(sites):
 def test_the_tutorial_of_three_institutions_runs_as_written_under_systemd(tmp_path):
     """Each machine's home is a folder of `tmp_path`. The test does only the copying that the text asks for."""
     cgroups, checkout = control_groups(), tmp_path / "north1"
-    shutil.copytree(ROOT / "deploy", checkout / "deploy")
-    (checkout / "target/release").mkdir(parents=True)
-    subprocess.run(["strip", "-o", checkout / "target/release/freewheel", program("freewheel")], check=True)
+    subprocess.run([ROOT / "deploy/make-deb", program("freewheel").parent, checkout / "dist"], check=True)
     shutil.copy(tool("etcd"), tmp_path)
     blocks = re.findall(r"```sh\n# On (.*?)\n(.*?)```", (ROOT / "docs/tutorials/institutions.md").read_text(), re.S)
     with Lab(Fleet(9, slow_quarter=False), sites=WalledSites) as lab, contextlib.ExitStack() as afterwards:
@@ -84,6 +86,7 @@ def test_the_tutorial_of_three_institutions_runs_as_written_under_systemd(tmp_pa
             name = SITES[machine.site] + machine.address[-1]
             computers[name] = Computer(machine, cgroups / f"{lab.folder.name}-{name}-systemd", tmp_path)
             afterwards.callback(computers[name].switch_off)
+            computers[name].allow_packages()
             if name.endswith("1"):
                 computers[name].run(f"install {DATA}/etcd /usr/local/bin")
         for place, script in blocks:
@@ -99,6 +102,7 @@ def test_the_tutorial_of_three_institutions_runs_as_written_under_systemd(tmp_pa
             names = [name for name in computers if re.fullmatch(PLACES.get(place, place), name)]
             assert names, place
             for name in names:
-                transcript += computers[name].run(f"exec 2>&1; cd {DATA}/{name}; SITE={name[:-1]}\n{script}")
+                login = f"exec 2>&1; cd {DATA}/{name}; SITE={name[:-1]}; export DPKG_FORCE=depends"
+                transcript += computers[name].run(f"{login}\n{script}")
     assert re.search(r"✓ gateways +6 gateways", transcript) and "is certified" in transcript, transcript
     assert Basin(200, night=1).relative_residual(np.load(checkout / "heads.npy")) <= 1e-8

@@ -41,6 +41,13 @@ class Computer:
         assert done.returncode == 0 or "|| true" in script, done
         return done.stdout.decode()
 
+    def allow_packages(self):
+        """Only this machine sees what is then written under /usr. Its dpkg knows of no other package."""
+        self.run("""
+            mkdir /run/usr /run/usr-work; mkdir -p /var/lib/dpkg
+            mount -t overlay overlay -o lowerdir=/usr,upperdir=/run/usr,workdir=/run/usr-work /usr
+            mount --bind /run/units /lib/systemd/system""")
+
     def show(self, unit, what):
         return self.run(f"systemctl show --value --property={what} {unit}").strip()
 
@@ -82,12 +89,9 @@ def install(computer, folder):
     bundle = subprocess.run(["tar", "-chC", folder, "."], capture_output=True, check=True).stdout
     computer.run("mkdir /tmp/files; cd /tmp/files; tar -x; cp -r freewheel /etc; cp etcd /usr/local/bin", bundle)
     if (folder / "dist").exists():
-        # Only this machine sees what is then written under /usr. Its dpkg knows of no other package.
+        computer.allow_packages()
         lines = re.search(r"With the package:\n\n```sh\n(.*?)```", (ROOT / "docs/operating.md").read_text(), re.S)[1]
         computer.run(f"""
-            mkdir /run/usr /run/usr-work; mkdir -p /var/lib/dpkg
-            mount -t overlay overlay -o lowerdir=/usr,upperdir=/run/usr,workdir=/run/usr-work /usr
-            mount --bind /run/units /lib/systemd/system
             cd /tmp/files; cp etcd /usr/local/bin; export DPKG_FORCE=depends
             {lines.replace("/data", DATA)}""")
         return

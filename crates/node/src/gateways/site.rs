@@ -56,7 +56,7 @@ pub struct Gateway {
 
 struct Beat {
     gateway: usize,
-    /// How many of this gateway's beats another may miss.
+    /// How many beats may be missed, going by the time that this gateway took to answer.
     allowance: usize,
 }
 
@@ -155,11 +155,14 @@ impl Site {
     async fn judge(self: Arc<Self>, mut beats: mpsc::Receiver<Beat>) {
         // For each gateway, how many beats each has had since its own last.
         let mut missed = vec![vec![0; self.gateways.len()]; self.gateways.len()];
+        let mut least = usize::MAX;
         while let Some(Beat { gateway: beating, allowance }) = beats.recv().await {
+            // A gateway that was starting when it was asked took longer than the link does.
+            least = least.min(allowance);
             missed[beating].fill(0);
             for (at, missed) in missed.iter_mut().enumerate() {
                 missed[beating] += 1;
-                if missed[beating] >= allowance {
+                if missed[beating] >= least {
                     missed.fill(0);
                     self.favourite.compare_exchange(at, beating, Relaxed, Relaxed).ok();
                     tracing::debug!("gateway {} of {} is silent", self.gateways[at].address, self.name);
