@@ -55,7 +55,9 @@ class Consortium:
             for it, (host, port) in self.public.items():
                 place = f'public = "{host}:{port}", listen = "{it.address}:{GATEWAY_PORT}"'
                 lines += [f"gateways.{it.name} = {{ {place} }}"] if it.site == site else []
-        self.file.write_text("\n".join(lines) + "\n")
+        # A process that is just starting must not find it half written.
+        (draft := self.file.with_suffix(".new")).write_text("\n".join(lines) + "\n")
+        draft.replace(self.file)
 
     def command(self, site: int, *arguments: object) -> list[object]:
         """`freewheel ARGUMENTS` as any machine of a site would run it, for `Machine.start` or `spawn`."""

@@ -216,7 +216,9 @@ def endure(trial: Trial, sites: Consortium) -> None:
         shutil.rmtree(sites.lab.folder / "data" / f"etcd-{sites.names[member.site]}")
         member.start()
     for worker in sites.workers:
-        worker.start(["sh", "-c", 'until "$@"; do sleep 1; done', "as-systemd-would", *worker.command])
+        worker.start(
+            ["sh", "-c", 'until "$@"; do sleep 1; done', "as-systemd-would", *sites.command(worker.site, "worker")]
+        )
     sites.must("restore", "--accept-loss", site=1)
     trial.check(sites.is_right(job, basin), "all of etcd is lost and restored, and the result is still there")
 
