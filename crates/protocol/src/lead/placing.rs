@@ -152,6 +152,7 @@ pub(super) fn candidates<'a>(members: &'a Members, lead: WorkerId) -> Vec<Candid
             speed,
             threads,
             can_store: profile.trouble.is_none(),
+            is_lead: id == lead,
         }
     };
     let is_fit = |id| !members.aside.contains_key(&id) && !members.guests.newcomers.contains(&id);

@@ -12,8 +12,13 @@ const TELLINGS_ACROSS: usize = 8;
 /// Middle blocks speak several times a round, and their sum is a long message. So it goes up less often, or else in reply.
 const TELLINGS_OF_MIDDLES: usize = 2;
 
+/// When most children rest, the few that do not may be waiting for the parent. So it is also told once any has spoken so often.
+const INSISTENCE: u32 = 3;
+
 #[derive(Default)]
 pub(super) struct Turnover {
+    /// How often each child has spoken since those above were told.
+    unheeded: Vec<u32>,
     /// Which children have spoken since they were last answered.
     unanswered: Vec<bool>,
     /// How many shares have come since all the children were told, and since those above were.
@@ -32,8 +37,10 @@ impl Turnover {
     ) -> bool {
         self.unanswered.resize(have_news.len(), false);
         let mut news = 0;
-        for (unanswered, _) in self.unanswered.iter_mut().zip(have_news).filter(|&(_, has_news)| has_news) {
-            (*unanswered, news) = (true, news + 1);
+        self.unheeded.resize(have_news.len(), 0);
+        for (child, _) in have_news.enumerate().filter(|&(_, has_news)| has_news) {
+            (self.unanswered[child], news) = (true, news + 1);
+            self.unheeded[child] += 1;
         }
         self.untold_below += news;
         self.untold_above += news;
@@ -45,8 +52,12 @@ impl Turnover {
             TELLINGS_UP
         };
         let is_enough = self.untold_above * tellings >= self.unanswered.len();
-        let is_due = self.untold_above > 0 && (is_enough || is_answered == Some(true));
-        self.untold_above *= usize::from(!is_due);
+        let is_insistent = !is_top && self.unheeded.iter().any(|&count| count >= INSISTENCE);
+        let is_due = self.untold_above > 0 && (is_enough || is_insistent || is_answered == Some(true));
+        if is_due {
+            self.untold_above = 0;
+            self.unheeded.fill(0);
+        }
         is_due
     }
 
@@ -71,5 +82,11 @@ mod tests {
             told.iter_mut().zip(turnover.answer()).for_each(|(told, is_told)| *told += usize::from(is_told));
         }
         assert_eq!((told[0], told[1], told_above), (160, 10, 20));
+    }
+
+    #[test]
+    fn a_parent_soon_hears_of_one_lively_child_among_many_that_rest() {
+        let mut turnover = Turnover::default();
+        assert_eq!((0..30).filter(|_| turnover.hear((0..64).map(|child| child == 0), false, None)).count(), 10);
     }
 }

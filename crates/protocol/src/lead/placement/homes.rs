@@ -4,30 +4,39 @@ use freewheel_iteration::UnitId;
 
 use super::{
     Placement,
-    loads::{Loads, about_least, least},
+    loads::{Load, Loads, about_least, least},
     runs,
 };
 use crate::WorkerId;
+
+/// With so many blocks on each worker, a middle block's children are on one or two. Their shares would fill a link to any other.
+const BLOCKS_FOR_A_FAMILY: usize = 32;
+/// A lead with so many can relay while it runs a top.
+const THREADS_FOR_BOTH: f64 = 4.0;
 
 impl Placement {
     /// Every block waits for its upper units. So each gets a thread of a brisk worker with little else to do, near its children.
     pub(super) fn house_upper_units(&mut self, loads: &mut Loads) {
         let upper_units = self.units.iter().rev().take_while(|(unit, _)| unit.block().is_none());
         let homeless = upper_units.filter(|(_, place)| place.home.is_none()).map(|(&unit, _)| unit);
+        // The heirs of a lost worker are chosen by their load, or its neighbour would get them all.
+        let is_first = self.units.iter().all(|(unit, place)| unit.tier == 0 || place.home.is_none());
+        let are_families_whole = is_first && self.line.len() >= BLOCKS_FOR_A_FAMILY * loads.len();
         for unit in homeless.collect::<Vec<_>>() {
-            self.house_upper_unit(unit, loads);
+            self.house_upper_unit(unit, are_families_whole, loads);
         }
     }
 
-    pub(super) fn house_upper_unit(&mut self, unit: UnitId, loads: &mut Loads) {
-        let place = self.units[&unit];
+    pub(super) fn house_upper_unit(&mut self, unit: UnitId, are_families_whole: bool, loads: &mut Loads) {
+        let (place, must_be_nearest) = (self.units[&unit], are_families_whole && unit.tier == 1);
         // Where along the line each worker's blocks lie, if they are dealt out by speed.
-        let (all, mut before) = (loads.iter().map(|load| load.speed).sum::<f64>(), 0.0);
+        let speed = |load: &Load| if load.is_brisk || !must_be_nearest { load.speed } else { 0.0 };
+        let (all, mut before) = (loads.iter().map(speed).sum::<f64>(), 0.0);
         let mut middle = |speed: f64| {
             before += speed;
             (before - speed / 2.0) / all
         };
-        let along: Vec<_> = loads.iter().map(|load| middle(load.speed)).collect();
+        let along: Vec<_> = loads.iter().map(|load| middle(speed(load))).collect();
 
         let brisk = || (0..loads.len()).filter(|&index| loads[index].is_brisk);
         let upper_units = |index: usize| {
@@ -35,9 +44,13 @@ impl Placement {
         };
         let fewest = brisk().map(upper_units).min();
         let free = brisk().filter(|&index| Some(upper_units(index)) == fewest);
-        // A top is near nobody in particular, and takes the very best.
+        // A top is near nobody in particular, and takes the very best. But a large one's shares, which all pass through the
+        // lead, would queue on any link to that.
         let choice = if self.roles.iter().any(|role| role.unit == unit && role.parent.is_none()) {
-            loads.soonest(free, place.weight)
+            let can_bear_it = |&index: &usize| loads[index].is_lead && loads[index].threads >= THREADS_FOR_BOTH;
+            brisk().find(can_bear_it).filter(|_| are_families_whole).or_else(|| loads.soonest(free, place.weight))
+        } else if must_be_nearest {
+            least(brisk(), |index| (along[index] - place.along).abs())
         } else {
             let quick = about_least(free, |index| loads[index].sweep_with(place.weight));
             least(quick.into_iter(), |index| (along[index] - place.along).abs())

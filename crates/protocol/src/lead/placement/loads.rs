@@ -29,6 +29,7 @@ pub struct Candidate<'a> {
     pub threads: f64,
     /// Its disk has given no trouble.
     pub can_store: bool,
+    pub is_lead: bool,
 }
 
 /// In order of rack and machine, so that neighbouring runs of blocks tend to share them.
@@ -46,6 +47,7 @@ pub(super) struct Load {
     pub threads: f64,
     pub is_brisk: bool,
     pub can_store: bool,
+    pub is_lead: bool,
     pub units: Vec<UnitId>,
     weight: f64,
     /// The weight of a usual block.
@@ -93,12 +95,24 @@ impl Loads {
         // Two workers of one machine may disagree about its rack.
         let mut machines = BTreeMap::new();
         for (rack, mates) in sorted.chunk_by(|a, b| a.rack == b.rack).enumerate() {
-            loads.extend(mates.iter().map(|&Candidate { id, machine, speed, threads, can_store, .. }| {
+            loads.extend(mates.iter().map(|&Candidate { id, machine, speed, threads, can_store, is_lead, .. }| {
                 let next = machines.len();
                 let machine = *machines.entry(machine).or_insert(next);
                 let is_brisk = speed / threads >= SLUGGISH * brisk_speed;
                 let speed = if is_brisk { speed } else { WARINESS * speed };
-                Load { id, machine, rack, speed, threads, is_brisk, can_store, units: Vec::new(), weight: 0.0, grain }
+                Load {
+                    id,
+                    machine,
+                    rack,
+                    speed,
+                    threads,
+                    is_brisk,
+                    can_store,
+                    is_lead,
+                    units: Vec::new(),
+                    weight: 0.0,
+                    grain,
+                }
             }));
         }
         Self { index: loads.iter().enumerate().map(|(index, load)| (load.id, index)).collect(), loads }

@@ -35,7 +35,7 @@ impl Placement {
         let mut loads = Loads::new(candidates, self.grain).bearing(self.units.iter());
         let sluggish = loads.iter().filter(|load| !load.is_brisk && stragglers.contains(&load.id));
         let upper_units: Vec<_> = sluggish.flat_map(|load| &load.units).filter(|it| it.tier > 0).copied().collect();
-        upper_units.iter().for_each(|&unit| self.house_upper_unit(unit, &mut loads));
+        upper_units.iter().for_each(|&unit| self.house_upper_unit(unit, false, &mut loads));
 
         let even = self.even_sweep(candidates);
         let is_overloaded =

@@ -20,6 +20,7 @@ fn copies(blocks: u32, rack_of: impl Fn(usize) -> usize) -> Vec<[usize; 3]> {
         speed: if number % 4 == 2 { 0.2 } else { 1.0 } * (0.97 + (number * 37 % 61) as f64 / 1000.0),
         threads: 1.0,
         can_store: true,
+        is_lead: false,
     }));
     let mut placement = Placement::new(&layout, "b", Method::GridTiers, None);
     placement.settle(&candidates, |_| Vec::new());

@@ -25,6 +25,7 @@ fn candidates<'a>(machines: &'a [String], speeds: &[f64]) -> Vec<Candidate<'a>> 
         speed: speeds[number],
         threads: 1.0,
         can_store: true,
+        is_lead: false,
     };
     machines.iter().enumerate().map(candidate).filter(|candidate| candidate.speed > 0.0).collect()
 }
@@ -126,6 +127,7 @@ fn work_goes_by_cores_but_none_to_a_machine_whose_many_cores_are_all_too_slow_fo
                 speed: threads * speed,
                 threads,
                 can_store: true,
+                is_lead: false,
             }
         };
         placement.settle(&[0, 1, 2].map(candidate), |_| Vec::new());
@@ -207,4 +209,12 @@ fn only_a_host_that_is_well_behind_is_relieved_and_only_to_those_that_hold_its_r
     assert_eq!([relieve(0.9, 0.0), relieve(0.5, 1.0), relieve(0.5, 0.1)], [vec![], vec![], vec![worker(0)]]);
     assert!((0.5..0.65).contains(&(site.units_of(0).len() as f64 / before.len() as f64)));
     assert!(before.iter().all(|unit| holders(*unit).contains(&site.placement.units[unit].home.unwrap())));
+}
+
+#[test]
+fn on_whole_machines_most_blocks_are_with_their_parents() {
+    let Site { placement: Placement { roles, units, line, .. }, .. } = Site::new(15_812, 8000, 18, 1);
+    let blocks = roles.iter().filter(|role| role.unit.tier == 0 && units.contains_key(&role.unit));
+    let together = blocks.filter(|role| units[&role.unit].home == units[&role.parent.unwrap()].home).count();
+    assert!(together > line.len() * 3 / 4, "{together} of {}", line.len());
 }
