@@ -241,6 +241,11 @@ Its answer was not recomputed, and the quick machines' logs were not kept, so on
 **So taking back the cut and the order of columns did not cure it,** and they may be innocent. Either the swing comes and goes, and the one run of 26.1 s was lucky, or its cause is in `68a97fd6..e19383de`.
 To tell which, run both builds several times on one fleet, with seed 27109502.
 
+## 15. Which points swing, and in which tier?
+
+The logs of runs 12 and 13 show a swing whose size stays the same for fifteen seconds, in blocks that make no local solves. So inertia is not its cause. The placement, the cut and the order of columns are back.
+**Question:** at the points that move most, what does each tier hold for links, values and residuals? Does building all levels again, damping the answers, or sending exact letters end it? It has shown only at full size.
+
 ## What ten seconds would take
 
 At the rate of run 3, 41 quick machines have about 1,300 ns of a core for each cell, after the tunnels. They spend:
