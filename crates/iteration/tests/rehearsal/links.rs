@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use freewheel_iteration::{Channel, Payload, UnitId};
+use freewheel_iteration::{Channel, Payload, Rounding, UnitId};
 
 const HEADER_BYTES: usize = 32;
 /// Differences that share one scale.
@@ -83,9 +83,9 @@ fn update(known: &mut Vec<f64>, values: &[f64], width: usize) -> usize {
         return size_of_val(values);
     }
     for (known, values) in known.chunks_mut(GROUP).zip(values.chunks(GROUP)) {
-        let largest = known.iter().zip(values).fold(0.0, |largest, (old, new)| (new - old).abs().max(largest));
-        let step = (largest / f64::from((1 << (8 * width - 1)) - 1)).max(f64::MIN_POSITIVE);
-        known.iter_mut().zip(values).for_each(|(old, new)| *old += ((new - *old) / step).round() * step);
+        let changes = Vec::from_iter(known.iter().zip(values).map(|(old, new)| new - old));
+        let rounding = Rounding::of(&changes, width == 2);
+        known.iter_mut().zip(changes).for_each(|(old, change)| *old += rounding.change(rounding.code(change)));
     }
     width * values.len() + size_of::<f64>() * values.len().div_ceil(GROUP)
 }

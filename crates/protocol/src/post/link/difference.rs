@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use freewheel_iteration::{Channel, Payload};
+use freewheel_iteration::{Channel, Payload, Rounding};
 use freewheel_model::Slab;
 use serde::{Deserialize, Serialize};
 
@@ -101,12 +101,12 @@ impl Bases {
                 groups.extend([1.0].iter().chain(changes).flat_map(|number| number.to_le_bytes()));
                 continue;
             }
-            let largest = changes.iter().fold(0.0, |largest, change| change.abs().max(largest));
-            let scale = (largest / f64::from((1 << (8 * width - 1)) - 1)).max(f64::MIN_POSITIVE);
-            groups.extend(scale.to_le_bytes());
-            for change in changes {
-                let steps = (change / scale + 0.5f64.copysign(*change)) as i16;
-                groups.extend(&steps.to_le_bytes()[..usize::from(width)]);
+            let rounding = Rounding::of(changes, width == 2);
+            groups.extend(rounding.step.to_le_bytes());
+            let codes = changes.iter().map(|&change| rounding.code(change));
+            match width {
+                1 => groups.extend(codes.map(|code| code as u8)),
+                _ => groups.extend(codes.flat_map(i16::to_le_bytes)),
             }
         }
         let (letter, base) =
@@ -119,12 +119,12 @@ impl Bases {
         let (Payload::Bytes(groups), 1 | 2 | EXACT) = (&letter.payload, width) else { return None };
         let mut values = Vec::with_capacity(groups.len() / usize::from(width));
         for group in groups.chunks(8 + GROUP * usize::from(width)) {
-            let (scale, steps) = group.split_first_chunk()?;
-            let scale = f64::from_le_bytes(*scale);
+            let (step, codes) = group.split_first_chunk()?;
+            let rounding = Rounding { step: f64::from_le_bytes(*step), is_wide: width == 2 };
             match width {
-                1 => values.extend(steps.iter().map(|&step| f64::from(step as i8) * scale)),
-                EXACT => values.extend(steps.as_chunks().0.iter().map(|&value| f64::from_le_bytes(value))),
-                _ => values.extend(steps.as_chunks().0.iter().map(|&step| f64::from(i16::from_le_bytes(step)) * scale)),
+                1 => values.extend(codes.iter().map(|&code| rounding.change((code as i8).into()))),
+                EXACT => values.extend(codes.as_chunks().0.iter().map(|&value| f64::from_le_bytes(value))),
+                _ => values.extend(codes.as_chunks().0.iter().map(|&code| rounding.change(i16::from_le_bytes(code)))),
             }
         }
         let (held, mut first) = (self.0.get(&letter.slot()), transfer);
