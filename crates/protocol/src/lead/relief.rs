@@ -125,7 +125,7 @@ impl Relief {
             let (set_up_looks, moves) = if self.job == run.job { (SET_UP_LOOKS.len(), self.moves) } else { (0, 0) };
             *self = Self { job: run.job, run: run.run, set_up_looks, moves, ..Self::default() };
         }
-        if hosts.iter().any(|host| host.run.progress.sweeps > 0) {
+        if hosts.iter().all(|host| host.run.progress.sweeps > 0) {
             self.look_at_sweeps(cast, hosts)
         } else {
             // A successor has no guess, and its neighbours would begin from what it says.

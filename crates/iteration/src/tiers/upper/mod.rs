@@ -201,7 +201,14 @@ impl UpperUnit {
 
     /// Whether the second half has.
     fn can_ascend(&self) -> bool {
-        self.assembly.is_none() && self.circle.contacts[self.children..].iter().all(Contact::has_spoken)
+        let is_answered = self.circle.contacts[self.children..].iter().all(Contact::has_spoken);
+        self.assembly.is_none() && (is_answered || self.may_begin_alone())
+    }
+
+    /// Its parent cannot answer until every block of the job is set up. Meanwhile the switches under it can find their places.
+    fn may_begin_alone(&self) -> bool {
+        let is_cold = self.run.guess.as_ref().is_some_and(|guess| guess.is_empty()) && !self.circle.is_settling();
+        !self.is_top && is_cold && self.solver.as_ref().is_some_and(|solver| solver.children.is_nonlinear())
     }
 
     /// Whether the second half of a cycle is to be the next step.
@@ -262,7 +269,11 @@ impl UpperUnit {
                 residual_squared += summit_residual_squared;
                 solver.ascend(&solution);
             }
-            None => solver.ascend_within(&share, &heard.next().expect("the parent has spoken")),
+            None => {
+                let as_they_are = || solver.children.mean_values(&Vec::from_iter(shares(children)));
+                let answer = heard.next().unwrap_or_else(|| solver.condensation.at_kept(&as_they_are()).into());
+                solver.ascend_within(&share, &answer);
+            }
         }
         for (k, (child, is_due)) in children.iter_mut().zip(self.run.turnover.answer()).enumerate() {
             // What a successor says to those under way is held until it joins, and must be the latest then.
