@@ -27,7 +27,6 @@ pub use deferred::{Deferred, Lacking};
 pub use levels::{Round, Survey};
 pub use method::{Method, Role};
 pub use rounding::Rounding;
-pub use rounding::Rounding;
 pub use tiers::Fan;
 pub use tiers::PART;
 pub use turns::{Claim, next_turn};
