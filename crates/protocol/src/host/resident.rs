@@ -26,6 +26,8 @@ use crate::{
 
 /// A block's outer flows cost a fraction of a sweep, so it gauges them only when its residual has fallen by this factor.
 const GAUGING_GAIN: f64 = 1e-4;
+/// Flows that were gauged under a residual of this part of them will hardly change again.
+const SETTLED_FLOWS: f64 = 1e-3;
 
 pub(super) struct Resident {
     pub id: UnitId,
@@ -223,8 +225,9 @@ impl Resident {
 
     /// A step, unless it is time to gauge the flows that the tolerance is relative to.
     pub fn take_turn(&mut self) -> Option<Work> {
-        let is_due =
-            self.has_just_swept && self.progress.residual_squared < GAUGING_GAIN.powi(2) * self.gauged_at_squared;
+        let is_due = self.has_just_swept
+            && self.progress.residual_squared < GAUGING_GAIN.powi(2) * self.gauged_at_squared
+            && self.gauged_at_squared > SETTLED_FLOWS.powi(2) * self.scale_squared;
         let judged_by = self.aside.as_ref().or(self.equations.as_ref());
         Some(match judged_by.filter(|equations| is_due && equations.is_water_balance()) {
             Some(equations) => Work::GaugeFlows(self.unit.take()?, equations.clone()),
