@@ -246,6 +246,15 @@ To tell which, run both builds several times on one fleet, with seed 27109502.
 The logs of runs 12 and 13 show a swing whose size stays the same for fifteen seconds, in blocks that make no local solves. So inertia is not its cause. The placement, the cut and the order of columns are back.
 **Question:** at the points that move most, what does each tier hold for links, values and residuals? Does building all levels again, damping the answers, or sending exact letters end it? It has shown only at full size.
 
+The load took 21 s, and the cold job 36.7, with all but three blocks done at 14. Building every level again did not help: that job took 27.8 s with its set-up kept. The answers were not recomputed.
+**The points were not on the coast, but in a clay ten billion times tighter than the gravel above it.** A link sent their new values, and rounded their new residuals away. That is [N520](bugs/N520-a-link-rounds-a-tight-clays-residual-away.md).
+So the guess of run 12 was wrong. We do not know why its trial with exact letters still swung. It left the letters between sites rounded.
+
+## 16. Small changes as logarithms
+
+**Question:** is the swing gone on that model? And what do these gain, each by itself: middle blocks that begin before their parents, resting after the last tally, and blocks twice as large?
+The first needs that model, and the others the scatter among dozens of machines.
+
 ## What ten seconds would take
 
 At the rate of run 3, 41 quick machines have about 1,300 ns of a core for each cell, after the tunnels. They spend:
