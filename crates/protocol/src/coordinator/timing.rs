@@ -43,10 +43,8 @@ const BIAS: std::ops::Range<f64> = 0.05..300.0;
 const USUAL_BIAS: f64 = 5.0;
 /// In Newton's steps on a grid the estimates are truer, and scatter much less.
 const GRID_BIAS: f64 = 2.0;
-/// Where blocks tell their discord too, the estimate is low only while the upper tiers fall far behind. It grows only
-/// with the fourth root, and at most twofold, which is more than 8,000 blocks have shown.
+/// Where blocks tell their discord too, the estimate is low only while the upper tiers fall far behind, however many there are.
 const BIAS_WITH_DISCORD: f64 = 1.5;
-const MOST_GROWTH_WITH_DISCORD: f64 = 2.0;
 const USUAL_BLOCKS: f64 = 100.0;
 /// A live residual that falls by less than this over its trend has levelled off.
 const LEVELLED: f64 = 0.7;
@@ -90,8 +88,7 @@ impl Timing {
             _ => (USUAL_BIAS, if method.lets_blocks_rest() { GRID_BIAS } else { 0.0 }),
         };
         let has_discord = matches!(method, Method::GridTiers | Method::NonlinearTiers) && !method.linearises(layout);
-        let growth = (layout.blocks.len() as f64 / USUAL_BLOCKS).max(1.0).sqrt();
-        let growth = if has_discord { growth.sqrt().min(MOST_GROWTH_WITH_DISCORD) } else { growth };
+        let growth = if has_discord { 1.0 } else { (layout.blocks.len() as f64 / USUAL_BLOCKS).max(1.0).sqrt() };
         let bias = learnt_bias.unwrap_or(usual * growth);
         let (estimates, least_estimate, predicted) = (VecDeque::new(), f64::INFINITY, f64::NAN);
         let (began, last_ended, last_checkpoint) = (now, now, now);

@@ -70,7 +70,8 @@ impl Lead {
             placement.settle(&candidates, holders);
             let is_wanted =
                 first.is_some() || orders.models.last_key_value().is_some_and(|(&newest, _)| newest == model);
-            if is_wanted && placement.even_out(&self.lateness.stragglers, &candidates, holders) {
+            let is_doubted = |worker| self.quarantine.is_doubted(worker);
+            if is_wanted && placement.even_out(&self.lateness.stragglers, is_doubted, &candidates, holders) {
                 placement.settle(&candidates, holders);
             }
             if placement.respect_memory(rooms, &candidates, |unit| self.casts.get(&first?)?.host_of(unit), holders) {

@@ -56,6 +56,8 @@ impl fmt::Display for Ailment {
 #[derive(Default)]
 pub(super) struct Quarantine {
     cases: BTreeMap<(WorkerId, Ailment), Case>,
+    /// Those that have lately been slower at work than they claim to be, and when.
+    doubted: BTreeMap<WorkerId, Time>,
 }
 
 struct Case {
@@ -70,6 +72,17 @@ impl Quarantine {
             case.term = LONGEST_TERM.min(2 * case.term);
         }
         case.seen_at = now;
+        if matches!(ailment, Ailment::Slow | Ailment::Crawling) {
+            self.doubt(now, worker);
+        }
+    }
+
+    pub fn doubt(&mut self, now: Time, worker: WorkerId) {
+        self.doubted.insert(worker, now);
+    }
+
+    pub fn is_doubted(&self, worker: WorkerId) -> bool {
+        self.doubted.contains_key(&worker)
     }
 
     /// Whom to set aside, of these workers with their machines. A site keeps enough machines for its `copies`, and does
@@ -82,6 +95,7 @@ impl Quarantine {
         copies: usize,
     ) -> BTreeMap<WorkerId, Ailment> {
         self.cases.retain(|_, case| now < case.seen_at + case.term + LONGEST_TERM);
+        self.doubted.retain(|_, at| now < *at + LONGEST_TERM);
         let mut cases = Vec::from_iter(self.cases.iter().filter(|(_, case)| now < case.seen_at + case.term));
         cases.sort_by_key(|((_, ailment), case)| (Reverse(case.seen_at), *ailment));
         let (workers, mut aside) = (staying.len(), BTreeMap::<_, Ailment>::new());

@@ -15,7 +15,7 @@ use super::{
     placing::{candidates, holders},
 };
 use crate::{
-    JobId, RunId, WorkerId,
+    JobId, RunId, Time, WorkerId,
     notice::{Aim, Pulse, RunPulse},
     post::Post,
 };
@@ -23,19 +23,21 @@ use crate::{
 /// With fewer, a host's pace says more of its blocks than of its machine.
 const FEWEST_BLOCKS: usize = 32;
 /// What a move must be expected to save. During set-up it throws no work away.
-const LEAST_SET_UP_GAIN_S: f64 = 0.7;
-const LEAST_SWEEPS_GAIN_S: f64 = 1.5;
+const LEAST_SET_UP_GAIN_S: f64 = 0.4;
+const LEAST_SWEEPS_GAIN_S: f64 = 1.0;
 /// The paces of set-up are judged when the median host has done these parts of its first share, or would have.
 const SET_UP_LOOKS: [f64; 3] = [0.5, 0.9, 1.3];
 /// Those of the sweeps are judged over so many of the median host's...
-const SWEEPS_A_LOOK: f64 = 3.0;
+const SWEEPS_A_LOOK: f64 = 2.0;
 /// ...and acted on at most so often in a job, since only a run that is left alone can be seen to fail.
 const MOST_MOVES: u32 = 2;
 const SWEEPS_A_DIGIT: f64 = 2.0;
+/// A successor takes about as long to catch up as the others take over so many.
+const SWEEPS_TO_CATCH_UP: f64 = 9.0;
 /// A slow pace is partly chance, so only this power of its ratio to the median is expected to last...
-const PERSISTENCE: f64 = 0.8;
+const PERSISTENCE: f64 = 1.0;
 /// ...and this of a quick one, whose host must also set up what it takes.
-const PERSISTENCE_OF_TAKERS: f64 = 0.4;
+const PERSISTENCE_OF_TAKERS: f64 = 0.6;
 
 #[derive(Default)]
 pub(super) struct Relief {
@@ -72,7 +74,7 @@ struct Outlook {
 
 impl Lead {
     /// `None` unless some block has a new home.
-    pub(super) fn relieve(&mut self, post: &Post) -> Option<()> {
+    pub(super) fn relieve(&mut self, now: Time, post: &Post) -> Option<()> {
         let mut running = self.casts.values().filter(|cast| cast.work.running);
         let cast = running.next().filter(|cast| running.next().is_none() && can_be_relieved(cast))?;
         let run = cast.work.run;
@@ -101,6 +103,7 @@ impl Lead {
         };
         let givers = placement.relieve(&paced, least_excess_s, takers);
         givers.first()?;
+        givers.iter().for_each(|&giver| self.quarantine.doubt(now, giver));
         self.relief.givers.extend(givers);
         self.relief.moves += u32::from(movable.is_none());
         self.relief.is_unsettled = movable.is_none();
@@ -166,7 +169,7 @@ impl Relief {
         let digits = |host: &Host| (host.run.progress.estimate_squared() / (ample * host.blocks as f64)).log10() / 2.0;
         let sweeps_left = SWEEPS_A_DIGIT * median(hosts.iter().map(digits))?;
         let is_telling = !std::mem::take(&mut self.is_unsettled) && sweeps_left.is_finite();
-        (is_telling && sweeps_left > 2.0 * SWEEPS_A_LOOK).then_some(())?;
+        (is_telling && sweeps_left > SWEEPS_TO_CATCH_UP).then_some(())?;
         Some(Outlook { paces, least_excess_s: LEAST_SWEEPS_GAIN_S / sweeps_left, movable: None })
     }
 }

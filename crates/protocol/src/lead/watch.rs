@@ -33,7 +33,7 @@ impl Lead {
             self.reinstate(worker, post);
         }
         if beat.is_some() {
-            self.plan_is_stale |= self.examine(now, post) | self.relieve(post).is_some();
+            self.plan_is_stale |= self.examine(now, post) | self.relieve(now, post).is_some();
             self.note_what_is_awaited(now, post);
         }
         self.muster(now, post);

@@ -14,7 +14,7 @@ use crate::{WorkerId, lead::members::SLUGGISH};
 /// A sluggish worker's messages and snapshots are slow too, so it counts as this much slower again.
 const WARINESS: f64 = 0.7;
 /// The share of a site's speed that it can do without.
-const DISPENSABLE: f64 = 0.1;
+pub(super) const DISPENSABLE: f64 = 0.1;
 /// Of workers that all have threads to spare, the one with the most counts as quicker by up to this part.
 const ELBOW_ROOM: f64 = 0.01;
 

@@ -6,7 +6,7 @@ use freewheel_iteration::UnitId;
 
 use super::{
     Candidate, Placement,
-    loads::{Load, Loads, least},
+    loads::{DISPENSABLE, Load, Loads, least},
 };
 use crate::{WorkerId, lead::lateness::SLACK};
 
@@ -14,7 +14,8 @@ use crate::{WorkerId, lead::lateness::SLACK};
 const WORTH_MOVING: f64 = 0.9;
 const NEARLY_EVEN: f64 = 1.2;
 /// The same, where the paces have just been measured.
-const EVEN_BY_PACE: f64 = 1.05;
+const EVEN_BY_PACE: f64 = 1.0;
+const UNEVEN_BY_PACE: f64 = 1.15;
 
 /// Limits on the length of a giver's sweep.
 struct Limits {
@@ -25,10 +26,12 @@ struct Limits {
 
 impl Placement {
     /// Relieves the `stragglers` and any others that have far more than their share, and gives a share to brisk workers
-    /// that have under half of it. Returns whether any unit has a new home.
+    /// that have under half of it. The job waits while such a one sets up, so a site does without any that `is_doubted` if
+    /// it can. Returns whether any unit has a new home.
     pub fn even_out(
         &mut self,
         stragglers: &BTreeSet<WorkerId>,
+        is_doubted: impl Fn(WorkerId) -> bool,
         candidates: &[Candidate],
         holders: impl Fn(UnitId) -> Vec<WorkerId>,
     ) -> bool {
@@ -43,6 +46,8 @@ impl Placement {
         let (overloaded, mut takers): (Vec<_>, Vec<_>) = (0..loads.len()).partition(is_overloaded);
         // No snapshot can pass until the last successor has settled, and a sluggish one takes that much longer.
         takers.retain(|&taker| loads[taker].is_brisk);
+        let dispensable = DISPENSABLE * loads.iter().map(|load| load.speed).sum::<f64>();
+        takers.retain(|&taker| !is_doubted(loads[taker].id) || loads[taker].speed > dispensable);
         let limits = Limits { good_enough: NEARLY_EVEN * even, worth_copying: SLACK * even };
         let has_relieved = self.shift(&mut loads, overloaded, &takers, limits, &holders);
 
@@ -66,7 +71,7 @@ impl Placement {
         let sum = |of: fn(&Load) -> f64| loads.iter().map(of).sum::<f64>();
         let even = sum(|load| load.speed * load.sweep_with(0.0)) / sum(|load| load.speed);
         let (late, others): (Vec<_>, Vec<_>) = (0..loads.len())
-            .partition(|&at| loads[at].sweep_with(0.0) > (even + least_excess_s).max(NEARLY_EVEN * even));
+            .partition(|&at| loads[at].sweep_with(0.0) > (even + least_excess_s).max(UNEVEN_BY_PACE * even));
         let before = Vec::from_iter(late.iter().map(|&at| (at, loads[at].units.len())));
         let limits = Limits { good_enough: EVEN_BY_PACE * even, worth_copying: f64::INFINITY };
         self.shift(&mut loads, late, &others, limits, takers);

@@ -18,8 +18,8 @@ use crate::post::{Lane, Letter, Message, Slot, Stamp, encode};
 const GROUP: usize = Payload::GROUP;
 /// The width of a value that is not rounded.
 const EXACT: u8 = 8;
-/// Upper units' letters of more values than this go so within a site too. They would fill a link, and all else on it would wait.
-const LONG: usize = 8000;
+/// Letters of more values than this go so within a site too. They would fill a link, and all else on it would wait.
+const LONG: usize = 1000;
 
 #[derive(Serialize, Deserialize)]
 enum Encoding {
@@ -45,8 +45,7 @@ struct Base {
 }
 
 fn is_long(letter: &Letter) -> bool {
-    let is_upper = letter.from.block().is_none() && letter.to.block().is_none();
-    is_upper && matches!(&letter.payload, Payload::Values(values) if values.len() > LONG)
+    matches!(&letter.payload, Payload::Values(values) if values.len() > LONG)
 }
 
 impl Bases {
