@@ -255,6 +255,22 @@ So the guess of run 12 was wrong. We do not know why its trial with exact letter
 **Question:** is the swing gone on that model? And what do these gain, each by itself: middle blocks that begin before their parents, resting after the last tally, and blocks twice as large?
 The first needs that model, and the others the scatter among dozens of machines.
 
+The swing was gone. But five of the quick machines ran at a half to a quarter of the others' pace, so the comparisons said little. The load took 33 s, and the answers were not recomputed.
+
+| | Seconds | Mean sweeps | What held it |
+| --- | --- | --- | --- |
+| Cold | 22.8 | 34 | Three timid moves off one machine, and one elsewhere that came too late to pay |
+| Warm | 32.6 | 38 | A machine came back from quarantine, was given its blocks, and took eight seconds over their forcing |
+| Cold, set-up kept | 39.1 | 80 | The same machine was given them again, and set them up for thirteen seconds |
+| The same, resting after the tally | 26.0 | 44 | |
+
+Middle blocks began up to three seconds before the tops. The true residual was 0.8 to 1.1 times the estimate. A machine's pace in one job foretold that in the next (correlation 0.8 to 0.9),
+and its pace of set-up did so poorly (0.4 to 0.7). The last blocks gained in steps, once a second or less, although every unit above them cycled ten times as often.
+
+## 17. Where do letters wait?
+
+**Question:** on which links do updates wait for a second, and does it end if all long letters go as differences? Do earlier and bolder moves pay? The queues are in these machines' tunnels.
+
 ## What ten seconds would take
 
 At the rate of run 3, 41 quick machines have about 1,300 ns of a core for each cell, after the tunnels. They spend:
