@@ -2,7 +2,7 @@
 
 mod rehearsal;
 
-use freewheel_iteration::Method;
+use freewheel_iteration::{Fan, Method};
 use freewheel_model::{Cutting, SiteShare};
 use rehearsal::{Fleet, Prices, Rehearsal, Staging, Store, block};
 
@@ -129,5 +129,35 @@ fn quick_sweeps_behind_a_slow_link_are_not_taken_for_moves_that_lead_nowhere() {
     let parts = hills.cut(&Cutting { sites, blocks: Some(6), ..Cutting::default() });
     let mut rehearsal = Rehearsal::staged(&parts, Method::NonlinearTiers, fleet, staging);
     let outcome = rehearsal.solve(1e-7, 17.0 * fleet.delay_s);
+    assert!(outcome.residual <= 1e-7, "{outcome:?}");
+}
+
+#[test]
+fn a_tight_clay_under_gravel_is_not_lost_in_the_rounding_of_a_slow_link() {
+    let conductivities = [300.0, 1e-11, 1e-11, 1e-11];
+    let land = drained(96, &[100.0, 120.0, 140.0, 160.0], 1e3, |y, x| 100.0 + 5.0 * waves(y, x, 16.0))
+        .with("k", CELLS, |[y, x, layer]| conductivities[layer as usize] * waves(x, y + 9.0 * layer, 5.0).exp())
+        .with("recharge", &[], |_| 1e-3);
+    let sites = SiteShare::equal(["east", "west"].map(String::from));
+    let parts = land.cut(&Cutting { sites, blocks: Some(6), ..Cutting::default() });
+    let prices = Some(Prices { sweep_s: 0.01, middle_s: 0.005, top_s: 0.005 });
+    let (fleet, staging) = (Fleet { workers_a_site: 3, ..Fleet::default() }, Staging { prices, ..Staging::default() });
+    let outcome = Rehearsal::staged(&parts, Method::NonlinearTiers, fleet, staging).solve(1e-9, 3.0);
+    println!("{outcome:?}");
+    assert!(outcome.residual <= 1e-9, "{outcome:?}");
+}
+
+#[test]
+fn blocks_under_middle_blocks_begin_while_their_top_is_away() {
+    let (parts, prices) = (rolling_land().parts(16), Some(Prices { sweep_s: 0.005, middle_s: 0.002, top_s: 0.002 }));
+    let staging = Staging { fan: Fan { blocks: 8, middles: 8 }, prices, ..Staging::default() };
+    let fleet = Fleet { workers_a_site: 4, ..Fleet::default() };
+    let mut rehearsal = Rehearsal::staged(&parts, Method::NonlinearTiers, fleet, staging);
+    let top = *rehearsal.members.keys().last().unwrap();
+    rehearsal.pause(top, 1.0);
+    rehearsal.run_for(0.9);
+    assert!(rehearsal.members[&top].sweeps == 0 && (0..16).all(|it| rehearsal.members[&block(it)].sweeps > 6));
+    let outcome = rehearsal.solve(1e-7, 1.7);
+    println!("{outcome:?}");
     assert!(outcome.residual <= 1e-7, "{outcome:?}");
 }

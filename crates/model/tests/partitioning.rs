@@ -146,6 +146,7 @@ fn hubs_and_isolated_rows_leave_the_work_even() {
 #[test]
 fn the_number_of_blocks_suits_the_size() {
     assert_eq!([default_blocks(700, 32), default_blocks(1_000_000, 24), default_blocks(24_000_000, 24)], [1, 24, 96]);
+    assert_eq!([432, 1000].map(|cores| default_blocks(2_000_000_000, cores)), [3888, 8000]);
     assert_eq!(cut(&graph_system(5, [(0, 2, 1.0), (0, 3, 1.0)]), 100).layout.blocks.len(), 5);
 }
 

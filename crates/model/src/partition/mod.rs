@@ -75,8 +75,12 @@ pub fn default_blocks(unknowns: u64, workers: usize) -> u32 {
     const USUAL_ROWS: u64 = 256_000;
     /// Below this a block's messages cost more than its arithmetic.
     const FEWEST_ROWS: u64 = 16_000;
-    let workers = workers.max(1) as u64;
-    let even = ((unknowns.div_ceil(USUAL_ROWS) + workers / 2) / workers).max(1) * workers;
+    /// Among more, the upper tiers and the choice of each task weigh too. Blocks then grow, up to twofold, while each core keeps enough.
+    const MANY: u64 = 1024;
+    const ENOUGH_A_CORE: u64 = 8;
+    let (workers, usual) = (workers.max(1) as u64, unknowns.div_ceil(USUAL_ROWS));
+    let wanted = MANY.max(ENOUGH_A_CORE * workers).clamp(usual / 2, usual);
+    let even = ((wanted + workers / 2) / workers).max(1) * workers;
     even.min(unknowns / FEWEST_ROWS).clamp(1, Layout::MAX_BLOCKS.into()) as u32
 }
 

@@ -51,7 +51,7 @@ use crate::{
     BlobName, Config, DatasetId, Input, JobId, Joining, Lesson, Lineage, ModelId, Output, Room, Time, TrackId, Vitals,
     WorkerId,
     defect::Defects,
-    notice::{Briefing, Holdings},
+    notice::{Briefing, Holdings, Pace},
     post::{Mailboxes, Post},
     worker::{Holder, Outputs},
 };
@@ -97,6 +97,7 @@ pub(crate) struct Host {
     longest_disk_wait: (f64, Time),
     /// How many steps its blocks have made.
     steps: u64,
+    pace: Pace,
     /// The lead that it last reported to, and whether there is more to report.
     reported_to: Option<Holder>,
     changed: bool,
@@ -142,6 +143,7 @@ impl Host {
             vitals: Default::default(),
             longest_disk_wait: (0.0, Time::ZERO),
             steps: 0,
+            pace: Pace::default(),
             reported_to: None,
             changed: true,
             wake: None,

@@ -29,6 +29,13 @@ impl Host {
         let (seconds, (residual, discord)) = (took.as_secs_f64(), done.norms().unzip());
         tracing::debug!(target: "timeline", seconds, unit = index, residual, discord, "{}", done.describe(unit));
         self.steps += u64::from(matches!(*done, Done::Stepped(..)) && unit.is_some_and(|unit| unit.block().is_some()));
+        let is_iterating = |troupe: &Troupe, unit| troupe.residents.get(&unit).is_some_and(|it| it.progress.sweeps > 0);
+        if let Some(unit) =
+            unit.filter(|&unit| track.and_then(|it| self.troupes.get(&it)).is_some_and(|it| is_iterating(it, unit)))
+        {
+            self.pace.sweeps += u64::from(residual.is_some() && unit.block().is_some());
+            self.pace.seconds += if matches!(*done, Done::Stepped(..)) { seconds } else { 0.0 };
+        }
         let share_s = took.as_secs_f64() / self.threads as f64;
         for (&id, troupe) in &mut self.troupes {
             match track {

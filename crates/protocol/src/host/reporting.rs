@@ -58,6 +58,7 @@ impl Host {
         Pulse {
             runs: hosted.map(|troupe| troupe.pulse(now)).collect(),
             steps,
+            pace: self.pace,
             at,
             vitals,
             stake_s: self.stake(now).as_secs_f64(),

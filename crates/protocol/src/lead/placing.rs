@@ -141,8 +141,8 @@ pub(super) fn candidates<'a>(members: &'a Members, lead: WorkerId) -> Vec<Candid
     // How much of one thread's time the lead has for units and copies: with a few workers most, and with hundreds none.
     let hosts = members.alive.len() + members.guests.alive.len();
     let spare = 0.8 / (1.0 + (hosts as f64 / 50.0).powi(2));
-    // Its other threads wait for the lock while it plans and relays.
-    let unhindered = 1.0 - 0.01 * hosts.saturating_sub(4).min(15) as f64;
+    // Its other threads wait for the lock while it plans and relays, and share their cores with its traffic.
+    let unhindered = 1.0 - 0.025 * hosts.saturating_sub(4).min(15) as f64;
     let candidate = |(id, profile): (WorkerId, &'a Profile)| {
         let threads = f64::from(profile.threads.get());
         let speed = profile.speed * if id == lead { (threads - 1.0) * unhindered + spare } else { threads };

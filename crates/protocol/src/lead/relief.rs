@@ -1,8 +1,9 @@
 //! Relieving the slowest hosts of a large job, by the pace that they are seen to keep.
 //!
 //! Nobody waits for a slow host, but its blocks need as many sweeps as any, so the job ends when they do. Among dozens of
-//! sound machines the slowest has about 0.6 of the mean pace, and it is another in each job. So some of its blocks go to
-//! their mirrors: during set-up those that it has not come to, and later while most of the sweeps are still to be made.
+//! sound machines the slowest has about 0.6 of the mean pace, which its speed when idle does not show. So some of its blocks go to
+//! their mirrors: during set-up those that it has not come to, later while most of the sweeps are still to be made, and else
+//! when the run is over.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,28 +17,29 @@ use super::{
 };
 use crate::{
     JobId, RunId, Time, WorkerId,
-    notice::{Aim, Pulse, RunPulse},
+    notice::{Aim, Pace, Pulse, RunPulse},
     post::Post,
 };
 
 /// With fewer, a host's pace says more of its blocks than of its machine.
 const FEWEST_BLOCKS: usize = 32;
-/// What a move must be expected to save. During set-up it throws no work away.
+/// What a move must be expected to save. During set-up, or between runs, it throws no work away.
 const LEAST_SET_UP_GAIN_S: f64 = 0.4;
-const LEAST_SWEEPS_GAIN_S: f64 = 1.0;
+const LEAST_SWEEPS_GAIN_S: f64 = 2.0;
 /// The paces of set-up are judged when the median host has done these parts of its first share, or would have.
 const SET_UP_LOOKS: [f64; 3] = [0.5, 0.9, 1.3];
 /// Those of the sweeps are judged over so many of the median host's...
-const SWEEPS_A_LOOK: f64 = 2.0;
+const SWEEPS_A_LOOK: f64 = 3.0;
 /// ...and acted on at most so often in a job, since only a run that is left alone can be seen to fail.
 const MOST_MOVES: u32 = 2;
 const SWEEPS_A_DIGIT: f64 = 2.0;
+const SWEEPS_A_RUN: f64 = 18.0;
 /// A successor takes about as long to catch up as the others take over so many.
 const SWEEPS_TO_CATCH_UP: f64 = 9.0;
 /// A slow pace is partly chance, so only this power of its ratio to the median is expected to last...
-const PERSISTENCE: f64 = 1.0;
+const PERSISTENCE: f64 = 0.9;
 /// ...and this of a quick one, whose host must also set up what it takes.
-const PERSISTENCE_OF_TAKERS: f64 = 0.6;
+const PERSISTENCE_OF_TAKERS: f64 = 0.5;
 
 #[derive(Default)]
 pub(super) struct Relief {
@@ -49,10 +51,9 @@ pub(super) struct Relief {
     run: RunId,
     /// Blocks a second, as last seen while it had any left to set up.
     set_up_paces: BTreeMap<WorkerId, f64>,
-    /// Each host's steps and busy seconds at the last look.
-    marks: BTreeMap<WorkerId, (u64, f64)>,
-    /// Successors have been setting up since then.
-    is_unsettled: bool,
+    /// Each host's count at the last look.
+    marks: BTreeMap<WorkerId, Pace>,
+    has_planned_ahead: bool,
 }
 
 struct Host<'a> {
@@ -68,8 +69,16 @@ struct Outlook {
     paces: BTreeMap<WorkerId, f64>,
     /// By how much a host must be later than the mean, for one pass over its blocks.
     least_excess_s: f64,
-    /// `None` if any block may move.
-    movable: Option<BTreeSet<UnitId>>,
+    occasion: Occasion,
+}
+
+#[derive(PartialEq)]
+enum Occasion {
+    /// Only these blocks may move.
+    SetUp(BTreeSet<UnitId>),
+    Sweeps,
+    /// Blocks get new homes, but stay where they are until this run is over.
+    NextRun,
 }
 
 impl Lead {
@@ -87,7 +96,7 @@ impl Lead {
         let hosts = Vec::from_iter(
             hosts.filter_map(|worker| host(worker).map(|(blocks, pulse, run)| Host { worker, blocks, pulse, run })),
         );
-        let Outlook { paces, least_excess_s, movable } = self.relief.look(cast, &hosts)?;
+        let Outlook { paces, least_excess_s, occasion } = self.relief.look(cast, &hosts)?;
 
         let usual = median(paces.values().copied())?;
         let paced = |host: &Host<'_>| {
@@ -96,7 +105,12 @@ impl Lead {
         };
         let paced = Vec::from_iter(hosts.iter().filter_map(|it| Some(Candidate { speed: paced(it)?, ..it.worker })));
         let holders = holders(&self.census, run.rows);
-        let takers = |unit| if movable.as_ref().is_none_or(|it| it.contains(&unit)) { holders(unit) } else { vec![] };
+        // A lead sets up as quickly as any, and only then has to relay.
+        let takers = |unit| match &occasion {
+            Occasion::SetUp(movable) if !movable.contains(&unit) => Vec::new(),
+            Occasion::SetUp(_) => holders(unit).into_iter().filter(|&holder| holder != post.me()).collect(),
+            Occasion::Sweeps | Occasion::NextRun => holders(unit),
+        };
         let placement = match self.members.has_guests() {
             true => &mut self.casts.get_mut(&run.track)?.placement,
             false => self.placements.get_mut(&run.model)?,
@@ -104,9 +118,8 @@ impl Lead {
         let givers = placement.relieve(&paced, least_excess_s, takers);
         givers.first()?;
         givers.iter().for_each(|&giver| self.quarantine.doubt(now, giver));
-        self.relief.givers.extend(givers);
-        self.relief.moves += u32::from(movable.is_none());
-        self.relief.is_unsettled = movable.is_none();
+        self.relief.givers.extend(givers.into_iter().filter(|_| occasion != Occasion::NextRun));
+        self.relief.moves += u32::from(occasion == Occasion::Sweeps);
         Some(())
     }
 }
@@ -148,29 +161,37 @@ impl Relief {
         self.set_up_looks += 1;
         // It will have begun the first few by the time that it hears.
         let unready = hosts.iter().flat_map(|host| host.run.unready.iter().skip(2 * host.worker.threads as usize));
-        let movable = Some(unready.map(|&block| block.into()).collect());
-        Some(Outlook { paces: self.set_up_paces.clone(), least_excess_s: LEAST_SET_UP_GAIN_S, movable })
+        let occasion = Occasion::SetUp(unready.map(|&block| block.into()).collect());
+        Some(Outlook { paces: self.set_up_paces.clone(), least_excess_s: LEAST_SET_UP_GAIN_S, occasion })
     }
 
     fn look_at_sweeps(&mut self, cast: &Cast, hosts: &[Host]) -> Option<Outlook> {
         let since = |host: &Host| {
-            let &(steps, busy_s) = self.marks.get(&host.worker.id)?;
-            Some((host.pulse.steps.checked_sub(steps)? as f64, host.run.progress.busy_s - busy_s))
+            let (mark, now) = (self.marks.get(&host.worker.id)?, host.pulse.pace);
+            Some((now.sweeps.checked_sub(mark.sweeps)? as f64, now.seconds - mark.seconds))
         };
         let sweeps = median(hosts.iter().filter_map(|host| Some(since(host)?.0 / host.blocks as f64)));
-        (self.moves < MOST_MOVES && sweeps.is_none_or(|sweeps| sweeps >= SWEEPS_A_LOOK)).then_some(())?;
+        (!self.has_planned_ahead && sweeps.is_none_or(|sweeps| sweeps >= SWEEPS_A_LOOK)).then_some(())?;
         let pace =
-            |host: &Host| since(host).map(|(steps, busy_s)| (host.worker.id, steps * host.worker.threads / busy_s));
+            |host: &Host| since(host).map(|(sweeps, seconds)| (host.worker.id, sweeps * host.worker.threads / seconds));
         let paces =
             BTreeMap::from_iter(hosts.iter().filter_map(pace).filter(|&(_, pace)| pace.is_normal() && pace > 0.0));
-        self.marks = hosts.iter().map(|host| (host.worker.id, (host.pulse.steps, host.run.progress.busy_s))).collect();
+        self.marks = hosts.iter().map(|host| (host.worker.id, host.pulse.pace)).collect();
 
         let ample = cast.work.ample.residual_squared * cast.layout.active() as f64 / cast.layout.blocks.len() as f64;
         let digits = |host: &Host| (host.run.progress.estimate_squared() / (ample * host.blocks as f64)).log10() / 2.0;
         let sweeps_left = SWEEPS_A_DIGIT * median(hosts.iter().map(digits))?;
-        let is_telling = !std::mem::take(&mut self.is_unsettled) && sweeps_left.is_finite();
-        (is_telling && sweeps_left > SWEEPS_TO_CATCH_UP).then_some(())?;
-        Some(Outlook { paces, least_excess_s: LEAST_SWEEPS_GAIN_S / sweeps_left, movable: None })
+        (sweeps_left.is_finite() && !paces.is_empty()).then_some(())?;
+        self.has_planned_ahead = sweeps_left < SWEEPS_TO_CATCH_UP;
+        if self.has_planned_ahead {
+            return Some(Outlook {
+                paces,
+                least_excess_s: LEAST_SET_UP_GAIN_S / SWEEPS_A_RUN,
+                occasion: Occasion::NextRun,
+            });
+        }
+        let least_excess_s = LEAST_SWEEPS_GAIN_S / sweeps_left;
+        (self.moves < MOST_MOVES).then_some(Outlook { paces, least_excess_s, occasion: Occasion::Sweeps })
     }
 }
 

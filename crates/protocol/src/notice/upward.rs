@@ -203,6 +203,7 @@ pub(crate) struct Pulse {
     pub runs: Vec<RunPulse>,
     /// Steps of its blocks since it started.
     pub steps: u64,
+    pub pace: Pace,
     /// When its vitals were taken, on the worker's own clock.
     pub at: Time,
     pub vitals: Vitals,
@@ -212,6 +213,13 @@ pub(crate) struct Pulse {
     pub disk_lately_s: f64,
     /// Some unit of its cannot go on until it has stored or read a blob.
     pub needs_its_disk: bool,
+}
+
+/// The sweeps of a host's blocks since it started, and what those and the cycles of its upper units have taken of a thread.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Pace {
+    pub sweeps: u64,
+    pub seconds: f64,
 }
 
 impl Pulse {

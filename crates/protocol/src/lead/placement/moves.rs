@@ -13,8 +13,8 @@ use crate::{WorkerId, lead::lateness::SLACK};
 /// A block moves only to a worker that would then sweep in this share of the time that its old one took.
 const WORTH_MOVING: f64 = 0.9;
 const NEARLY_EVEN: f64 = 1.2;
-/// The same, where the paces have just been measured.
-const EVEN_BY_PACE: f64 = 1.0;
+/// The same where the paces have just been measured, and what is then far enough from that to be mended.
+const EVEN_BY_PACE: f64 = 1.05;
 const UNEVEN_BY_PACE: f64 = 1.15;
 
 /// Limits on the length of a giver's sweep.

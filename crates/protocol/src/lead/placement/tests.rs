@@ -165,7 +165,7 @@ fn a_worker_that_has_turned_slow_is_relieved_of_its_top_and_its_blocks() {
     let slowed = site.placement.units.values().next_back().unwrap().home.unwrap();
     let (holders, sweep) = (site.holders(), site.slowest_sweep());
     site.speeds[usize::from(slowed.0.port())] = 0.2;
-    assert!(site.placement.even_out(&[slowed].into(), &candidates(&site.machines, &site.speeds), holders));
+    assert!(site.placement.even_out(&[slowed].into(), |_| false, &candidates(&site.machines, &site.speeds), holders));
     assert!(site.slowest_sweep() < 1.4 * sweep);
     assert!(site.units_of(slowed.0.port().into()).iter().all(|unit| unit.tier == 0));
 }
@@ -176,8 +176,21 @@ fn a_newcomer_is_given_its_share() {
     let holders = site.holders();
     site.machines.push("new".into());
     site.speeds.push(1.0);
-    site.placement.even_out(&BTreeSet::new(), &candidates(&site.machines, &site.speeds), holders);
+    site.placement.even_out(&BTreeSet::new(), |_| false, &candidates(&site.machines, &site.speeds), holders);
     assert!((4..=5).contains(&site.units_of(8).len()));
+}
+
+#[test]
+fn a_machine_that_was_slow_at_work_gets_its_share_back_only_if_the_site_needs_it() {
+    for (machines, is_needed) in [(4, true), (18, false)] {
+        let mut site = Site::new(15_812, 2000, machines, 1);
+        let holders = site.holders();
+        site.machines.push("back".into());
+        site.speeds.push(1.0);
+        let is_doubted = |id| id == worker(machines);
+        site.placement.even_out(&BTreeSet::new(), is_doubted, &candidates(&site.machines, &site.speeds), holders);
+        assert_eq!(!site.units_of(machines).is_empty(), is_needed);
+    }
 }
 
 #[test]
