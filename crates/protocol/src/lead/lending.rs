@@ -37,7 +37,7 @@ impl Lead {
         let (candidates, rows) = (candidates(&self.members, me), cast.work.run.rows);
         let holders = |unit| [&self.caches, &self.census].into_iter().flat_map(|it| holders(it, rows)(unit)).collect();
         let is_upheaval = own.deal(&candidates, cast.lent_to != Some(parties), holders);
-        own.even_out(&self.lateness.stragglers, &candidates, holders);
+        own.even_out(&self.lateness.stragglers, |worker| self.quarantine.is_doubted(worker), &candidates, holders);
         own.respect_memory(
             self.memory_left_for(orders, Some(track), placed),
             &candidates,
