@@ -142,8 +142,7 @@ fn a_tight_clay_under_gravel_is_not_lost_in_the_rounding_of_a_slow_link() {
     let parts = land.cut(&Cutting { sites, blocks: Some(6), ..Cutting::default() });
     let prices = Some(Prices { sweep_s: 0.01, middle_s: 0.005, top_s: 0.005 });
     let (fleet, staging) = (Fleet { workers_a_site: 3, ..Fleet::default() }, Staging { prices, ..Staging::default() });
-    let outcome = Rehearsal::staged(&parts, Method::NonlinearTiers, fleet, staging).solve(1e-9, 3.0);
-    println!("{outcome:?}");
+    let outcome = Rehearsal::staged(&parts, Method::NonlinearTiers, fleet, staging).solve(1e-9, 1.2);
     assert!(outcome.residual <= 1e-9, "{outcome:?}");
 }
 
@@ -156,8 +155,7 @@ fn blocks_under_middle_blocks_begin_while_their_top_is_away() {
     let top = *rehearsal.members.keys().last().unwrap();
     rehearsal.pause(top, 1.0);
     rehearsal.run_for(0.9);
-    assert!(rehearsal.members[&top].sweeps == 0 && (0..16).all(|it| rehearsal.members[&block(it)].sweeps > 6));
+    assert!(rehearsal.members[&top].sweeps == 0 && (0..16).all(|it| rehearsal.members[&block(it)].sweeps >= 5));
     let outcome = rehearsal.solve(1e-7, 1.7);
-    println!("{outcome:?}");
     assert!(outcome.residual <= 1e-7, "{outcome:?}");
 }

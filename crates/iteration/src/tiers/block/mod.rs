@@ -17,7 +17,7 @@ use interim::Interim;
 
 use super::{
     PART,
-    circle::{Circle, Contact},
+    circle::{Circle, Contact, Standing},
     revision::Revision,
 };
 use crate::{
@@ -30,6 +30,8 @@ use crate::{
 
 /// New rings are worth only so many sweeps while the parent is silent. The processor is better left to others.
 const SWEEPS_ON_ONE_U: u32 = 2;
+/// So are the answers of a parent that has yet to hear from its own. The block would then stand still, and blame its ground.
+const EARLY_SWEEPS: u32 = 6;
 
 pub(crate) struct TieredBlock {
     patch: Arc<Patch>,
@@ -60,6 +62,9 @@ struct Run {
     /// The coarse values of the latest sweep, and how many were made on them.
     swept_on: Option<Slab<f64>>,
     sweeps_on_this_u: u32,
+    /// How many sweeps it has made, and whether its parent was under way at any.
+    sweeps: u32,
+    is_past_the_beginning: bool,
     echoes: Echoes,
     /// The latest on which an accord was sought.
     occasion: Option<u64>,
@@ -113,13 +118,14 @@ impl TieredBlock {
         let may_start = || !self.is_warm() || awaited.iter().all(|contact| contact.run.guess.is_some());
         let may_sweep =
             || if self.is_warm() { contacts.iter().all(Contact::has_spoken) } else { self.parent().has_spoken() };
+        let is_far_ahead = run.sweeps >= EARLY_SWEEPS && !run.is_past_the_beginning && self.parent().is_waiting();
         match &self.stage {
             _ if !run.has_opened => Task::Open,
             _ if !run.has_told_parent && self.coarse_rows.is_some() => Task::TellParent,
             Stage::SettingUp(exchanges) if exchanges.can_advance() => Task::SetUp,
             Stage::Ready(_) if !run.has_started && may_start() => Task::Start,
             _ if self.circle.has_news() => Task::Flush,
-            Stage::Ready(_) if run.has_started && may_sweep() => Task::Sweep,
+            Stage::Ready(_) if run.has_started && may_sweep() && !is_far_ahead => Task::Sweep,
             _ => Task::Wait,
         }
     }
@@ -199,6 +205,8 @@ impl TieredBlock {
             hierarchy.import(i, &neighbour.take().expect("it is fresh"));
             run.echoes.note_ring(i);
         }
+        run.sweeps = run.sweeps.saturating_add(1);
+        run.is_past_the_beginning |= run.start.late || parent.run.standing == Some(Standing::UnderWay);
         if run.echoes.take_answer() {
             hierarchy.note_round_trip();
         }

@@ -282,6 +282,9 @@ impl UpperUnit {
             }
         }
         self.run.has_cycled = true;
+        if !others.iter().all(Contact::has_spoken) {
+            return Step::Preparing;
+        }
         let may_join = children.iter().all(|child| child.run.standing == Some(Standing::UnderWay));
         if std::mem::take(&mut solver.has_switched) {
             self.circle.note_switches();
