@@ -27,4 +27,15 @@ We had hoped to halve the second loss too. A successor's set-up and settling cos
 
 At first takers were believed as much as givers. At full size the quickest then took 60 blocks each, and were the slowest for the next three seconds. So a quick pace now counts with the power 0.4, and a slow one with 0.8.
 
+## Later findings
+
+| Guess | What [runs 16 and 17](ten-seconds.md#16-small-changes-as-logarithms) showed | So |
+| --- | --- | --- |
+| The slowest is another in each job | Paces last: they correlate by 0.8 to 0.9 from job to job | Late in a run, blocks get new homes for the next, where a move throws no sweeps away |
+| Steps over all busy time are a pace | A taker's set-up made it look ten times slower | Only sweeps, and the cycles of upper units, are timed |
+| A move pays while six sweeps are left | One at that point cost a second | Nine must be left, and it must save 2 s |
+| A lead loses a seventh | It loses a third to a half | It gets a third less, and takes nothing over during set-up |
+
+The powers are now 0.5 and 0.9, and a host gives when it is 15% over the mean. What a host takes to check its rows, to begin or to set up foretells its sweeps with correlations of only 0.4 to 0.8, so none of those is used for them.
+
 [Run 7](ten-seconds.md#7-does-relieving-the-slowest-machines-pay) has the figures at full size.

@@ -222,7 +222,7 @@ Neither. On the newer processor the load took 24 s, and all but a few blocks wer
 It did the same with exact letters, and with the upper tiers telling each other far more often. The build of run 8, which cuts the model otherwise, certified it on the same machines in 26.1 s and 41 sweeps, after a load of 31 s.
 
 We take it for a loosely held part of the coast that two middle blocks share. Each corrects it, and once a block and its parent answer each other fifty times a second, they outrun the tier that reconciles them.
-That is a guess. **Middle blocks with their children, the top at the lead and the insistent child were all taken out again**, and are [a patch](families.patch). They are worth about a third of the iteration once that swing is damped.
+That is a guess. **Middle blocks with their children, the top at the lead and the insistent child were all taken out again**, for a time. They are worth about a third of the iteration once that swing is damped.
 
 ## 13. The old placement with the new cut
 
@@ -270,6 +270,23 @@ and its pace of set-up did so poorly (0.4 to 0.7). The last blocks gained in ste
 ## 17. Where do letters wait?
 
 **Question:** on which links do updates wait for a second, and does it end if all long letters go as differences? Do earlier and bolder moves pay? The queues are in these machines' tunnels.
+
+Updates were now 5 to 20 ms old within a site, and 55 to 70 between sites. No border lagged. All these runs were on one fleet, in this order, and the answers were not recomputed.
+Those after the first row began with wiped disks, but with memory that had been touched.
+
+| Seconds | Load | Cold | Warm | Cold, set-up kept |
+| --- | --- | --- | --- | --- |
+| 8,000 blocks, with bold moves during the sweeps | 27 | 18.9 | 18.3 | 19.7 |
+| 4,000 blocks, and no such moves | 20 | **15.4** | **12.0** | 13.7 |
+| 8,000 blocks, and no such moves | 25 | 20.2 | 20.3 | 21.9 |
+
+**The bold moves did harm.** A host that was setting up its new blocks seemed ten times slower, and so gave them away again. With no moves, the slowest host of a site was nearly always its lead.
+Larger blocks cut the waits for a worker's lock from 0.8 s a second to 0.25, and a cell's sweep by a tenth.
+
+## 18. The defaults
+
+A pace now counts only sweeps, a lead gets a third less, and so large a model is cut into about 4,000 blocks. A worker also [touches its first job's memory](around-the-sweeps.md) while others still load.
+**Question:** what does a new model take with no setting changed, and what is then the limit?
 
 ## What ten seconds would take
 
