@@ -286,7 +286,11 @@ Larger blocks cut the waits for a worker's lock from 0.8 s a second to 0.25, and
 ## 18. The defaults
 
 A pace now counts only sweeps, a lead gets a third less, and so large a model is cut into about 4,000 blocks. A worker also [touches its first job's memory](around-the-sweeps.md) while others still load.
-**Question:** what does a new model take with no setting changed, and what is then the limit?
+**Question:** what does the job then take, and what is the limit?
+
+By a slip it ran on the model of run 11, in 8,000 blocks. The load took 21 s, the cold job **14.7**, the warm one 12.4, and the cold one again 13.0. The answers were not recomputed.
+**A second warm night took 36.9 s.** Four machines of one site seemed slow for a second while they made their forcings, and were all set aside. Their successors took sixteen seconds to get their inputs.
+The price of such a move was reckoned from the run's own tasks, of which there had been none. It now grows with the rows that would move.
 
 ## What ten seconds would take
 

@@ -31,6 +31,8 @@ const HALF_IDLE: f64 = 0.4;
 const SLACK_WHILE_HALF_IDLE: f64 = 1.5;
 /// A slow worker gains this factor on its residual in the time that a move would take.
 const NEARLY_DONE: f64 = 30.0;
+/// At the start of a run a host has yet to time its work. But tens of millions of rows take seconds to take over.
+const TAKEOVER_S_A_ROW: f64 = 80e-9;
 
 impl Lead {
     /// Returns whether something may have to be moved or copied.
@@ -113,7 +115,7 @@ impl Lead {
                 vitals: pulse.vitals,
                 claimed_speed: profile.speed,
                 overload: weight / profile.whole_speed() / fair_sweep,
-                stake_s: (weight > 0.0).then_some(pulse.stake_s),
+                stake_s: (weight > 0.0).then_some(pulse.stake_s.max(TAKEOVER_S_A_ROW * weight)),
                 is_near_the_end,
             }
         };
