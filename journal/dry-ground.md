@@ -74,6 +74,12 @@ Momentum is now on all the heads, and no longer on the values that a block repor
 - **Newton's steps by name** ([N116](bugs/N116-a-line-of-overdrawn-wells-creeps.md), [N134](bugs/N134-rainless-slopes-in-tiny-blocks-are-slow.md), [N175](bugs/N175-newtons-steps-fail-on-deep-dry-ground.md)).
   [This patch](rescued-steps.patch) lets the last resort solve a block's inner rows after a step that gains nothing. Of ten hard models in one block, with 4 s each, `tiers` then certified 7 for 2, but in three blocks 3 for 2, at 13 times the cost. It is not in the product.
 
+## The marks
+
+[The figures](../docs/results.md#random-aquifers) are from a build whose numerical crates were fully optimised, and whose others were not. The medians and the 99th percentiles meet their marks.
+Of 726 models, 722 had no restart, which is 99.4% for a mark of 99.5% on 1,000, and most were small. One restart was of a delta that stood still. Three were of time steps on mountains, whose workers had begun the next step before a snapshot failed. The earlier build does that too.
+That build had none in 278 small models of other seeds, and a 99th percentile of 60. So **this bench shows no gain**. The gain is on `bench/one-answer`, where only 80 aquifers of the mark's 500 were run.
+
 ## Left undone
 
 The families' cost for a cell is [as it was](cheaper-local-solves.md#the-mark): these changes mend the tail, and not the usual job. In `mountains` no function has over 12% of the time.
