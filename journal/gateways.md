@@ -29,8 +29,17 @@ A member keeps its bare address among its peers unless another has the same. So 
 ## Noticing a gateway that is silent
 
 One that hangs still acknowledges every packet, and one that has lost power would be noticed after 2 s on a connection for frames, 15 s for a blob, and 30 s or more for a call of the API.
-So a process that has tunnels listens to a byte from each of the site's gateways every 0.2 s. Silence is counted in the *other* gateway's beats, five of them, and not by the clock:
+So a process that has tunnels listens to a byte from each of the site's gateways every 0.1 s. Silence is counted in the *other* gateway's beats, and not by the clock:
 a full link, a partition or a pause of the listener silences both alike, and breaks nothing.
+
+| A gateway is given up after | Worst cost of a hang, where the mark is 3 s | Why |
+| --- | --- | --- |
+| Five beats of 0.2 s | 3.2 s, in 6 | With reconnecting, etcd's members were apart for 1.3 s, which is past their election timeout. One then answered nothing for 2 s more, and the coordinator changed |
+| Three beats of 0.1 s, and the time that the other took to answer | 4.8 s, in 12 | A gateway that had just been restarted had taken a second to answer, so the allowance grew to 1.5 s. A new coordinator's first write was then lost on its way to etcd's leader, and waited out 2.5 s |
+| **The same, by the quickest answer seen** | 1.5 s, in 12 | The members are apart for about 0.85 s |
+
+That is still near the leads' own patience: the coordinator's seat moved in 12 of 27 faults, within those times. With 2% of packets lost, a sound gateway was given up five times in nine jobs,
+which took 2.6 to 7.6 s, against 3.7 to 9.2 s on open networks.
 
 ## Strangers
 
@@ -60,10 +69,10 @@ The three gateways together took 15 processor seconds in each of those runs, far
 the lab's links deliver single packets, and a gateway with a core to itself wakes for each. On a shared core it finds more waiting at each wake, and took 6.7 ms a megabyte, the lab's routing included.
 That is two thirds of a core for two full links in both directions. `splice` would save only the copies, so it was not tried.
 
-| The busier of a site's two gateways, in mid-job | Seconds added to a job of 0.9 s, at each of the three sites |
+| The busier of a site's two gateways, in mid-job | Seconds added to a job of 1.1 s, in 12 trials of each |
 | --- | --- |
-| Is killed | 0.69, 0.64, 0.61 |
-| Loses power | 1.00, 1.52, 1.22 |
-| Hangs | 1.63, 0.80, 1.41 |
+| Is killed | 0.32 to 0.77 |
+| Loses power | 0.81 to 1.69 |
+| Hangs | 0.40 to 1.53 |
 
 Beside 20,000 silent and babbling callers, a gateway had 1,011 more sockets and 2 MB more memory, and the slowest of 22 jobs took 1.2 s. Those two trials ran on three cores of a busy computer.
