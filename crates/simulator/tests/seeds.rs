@@ -86,7 +86,7 @@ fn results_outlast_racks_and_sites_and_their_spares_give_way() {
     ];
     assert_clean(
         freewheel_simulator::simulate_disaster,
-        (0..40).chain([5001019, 5001182, 6000414, 2710900241]).collect(),
+        (0..40).chain([5001019, 5001182, 6000414, 2710900241, 2730004006]).collect(),
         &having,
     );
 }

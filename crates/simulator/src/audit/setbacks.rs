@@ -3,7 +3,7 @@
 use std::{fmt, rc::Rc, time::Duration};
 
 use freewheel_iteration::Method;
-use freewheel_protocol::JobRecord;
+use freewheel_protocol::{JobRecord, JobState};
 
 use super::Auditor;
 use crate::{Order, Source};
@@ -13,7 +13,7 @@ pub const HOPELESS: f64 = 1e-17;
 /// How jobs say that a method failed. Any other words stand for themselves.
 const CAUSES: [&str; 6] =
     ["does not suit", "diverged", "stalled", "did not settle", "rounding in float64", "inconsistent"];
-/// The cause of a setback that is no verdict of the job's. In peace it must be as slow, or stall.
+/// The cause of a setback that is no verdict of the job's. In peace it must be as slow.
 const SLOWNESS: &str = "it outlasted its user's patience";
 
 #[derive(Clone)]
@@ -23,6 +23,8 @@ pub struct Setback {
     pub method: Method,
     /// It came before the first fault.
     pub was_in_peace: bool,
+    /// The job was not certified for it.
+    ended_the_job: bool,
     /// How long the job was seen to take, if it was only slow.
     pub took: Option<Duration>,
     /// `None` if the coordinator fell before it had said.
@@ -31,12 +33,16 @@ pub struct Setback {
 
 impl Setback {
     pub fn explains(&self, other: &Self) -> bool {
-        let is_as_slow = other.is_slowness() && self.cause.as_deref() == Some("stalled");
-        self.method == other.method && (other.cause.is_none() || is_as_slow || self.cause == other.cause)
+        self.method == other.method && (other.cause.is_none() || self.cause == other.cause)
     }
 
-    fn is_slowness(&self) -> bool {
-        self.cause.as_deref() == Some(SLOWNESS)
+    /// Whether the job was given up as stalled, or was slow by a method of its own choice. Nothing excuses that.
+    pub fn is_a_stall(&self) -> bool {
+        match self.cause.as_deref() {
+            Some("stalled") => self.ended_the_job,
+            Some(SLOWNESS) => self.order.options.method.is_none(),
+            _ => false,
+        }
     }
 }
 
@@ -80,6 +86,7 @@ impl Auditor {
                 order: order.into(),
                 method,
                 was_in_peace,
+                ended_the_job: job.state == JobState::NotCertified && method == job.method,
                 took: None,
                 cause,
             });

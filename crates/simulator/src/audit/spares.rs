@@ -90,9 +90,11 @@ impl Auditor {
         for name in result.iter().chain(&equations).chain(&manifest) {
             let [held, all] = [spread([name], world, has(world)), spread([name], world, |_, _| true)];
             let holders = Vec::from_iter(world.nodes().filter(|&node| has(world)(node, *name)));
+            // Two machines at one site, and one at another.
+            let wanted = [1 + all[2].min(2), 2, 2];
             require!(
                 Durable,
-                (0..3).all(|at| held[at] >= all[at].min(2)),
+                (0..3).all(|at| held[at] >= all[at].min(wanted[at])),
                 "{name:?} of job {job} is only on {holders:?}"
             );
         }
