@@ -42,3 +42,10 @@ pub fn edited(valid: &[u8], edits: &[(u16, u8)]) -> Vec<u8> {
     edits.iter().for_each(|&(at, byte)| bytes[usize::from(at) % valid.len()] = byte);
     bytes
 }
+
+/// Edited, and perhaps cut to a length.
+pub fn damaged(valid: &[u8], edits: &[(u16, u8)], length: Option<u16>) -> Vec<u8> {
+    let mut bytes = edited(valid, edits);
+    bytes.truncate(length.map_or(valid.len(), usize::from));
+    bytes
+}

@@ -31,10 +31,13 @@ macro_rules! targets {
     };
 }
 
-targets!(aquifer frames gallery_name layout links matrix_market nonlinear npz ownership packed patch petsc vector zarr);
+targets!(
+    annexes aquifer catalog forcing frames gallery_name layout links matrix_market nonlinear npz ownership packed patch petsc
+    pieces vector zarr
+);
 
-/// They need a feature of the node that the product must not have. The test in its `fuzzing.rs` stands for them.
-const OF_THE_NODE: &[&str] = &["connection", "etcd_answer"];
+/// They need a feature of the node that the product must not have. The tests in its `fuzzing.rs` stand for them.
+const OF_THE_NODE: &[&str] = &["catalog_file", "connection", "etcd_answer", "folder"];
 
 #[test]
 fn no_target_is_left_out() {

@@ -1,7 +1,10 @@
-//! Ways in for the fuzzer, to the parsers that otherwise sit behind TLS.
+//! Ways in for the fuzzer, to the parsers that otherwise sit behind TLS or in a data folder.
+
+mod files;
 
 use std::sync::{Arc, LazyLock};
 
+pub use files::{catalog_file, label_names_its_cluster, parcel};
 use freewheel_model::Hash;
 use freewheel_protocol::WorkerId;
 use tokio::sync::mpsc;
