@@ -51,6 +51,9 @@ def test_a_new_site_gets_its_share_of_every_kind_of_model_and_jobs_go_on_from_th
             assert cluster.run(*submit).json()["id"] == job["id"]
             np.testing.assert_allclose(heads(cluster, job), heads(cluster, last), rtol=0.01)
             cluster.run("verify", job["id"]).json()
+            # Without a reduction a guess may be passed over. Sweeps from zero would end just under this tolerance.
+            plain = "submit", name, "--from-job", last["id"], "--rtol", 0.01, "--method", "gauss-seidel", "--wait"
+            assert cluster.run(*plain).json()["relative_residual"] < 1e-4
 
 
 def test_work_moves_by_itself_if_it_can_and_says_why_if_it_cannot(tmp_path, monkeypatch, without_spares):
