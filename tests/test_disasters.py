@@ -17,6 +17,7 @@ def job(number, key, snapshot):
 SOUND = [
     job(1, "kept", 2),
     {"kind": "fetched", "id": 1, "digest": "a", "residual": 1e-9},
+    {"kind": "step", "number": 0, "id": 1},
     job(3, "gone", 4),
     {"kind": "deleting", "id": 3},
     {"kind": "deleted", "id": 3},
@@ -35,6 +36,8 @@ SOUND = [
         (job(3, "another", 4), [1], "has meant"),
         ({"kind": "fetched", "id": 1, "digest": "b", "residual": 1e-9}, [1], "has changed"),
         ({"kind": "fetched", "id": 1, "digest": "a", "residual": float("nan")}, [1], "has a residual"),
+        ({"kind": "compared", "what": "a gradient", "error": float("nan")}, [1], "is out by"),
+        ({"kind": "step", "number": 0, "id": 3}, [1], "solved again"),
         ({"kind": "files", "names": []}, [1], "on no disk"),
         ({"kind": "timed", "what": "restored", "took": 301, "limit": 300}, [1], "only after"),
     ],

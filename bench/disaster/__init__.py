@@ -8,7 +8,7 @@ from pathlib import Path
 from lab import Cluster, Fleet, Lab, Link
 from promises.record import Record, read
 
-from . import hung_disks, lost_copies, lost_etcd, lost_site
+from . import hung_disks, lost_copies, lost_etcd, lost_site, series
 from .judge import Verdict, judge
 from .stage import Stage
 
@@ -21,6 +21,7 @@ SCENARIOS: dict[str, Callable[[Stage], None]] = {
     "etcd-and-a-site": lost_etcd.with_a_site,
     "lost-site": lost_site.under_a_job,
     "hung-disks": hung_disks.at_most_of_a_site,
+    "series": series.in_a_storm,
 }
 
 FLEET = Fleet(workers=9, link=Link(), slow_quarter=False)

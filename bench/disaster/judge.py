@@ -7,6 +7,8 @@ from itertools import pairwise
 from typing import Any
 
 TOLERANCE = 1e-8
+LARGEST_ERROR = 1e-6
+"""Of an answer that is compared with SciPy's, relative to that."""
 
 Lines = dict[str, list[dict[str, Any]]]
 """A record's lines, by their kind."""
@@ -25,8 +27,9 @@ def judge(record: list[dict[str, Any]]) -> Verdict:
     lines: Lines = defaultdict(list)
     for line in record:
         lines[line["kind"]].append(line)
-    checks = (_the_scenario, _nothing_is_forgotten, _results, _numbers, _files)
+    checks = (_the_scenario, _nothing_is_forgotten, _results, _series, _numbers, _files)
     figures = [f"{len({it['id'] for it in lines[kind]})} {kind}" for kind in ("verified", "deleted")]
+    figures += [f"{len(lines[kind])} {kind}" for kind in ("compared",) if lines[kind]]
     figures += [f"{it['what']} in {it['took']:.1f} s" for it in lines["timed"]]
     return Verdict([breach for check in checks for breach in check(lines)], figures)
 
@@ -63,6 +66,16 @@ def _results(lines: Lines) -> Iterator[str]:
             yield f"the result of job {fetched['id']} has changed"
         if not fetched["residual"] <= TOLERANCE:
             yield f"the result of job {fetched['id']} has a residual of {fetched['residual']:.2e}"
+
+
+def _series(lines: Lines) -> Iterator[str]:
+    yield from (
+        f"{it['what']} is out by {it['error']:.1e}" for it in lines["compared"] if not it["error"] <= LARGEST_ERROR
+    )
+    jobs: dict[int, int] = {}
+    for step in lines["step"]:
+        if jobs.setdefault(step["number"], step["id"]) != step["id"]:
+            yield f"step {step['number']} was solved again, as job {step['id']}"
 
 
 def _numbers(lines: Lines) -> Iterator[str]:

@@ -5,7 +5,7 @@ import itertools
 import random
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from typing import Any
@@ -18,6 +18,8 @@ from .models import NIGHTS, Model
 
 USERS_PATIENCE = ("--patience", "3")
 """A user who is at work gives up soon, and goes on to the next job."""
+PASSING_FAILURES = "unavailable", "storage", "upload-expired"
+LONGEST_OUTAGE = 300
 
 
 class Stage:
@@ -30,6 +32,26 @@ class Stage:
     def run(self, *arguments: object, site: int = 0) -> Any:
         """A command's last answer. It asks the workers of this site first."""
         return self.cluster.clients[site](*map(str, arguments))
+
+    def insist(self, *arguments: object, unless: Callable[[], bool] = bool) -> list[Any]:
+        """All of a command's answers. It is run again after each failure that may pass, unless it has done its work."""
+        deadline = time.monotonic() + LONGEST_OUTAGE
+        while not unless():
+            try:
+                return list(random.choice(self.cluster.clients).stream(*map(str, arguments)))
+            except CommandFailed as failure:
+                kind = (failure.last_line or {}).get("error", {}).get("kind")
+                if kind not in PASSING_FAILURES or time.monotonic() > deadline:
+                    raise
+                self.record.note("repeated", what=str(failure))
+                time.sleep(0.3)
+        return []
+
+    def require_refusal(self, words: str, *arguments: object) -> None:
+        try:
+            self.require(False, f"{arguments} was not refused, but gave {self.insist(*arguments)}")
+        except CommandFailed as refusal:
+            self.require(words in str(refusal.last_line), f"the refusal does not say `{words}`: {refusal}")
 
     def load_usual_models(self) -> list[Model]:
         """One from the gallery and one from Zarr, each with blocks at every site."""
@@ -44,11 +66,11 @@ class Stage:
     def submit(self, model: Model, night: int, *options: object, site: int = 0) -> Any:
         key = f"job-{next(self._keys)}"
         self._orders[key] = model, night
-        return self._told(self.run("submit", model.name, *model.night(night), "--key", key, *options, site=site))
+        return self.told(self.run("submit", model.name, *model.night(night), "--key", key, *options, site=site))
 
     def see_through(self, job: Any, *options: object, site: int = 0) -> Any:
         """Waits for its certificate, and fetches its result."""
-        job = self._told(self.run("watch", job["id"], *options, site=site))
+        job = self.told(self.run("watch", job["id"], *options, site=site))
         self.certified += 1
         self.fetch(job, *options, site=site)
         return job
@@ -65,7 +87,7 @@ class Stage:
         self.run("delete", "--job", job["id"], *options, site=site)
         self.record.note("deleted", id=job["id"])
 
-    def _told(self, job: Any) -> Any:
+    def told(self, job: Any) -> Any:
         self.record.note("job", **{field: job.get(field) for field in ("id", "key", "state", "snapshot")})
         return job
 
@@ -112,11 +134,14 @@ class Stage:
         names = {path.name for worker in self.cluster.workers for path in worker.data.glob("blobs/*")}
         self.record.note("files", names=sorted(names))
 
-    def audit(self, site: int = 0) -> None:
+    def audit(self, site: int = 0, has_other_jobs: bool = False) -> None:
         """Once the users have stopped: sees every job to its end, and fetches and verifies every result."""
 
         def check(job: Any) -> None:
-            self.see_through(job, site=site)
+            if job["key"] in self._orders or not has_other_jobs:
+                self.see_through(job, site=site)
+            else:
+                self.told(job)
             self.run("verify", job["id"], site=site)
             self.record.note("verified", id=job["id"])
 
