@@ -19,7 +19,6 @@ The last kills every holder of a block, and then waited in vain for two copies o
 
 | Test | What it no longer shows |
 | --- | --- |
-| The seventeen | Absent disks, and drains that meet a stopped worker, under the default settings |
 | `test_batches` | That a variation has a store's equations to the bit. `model/tests/tiles.rs` shows that of a difference in boundaries only |
 | The grid's transfers | They agree to 1e-4, for 1e-6, as weights of 15 bits must. New checks hold their symmetry and their sums. The finest level's product lost its check with its function |
 | `--disaster` | A result whose filed manifest is gone counts as not whole, and is excused from having spares. A storm may take every copy. Since [N331](bugs/N331-a-filed-manifest-has-no-spares-at-its-site.md), the manifest's own spares are checked |
@@ -60,3 +59,24 @@ The last kills every holder of a block, and then waited in vain for two copies o
 | `test_time_steps_on_high_hills_are_certified` | While it was expected to fail, it asked for the verdict `unaided`. Its third step, never reached before, has more rounding than 1e-8, which the bench counts apart. It now asks each step to be certified by the first method with no restart, and recomputes each to 1e-8. It allows workers to have begun the next step too soon |
 | `bench/regional`'s judge | **Looser.** It called seed 70049 wrong at 1.03e-8, where the job had settled for 1.3e-7 as documented. It now allows twice the bound on rounding, up to 1e-4 |
 | The test of thin beds | Its limit of 8 s only bounded the wait for the failure, and is now the file's 120 s. It has a second model |
+
+A second independent review read the changes from `96fdd1b7` to `d4852355`, that commit's included.
+
+| Test | The change | Verdict |
+| --- | --- | --- |
+| `test_page` | Its cluster copies nothing off a site, since a job would get a lost block from there and not pause | As strict. The assertions are the same, and are of how a paused job is shown |
+| `test_spares`, a narrow link | It halts the copying, and destroys a site that alone has some rows | As strict. The old one only assumed that of the third site. The copies must now outlast a restart too |
+| `test_gradients`, a stale store | With screens, the refusal comes earlier and in other words | Stricter. Both refusals are now demanded |
+| The simulator's audit of spares | Filed manifests are judged too | Stricter. But it had always asked for too few machines, which is [N490](bugs/N490-a-second-disaster-came-before-the-repair.md) |
+| `test_rebalancing`, and the scenario `lost-site` | A warm start is judged by the job's starting residual. A count of sweeps depends on timing, and a guess near rounding cannot be reduced a hundredfold | As strict for a job with a `reduction`, which must wait for its guess. **Weaker** for any other, which may pass over it, and which neither now tried. **Mended:** plain sweeps from a guess must end under 1e-4 when asked for 1e-2. They end at 2e-8 or less, and from zero at 6e-3 or more |
+| `test_every_writer` | It gained the gradient, with one expected failure | As strict for every other writer |
+| The test of a full queue | It connects again, twice at most, if a connection is reset before its request is sent | **Weaker.** That happened in two runs of the whole suite, and the cause had not been traced |
+
+**The seventeen** are sound as they are, since every result passes through the state that they stage. What they lacked was absent disks, and drains that meet a stopped worker, under the default settings.
+`test_last_copies.py` now has those, and the telling of a loss. It waits for third copies, stops every worker, and leaves one copy. All passed at the first try.
+
+## The simulator's excuse for a stall in peace
+
+The simulator passed any setback that also came with no fault. So a job that hung by itself passed too. That excuse is gone: a job that ends as stalled, or that chose its own method and outlasts its user's minute, fails the seed with or without faults.
+We first listed what was being excused, in 350 seeds that were known to have some. Of 14 setbacks, 13 were tolerances under float64's rounding, and one was a step down after divergence. None was a stall.
+A method that the user names may still be slow, as [N66](bugs/N66-two-crowded-stories-outlast-their-limits.md) has it, if it is as slow in peace.

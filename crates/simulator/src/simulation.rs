@@ -47,6 +47,8 @@ pub struct Simulation {
 pub struct Ending {
     pub statistics: Statistics,
     pub setbacks: Vec<Setback>,
+    /// With any site that the story has added.
+    pub fleet: Fleet,
 }
 
 /// What happened, so that a clean run can show that it was not an empty one.
@@ -117,7 +119,7 @@ impl Simulation {
         counts.extend((world.tasks[1] > 0).then(|| ("express tasks".into(), world.tasks[1])));
         let (longest_stall, fingerprint) = (self.auditor().longest_stall, world.network.fingerprint);
         let statistics = Statistics { simulated: world.now, longest_stall, counts, fingerprint };
-        Ending { statistics, setbacks: self.auditor().setbacks.values().cloned().collect() }
+        Ending { statistics, setbacks: self.auditor().setbacks.values().cloned().collect(), fleet: world.fleet.clone() }
     }
 
     pub fn spawn(&self, subplot: impl Future<Output = Result<(), Breach>> + 'static) {

@@ -55,7 +55,7 @@ fn a_store_that_is_lost_is_restored_with_all_that_clients_were_told() {
 #[test]
 fn jobs_end_without_a_lost_site_and_go_on_from_their_results_once_it_is_rebuilt() {
     let having = ["jobs ended without a site", "jobs submitted again by the cluster", "results carried to other sites"];
-    assert_clean(simulate_lost_site, (0..12).collect(), &having);
+    assert_clean(simulate_lost_site, (0..12).chain([2730004410]).collect(), &having);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::{fmt, rc::Rc, time::Duration};
 
+use freewheel_certificate::Criterion;
 use freewheel_iteration::Method;
 use freewheel_protocol::{JobRecord, JobState};
 
@@ -25,6 +26,8 @@ pub struct Setback {
     pub was_in_peace: bool,
     /// The job was not certified for it.
     ended_the_job: bool,
+    /// Rounding takes over half of its tolerance, so that only luck could certify it.
+    is_at_the_floor: bool,
     /// How long the job was seen to take, if it was only slow.
     pub took: Option<Duration>,
     /// `None` if the coordinator fell before it had said.
@@ -36,9 +39,10 @@ impl Setback {
         self.method == other.method && (other.cause.is_none() || self.cause == other.cause)
     }
 
-    /// Whether the job was given up as stalled, or was slow by a method of its own choice. Nothing excuses that.
+    /// Whether the job was given up as stalled, or was slow by a method of its own choice. Peace does not excuse that.
     pub fn is_a_stall(&self) -> bool {
         match self.cause.as_deref() {
+            _ if self.is_at_the_floor => false,
             Some("stalled") => self.ended_the_job,
             Some(SLOWNESS) => self.order.options.method.is_none(),
             _ => false,
@@ -80,6 +84,7 @@ impl Auditor {
         }
         if order.options.tolerance.relative != HOPELESS {
             let cause = words.map(|words| CAUSES.into_iter().find(|&it| words.contains(it)).unwrap_or(words).into());
+            tracing::debug!("setback of job {} at {:?}", job.id, job.report);
             let was_in_peace = !self.has_seen_a_fault;
             // Slowness must not hide how the method went on to fail, nor that the slowness. Each must recur.
             self.setbacks.entry((job.key.clone(), method, words == Some(SLOWNESS))).or_insert(Setback {
@@ -87,6 +92,10 @@ impl Auditor {
                 method,
                 was_in_peace,
                 ended_the_job: job.state == JobState::NotCertified && method == job.method,
+                is_at_the_floor: job.best.is_some_and(|best| {
+                    let criterion = Criterion { start: job.start, ..job.options.tolerance.into() };
+                    criterion.demands(&best.residual).any(|demand| demand.size.rounding > demand.limit / 2.0)
+                }),
                 took: None,
                 cause,
             });

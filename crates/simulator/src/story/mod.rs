@@ -179,7 +179,7 @@ fn simulate_reshaped(
         })?;
         for setback in &ending.setbacks {
             require!(Progress, !setback.is_a_stall(), "with or without faults, {setback}");
-            let happens_in_peace = setback.was_in_peace || recurs_in_peace(&fleet, setback, &mut dice)?;
+            let happens_in_peace = setback.was_in_peace || recurs_in_peace(&ending.fleet, setback, &mut dice)?;
             require!(Progress, happens_in_peace, "never in peace, but here, {setback}");
             *ending.statistics.counts.entry("setbacks that happen in peace too".into()).or_default() += 1;
         }
