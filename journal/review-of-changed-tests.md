@@ -77,6 +77,13 @@ A second independent review read the changes from `96fdd1b7` to `d4852355`, that
 
 ## The simulator's excuse for a stall in peace
 
-The simulator passed any setback that also came with no fault. So a job that hung by itself passed too. That excuse is gone: a job that ends as stalled, or that chose its own method and outlasts its user's minute, fails the seed with or without faults.
-We first listed what was being excused, in 350 seeds that were known to have some. Of 14 setbacks, 13 were tolerances under float64's rounding, and one was a step down after divergence. None was a stall.
-A method that the user names may still be slow, as [N66](bugs/N66-two-crowded-stories-outlast-their-limits.md) has it, if it is as slow in peace.
+The simulator passed any setback that also came with no fault. So a job that stalled by itself passed too. That excuse is gone: a job that ends as stalled now fails its seed, with or without faults.
+We first listed what was being excused, in 350 seeds that were known to have some. Of 14 setbacks, 13 were tolerances under float64's rounding, and one was a step down after divergence. So we guessed that the excuse hid nothing.
+**That was wrong.** Within 15,000 seeds the new rule found [N492](bugs/N492-tiers-stalls-on-the-equilibrated-residual.md).
+
+Its first form was wider, and was narrowed twice after seeds had failed. In both cases the same setback must still recur in peace.
+
+| Still passed | Why |
+| --- | --- |
+| A stall where rounding alone takes over half of the tolerance, as in `--chain` 2730020869 | [Chance decides there](bugs/N41-tolerance-just-above-rounding.md), and the job names a tolerance that can be met |
+| A job that outlasts its user's minute, as in `--chain` 2730013634 and `--hollows` 2740004915 | No promise is of speed. It must still end within the story. The second was certified after 64 s |

@@ -299,3 +299,10 @@ fn nothing_is_left_of_a_coordinator_that_died_as_it_began() {
 fn a_job_that_was_moved_keeps_only_what_its_audited_reports_need() {
     simulate_lost_site(2710901010).unwrap_or_else(|breach| panic!("{breach}"));
 }
+
+#[test]
+// N492
+#[should_panic(expected = "stalled")]
+fn clay_beside_gravel_is_solved_to_the_equilibrated_tolerance() {
+    simulate_lost_store(2730011655).unwrap_or_else(|breach| panic!("{breach}"));
+}

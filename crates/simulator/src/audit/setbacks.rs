@@ -39,14 +39,9 @@ impl Setback {
         self.method == other.method && (other.cause.is_none() || self.cause == other.cause)
     }
 
-    /// Whether the job was given up as stalled, or was slow by a method of its own choice. Peace does not excuse that.
+    /// Whether the job was given up as stalled, though float64 allows its tolerance. Peace does not excuse that.
     pub fn is_a_stall(&self) -> bool {
-        match self.cause.as_deref() {
-            _ if self.is_at_the_floor => false,
-            Some("stalled") => self.ended_the_job,
-            Some(SLOWNESS) => self.order.options.method.is_none(),
-            _ => false,
-        }
+        self.ended_the_job && self.cause.as_deref() == Some("stalled") && !self.is_at_the_floor
     }
 }
 
