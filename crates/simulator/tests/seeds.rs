@@ -306,3 +306,8 @@ fn a_job_that_was_moved_keeps_only_what_its_audited_reports_need() {
 fn clay_beside_gravel_is_solved_to_the_equilibrated_tolerance() {
     simulate_lost_store(2730011655).unwrap_or_else(|breach| panic!("{breach}"));
 }
+
+#[test]
+fn a_new_coordinator_recalls_workers_that_have_gone_on_to_the_next_step() {
+    assert_clean(simulate_chain, vec![2730038351], &[]);
+}

@@ -17,7 +17,8 @@ impl Coordinator {
     /// Gives a sequel to the snapshot that has just been called, if it should have one. A job takes that chance only once.
     pub(super) fn offer_sequel(&mut self, id: JobId) -> Option<()> {
         let (run, job) = (self.runs.get(&id).filter(|run| run.job.sequel_of.is_none())?, self.job(id)?);
-        let snapshot = run.snapshot.as_ref()?.order;
+        // The workers may have left an earlier coordinator's run for its sequel, which would be taken for this one.
+        let snapshot = run.snapshot.as_ref().filter(|_| run.order.run.0 >= self.first_number)?.order;
         let Membership { series, index } = job.member?;
         let next = self.member_job(Membership { series, index: index + 1 }).filter(|next| next.awaits_predecessor())?;
         // Any other tolerance takes further runs, or a snapshot of the guess.
