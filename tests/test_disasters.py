@@ -38,6 +38,7 @@ SOUND = [
         ({"kind": "fetched", "id": 1, "digest": "a", "residual": float("nan")}, [1], "has a residual"),
         ({"kind": "compared", "what": "a gradient", "error": float("nan")}, [1], "is out by"),
         ({"kind": "step", "number": 0, "id": 3}, [1], "solved again"),
+        ({"kind": "tried", "what": "a revoked token", "status": 200, "fair": [401]}, [1], "got 200"),
         ({"kind": "files", "names": []}, [1], "on no disk"),
         ({"kind": "timed", "what": "restored", "took": 301, "limit": 300}, [1], "only after"),
     ],

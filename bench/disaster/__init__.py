@@ -8,7 +8,7 @@ from pathlib import Path
 from lab import Cluster, Fleet, Lab, Link
 from promises.record import Record, read
 
-from . import hung_disks, lost_copies, lost_etcd, lost_site, series
+from . import guests, hung_disks, lost_copies, lost_etcd, lost_site, series, users
 from .judge import Verdict, judge
 from .stage import Stage
 
@@ -22,6 +22,8 @@ SCENARIOS: dict[str, Callable[[Stage], None]] = {
     "lost-site": lost_site.under_a_job,
     "hung-disks": hung_disks.at_most_of_a_site,
     "series": series.in_a_storm,
+    "guests": guests.in_a_storm,
+    "users": users.in_a_storm,
 }
 
 FLEET = Fleet(workers=9, link=Link(), slow_quarter=False)

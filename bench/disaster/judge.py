@@ -27,9 +27,9 @@ def judge(record: list[dict[str, Any]]) -> Verdict:
     lines: Lines = defaultdict(list)
     for line in record:
         lines[line["kind"]].append(line)
-    checks = (_the_scenario, _nothing_is_forgotten, _results, _series, _numbers, _files)
+    checks = (_the_scenario, _nothing_is_forgotten, _results, _series, _tokens, _numbers, _files)
     figures = [f"{len({it['id'] for it in lines[kind]})} {kind}" for kind in ("verified", "deleted")]
-    figures += [f"{len(lines[kind])} {kind}" for kind in ("compared",) if lines[kind]]
+    figures += [f"{len(lines[kind])} {kind}" for kind in ("compared", "tried") if lines[kind]]
     figures += [f"{it['what']} in {it['took']:.1f} s" for it in lines["timed"]]
     return Verdict([breach for check in checks for breach in check(lines)], figures)
 
@@ -76,6 +76,10 @@ def _series(lines: Lines) -> Iterator[str]:
     for step in lines["step"]:
         if jobs.setdefault(step["number"], step["id"]) != step["id"]:
             yield f"step {step['number']} was solved again, as job {step['id']}"
+
+
+def _tokens(lines: Lines) -> Iterator[str]:
+    yield from (f"{it['what']} got {it['status']}" for it in lines["tried"] if it["status"] not in it["fair"])
 
 
 def _numbers(lines: Lines) -> Iterator[str]:

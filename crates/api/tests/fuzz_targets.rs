@@ -37,7 +37,7 @@ targets!(
 );
 
 /// They need a feature of the node that the product must not have. The tests in its `fuzzing.rs` stand for them.
-const OF_THE_NODE: &[&str] = &["catalog_file", "connection", "etcd_answer", "folder"];
+const OF_THE_NODE: &[&str] = &["catalog_file", "connection", "etcd_answer", "folder", "gateway"];
 
 #[test]
 fn no_target_is_left_out() {

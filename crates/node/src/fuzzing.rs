@@ -9,6 +9,7 @@ use freewheel_model::Hash;
 use freewheel_protocol::WorkerId;
 use tokio::sync::mpsc;
 
+pub use crate::gateways::forwarder::fuzzing::Gateway;
 use crate::{
     Credentials, etcd,
     storage::Shelf,

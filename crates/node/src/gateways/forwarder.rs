@@ -1,5 +1,8 @@
 //! A gateway itself. It holds no key and no state, and connects callers only to the targets that it was given.
 
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzzing;
+
 use std::{
     collections::HashMap,
     convert::Infallible,

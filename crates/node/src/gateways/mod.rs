@@ -5,7 +5,7 @@
 //! them knows the difference.
 
 mod aliases;
-mod forwarder;
+pub(crate) mod forwarder;
 mod heads;
 mod routes;
 mod site;
