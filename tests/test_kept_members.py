@@ -39,13 +39,13 @@ def test_the_model_of_an_archived_member_leaves_the_working_set(cluster):
 
 def test_the_edited_model_of_an_archived_member_can_be_verified_solved_and_deleted(cluster):
     def heads(job):
-        cluster.run("fetch", job["id"], "--out", path := cluster.home / "heads.npy")
+        cluster.run("fetch", job["id"], "--out", path := cluster.home / "heads.npy").json()
         return np.load(path)
 
     _, members = archived_members(cluster, lambda it: {"edits": [{"row": 5, "add_diagonal": it}]}, 4, convertible=False)
     for elder, member in zip(members[:2], members[2:4]):
-        cluster.run("delete", "--job", elder["id"])
-        cluster.run("delete", "--model", elder["model"])
+        cluster.run("delete", "--job", elder["id"]).json()
+        cluster.run("delete", "--model", elder["model"]).json()
         assert cluster.run("verify", member["id"]).json()["verified"]
         again = cluster.run("submit", member["model"], "--wait").json()
         assert again["certified"] and again["matrix_hash"] == member["matrix_hash"]

@@ -84,7 +84,8 @@ class Modeller:
         return np.asarray(np.load(path)).reshape(SIDE, SIDE)
 
     def _write(self, model: xr.Dataset, path: Path | None = None) -> Path:
-        model.to_zarr(path := path or self._path(".zarr"), mode="w", consolidated=False)
+        path = path or self._path(".zarr")
+        model.to_zarr(str(path), mode="w", consolidated=False)
         return path
 
     def _path(self, suffix: str) -> Path:
