@@ -308,6 +308,6 @@ fn clay_beside_gravel_is_solved_to_the_equilibrated_tolerance() {
 }
 
 #[test]
-fn a_new_coordinator_recalls_workers_that_have_gone_on_to_the_next_step() {
+fn a_step_does_not_wait_for_workers_that_took_an_earlier_coordinators_sequel() {
     assert_clean(simulate_chain, vec![2730038351], &[]);
 }
