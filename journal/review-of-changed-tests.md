@@ -39,27 +39,6 @@ The last kills every holder of a block, and then waited in vain for two copies o
 
 ## Changed after the review
 
-| Test | Change |
-| --- | --- |
-| `test_rebalancing`, and the scene of a lost site | A warm start is judged by the job's starting residual. A count of sweeps depends on timing, and a guess near rounding cannot be reduced a hundredfold |
-| The test of a full queue | **Weaker.** It connects again, twice at most, if a connection is reset before its request is sent. That happened in two runs of the whole suite. The cause was not traced: the API's thread may have been held past the handshake's limit of 10 s |
-
-## Three that were loosened before `c3f1440b`
-
-| Test | What happened | Now |
-| --- | --- | --- |
-| `test_wells_that_can_just_be_fed_do_not_fail` | `cdc48404` let a job in several blocks start again from above, and end by another method | Stricter than at first, since `568a23a3`: `nonlinear-tiers`, with no second try, in 1, 4 and 9 blocks |
-| `drying_ss_dis_150` | `39ec8217` had it fail with "heads have run away", where it had to differ from MODFLOW with a warning | Stricter than at first, since `6c1f8384`: it has no exception, so it must have MODFLOW's heads to 1e-6 |
-| `test_series`, the first time step | `d7f648f9` asks the steps for 1e-10, and still holds the first to 1e-7 of the steady equations | The old test was wrong. A step is certified against its own right-hand side, which storage makes 2,000 times `b`, so at 1e-8 it was promised only 2e-5 of `b`. The other two steps are now checked a hundred times more closely |
-
-## Changed with the mends of dry ground
-
-| Test | Change |
-| --- | --- |
-| `test_time_steps_on_high_hills_are_certified` | While it was expected to fail, it asked for the verdict `unaided`. Its third step, never reached before, has more rounding than 1e-8, which the bench counts apart. It now asks each step to be certified by the first method with no restart, and recomputes each to 1e-8. It allows workers to have begun the next step too soon |
-| `bench/regional`'s judge | **Looser.** It called seed 70049 wrong at 1.03e-8, where the job had settled for 1.3e-7 as documented. It now allows twice the bound on rounding, up to 1e-4 |
-| The test of thin beds | Its limit of 8 s only bounded the wait for the failure, and is now the file's 120 s. It has a second model |
-
 A second independent review read the changes from `96fdd1b7` to `d4852355`, that commit's included.
 
 | Test | The change | Verdict |
@@ -87,3 +66,19 @@ Its first form was wider, and was narrowed twice after seeds had failed. In both
 | --- | --- |
 | A stall where rounding alone takes over half of the tolerance, as in `--chain` 2730020869 | [Chance decides there](bugs/N41-tolerance-just-above-rounding.md), and the job names a tolerance that can be met |
 | A job that outlasts its user's minute, as in `--chain` 2730013634 and `--hollows` 2740004915 | No promise is of speed. It must still end within the story. The second was certified after 64 s |
+
+## Three that were loosened before `c3f1440b`
+
+| Test | What happened | Now |
+| --- | --- | --- |
+| `test_wells_that_can_just_be_fed_do_not_fail` | `cdc48404` let a job in several blocks start again from above, and end by another method | Stricter than at first, since `568a23a3`: `nonlinear-tiers`, with no second try, in 1, 4 and 9 blocks |
+| `drying_ss_dis_150` | `39ec8217` had it fail with "heads have run away", where it had to differ from MODFLOW with a warning | Stricter than at first, since `6c1f8384`: it has no exception, so it must have MODFLOW's heads to 1e-6 |
+| `test_series`, the first time step | `d7f648f9` asks the steps for 1e-10, and still holds the first to 1e-7 of the steady equations | The old test was wrong. A step is certified against its own right-hand side, which storage makes 2,000 times `b`, so at 1e-8 it was promised only 2e-5 of `b`. The other two steps are now checked a hundred times more closely |
+
+## Changed with the mends of dry ground
+
+| Test | Change |
+| --- | --- |
+| `test_time_steps_on_high_hills_are_certified` | While it was expected to fail, it asked for the verdict `unaided`. Its third step, never reached before, has more rounding than 1e-8, which the bench counts apart. It now asks each step to be certified by the first method with no restart, and recomputes each to 1e-8. It allows workers to have begun the next step too soon |
+| `bench/regional`'s judge | **Looser.** It called seed 70049 wrong at 1.03e-8, where the job had settled for 1.3e-7 as documented. It now allows twice the bound on rounding, up to 1e-4 |
+| The test of thin beds | Its limit of 8 s only bounded the wait for the failure, and is now the file's 120 s. It has a second model |

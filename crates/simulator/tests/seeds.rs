@@ -301,8 +301,6 @@ fn a_job_that_was_moved_keeps_only_what_its_audited_reports_need() {
 }
 
 #[test]
-// N492
-#[should_panic(expected = "stalled")]
 fn clay_beside_gravel_is_solved_to_the_equilibrated_tolerance() {
     simulate_lost_store(2730011655).unwrap_or_else(|breach| panic!("{breach}"));
 }

@@ -90,3 +90,9 @@ pub(crate) fn has_left_the_floor(residual: &Residual) -> bool {
 pub(crate) fn is_within_polishing(residual: &Residual) -> bool {
     !has_left_the_floor(residual) && residual.relative_to_rhs() < 1e-6
 }
+
+/// Whether only the equilibrated residual misses, and is small. Multigrid may have left the rounding of large rows in small ones.
+pub(crate) fn lacks_little_in_small_rows(residual: &Residual, demands: &[Demand]) -> bool {
+    let missed = demands.iter().filter(|demand| !residual.meets(**demand)).map(|demand| demand.on);
+    missed.eq([Quantity::Equilibrated]) && residual.equilibrated.is_some_and(|it| it.relative().computed < 1e-6)
+}

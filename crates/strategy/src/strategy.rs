@@ -261,17 +261,19 @@ impl<V: Copy + PartialEq> Strategy<V> {
     /// The verdict on the run's method. `fallback_norm` is about the residual of the vector that it would go back to.
     pub(crate) fn supervise(&mut self, residual: &Residual, demands: &[Demand], fallback_norm: f64) -> Verdict {
         self.shown_target = Target::shown_by(residual, demands).or(self.shown_target);
+        let lacks_little = self.layout.nonlinear.is_none() && hopeless::lacks_little_in_small_rows(residual, demands);
         let residual = &if self.stage.aim.is_solution() { self.gauged(residual) } else { *residual };
         if self.diagnosis.is_unpromising(self.methods_left().is_empty()) {
             self.supervisor.hurry(Patience::if_unpromising(self.stage.method));
         }
+        self.supervisor.lacks_little = lacks_little;
         self.supervisor.is_a_long_shot = self.is_a_costly_lottery();
         self.supervisor.may_rest_astray = self.must_make_headway();
         // A job that has come down the ladder must still end by itself.
         self.supervisor.is_sure_to_converge = self.ladder == [Method::GaussSeidel]
             && self.layout.nonlinear.is_none()
             && self.diagnosis.suits_relaxation();
-        if self.stage.polishes.is_some() && hopeless::has_left_the_floor(residual) {
+        if self.stage.polishes.is_some() && hopeless::has_left_the_floor(residual) && !lacks_little {
             return Verdict::Scratched(residual.norm);
         }
         // In mid-step the true residual may be far above the origin's. Going back would only begin the same step again.

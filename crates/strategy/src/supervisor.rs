@@ -105,6 +105,8 @@ pub(crate) struct Supervisor {
     pub is_sure_to_converge: bool,
     /// The method can come to rest with its blocks at odds, where its live residual shows nothing amiss.
     pub may_rest_astray: bool,
+    /// See [`hopeless::lacks_little_in_small_rows`].
+    pub lacks_little: bool,
     /// See [`Layout::closed`](freewheel_model::Layout::closed).
     is_closed: bool,
     /// Gauss-Seidel sweeps may follow this method.
@@ -149,6 +151,7 @@ impl Supervisor {
             is_a_long_shot: false,
             is_sure_to_converge: false,
             may_rest_astray: false,
+            lacks_little: false,
             is_closed,
             can_be_polished,
             anchor: None,
@@ -221,7 +224,7 @@ impl Supervisor {
             return Verdict::Rough;
         }
         // A method's own floor may lie a little above that of rounding, and is polished all the same.
-        let is_polishable = self.can_be_polished && hopeless::is_within_polishing(residual);
+        let is_polishable = self.can_be_polished && (hopeless::is_within_polishing(residual) || self.lacks_little);
         let stalled =
             if is_polishable && miss_of_worst_rows(demands) > 1.0 { Verdict::Rough } else { Verdict::Stalled(norm) };
         let may_crawl = self.is_sure_to_converge && hopeless::has_left_the_floor(residual);

@@ -121,6 +121,8 @@ impl Plot {
                 }
                 // Another user has just cancelled it, or deleted a member, or asks for another length.
                 Err(Refusal::Stale(_)) => {}
+                // That may not have been committed yet.
+                Err(Refusal::Conflict(_)) if self.length.get() != length => {}
                 Err(Refusal::Conflict(_))
                     if self.record().is_some_and(|it| it.spec.length != length || length == MEMBERS) => {}
                 other => return Err(Promise::TrueAnswers.broken(format!("a series was begun with {other:?}"))),
