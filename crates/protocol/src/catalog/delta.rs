@@ -36,6 +36,10 @@ impl Deltas {
         }
     }
 
+    pub fn has_any_after(&self, term: Term) -> bool {
+        self.0.values().any(|delta| delta.term > term)
+    }
+
     pub fn beyond(&self, version: u64) -> impl Iterator<Item = &Arc<Delta>> {
         let newest = self.0.last_key_value().map_or(0, |(&newest, _)| newest);
         self.0.range(version.max(newest.saturating_sub(Self::MOST)).saturating_add(1)..).map(|(_, delta)| delta)

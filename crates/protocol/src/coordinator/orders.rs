@@ -52,7 +52,10 @@ impl Coordinator {
         let since = |number: u64, model| number.max(self.resting.awake.get(&model).copied().unwrap_or(0));
         for (lead, replicated) in sites.0.values().map(|site| (site.lead, site.replicated)) {
             for delta in replicated.into_iter().flat_map(|version| self.ledger.deltas.beyond(version)) {
-                post.tell(lead, Notice::Delta(delta.clone()));
+                // As a lead, this worker tells itself a successor's deltas, and each would replace the other for ever.
+                if lead != self.me || !post.library.deltas.has_any_after(delta.term) {
+                    post.tell(lead, Notice::Delta(delta.clone()));
+                }
             }
             for (&model, (_, layout)) in &layouts {
                 post.tell(lead, Notice::Layout { model, since: since(model.0, model), layout: Arc::clone(layout) });
