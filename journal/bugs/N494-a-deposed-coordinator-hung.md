@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: the simulator, on new seeds.
 
-Tests: `crates/simulator/tests/seeds.rs::a_lead_that_has_yet_to_learn_that_it_no_longer_coordinates_does_not_hang`
+Tests: `crates/simulator/src/story/scenes/store.rs::a_lead_that_has_yet_to_learn_that_it_no_longer_coordinates_does_not_hang`
 
 **How it showed.** Seed 2740007655 never ended, and its clock stood at 6.03 s. A real worker's protocol thread would have spun until it was killed.
 

@@ -309,8 +309,3 @@ fn clay_beside_gravel_is_solved_to_the_equilibrated_tolerance() {
 fn a_step_does_not_wait_for_workers_that_took_an_earlier_coordinators_sequel() {
     assert_clean(simulate_chain, vec![2730038351], &[]);
 }
-
-#[test]
-fn a_lead_that_has_yet_to_learn_that_it_no_longer_coordinates_does_not_hang() {
-    assert_clean(simulate, vec![2740007655], &[]);
-}

@@ -77,3 +77,36 @@ async fn block_residuals(client: &Client) -> Result<BTreeMap<BlockId, f32>, Brea
     }
     Ok(residuals)
 }
+
+/// It begins a write as a partition ends. On a bad link, its successor's deltas may come before the news that it has one.
+#[test]
+fn a_lead_that_has_yet_to_learn_that_it_no_longer_coordinates_does_not_hang() {
+    play(0..40, &[2, 2], async |simulation, client, dice| {
+        let problem = problem(simulation, "cube:side=4,seed=1", 2);
+        for round in 0..4 {
+            let job = see_certified(client, submit(client, &order(&round.to_string(), &problem)).await?).await?;
+            let old = simulation.world().seated("coordinator")[0];
+            {
+                let world = &mut *simulation.world();
+                let (near, far): (Vec<_>, Vec<_>) = world.nodes().partition(|&it| world[it].site == world[old].site);
+                world.note_fault(Duration::from_secs(5));
+                world.store.out_of_reach.extend(&near);
+                world.network.cuts.extend([(near.clone(), far.clone()), (far, near)]);
+            }
+            while simulation.world().seated("coordinator") == [old] {
+                simulation.wait_for(Some(Cue::Elected), Duration::from_secs(1)).await;
+            }
+            simulation.sleep(dice.seconds(0.01, 0.2)).await;
+            simulation.auditor().expect_deletion(job.id.0);
+            let _deletion = {
+                let world = &mut *simulation.world();
+                (world.network.cuts, world.network.mishaps) = (Vec::new(), 0.3);
+                world.call(old, Request::DeleteJob(job.id), Duration::from_secs(5))
+            };
+            simulation.sleep(dice.seconds(0.5, 1.0)).await;
+            let world = &mut *simulation.world();
+            (world.store.out_of_reach, world.network.mishaps) = (Vec::new(), 0.0);
+        }
+        Ok(())
+    });
+}
