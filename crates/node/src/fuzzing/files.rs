@@ -12,7 +12,7 @@ use crate::{catalog_file, format::FORMAT, storage, storage::label::Label};
 /// A replica of the catalog, with these versions.
 pub fn catalog_file(versions: &[Writes], damage: impl FnOnce(&[u8]) -> Vec<u8>) -> Option<Backup> {
     let file = damaged(damage, |file| {
-        catalog_file::write_title(file, super::CLUSTER)?;
+        catalog_file::write_title(file, super::CLUSTER, FORMAT)?;
         versions.iter().try_for_each(|writes| file.write_all(&catalog_file::frame(writes, Some(Mark::default()))))
     });
     catalog_file::read(file.path(), |_| true).ok()?
