@@ -103,6 +103,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | --- | --- |
 | [whole-machines.md](whole-machines.md) | One worker for each machine: its threads, its one heap, and the folders that it takes over |
 | [gateways.md](gateways.md) | One opening in each firewall |
+| [guests.md](guests.md) | A scheduler's nodes, which compute and keep nothing |
 | [transport.md](transport.md), [storage.md](storage.md), [runtime.md](runtime.md) | Sockets, disks, memory and threads |
 | [etcd-and-libraries.md](etcd-and-libraries.md) | What we depend on |
 | [api-and-client.md](api-and-client.md), [python-package.md](python-package.md) | What people touch |

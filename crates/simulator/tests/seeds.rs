@@ -94,7 +94,11 @@ fn results_outlast_racks_and_sites_and_their_spares_give_way() {
 #[test]
 fn guests_come_and_go_and_are_never_counted_on() {
     let having = ["sites whose guests have swept", "mishaps of guests: PowerLoss", "mishaps of guests: Restart"];
-    assert_clean(freewheel_simulator::simulate_guests, (0..40).chain([113, 135, 212, 294]).collect(), &having);
+    assert_clean(
+        freewheel_simulator::simulate_guests,
+        (0..40).chain([113, 135, 212, 292, 294, 2250]).collect(),
+        &having,
+    );
 }
 
 #[test]

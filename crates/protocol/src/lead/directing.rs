@@ -115,7 +115,9 @@ impl Lead {
             let (centre, past) = (run.centre().map_or(levels, blob), run.past.or(run.sent_past).and_then(blob));
             let next_rhs = snapshot.and_then(|snapshot| blob(snapshot.sequel?.rhs));
             let vectors = [past, guess, centre, next_rhs].map(|vector| (host, vector.filter(|_| running)));
-            for (worker, name) in [(home, rows), (host, rows), (host, rhs)].into_iter().chain(vectors) {
+            // Right-hand sides are made from the rows, and never by a guest.
+            let maker = self.members.has_guests().then(|| Some((self.place_of_data(cast, unit).home?, rows))).flatten();
+            for (worker, name) in [(home, rows), (host, rows), (host, rhs)].into_iter().chain(vectors).chain(maker) {
                 if let Some(name) = name.filter(|name| lacks(worker, name)) {
                     self.provide(worker, name, Some(name) == rows, plan);
                 }

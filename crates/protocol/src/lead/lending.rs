@@ -1,6 +1,8 @@
 //! Running units on [guests](super::guests). A cast that is *lent* has a placement of its own over all the hosts, while
 //! its model's says where the data is.
 
+use std::collections::BTreeSet;
+
 use freewheel_iteration::UnitId;
 
 use super::{
@@ -17,10 +19,16 @@ use crate::{
 
 impl Lead {
     /// Gives a model's blocks their homes and mirrors among the members. That takes none of their memory.
-    pub(super) fn place_data(&mut self, model: ModelId, rows: DatasetId, me: WorkerId) {
+    pub(super) fn place_data(&mut self, model: ModelId, rows: DatasetId, has_work: bool, me: WorkerId) {
         let mut keepers = candidates(&self.members, me);
         keepers.retain(|it| !self.members.is_guest(it.id));
-        self.placements.get_mut(&model).expect("it has been placed").settle(&keepers, holders(&self.census, rows));
+        let (placement, holders) =
+            (self.placements.get_mut(&model).expect("it has been placed"), holders(&self.census, rows));
+        placement.settle(&keepers, holders);
+        // A member that has come, or come back, takes its share of what the jobs store.
+        if has_work && placement.even_out(&BTreeSet::new(), &keepers, holders) {
+            placement.settle(&keepers, holders);
+        }
     }
 
     /// Places one track's units on members and guests alike.
@@ -68,10 +76,13 @@ impl Lead {
         plan.feed(name, &sources, host, are_rows);
     }
 
+    pub(super) fn place_of_data(&self, cast: &Cast, unit: UnitId) -> Place {
+        self.placements.get(&cast.work.run.model).and_then(|it| it.units.get(&unit)).copied().unwrap_or_default()
+    }
+
     /// Where the host of a unit that is lent stores what it freezes, so that this is on two machines and in two racks.
     pub(super) fn mirror_for(&self, host: WorkerId, cast: &Cast, unit: UnitId) -> Mirror {
-        let place = self.placements.get(&cast.work.run.model).and_then(|it| it.units.get(&unit));
-        let Place { home, mirror, .. } = place.copied().unwrap_or_default();
+        let Place { home, mirror, .. } = self.place_of_data(cast, unit);
         let keepers = home.into_iter().chain(mirror);
         let Some(own) = self.members.alive.get(&host).map(|it| &it.profile) else { return Mirror::among(keepers) };
         let nearness =

@@ -56,7 +56,7 @@ impl Lead {
             works.iter().for_each(|work| self.cast(**work, layout));
 
             if self.members.has_guests() {
-                self.place_data(model, order.rows, post.me());
+                self.place_data(model, order.rows, !works.is_empty(), post.me());
                 for track in works.iter().map(|work| work.run.track) {
                     self.lend(orders, track, &placed, &former, post.me());
                     placed.push(track);

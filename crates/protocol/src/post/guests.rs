@@ -74,6 +74,8 @@ impl Post {
             .values_mut()
             .filter(|peer| list.is_some() && peer.link.incarnation().is_none() && !peer.link.far);
         unheard.filter(|peer| !peer.has_left).for_each(|peer| _ = peer.guest_seen_at.get_or_insert(now));
+        // A lapse may have been forgiven after the peer was heard again.
+        self.peers.values_mut().flat_map(|peer| &mut peer.guest_seen_at).for_each(|at| *at = now.min(*at));
         let is_listed = |id: &WorkerId| members.contains(id) || list.is_some_and(|list| list.guests.contains_key(id));
         for (_, peer) in self.peers.extract_if(.., |id, peer| peer.has_gone(now) && !is_listed(id)) {
             self.news.restart = true;

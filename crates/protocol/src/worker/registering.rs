@@ -9,6 +9,8 @@ use crate::{
     host::Host, keys, post::Visit,
 };
 
+const VISITS_PER_WARNING: usize = 75;
+
 pub(super) struct Registering {
     pub config: Config,
     pub host: Host,
@@ -97,6 +99,12 @@ impl Registering {
                 let arrival = Visit::Arrival { site: self.config.site.clone(), nonce: self.config.nonce };
                 self.out.list.extend(self.config.workers_to_ask(self.visits).map(|worker| arrival.clone().to(worker)));
                 self.visits += 1;
+                if self.visits % VISITS_PER_WARNING == VISITS_PER_WARNING / 4 {
+                    tracing::warn!(
+                        "waiting to join: the workers must be able to call this guest at {}, and etcd needs a majority",
+                        self.config.id
+                    );
+                }
             } else {
                 let transaction = self.transaction();
                 self.attempt.get_or_insert_with(|| self.out.transact(|_| transaction));

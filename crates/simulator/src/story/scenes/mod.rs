@@ -5,6 +5,7 @@ mod batches;
 mod crossings;
 mod expiry;
 mod floor;
+mod guests;
 mod identity;
 mod memory;
 mod newton;
