@@ -30,6 +30,8 @@ A lost guest's blocks go by speed. The usual rule, to a worker that has the rows
   When newcomers bring most of the speed, units now go at once.
 - **A site's only guest was judged by its own disk**, so a hang held a job for 20 s in seed 294. Guests' disks are now judged by all of the site's, and workers' by the workers' alone.
 - **A guest is stranded if every worker that it knows is replaced at once** (seed 135). That stays, as a stated limit, and the story starts such a guest again.
+- **A guest whose folder was deleted stayed, and was of no use**, as an independent review found. It now exits, and the batch script starts it again.
+- **The guests' key is as strong as an operator's token.** The same review noted that a peer may send the coordinator any request. Refusing those would take senders that are proved, through detours too, and a guest could still forge a tally. The documents say so.
 
 ## Measured
 

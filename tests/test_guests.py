@@ -51,6 +51,10 @@ def test_allocations_on_other_nodes_need_only_submit_and_leave_nothing_behind(si
 
 
 def test_guests_are_shown_follow_a_new_lead_and_are_no_copies(site):
+    (wiped,) = site.allocate("wiped")
+    shutil.rmtree(site.scratch, ignore_errors=True)
+    assert wiped.wait(30) == 1 and "start the guest again" in site.log("wiped")
+
     leaver, *_ = site.allocate("a", "b", "c")
     job = site.run("submit", "basin", *ENDLESS).json()["id"]
     wait_until(lambda: are_all_at_work(site), "every guest to sweep")

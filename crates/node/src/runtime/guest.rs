@@ -31,6 +31,7 @@ use crate::{
 
 const PATIENCE: Duration = Duration::from_secs(3);
 const CALL_GAP: Duration = Duration::from_millis(500);
+const FOLDER_GAP: Duration = Duration::from_secs(1);
 const WARNING_GAP: Duration = Duration::from_secs(30);
 /// How often it looks whether its cluster is still the one that it joined.
 const LOOK_GAP: Duration = Duration::from_secs(15);
@@ -135,7 +136,19 @@ impl Guest {
                 }
             }
         };
+        // Whatever cleans a node's scratch disk may take the folder while it is in use.
+        let is_wiped = async {
+            let is_there = |folder: PathBuf| off_thread(move || folder.join("blobs").try_exists().unwrap_or(true));
+            while is_there(self.folder.clone()).await {
+                sleep(FOLDER_GAP).await;
+            }
+            Error::Failed {
+                action: format!("go on using {}", self.folder.display()),
+                cause: "it has been deleted; start the guest again".into(),
+            }
+        };
         tokio::select! {
+            error = is_wiped => error,
             error = self.worker.failed() => error,
             error = is_turned_out => error,
         }

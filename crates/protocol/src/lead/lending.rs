@@ -26,7 +26,9 @@ impl Lead {
             (self.placements.get_mut(&model).expect("it has been placed"), holders(&self.census, rows));
         placement.settle(&keepers, holders);
         // A member that has come, or come back, takes its share of what the jobs store.
-        if has_work && placement.even_out(&BTreeSet::new(), &keepers, holders) {
+        if has_work
+            && placement.even_out(&BTreeSet::new(), |worker| self.quarantine.is_doubted(worker), &keepers, holders)
+        {
             placement.settle(&keepers, holders);
         }
     }
