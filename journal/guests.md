@@ -18,7 +18,7 @@ Only the chosen forms were built. The others were rejected by reading the code, 
 | Who sends a result to the workers? | The guest, to home and mirror at once | One mirror, and the lead's repair for the second copy. That adds a sync and a plan to the end of every job |
 | Many fall silent at once? | No longer wait. For workers the lead waits up to 16 times as long | Guests do go together |
 
-New messages are new variants of enums, and a duty's mirror has the bytes of the `Option` that it replaced. So a cluster without guests sends the frames that it sent before. Only a survey for `/v1/cluster` asks each lead one more question.
+New messages are new variants of enums, and a duty's mirror has the bytes of the `Option` that it replaced. So a cluster without guests should send the frames that it sent before, though the two were not compared. Only a survey for `/v1/cluster` asks each lead one more question.
 
 A lost guest's blocks go by speed. The usual rule, to a worker that has the rows, would put them all on a few workers, and evening out begins only at 2.5 times the fair load.
 
