@@ -31,7 +31,7 @@ Cancelling and deleting were the easy doors. Reading every request for what else
 | A member's key follows from its place | Taken the key, so that the member is refused | It is the series' owner's |
 | An unfinished load or upload | Begun another under that name, which drops the first | Drafts have owners |
 | `PUT` of a block, and makings | Planted a block in a dataset whose hashes the workers have yet to report | One question to the coordinator for each worker and dataset, asked only for submitters |
-| An export's token is written in its store | Taken the store up, or grown it | Hashed with the user's name. Nor may an export lie within another |
+| An export's token is written in its store | Taken the store up, or grown it | Hashed with the user's name. Nor may it lie within another store. We first thought only of exports: an independent review wrote one into a model's `k`, whose hash then changed, and its owner's `--changes` were refused |
 
 A model has one simulation, so that is the model's owner's: otherwise anybody could have blocked it by simulating first.
 `--from-job last` stays anybody's job. Limiting it to one's own would silently pass over the nightly run, which is what most people want to start from.

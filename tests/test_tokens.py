@@ -6,6 +6,7 @@ import ssl
 import time
 import urllib.parse
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -80,8 +81,10 @@ def test_every_route_is_open_to_its_role_and_those_above_and_to_nobody_else(clus
         for method, operation in operations.items():
             (security,) = operation["security"]
             (needed[method.upper(), path],) = security["token"] if security else ["stranger"]
-    # Nothing is there by these names, and no body is whole, so whoever is let in changes nothing.
-    for (method, path), least in needed.items():
+
+    def knock(route):
+        """Nothing is there by these names, and no body is whole, so whoever is let in changes nothing."""
+        (method, path), least = route, needed[route]
         url = re.sub(r"\{site}", "site0", path) + ("?worker=nobody" if path == "/v1/drain" else "")
         url = re.sub(r"\{\w+}", "nothing", url)
         relayed = "/v1/relay?" + urllib.parse.urlencode({"to": cluster.apis[3], "path": url, "most_relays": 0})
@@ -91,6 +94,8 @@ def test_every_route_is_open_to_its_role_and_those_above_and_to_nobody_else(clus
                 status = cluster.call(method, way, None if method == "GET" else b"[", token=token)[0]
                 assert status == refusal if refusal else status not in (401, 403, 405), (who, method, way, status)
 
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(knock, needed))
     assert [route for route, least in needed.items() if least == "stranger"] == [("GET", "/v1/health")]
     changing = "cancel|discard|collected|finish|jobs|models|loads|batches|simulations|uploads|makings|exports|layouts"
     for (method, path), least in needed.items():
@@ -204,10 +209,14 @@ def test_a_simulation_and_its_export_are_their_owners_alone(ada, bob, reader, tm
     assert [user.run(*fetch).status for user in (ada, bob)] == [0, 2]
 
 
-def test_a_submitter_has_all_of_a_layered_model_and_a_reader_all_of_its_results(ada, reader, tmp_path):
+def test_a_submitter_has_all_of_a_layered_model_and_a_reader_all_of_its_results(ada, bob, reader, tmp_path):
     ada.run("load", store := write(plain(24), tmp_path / "plain.zarr"), "--blocks", 4).json()
     job = ada.run("submit", "plain", "--stresses", store, "--wait").json()
     assert job["certified"] and job["user"] == "ada"
+    for within in ("k/sub.zarr", "sub.zarr"):
+        assert bob.run("fetch", job["id"], "--out", f"{store}/{within}").status == 2
+    assert bob.run("fetch", job["id"], "--out", tmp_path / "none/../plain.zarr/k/sub.zarr").status == 2
+    assert not list(tmp_path.rglob("sub.zarr"))
     reader.run("fetch", job["id"], "--flows", "--out", tmp_path / "flows.nc").json()
     assert np.isfinite(xarray.load_dataset(tmp_path / "flows.nc")["head"]).any()
     for command in ("budget", "shortfall", "status", "verify"):

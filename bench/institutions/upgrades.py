@@ -6,6 +6,7 @@ $FREEWHEEL_EARLIER_PROGRAMS names the folders of earlier builds, parted by colon
 import json
 import os
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -17,6 +18,7 @@ from .consortium import Consortium
 from .trial import Trial
 
 LAST_OF_FORMAT_7 = "d4852355"
+FIRST_WITH_REPLICAS = 7
 SIDE = 60
 
 
@@ -64,6 +66,8 @@ class Upgrade:
         self.upgrade(others)
         trial.check(sites.must("upgrade")["older"] == [last.name] and last.alive, "all others wait for the last")
         self.start_earlier()
+        if is_forced and stored >= FIRST_WITH_REPLICAS:
+            self.restore()
         self.night()
         self.upgrade([last])
         trial.check(sites.must("upgrade")["stored_format"] == stored, "going back works, and is not forgotten")
@@ -92,6 +96,16 @@ class Upgrade:
 
         self.restart(self.sites.workers, self.earlier)
         wait_until(have_joined, "the earlier workers to join", 120, 0.3)
+
+    def restore(self) -> None:
+        """With the newer command, which must not shut the earlier workers out."""
+        for machine in self.sites.workers:
+            machine.kill()
+        with ThreadPoolExecutor() as pool:
+            restored = pool.submit(self.sites.must, "restore", "--wait", 10)
+            wait_until(lambda: self.sites.run("upgrade").status != 0, "the restore to begin", 60, 0.3)
+            self.start_earlier()
+        self.trial.check(restored.result()["complete"], "the earlier build starts after a restore by the newer")
 
     def upgrade(self, machines: list[Machine]) -> None:
         self.restart(machines, program("freewheel"))

@@ -66,7 +66,13 @@ async fn carry_out(gateway: Arc<Gateway>, client: Client, order: ExportOrder) ->
             let (has_state, nonce) = blocking(move || Ok(export.survey()?)).await?;
             Ok(Written { has_state, nonce, ..nothing })
         }
-        ExportPart::Begin => blocking(move || Ok(Written { nonce: export.begin(&layout)?, ..nothing })).await,
+        ExportPart::Begin => {
+            let begin = move || {
+                client.user_name().map_or(Ok(()), |_| export.check_stands_alone())?;
+                Ok(Written { nonce: export.begin(&layout)?, ..nothing })
+            };
+            blocking(begin).await
+        }
         ExportPart::Open { state, vector, previous } => {
             blocking(move || Ok(Written { has_state: !export.open(nonce, state, vector, &previous)?, ..nothing })).await
         }

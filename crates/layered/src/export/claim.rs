@@ -181,25 +181,27 @@ impl Claim {
     }
 }
 
-/// Its files would be strays there, or stand in the place of chunks. A folder that cannot be read is none that we wrote.
-pub(super) fn check_is_in_no_export(store: &str) -> Result<()> {
-    let is_an_export = |place: &str| -> Result<bool> {
-        let location = Location::open(place)?;
-        let root = location.read(DESCRIPTION)?.and_then(|root| serde_json::from_slice::<Value>(&root).ok());
-        Ok(root.is_some_and(|root| !root["attributes"][TOKEN_ATTRIBUTE].is_null()) || location.size(LOCK)?.is_some())
+/// A folder that cannot be read is no store that the workers use.
+pub(super) fn check_is_in_no_store(store: &str) -> Result<()> {
+    let is_a_store = |place: &str| {
+        let has = |location: &Location, file| location.size(file).is_ok_and(|size| size.is_some());
+        Location::open(place)
+            .is_ok_and(|it| [DESCRIPTION, ".zgroup", ".zarray", LOCK].iter().any(|file| has(&it, file)))
     };
     let parents = Path::new(store).ancestors().skip(1);
     let parents: BTreeSet<PathBuf> = match is_at_object_store(store) {
         true => parents.filter(|it| it.to_str().is_some_and(is_at_object_store)).map(Into::into).collect(),
+        // Where that leads cannot be told until the folders before it have been made.
+        false if parents.clone().any(|it| it.ends_with("..") && !it.exists()) => {
+            return Err(invalid!("{store} leads through a folder that is not there; leave out the `..`"));
+        }
         false => {
             let real = Vec::from_iter(parents.filter_map(|it| it.canonicalize().ok()));
             real.iter().flat_map(|it| it.ancestors()).map(Into::into).collect()
         }
     };
-    match parents.iter().filter_map(|it| it.to_str()).find(|it| is_an_export(it).unwrap_or(false)) {
-        Some(outer) => {
-            Err(invalid!("{store} lies within {outer}, which another export has written; give another place"))
-        }
+    match parents.iter().filter_map(|it| it.to_str()).find(|it| is_a_store(it)) {
+        Some(outer) => Err(invalid!("{store} lies within the store {outer}; give another place")),
         None => Ok(()),
     }
 }

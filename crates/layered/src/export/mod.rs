@@ -76,9 +76,13 @@ impl Export {
         (self.token, self.lineage) = (own(self.token), self.lineage.map(own));
     }
 
+    /// Within another store its files would change that one's hashes, or stand in the place of its chunks.
+    pub fn check_stands_alone(&self) -> Result<()> {
+        claim::check_is_in_no_store(&self.store)
+    }
+
     /// Takes up an unfinished store of this export, and refuses to touch anything else. Returns the nonce of its claim.
     pub fn begin(&self, layout: &Layout) -> Result<u64> {
-        claim::check_is_in_no_export(&self.store)?;
         let forerunners = self.stop_forerunners()?;
         let inheritance = |place: &_| self.inheritance(place, &forerunners);
         // So that a model's store which has lost its coordinates fails now, and not after all the work.
