@@ -88,6 +88,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [deleting-on-record.md](deleting-on-record.md) | Deleting only on a record, and numbers that outlast a restore |
 | [restoring-etcd.md](restoring-etcd.md) | Replicas of the catalog on the workers, restoring from them, and passing over a site whose disks hang |
 | [waiting-upgrades.md](waiting-upgrades.md) | Why a newer worker waits, and how the last one knows that it is the last |
+| [packages-and-alerts.md](packages-and-alerts.md) | The `.deb`, telling a missed night without a clock, and a scrape of 3,000 machines |
 | [named-tokens.md](named-tokens.md) | Roles and owners, and the doors by which one submitter could have undone another's work |
 | [losing-a-site.md](losing-a-site.md) | Pausing for a site, going on without it, and telling lost from out of reach |
 | [rebalancing.md](rebalancing.md) | Moving work off a lost site unasked, and giving a new site its share |

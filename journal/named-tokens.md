@@ -29,7 +29,7 @@ Cancelling and deleting were the easy doors. Reading every request for what else
 | A batch is named by its plan | Joined the same plan, and discarded its members | The name ends in its user's |
 | Derived models, adjoint jobs and origins are found by a hash | Stored other equations under the name first, for which the victim would get a true certificate | The same, and such names are refused to others |
 | A member's key follows from its place | Taken the key, so that the member is refused | It is the series' owner's |
-| An unfinished load or upload | Begun another under that name, which drops the first | Drafts have owners |
+| An unfinished load or upload | Begun another under that name, which drops the first | Drafts have owners. At first an operator's load joined a submitter's like it, who then owned the model; an independent review found that. It now begins afresh |
 | `PUT` of a block, and makings | Planted a block in a dataset whose hashes the workers have yet to report | One question to the coordinator for each worker and dataset, asked only for submitters |
 | An export's token is written in its store | Taken the store up, or grown it | Hashed with the user's name. Nor may it lie within another store. We first thought only of exports: an independent review wrote one into a model's `k`, whose hash then changed, and its owner's `--changes` were refused |
 

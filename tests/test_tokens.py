@@ -165,6 +165,14 @@ def test_a_model_and_its_name_and_its_blocks_are_its_owners_alone(cluster, ada, 
     assert ada.status("PUT", f"/v1/datasets/{upload['x0']}/blocks/0/values?{query}", values) == 200
 
 
+def test_what_an_operator_makes_is_not_his_who_began_the_same_and_stopped(cluster, bob):
+    layout = bob.ask("GET", f"/v1/models/{bob.ask('GET', '/v1/models/shared')['id']}/layout")
+    load = "POST", "/v1/loads", {"name": "begun", "layout": layout}
+    for request in (load, ("POST", "/v1/uploads", {"model": "shared", "key": "begun"})):
+        his, ours, again = bob.ask(*request), cluster.ask(*request), cluster.ask(*request)
+        assert his["rhs"] != ours["rhs"] == again["rhs"] and bob.status(*request) == 403
+
+
 def test_two_users_never_share_a_batch_or_a_model_that_was_made_for_a_job(cluster, ada, bob):
     hers, his = (user.ask("POST", "/v1/batches", SCENARIOS)["id"] for user in (ada, bob))
     assert hers != his and ada.run("batches", hers).status == bob.run("batches", his).status == 0

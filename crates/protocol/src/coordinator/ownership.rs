@@ -27,12 +27,32 @@ impl Coordinator {
             }
             self.check_right(user, request)?;
         }
-        let first = self.ledger.horizon();
+        let (first, asker) = (self.ledger.horizon(), user.map(|user| user.name.clone()));
+        self.drop_anothers_draft(request, &asker);
         let answer = self.evaluate(now, request, sites);
         if self.ledger.horizon() != first {
-            self.assign_owners(first, user.map(|user| user.name.clone()));
+            self.assign_owners(first, asker);
         }
         answer
+    }
+
+    /// An operator who went on with it would hand the outcome to whoever had begun it, and who may still send blocks.
+    fn drop_anothers_draft(&mut self, request: &Request, asker: &Owner) {
+        match request {
+            Request::BeginLoad { name, derivation, .. }
+                if self.newest_model_called(name).is_none() && derivation.iter().all(|it| it.series().is_none()) =>
+            {
+                self.drafts.loads.retain(|_, load| load.name != *name || load.owner == *asker);
+            }
+            Request::BeginUpload { key, .. }
+                if self.drafts.uploads.get(key).is_some_and(|it| it.owner != *asker)
+                    && self.job_with_key(key).is_none()
+                    && Membership::of_key(key).is_none() =>
+            {
+                self.drafts.uploads.remove(key);
+            }
+            _ => {}
+        }
     }
 
     /// Every kind of request is named, so that no new one is let through unseen.
