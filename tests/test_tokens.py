@@ -285,3 +285,15 @@ def test_every_change_is_logged_with_who_made_it_and_no_token_is_kept(cluster, a
 def test_a_name_that_could_be_mistaken_is_refused(cluster, name, tmp_path):
     refusal = cluster.run("token", "add", name, "--role", "reader", "--out", tmp_path / "it").json(2)
     assert "a-z" in refusal["error"]["message"] and not (tmp_path / "it").exists()
+
+
+def test_nobody_writes_the_request_that_the_cluster_repeats_when_a_site_is_lost(cluster, bob, tmp_path):
+    forged = {"original": json.dumps({"model": "shared", "key": "the cluster's", "keep_last": 1})}
+    job = {"model": "shared", "key": "carrier", "edits": [WELL | {"add": -1}]} | forged
+    relayed = "/v1/relay?" + urllib.parse.urlencode({"to": cluster.apis[3], "path": "/v1/jobs", "most_relays": 0})
+    assert bob.status("POST", "/v1/jobs", job) == bob.status("POST", relayed, job) == 400
+    assert bob.status("POST", "/v1/batches", SCENARIOS | {"each": {"model": "shared"} | forged}) == 400
+
+    store = write(transient([5]).isel(x=slice(9), y=slice(-8, None), well=[0]), tmp_path / "carrier.zarr")
+    bob.run("simulate", store).json()
+    assert bob.status(*cluster.following("POST", "/v1/simulations", {"each": {"model": "carrier"} | forged})) == 400

@@ -123,6 +123,10 @@ async fn submit(
 
 async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Submission) -> Result<Job> {
     let key = submission.key.get_or_insert_with(fresh_key).clone();
+    // It is repeated with an operator's rights if a site is lost.
+    if submission.original.is_some() && client.caller().is_some_and(|caller| caller.has_shown_token) {
+        return Err(Error::invalid("`original` is for the cluster to fill in"));
+    }
     submission.note_original();
     // The coordinator would refuse it too, but only after a model may have been made for it.
     let (is_member, replaces) = (submission.member.is_some(), submission.replaces.map(JobId));
