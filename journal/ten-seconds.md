@@ -292,6 +292,10 @@ By a slip it ran on the model of run 11, in 8,000 blocks. The load took 21 s, th
 **A second warm night took 36.9 s.** Four machines of one site seemed slow for a second while they made their forcings, and were all set aside. Their successors took sixteen seconds to get their inputs.
 The price of such a move was reckoned from the run's own tasks, of which there had been none. It now grows with the rows that would move.
 
+## 19. A new model, and the default cut
+
+**Question:** what does a new model take with no setting changed, cold and on several nights running? Does its memory say that ten billion cells would fit on 96 machines?
+
 ## What ten seconds would take
 
 At the rate of run 3, 41 quick machines have about 1,300 ns of a core for each cell, after the tunnels. They spend:
