@@ -296,6 +296,14 @@ The price of such a move was reckoned from the run's own tasks, of which there h
 
 **Question:** what does a new model take with no setting changed, cold and on several nights running? Does its memory say that ten billion cells would fit on 96 machines?
 
+The build was `e885e1ae`, on seed 27111501 in 4,320 blocks. The load took 20.0 s, and then a cold, a warm, a cold and a warm night took **11.8**, 10.3, 11.3 and 9.9. The answers were not recomputed.
+No machine and no block lagged. A warm night's blocks had all begun after 1.5 s, but first swept at 2.8. We take that for the guesses on the sites' borders, which cross exactly, and are about 20 MB.
+One machine with 51 million cells peaked at 9.2 GB.
+
+## 20. Ten billion cells
+
+At that rate 72 quick machines need 28 of their 33 GB, and would take about 30 s. **Question:** do they, and is the answer right?
+
 ## What ten seconds would take
 
 At the rate of run 3, 41 quick machines have about 1,300 ns of a core for each cell, after the tunnels. They spend:
