@@ -304,6 +304,9 @@ One machine with 51 million cells peaked at 9.2 GB.
 
 At that rate 72 quick machines need 28 of their 33 GB, and would take about 30 s. **Question:** do they, and is the answer right?
 
+**It did not run.** The side of 50,100 was over the generator's limit of 50,000, which we should have tried on one machine. We did not ask again, since the fleet had shown what we had overlooked: its disks had 1.2 TB to offer.
+The 2-billion job's 114 bytes a cell would fill 1.15 TB of that, and admission reckons with about twice as much. It also reckons with about 2.4 TB of memory, which would put a tenth of the blocks on the slow machines.
+
 ## What ten seconds would take
 
 At the rate of run 3, 41 quick machines have about 1,300 ns of a core for each cell, after the tunnels. They spend:
