@@ -82,3 +82,13 @@ Its first form was wider, and was narrowed twice after seeds had failed. In both
 | `test_time_steps_on_high_hills_are_certified` | While it was expected to fail, it asked for the verdict `unaided`. Its third step, never reached before, has more rounding than 1e-8, which the bench counts apart. It now asks each step to be certified by the first method with no restart, and recomputes each to 1e-8. It allows workers to have begun the next step too soon |
 | `bench/regional`'s judge | **Looser.** It called seed 70049 wrong at 1.03e-8, where the job had settled for 1.3e-7 as documented. It now allows twice the bound on rounding, up to 1e-4 |
 | The test of thin beds | Its limit of 8 s only bounded the wait for the failure, and is now the file's 120 s. It has a second model |
+
+## The reviewer's own changes
+
+Somebody else read these.
+
+| Change | Verdict |
+| --- | --- |
+| The audit of spares asks for three machines (N490) | Stricter |
+| A retrial in peace has the story's fleet (N491) | As strict |
+| A series may be refused for a conflict if the other user has meanwhile asked for another length | As strict. The same refusal was allowed once that request was committed |
