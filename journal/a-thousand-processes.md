@@ -85,6 +85,27 @@ waiting, and carried 1 to 3 kB a second. There were two faults.
   before it had not by 47 s, and the link's own test shows the difference plainly. But floods on a shared machine then kept the link 69 to 84% busy with updates (median 79%, six runs),
   against 77 to 83% (median 81%, five runs). So the old rule stands for the first 4 s of any delay, with which the floods gave 79, 83, 83%. The runs of 1,000 were made before that last change.
 
+**11. Two more ways to make messages cheaper gained nothing.** In a rehearsal a worker ends 40 tasks and writes 130 frames a second. Its protocol's thread has 21 ms of each second, and its computing 8.
+
+| Rehearsal with no fault, single runs | Job, s | The protocol's threads, s |
+| --- | --- | --- |
+| As it is | 17.8 | 86 |
+| [Frames are left unread](dozing.patch) for up to 50 ms while the only thread has a task | 18.8, 18.3 | 89, 88 |
+| [Acknowledgements wait two more beats](later-acknowledgements.patch), and probes four | 18.5 | 87 |
+
+We take it that the cost is in the caches that each turn on the core finds cold, and not in the frames.
+
+**12. The fleet kept etcd from answering its roll call.** On a quiet machine most runs never loaded. We blamed each newcomer's read of the roster, and [mended that](large-sites.md), but one run in three still
+failed so. Its logs showed 999 workers waiting for a member of etcd. A cluster is founded only once every member answers, and each worker asked all three on new connections, 200 ms after each failure.
+It never looked again whether another worker had founded the cluster meanwhile, as one had. It now looks, and pauses longer after a slow call. **No run of 1,000 was made after that mend.**
+
+| 1,000 workers with one killed, on a quiet machine | Seed 27110101 | 27110102 | 27110103 |
+| --- | --- | --- | --- |
+| `c3f1440b` | Not started in 165 s | Not started in 165 s | Not run |
+| With all but that mend | Not started in 150 s | 23.0 s | 20.3 s |
+
+Both answers were checked. Neither job saw an election, or any move but the takeover. An earlier run on a busy machine had set 47 disks aside during its load, so a large site now waits 8 ms for each member before it blames one.
+
 ## What is left
 
 - **A lead needs a core of its own**, and the lab does not give one to a lead that takes office during a run.

@@ -49,7 +49,7 @@ A second independent review read the changes from `96fdd1b7` to `d4852355`, that
 | The simulator's audit of spares | Filed manifests are judged too | Stricter. But it had always asked for too few machines, which is [N490](bugs/N490-a-second-disaster-came-before-the-repair.md) |
 | `test_rebalancing`, and the scenario `lost-site` | A warm start is judged by the job's starting residual. A count of sweeps depends on timing, and a guess near rounding cannot be reduced a hundredfold | As strict for a job with a `reduction`, which must wait for its guess. **Weaker** for any other, which may pass over it, and which neither now tried. **Mended:** plain sweeps from a guess must end under 1e-4 when asked for 1e-2. They end at 2e-8 or less, and from zero at 6e-3 or more |
 | `test_every_writer` | It gained the gradient, with one expected failure | As strict for every other writer |
-| The test of a full queue | It connects again, twice at most, if a connection is reset before its request is sent | **Weaker.** That happened in two runs of the whole suite, and the cause had not been traced |
+| The test of a full queue | It connects again, twice at most, if a connection is reset before its request is sent | **Weaker.** That happened in two runs of the whole suite. It was [N450](bugs/N450-a-busy-worker-resets-its-users-connections.md), and the test is now as strict as before |
 
 **The seventeen** are sound as they are, since every result passes through the state that they stage. What they lacked was absent disks, and drains that meet a stopped worker, under the default settings.
 `test_last_copies.py` now has those, and the telling of a loss. It waits for third copies, stops every worker, and leaves one copy. All passed at the first try.

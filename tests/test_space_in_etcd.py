@@ -181,23 +181,10 @@ def test_refusals_for_want_of_room_do_not_compact_away_the_revision_of_a_long_re
         wait_until(a_revision_outlasts_refusals, "a revision to last four seconds", 30)
 
 
-class BusyCluster(OperatedCluster):
-    """Connects again, as the clients do, if a connection is reset before its request has been sent."""
-
-    def call(self, *request, **options):
-        for _ in range(2):
-            try:
-                return super().call(*request, **options)
-            except urllib.error.URLError as error:
-                if not isinstance(error.reason, ConnectionResetError):
-                    raise
-        return super().call(*request, **options)
-
-
 def test_with_the_queue_full_a_coordinator_takes_office_and_the_work_goes_on(tmp_path):
     """Batches take most of its places. Their members are too slow to end."""
     slow = {"model": "slow", "method": "gauss-seidel", "rtol": 1e-12, "priority": "low"}
-    with BusyCluster(tmp_path, *SMALL) as cluster:
+    with OperatedCluster(tmp_path, *SMALL) as cluster:
         cluster.run("load", "basin:side=64", "--name", "slow", "--blocks", 2).json()
         cluster.run("load", "basin:side=8", "--name", "quick").json()
         early = cluster.ask("POST", "/v1/jobs", slow | {"key": "early"})
@@ -219,11 +206,16 @@ def test_with_the_queue_full_a_coordinator_takes_office_and_the_work_goes_on(tmp
         assert cluster.ask("POST", "/v1/batches", plan(312))["id"] == batches[312]["id"]
         cluster.ask("POST", "/v1/jobs", {"model": "quick", "priority": "normal"})
 
+        open_files = []
+
         def is_all_queued():
+            open_files.extend(len(os.listdir(f"/proc/{cluster.pid(worker)}/fd")) for worker in cluster.workers)
             status, answer = cluster.call("GET", "/v1/batches")
             return status == 200 and all(all(batch["members"]) for batch in json.loads(answer))
 
         wait_until(is_all_queued, "5,008 members to be submitted", 240, pause=0.5)
+        # A worker that called its own port for each chore would have thousands, and would turn its users away for them.
+        assert max(open_files) < 500
         cluster.stop(*cluster.workers)
         cluster.up().json()
         submit = "submit", "quick", "--priority", "high", "--wait"

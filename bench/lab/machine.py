@@ -135,6 +135,10 @@ class Machine:
         """Less the program's code, which counts as shared memory if it lies on a tmpfs."""
         return self.resident_bytes(kind) - self.resident_bytes("RssFile") - self.resident_bytes("RssShmem")
 
+    def sent_bytes(self) -> int:
+        """By the whole machine, while its service runs."""
+        return sum(int(line.split(":")[1].split()[8]) for line in self._proc("net/dev").splitlines()[2:])
+
     def sockets(self):
         """How many the service has open: its connections in either direction, and a few of its own."""
         with suppress(OSError):

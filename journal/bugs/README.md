@@ -99,6 +99,6 @@ The process tests were run over and over on 32 cores under a load of 100 to 200.
 
 Two tests failed only at a load of about 200, or beside six busy loops a core, and are unchanged. Three copies of each pass together on two cores.
 
-- `test_with_the_queue_full_a_coordinator_takes_office_and_the_work_goes_on` lost a connection, twice. In the one log that was read, the worker lived on and seems to have stood still for ten seconds at a time, which is its limit on a handshake.
+- `test_with_the_queue_full_a_coordinator_takes_office_and_the_work_goes_on` lost a connection, twice. That was [N450](N450-a-busy-worker-resets-its-users-connections.md).
 - `test_a_job_runs_beside_an_endless_one_and_a_cancelled_job_has_no_result` had no first report in 60 s, once, while workers were set aside one after another. Its job was then left running, and two later tests on that cluster waited in vain, presumably behind it.
   Beside ten busy loops on its two cores the same job made no report in 60 s at the first try, and its workers were set aside for hardly computing. Their numerical threads lower their own priority, so they give way to any other program.

@@ -13,6 +13,7 @@ use crate::world::World;
 pub struct Meter {
     protocol: Duration,
     longest_wake: Duration,
+    pub sent_bytes: f64,
     units: BTreeMap<UnitId, UnitMeter>,
     /// When its latest freeze and its latest tally ended.
     snapshot: [Duration; 2],
@@ -46,7 +47,22 @@ impl Meter {
 
 pub fn reset(world: &mut World) {
     world.processes.iter_mut().for_each(|process| process.meter = Meter::default());
+    world.store_bytes = 0;
     world.links.iter_mut().flatten().for_each(|link| link.carried = Default::default());
+}
+
+/// What the busiest of the `leads`, the busiest of all and the store have had to do since the meters were [`reset`].
+pub fn burdens(world: &World, leads: &[usize]) -> Value {
+    let most = |figure: fn(&Meter) -> f64| {
+        rounded(leads.iter().map(|&lead| figure(&world.processes[lead].meter)).fold(0.0, f64::max))
+    };
+    json!({
+        "lead_seconds": most(|meter| meter.protocol.as_secs_f64()),
+        "lead_longest_wake_ms": most(|meter| milliseconds(meter.longest_wake)),
+        "lead_megabytes": most(|meter| meter.sent_bytes / 1e6),
+        "worker_megabytes": spread(world.processes.iter().map(|process| process.meter.sent_bytes / 1e6)),
+        "store_megabytes": rounded(world.store_bytes as f64 / 1e6),
+    })
 }
 
 /// Of the job that began at `began`, and whose meters were [`reset`] then.

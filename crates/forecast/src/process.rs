@@ -1,4 +1,4 @@
-//! One worker: a thread for the protocol, one that computes with what the first leaves of their core, and a disk.
+//! One worker: a thread for the protocol, those that compute, and a disk. A lone one has what the first leaves of their core.
 
 use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
@@ -32,7 +32,11 @@ pub struct Process {
     dice: fastrand::Rng,
     arrivals: BTreeMap<(Duration, u64), Arrival>,
     arrivals_made: u64,
-    task: Option<(Duration, Computed)>,
+    /// Each with its end.
+    tasks: Vec<(Duration, Computed)>,
+    has_power: bool,
+    /// How many of the store's confirmations it has been told of.
+    pub confirmations: u64,
     timer: Duration,
     thread_free_at: Duration,
     /// How long the protocol's thread will wait for the core when it next wakes.
@@ -75,10 +79,10 @@ impl Process {
             speed: share,
             guest_of: Vec::new(),
             copies: 2,
-            threads: 1,
+            threads: fleet.threads(),
             checkpoint_interval: Duration::from_secs(60),
             rack: String::new(),
-            makes_third_copies: false,
+            makes_third_copies: true,
             off_site_bytes_per_s: 0.0,
             scrub_interval: Duration::from_secs(86_400),
             recent_jobs: Config::RECENT_JOBS,
@@ -100,7 +104,9 @@ impl Process {
             dice,
             arrivals: BTreeMap::new(),
             arrivals_made: 0,
-            task: None,
+            tasks: Vec::new(),
+            has_power: true,
+            confirmations: 0,
             timer: Duration::from_secs_f64(starts_s),
             thread_free_at: Duration::ZERO,
             lateness: Duration::ZERO,
@@ -111,14 +117,21 @@ impl Process {
         }
     }
 
+    pub fn cut_power(&mut self) {
+        (self.has_power, self.thread_free_at) = (false, Duration::MAX);
+    }
+
     pub fn deliver(&mut self, when: Duration, arrival: Arrival) {
+        if !self.has_power {
+            return;
+        }
         self.arrivals_made += 1;
         self.arrivals.insert((when, self.arrivals_made), arrival);
     }
 
     pub fn next_wake(&self) -> Duration {
-        let causes = [self.arrivals.keys().next().map(|&(when, _)| when), self.task.as_ref().map(|&(ends, _)| ends)];
-        let cause = causes.into_iter().flatten().fold(self.timer, Duration::min);
+        let arrival = self.arrivals.keys().next().map(|&(when, _)| when);
+        let cause = self.tasks.iter().map(|&(ends, _)| ends).chain(arrival).fold(self.timer, Duration::min);
         if cause <= self.thread_free_at { self.thread_free_at } else { cause + self.lateness }
     }
 
@@ -134,32 +147,33 @@ impl Process {
                 Arrival::Blob(name, bytes) => self.save(now, name, bytes, tariff),
             }
         }
-        if let Some((_, computed)) = self.task.take_if(|(ends, _)| *ends <= now) {
+        for (_, computed) in self.tasks.extract_if(.., |(ends, _)| *ends <= now) {
             self.worker.handle(now, Input::Computed(computed));
         }
         let outputs = self.worker.poll(now);
         charged_s += began.elapsed().as_secs_f64();
 
-        let mut task = None;
+        let mut tasks = Vec::new();
         for output in outputs {
             match output {
                 Output::Send { to, frame } => {
                     let bytes = tariff.frame_bytes(&frame, fleet.site_of(index_of(to)) != self.site);
                     charged_s += frame_s(&bytes);
+                    self.meter.sent_bytes += bytes.iter().sum::<f64>();
                     self.departures
                         .push((now + self.elapsed(charged_s), Departure::Frame { to: index_of(to), frame, bytes }));
                 }
-                Output::Compute(next) => task = Some(next),
+                Output::Compute(next) => tasks.push(next),
                 other => self.carry_out(now + self.elapsed(charged_s), other, tariff),
             }
         }
         let took = self.elapsed(charged_s);
         self.meter.note_wake(took);
-        self.task.iter_mut().for_each(|(ends, _)| *ends += took);
+        self.tasks.iter_mut().filter(|_| fleet.threads() == 1).for_each(|(ends, _)| *ends += took);
         (self.thread_free_at, self.timer) = (now + took, self.worker.next_wake());
         let wait_s = -(1.0 - self.dice.f64()).ln() * MEAN_WAKE_S;
         self.lateness = self.elapsed(wait_s);
-        task.into_iter().for_each(|task| self.compute(task, tariff));
+        tasks.into_iter().for_each(|task| self.compute(task, tariff));
     }
 
     fn compute(&mut self, task: Task, tariff: &Tariff) {
@@ -169,7 +183,7 @@ impl Process {
         let spread = 1.0 + TASK_SPREAD * (2.0 * self.dice.f64() - 1.0);
         let took = self.elapsed(price_s * spread * self.slowness);
         self.meter.note_task(unit, effort, self.thread_free_at, took);
-        self.task = Some((self.thread_free_at + took, computed));
+        self.tasks.push((self.thread_free_at + took, computed));
     }
 
     fn carry_out(&mut self, now: Duration, output: Output, tariff: &Tariff) {
@@ -191,7 +205,12 @@ impl Process {
             Output::Delete(name) => drop(self.blobs.remove(&name)),
             Output::Transact(id, transaction) => self.departures.push((now, Departure::Transaction(id, transaction))),
             Output::Reply(id, reply) => self.departures.push((now, Departure::Reply(id, Box::new(reply)))),
-            Output::Check(_) | Output::Remember(..) | Output::Replicate(_) => {} // nothing fails here
+            Output::Remember(lineage) => {
+                self.confirmations = self.confirmations.max(lineage.confirmations());
+                let synced = Input::Remembered(lineage.confirmations());
+                self.deliver(now + Duration::from_secs_f64(SYNC_S), Arrival::Input(synced.into(), 0.0));
+            }
+            Output::Check(_) | Output::Replicate(_) => {} // no disk fails here
             _ => unreachable!("nothing gives cause for it"),
         }
     }

@@ -19,9 +19,17 @@ pub struct Scenario {
     pub shrink: f64,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    #[arg(long, default_value_t = 1e-8)]
+    pub rtol: f64,
+    /// With gauss-seidel, a loose tolerance and a tiny miniature, the leads' work can be studied in little memory.
+    #[arg(long)]
+    pub method: Option<freewheel_iteration::Method>,
     /// Also solves so many later nights.
     #[arg(long, default_value_t = 0)]
     pub re_solves: u32,
+    /// Afterwards cuts the power of the coordinator's machine, and prints a line on how its seats were filled.
+    #[arg(long)]
+    pub power_cut: bool,
     #[arg(long, default_value_t = 120.0)]
     pub time_limit_s: f64,
     /// What each kind of work costs. By default, as `bench/scale calibrate` last found.
@@ -38,6 +46,7 @@ pub struct Fleet {
     pub workers: u16,
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     pub workers_a_machine: u16,
+    /// A worker that has several of them to itself computes on as many threads.
     #[arg(long, default_value_t = 1.0)]
     pub cores_a_machine: f64,
     /// The rate of the link for each pair of sites and direction.
@@ -60,7 +69,11 @@ impl Fleet {
         worker * SITES / usize::from(self.workers)
     }
 
-    /// The part of a core that a worker has while all are busy.
+    pub fn threads(&self) -> usize {
+        (self.cores_a_machine as usize / usize::from(self.workers_a_machine)).max(1)
+    }
+
+    /// The part of a core that a worker's thread has while all are busy.
     pub fn share_of(&self, worker: usize) -> f64 {
         let demand = f64::from(self.workers_a_machine) * (0.75 + 0.25 / SLOW_DOWN);
         (self.cores_a_machine / demand).min(1.0) / if worker % 4 == 3 { SLOW_DOWN } else { 1.0 }

@@ -14,12 +14,12 @@ use serde_json::{Value, json};
 
 use crate::{
     meter::{self, rounded},
+    process::index_of,
     scenario::{SITES, Scenario, site_name},
     tariff::Tariff,
-    world::World,
+    world::{CLIENTS_WORKER, World},
 };
 
-const RTOL: f64 = 1e-8;
 const PATIENCE: Duration = Duration::from_secs(200);
 const GLANCES_EVERY: Duration = Duration::from_millis(500);
 /// Before each job, so that it finds the fleet at rest.
@@ -35,16 +35,16 @@ pub fn forecast(scenario: &Scenario, mut report: impl FnMut(Value)) -> Result<()
     let tariff = Tariff::new(&scenario.prices, &cut(&Gallery::basin(scenario.side, scenario.seed))?, &layout);
     let mut user = User { world: World::new(&scenario.fleet, tariff, scenario.seed), began: Instant::now() };
     user.await_fleet(scenario.fleet.workers.into())?;
-    user.say("the fleet is up");
+    let start = user.end_phase("the fleet is up")?;
     let model = user.load(&miniature, layout)?;
-    user.say("the basin is loaded");
+    let load = user.end_phase("the basin is loaded")?;
     for night in 0..=scenario.re_solves {
         let rhs = if night == 0 { Rhs::Model } else { Rhs::Gallery(miniature.on_night(night)) };
         let options = JobOptions {
-            tolerance: Tolerance::relative(RTOL),
+            tolerance: Tolerance::relative(scenario.rtol),
             time_limit_s: Some(scenario.time_limit_s),
             status_share: None,
-            method: None,
+            method: scenario.method,
             audit: false,
             priority: Default::default(),
             keep_last: None,
@@ -63,8 +63,11 @@ pub fn forecast(scenario: &Scenario, mut report: impl FnMut(Value)) -> Result<()
             departure: None,
         })?;
         figures["night"] = night.into();
-        user.say("a job has ended");
+        figures["burdens"] = json!({ "start": start, "load": load, "job": user.end_phase("a job has ended")? });
         report(figures);
+    }
+    if scenario.power_cut {
+        report(user.cut_power()?);
     }
     Ok(())
 }
@@ -82,8 +85,31 @@ struct User {
 }
 
 impl User {
-    fn say(&self, what: &str) {
+    /// Returns what it has cost, with all that follows from it while the fleet comes to rest.
+    fn end_phase(&mut self, what: &str) -> Result<Value, String> {
         eprintln!("{what}, after {:.1?} simulated in {:.0?}", self.world.now, self.began.elapsed());
+        self.rest(REST);
+        let leads = Vec::from_iter(self.cluster()?.sites.iter().map(|site| index_of(site.lead)));
+        let burdens = meter::burdens(&self.world, &leads);
+        eprintln!("{burdens}");
+        meter::reset(&mut self.world);
+        Ok(burdens)
+    }
+
+    /// It is over once a client hears from a new coordinator that all the other workers follow a lead.
+    fn cut_power(&mut self) -> Result<Value, String> {
+        let at_work =
+            |view: &ClusterView| view.sites.iter().filter(|it| it.reachable).map(|it| it.workers).sum::<u32>();
+        let (before, began) = (self.cluster()?, self.world.now);
+        self.world.tariff.is_loading = true;
+        self.world.cut_power(index_of(before.coordinator));
+        while at_work(&self.cluster()?) != at_work(&before) - 1 {
+            if self.world.now > began + PATIENCE {
+                return Err("the fleet never came together again".into());
+            }
+        }
+        let replaced_s = rounded((self.world.now - began).as_secs_f64());
+        Ok(json!({ "replaced_s": replaced_s, "burdens": self.end_phase("the coordinator has been replaced")? }))
     }
 
     fn await_fleet(&mut self, workers: u32) -> Result<(), String> {
@@ -112,12 +138,13 @@ impl User {
     }
 
     fn solve(&mut self, spec: JobSpec) -> Result<Value, String> {
-        self.rest(REST);
         self.world.tariff.is_loading = false;
-        meter::reset(&mut self.world);
         let (began, mut estimates) = (self.world.now, Vec::new());
+        let Reply::Job(job) = self.call(Request::Submit(spec))? else { unreachable!("a job is answered so") };
+        self.call(Request::Witness(self.world.processes[CLIENTS_WORKER].confirmations))?;
+        let acknowledged_s = rounded((self.world.now - began).as_secs_f64());
         let (mut question, mut glance, mut next_glance) =
-            (self.world.ask(Request::Submit(spec), PATIENCE), None, began);
+            (self.world.ask(Request::Watch { job: job.id, after_version: 0 }, PATIENCE), None, began);
         let job = loop {
             self.world.run_round();
             if self.world.now >= next_glance && glance.is_none() {
@@ -146,6 +173,7 @@ impl User {
         };
         let mut figures = figures_of(&job, self.world.now - began);
         (figures["estimates"], figures["meters"]) = (estimates.into(), meter::read(&self.world, began));
+        figures["acknowledged_s"] = acknowledged_s.into();
         figures["update_age_ms"] = self.ages_at(SITES / 2)?;
         Ok(figures)
     }

@@ -16,6 +16,8 @@ use crate::{
 
 /// The delay between two machines of a site. It is also the length of a round.
 const NEAR_DELAY: Duration = Duration::from_millis(1);
+/// An ordinary one, of the first site.
+pub const CLIENTS_WORKER: usize = 1;
 const WAKES_WORTH_A_THREAD: usize = 4;
 /// A packet's headers, as a part of it.
 const HEADERS: f64 = 0.05;
@@ -28,6 +30,8 @@ pub struct World {
     fleet: Fleet,
     wakes: Vec<Duration>,
     store: MemoryStore,
+    /// Of the entries that have been read from it.
+    pub store_bytes: usize,
     requests_made: u64,
     pub replies: BTreeMap<RequestId, (Duration, Result<Reply, Refusal>)>,
 }
@@ -49,15 +53,19 @@ impl World {
         let processes: Vec<_> = (0..fleet.workers.into()).map(process).collect();
         let (wakes, fleet) = (processes.iter().map(Process::next_wake).collect(), fleet.clone());
         let (now, links, store, requests_made, replies) = Default::default();
-        Self { now, tariff, processes, links, fleet, wakes, store, requests_made, replies }
+        Self { now, tariff, processes, links, fleet, wakes, store, store_bytes: 0, requests_made, replies }
     }
 
-    /// A client asks an ordinary worker of the first site.
+    pub fn cut_power(&mut self, worker: usize) {
+        self.processes[worker].cut_power();
+        self.wakes[worker] = Duration::MAX;
+    }
+
     pub fn ask(&mut self, request: Request, patience: Duration) -> RequestId {
         self.requests_made += 1;
         let id = RequestId(self.requests_made);
         self.deliver(
-            1,
+            CLIENTS_WORKER,
             self.now + NEAR_DELAY,
             Arrival::Input(Input::Request { id, request: request.into(), patience }.into(), 0.0),
         );
@@ -90,7 +98,9 @@ impl World {
             }
             Departure::Blob { to, name, bytes } => self.deliver(to, when + NEAR_DELAY, Arrival::Blob(name, bytes)),
             Departure::Transaction(id, transaction) => {
-                let outcome = Input::Transacted(id, Some(self.store.transact(transaction)));
+                let outcome = self.store.transact(transaction);
+                self.store_bytes += outcome.entries.iter().map(|it| it.key.len() + it.value.len()).sum::<usize>();
+                let outcome = Input::Transacted(id, Some(outcome));
                 let took = Duration::from_secs_f64(self.fleet.transaction_ms / 1e3).max(NEAR_DELAY);
                 self.deliver(from, when + took, Arrival::Input(outcome.into(), 0.0));
             }

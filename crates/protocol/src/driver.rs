@@ -63,17 +63,22 @@ impl Config {
     }
 
     /// Writes its entry on the roster, if that still has this revision, and otherwise reads it.
-    /// Without a `joining`, the outcome [has one](crate::Joining::found_by) to write next.
-    pub fn enrolment(&self, revision: u64, joining: Option<crate::Joining>) -> Transaction {
+    pub fn enrolment(&self, revision: u64, step: crate::Enrolment) -> Transaction {
+        let (joining, roster, page) = match step {
+            crate::Enrolment::Glancing => (None, &[keys::SITES][..], Some(Page::first_of(keys::WORKERS))),
+            crate::Enrolment::Surveying => (None, &keys::ROSTER[..], None),
+            crate::Enrolment::Noting(joining) => (Some(joining), &[][..], None),
+        };
         let Self { id, site, machine, api, folder, .. } = self.clone();
         let entry = crate::Registration { id, site, machine, api, folder, joining };
-        let (key, roster) = (keys::worker(id), if joining.is_none() { &keys::ROSTER[..] } else { &[] });
+        let key = keys::worker(id);
         let mut writes = vec![(key.clone(), Some(serde_json::to_vec(&entry).expect("it has a JSON form").into()))];
         writes.extend(joining.map(|it| (keys::site(&self.site), Some(it.alone_until.to_string().into()))));
         Transaction {
             guard: Some((key.clone(), revision)),
             writes,
             reads: [keys::SEATS, keys::LINEAGE].iter().chain(roster).copied().map(String::from).collect(),
+            page,
             otherwise: vec![key],
             ..Transaction::default()
         }

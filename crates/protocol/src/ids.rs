@@ -9,8 +9,30 @@ use serde::{Deserialize, Serialize};
 pub type Time = Duration;
 
 /// A worker is known by the address at which the others reach it.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct WorkerId(pub SocketAddr);
+
+/// The order of addresses, without their call to `memcmp`. A lead does little else than look workers up.
+impl Ord for WorkerId {
+    #[inline]
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        let number = |it: &std::net::SocketAddrV4| u64::from(it.ip().to_bits()) << 16 | u64::from(it.port());
+        match (&self.0, &other.0) {
+            (SocketAddr::V4(one), SocketAddr::V4(other)) => number(one).cmp(&number(other)),
+            (SocketAddr::V6(one), SocketAddr::V6(other)) => {
+                one.ip().to_bits().cmp(&other.ip().to_bits()).then_with(|| one.cmp(other))
+            }
+            (one, other) => one.cmp(other),
+        }
+    }
+}
+
+impl PartialOrd for WorkerId {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 impl fmt::Display for WorkerId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -19,6 +19,7 @@ mod files;
 mod following;
 mod forced;
 mod growth;
+mod handshakes;
 mod heads;
 mod holders;
 mod homes;
@@ -30,6 +31,7 @@ mod map;
 mod numbering;
 mod observing;
 mod origin;
+mod own_routes;
 mod patience;
 mod pieces;
 mod pinning;
@@ -103,6 +105,8 @@ pub struct Client {
 struct Shared {
     transport: Transport,
     embedded: Option<Arc<Gateway>>,
+    /// See [`Client::enter_directly`].
+    own_routes: std::sync::OnceLock<std::sync::Weak<axum::Router>>,
     endpoints: Vec<String>,
     /// Counts the endpoints given up on, and so picks the one in use.
     failovers: AtomicUsize,
@@ -149,6 +153,7 @@ impl Client {
         let shared = Shared {
             transport,
             embedded,
+            own_routes: Default::default(),
             endpoints,
             failovers: 0.into(),
             endpoint_search: Default::default(),

@@ -27,6 +27,7 @@ use super::{
     call::BULK_PROBE_LIMIT,
     connector::Connector,
     detours::{MOST_RELAYS, Way},
+    handshakes::InTurns,
 };
 use crate::{
     Client, Error, Result,
@@ -43,8 +44,15 @@ const HEALTH: &str = "/v1/health";
 pub(crate) const FROM_A_WORKER: &str = "freewheel-worker";
 
 pub(super) enum Transport {
-    Tls { pool: Box<legacy::Client<HttpsConnector<Connector>, Body>>, authorization: String, is_a_workers: bool },
-    Embedded { router: Router, threads: usize },
+    Tls {
+        pool: Box<legacy::Client<InTurns<HttpsConnector<Connector>>, Body>>,
+        authorization: String,
+        is_a_workers: bool,
+    },
+    Embedded {
+        router: Router,
+        threads: usize,
+    },
 }
 
 impl Transport {
@@ -58,7 +66,7 @@ impl Transport {
         let pool = legacy::Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(Duration::from_secs(20))
-            .build(connector);
+            .build(InTurns::new(connector));
         Self::Tls {
             pool: Box::new(pool),
             authorization: format!("Bearer {}", access.token()),
@@ -193,7 +201,11 @@ impl Client {
                     None => (api, path.into()),
                 };
                 let request = request.uri(format!("{next}{path}"));
-                let response = pool.request(request.body(body).map_err(malformed)?).await;
+                let request = request.body(body).map_err(malformed)?;
+                if let Some(routes) = self.own_routes_for(next, &request) {
+                    return super::own_routes::call(routes, request).await;
+                }
+                let response = pool.request(request).await;
                 Ok(response.map_err(|error| unreachable(next, &error))?.map(Body::new))
             }
             Transport::Embedded { router, .. } => {

@@ -11,7 +11,10 @@ use freewheel_protocol::{
 };
 use quick_cache::sync::Cache;
 use serde_json::json;
-use tokio::task::{AbortHandle, JoinSet};
+use tokio::{
+    sync::Semaphore,
+    task::{AbortHandle, JoinSet},
+};
 
 use super::{
     Gateway,
@@ -22,6 +25,10 @@ use crate::{
     Client, Error, ErrorKind, Result,
     json::{Extract, Inputs, Job, SeriesPlan, Submission},
 };
+
+/// For each model, so that those which wait for an absent site keep no others out. Every one is a request that the
+/// coordinator weighs at each step, and thousands would leave it no time for its users.
+const CHORES_AT_ONCE: usize = 64;
 
 /// A series' plan, and what its store held when its attempt began.
 type Script = (SeriesPlan, Option<Inputs>);
@@ -37,22 +44,30 @@ struct Hand {
 pub(crate) async fn do_chores(gateway: Arc<Gateway>, client: Client) {
     let (mut wanted, mut tasks) = (gateway.handle.chores(), JoinSet::new());
     let (hand, mut begun) = (Arc::new(Hand { gateway, client, plans: Cache::new(256) }), BTreeMap::new());
+    let mut turns = BTreeMap::<ModelId, Arc<Semaphore>>::new();
     wanted.mark_changed();
     while wanted.changed().await.is_ok() {
         let (chores, mut former) = (wanted.borrow_and_update().clone(), std::mem::take(&mut begun));
         for chore in chores.iter() {
-            let task = former.remove(&chore.id).unwrap_or_else(|| tasks.spawn(hand.clone().see_to(chore.clone())));
+            let task = former.remove(&chore.id).unwrap_or_else(|| {
+                let turns = turns.entry(chore.model).or_insert_with(|| Semaphore::new(CHORES_AT_ONCE).into());
+                tasks.spawn(hand.clone().see_to(chore.clone(), turns.clone()))
+            });
             begun.insert(chore.id, task);
         }
         former.values().for_each(AbortHandle::abort);
         while tasks.try_join_next().is_some() {}
+        turns.retain(|_, turns| Arc::strong_count(turns) > 1);
     }
     tasks.abort_all();
     std::future::pending().await
 }
 
 impl Hand {
-    async fn see_to(self: Arc<Self>, chore: Chore) {
+    async fn see_to(self: Arc<Self>, chore: Chore, turns: Arc<Semaphore>) {
+        // A rescue is what the others may be waiting for.
+        let is_a_rescue = matches!(chore.work, ChoreWork::Relocate | ChoreWork::Resubmit { .. });
+        let _turn = if is_a_rescue { None } else { turns.acquire().await.ok() };
         // The same for every coordinator, so that the crashes of one are counted by the next.
         let suspect = Suspect::request(&[format!("{} {} {:?}", chore.series, chore.attempt, chore.work).as_bytes()]);
         let outcome = async { contain_future(suspect, self.carry_out(&chore)).await? }.await;

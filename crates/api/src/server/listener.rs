@@ -84,6 +84,8 @@ impl Server {
 
     async fn accept(&self, listener: TcpListener) {
         let (mut strangers, pauses) = (Strangers::default(), Pauses::watch());
+        let dating = middleware::map_request_with_state(pauses.clone(), super::pauses::has_just_arrived);
+        let _own_routes = self.client.enter_directly(self.router.clone().layer(dating));
         loop {
             match listener.accept().await {
                 Ok((socket, peer)) => {

@@ -12,7 +12,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use axum::{extract::Request, middleware::Next, response::Response};
+use axum::{
+    extract::{Request, State},
+    middleware::Next,
+    response::Response,
+};
 use tokio::time::sleep;
 
 use crate::{Error, Result};
@@ -66,6 +70,11 @@ impl Arrival {
     fn may_predate_a_pause(&self) -> bool {
         self.pauses.last_end().is_some_and(|woke| self.after < woke + BACKLOG_TIME)
     }
+}
+
+pub(super) async fn has_just_arrived(State(pauses): State<Arc<Pauses>>, mut request: Request) -> Request {
+    request.extensions_mut().insert(Arrival { after: Instant::now(), pauses });
+    request
 }
 
 /// The check is made before every step of the handler, since a pause may come between any two.

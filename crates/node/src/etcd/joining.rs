@@ -36,7 +36,7 @@ impl Etcd {
         let key = format!("{prefix}{}", identity::KEY);
         let mut txn = Txn { success: vec![Operation::get(&key)], ..Txn::default() };
         if expected.is_none() {
-            let is_founded = insist(&gateway, &txn).await.entries(&prefix).next().is_some();
+            let is_founded = || async { insist(&gateway, &txn).await.entries(&prefix).next().is_some() };
             check_members(credentials, members, is_founded).await?;
             txn = founding(&key);
         }
@@ -60,14 +60,22 @@ impl Etcd {
 
 /// A cluster is founded only with every member's word. One that is silent may hold the true cluster, to which the others
 /// have been added.
-async fn check_members(credentials: &Credentials, members: &[SocketAddr], is_founded: bool) -> Result<()> {
+///
+/// Each roll call takes new connections, and a large fleet's can keep the members too busy to answer any in time. So a
+/// worker stops once another has founded the cluster, and pauses longer the slower they are.
+async fn check_members<F: Future<Output = bool>>(
+    credentials: &Credentials,
+    members: &[SocketAddr],
+    is_founded: impl Fn() -> F,
+) -> Result<()> {
     for tries in 0_u64.. {
+        let (is_founded, began) = (is_founded().await, std::time::Instant::now());
         let absentees = roll_call::absentees(credentials, members).await?;
         let Some(absent) = absentees.first().filter(|_| !is_founded) else { break };
         if tries % 50 == 5 {
             tracing::warn!("waiting for etcd's member {absent}: a new cluster begins only once all of them answer");
         }
-        tokio::time::sleep(JOIN_GAP).await;
+        tokio::time::sleep(JOIN_GAP + began.elapsed() * u32::from(random().0[0]) / 64).await;
     }
     Ok(())
 }

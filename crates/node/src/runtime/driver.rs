@@ -41,6 +41,8 @@ pub enum Command {
     Collect(Finished),
     /// A computing thread has left something to do.
     Look,
+    /// Asks for [`Worker::site_size_and_absences`].
+    Attendance(oneshot::Sender<(u32, u32)>),
     Drain,
     Fail(Error),
 }
@@ -288,6 +290,7 @@ impl Driver {
             }
             Command::Collect(finished) => self.collect(finished),
             Command::Look => {}
+            Command::Attendance(reply) => _ = reply.send(self.worker.site_size_and_absences()),
             Command::Drain => self.handle(Input::Drain),
             Command::Fail(error) => drop(self.life.send_replace(Life::Failed(error))),
         }

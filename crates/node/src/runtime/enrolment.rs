@@ -6,23 +6,36 @@
 
 use std::time::Duration;
 
-use freewheel_protocol::{Joining, Refusal, Registration, Reply, Request, Transaction, keys};
+use freewheel_protocol::{Enrolment, Refusal, Registration, Reply, Request, Transaction, keys};
 
-use super::{Handle, driver::Life};
+use super::{
+    Handle,
+    driver::{Command, Life},
+};
 
 const BETWEEN_LOOKS: Duration = Duration::from_secs(5);
+/// A larger site's workers look less often, unless they have been absent. So etcd's load does not grow with the fleet.
+const LOOKERS: u32 = 50;
 const PATIENCE: Duration = Duration::from_secs(4);
 
 impl Handle {
     /// Never returns.
     pub async fn stay_on_the_roster(&self) {
-        loop {
+        let mut harmless_absences = 0;
+        for round in self.config().nonce >> 32.. {
             tokio::time::sleep(BETWEEN_LOOKS).await;
-            self.enrol_if_forgotten().await.ok();
+            let (reply, attendance) = tokio::sync::oneshot::channel();
+            self.0.commands.send(Command::Attendance(reply)).ok();
+            let (site_size, absences) = attendance.await.unwrap_or_default();
+            let is_due = absences != harmless_absences || round % u64::from(1 + site_size / LOOKERS) == 0;
+            if is_due && self.enrol_if_forgotten().await == Ok(true) {
+                harmless_absences = absences;
+            }
         }
     }
 
-    async fn enrol_if_forgotten(&self) -> Result<(), Refusal> {
+    /// Returns whether it was on the roster.
+    async fn enrol_if_forgotten(&self) -> Result<bool, Refusal> {
         let key = keys::worker(self.config().id);
         let read = Transaction { reads: vec![key.clone()], may_lag: true, ..Transaction::default() };
         let entry = self.transact(read).await?.entries.into_iter().find(|entry| entry.key == key);
@@ -31,14 +44,18 @@ impl Handle {
         let is_enrolled = former.is_some_and(|it| it.joining.is_some());
         // One that is drained has left the roster itself.
         if is_enrolled || !self.is_seen_alive().await? || !matches!(*self.0.life.borrow(), Life::Working) {
-            return Ok(());
+            return Ok(is_enrolled);
         }
-        let first = self.transact(self.config().enrolment(entry.map_or(0, |it| it.revision), None)).await?;
-        if first.held {
-            tracing::warn!("this worker had been forgotten, and is back on the roster");
-            self.transact(self.config().enrolment(first.revision, Some(Joining::found_by(&first)))).await?;
+        let (mut revision, mut step) = (entry.map_or(0, |it| it.revision), Enrolment::Glancing);
+        loop {
+            let write = self.transact(self.config().enrolment(revision, step)).await?;
+            if !write.held || matches!(step, Enrolment::Noting(_)) {
+                return Ok(false);
+            } else if step == Enrolment::Glancing {
+                tracing::warn!("this worker had been forgotten, and is back on the roster");
+            }
+            (revision, step) = (write.revision, step.after(&write));
         }
-        Ok(())
     }
 
     /// One that reaches only etcd must stay forgotten, or the others would go on waiting for it.

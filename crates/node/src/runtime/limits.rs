@@ -3,9 +3,10 @@
 //! Workers that share a limit must give it the same name, so a name is made from what identifies it to the kernel.
 
 use std::{
-    fs,
-    os::unix::fs::MetadataExt,
+    fs::{self, File},
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
+    sync::LazyLock,
 };
 
 use freewheel_model::Hash;
@@ -66,8 +67,10 @@ pub fn disk(folder: &Path) -> Option<Pool> {
 
 /// The memory that this process has touched and shares with no other.
 pub fn resident_bytes() -> Option<u64> {
-    let sizes = fs::read_to_string("/proc/self/statm").ok()?;
-    let mut pages = sizes.split(' ').skip(1).map(|word| word.parse::<u64>().ok());
+    static STATM: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/self/statm").ok());
+    let mut text = [0; 128];
+    let length = STATM.as_ref()?.read_at(&mut text, 0).ok()?;
+    let mut pages = str::from_utf8(&text[..length]).ok()?.split(' ').skip(1).map(|word| word.parse::<u64>().ok());
     Some(pages.next()??.saturating_sub(pages.next()??) * rustix::param::page_size() as u64)
 }
 

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, Registration, keys};
-use crate::{Entry, Outcome};
+use crate::{Entry, Outcome, Page};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Joining {
@@ -21,14 +21,28 @@ pub struct Joining {
     pub alone_until: u64,
 }
 
-impl Joining {
-    /// By the [write](crate::Config::enrolment) that put a worker on the roster.
-    pub fn found_by(write: &Outcome) -> Self {
+/// How far a worker has got with the [writes](crate::Config::enrolment) that put it on the roster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Enrolment {
+    /// It reads the roster's first page. If every newcomer read all of it, the store would send the square of the fleet.
+    Glancing,
+    /// That did not rule out a lone machine, so it reads all.
+    Surveying,
+    Noting(Joining),
+}
+
+impl Enrolment {
+    /// What follows once this step's write has held.
+    pub fn after(self, write: &Outcome) -> Self {
         let roster = write.entries.iter().filter(|entry| entry.key.starts_with(keys::WORKERS));
+        let may_go_on = self == Self::Glancing && roster.clone().count() >= Page::FIRST as usize;
         let roster = Vec::from_iter(roster.filter_map(|entry| serde_json::from_slice(&entry.value).ok()));
         // A lineage that cannot be read stops whoever claims to coordinate, with the reason.
         let at = Catalog::decode(&write.entries).map_or(0, |catalog| catalog.lineage.confirmations());
-        Self { at, alone_until: alone_until(&roster, &write.entries).unwrap_or(at) }
+        match alone_until(&roster, &write.entries) {
+            None if may_go_on => Self::Surveying,
+            until => Self::Noting(Joining { at, alone_until: until.unwrap_or(at) }),
+        }
     }
 }
 
@@ -51,4 +65,31 @@ pub(crate) fn alone_until(roster: &[Registration], entries: &[Entry]) -> Option<
     let under = |prefix| entries.iter().filter(move |entry| entry.key.starts_with(prefix));
     let by_sites = under(keys::SITES).filter_map(|entry| serde_json::from_slice(&entry.value).ok());
     as_a_pair.filter(|_| under(keys::LEAD_SEATS).count() > 1).map(|count| by_sites.fold(count, u64::max))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::WorkerId;
+
+    /// Its workers are spread over so many machines, and each has noted 7.
+    fn read_of(workers: u32, machines: u32) -> Outcome {
+        let entry = |number: u32| {
+            let (id, machine) = (WorkerId(([10; 4], number as u16).into()), (number % machines).to_string());
+            let (site, api, folder) = Default::default();
+            let worker =
+                Registration { id, site, machine, api, folder, joining: Some(Joining { at: 9, alone_until: 7 }) };
+            Entry { key: keys::worker(id), value: super::super::json(&worker), revision: 1 }
+        };
+        Outcome { held: true, revision: 1, entries: (0..workers).map(entry).collect(), space: None }
+    }
+
+    #[test]
+    fn the_whole_roster_is_read_only_if_its_first_page_is_full_and_does_not_rule_out_a_lone_machine() {
+        let noting = |alone_until| Enrolment::Noting(Joining { at: 0, alone_until });
+        assert_eq!(Enrolment::Glancing.after(&read_of(Page::FIRST, 3)), noting(7));
+        assert_eq!(Enrolment::Glancing.after(&read_of(Page::FIRST - 1, 1)), noting(0));
+        assert_eq!(Enrolment::Glancing.after(&read_of(Page::FIRST, 1)), Enrolment::Surveying);
+        assert_eq!(Enrolment::Surveying.after(&read_of(40, 1)), noting(0));
+    }
 }

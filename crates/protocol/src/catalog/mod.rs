@@ -30,8 +30,8 @@ pub(crate) use delta::{Delta, Deltas};
 pub use derivation::{Derivation, Difference};
 use freewheel_model::Layout;
 pub use index::{ArchiveIndex, ArchivedJob};
-pub use joining::Joining;
 pub(crate) use joining::alone_until;
+pub use joining::{Enrolment, Joining};
 pub use lineage::{Lineage, Mark};
 pub use numbers::{Doubt, Numbers, SiteRecord};
 pub use records::{

@@ -86,8 +86,7 @@ impl Cast {
     }
 
     pub fn routes(&self) -> Routes {
-        let hosts = self.parts.iter().filter_map(|(&unit, part)| Some((unit, part.host?))).collect();
-        Routes { setup: self.work.run.setup, hosts }
+        Routes::new(self.work.run.setup, self.parts.iter().filter_map(|(&unit, part)| Some((unit, part.host?))))
     }
 
     /// The host of each unit that has one, and the memory that the unit takes there.

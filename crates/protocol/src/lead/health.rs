@@ -20,6 +20,8 @@ use crate::{
 const DISK_SLACK: f64 = 4.0;
 /// ...and for longer than a sound one hesitates.
 const LEAST_STALL_S: f64 = 0.4;
+/// A large site's idle members pulse seldom. So when all begin to store, the first to say so are not the slowest.
+const STALL_PER_MEMBER_S: f64 = 0.008;
 /// Units that are under way need no disk, and others store their snapshots. But those pile up behind one that hangs.
 const LONGEST_STALL_S: f64 = 6.0;
 /// A disk that has hung for this long may never be read again, so its copies no longer count. It has stalled whatever
@@ -134,7 +136,8 @@ fn fair_sweep(placement: &Placement, candidates: &[Candidate], weights: &BTreeMa
 fn sick_disks(pulses: &[(WorkerId, &Profile, &Pulse)]) -> Vec<(WorkerId, Ailment)> {
     let usual_s =
         median_over_machines(pulses.iter().map(|(_, profile, pulse)| (&profile.machine, pulse.disk_lately_s)));
-    let allowed_s = (DISK_SLACK * usual_s.unwrap_or_default()).clamp(LEAST_STALL_S, HUNG_FOR_GOOD_S);
+    let least_s = (STALL_PER_MEMBER_S * pulses.len() as f64).clamp(LEAST_STALL_S, LONGEST_STALL_S);
+    let allowed_s = (DISK_SLACK * usual_s.unwrap_or_default()).clamp(least_s, HUNG_FOR_GOOD_S);
     let diagnose = |&(worker, profile, pulse): &(WorkerId, &Profile, &Pulse)| {
         let has_stalled = pulse.vitals.disk_wait_s > allowed_s;
         let failure = profile.trouble.as_ref().map(|_| Ailment::FailingDisk);

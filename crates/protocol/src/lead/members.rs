@@ -34,10 +34,17 @@ pub(super) struct Members {
     pub hung: BTreeSet<WorkerId>,
 }
 
-#[derive(Clone, PartialEq)]
+#[derive(Clone)]
 pub(super) struct Member {
     pub incarnation: Incarnation,
     pub profile: Arc<Profile>,
+}
+
+impl PartialEq for Member {
+    fn eq(&self, other: &Self) -> bool {
+        self.incarnation == other.incarnation
+            && (Arc::ptr_eq(&self.profile, &other.profile) || self.profile == other.profile)
+    }
 }
 
 pub(super) struct Turnover {
@@ -171,6 +178,15 @@ impl Members {
         workers.filter_map(|id| self.keeper_profile(id)).map(|profile| profile.machine.as_str()).collect()
     }
 
+    /// Whether those are at least so many. It is asked of every block in every plan, and so builds no set.
+    pub fn have_machines(&self, count: usize, workers: impl Iterator<Item = WorkerId>) -> bool {
+        if count != 2 {
+            return self.machines(workers).len() >= count;
+        }
+        let mut machines = workers.filter_map(|id| self.keeper_profile(id)).map(|profile| &profile.machine);
+        machines.next().is_some_and(|first| machines.any(|other| other != first))
+    }
+
     /// The upper quartile: on a large site, some worker always seems far faster than the rest.
     pub fn brisk_speed(&self) -> f64 {
         let mut speeds: Vec<_> = self.usable().map(|(_, profile)| profile.speed).collect();
@@ -206,9 +222,13 @@ impl Members {
             None => self.alive.contains_key(&lead),
         });
         let heirs = heirs.iter().take(HEIRS).map(|&(id, _)| id).collect();
+        // Or every member would have to hear of every newcomer.
+        let size = self.known.len() as u32;
+        let dropped_bits = size.max(1).ilog2().saturating_sub(4);
         Bulletin {
             site: site.into(),
             term,
+            size: size >> dropped_bits << dropped_bits,
             members: self.known.iter().copied().collect(),
             heirs,
             abdicating,

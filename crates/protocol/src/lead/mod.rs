@@ -11,6 +11,7 @@ mod awaiting;
 mod cast;
 mod census;
 mod curator;
+mod deputies;
 mod directing;
 mod growth;
 mod guests;
@@ -68,7 +69,7 @@ pub(crate) use witnesses::have_all_witnessed;
 
 use crate::{
     BlobName, Config, DatasetId, ModelId, RunId, Term, Time, TrackId, WorkerId,
-    notice::{Bulletin, Orders, Routes, RunOrder, Storage, Work},
+    notice::{Bulletin, Orders, RunOrder, SiteRoutes, Storage, Work},
     post::Post,
     room::SiteRoom,
     worker::Directory,
@@ -78,7 +79,7 @@ use crate::{
 const MUSTER: Duration = Duration::from_millis(600);
 const MUSTER_PER_MEMBER: Duration = Duration::from_millis(15);
 /// Planning takes time in proportion to the site's copies and units, and is spaced so that it stays a small part of the lead's.
-const PAUSE_PER_COPY: Duration = Duration::from_micros(12);
+const PAUSE_PER_COPY: Duration = Duration::from_micros(8);
 /// By what factor the pause is shorter while the job's end waits for a plan.
 const HASTE: u32 = 4;
 /// Plans are also made anew this often while something is short of copies, and in haste if somebody waits for it.
@@ -111,7 +112,7 @@ pub(crate) struct Lead {
     quarantine: Quarantine,
     abdication: Abdication,
     bulletin: Option<Arc<Bulletin>>,
-    routes: Option<Arc<BTreeMap<TrackId, Routes>>>,
+    routes: Arc<SiteRoutes>,
     storage: Storage,
     room: SiteRoom,
     attendance: Attendance,
@@ -168,7 +169,7 @@ impl Lead {
             quarantine,
             abdication: Abdication::new(former.is_none()),
             bulletin: None,
-            routes: None,
+            routes: Arc::new(SiteRoutes { edition: (term, 0), ..SiteRoutes::default() }),
             storage: Storage::default(),
             room: SiteRoom::default(),
             attendance: Attendance::default(),
@@ -228,8 +229,12 @@ impl Lead {
         // Orders may come before the news that their sender is the coordinator.
         let (newest, planned) = (self.orders(directory, post), self.planned.as_ref().map(Arc::as_ptr));
         self.plan_is_stale |= self.mustering.is_empty() && newest.as_ref().map(Arc::as_ptr) != planned;
-        // The whole job waits for new work to be passed on, so that does not wait for the pause between plans.
-        if newest.iter().flat_map(|it| it.works()).ne(self.planned.iter().flat_map(|it| it.works())) {
+        // The whole job waits for new work to be passed on, and its client for a confirmation to be witnessed. So neither
+        // waits for the pause between plans.
+        let confirmations = |orders: &Option<Arc<Orders>>| orders.as_ref().map(|it| it.live.lineage.confirmations());
+        if newest.iter().flat_map(|it| it.works()).ne(self.planned.iter().flat_map(|it| it.works()))
+            || self.mustering.is_empty() && confirmations(&newest) > confirmations(&self.planned)
+        {
             self.next_plan = self.next_plan.min(now);
         }
         let plan_is_due = self.plan_is_stale && now >= self.next_plan;

@@ -2,10 +2,10 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use super::{Lead, cast::Cast, census::Census, plan::Plan, share};
+use super::{Lead, cast::Cast, census::Census, deputies::Deputies, plan::Plan};
 use crate::{
     DatasetId, Time, Workload,
-    notice::{Briefing, Notice, Orders, RunOrder, Scope, Warm},
+    notice::{Briefing, Notice, Orders, RunOrder, Scope, SiteRoutes, Warm},
     post::Post,
     worker::Directory,
 };
@@ -16,9 +16,8 @@ impl Lead {
         self.look_at_archive(now, &orders, directory, post);
         let review = self.curator.review.clone();
         let scope = Scope::new(&orders.live, &review);
-        [self.census, self.caches] =
-            [&self.members.alive, &self.members.guests.alive].map(|it| Census::take(it, &scope, post));
-        self.census.leave_out(|copy| self.spares.is_giving_way(copy));
+        self.census = Census::take(&self.members.alive, &scope, post, |copy| self.spares.is_giving_way(copy));
+        self.caches = Census::take(&self.members.guests.alive, &scope, post, |_| false);
         self.place(&orders, post);
 
         let mut plan = Plan::new(now, std::mem::take(&mut self.requests));
@@ -40,17 +39,14 @@ impl Lead {
 
         self.room = self.site_room();
 
-        let routes = share(&mut self.routes, self.casts.iter().map(|(&track, cast)| (track, cast.routes())).collect());
-        let layouts = Vec::from_iter(self.placements.keys().filter_map(|&model| post.library.notice_of(model)));
+        self.spread_layouts_and_routes(post, &mut plan);
         for (&worker, member) in self.members.hosts() {
-            layouts.iter().for_each(|layout| post.tell(worker, layout.clone()));
             orders.works().for_each(|&work| _ = plan.duties(worker, work));
             let own = plan.briefings.remove(&worker).unwrap_or_default();
             let may_leave = own.tracks.values().all(|assignment| assignment.duties.is_empty())
                 && self.has_handed_over(worker, &orders, post);
             let released = post.holdings_of(worker).filter(|_| may_leave).map(|holdings| holdings.arrivals);
             let (incarnation, live) = (member.incarnation, orders.live.clone());
-            post.tell(worker, Notice::Routes(routes.clone()));
             let (term, review) = (self.term, review.clone());
             let mut briefing = Briefing {
                 term,
@@ -67,6 +63,23 @@ impl Lead {
                 (briefing.review, briefing.recipes) = Default::default();
             }
             post.tell(worker, Notice::Briefing(Arc::new(briefing)));
+        }
+    }
+
+    fn spread_layouts_and_routes(&mut self, post: &mut Post, plan: &mut Plan) {
+        let tracks = self.casts.iter().map(|(&track, cast)| (track, cast.routes())).collect();
+        if self.routes.tracks != tracks {
+            self.routes = Arc::new(SiteRoutes { edition: (self.term, self.routes.edition.1 + 1), tracks });
+        }
+        let layouts = Vec::from_iter(self.placements.keys().filter_map(|&model| post.library.notice_of(model)));
+        let deputies = Deputies::among(&self.members, post.me());
+        for (&worker, _) in self.members.hosts() {
+            if worker != post.me() && !self.members.is_guest(worker) && !deputies.leave_out(worker) {
+                deputies.of(worker).for_each(|deputy| plan.of(deputy).hearers.push(worker));
+                continue;
+            }
+            layouts.iter().for_each(|layout| post.tell(worker, layout.clone()));
+            post.tell(worker, Notice::Routes(self.routes.clone()));
         }
     }
 

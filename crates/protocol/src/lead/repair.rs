@@ -59,7 +59,7 @@ impl Lead {
                     }
                     continue;
                 };
-                if self.members.machines(self.census.holders(name)).len() >= self.copies {
+                if self.members.have_machines(self.copies, self.census.holders(name)) {
                     let is_confirmed = !order.awaited || self.is_confirmed(name, post);
                     self.awaits_roll_call |= !is_confirmed;
                     receipts.take_if(|_| !is_confirmed);
@@ -133,7 +133,7 @@ impl Lead {
     /// A worker that died just before may not be suspected yet, so a receipt needs a sign of life.
     fn is_confirmed(&self, name: BlobName, post: &Post) -> bool {
         let present = self.census.holders(name).filter(|&holder| post.has_answered_since(holder, self.roll_called_at));
-        self.members.machines(present).len() >= self.copies
+        self.members.have_machines(self.copies, present)
     }
 
     /// The holders of a blob, those that are well first and guests last. Those whose disks hang get no turn, unless there are no others.

@@ -1,14 +1,16 @@
 //! Keeping watch: which members have come or gone, what they are told of each other, and which sites are silent.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use super::{Ailment, Lead, members::Turnover, share};
+use super::{Ailment, Lead, deputies::Deputies, members::Turnover, share};
 use crate::{
     Time, WorkerId,
-    notice::{Hosting, Notice},
+    notice::{Bulletin, Hosting, Notice},
     post::Post,
     worker::Directory,
 };
+
+const MOST_TOLD_THE_MEMBERS: usize = 64;
 
 impl Lead {
     pub(super) fn keep_watch(&mut self, now: Time, beat: Option<Duration>, directory: &Directory, post: &mut Post) {
@@ -75,8 +77,12 @@ impl Lead {
         let should_go = |is_sluggish| self.abdication.is_due(now, is_sluggish, crawls || way_out.is_some());
         let bulletin = self.members.bulletin(&self.site, self.term, post.me(), way_out, should_go);
         let bulletin = share(&mut self.bulletin, bulletin);
+        let short = Arc::new(Bulletin { members: Vec::new(), ..Bulletin::clone(&bulletin) });
+        let deputies = Deputies::among(&self.members, post.me());
+        let is_large = self.members.known.len() > MOST_TOLD_THE_MEMBERS;
         for &worker in &self.members.known {
-            post.tell(worker, Notice::Bulletin(bulletin.clone()));
+            let may_lead_next = bulletin.heirs.contains(&worker) || deputies.include(worker);
+            post.tell(worker, Notice::Bulletin(if is_large && !may_lead_next { &short } else { &bulletin }.clone()));
             beat.into_iter().for_each(|beat| post.watch(now, worker, false, beat));
         }
         self.tell_of_guests(now, beat, &bulletin, post);

@@ -249,6 +249,9 @@ pub(crate) struct Bulletin {
     /// An address may pass to a worker of another site, which must not take this for its own site's.
     pub site: String,
     pub term: Term,
+    /// How many members it has: about, if they are many.
+    pub size: u32,
+    /// At a large site, only those who are likely to lead next are told.
     pub members: Vec<WorkerId>,
     pub heirs: Vec<WorkerId>,
     /// The first heir should not wait for the lead to fall silent.
@@ -263,13 +266,6 @@ pub(crate) struct GuestList {
     pub guests: BTreeMap<WorkerId, Incarnation>,
     /// Some have left, whose memory a job may have counted on.
     pub are_missed: bool,
-}
-
-/// Where a site's units of one track are. Letters for any other unit go to the lead.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Routes {
-    pub setup: SetupId,
-    pub hosts: BTreeMap<UnitId, WorkerId>,
 }
 
 /// All that one worker has to do.
@@ -292,6 +288,8 @@ pub(crate) struct Briefing {
     /// See [`Orders::sites`]. Any worker may be the next to coordinate.
     pub sites: Vec<String>,
     pub shipments: Vec<Shipment>,
+    /// The members to whom it passes on layouts and routes, as the lead's deputy.
+    pub hearers: Vec<WorkerId>,
     /// Filed manifests to read, and tell the lead.
     pub recalls: Vec<BlobName>,
     /// Spares to delete for room, each unless the worker's clock has passed this time.

@@ -11,6 +11,7 @@
 
 mod archive;
 mod downward;
+mod routes;
 mod spares;
 mod upward;
 
@@ -19,11 +20,12 @@ use std::{collections::BTreeMap, sync::Arc};
 pub(crate) use archive::*;
 pub(crate) use downward::*;
 use freewheel_model::Layout;
+pub(crate) use routes::*;
 use serde::{Deserialize, Serialize};
 pub(crate) use spares::*;
 pub(crate) use upward::*;
 
-use crate::{BlobName, DatasetId, Delta, Deltas, Manifest, ModelId, Term, TrackId, worker::Directory};
+use crate::{BlobName, DatasetId, Delta, Deltas, Manifest, ModelId, Term, worker::Directory};
 
 macro_rules! notices {
     ($($variant:ident $field:ident: $content:ty,)*) => {
@@ -81,7 +83,7 @@ notices! {
     Orders orders: Arc<Orders>,
     Archive archive: Arc<Archive>,
     Bulletin bulletin: Arc<Bulletin>,
-    Routes routes: Arc<BTreeMap<TrackId, Routes>>,
+    Routes routes: Arc<SiteRoutes>,
     Briefing briefing: Arc<Briefing>,
     Profile profile: Arc<Profile>,
     Holdings holdings: Holdings,

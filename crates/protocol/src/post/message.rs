@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use freewheel_iteration::{Channel, UnitId};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,9 @@ pub(crate) enum Message {
     Letter(Letter),
     /// On a client's behalf.
     Errand(Box<Errand>),
+    /// A notice that many are told, as it goes on the wire. It arrives as a [`Message::Notice`].
+    #[serde(skip)]
+    Circular(Topic, Bytes),
 }
 
 /// A request on its way to a lead or the coordinator, or the reply on its way back.
@@ -75,6 +79,7 @@ impl Message {
     pub fn slot(&self) -> Slot {
         match self {
             Self::Notice(notice) => Slot::Notice(notice.topic()),
+            Self::Circular(topic, _) => Slot::Notice(*topic),
             Self::Letter(letter) => letter.slot(),
             Self::Errand(errand) => Slot::Errand(errand.asker, errand.id),
         }

@@ -55,6 +55,8 @@ pub(crate) struct Post {
     pub visits: Vec<(WorkerId, Visit)>,
     dropped: Dropped,
     news: News,
+    /// The long notices that have been encoded since the last flush.
+    circulars: BTreeMap<Topic, (Notice, Bytes)>,
 }
 
 #[derive(Default)]
@@ -98,6 +100,7 @@ impl Post {
             visits: Default::default(),
             dropped: Default::default(),
             news: Default::default(),
+            circulars: Default::default(),
         }
     }
 
@@ -114,7 +117,21 @@ impl Post {
         }
         tracing::trace!("tells {to} {notice:?}");
         peer.told.insert(topic, notice.clone());
-        if to == self.me { self.file(to, notice) } else { self.send(to, Message::Notice(notice)) }
+        if to == self.me {
+            return self.file(to, notice);
+        }
+        let is_long = matches!(topic, Topic::Layout(..) | Topic::Routes);
+        let message = if is_long { self.circular(notice) } else { Message::Notice(notice) };
+        self.send(to, message);
+    }
+
+    fn circular(&mut self, notice: Notice) -> Message {
+        let topic = notice.topic();
+        let is_the_same = |(known, _): &(Notice, _)| matches!(topic, Topic::Layout(..)) || *known == notice;
+        if !self.circulars.get(&topic).is_some_and(is_the_same) {
+            self.circulars.insert(topic, (notice.clone(), link::encode_exactly(Message::Notice(notice))));
+        }
+        Message::Circular(topic, self.circulars[&topic].1.clone())
     }
 
     /// Sends a message until the peer has it, or a newer one for the same slot.
@@ -254,6 +271,7 @@ impl Post {
             self.knock(now, out);
         }
         self.next_wake = None;
+        self.circulars.clear();
         let sender = Sender { incarnation: self.incarnation, office: self.office, is_guest: self.is_guest };
         for to in std::mem::take(&mut self.stirred) {
             let link = &mut self.peers.get_mut(&to).expect("a stirred link exists").link;
@@ -274,6 +292,12 @@ impl Post {
     /// Whether a peer has owed an answer for `patience` times as long as is suspicious.
     pub fn is_silent(&self, now: Time, id: WorkerId, patience: u32) -> bool {
         let silent = |link: &Link| link.is_silent(now, self.suspicion.timeout(now, link.far) * patience);
+        id != self.me && self.peers.get(&id).is_some_and(|peer| silent(&peer.link))
+    }
+
+    /// The same, but no more than `enough` silence is put up with unless answers have lately been slow.
+    pub fn is_silent_for(&self, now: Time, id: WorkerId, patience: u32, enough: Time) -> bool {
+        let silent = |link: &Link| link.is_silent(now, self.suspicion.timeout_within(now, link.far, patience, enough));
         id != self.me && self.peers.get(&id).is_some_and(|peer| silent(&peer.link))
     }
 

@@ -30,6 +30,11 @@ impl Suspicion {
         (self.slowest(now, far) * MARGIN).max(self.least + FAR_ALLOWANCE * u32::from(far)).min(MOST)
     }
 
+    pub fn timeout_within(&self, now: Time, far: bool, patience: u32, enough: Duration) -> Duration {
+        let by_experience = self.slowest(now, far) * MARGIN * patience;
+        (self.timeout(now, far) * patience).min(by_experience.max(enough + FAR_ALLOWANCE * u32::from(far)))
+    }
+
     pub fn timeout_in_unison(&self, now: Time) -> Duration {
         let usual = self.timeout(now, false);
         (usual / 2).max(LEAST_IN_UNISON).min(usual)

@@ -14,6 +14,7 @@ const BEAT_PER_MEMBER: Duration = Duration::from_micros(500);
 const LEAST_SILENT_BEATS: u32 = 10;
 /// A worker that wakes this much later than it meant to was paused or starved.
 const LAPSE: Duration = Duration::from_millis(50);
+const ABSENCE: Duration = Duration::from_secs(1);
 
 impl Running {
     /// Whether a beat is due. Peers are not blamed for their silence while this worker could not have heard them.
@@ -22,6 +23,7 @@ impl Running {
         if lapse > LAPSE {
             self.post.forgive_silence(lapse);
         }
+        self.absences += u32::from(lapse > ABSENCE);
         self.last_beat = now;
         true
     }
@@ -46,6 +48,7 @@ impl Running {
         match (self.is_busy(), vacancy) {
             (true, _) => self.busy_beat(),
             (false, true) => IDLE_BEAT / 4,
+            (false, false) if self.is_an_heir() => IDLE_BEAT,
             (false, false) => IDLE_BEAT.max(self.busy_beat() * BUSY_BEATS_PER_IDLE),
         }
     }

@@ -22,12 +22,12 @@ use seat::Seat;
 use visits::Visits;
 
 use crate::{
-    BlobName, Config, Incarnation, Input, Lineage, Output, RequestId, Time, TrackId, TransactionId, WorkerId,
+    BlobName, Config, Incarnation, Input, Lineage, Output, RequestId, Time, TransactionId, WorkerId,
     coordinator::Coordinator,
     host::Host,
     keys,
     lead::Lead,
-    notice::{Bulletin, GuestList, Notice, Routes},
+    notice::{Bulletin, GuestList, Notice, SiteRoutes},
     post::{Errand, Letter, Mailbox, Mailboxes, Message, Post, Relays, Visit},
 };
 
@@ -65,7 +65,7 @@ struct Running {
     /// The latest from any lead. They stand in until a new lead has issued its own.
     bulletin: Option<Arc<Bulletin>>,
     guest_list: Option<Arc<GuestList>>,
-    routes: Arc<BTreeMap<TrackId, Routes>>,
+    routes: Arc<SiteRoutes>,
 
     visits: Visits,
     asked: BTreeMap<RequestId, Asked>,
@@ -73,6 +73,8 @@ struct Running {
     awaiting_witnesses: BTreeMap<(WorkerId, RequestId), (Time, Errand)>,
     beat: Duration,
     last_beat: Time,
+    /// How often it has been paused or without a lead.
+    absences: u32,
     letters_due: Option<Time>,
     /// Something has happened that the roles have not yet looked at.
     stirred: bool,
@@ -167,6 +169,12 @@ impl Worker {
         running.host.load_bytes()
     }
 
+    /// How many workers its site has, and how often it has come back from an absence in which it may have been forgotten.
+    pub fn site_size_and_absences(&self) -> (u32, u32) {
+        let Stage::Running(running) = &self.0 else { return (0, 0) };
+        (running.site_size(), running.absences)
+    }
+
     /// Whether [`Input::Outgrown`] could make it give back any memory.
     pub fn has_something_to_shed(&self) -> bool {
         matches!(&self.0, Stage::Running(running) if running.host.has_something_to_shed(&running.mailboxes))
@@ -204,6 +212,7 @@ impl Running {
             awaiting_witnesses: BTreeMap::new(),
             beat: BUSY_BEAT,
             last_beat: now,
+            absences: 0,
             letters_due: None,
             stirred: true,
             config,
@@ -220,7 +229,7 @@ impl Running {
                             self.pass_on(now, *errand);
                             self.stirred = true;
                         }
-                        Message::Notice(_) => unreachable!("the post files notices itself"),
+                        Message::Notice(_) | Message::Circular(..) => unreachable!("the post files notices itself"),
                     }
                 }
                 self.handle_visits();
@@ -306,11 +315,12 @@ impl Running {
     }
 
     fn follow_lead(&mut self) {
-        let Some(heard) = self.directory.lead(&self.config.site).and_then(|lead| self.post.heard(lead.worker)) else {
-            return;
-        };
-        if let Some(routes) = heard.routes.as_ref().filter(|routes| **routes != self.routes) {
-            for (&track, _) in routes.iter().filter(|(track, routes)| self.routes.get(track) != Some(routes)) {
+        let Some(lead) = self.directory.lead(&self.config.site) else { return };
+        let Some(heard) = self.post.heard(lead.worker) else { return };
+        let told = self.post.all_heard().filter_map(|(_, heard)| heard.routes.as_ref());
+        let newest = told.filter(|it| it.edition.0 == lead.term).max_by_key(|it| it.edition);
+        if let Some(routes) = newest.filter(|routes| routes.edition > self.routes.edition) {
+            for (&track, _) in routes.tracks.iter().filter(|(track, it)| self.routes.tracks.get(track) != Some(it)) {
                 self.mailboxes.of(track).reconsider_all();
             }
             self.routes = routes.clone();
@@ -323,19 +333,29 @@ impl Running {
         }
         // A briefing that was meant for an earlier start of this worker has tenures that are used up. One from an earlier
         // term of the same lead may be of any age.
-        let term = self.directory.lead(&self.config.site).map(|lead| lead.term);
         if let Some(briefing) =
-            heard.briefing.clone().filter(|it| it.incarnation == self.incarnation && Some(it.term) >= term)
+            heard.briefing.clone().filter(|it| it.incarnation == self.incarnation && it.term >= lead.term)
         {
-            self.host.brief(briefing, &mut self.post, &mut self.mailboxes);
+            self.host.brief(briefing.clone(), &mut self.post, &mut self.mailboxes);
+            self.deputise(&briefing.hearers);
+        }
+    }
+
+    fn deputise(&mut self, hearers: &[WorkerId]) {
+        if hearers.is_empty() {
+            return;
+        }
+        let layouts = self.post.library.layouts.keys().filter_map(|&model| self.post.library.notice_of(model));
+        for notice in Vec::from_iter(layouts.chain([Notice::Routes(self.routes.clone())])) {
+            hearers.iter().for_each(|&hearer| self.post.tell(hearer, notice.clone()));
         }
     }
 
     fn dispatch_letters(&mut self, now: Time) {
         let own_lead = self.directory.lead(&self.config.site).map(|lead| lead.worker);
         let next_hop = |letter: &Letter| {
-            let routes = self.routes.get(&letter.track).filter(|routes| routes.setup == letter.stamp.setup)?;
-            routes.hosts.get(&letter.to).copied().or_else(|| match &self.lead {
+            let routes = self.routes.tracks.get(&letter.track).filter(|routes| routes.setup == letter.stamp.setup)?;
+            routes.host_of(letter.to).or_else(|| match &self.lead {
                 Some(lead) => Some(self.directory.lead(lead.site_of(letter.track, letter.to)?)?.worker),
                 None => own_lead,
             })
@@ -344,7 +364,7 @@ impl Running {
         let gap = |letter: &Letter| {
             let gap = letter.relay_gap(members);
             let is_relayed =
-                || self.routes.get(&letter.track).is_some_and(|routes| !routes.hosts.contains_key(&letter.to));
+                || self.routes.tracks.get(&letter.track).is_some_and(|routes| routes.host_of(letter.to).is_none());
             if !gap.is_zero() && is_relayed() { gap } else { Duration::ZERO }
         };
         let dispatch =
@@ -364,7 +384,7 @@ impl Running {
     /// How many workers and guests its site has, as far as it has heard.
     fn site_size(&self) -> u32 {
         let guests = self.guest_list.as_ref().map_or(0, |list| list.guests.len() as u32);
-        guests + self.bulletin.as_ref().map_or(0, |bulletin| bulletin.members.len() as u32)
+        guests + self.bulletin.as_ref().map_or(0, |bulletin| bulletin.size)
     }
 
     fn next_wake(&self) -> Time {

@@ -10,7 +10,7 @@ use super::{
     seat::Standing,
 };
 use crate::{
-    Catalog, Outcome, Output, Term, Time, Transaction, TransactionId,
+    Catalog, Outcome, Output, Term, Time, Transaction, TransactionId, WorkerId,
     coordinator::Coordinator,
     keys,
     lead::Lead,
@@ -22,6 +22,9 @@ const TURN: Duration = Duration::from_millis(500);
 /// How much longer a worker waits while an heir is there to claim the seat, and does not.
 const DEFERENCE: Duration = Duration::from_secs(5);
 const MEMBERS_PER_PATIENCE: u32 = 100;
+const MOST_PATIENCE: u32 = 4;
+/// However large the site, those who are next in line for a seat put up with no more silence from a holder that has been prompt.
+const LONGEST_SILENCE: Duration = Duration::from_millis(3500);
 /// How often a site's first heir calls on the other sites' leads.
 const KEEP_IN_TOUCH: Duration = Duration::from_secs(10);
 /// How often a lead reads the seats, in case it has been deposed by someone who does not know of it, the lineage,
@@ -50,7 +53,18 @@ impl Running {
 
     /// A large site's lead has bursts of work, such as telling every member a new layout, and is costly to replace.
     fn patience(&self) -> u32 {
-        1 + self.site_size() / MEMBERS_PER_PATIENCE
+        MOST_PATIENCE.min(1 + self.site_size() / MEMBERS_PER_PATIENCE)
+    }
+
+    pub(super) fn is_an_heir(&self) -> bool {
+        self.bulletin.as_ref().is_some_and(|it| it.heirs.contains(&self.config.id))
+    }
+
+    fn has_given_up_on(&self, now: Time, holder: WorkerId) -> bool {
+        match self.is_an_heir() || self.lead.is_some() {
+            true => self.post.is_silent_for(now, holder, self.patience(), LONGEST_SILENCE.max(self.host.stake(now))),
+            false => self.post.is_silent(now, holder, self.patience()),
+        }
     }
 
     fn update_directory(&mut self) {
@@ -80,8 +94,7 @@ impl Running {
         let mut in_office = false;
         if let Some(Holder { term, worker }) = holder {
             self.post.watch(now, worker, false, self.beat);
-            in_office =
-                self.post.office_of(worker).lead == Some(term) && !self.post.is_silent(now, worker, self.patience());
+            in_office = self.post.office_of(worker).lead == Some(term) && !self.has_given_up_on(now, worker);
             let bulletin = self.post.heard(worker).and_then(|heard| heard.bulletin.clone());
             self.bulletin = bulletin.filter(|bulletin| bulletin.term == term).or(self.bulletin.take());
         }
@@ -107,9 +120,12 @@ impl Running {
         heirs.iter().for_each(|&heir| self.post.watch(now, heir, false, TURN));
         let defers = heirs.iter().any(|&heir| !self.post.is_silent(now, heir, self.patience()));
         // The rest come after the heirs, spread out so that they do not all ask the store at once.
-        let turns = rank.map_or(2.0 + (self.incarnation.0 % 64) as f64 / 16.0, |rank| rank as f64);
+        // Those that have not been told the members come last, since they could not call the muster.
+        let first_turn = if bulletin.is_some_and(|it| it.members.is_empty()) { 6.0 } else { 2.0 };
+        let turns = rank.map_or(first_turn + (self.incarnation.0 % 64) as f64 / 16.0, |rank| rank as f64);
         let delay =
             (TURN * self.patience()).mul_f64(turns) + if defers { DEFERENCE * self.patience() } else { Duration::ZERO };
+        self.absences += u32::from(standing == Standing::InOffice && self.lead_seat.is_vacant());
         if !self.lead_seat.is_due(now, me, holder, standing, delay) {
             return;
         }
@@ -147,9 +163,7 @@ impl Running {
         let in_office = holder.is_some_and(|Holder { term, worker }| {
             // A coordinator that no longer leads its site has lost this seat too, however long it takes to find that out.
             let still_leads = self.directory.leads.values().any(|lead| lead.worker == worker);
-            still_leads
-                && self.post.office_of(worker).coordinator == Some(term)
-                && !self.post.is_silent(now, worker, self.patience())
+            still_leads && self.post.office_of(worker).coordinator == Some(term) && !self.has_given_up_on(now, worker)
         });
         let candidates = self.directory.leads.values().filter(|lead| !self.post.is_silent(now, lead.worker, 1));
         let rank = candidates.take_while(|lead| lead.worker != me).count() as u32;

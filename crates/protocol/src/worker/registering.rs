@@ -1,11 +1,11 @@
 //! A worker's start. It says nothing to its peers until the store has given it an incarnation.
 //!
 //! It reads its entry on the roster, and writes it again. One that is new there writes it once more, with the
-//! [`Joining`] that the first write found: until that write, the roster and the lineage could still have changed.
+//! [`Joining`](crate::Joining) that the first write found: until that write, the roster and the lineage could still have changed.
 
 use super::{Outputs, Replica, beat::IDLE_BEAT};
 use crate::{
-    Config, Joining, Outcome, Output, Refusal, Registration, Request, RequestId, Time, Transaction, TransactionId,
+    Config, Enrolment, Outcome, Output, Refusal, Registration, Request, RequestId, Time, Transaction, TransactionId,
     host::Host, keys, post::Visit,
 };
 
@@ -31,7 +31,7 @@ enum Step {
     /// If its entry still has this revision. It may have been forgotten meanwhile, and then it joins anew.
     Writing {
         revision: u64,
-        joining: Option<Joining>,
+        step: Enrolment,
     },
 }
 
@@ -62,12 +62,12 @@ impl Registering {
                 self.out.push(Output::StoreRolledBack);
                 return false;
             }
-            Step::Writing { joining: joining @ Some(_), .. } if outcome.held => {
-                self.host.joining = joining;
+            Step::Writing { step: Enrolment::Noting(joining), .. } if outcome.held => {
+                self.host.joining = Some(joining);
                 return true;
             }
-            Step::Writing { joining: None, .. } if outcome.held => {
-                Step::Writing { revision: outcome.revision, joining: Some(Joining::found_by(outcome)) }
+            Step::Writing { step, .. } if outcome.held => {
+                Step::Writing { revision: outcome.revision, step: step.after(outcome) }
             }
             Step::Reading | Step::Writing { .. } => self.step_after_reading(outcome),
         };
@@ -81,7 +81,8 @@ impl Registering {
         let former = entry.and_then(|entry| serde_json::from_slice::<Registration>(&entry.value).ok());
         // Its address may have been that of another machine.
         let former = former.filter(|it| it.site == self.config.site && it.machine == self.config.machine);
-        Step::Writing { revision: entry.map_or(0, |it| it.revision), joining: former.and_then(|it| it.joining) }
+        let step = former.and_then(|it| it.joining).map_or(Enrolment::Glancing, Enrolment::Noting);
+        Step::Writing { revision: entry.map_or(0, |it| it.revision), step }
     }
 
     /// Whether its disk knows of something that the store does not.
@@ -116,7 +117,7 @@ impl Registering {
     fn transaction(&self) -> Transaction {
         match self.step {
             Step::Reading => Transaction { reads: vec![keys::worker(self.config.id)], ..Transaction::default() },
-            Step::Writing { revision, joining } => self.config.enrolment(revision, joining),
+            Step::Writing { revision, step } => self.config.enrolment(revision, step),
         }
     }
 }

@@ -17,6 +17,8 @@ const SLUGGISH_PENALTY: f64 = 2.0;
 /// A rack with over this many times the workers of all the others mirrors its own blocks, or every job would wait for those
 /// few disks. They get [spares](crate::lead::spares) instead.
 const LOPSIDED: usize = 4;
+/// The blocks of a large site take turns at so many of its workers. To weigh all for each would take the square of its size.
+const MOST_WEIGHED: usize = 96;
 
 impl Placement {
     pub(super) fn choose_mirrors(&mut self, loads: &Loads, holders: impl Fn(UnitId) -> Vec<WorkerId>) {
@@ -45,6 +47,7 @@ impl Placement {
                 None => lacking.push((home, place)),
             }
         }
+        let mut turn = 0;
         for (willed, lacking) in estates.into_values().filter(|(_, lacking)| !lacking.is_empty()) {
             let mut inherited = vec![0.0; loads.len()];
             willed.into_iter().for_each(|(mirror, weight)| inherited[mirror] += weight);
@@ -53,7 +56,10 @@ impl Placement {
                     let penalty = if loads[index].is_brisk { 1.0 } else { SLUGGISH_PENALTY };
                     penalty * loads[index].sweep_with(inherited[index] + place.weight)
                 };
-                let able = about_least((0..loads.len()).filter(|&mirror| suits(home, mirror)), after_takeover);
+                turn += 1;
+                let every = |step| (turn % step..loads.len()).step_by(step).filter(|&mirror| suits(home, mirror));
+                let step = loads.len().div_ceil(MOST_WEIGHED);
+                let able = about_least(every(if every(step).next().is_some() { step } else { 1 }), after_takeover);
                 // Among those that could take it over, the one with the least to store.
                 let storing = |index: usize| loads[index].sweep_with(mirrored[index] + inherited[index] + place.weight);
                 if let Some(mirror) = least(able.into_iter(), storing) {

@@ -34,7 +34,8 @@ impl Scene<'_> {
 
     /// Whether a site is in reach, and has not said that it lacks the block.
     pub(super) fn may_have(&self, account: &Account, block: BlockId, site: &str) -> bool {
-        self.partners.contains_key(site) && !account.refusals.contains(&(block, site.to_owned()))
+        self.partners.contains_key(site)
+            && (account.refusals.is_empty() || !account.refusals.contains(&(block, site.to_owned())))
     }
 
     fn taker(&self, block: BlockId, turn: usize) -> Option<WorkerId> {

@@ -59,8 +59,13 @@ impl Spares {
     }
 }
 
-impl Scene<'_> {
-    pub(super) fn layout(&self, care: Care) -> Option<&Layout> {
+impl<'a> Scene<'a> {
+    /// To make one takes a pass over all blocks, so it is not done for each.
+    fn footprint(&self, care: Care, layout: &'a Layout) -> Footprint<'a> {
+        *self.footprints.borrow_mut().entry(care.model).or_insert_with(|| Footprint::of(layout))
+    }
+
+    pub(super) fn layout(&self, care: Care) -> Option<&'a Layout> {
         self.post.library.layouts.get(&care.model).map(|layout| &**layout)
     }
 
@@ -104,7 +109,7 @@ impl Scene<'_> {
     pub(super) fn bytes(&self, care: Care, block: BlockId) -> u64 {
         let bytes = self.layout(care).filter(|layout| block.index() < layout.blocks.len()).map(|layout| {
             match (care.is_rows, care.rank) {
-                (true, _) => Footprint::of(layout).model_on_disk(block),
+                (true, _) => self.footprint(care, layout).model_on_disk(block),
                 (_, Rank::Night | Rank::Result) => RESULT_BYTES * u64::from(layout.block(block).rows),
                 _ => FORCING_BYTES * u64::from(layout.block(block).rows),
             }

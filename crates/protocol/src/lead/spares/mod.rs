@@ -15,6 +15,7 @@ mod shipping;
 mod yielding;
 
 use std::{
+    cell::RefCell,
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -34,6 +35,7 @@ use super::{
 };
 use crate::{
     BlobName, Config, DatasetId, ModelId, Time, WorkerId,
+    footprint::Footprint,
     notice::{Archive, Care, Cover, Covers, Notice, Orders, Rank, Scope, Trade, differences},
     post::Post,
     worker::{Directory, Holder},
@@ -115,6 +117,7 @@ struct Scene<'a> {
     /// The other sites' leads that are in reach.
     partners: BTreeMap<String, Holder>,
     has_jobs: bool,
+    footprints: RefCell<BTreeMap<ModelId, Footprint<'a>>>,
 }
 
 impl Scene<'_> {
@@ -142,7 +145,8 @@ impl Lead {
         let mut spares = std::mem::take(&mut self.spares);
         let (scope, reserve) = (Scope::new(&orders.live, &self.curator.review), self.disk_reserve(orders, post));
         let (disks, has_jobs) = (self.disks(reserve), orders.works().any(|work| work.running));
-        let scene = Scene { now, lead: self, orders, post, scope, disks, partners, has_jobs };
+        let scene =
+            Scene { now, lead: self, orders, post, scope, disks, partners, has_jobs, footprints: RefCell::default() };
         spares.open_accounts(&scene);
         spares.note_changes(&scene);
         spares.make(&scene, plan);

@@ -48,13 +48,18 @@ fn is_long(letter: &Letter) -> bool {
     matches!(&letter.payload, Payload::Values(values) if values.len() > LONG)
 }
 
+pub(in crate::post) fn encode_exactly(message: Message) -> Bytes {
+    encode(&Encoding::Exact(message))
+}
+
 impl Bases {
     pub fn encode(&mut self, transfer: u64, message: &Message, far: bool) -> Bytes {
         let difference = match message {
             Message::Letter(letter) if far || is_long(letter) => self.subtract(transfer, letter),
+            Message::Circular(_, bytes) => return bytes.clone(),
             _ => None,
         };
-        encode(&difference.unwrap_or_else(|| Encoding::Exact(message.clone())))
+        difference.map_or_else(|| encode_exactly(message.clone()), |difference| encode(&difference))
     }
 
     pub fn decode(&mut self, transfer: u64, bytes: &[u8]) -> Option<Message> {

@@ -18,6 +18,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use backlog::Backlog;
 use bytes::Bytes;
+pub(super) use difference::encode_exactly;
 use frame::Ack;
 pub(crate) use frame::Office;
 pub(super) use frame::{Frame, Packet, Sender};
