@@ -56,4 +56,13 @@ They need far fewer or cheaper sweeps, or several right-hand sides in one pass o
 Members with conductivities took 44, 35, 43, 80, 74 and 75 ms of processor at the 100th, 1,900th, 3,900th, 5,900th, 7,900th and 9,900th. That is a step and no slope, and its cause is not known.
 Four such series and the gradients shared the machine, each on its own cores. The series of 10,000 wells and of 10,000 steps gave no figure in their 220 s.
 
-On `hills` the gradient missed the benchmark's one-sided difference by between 1e-4 and 1e-2; the output was cut short. The other seven were under 6e-5.
+On `hills` the gradient missed the benchmark's one-sided difference by 1.2e-4. The other seven were under 6e-5. **The gradient is right, and the step turns switches.**
+These are the relative misses on the same model (a million cells, seed 4914) at `--rtol 3e-10`, and how far the adjoint's own derivative has moved at the far end of the forward step:
+
+| Step, as a part of the recharge | Forward | Backward | Central | The derivative moves by |
+| --- | --- | --- | --- | --- |
+| 1e-3 | 8.6e-6 | 2.7e-4 | 1.4e-4 | 3.1e-4 |
+| 1e-4, the benchmark's | 1.2e-4 | 1.4e-5 | 6.8e-5 | 3.6e-4 |
+| 1e-5 | 9.0e-7 | 5.3e-9 | 4.5e-7 | 3e-12 |
+| 1e-6 | 7.9e-7 | 1.6e-7 | 3.1e-7 | 3e-12 |
+| 1e-7, where the solves' own error shows | 2.9e-6 | 1.9e-5 | 7.8e-6 | 1e-12 |

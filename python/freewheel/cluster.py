@@ -28,8 +28,8 @@ def connect(
     """Reaches a cluster, and checks that it answers.
 
     Args:
-        url: One worker or several, the nearest first. The default is `$FREEWHEEL_API`, or else the cluster that
-            `freewheel cluster up` started.
+        url: One worker or several, the nearest first. The default is `$FREEWHEEL_API` or the file `$FREEWHEEL_CLUSTER`,
+            which sites behind gateways need, or else the cluster that `freewheel cluster up` started.
         credentials: A folder with the cluster's `authority.pem` and `token`. The default is found in the same way.
         patience_s: How long each call goes on trying, worker after worker, when nothing gets through.
     """
