@@ -238,6 +238,8 @@ def test_a_request_whose_handler_fails_is_answered_with_the_reason(cluster, how,
 def test_a_submission_that_is_watched_is_refused_although_it_kills_whichever_worker_takes_it(cluster):
     subprocess.run([cluster.program, "rotten-chain", cluster.home / "rotten"], check=True)
     assert "error" not in cluster.command("load", cluster.home / "rotten", "--blocks", 12)
+    # Only the newest model's rows are read ahead.
+    cluster.run("load", "basin:side=8", "--name", "newest").json()
     cluster.restart()  # so that they must open the rows to make its right-hand side
     (cluster.home / "defect").write_text("abort check")
     (edits := cluster.home / "edits.json").write_text('[{"unknown": 50, "add": 1.0}]')
