@@ -1,18 +1,19 @@
 # An independent review of gateways, guests, tokens and upgrades
 
 The reviewer wrote none of them, and tried them as a stranger, a reader, a submitter and the holder of a guest's key. The clusters were real processes on one computer: 3 to 9 workers, at 1 to 3 sites.
-The trials began from the user documents. The checks of roles and owners were then read, to aim more trials, and that is how the first, second and fourth finds were made.
+The trials began from the user documents. The checks of roles and owners were then read, to aim more trials, and that led to every find but the guest's folder.
 
 ## What it found
 
 | Find | Outcome |
 | --- | --- |
 | A submitter could write the request that the cluster repeats when a site is lost. He got a wrong member certified in another user's batch | Fixed: [N530](bugs/N530-a-forged-request-was-repeated-as-an-operators.md) |
+| A submitter hid that his right-hand side had a matrix of its own. Its amplification became that of another user's model. A forged `matrix` alone did no harm | Fixed: [N531](bugs/N531-a-hidden-matrix-gave-a-model-its-amplification.md) |
 | A submitter began a load and left it. An operator then loaded the same layout under that name. The model was the submitter's, and he deleted it | Fixed: such a load begins afresh |
 | A guest whose folder was deleted stayed, and failed its writes. Jobs were still right | Fixed: it exits with 1 |
-| The guarantees said that a guest's key does not open the API. But its holder may send the coordinator any request, and one of those adds an operator's token. This was read, and not tried | The promise is corrected. [The power stays](../docs/guests.md#their-key) |
+| The guarantees said that a guest's key does not open the API. But its holder may send the coordinator any request, and one of those adds an operator's token. Only a greeting in a worker's name was tried | The promise is corrected. Open: [N532](bugs/N532-a-guests-key-passes-for-a-workers.md) |
 
-The roles and the owners' checks held wherever a request was judged as it came. Both finds about tokens were in what one caller left and a stronger one took up later.
+The roles and the owners' checks held wherever a request was judged as it came. All three finds about tokens were in what one caller left and another took up later.
 
 ## What held
 
@@ -31,4 +32,4 @@ After a site's gateways were taken away, `drain NAME` had not ended in 45 s. The
 
 ## Not tried
 
-Real firewalls, floods, Slurm, the packages, object stores, and the workers' own protocol by anything but the shipped guest.
+Real firewalls, floods, Slurm, the packages, object stores, and the workers' own protocol beyond its greeting.

@@ -297,3 +297,21 @@ def test_nobody_writes_the_request_that_the_cluster_repeats_when_a_site_is_lost(
     store = write(transient([5]).isel(x=slice(9), y=slice(-8, None), well=[0]), tmp_path / "carrier.zarr")
     bob.run("simulate", store).json()
     assert bob.status(*cluster.following("POST", "/v1/simulations", {"each": {"model": "carrier"} | forged})) == 400
+
+
+def test_a_job_that_hides_its_own_matrix_proves_nothing_of_the_models(cluster, ada, bob, tmp_path):
+    leaky = plain(24).assign(general_head=lambda it: 0 * it["k"] + 25, general_head_conductance=0.05)
+    model = ada.run("load", write(leaky, tmp_path / "leaky.zarr"), "--blocks", 1).json()["id"]
+    dataset = bob.ask("POST", "/v1/uploads", job := {"model": "leaky", "key": "hidden"})["rhs"]
+    (site,) = bob.ask("GET", f"/v1/models/{model}/layout")["sites"]
+    (place,) = bob.ask("GET", f"/v1/datasets/{dataset}/sites/{site}")
+    departure = {"changes": [{"variable": "general_head_conductance", "scale": 1e6}], "replaced": [], "multipliers": []}
+    recipe = {"forced": [{"model": model, "departure": departure, "marks": []}, []]}
+    making = {"recipe": recipe, "datasets": [dataset], "blocks": [[0, place["mirror"]]]}
+    made = cluster.ask("POST", "/v1/makings", making, token=bob.token, api=place["home"])
+    assert made["marks_of_matrices"]
+    job |= {"rhs": {"dataset": dataset, "blocks": made["hashes"][0]}, "max_error": 1e-3, "time_limit_s": 3}
+    assert not bob.run("watch", bob.ask("POST", "/v1/jobs", job)["id"]).json(3)["certified"]
+
+    assert ada.run("submit", "leaky", "--max-error", 1e-3, "--wait").json()["certified"]
+    assert ada.ask("GET", "/v1/models/leaky")["amplification"]["factor"] > 1e4

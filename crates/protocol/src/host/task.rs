@@ -258,8 +258,10 @@ impl Beginning {
             && !method.linearises(&layout)
             && guess.as_ref() == past.as_ref().map(|(_, heads)| heads);
         let [mut guess, centre] = [guess, centre].map(|bytes| vector(bytes?, patch.own_rows()));
+        // Whatever this run proved would be recorded of the model's matrix, so its tallies must be void.
+        let tallied_hash = if is_foreign { Hash::default() } else { patch_hash };
         let mut equations =
-            Equations::new(&Territory::of(&layout, patch.block), patch.clone(), patch_hash, rhs, rhs_hash)
+            Equations::new(&Territory::of(&layout, patch.block), patch.clone(), tallied_hash, rhs, rhs_hash)
                 .balancing_water(layout.is_water_balance());
         let inputs = Inputs { rhs: rhs_hash, past: past.as_ref().map(|(hash, _)| *hash) };
         let (mut step, before) = (None, past.as_ref().and_then(|(_, heads)| vector(heads.clone(), patch.own_rows())));
