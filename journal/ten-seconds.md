@@ -307,6 +307,10 @@ At that rate 72 quick machines need 28 of their 33 GB, and would take about 30 s
 **It did not run.** The side of 50,100 was over the generator's limit of 50,000, which we should have tried on one machine. We did not ask again, since the fleet had shown what we had overlooked: its disks had 1.2 TB to offer.
 The 2-billion job's 114 bytes a cell would fill 1.15 TB of that, and admission reckons with about twice as much. It also reckons with about 2.4 TB of memory, which would put a tenth of the blocks on the slow machines.
 
+## 21. The last runs
+
+**Question:** what does the finished build take on three new models, with every answer recomputed? What do the two faults cost, and what does `c3f1440b` take on the same machines?
+
 ## What ten seconds would take
 
 At the rate of run 3, 41 quick machines have about 1,300 ns of a core for each cell, after the tunnels. They spend:
