@@ -92,3 +92,10 @@ Somebody else read these.
 | The audit of spares asks for three machines (N490) | Stricter |
 | A retrial in peace has the story's fleet (N491) | As strict |
 | A series may be refused for a conflict if the other user has meanwhile asked for another length | As strict. The same refusal was allowed once that request was committed |
+
+## Two late changes
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `test_containment`, a submission that kills its worker | A newer model is loaded first, so that the rows are not read before the defect is planted | As strict, by somebody else's reading. The assertions are the same |
+| `test_flows`, loosely solved steps | Some step must have a residual above rounding, and no longer the first. On an overloaded machine that one had swept on | Every step's balance is checked, as before |

@@ -55,7 +55,9 @@ def test_loosely_solved_steps_in_several_blocks_sum_to_their_residuals_and_keep_
     store = sealed(model, tmp_path / f"steps{seed}.zarr")
     states = layered.simulate(store, connected, rtol=1e-3, out=out, files=file, flows=True, chunk=50)
     flows = opened(out)
-    assert states[0].certificate.absolute_residual > 1e-6 and np.array_equal(flows.time, model.time)
+    # Any one step may have swept on to rounding before its snapshot was called.
+    assert max(state.certificate.absolute_residual for state in states) > 1e-6
+    assert np.array_equal(flows.time, model.time)
     for at, state in enumerate(states):
         assert_balanced(flows.isel(time=at), state)
     for engine in ("netcdf4", "scipy"):

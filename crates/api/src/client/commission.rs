@@ -61,6 +61,7 @@ impl<'a, const N: usize> Commission<'a, N> {
             match self.round(progress).await {
                 Ok(()) => break,
                 Err(error) if error.is_passing() && self.made.len() > before => patience.renew(),
+                Err(error) if error.is_of_a_deletion() => return Err(self.reservation.explain(error).await),
                 Err(error) => patience.endure(error).await?,
             }
             self.reservation.check().await?;

@@ -73,6 +73,11 @@ impl Reservation {
         if are_whole { Ok(places) } else { Err(Error::unavailable("some site has not yet heard of the upload")) }
     }
 
+    /// What a worker found deleted may be this very upload's rows, if the reservation has been forgotten.
+    pub async fn explain(&self, deletion: Error) -> Error {
+        self.check().await.err().unwrap_or(deletion)
+    }
+
     pub async fn check(&self) -> Result<()> {
         let stands = self.client.ask::<serde_json::Value>(self.call.clone()).await? == self.answer;
         if stands { Ok(()) } else { Err(Refusal::UploadExpired.into()) }
@@ -94,6 +99,7 @@ impl Parcel<'_> {
             match self.round(progress).await {
                 Ok(()) => return Ok(Pinned { dataset: self.dataset, blocks: self.sent.values().copied().collect() }),
                 Err(error) if error.is_passing() && self.sent.len() > before => patience.renew(),
+                Err(error) if error.is_of_a_deletion() => return Err(self.reservation.explain(error).await),
                 Err(error) => patience.endure(error).await?,
             }
             self.reservation.check().await?;

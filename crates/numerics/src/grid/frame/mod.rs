@@ -138,6 +138,7 @@ impl Frame {
 
     /// Takes every residual afresh, with no cycle.
     pub fn take_afresh(&mut self, take: Take) -> f64 {
+        self.make_vectors();
         self.cycle(None, false, Some(take))
     }
 
