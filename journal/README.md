@@ -23,6 +23,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [earlier-results.md](earlier-results.md), [earlier-runs-at-scale.md](earlier-runs-at-scale.md), [other-systems.md](other-systems.md) | Every timed run of earlier builds: in the lab, at full size, and on other matrices |
 | [missed-marks.md](missed-marks.md) | The marks that were missed, and why |
 | [checks-of-the-promises.md](checks-of-the-promises.md), [list-of-promises.md](list-of-promises.md) | Every long run under faults, and the promises that it was judged by |
+| [final-audit.md](final-audit.md) | The last sweep of seeds, faults, known bugs and fuzzing, and what it left |
 | [earlier-changes.md](earlier-changes.md) | Every fix that a user could notice, up to format 4 |
 
 | The numerics | |

@@ -83,6 +83,12 @@ Its first form was wider, and was narrowed twice after seeds had failed. In both
 | `bench/regional`'s judge | **Looser.** It called seed 70049 wrong at 1.03e-8, where the job had settled for 1.3e-7 as documented. It now allows twice the bound on rounding, up to 1e-4 |
 | The test of thin beds | Its limit of 8 s only bounded the wait for the failure, and is now the file's 120 s. It has a second model |
 
+An independent review read those three. The first is as strict about answers. The judge is looser just as the promise is, and takes the bound on rounding from the job itself.
+The third still forbids a restart, but no longer shows that thin beds are quick.
+
+It also read the other changes to older tests from `d4852355` to `511f27c2`. No fault test lost a seed, a limit or a fault. The auditor's change for N335 is sound, since what it lets stay must also not be deleted.
+N320's expected failure wanted a model out of the catalog, and its scene bounds the bytes of a change instead. The new test beside it ignored whether its fetches and deletions succeeded, and now does not.
+
 ## The reviewer's own changes
 
 Somebody else read these.
@@ -98,4 +104,4 @@ Somebody else read these.
 | Test | Change | Verdict |
 | --- | --- | --- |
 | `test_containment`, a submission that kills its worker | A newer model is loaded first, so that the rows are not read before the defect is planted | As strict, by somebody else's reading. The assertions are the same |
-| `test_flows`, loosely solved steps | Some step must have a residual above rounding, and no longer the first. On an overloaded machine that one had swept on | Every step's balance is checked, as before |
+| `test_flows`, loosely solved steps | Some step must have a residual above rounding, and no longer the first. On an overloaded machine that one had swept on | As strict, by somebody else's reading. Every step's balance is checked as before, and one must still be loose |
