@@ -12,7 +12,7 @@ use super::{
 use crate::{BlockInfo, Layout, Result, Tile, error::ensure};
 
 /// A block is made from arrays over its whole tile, however few of the cells are active. Unless the user chose the
-/// number of blocks, a tile has at most this many cells, which is 16 times the usual.
+/// number of blocks, a tile has at most this many cells, which is 16 times the usual. A huge model's may be twice that.
 const LARGEST_TILE: u64 = 1 << 22;
 
 impl Layout {
@@ -24,12 +24,13 @@ impl Layout {
         if active == grid.cells() {
             return Self::of_grid(grid, &cutting.sites, blocks);
         }
+        let largest = LARGEST_TILE * if active > u64::from(blocks) * (LARGEST_TILE / 10) { 2 } else { 1 };
         loop {
             let (step, sites, tiles) = trimmed_tiles(census, cutting, blocks)?;
             let mut areas = tiles.iter().filter_map(|block| block.tile.as_ref()).map(Tile::area);
             let may_have_more =
                 cutting.blocks.is_none() && tiles.len() == blocks as usize && 2 * blocks <= cutting.most_blocks;
-            if may_have_more && areas.any(|area| area * u64::from(grid.layers) > LARGEST_TILE) {
+            if may_have_more && areas.any(|area| area * u64::from(grid.layers) > largest) {
                 blocks *= 2;
                 continue;
             }
