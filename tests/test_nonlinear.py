@@ -61,14 +61,19 @@ def test_a_job_survives_a_killed_worker(tmp_path, model):
     with LocalCluster(tmp_path, "--workers", 9) as cluster:
         connected = package.connect(cluster.apis, cluster.authority.parent)
         connected.load("model", model, blocks=12)
-        job, killed_at = cluster.run("submit", "model", "--status-share", 0.5, "--time-limit", 120).json()["id"], []
+        killed_at = []
 
         def kill_once(news):
-            if news.state == "running" and news.relative_residual is not None and not killed_at:
+            if news.state == "running" and (news.relative_residual or 0) > 1e-7 and not killed_at:
                 cluster.kill("worker1")
                 killed_at.append(news.relative_residual)
 
-        x = connected.fetch(connected.watch(job, on_change=kill_once))
+        # A job may end before its watcher has heard of any progress, and then no fault was staged.
+        for _ in range(10):
+            job = cluster.run("submit", "model", "--status-share", 0.5, "--time-limit", 120).json()["id"]
+            x = connected.fetch(connected.watch(job, on_change=kill_once))
+            if killed_at:
+                break
     assert killed_at and killed_at[0] > 1e-7
     assert saved(model, tmp_path / "saved").relative_residual(x) <= 1e-8
 
