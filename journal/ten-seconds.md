@@ -311,7 +311,26 @@ The 2-billion job's 114 bytes a cell would fill 1.15 TB of that, and admission r
 
 **Question:** what does the finished build take on three new models, with every answer recomputed? What do the two faults cost, and what does `c3f1440b` take on the same machines?
 
-## What ten seconds would take
+The build was `a1add3a5`. [The figures](../docs/results.md#two-billion-cells) have every run. The disks were wiped between models, but only the first had untouched memory.
+The six recomputed residuals agreed with their certificates to three digits.
+
+| | Measured | Mark | Cause of the miss |
+| --- | --- | --- | --- |
+| First night: median; worst | 12.4; 18.9 | 10; 12 | The quick machines' work alone is about 9.5 s |
+| The next | 10.3 | 6 | Three seconds before its first sweep, and 18 sweeps |
+| Load | 21.0 | 20 | |
+| Sweeps | 32 | 40 | Met |
+| Snapshots' share | 10% | 3% | Freezing and tallying cost five sweeps |
+| A top's machine is destroyed | 2.0 times | 1.5 | Not traced. The coordinator changed too |
+| A site is cut off | 5.9 s more | 7 | Met |
+| Against `c3f1440b` | 4.6 times | 5.5 | |
+
+The second model was cut into twice the blocks, since one sparse tile passed a limit that had not grown with them. That was mended, and we expected 12 s. **It took 23.9**, with 51 sweeps, on a fleet in which one machine was new.
+The numbers of its jobs suggest a first snapshot that failed. That run kept no timeline, so the cause is not known. One small province too often misses its first snapshot since the cut and the order of columns came back.
+
+**The forecast was not shown to hold.** With these runs' prices, 54 workers of eight threads and 4,320 blocks, its miniature ran by `tiers` and was not certified in 120 simulated seconds. We did not trace that.
+
+## What ten seconds seemed to need after run 3
 
 At the rate of run 3, 41 quick machines have about 1,300 ns of a core for each cell, after the tunnels. They spend:
 

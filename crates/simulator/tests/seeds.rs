@@ -276,12 +276,11 @@ fn the_seeds_that_once_found_bugs_are_clean() {
     }
 }
 
-/// It is expected to fail for its slowness (N523). Any other breach still counts.
+/// N523.
 #[test]
+#[should_panic(expected = "it outlasted its user's patience")]
 fn a_witness_at_the_floor_of_rounding_is_found_in_time() {
-    if let Err(breach) = simulate(49910) {
-        assert!(breach.to_string().ends_with("it outlasted its user's patience"), "{breach}");
-    }
+    simulate(49910).unwrap_or_else(|breach| panic!("{breach}"));
 }
 
 /// The only copy of an archived result is on a worker that comes back already draining.
