@@ -316,7 +316,7 @@ The six recomputed residuals agreed with their certificates to three digits.
 
 | | Measured | Mark | Cause of the miss |
 | --- | --- | --- | --- |
-| First night: median; worst | 12.4; 18.9 | 10; 12 | The quick machines' work alone is about 9.5 s |
+| First night: median; worst | 12.4; 18.9 | 10; 12 | The quick machines' work alone is about 10 s |
 | The next | 10.3 | 6 | Three seconds before its first sweep, and 18 sweeps |
 | Load | 21.0 | 20 | |
 | Sweeps | 32 | 40 | Met |
