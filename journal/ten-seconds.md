@@ -366,3 +366,55 @@ The 13 slow machines, which are 6% of the fleet's speed, get no blocks.
 | Bytes a cell | 513, 514, 517 | 291, 293, 292 | | 220 |
 
 `bench/nightly --workers 1000 --blocks 8000 --kill worker` had not loaded after 205 s in all three runs of the new build, and in two of the old, whose third certified in 88 s. No logs were kept, and the cause is not known.
+
+### The last measurement
+
+`511f27c2` likewise, on seeds 27111701 to 03. Every answer was checked.
+
+| | `c3f1440b` | `511f27c2` | Ratio of medians | Mark |
+| --- | --- | --- | --- | --- |
+| Province, cold, s | 91.60, 6.12, 8.97 | 3.36, 3.45, 3.31 | 0.37 | 0.33 |
+| Its sweeps | 249, 33, 41 | 26, 24, 25 | | |
+| Warm, s | 11.18, 10.10, 5.29 | 2.93, 2.72, 2.31 | 0.30 of the old cold | 0.25 |
+| The next night from no guess, s | 10.22, 6.52, 8.28 | 3.93, 3.04, 3.24 | 0.39 | |
+| Load, s | 5.73, 5.04, 6.37 | 2.91, 2.98, 3.34 | 0.52 | 0.42 |
+| Bytes a cell | 1,056, 523, 530 | 296, 304, 302 | | 220 |
+| Basin, s | 2.38, 2.48, 2.46 | 1.96, 1.92, 1.90 | 0.78 | |
+| Its next night, s | 1.86, 1.84, 1.90 | 1.78, 1.71, 1.60 | 0.92 | |
+| Its load, s | 2.35, 2.50, 2.75 | 1.90, 2.23, 2.07 | 0.83 | |
+| Its bytes a cell | 288, 291, 291 | 204, 205, 204 | | 180 |
+
+**All five marks are missed.** The new build's jobs reported no event. The old one diverged on the first seed and stepped down, and began its first two warm nights again from above.
+
+The other families ran once each, on the new build, with `--no-resolve`. The last column is from an earlier build on 24 workers of one thread and on other seeds, so a difference may be the landscape's, the workers' or the code's.
+
+| Family | Seed | Million cells | Load, s | Seconds | Sweeps | Bytes a cell | Earlier seconds, sweeps and bytes |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `province`, linear | 27111701 | 25.4 | 2.94 | 2.42 | 20 | 220 | 5.2, 27, 390 |
+| `coast` | 27111701 | 24.6 | 3.55 | **16.77** | 49 | 273 | 6.0, 27, 430 |
+| `globe` | 27111701 | 29.8 | 6.00 | 5.19 | 24 | 337 | 8.1, 31, 530 |
+| `hills` | 27111702 | 24.0 | 5.59 | 3.72 | 22 | 339 | 10, 46, 510 |
+| `mountains` | 27111702 | 24.0 | 3.74 | **28.85** | 41 | 324 | 15, 21, 440 |
+| `valleys` | 27111702 | 24.0 | 5.74 | 12.16 | 30 | 506 | 20, 43, 660 |
+| `deep` | 27111703 | 25.9 | 3.57 | 15.31 | 37 | 339 | 24, 73, 590 |
+| `delta` | 27111703 | | | **Unfinished** | | | 35, 49, 740 |
+
+`bench/nightly --model delta --no-resolve --seed 27111703 --workers 6 --threads 4` had loaded, and was waiting for its job, when our limit of 200 s for the whole command stopped it. No logs were kept, it was not run again, and the cause is not known.
+Missed snapshots were not counted. The certified snapshot of `mountains` had the number 910, and that of the second cold province 908, where all other first jobs had 907: those two may have missed some.
+
+`bench/gallery --seed 3` on the new build, at 3.9 to 4.0 million unknowns, without the real systems:
+
+| System | Method | Sweeps | Median seconds (worst) | An earlier build |
+| --- | --- | --- | --- | --- |
+| basin | `grid-tiers` | 40 | 0.87 (0.90) | 0.84 |
+| basin, by `--method tiers` | `tiers` | 28 | 1.26 (1.40) | 1.65 |
+| basin, numbered layer by layer | `grid-tiers` | 47 | 1.14 (1.19) | |
+| wet basin | `grid-tiers` | 39 | 0.85 (0.90) | |
+| ragged | `grid-tiers` | 49 | 0.94 (0.94) | 1.49, by `tiers` |
+| mesh | `tiers` | 25 | **3.40** (3.41) | 2.56 |
+| contrast | `tiers` | 34 | 1.42 (1.48) | 1.85 |
+| channels | `grid-tiers` | 74 | 1.91 (2.00) | |
+| transport | `flow-tiers` | 79 | 1.91 (1.92) | |
+| cube | `tiers` | 47 | **2.61** (2.69) | 1.84, by `grid-tiers` |
+
+The mesh and the cube are slower than they were, and the cube no longer ends by `grid-tiers`. We did not look into either.
