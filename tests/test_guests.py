@@ -144,7 +144,7 @@ def test_the_guests_key_does_not_pass_for_a_workers(site):
     context.check_hostname = False
     context.load_cert_chain(site.folder / "keys/guest.pem", site.folder / "keys/guest.key")
     port = bytes([site.port & 127 | 128, site.port >> 7 & 127 | 128, site.port >> 14])
-    version, worker = (9).to_bytes(2, "little"), b"\0" + socket.inet_aton(MACHINES["anchor2"]) + port
+    version, worker = (10).to_bytes(2, "little"), b"\0" + socket.inet_aton(MACHINES["anchor2"]) + port
 
     def greet(cluster, purpose, packets):
         hello = b"FREEWHEEL" + version + cluster + worker + bytes([purpose])

@@ -3,7 +3,7 @@
 //! The label may be lost, or from before labels named a site. It is written only after this check, since a wrong one
 //! would keep the folder out of its own cluster.
 
-use freewheel_protocol::{Catalog, FolderRecord, Outcome, Registration, Transaction, WorkerId, keys};
+use freewheel_protocol::{BlobName, Catalog, Entry, FolderRecord, Outcome, Registration, Transaction, WorkerId, keys};
 
 use crate::{
     Error, Result,
@@ -11,21 +11,33 @@ use crate::{
     storage::{Folder, blobs_in},
 };
 
-pub async fn check(folder: &Folder, site: &str, etcd: &Etcd) -> Result<()> {
-    if folder.has_current_label() { Ok(()) } else { check_contents(folder, site, etcd).await }
+pub async fn check(folder: &Folder, worker: WorkerId, site: &str, etcd: &Etcd) -> Result<()> {
+    if folder.has_current_label() { Ok(()) } else { check_contents(folder, worker, site, etcd).await }
 }
 
-/// The same whatever its label says.
-pub async fn check_contents(folder: &Folder, site: &str, etcd: &Etcd) -> Result<()> {
+/// The same whatever its label's format.
+pub async fn check_contents(folder: &Folder, worker: WorkerId, site: &str, etcd: &Etcd) -> Result<()> {
     let (lineage, blobs) = (folder.lineage()?, blobs_in(folder.path())?);
     let newest = blobs.iter().map(|blob| blob.dataset).max();
     if lineage.is_ahead_of(&read(etcd, keys::LINEAGE.into()).await?, newest) {
         return Err(Error::StoreRolledBack);
     }
-    if blobs.is_empty() {
+    // A label that names a site was held against this one as the folder was opened.
+    if blobs.is_empty() || folder.is_labelled_with_its_site() {
         return Ok(());
     }
-    // Copies never cross sites, so a model's layout says at which site a block of its rows is kept.
+    let home = match registration_of(worker, etcd).await? {
+        Some(former) => Some(former.site).filter(|home| home != site),
+        None => home_if_not(site, &blobs, etcd).await?,
+    };
+    home.map_or(Ok(()), |home| Err(Error::OtherSite { folder: folder.path().into(), home, site: site.into() }))
+}
+
+/// The site of these blobs, if they cannot have been kept at this one. Any site that has had a lead may keep spares of any block.
+async fn home_if_not(site: &str, blobs: &[BlobName], etcd: &Etcd) -> Result<Option<String>> {
+    if entry(etcd, keys::lead_seat(site)).await?.is_some() {
+        return Ok(None);
+    }
     let decode = |outcome: Outcome| Catalog::decode(&outcome.entries).map_err(Error::StoreUnreadable);
     let mut elsewhere = None;
     for model in decode(read(etcd, keys::MODELS.into()).await?)?.models.values() {
@@ -38,19 +50,17 @@ pub async fn check_contents(folder: &Folder, site: &str, etcd: &Etcd) -> Result<
         };
         for block in rows.iter().filter_map(|blob| layout.blocks.get(blob.block.index())) {
             match &layout.sites[usize::from(block.site)] {
-                home if home == site => return Ok(()),
+                home if home == site => return Ok(None),
                 home => elsewhere = Some(home.clone()),
             }
         }
     }
-    elsewhere.map_or(Ok(()), |home| Err(Error::OtherSite { folder: folder.path().into(), home, site: site.into() }))
+    Ok(elsewhere)
 }
 
 /// Compares the folder with the one that the roster has for this worker.
 pub async fn record_of(folder: &Folder, worker: WorkerId, etcd: &Etcd) -> Result<FolderRecord> {
-    let key = keys::worker(worker);
-    let entry = read(etcd, key.clone()).await?.entries.into_iter().find(|entry| entry.key == key);
-    let former = entry.and_then(|entry| serde_json::from_slice::<Registration>(&entry.value).ok()).map(|it| it.folder);
+    let former = registration_of(worker, etcd).await?.map(|it| it.folder);
     let is_same = |former: FolderRecord| former.id.map_or(folder.store_identity().is_some(), |id| id == folder.id());
     if !former.is_none_or(is_same) {
         let models = read(etcd, keys::MODELS.into()).await?;
@@ -65,6 +75,14 @@ pub async fn record_of(folder: &Folder, worker: WorkerId, etcd: &Etcd) -> Result
         }
     }
     Ok(FolderRecord { id: Some(folder.id()), ..former.unwrap_or_default() })
+}
+
+async fn registration_of(worker: WorkerId, etcd: &Etcd) -> Result<Option<Registration>> {
+    Ok(entry(etcd, keys::worker(worker)).await?.and_then(|entry| serde_json::from_slice(&entry.value).ok()))
+}
+
+async fn entry(etcd: &Etcd, key: String) -> Result<Option<Entry>> {
+    Ok(read(etcd, key.clone()).await?.entries.into_iter().find(|entry| entry.key == key))
 }
 
 pub async fn read(etcd: &Etcd, prefix: String) -> Result<Outcome> {

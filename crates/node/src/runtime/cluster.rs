@@ -179,7 +179,7 @@ async fn open_services(options: NodeOptions, carriers: Carriers) -> Result<Opene
             joined => break Arc::new(joined?),
         }
     };
-    belonging::check(&folder, &site, &etcd).await?;
+    belonging::check(&folder, id, &site, &etcd).await?;
     let mut record = belonging::record_of(&folder, id, &etcd).await?;
     let (inbox, identity) = (Inbox::new(), etcd.identity());
     let completions = inbox.senders.completions.clone();

@@ -40,14 +40,14 @@ impl Inheritance {
             if folder.store_identity().is_some_and(|store| store != etcd.identity()) {
                 return Err(Error::ForeignFolder(path.into()));
             }
-            belonging::check_contents(&folder, &options.site, etcd).await?;
+            belonging::check_contents(&folder, id, &options.site, etcd).await?;
             folders.push(folder);
         }
         if folders.is_empty() {
             return Ok(Self { folders, workers: Vec::new() });
         }
         // Its own history must be this store's too, or the longer of two could hide the other.
-        belonging::check_contents(&heir, &options.site, etcd).await?;
+        belonging::check_contents(&heir, id, &options.site, etcd).await?;
         let workers = owners_of(&Vec::from_iter(&folders), id, options, roster(etcd, keys::WORKERS.into()).await?);
         let inherit = move || folders.iter().try_for_each(|folder| heir.inherit(folder)).map(|()| folders);
         Ok(Self { folders: off_thread(inherit).await?, workers })

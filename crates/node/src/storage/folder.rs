@@ -149,6 +149,10 @@ impl Folder {
         self.label.as_ref().map(|label| label.format)
     }
 
+    pub fn is_labelled_with_its_site(&self) -> bool {
+        self.label.as_ref().is_some_and(|label| label.site.as_ref() == Some(&self.site))
+    }
+
     /// Whether its label is in this build's format, and names this worker's site.
     pub fn has_current_label(&self) -> bool {
         self.label.as_ref().is_some_and(|label| *label == self.label_for(label.store))

@@ -114,7 +114,7 @@ pub fn manifest(id: DatasetId) -> String {
     format!("{MANIFESTS}{:020}", id.0)
 }
 
-pub(crate) fn lead_seat(site: &str) -> String {
+pub fn lead_seat(site: &str) -> String {
     format!("{LEAD_SEATS}{site}")
 }
 
