@@ -15,7 +15,6 @@ from host_site import MACHINES, HostSite, stop
 from institutions import play
 from lab import wait_until
 from lab.network import why_no_namespaces
-from open_bugs import Breach, promised
 from support import BAD_INPUT, freewheel
 
 SIDE = 90
@@ -138,23 +137,23 @@ def test_guests_come_and_go_behind_gateways():
     assert not play("guests", seed=0, is_slice=True)
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="N532: no worker asks which certificate its caller showed")
 def test_the_guests_key_does_not_pass_for_a_workers(site):
     context = ssl.create_default_context(cafile=site.folder / "keys/authority.pem")
     context.check_hostname = False
     context.load_cert_chain(site.folder / "keys/guest.pem", site.folder / "keys/guest.key")
     port = bytes([site.port & 127 | 128, site.port >> 7 & 127 | 128, site.port >> 14])
-    version, worker = (10).to_bytes(2, "little"), b"\0" + socket.inet_aton(MACHINES["anchor2"]) + port
+    version, address = (10).to_bytes(2, "little"), socket.inet_aton(MACHINES["anchor2"]) + port
+    worker, guest = b"\0" + address, b"\2" + address
 
-    def greet(cluster, purpose, packets):
-        hello = b"FREEWHEEL" + version + cluster + worker + bytes([purpose])
+    def greet(name, cluster, purpose, packets):
+        hello = b"FREEWHEEL" + version + cluster + name + bytes([purpose])
         with context.wrap_socket(socket.create_connection((MACHINES["anchor1"], site.port), 30)) as stream:
             stream.sendall(len(hello).to_bytes(4, "little") + hello)
             with stream.makefile("rb") as answer:
                 return [answer.read(struct.unpack("<I", answer.read(4))[0]) for _ in range(packets)]
 
     for_frames, for_an_introduction = 0, 2
-    _, introduction = greet(bytes(32), for_an_introduction, 2)
-    (refusal,) = greet(introduction[:32], for_frames, 1)
-    with promised():
-        assert refusal
+    _, introduction = greet(guest, bytes(32), for_an_introduction, 2)
+    assert greet(guest, introduction[:32], for_frames, 1) == [b""]
+    (refusal,) = greet(worker, introduction[:32], for_frames, 1)
+    assert b"for guests alone" in refusal

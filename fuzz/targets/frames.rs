@@ -42,7 +42,7 @@ struct Cluster {
 }
 
 fn id(index: usize) -> WorkerId {
-    WorkerId(([127, 0, 0, 1], index as u16).into())
+    WorkerId::at(([127, 0, 0, 1], index as u16).into())
 }
 
 impl Cluster {

@@ -61,7 +61,7 @@ pub enum Departure {
 }
 
 pub fn id_of(worker: usize) -> WorkerId {
-    WorkerId(SocketAddr::from(([10, 0, 0, 1], worker as u16)))
+    WorkerId::at(SocketAddr::from(([10, 0, 0, 1], worker as u16)))
 }
 
 pub fn index_of(id: WorkerId) -> usize {

@@ -25,7 +25,7 @@ const CLUSTER: Hash = Hash([0; 32]);
 /// What a sound peer of this build sends first, which the fuzzer would be slow to find.
 pub fn hello(for_blobs: bool) -> Vec<u8> {
     let (purpose, mut bytes) = (if for_blobs { Purpose::Blobs } else { Purpose::Frames }, Vec::new());
-    let hello = Hello { cluster: CLUSTER, from: WorkerId(([127, 0, 0, 1], 80).into()), purpose };
+    let hello = Hello { cluster: CLUSTER, from: WorkerId::at(([127, 0, 0, 1], 80).into()), purpose };
     wire::append_packet(&mut bytes, &hello.packet());
     bytes
 }
@@ -43,7 +43,7 @@ pub fn connection(bytes: &[u8]) -> usize {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().expect("a runtime can start");
     let carriers = crate::transport::Carriers { runtime: runtime.handle().clone(), width: 1 };
     let transport =
-        Transport::new(WorkerId(([0; 4], 0).into()), "", CLUSTER, &CREDENTIALS, shelf.clone(), worker, carriers);
+        Transport::new(WorkerId::at(([0; 4], 0).into()), "", CLUSTER, &CREDENTIALS, shelf.clone(), worker, carriers);
     runtime.block_on(transport.serve_unencrypted(tokio::io::join(bytes, tokio::io::sink()))).ok();
     frames.len() + shelf.holdings().len()
 }

@@ -59,7 +59,7 @@ impl Config {
     pub const OFF_SITE_BYTES_PER_S: f64 = 20e6;
 
     pub fn is_guest(&self) -> bool {
-        !self.guest_of.is_empty()
+        self.id.is_guest()
     }
 
     /// Writes its entry on the roster, if that still has this revision, and otherwise reads it.

@@ -1,29 +1,86 @@
 //! Names and numbers that must not be mixed up.
 
-use std::{fmt, net::SocketAddr, time::Duration};
+use std::{
+    fmt,
+    net::{SocketAddr, SocketAddrV4, SocketAddrV6},
+    time::Duration,
+};
 
 use freewheel_model::{BlockId, Hash};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// Time since the worker started, on a clock that never goes back. Never compared between workers.
 pub type Time = Duration;
 
-/// A worker is known by the address at which the others reach it.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct WorkerId(pub SocketAddr);
+/// A worker is known by the address at which the others reach it, and by whether it is a guest.
+///
+/// The transport holds the second against each peer's certificate. So a guest has no worker's name, even at its address.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct WorkerId(pub SocketAddr, bool);
+
+impl WorkerId {
+    pub fn at(address: SocketAddr) -> Self {
+        Self(address, false)
+    }
+
+    pub fn guest_at(address: SocketAddr) -> Self {
+        Self(address, true)
+    }
+
+    pub fn is_guest(self) -> bool {
+        self.1
+    }
+}
+
+/// Its form between workers. As text it is just the address, since no record names a guest.
+#[derive(Serialize, Deserialize)]
+enum WireId {
+    V4(SocketAddrV4),
+    V6(SocketAddrV6),
+    GuestV4(SocketAddrV4),
+    GuestV6(SocketAddrV6),
+}
+
+impl Serialize for WorkerId {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let id = match *self {
+            _ if serializer.is_human_readable() => return self.0.serialize(serializer),
+            Self(SocketAddr::V4(address), false) => WireId::V4(address),
+            Self(SocketAddr::V6(address), false) => WireId::V6(address),
+            Self(SocketAddr::V4(address), true) => WireId::GuestV4(address),
+            Self(SocketAddr::V6(address), true) => WireId::GuestV6(address),
+        };
+        id.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for WorkerId {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return SocketAddr::deserialize(deserializer).map(Self::at);
+        }
+        Ok(match WireId::deserialize(deserializer)? {
+            WireId::V4(address) => Self::at(address.into()),
+            WireId::V6(address) => Self::at(address.into()),
+            WireId::GuestV4(address) => Self::guest_at(address.into()),
+            WireId::GuestV6(address) => Self::guest_at(address.into()),
+        })
+    }
+}
 
 /// The order of addresses, without their call to `memcmp`. A lead does little else than look workers up.
 impl Ord for WorkerId {
     #[inline]
     fn cmp(&self, other: &Self) -> std::cmp::Ordering {
         let number = |it: &std::net::SocketAddrV4| u64::from(it.ip().to_bits()) << 16 | u64::from(it.port());
-        match (&self.0, &other.0) {
+        let by_address = match (&self.0, &other.0) {
             (SocketAddr::V4(one), SocketAddr::V4(other)) => number(one).cmp(&number(other)),
             (SocketAddr::V6(one), SocketAddr::V6(other)) => {
                 one.ip().to_bits().cmp(&other.ip().to_bits()).then_with(|| one.cmp(other))
             }
             (one, other) => one.cmp(other),
-        }
+        };
+        by_address.then(self.1.cmp(&other.1))
     }
 }
 

@@ -167,7 +167,7 @@ mod tests {
     fn workers_share_what_they_have_in_common_and_keep_to_their_tightest_limit() {
         let (machine, own) = (Pool { name: 1, bytes: 900 }, Pool { name: 2, bytes: 100 });
         let pools: [&[Pool]; 4] = [&[machine], &[machine], &[machine, own], &[]];
-        let workers = (0..).map(|port| WorkerId(([127, 0, 0, 1], port).into())).zip(pools);
+        let workers = (0..).map(|port| WorkerId::at(([127, 0, 0, 1], port).into())).zip(pools);
         assert!(shares(workers).into_values().eq([300, 300, 100, u64::MAX]));
     }
 

@@ -173,7 +173,7 @@ async fn forget(
     Extension(client): Extension<Client>,
     Path(id): Path<String>,
 ) -> Result<Json<()>> {
-    let worker = WorkerId(address_of_worker(&id)?);
+    let worker = WorkerId::at(address_of_worker(&id)?);
     client.log(format_args!("asks to forget worker {worker}"));
     Ok(Json(gateway.handle.forget(worker).await?))
 }

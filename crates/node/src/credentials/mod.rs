@@ -25,7 +25,7 @@ use std::{
 
 use freewheel_model::Hash;
 use rustls::{
-    ClientConfig, RootCertStore, ServerConfig,
+    ClientConfig, CommonState, RootCertStore, ServerConfig,
     client::Resumption,
     crypto::{CryptoProvider, ring},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
@@ -49,7 +49,8 @@ pub struct Credentials {
     token: String,
     client: Arc<ClientConfig>,
     certificate: CertificateDer<'static>,
-    verifier: Arc<dyn ClientCertVerifier>,
+    /// Accepts only what the authority has signed.
+    members: Arc<dyn ClientCertVerifier>,
     peer_server: Arc<ServerConfig>,
     api_server: Arc<ServerConfig>,
     routes: Routes,
@@ -79,8 +80,11 @@ impl Credentials {
     ) -> Result<Self, Box<dyn std::error::Error>> {
         let mut roots = RootCertStore::empty();
         roots.add(authority.clone())?;
+        let provider = Arc::new(provider());
+        let verifier_of = |roots| WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build();
+        let members = verifier_of(Arc::new(roots.clone()))?;
         guests.map_or(Ok(()), |guests| roots.add(guests))?;
-        let (roots, provider) = (Arc::new(roots), Arc::new(provider()));
+        let roots = Arc::new(roots);
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?
@@ -98,16 +102,15 @@ impl Credentials {
             server.send_tls13_tickets = 0;
             Ok(Arc::new(server))
         };
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
         Ok(Self {
             folder: std::path::absolute(folder)?,
             authority: Hash::of(&authority),
             token,
             client: Arc::new(client),
-            peer_server: server(verifier.clone())?,
+            peer_server: server(verifier_of(roots)?)?,
             api_server: server(WebPkiClientVerifier::no_client_auth())?,
             certificate: worker,
-            verifier,
+            members,
             routes: Routes::default(),
         })
     }
@@ -158,7 +161,13 @@ impl Credentials {
     /// Whether the other workers will still accept this one's certificate so long from now.
     pub(crate) fn lasts(&self, time: Duration) -> bool {
         let then = UnixTime::since_unix_epoch(Duration::from_secs(UnixTime::now().as_secs()) + time);
-        self.verifier.verify_client_cert(&self.certificate, &[], then).is_ok()
+        self.members.verify_client_cert(&self.certificate, &[], then).is_ok()
+    }
+
+    /// Whether a peer that was let in is only a guest. It may show the guests' certificate, or any that their key has signed.
+    pub(crate) fn is_a_guest(&self, peer: &CommonState) -> bool {
+        let shown = peer.peer_certificates().and_then(<[_]>::split_first);
+        shown.is_none_or(|(own, chain)| self.members.verify_client_cert(own, chain, UnixTime::now()).is_err())
     }
 
     pub(crate) fn etcd_name() -> ServerName<'static> {

@@ -167,7 +167,7 @@ async fn open_services(options: NodeOptions, carriers: Carriers) -> Result<Opene
     let peers = credentials.among_peers()?;
     // Bound now to fail early, but refusing connections until the worker can answer them.
     let socket = transport::bind(listen).trying_to(format_args!("listen on {listen}"))?;
-    let id = WorkerId(advertise.unwrap_or(socket.local_addr().trying_to("find the worker's own address")?));
+    let id = WorkerId::at(advertise.unwrap_or(socket.local_addr().trying_to("find the worker's own address")?));
 
     let etcd = loop {
         match Etcd::join(&credentials, &etcd, &prefix, folder.store_identity()).await {

@@ -25,7 +25,7 @@ pub fn start_embedded(threads: usize) -> Result<Handle> {
     if !(1..=MOST_THREADS).contains(&threads) {
         return Err(Error::Invalid(format!("a worker can have 1 to {MOST_THREADS} threads, not {threads}")));
     }
-    let (id, inbox) = (WorkerId(SocketAddr::from((Ipv4Addr::UNSPECIFIED, 1))), Inbox::new());
+    let (id, inbox) = (WorkerId::at(SocketAddr::from((Ipv4Addr::UNSPECIFIED, 1))), Inbox::new());
     let config = Config {
         id,
         site: "local".into(),

@@ -77,12 +77,11 @@ impl Guest {
         // It calls no other site, so it needs no gateway. But at a site that has any, all go by their aliases.
         let credentials = credentials.through(&GatewayMap { home: Some(site.clone()), ..GatewayMap::default() });
         let known_as = |address: SocketAddr| match address {
-            SocketAddr::V4(inside) if is_alias(worker.0) => {
-                WorkerId((alias(&site, *inside.ip()), inside.port()).into())
-            }
-            _ => WorkerId(address),
+            SocketAddr::V4(inside) if is_alias(worker.0) => (alias(&site, *inside.ip()), inside.port()).into(),
+            _ => address,
         };
-        let (id, guest_of) = (known_as(listen), join.into_iter().map(known_as).collect());
+        let (id, guest_of) =
+            (WorkerId::guest_at(known_as(listen)), join.into_iter().map(known_as).map(WorkerId::at).collect());
         let folder = claim_folder(&options.scratch)?;
         let path = folder.path().to_owned();
         // A guest never leads, so most of a worker's settings mean nothing to it.

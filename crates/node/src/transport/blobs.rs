@@ -177,7 +177,11 @@ impl Transport {
         Ok((stream, answer))
     }
 
-    pub(super) async fn serve_blobs(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+    pub(super) async fn serve_blobs(
+        &self,
+        from: WorkerId,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    ) -> io::Result<()> {
         loop {
             match timeout(2 * IDLE_TIMEOUT, read_message(&mut stream)).await?? {
                 Ask::Offer(name, site) => {
@@ -189,6 +193,7 @@ impl Transport {
                         write_message(&mut stream, &self.shelf.save(name, blob).await.is_ok()).await?;
                     }
                 }
+                Ask::Shipment(..) | Ask::Fetch(_) if from.is_guest() => return Err(invalid("a guest may only offer")),
                 Ask::Shipment(name, site) => self.take_shipment(&mut stream, name, &site).await?,
                 Ask::Fetch(name) => {
                     let _departure = self.transfers.departing.acquire().await;

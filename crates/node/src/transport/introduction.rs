@@ -24,7 +24,10 @@ pub struct Introduction {
 impl Introduction {
     pub async fn by(worker: SocketAddr, credentials: &Credentials) -> io::Result<Self> {
         let mut stream = dial(&credentials.client().into(), worker, Credentials::server_name()).await?;
-        let from = WorkerId(([0; 4], 0).into());
+        if credentials.is_a_guest(stream.get_ref().1) {
+            return Err(io::ErrorKind::ConnectionRefused.into());
+        }
+        let from = WorkerId::guest_at(([0; 4], 0).into());
         Hello { cluster: Hash::default(), from, purpose: Purpose::Introduction }.write(&mut stream).await?;
         wire::read_welcome(&mut stream).await?;
         wire::read_message(&mut stream).await

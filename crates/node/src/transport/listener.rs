@@ -67,19 +67,20 @@ impl Transport {
     async fn serve(&self, hello: &Hello, stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
         match hello.purpose {
             Purpose::Frames => self.receive_frames(hello.from, stream).await,
-            Purpose::Blobs => self.serve_blobs(stream).await,
+            Purpose::Blobs => self.serve_blobs(hello.from, stream).await,
             Purpose::Introduction => self.introduce_itself(stream).await,
         }
     }
 
     #[cfg(any(test, feature = "fuzzing"))]
     pub async fn serve_unencrypted(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
-        self.serve(&Hello::answer(&mut stream, self.cluster).await?, stream).await
+        self.serve(&Hello::answer(&mut stream, self.cluster, false).await?, stream).await
     }
 
     async fn greet(&self, stream: TcpStream, acceptor: TlsAcceptor) -> io::Result<(Inbound, Hello)> {
         let mut stream = acceptor.accept(stream).await?;
-        match Hello::answer(&mut stream, self.cluster_for(self.me)).await {
+        let is_a_guest = self.credentials.is_a_guest(stream.get_ref().1);
+        match Hello::answer(&mut stream, self.cluster_for(self.me), is_a_guest).await {
             Ok(hello) => Ok((stream, hello)),
             Err(error) => {
                 // Closing with bytes unread would reset the connection, and the caller might never see the reason.

@@ -40,6 +40,7 @@ pub struct Transport {
     site: String,
     /// The identity of the cluster's store. Workers with the same credentials and different stores must not mix.
     cluster: Hash,
+    credentials: Credentials,
     connector: Dialer,
     shelf: Arc<Shelf>,
     worker: mpsc::Sender<Input>,
@@ -78,6 +79,7 @@ impl Transport {
             me,
             site: site.into(),
             cluster,
+            credentials: credentials.clone(),
             connector,
             shelf,
             worker,
@@ -109,6 +111,10 @@ impl Transport {
     async fn connect(&self, to: WorkerId, purpose: Purpose) -> io::Result<Outbound> {
         let patience = if purpose == Purpose::Frames { Patience::Short } else { Patience::Usual };
         let mut stream = socket::dial_with(&self.connector, to.0, Credentials::server_name(), patience).await?;
+        if self.credentials.is_a_guest(stream.get_ref().1) != to.is_guest() {
+            // The one that was meant has gone, and its address has passed to another.
+            return Err(io::ErrorKind::ConnectionRefused.into());
+        }
         Hello { cluster: self.cluster_for(to), from: self.me, purpose }.write(&mut stream).await?;
         Ok(stream)
     }

@@ -50,12 +50,13 @@ struct Peer {
 
 impl Peer {
     fn new() -> Self {
-        Self::of(&OURS.0, CLUSTER, WorkerId(([127, 0, 0, 1], 0).into()))
+        Self::of(&OURS.0, CLUSTER, WorkerId::at(([127, 0, 0, 1], 0).into()))
     }
 
     fn of(credentials: &Credentials, cluster: Hash, address: WorkerId) -> Self {
         let (socket, (worker, frames)) = (bind(address.0).unwrap(), mpsc::channel(8));
-        let (id, shelf) = (WorkerId(socket.local_addr().unwrap()), Shelf::in_memory(mpsc::unbounded_channel().0));
+        let named = if address.is_guest() { WorkerId::guest_at } else { WorkerId::at };
+        let (id, shelf) = (named(socket.local_addr().unwrap()), Shelf::in_memory(mpsc::unbounded_channel().0));
         let transport =
             Transport::new(id, "north", cluster, credentials, shelf.into(), worker, super::Carriers::here());
         transport.listen(socket, credentials).unwrap();
@@ -94,7 +95,7 @@ async fn a_peer_that_dies_is_reported_without_another_send_and_heard_again_when_
     let process = std::thread::spawn(move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         runtime.block_on(async {
-            let mut peer = Peer::of(&OURS.0, CLUSTER, WorkerId((own_host(), 0).into()));
+            let mut peer = Peer::of(&OURS.0, CLUSTER, WorkerId::at((own_host(), 0).into()));
             born.send(peer.id).unwrap();
             peer.next().await;
         });
@@ -145,7 +146,7 @@ async fn another_version_or_another_store_is_told_why_it_is_refused() {
     stream.write_all(b"\x0b\0\0\0FREEWHEEL\xe7\x03").await.unwrap();
     assert!(wire::read_welcome(&mut stream).await.unwrap_err().to_string().contains("version 999"));
 
-    let outsider = Peer::of(&OURS.0, Hash([3; 32]), WorkerId(([127, 0, 0, 1], 0).into()));
+    let outsider = Peer::of(&OURS.0, Hash([3; 32]), WorkerId::at(([127, 0, 0, 1], 0).into()));
     let mut stream = outsider.transport.connect(peer.id, Purpose::Frames).await.unwrap();
     wire::write_message(&mut stream, &"let me in").await.unwrap();
     assert!(wire::read_welcome(&mut stream).await.unwrap_err().to_string().contains("different etcd"));
@@ -197,7 +198,7 @@ async fn a_blob_is_kept_only_if_it_matches_its_name() {
 async fn a_copy_for_an_address_that_has_passed_to_another_site_is_declined() {
     let (receiver, (name, bytes)) = (Peer::new(), blob(0, 1000));
     for (site, is_kept) in [("south", false), ("north", true)] {
-        let (id, shelf) = (WorkerId(([127, 0, 0, 1], 1).into()), Shelf::in_memory(mpsc::unbounded_channel().0));
+        let (id, shelf) = (WorkerId::at(([127, 0, 0, 1], 1).into()), Shelf::in_memory(mpsc::unbounded_channel().0));
         let sender =
             Transport::new(id, site, CLUSTER, &OURS.0, shelf.into(), mpsc::channel(1).0, super::Carriers::here());
         sender.offer(receiver.id, name, Some(bytes.clone().into())).await;
@@ -220,7 +221,7 @@ async fn a_peer_that_has_stalled_holds_up_only_its_own_blobs() {
     for (name, bytes) in (0..40).map(|block| blob(block, 10_000)) {
         sender.transport.shelf.save(name, bytes).await.unwrap();
         for (offers, to) in
-            [(&mut to_stalled, WorkerId(stalled.local_addr().unwrap())), (&mut to_receiver, receiver.id)]
+            [(&mut to_stalled, WorkerId::at(stalled.local_addr().unwrap())), (&mut to_receiver, receiver.id)]
         {
             let transport = sender.transport.clone();
             offers.spawn(async move { transport.offer(to, name, None).await });
@@ -229,4 +230,26 @@ async fn a_peer_that_has_stalled_holds_up_only_its_own_blobs() {
     to_receiver.join_all().await;
     assert_eq!(receiver.transport.shelf.holdings().len(), 40);
     assert!(to_stalled.try_join_next().is_none());
+}
+
+fn worker_and_guest() -> (Credentials, Credentials) {
+    let folder = tempdir().unwrap();
+    let worker = Credentials::create(folder.path(), &[]).unwrap();
+    Credentials::create_for_guests(folder.path()).unwrap();
+    (worker.among_peers().unwrap(), Credentials::load_as_guest(folder.path()).unwrap())
+}
+
+#[tokio::test]
+async fn the_guests_key_answers_for_no_worker_and_fetches_nothing() {
+    let ((workers, guests), any) = (worker_and_guest(), ([127, 0, 0, 1], 0).into());
+    let mut worker = Peer::of(&workers, CLUSTER, WorkerId::at(any));
+    let (name, bytes) = blob(0, 100);
+    let impostor = Peer::of(&guests, CLUSTER, WorkerId::at(any));
+    worker.transport.send(impostor.id, "for a worker".into());
+    assert!(matches!(worker.next().await, Input::Disconnected(peer) if peer == impostor.id));
+
+    let guest = Peer::of(&guests, CLUSTER, WorkerId::guest_at(any));
+    guest.transport.offer(worker.id, name, Some(bytes.clone().into())).await;
+    assert_eq!(guest.transport.fetch(worker.id, name).await, Err(Refusal::Unavailable));
+    assert_eq!(Peer::of(&workers, CLUSTER, WorkerId::at(any)).transport.fetch(worker.id, name).await, Ok(bytes));
 }

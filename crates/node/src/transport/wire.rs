@@ -39,17 +39,24 @@ impl Hello {
         [MAGIC, &VERSION.to_le_bytes()[..], &encode(self)].concat()
     }
 
-    /// Reads a hello, and welcomes or refuses it.
-    pub async fn answer(stream: &mut (impl AsyncRead + AsyncWrite + Unpin), cluster: Hash) -> io::Result<Self> {
-        let hello = Self::decode(&read_packet(stream, MAX_MESSAGE_BYTES).await?, cluster);
+    /// Reads a hello, and welcomes or refuses it. `is_a_guest` is what the caller's certificate says.
+    pub async fn answer(
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+        cluster: Hash,
+        is_a_guest: bool,
+    ) -> io::Result<Self> {
+        let hello = Self::decode(&read_packet(stream, MAX_MESSAGE_BYTES).await?, cluster, is_a_guest);
         write_packet(stream, hello.as_ref().err().map_or(&[], |reason| reason.as_bytes())).await?;
         hello.map_err(invalid)
     }
 
-    fn decode(packet: &[u8], cluster: Hash) -> Result<Self, String> {
+    fn decode(packet: &[u8], cluster: Hash, is_a_guest: bool) -> Result<Self, String> {
         let rest = packet.strip_prefix(MAGIC).and_then(|rest| rest.split_first_chunk());
         let (version, rest) = rest.ok_or("the caller is not a Freewheel worker")?;
         match (u16::from_le_bytes(*version), postcard::from_bytes::<Self>(rest)) {
+            (VERSION, Ok(hello)) if hello.from.is_guest() != is_a_guest => {
+                Err("the guests' key is for guests alone, and the workers' key for workers".into())
+            }
             (VERSION, Ok(hello)) if hello.cluster == cluster || hello.purpose == Purpose::Introduction => Ok(hello),
             (VERSION, Ok(_)) => Err("the two workers use different etcd clusters or prefixes; give them the same. \
                      Behind gateways, one may instead be wrong about which site it is in"

@@ -75,7 +75,7 @@ mod tests {
     /// Its workers are spread over so many machines, and each has noted 7.
     fn read_of(workers: u32, machines: u32) -> Outcome {
         let entry = |number: u32| {
-            let (id, machine) = (WorkerId(([10; 4], number as u16).into()), (number % machines).to_string());
+            let (id, machine) = (WorkerId::at(([10; 4], number as u16).into()), (number % machines).to_string());
             let (site, api, folder) = Default::default();
             let worker =
                 Registration { id, site, machine, api, folder, joining: Some(Joining { at: 9, alone_until: 7 }) };

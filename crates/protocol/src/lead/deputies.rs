@@ -61,7 +61,7 @@ mod tests {
     use super::*;
 
     fn site(members: u16) -> Vec<WorkerId> {
-        (0..members).map(|port| WorkerId(([10, 0, 0, 1], port).into())).collect()
+        (0..members).map(|port| WorkerId::at(([10, 0, 0, 1], port).into())).collect()
     }
 
     #[test]

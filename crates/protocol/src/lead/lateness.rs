@@ -233,7 +233,7 @@ mod tests {
     impl Site {
         /// The seconds in a minute at which worker 0 is relieved, to no avail, and what ails it.
         fn reliefs(self) -> Vec<(f64, Option<Ailment>)> {
-            let id = |number| WorkerId(([127, 0, 0, 1], number).into());
+            let id = |number| WorkerId::at(([127, 0, 0, 1], number).into());
             let (mut lateness, mut reliefs) = (Lateness::default(), Vec::new());
             let mut vitals = vec![Vitals::default(); self.workers.into()];
             for second in (0..2400).map(|beat| f64::from(beat) * BEAT_S) {

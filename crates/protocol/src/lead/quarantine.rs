@@ -128,7 +128,7 @@ mod tests {
     use super::*;
 
     fn id(number: u16) -> WorkerId {
-        WorkerId(([127, 0, 0, 1], number).into())
+        WorkerId::at(([127, 0, 0, 1], number).into())
     }
 
     /// Of four workers on three machines.

@@ -53,7 +53,8 @@ mod tests {
     fn a_run_ends_at_a_gap_at_another_host_and_at_another_tier() {
         let unit = |tier, index| UnitId { tier, index };
         let hosts = [(0, 1, 7), (0, 2, 7), (0, 4, 7), (0, 5, 8), (1, 6, 8)];
-        let hosts = BTreeMap::from(hosts.map(|(tier, at, port)| (unit(tier, at), WorkerId(([10; 4], port).into()))));
+        let hosts =
+            BTreeMap::from(hosts.map(|(tier, at, port)| (unit(tier, at), WorkerId::at(([10; 4], port).into()))));
         let routes = Routes::new(SetupId(1), hosts.clone().into_iter());
         assert_eq!(routes.runs.len(), 4);
         for unit in (0..3).flat_map(|tier| (0..8).map(move |index| unit(tier, index))) {

@@ -1,4 +1,4 @@
-//! What the post does for guests: it carries their first words, and drops their links once they have gone.
+//! What the post does for guests: it carries their first words, takes only a host's from them, and drops their links once they have gone.
 //!
 //! Any other link is kept for good, since its two ends must agree on what has crossed. A guest that was only paused may
 //! come back to a peer that has dropped theirs. So a new link counts on from all that were dropped, and what a guest
@@ -12,7 +12,11 @@ use super::{
     Message, Peer, Post, encode,
     link::{Link, Packet},
 };
-use crate::{Incarnation, Output, Time, WorkerId, notice::GuestList, worker::Holder};
+use crate::{
+    Incarnation, Output, Time, WorkerId,
+    notice::{GuestList, Notice},
+    worker::Holder,
+};
 
 /// A guest from which nothing has come for this long has gone.
 const STAY: Duration = Duration::from_secs(20);
@@ -47,6 +51,17 @@ impl Visit {
     }
 }
 
+impl Message {
+    /// All else from a guest is dropped: it makes no request, gives no order and is no member.
+    pub(super) fn is_a_guests_work(&self) -> bool {
+        matches!(
+            self,
+            Self::Letter(_)
+                | Self::Notice(Notice::Guest(_) | Notice::Holdings(_) | Notice::Pulse(_) | Notice::Tallied(_))
+        )
+    }
+}
+
 /// The most that any link which was dropped had counted to.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Dropped {
@@ -61,6 +76,11 @@ impl Dropped {
 }
 
 impl Post {
+    /// Whether to take a relay's word for where a packet is from. A guest has nothing to say to another site.
+    pub(super) fn may_relay(&self, relay: WorkerId, origin: WorkerId) -> bool {
+        !relay.is_guest() && (!origin.is_guest() || self.relays.near.contains(&relay))
+    }
+
     /// Whether this start of a guest has been heard lately, or has yet to be waited for.
     pub fn is_staying(&self, now: Time, id: WorkerId, incarnation: Incarnation) -> bool {
         self.peers.get(&id).is_none_or(|peer| peer.link.incarnation() <= Some(incarnation) && !peer.has_gone(now))
@@ -97,5 +117,53 @@ impl Post {
 impl Peer {
     fn has_gone(&self, now: Time) -> bool {
         self.guest_seen_at.is_some_and(|at| now >= at + STAY)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::{Request, RequestId, post::Errand, worker::Directory};
+
+    fn worker(port: u16) -> WorkerId {
+        WorkerId::at(([10; 4], port).into())
+    }
+
+    /// A frame with a request, word of who leads, and a host's holdings.
+    fn frame() -> Bytes {
+        let (mut post, mut out) = (Post::new(worker(2), Incarnation(1)), Vec::new());
+        let (site, request) = ("north".to_owned(), Some(Request::Workers { site: "north".into() }));
+        let (asker, incarnation, id) = (worker(2), Incarnation(1), RequestId(1));
+        let errand = Errand { asker, site, incarnation, id, hops: 0, request, reply: None, lineage: None };
+        post.send(worker(1), Message::Errand(errand.into()));
+        post.tell(worker(1), Notice::Greeting(Directory::default()));
+        post.tell(worker(1), Notice::Holdings(Default::default()));
+        post.flush(Time::ZERO, false, false, &mut out);
+        let [Output::Send { frame, .. }] = &out[..] else { panic!("they fit in one frame") };
+        frame.clone()
+    }
+
+    /// Which of those three are taken from a packet.
+    fn taken(from: WorkerId, packet: &[u8]) -> [bool; 3] {
+        let mut post = Post::new(worker(1), Incarnation(1));
+        post.relays.near = vec![worker(3)];
+        let has_request = !post.handle_packet(Time::ZERO, from, packet, &mut Vec::new()).is_empty();
+        let heard = post.all_heard().next().map(|(_, heard)| heard);
+        [has_request, heard.is_some_and(|it| it.greeting.is_some()), heard.is_some_and(|it| it.holdings.is_some())]
+    }
+
+    #[test]
+    fn a_guest_is_heard_only_as_a_host_by_whichever_way() {
+        let (guest, near, far) = (WorkerId::guest_at(worker(2).0), worker(3), worker(4));
+        let relayed = |from| encode(&Packet::Relayed { from, packet: frame() });
+        assert_eq!(taken(worker(2), &frame()), [true; 3]);
+        assert_eq!(taken(far, &relayed(worker(2))), [true; 3]);
+
+        assert_eq!(taken(guest, &frame()), [false, false, true]);
+        assert_eq!(taken(near, &relayed(guest)), [false, false, true]);
+        assert_eq!(taken(far, &relayed(guest)), [false; 3]);
+        assert_eq!(taken(guest, &relayed(worker(2))), [false; 3]);
     }
 }

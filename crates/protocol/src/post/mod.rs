@@ -49,7 +49,6 @@ pub(crate) struct Post {
     suspicion: Suspicion,
     pub library: Library,
     pub office: Office,
-    pub is_guest: bool,
     pub relays: Relays,
     /// Those that the worker has yet to deal with.
     pub visits: Vec<(WorkerId, Visit)>,
@@ -95,7 +94,6 @@ impl Post {
             suspicion: Default::default(),
             library: Default::default(),
             office: Default::default(),
-            is_guest: false,
             relays: Default::default(),
             visits: Default::default(),
             dropped: Default::default(),
@@ -171,9 +169,8 @@ impl Post {
         self.peers.iter().map(|(&id, peer)| (id, &peer.heard))
     }
 
-    /// A guest's say nothing of the worker that had its address before.
     pub fn holdings_of(&self, id: WorkerId) -> Option<&crate::notice::Holdings> {
-        self.heard(id).filter(|heard| heard.guest.is_none())?.holdings.as_ref()
+        self.heard(id)?.holdings.as_ref()
     }
 
     pub fn take_news(&mut self) -> News {
@@ -181,7 +178,7 @@ impl Post {
     }
 
     fn handle_frame(&mut self, now: Time, from: WorkerId, frame: Frame) -> Vec<Message> {
-        if frame.route.via.is_some_and(|relay| [self.me, from].contains(&relay)) {
+        if frame.route.via.is_some_and(|relay| relay.is_guest() || [self.me, from].contains(&relay)) {
             return Vec::new();
         }
         let peer = self.peers.entry(from).or_insert_with(|| self.dropped.new_peer());
@@ -196,7 +193,7 @@ impl Post {
             }
             _ => {}
         }
-        peer.guest_seen_at = frame.sender.is_guest.then_some(now);
+        peer.guest_seen_at = from.is_guest().then_some(now);
         if std::mem::take(&mut peer.has_left) {
             self.news.notices = true;
         }
@@ -212,7 +209,8 @@ impl Post {
             }
             other => Some(other),
         };
-        arrival.messages.into_iter().filter_map(file_notice).collect()
+        let may_be_said = |message: &Message| !from.is_guest() || message.is_a_guests_work();
+        arrival.messages.into_iter().filter(may_be_said).filter_map(file_notice).collect()
     }
 
     /// On a detour, the direct path is known to fail, and that says nothing of the peer.
@@ -272,7 +270,7 @@ impl Post {
         }
         self.next_wake = None;
         self.circulars.clear();
-        let sender = Sender { incarnation: self.incarnation, office: self.office, is_guest: self.is_guest };
+        let sender = Sender { incarnation: self.incarnation, office: self.office };
         for to in std::mem::take(&mut self.stirred) {
             let link = &mut self.peers.get_mut(&to).expect("a stirred link exists").link;
             let (hold_acks, via) = (brisk && !beat && !link.far, link.route().via);

@@ -19,6 +19,7 @@ impl Post {
                 out.push(Output::Send { to, frame: encode(&Packet::Relayed { from, packet }) });
                 return Vec::new();
             }
+            Some(Packet::Relayed { from: origin, .. }) if !self.may_relay(from, origin) => return Vec::new(),
             Some(Packet::Relayed { from: origin, packet }) => (origin, Some(from), Packet::decode(&packet)),
             packet => (from, None, packet),
         };

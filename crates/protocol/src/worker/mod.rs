@@ -98,7 +98,9 @@ impl Worker {
                     self.0 = Stage::Running(Box::new(running));
                 }
             }
-            (Stage::Registering(start), Input::Frame { frame, .. }) if start.config.is_guest() => {
+            (Stage::Registering(start), Input::Frame { from, frame })
+                if start.config.is_guest() && !from.is_guest() =>
+            {
                 if let Some(Visit::Welcome { nonce, incarnation, lead }) = Visit::decode(&frame)
                     && nonce == start.config.nonce
                 {
@@ -185,11 +187,9 @@ impl Running {
     fn new(now: Time, start: &mut Registering, incarnation: Incarnation) -> Self {
         let config = start.config.clone();
         let ask = |(id, deadline, request): (_, Time, _)| (id, Asked::new(now, request, deadline.saturating_sub(now)));
-        let mut post = Post::new(config.id, incarnation);
-        post.is_guest = config.is_guest();
         Self {
             incarnation,
-            post,
+            post: Post::new(config.id, incarnation),
             mailboxes: Mailboxes::default(),
             out: std::mem::take(&mut start.out),
             host: std::mem::replace(&mut start.host, Host::new(&config, Vec::new(), Lineage::default())),

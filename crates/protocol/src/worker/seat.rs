@@ -131,7 +131,7 @@ mod tests {
 
     #[test]
     fn a_new_holder_has_time_to_take_office_unless_it_is_abdicating() {
-        let [me, worker] = [1, 2].map(|port| WorkerId(([127, 0, 0, 1], port).into()));
+        let [me, worker] = [1, 2].map(|port| WorkerId::at(([127, 0, 0, 1], port).into()));
         let holder = Some(Holder { term: Term(1), worker });
         let is_due =
             |standing| Seat::new("lead".into()).is_due(Time::from_secs(1), me, holder, standing, Duration::ZERO);

@@ -48,7 +48,7 @@ impl Running {
                     self.out.list.extend(self.directory.lead(&site).map(|lead| Visit::Lead { site, lead }.to(from)));
                 }
                 (Visit::Lead { site, lead }, true)
-                    if site == self.config.site && self.directory.lead(&site) < Some(lead) =>
+                    if !from.is_guest() && site == self.config.site && self.directory.lead(&site) < Some(lead) =>
                 {
                     self.directory.learn_lead(&site, lead);
                     self.note_new_directory();

@@ -30,7 +30,7 @@ pub struct Node(pub u16);
 
 impl Node {
     pub fn id(self) -> WorkerId {
-        WorkerId(SocketAddr::from(([0, 0, 0, 0], self.0)))
+        WorkerId::at(SocketAddr::from(([0, 0, 0, 0], self.0)))
     }
 
     pub fn of(id: WorkerId) -> Self {
@@ -202,6 +202,10 @@ impl World {
             });
             self.start(Node(self.slots.len() as u16 - 1));
         }
+    }
+
+    fn id_of(&self, node: Node) -> WorkerId {
+        if self[node].is_guest { WorkerId::guest_at(node.id().0) } else { node.id() }
     }
 
     /// The nodes that have not retired.

@@ -46,15 +46,15 @@ impl World {
 
         let Some(delay) = self.travel(from, to, frame.len()) else { return };
         if self[to].process.is_none() && self[to].refuses && !self.network.is_cut(to, from) {
-            return self.schedule(2 * delay, from, None, Happening::Input(Input::Disconnected(to.id())));
+            return self.schedule(2 * delay, from, None, Happening::Input(Input::Disconnected(self.id_of(to))));
         }
         let mishaps = self.network.mishaps;
         if self.dice.chance(mishaps) {
             let (late, frame) = (self.dice.seconds(0.001, 5.0), frame.clone());
-            self.schedule(delay + late, to, None, Happening::Input(Input::Frame { from: from.id(), frame }));
+            self.schedule(delay + late, to, None, Happening::Input(Input::Frame { from: self.id_of(from), frame }));
         }
         let delay = if self.dice.chance(mishaps) { delay + self.dice.seconds(0.001, 0.3) } else { delay };
-        self.schedule(delay, to, None, Happening::Input(Input::Frame { from: from.id(), frame }));
+        self.schedule(delay, to, None, Happening::Input(Input::Frame { from: self.id_of(from), frame }));
     }
 
     pub(super) fn send_blob(&mut self, from: Node, to: Node, name: BlobName, bytes: Bytes) {

@@ -67,7 +67,7 @@ impl World {
         let (now, life, rate) = (self.now, self.next_serial(), self.dice.between(0.999, 1.001));
         let threads = self.fleet.threads[usize::from(node.0) % self.fleet.threads.len()];
         let config = Config {
-            id: node.id(),
+            id: self.id_of(node),
             site: Fleet::site_name(self[node].site),
             machine: format!("machine-{}", self[node].machine),
             rack: self.rack_of(node).map(|rack| format!("rack-{rack}")).unwrap_or_default(),

@@ -14,7 +14,7 @@ fn copies(blocks: u32, rack_of: impl Fn(usize) -> usize) -> Vec<[usize; 3]> {
     let layout = Gallery::basin(15_812, 1).layout(&SiteShare::equal(["a", "b", "c"]), Some(blocks)).unwrap();
     let names = Vec::from_iter((0..MACHINES).map(|machine| (format!("{machine:04}"), rack_of(machine).to_string())));
     let candidates = Vec::from_iter(names.iter().enumerate().map(|(number, (machine, rack))| Candidate {
-        id: WorkerId(([127, 0, 0, 1], number as u16).into()),
+        id: WorkerId::at(([127, 0, 0, 1], number as u16).into()),
         machine,
         rack,
         speed: if number % 4 == 2 { 0.2 } else { 1.0 } * (0.97 + (number * 37 % 61) as f64 / 1000.0),

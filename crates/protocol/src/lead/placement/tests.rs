@@ -14,7 +14,7 @@ struct Site {
 }
 
 fn worker(number: usize) -> WorkerId {
-    WorkerId(([127, 0, 0, 1], number as u16).into())
+    WorkerId::at(([127, 0, 0, 1], number as u16).into())
 }
 
 fn candidates<'a>(machines: &'a [String], speeds: &[f64]) -> Vec<Candidate<'a>> {

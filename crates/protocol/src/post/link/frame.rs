@@ -28,7 +28,6 @@ pub(in crate::post) enum Packet {
         packet: Bytes,
     },
     Visit(Visit),
-    GuestsFrame(Frame),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -49,9 +48,6 @@ pub(in crate::post) struct Frame {
 pub(in crate::post) struct Sender {
     pub incarnation: Incarnation,
     pub office: Office,
-    /// The kind of packet says so.
-    #[serde(skip)]
-    pub is_guest: bool,
 }
 
 /// The seats that a worker is acting in. Every frame says so, since being alive is not the same as leading.
@@ -84,12 +80,7 @@ pub(in crate::post) struct Piece {
 
 impl Packet {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        match (bytes.len() <= MAX_FRAME_BYTES - RELAY_BYTES).then(|| postcard::from_bytes(bytes).ok())?? {
-            Self::GuestsFrame(frame) => {
-                Some(Self::Frame(Frame { sender: Sender { is_guest: true, ..frame.sender }, ..frame }))
-            }
-            packet => Some(packet),
-        }
+        (bytes.len() <= MAX_FRAME_BYTES - RELAY_BYTES).then(|| postcard::from_bytes(bytes).ok())?
     }
 }
 

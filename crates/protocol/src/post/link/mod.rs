@@ -190,8 +190,16 @@ impl Link {
         }
         let (receiver, number) = (self.incarnation(), self.frames_sent);
         let acks = self.acks.drain(..self.acks.len().min(MOST_ACKS)).collect();
-        let packet = if sender.is_guest { Packet::GuestsFrame } else { Packet::Frame };
-        Some(encode(&packet(Frame { sender, route: self.route, receiver, number, sent_at: now, ping, acks, pieces })))
+        Some(encode(&Packet::Frame(Frame {
+            sender,
+            route: self.route,
+            receiver,
+            number,
+            sent_at: now,
+            ping,
+            acks,
+            pieces,
+        })))
     }
 
     /// Whatever the window says, an update that set out now would be old when it arrived.

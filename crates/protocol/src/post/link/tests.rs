@@ -14,8 +14,7 @@ use crate::{
 
 const TICK: Duration = Duration::from_millis(1);
 const DELAY: Duration = Duration::from_millis(40);
-const SENDER: Sender =
-    Sender { incarnation: Incarnation(1), office: Office { lead: None, coordinator: None }, is_guest: false };
+const SENDER: Sender = Sender { incarnation: Incarnation(1), office: Office { lead: None, coordinator: None } };
 
 struct Wire {
     now: Time,
