@@ -129,6 +129,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [sharing.md](sharing.md) | Jobs side by side on tracks, batches, and why scenarios are bound by their sweeps |
 | [series.md](series.md), [zarr-windows.md](zarr-windows.md) | Edits, time steps and Zarr, all made where the blocks lie |
 | [clients-and-memory.md](clients-and-memory.md) | Budgets for slow readers, stalled uploads and waiting clients |
+| [dates-of-results.md](dates-of-results.md) | A step's job records its time, since its store may be written over |
 | [flows-come-out.md](flows-come-out.md) | Flows from the stored equations, zone budgets, and other programs' files |
 | [files-to-files.md](files-to-files.md) | Budgets that read no model, heads that the workers write, and object stores |
 

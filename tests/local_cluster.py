@@ -36,10 +36,10 @@ class LocalCluster:
     def run(self, *arguments):
         return freewheel(*arguments, "--json", FREEWHEEL_HOME=str(self.home))
 
-    def call(self, method, path, body=None, api=None, token=None):
+    def call(self, method, path, body=None, api=None, token=None, headers=()):
         """The status and the bytes of the answer. A body that is not bytes is sent as JSON."""
         data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
-        headers = {"Authorization": f"Bearer {token or self.token}", "Content-Type": "application/json"}
+        headers = {"Authorization": f"Bearer {token or self.token}", "Content-Type": "application/json"} | dict(headers)
         request = urllib.request.Request((api or self.apis[0]) + path, data, headers, method=method)
         opener = urllib.request.build_opener(
             urllib.request.ProxyHandler({}),

@@ -69,7 +69,9 @@ def test_loosely_solved_steps_in_several_blocks_sum_to_their_residuals_and_keep_
     for one in (opened(tmp_path / "one.zarr"), xr.load_dataset(tmp_path / "one.nc")):
         xr.testing.assert_equal(one, flows[["river_flow"]].isel(time=1))
     model.assign_coords(time=model.time + np.timedelta64(1461, "D")).to_zarr(store, mode="w")
-    states[1].to_files(tmp_path / "undated.nc")
+    states[1].to_files(tmp_path / "dated.nc")
+    assert xr.load_dataset(tmp_path / "dated.nc").time == model.time[1]
+    states[0].to_files(tmp_path / "undated.nc")
     assert "time" not in xr.load_dataset(tmp_path / "undated.nc").coords
 
 

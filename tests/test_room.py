@@ -1,5 +1,6 @@
 """What does not fit in memory or on the disks is refused, waits, or ends with that reason. It never wedges the cluster."""
 
+import functools
 import math
 import re
 import signal
@@ -79,7 +80,8 @@ def test_a_batch_waits_for_a_machine_that_reboots_if_it_needs_its_memory(tmp_pat
         # What its coordinator is asking too.
         member = plan["each"] | {"night": 2, "member": {"series": batch, "index": 1}}
         member["key"] = f"series-{batch}-{read()['attempt']}-member-1"
-        wait_until(lambda: b"no longer fits" in cluster.call("POST", "/v1/jobs", member)[1], "the member to wait")
+        ask = functools.partial(cluster.call, "POST", "/v1/jobs", member, headers={"freewheel-worker": "1"})
+        wait_until(lambda: b"no longer fits" in ask()[1], "the member to wait")
         cluster.run("cluster", "up").json()
         wait_until(lambda: read()["state"] == "finished", "the batch to end")
         assert [member["outcome"] for member in read()["members"]] == ["converged"] * 2

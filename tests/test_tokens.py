@@ -310,8 +310,10 @@ def test_a_job_that_hides_its_own_matrix_proves_nothing_of_the_models(cluster, a
     making = {"recipe": recipe, "datasets": [dataset], "blocks": [[0, place["mirror"]]]}
     made = cluster.ask("POST", "/v1/makings", making, token=bob.token, api=place["home"])
     assert made["marks_of_matrices"]
-    job |= {"rhs": {"dataset": dataset, "blocks": made["hashes"][0]}, "max_error": 1e-3, "time_limit_s": 3}
-    assert not bob.run("watch", bob.ask("POST", "/v1/jobs", job)["id"]).json(3)["certified"]
+    job |= {"rhs": {"dataset": dataset, "blocks": made["hashes"][0]}, "max_error": 1e-3}
+    url = f"/v1/jobs/{bob.ask('POST', '/v1/jobs', job)['id']}"
+    wait_until(lambda: bob.ask("GET", url)["state"] == "not-certified", "it to end by itself")
+    assert "changes the model's matrix" in bob.ask("GET", url)["message"]
 
     assert ada.run("submit", "leaky", "--max-error", 1e-3, "--wait").json()["certified"]
     assert ada.ask("GET", "/v1/models/leaky")["amplification"]["factor"] > 1e4

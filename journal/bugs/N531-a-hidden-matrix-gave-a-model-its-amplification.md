@@ -11,4 +11,4 @@ His job failed, but the dominance of his matrix was recorded as her model's ampl
 
 **Cause.** The coordinator takes a submission's word for whether it has a matrix of its own. The blocks knew better, and tallied all the same.
 
-**Fix.** Such a block's tallies no longer carry the hash of the model's rows, so each is void. The job proves nothing, and runs until its time limit or a cancellation.
+**Fix.** Such a block's tallies no longer carry the hash of the model's rows, so each is void. The job proves nothing, and [is ended](J57-a-job-that-hid-its-matrix-never-ended.md).

@@ -14,9 +14,12 @@ pub(crate) struct Caller {
     pub user: Option<User>,
     /// `None` if the cluster acts by itself.
     pub from: Option<IpAddr>,
-    /// Whether it showed a named token to this very worker. If not, a worker has put the request together.
+    /// Whether it showed a named token to this very worker.
     #[serde(skip)]
     pub has_shown_token: bool,
+    /// Whether the request is as a client wrote it, with whichever token.
+    #[serde(skip)]
+    pub is_a_client: bool,
 }
 
 impl Caller {

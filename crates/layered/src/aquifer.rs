@@ -20,7 +20,6 @@ use crate::{
     boundaries::KINDS,
     globe::Globe,
     invalid, memory,
-    results::hash_of_times,
     store::{Chunk, Field, Store, Variable, wide},
     times::Times,
     units,
@@ -262,7 +261,7 @@ impl Aquifer {
         let units = units::stated(&self.store, &StatedUnits::default())?.into();
         let (dates, mut legend) =
             (self.dates(), Box::new(Legend::new(self.systems()?, [&self.y.centres, &self.x.centres])));
-        legend.times = Some((times.len(), hash_of_times(&times, dates.as_ref())));
+        legend.times = Some(self.timetable().digest());
         legend.bulk.tables = tables;
         Ok(Summary { grid, times, dates, nonlinear, has_mask, has_lenses, origin, units, legend, gaps })
     }

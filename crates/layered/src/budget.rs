@@ -2,11 +2,11 @@
 //!
 //! The flows that depend on heads are in its tile. The others change from job to job, and so are in its forcing.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use freewheel_model::{
-    Error, Patch, Result, Slab, StoredRhs,
+    Error, JobRows, Result, Slab, StoredRhs,
     groundwater::{Budget, Exchange, Flow, Outlets, Reservoirs},
     kind::groundwater::FaceRule,
 };
@@ -24,8 +24,7 @@ pub struct Account {
 
 /// One block of a job, decoded.
 pub(crate) struct Solved {
-    /// Under the job's forcing.
-    pub patch: Arc<Patch>,
+    pub patch: JobRows,
     /// Of its own rows.
     pub heads: Slab<f64>,
     pub rhs: StoredRhs,
@@ -73,8 +72,7 @@ impl Vectors {
     pub(crate) fn open(self, intake: &Intake) -> Option<Solved> {
         let Self { rows, heads, rhs, past, loaded_rhs } = self;
         let own = |bytes| Slab::<f64>::from_bytes(bytes).filter(|heads| heads.len() == intake.own_rows);
-        let (heads, rhs) = (own(heads)?, StoredRhs::decode(rhs, intake.stored_rows)?);
-        let patch = Arc::new(Patch::decode(rows).ok()?).under(&rhs).ok()?;
+        let (heads, (patch, rhs)) = (own(heads)?, JobRows::open(rows, rhs).ok()?);
         let known = loaded_rhs.map_or(Some(rhs.clone()), |loaded| StoredRhs::decode(loaded, intake.stored_rows))?;
         let mut sources = Sources::decode(&known.annex?)?;
         intake.account_for_edits(&known.values, &rhs.values, &mut sources);
@@ -102,7 +100,7 @@ impl Intake {
     }
 
     /// What is withdrawn from the water tables of the block's own cells under this forcing, and so can fail.
-    pub fn pump_outlets(&self, patch: &Patch, rhs: &StoredRhs) -> Option<Outlets> {
+    pub fn pump_outlets(&self, patch: &JobRows, rhs: &StoredRhs) -> Option<Outlets> {
         Outlets::of_pumps(patch, rhs.pumps.as_deref().unwrap_or(&self.pumps))
     }
 

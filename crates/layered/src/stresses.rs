@@ -12,6 +12,7 @@ use crate::{
     Aquifer, Change, Intake, Night, Reading, Window,
     boundaries::KINDS,
     invalid,
+    results::Timetable,
     variables::{is_boundary, is_of_the_aquifer, is_stress},
     wells::Well,
 };
@@ -142,6 +143,11 @@ impl Stresses {
         let loaded = origin.variables.clone().into_iter().filter(|(name, _)| stays(name));
         let new = found.iter().filter(|(name, _)| !stays(name)).map(|(name, &hash)| (name.clone(), Some(hash)));
         Origin { variables: loaded.chain(new).collect(), ..origin.clone() }
+    }
+
+    /// That of its step, if it is one.
+    pub fn timetable(&self) -> Option<Timetable> {
+        self.store.timetable().of_step(self.step)
     }
 
     pub fn readings(&self) -> Result<Vec<Reading>> {

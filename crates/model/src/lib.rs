@@ -63,7 +63,7 @@ pub use lenses::has_lenses;
 pub use packing::{Packed, Trimmer};
 pub use partition::{Census, Count, Cutting, DEFAULT_OVERLAP, SiteShare, default_blocks};
 pub use patch::{
-    Cursor, Entries, Equation, EquationCursor, Ids, Neighbour, Outline, Patch, Sparse, TilePoints, Variation,
+    Cursor, Entries, Equation, EquationCursor, Ids, JobRows, Neighbour, Outline, Patch, Sparse, TilePoints, Variation,
 };
 pub use remedy::{ClosedPart, DrainedPart, Drift, InitialHeads, Remedy};
 pub use storage::is_present;

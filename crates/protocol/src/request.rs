@@ -217,6 +217,8 @@ pub struct Departure {
     pub matrix: Option<u64>,
     /// See [`JobRecord::changes`].
     pub changes: Option<Arc<str>>,
+    /// See [`JobRecord::timetable`].
+    pub timetable: Option<Arc<str>>,
 }
 
 // For the options that are off by default, see `Submission` in crates/api/src/json/submission.rs.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freewheel_layered::Reading;
+use freewheel_layered::{Reading, results::Timetable};
 use freewheel_model::{BlockId, Hash, Layout, Reach, groundwater::IslandMark};
 use freewheel_node::containment::Suspect;
 use futures::{StreamExt, future::try_join_all, stream};
@@ -34,6 +34,8 @@ pub(super) struct Commission<'a, const N: usize> {
     loose_pieces: LoosePieces,
     reaches: BTreeMap<BlockId, Reach>,
     marks_of_matrices: BTreeMap<BlockId, u64>,
+    /// See [`Made::timetable`].
+    pub timetable: Option<Timetable>,
     /// Those that have yet to be [held](Self::hold_to) against their stores' hashes.
     readings: Vec<Reading>,
 }
@@ -49,6 +51,7 @@ impl<'a, const N: usize> Commission<'a, N> {
             loose_pieces: LoosePieces::new(),
             reaches: BTreeMap::new(),
             marks_of_matrices: BTreeMap::new(),
+            timetable: None,
             readings: Vec::new(),
         }
     }
@@ -126,7 +129,8 @@ impl<'a, const N: usize> Commission<'a, N> {
         let round = async {
             while let Some(made) = orders.next().await {
                 match made {
-                    Ok((blocks, Made { hashes, loose_pieces, reaches, marks_of_matrices, readings })) => {
+                    Ok((blocks, Made { hashes, loose_pieces, reaches, marks_of_matrices, timetable, readings })) => {
+                        self.timetable = timetable;
                         left -= blocks.len();
                         blocks.iter().for_each(|(block, _)| _ = self.marks_of_matrices.remove(block));
                         self.marks_of_matrices.extend(marks_of_matrices);

@@ -162,6 +162,7 @@ impl Client {
             commission.hold_to(&sources).await?;
             ([submission.rhs], submission.matrix) = (made.map(Some), commission.matrix());
             submission.stresses_hash = stresses_hash;
+            submission.timetable = commission.timetable.clone().map(Box::new);
             submission.x0 = self.copy_past(&submission, &reservation, &uploading).await?;
             match self.ask_once(&Call::post("/v1/jobs", &submission)).await {
                 // A worker may have died with the only copy of a block.

@@ -10,8 +10,8 @@ use std::{
 };
 
 use freewheel_layered::{
-    Export, Record, Writer,
-    results::{Content, WellFlows, When},
+    Dates, Export, Record, Writer,
+    results::{Content, Timetable, WellFlows, When},
 };
 use freewheel_model::{BlockId, Hash, Layout, Tile};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
@@ -52,6 +52,7 @@ pub struct TimeSlot {
     pub lineage: Value,
     /// Empty if the model is steady.
     pub times: Vec<f64>,
+    pub dates: Option<Dates>,
     pub index: usize,
     /// What the caller takes the states before this one to be. Another run may have taken them over since.
     pub earlier: Vec<KnownAs>,
@@ -60,7 +61,7 @@ pub struct TimeSlot {
 impl TimeSlot {
     /// The only one of a steady result, which may be solved again for whoever asks the same.
     pub fn steady(asked: Value) -> Self {
-        Self { simulation: asked, lineage: Value::Null, times: Vec::new(), index: 0, earlier: Vec::new() }
+        Self { simulation: asked, lineage: Value::Null, times: Vec::new(), dates: None, index: 0, earlier: Vec::new() }
     }
 }
 
@@ -97,6 +98,10 @@ impl Reader {
         let earlier = slot.iter().flat_map(|slot| slot.earlier.iter().copied());
         let known = Vec::from_iter(earlier.chain([KnownAs::Vector(self.hash())]));
         let lineage = slot.as_ref().filter(|slot| !slot.times.is_empty());
+        let own_times = match lineage {
+            Some(slot) => Some(Timetable { dates: slot.dates.clone(), ..Timetable::default() }),
+            None => self.job.timetable.as_deref().cloned(),
+        };
         let lineage =
             lineage.map(|it| Hash::of(json!([it.lineage, to.chunk, to.is_by_site, to.content]).to_string().as_bytes()));
         let (identity, times, state) = match slot {
@@ -114,7 +119,7 @@ impl Reader {
             _ => Hash::of(json!([token, content]).to_string().as_bytes()),
         };
         let when = times.map_or_else(|| self.when(), When::Along);
-        let export = Export { store, token, lineage, grid, chunk, when, content, is_by_site };
+        let export = Export { store, token, lineage, grid, chunk, when, own_times, content, is_by_site };
 
         let places = match self.left_to_finish(&export).await? {
             Some(places) => places,

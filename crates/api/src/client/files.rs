@@ -2,7 +2,10 @@
 
 use std::path::PathBuf;
 
-use freewheel_layered::results::{Content, Files, Format, Frame, Geometry, State, When};
+use freewheel_layered::{
+    Summary,
+    results::{Content, Files, Format, Frame, Geometry, State, Timetable, When},
+};
 use freewheel_model::{Grid, Legend, Origin, Tile};
 
 use super::{Call, Client, Layered, ReadBy, Reader};
@@ -31,7 +34,15 @@ pub struct Chart<'a> {
     origin: Option<&'a Origin>,
     grid: Grid,
     legend: &'a Legend,
+    times: Times<'a>,
     read_by: ReadBy,
+}
+
+/// What tells the times of the results.
+#[derive(Clone, Copy)]
+enum Times<'a> {
+    ToBeSolved(&'a Summary),
+    Recorded(Option<&'a Timetable>),
 }
 
 /// Files that are being written, one state after another.
@@ -45,14 +56,29 @@ pub struct FileWriter {
 impl Layered {
     pub fn chart<'a>(&'a self, client: &'a Client) -> Chart<'a> {
         let (origin, summary) = (Some(&self.origin), &self.summary);
-        Chart { client, origin, grid: summary.grid, legend: &summary.legend, read_by: self.read_by }
+        Chart {
+            client,
+            origin,
+            grid: summary.grid,
+            legend: &summary.legend,
+            times: Times::ToBeSolved(summary),
+            read_by: self.read_by,
+        }
     }
 }
 
 impl Reader {
     pub async fn chart(&self) -> Result<Chart<'_>> {
         let (client, layout, grid) = (&self.values.client, &self.layout, self.grid_for(&Content::default()).await?);
-        Ok(Chart { client, origin: layout.origin.as_ref(), grid, legend: &layout.legend, read_by: ReadBy::Workers })
+        let times = Times::Recorded(self.job.timetable.as_deref());
+        Ok(Chart {
+            client,
+            origin: layout.origin.as_ref(),
+            grid,
+            legend: &layout.legend,
+            times,
+            read_by: ReadBy::Workers,
+        })
     }
 
     /// Its place among its model's times.
@@ -86,7 +112,11 @@ impl Chart<'_> {
 
     /// Whatever is wrong with a path or a window is found now, before any state is solved.
     pub async fn begin_files(self, order: &FileOrder, when: When) -> Result<FileWriter> {
-        let (frame, FileOrder { files, content, ends }) = (self.frame().await?, order.clone());
+        let (mut frame, FileOrder { files, content, ends }) = (self.frame().await?, order.clone());
+        frame.own_times = match self.times {
+            Times::ToBeSolved(summary) => Some(summary.timetable()),
+            Times::Recorded(times) => times.cloned(),
+        };
         let (window, has) = (frame.window(ends)?, |is: fn(Format) -> bool| files.iter().any(|it| is(it.1)));
         Files::check_room(&window, self.grid.layers, content.is_heads() && !has(Format::needs_geometry))?;
         let geometry = if has(Format::needs_geometry) { self.geometry(&window).await? } else { Geometry::default() };

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Error, ErrorKind, Result,
-    json::{Job, JobState, Model, Plan, Sent, Simulation, SimulationState, Submission, Survey},
+    json::{Job, JobState, Model, Plan, Sent, Simulation, SimulationState, Submission, Survey, hash_of_files},
 };
 
 /// A layered model that is stored, and what is to be asked of it.
@@ -123,29 +123,36 @@ impl Client {
             }
             Some(_) => Some(self.survey(&self.with_present_store(&layout, model).await?, model.read_by).await?.into()),
             None if self.is_embedded()
-                || model.read_by == ReadBy::Workers && self.has_surveyed(&first, steps).await? =>
+                || model.read_by == ReadBy::Workers && self.has_surveyed(&first, &layout).await? =>
             {
                 None
             }
             None => match self.survey(&layout, model.read_by).await {
                 // The simulation is to go as far as the step that cannot be read.
-                Err(Error { kind: ErrorKind::Invalid | ErrorKind::TooLarge, .. }) => None,
+                Err(Error { kind: ErrorKind::Invalid | ErrorKind::TooLarge, .. }) => {
+                    layout.origin.clone().map(|origin| Survey { origin, history: Default::default() }.into())
+                }
                 survey => Some(survey?.into()),
             },
         };
-        if let Some(path) = &plan.from_heads {
-            plan.stores.insert(
-                path.clone(),
-                self.compare_copies(&layout, path, super::copies::Survey::THOROUGH).await?.hash(),
-            );
-        }
+        self.pin_heads(&mut plan, &layout).await?;
         Ok(Prepared { first, layout, plan, steps, read_by: model.read_by })
     }
 
-    async fn has_surveyed(&self, model: &Model, steps: usize) -> Result<bool> {
+    /// Other heads at the same path make another simulation.
+    pub(crate) async fn pin_heads(&self, plan: &mut Plan, layout: &Layout) -> Result<()> {
+        if let Some(path) = plan.from_heads.clone().filter(|path| !plan.stores.contains_key(path)) {
+            let hash = self.compare_copies(layout, &path, super::copies::Survey::THOROUGH).await?.hash();
+            plan.stores.insert(path, hash);
+        }
+        Ok(())
+    }
+
+    /// Whether the model's simulation has an account of the store as that was loaded, and not of a revision.
+    async fn has_surveyed(&self, model: &Model, layout: &Layout) -> Result<bool> {
         match self.ask::<Simulation>(Call::get(format!("/v1/simulations/{}", model.id))).await {
             Err(Error { kind: ErrorKind::NotFound, .. }) => Ok(false),
-            found => found.map(|it| it.can_grow && it.steps as usize == steps),
+            found => found.map(|it| it.store_hash == layout.origin.as_ref().map(hash_of_files)),
         }
     }
 
@@ -220,7 +227,9 @@ impl Client {
             let layout = super::grown(self.layout(first.id).await?, store);
             let origin = Origin { step: Some(step), after: from_job, ..origin_to_assemble(first, &layout)?.clone() };
             let label = Label::derived(self, first, &submission, Difference::Step(step), &json!(origin));
-            let layout = Layout { origin: Some(origin), ..(*layout).clone() };
+            let times = Some(super::assembly::reopen_grid(&origin).await?.timetable().digest());
+            let mut layout = Layout { origin: Some(origin), ..(*layout).clone() };
+            layout.legend.times = times;
             submission.model =
                 self.store_layered(&label, layout, ReadBy::Client, &Progress::default()).await?.id.to_string();
         }

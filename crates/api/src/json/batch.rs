@@ -33,6 +33,11 @@ pub struct BatchPlan {
     /// On a model with times, each member takes so many steps, and has a place for each. The cluster fills it in.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub steps: Option<u32>,
+    /// The hash of those steps' data, if the model's store has been written to since it was loaded. The cluster fills it in, so
+    /// that other data is another batch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub revision: Option<Hash>,
     /// Start from the model's newest certified job. The cluster fills in `each.from_job` when the batch is first begun, and
     /// the same plan is the same batch whatever has been certified since.
     // Off by default: see `Submission::from_job` in crates/api/src/json/submission.rs.

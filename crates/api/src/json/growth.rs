@@ -8,6 +8,7 @@ use std::{
 use freewheel_layered::History;
 use freewheel_model::{Hash, Origin, Slab};
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 
 /// A record has a digest of a variable for each of so many last steps, and at most as many for all the steps before.
 const SPANS: usize = 32;
@@ -16,6 +17,7 @@ const SPANS: usize = 32;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Survey {
     pub origin: Origin,
+    /// It is empty if some step cannot be read.
     pub history: History,
 }
 
@@ -47,6 +49,17 @@ impl Inputs {
         serde_json::from_str(&series.spec.inputs).ok()
     }
 
+    /// Whether its store had the very files that this origin names.
+    pub fn has_files_of(&self, origin: Option<&Origin>) -> bool {
+        origin.is_some_and(|origin| origin.variables == self.origin.variables)
+    }
+
+    /// Of all that may differ between two simulations of one model. What does not lie along time is the model's own.
+    pub fn hash_of_steps(&self) -> Hash {
+        let Self { origin: _, steps, spans } = self;
+        Hash::of(json!([steps, spans]).to_string().as_bytes())
+    }
+
     /// What is no longer as it was, if anything. The steps after the first `fixed` may differ.
     pub fn change_in(&self, survey: &Survey, fixed: usize) -> Option<String> {
         let now = survey.inputs(self.steps);
@@ -71,6 +84,10 @@ impl Inputs {
         let changes = Vec::from_iter(names.into_iter().filter_map(change));
         (!changes.is_empty()).then(|| changes.join(", and "))
     }
+}
+
+pub(crate) fn hash_of_files(origin: &Origin) -> Hash {
+    Hash::of(json!(origin.variables).to_string().as_bytes())
 }
 
 fn spans(steps: usize) -> impl Iterator<Item = Range<usize>> {

@@ -33,6 +33,10 @@ pub struct Job {
     pub inactive_wells: Option<u64>,
     /// Which of a transient model's time steps it is, if not the one that was loaded.
     pub time_step: Option<u32>,
+    /// When that step begins and ends, as the store said when it was made.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub timetable: Option<Box<freewheel_layered::results::Timetable>>,
     /// Its `changes`, its `conductivity` as `multipliers`, and the hashes of their `fields`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
@@ -219,6 +223,7 @@ impl From<&JobRecord> for Job {
             } else {
                 None
             },
+            timetable: record.timetable.as_deref().and_then(|text| serde_json::from_str(text).ok()),
             changes: record.changes.as_deref().map(|text| Changed::of_record(text).into()),
             time_step: if let Some(Forcing::TimeStep(step)) = record.forcing { Some(step) } else { None },
             past_hash: record.past().map(|past| past.hash),

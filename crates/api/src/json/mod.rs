@@ -36,8 +36,8 @@ pub use cluster::{BlockProgress, Cluster, Enrolled, Estimate, Link, Site, Worker
 pub(crate) use export::{ExportOrder, ExportPart, GetPieces, Picked, Written};
 pub use flows::{Budget, BudgetLine, SystemFlow, ZoneBudget};
 pub(crate) use flows::{GetFlows, GetFrame, GetGeometry, ZoneOrder};
-pub(crate) use growth::Inputs;
 pub use growth::Survey;
+pub(crate) use growth::{Inputs, hash_of_files};
 pub use inspection::{Dominance, Finding, Inspection};
 pub use job::{Event, Job, JobPage, JobState, Milestone, News};
 pub(crate) use layered::{BlockBudget, CountCells, Store, TakeInventory};

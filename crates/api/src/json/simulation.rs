@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use utoipa::ToSchema;
 
-use super::{SeriesPlan, Submission, Survey};
+use super::{Inputs, SeriesPlan, Submission, Survey, hash_of_files};
 use crate::{Error, Result};
 
 /// What is asked for.
@@ -78,6 +78,9 @@ pub struct Simulation {
     pub attempt: u32,
     /// Whether enough is recorded of its store to tell that times have only been appended.
     pub can_grow: bool,
+    /// If so, the hash of the store from which this attempt takes its steps.
+    #[schema(value_type = Option<String>)]
+    pub store_hash: Option<Hash>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -177,6 +180,7 @@ impl Simulation {
             error,
             attempt: series.spec.attempt,
             can_grow: !series.spec.inputs.is_empty(),
+            store_hash: Inputs::of(series).map(|inputs| hash_of_files(&inputs.origin)),
         })
     }
 }

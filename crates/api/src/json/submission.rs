@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use freewheel_certificate::{Norm, Tolerance};
 use freewheel_iteration::Method;
-use freewheel_layered::Change;
+use freewheel_layered::{Change, results::Timetable};
 use freewheel_model::{Edit, Forcing, Gallery, Hash, InactiveWells, Layout, Span, TimeStep, limit, whole_number};
 use freewheel_protocol::{Derivation, JobSpec, Membership, Priority};
 use serde::{Deserialize, Serialize};
@@ -77,14 +77,18 @@ pub struct Submission {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<Object>, example = json!([{"variable": "river_conductance", "layer": 0, "scale": 2}]))]
     pub changes: Vec<Change>,
-    /// Those and the `conductivity`, once the right-hand side has been made with them. The cluster fills in this and the next two.
+    /// Those and the `conductivity`, once the right-hand side has been made with them. The cluster fills in this and the next three.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub changed: Option<std::sync::Arc<Changed>>,
     /// The mark of the matrix that the right-hand side brings with it, if it brings one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub matrix: Option<u64>,
-    /// Whether that of a `time_step` has the water that the model starts with.
+    /// When its `time_step` begins and ends.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub timetable: Option<Box<Timetable>>,
+    /// Whether the right-hand side of a `time_step` has the water that the model starts with.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_from_initial_heads: bool,
     /// Take one implicit time step from the result of `from_job`.
@@ -179,6 +183,31 @@ impl Submission {
     /// The series that it is of, if that may delete what is made for it.
     pub(crate) fn owner(&self) -> Option<String> {
         self.member.map(|member| Derivation::owner_named(member.series))
+    }
+
+    /// The first field that it has of those which only the cluster may fill in, but for `member`.
+    pub(crate) fn field_of_the_clusters(&self) -> Option<&'static str> {
+        // Every field is named, so that no new one is left open unseen.
+        #[rustfmt::skip]
+        let Self {
+            stresses_hash, grown, past, stores, original, inactive_wells, changed, matrix, timetable, is_from_initial_heads,
+            member: _, model: _, key: _, replaces: _, night: _, gallery: _, stresses: _, time_step: _, rhs: _, edits: _,
+            conductivity: _, changes: _, step: _, from_job: _, x0: _, rtol: _, atol: _, reduction: _, norm: _, max_error: _,
+            time_limit_s: _, status_share: _, method: _, audit: _, priority: _, keep_last: _,
+        } = self;
+        let fields = [
+            ("stresses_hash", stresses_hash.is_some()),
+            ("grown", grown.is_some()),
+            ("past", past.is_some()),
+            ("stores", !stores.is_empty()),
+            ("original", original.is_some()),
+            ("inactive_wells", inactive_wells.is_some()),
+            ("changed", changed.is_some()),
+            ("matrix", matrix.is_some()),
+            ("timetable", timetable.is_some()),
+            ("is_from_initial_heads", *is_from_initial_heads),
+        ];
+        fields.into_iter().find_map(|(name, is_set)| is_set.then_some(name))
     }
 
     /// Keeps it as it is now, if the cluster could repeat it unaided. A series repeats its own members.

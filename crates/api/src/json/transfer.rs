@@ -147,6 +147,8 @@ pub struct Made {
     pub reaches: BTreeMap<BlockId, Reach>,
     /// Of each block whose forcing [has one](freewheel_model::Variation::mark).
     pub marks_of_matrices: BTreeMap<BlockId, u64>,
+    /// Of the time step whose forcing they are.
+    pub timetable: Option<freewheel_layered::results::Timetable>,
     /// Of the stores from which the blocks were made.
     pub readings: Vec<Reading>,
 }

@@ -15,7 +15,7 @@ use utoipa_axum::routes;
 use super::{Gateway, Routes, Worker, gateway::ask};
 use crate::{
     Client, Error, Result,
-    json::{Batch, BatchPlan, Extract, Follows, Observation, SeriesPlan},
+    json::{Batch, BatchPlan, Extract, Follows, Inputs, Observation, SeriesPlan},
 };
 
 pub(super) fn routes() -> Routes {
@@ -52,6 +52,11 @@ async fn start_batch(
     let from_job = plan.each.from_job;
     let (catalog, ()) = tokio::try_join!(gateway.read(keys::SERIES), gateway.check_start(&client, from_job, &model))?;
     let others = || catalog.series.values().filter(|series| series.spec.model == model.id);
+    // The model's simulation knows how its store has grown, or been mended.
+    let simulated = others().filter(|it| !it.spec.is_batch() && Some(it.spec.length) == plan.steps);
+    let simulated = simulated.max_by_key(|it| it.id);
+    let revised = simulated.and_then(|it| Inputs::of(it)).filter(|it| !it.has_files_of(layout.origin.as_ref()));
+    plan.revision = revised.map(|inputs| inputs.hash_of_steps());
     // A batch that was begun from the last job is also found by that job's number.
     if from_job.is_some() && !plan.from_last && !plan.has_steps() {
         let names = [plan.series_name(), BatchPlan { from_last: true, ..plan.clone() }.series_name()];
@@ -64,9 +69,7 @@ async fn start_batch(
     let (name, length, is_chain) = (client.own(plan.series_name()), plan.length(), plan.has_steps());
     let stored = SeriesPlan::Batch(plan.without_wishes());
     let spec = SeriesSpec::new(name, model.id, stored.text(), length, is_chain, stored.conduct(!gateway.is_served()));
-    // The model's simulation knows what its store has grown to.
-    let simulated = others().filter(|it| !it.spec.is_batch() && Some(it.spec.length) == plan.steps);
-    let inputs = simulated.max_by_key(|it| it.id).map(|it| it.spec.inputs.clone()).unwrap_or_default();
+    let inputs = simulated.map(|it| it.spec.inputs.clone()).unwrap_or_default();
     let request = SeriesRequest {
         spec: SeriesSpec { method: plan.each.method, inputs, ..spec },
         follows,

@@ -8,10 +8,9 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use freewheel_layered::Departure;
-use freewheel_model::InactiveWells;
 use freewheel_protocol::{
-    self as protocol, Catalog, Guess, JobId, JobOptions, JobSpec, JobState, KeyDigest, ModelRecord, Refusal, Reply,
-    Request, Rhs, keys,
+    self as protocol, Catalog, Guess, JobId, JobOptions, JobSpec, JobState, KeyDigest, Making, ModelRecord, Refusal,
+    Reply, Request, Rhs, keys,
 };
 use futures::FutureExt;
 use serde::Deserialize;
@@ -123,16 +122,12 @@ async fn submit(
 
 async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Submission) -> Result<Job> {
     let key = submission.key.get_or_insert_with(fresh_key).clone();
-    // It is repeated with an operator's rights if a site is lost.
-    if submission.original.is_some() && client.caller().is_some_and(|caller| caller.has_shown_token) {
-        return Err(Error::invalid("`original` is for the cluster to fill in"));
+    if client.caller().is_some_and(|caller| caller.is_a_client) {
+        check_only_asks(&gateway, &submission).await?;
     }
     submission.note_original();
     // The coordinator would refuse it too, but only after a model may have been made for it.
     let (is_member, replaces) = (submission.member.is_some(), submission.replaces.map(JobId));
-    if !is_member && (submission.grown.is_some() || submission.past.is_some()) {
-        return Err(Error::invalid("`grown` and `past` are for the cluster to fill in"));
-    }
     let is_not_late = async {
         if !is_member {
             gateway.tombstone(&key).await?.check_not_late(&key, replaces)?;
@@ -198,6 +193,22 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
     ask!(gateway for client, Request::Submit(spec), Reply::Job(job) => Job::from(&*job))
 }
 
+/// Refuses what only a worker may say of a job, since the record would vouch for it unchecked.
+async fn check_only_asks(gateway: &Gateway, submission: &Submission) -> Result<()> {
+    let refusal = |field| Err(Error::invalid(format!("`{field}` is for the cluster to fill in")));
+    if let Some(field) = submission.field_of_the_clusters() {
+        refusal(field)
+    } else if submission.stresses.is_some() && submission.rhs.is_some() {
+        Err(Error::invalid("give only one of stresses and rhs"))
+    } else if let Some(member) = submission.member
+        && gateway.series(member.series, &[]).await?.spec.making() != Making::Sent
+    {
+        refusal("member")
+    } else {
+        Ok(())
+    }
+}
+
 /// It is begun on the model that the name has lately meant, while the name is read afresh.
 async fn submit_night(gateway: &Arc<Gateway>, client: &Client, submission: Submission) -> Result<Job> {
     let on = async |model: Arc<ModelRecord>| {
@@ -243,12 +254,6 @@ async fn spec(gateway: &Gateway, mut submission: Submission, model: &ModelRecord
     let gallery = submission.take_gallery(&model.into())?;
     let forcing = submission.forcing()?;
     let Submission { key, rhs, from_job, x0, time_limit_s, method, audit, member, inactive_wells, .. } = submission;
-    if inactive_wells
-        .as_ref()
-        .is_some_and(|it| it.listed.len() as u64 > it.count.min(InactiveWells::MOST_LISTED as u64))
-    {
-        return Err(Error::invalid("inactive_wells lists too many; leave it to the cluster"));
-    }
     if let Some(limit) = time_limit_s.filter(|limit| !(*limit > 0.0 && *limit < 1e9)) {
         return Err(Error::invalid(format!("the time limit is {limit}, but must be a positive number of seconds")));
     }
@@ -270,7 +275,9 @@ async fn spec(gateway: &Gateway, mut submission: Submission, model: &ModelRecord
     let original = submission.original.map(Into::into);
     let (key, replaces) = (checked_key(key.unwrap_or_default())?, submission.replaces.map(JobId));
     let (matrix, changes) = (submission.matrix, submission.changed.map(|it| it.recorded().into()));
-    let departure = (matrix.is_some() || changes.is_some()).then(|| protocol::Departure { matrix, changes }.into());
+    let timetable = submission.timetable.map(|it| serde_json::json!(it).to_string().into());
+    let departs = matrix.is_some() || changes.is_some() || timetable.is_some();
+    let departure = departs.then(|| protocol::Departure { matrix, changes, timetable }.into());
     Ok(JobSpec {
         departure,
         original,

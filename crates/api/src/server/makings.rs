@@ -378,7 +378,8 @@ impl Forcer {
     /// Adds what was found and what was read from the store for the blocks with these hashes.
     async fn vouch(self: Arc<Self>, hashes: Vec<Vec<Hash>>) -> Result<Made> {
         let found = std::mem::take(&mut *self.found.lock().await);
-        blocking(move || Ok(Made { hashes, readings: self.stresses.readings()?, ..found })).await
+        let timetable = self.stresses.timetable();
+        blocking(move || Ok(Made { hashes, timetable, readings: self.stresses.readings()?, ..found })).await
     }
 
     async fn night(self: &Arc<Self>, block: BlockId) -> Result<(Arc<Intake>, Night)> {

@@ -51,7 +51,8 @@ pub(super) async fn resubmit(client: &Client, twin: ModelId, original: &str) -> 
         // In its owner's name, so that any model which is made for it is the owner's too.
         let job = client.job_with_key(original.key.as_deref().unwrap_or_default()).await?;
         let user = job.and_then(|job| job.user).map(|name| User { name: name.into(), role: Role::Operator });
-        let client = client.clone().on_behalf_of(Caller { user, from: None, has_shown_token: false });
+        let client =
+            client.clone().on_behalf_of(Caller { user, from: None, has_shown_token: false, is_a_client: false });
         client.submit_stored(&Submission { model: twin.to_string(), ..original }).await
     };
     outcome(repeat.await)

@@ -6,7 +6,7 @@ use axum::{
 };
 use freewheel_layered::FailingWell;
 use freewheel_model::{
-    Patch, Slab, StoredRhs,
+    JobRows, Slab,
     groundwater::{Outlets, Withdrawal},
 };
 use freewheel_protocol::ModelId;
@@ -45,8 +45,7 @@ async fn block_shortfall(State(gateway): Worker, Json(of): Json<BlockShortfall>)
     let intake = if layout.origin.is_some() { Some(gateway.intake(of.rows).await?) } else { None };
     let (rows, rhs) = tokio::try_join!(gateway.blob(of.rows), gateway.blob(of.rhs))?;
     let pumps = blocking(move || {
-        let patch = Patch::decode(rows)?;
-        let rhs = StoredRhs::decode(rhs, patch.stored_rows()).ok_or_else(misfit)?;
+        let (patch, rhs) = JobRows::open(rows, rhs)?;
         let of_matrix = || Outlets::of_pumps(&patch, &patch.pumps());
         let pumps = intake.as_ref().map_or_else(of_matrix, |intake| intake.pump_outlets(&patch, &rhs));
         Ok((pumps.ok_or_else(misfit)?, intake.and(rhs.annex)))

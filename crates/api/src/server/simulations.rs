@@ -47,9 +47,8 @@ async fn start(
     let (again, survey, name) = (std::mem::take(&mut plan.again), plan.survey.take(), plan.series_name(&model));
     let old = catalog.series.values().find(|series| series.spec.name == name);
     let layout = gateway.layout(model.id).await?;
-    let series = old.into_iter().chain(simulations_of_twins(&catalog, &model));
-    let inputs = match survey {
-        Some(survey) => Some(checked_inputs(&survey, &model, &layout, series)?),
+    let inputs = match &survey {
+        Some(survey) => checked_inputs(survey, &model, &layout, old, simulations_of_twins(&catalog, &model))?,
         None => old.and_then(|old| Inputs::of(old)),
     };
     let steps = match (&inputs, &plan.sent) {
@@ -58,6 +57,7 @@ async fn start(
         (None, None) => count_steps(&layout).await?,
     };
     plan.check(steps)?;
+    client.pin_heads(&mut plan, &layout).await?;
     let from_job = gateway.start_in_own_blocks(&plan, &layout, old).await?;
 
     let earlier = old.and_then(|old| Some((old, Simulation::of(old, &model).ok()?.plan)));
@@ -80,7 +80,10 @@ async fn start(
     spec.inputs = inputs.map(|inputs| serde_json::json!(inputs).to_string()).unwrap_or_default();
     let (again, extends) = (again.into_iter().map(JobId).collect(), same.map(|old| (old.id, old.spec.length)));
     let request = SeriesRequest { again, extends, from_job, needs_start: true, ..SeriesRequest::new(spec, follows) };
-    Simulation::of(&*gateway.begin_series(&client, request).await?, &model).map(Json)
+    let begun = gateway.begin_series(&client, request).await?;
+    // It may have joined an attempt that another request has just begun, on a revision of the store.
+    survey.map(|survey| checked_inputs(&survey, &model, &layout, Some(&begun), Vec::new())).transpose()?;
+    Simulation::of(&begun, &model).map(Json)
 }
 
 /// Those of a model and of its twins, the newest first.
@@ -91,26 +94,33 @@ fn simulations_of_twins<'a>(catalog: &'a Catalog, model: &ModelRecord) -> Vec<&'
     simulations.filter(|it| catalog.models.get(&it.spec.model).is_some_and(is_a_twin)).collect()
 }
 
-/// Refuses a store that is not the model's, unless the first of these series that can tell shows that it has only grown.
-fn checked_inputs<'a>(
+/// Refuses a store that has not merely grown from the one that the model's `own` simulation was solved from.
+/// If that has no account of its store, it read the one that was loaded, of which `others` may have one.
+fn checked_inputs(
     survey: &Survey,
     model: &ModelRecord,
     layout: &Layout,
-    mut series: impl Iterator<Item = &'a Arc<SeriesRecord>>,
-) -> Result<Inputs> {
-    let earlier = series.find_map(|it| Some((Inputs::of(it)?, it)));
-    let has_shrunk = earlier.as_ref().is_some_and(|(inputs, _)| survey.steps() < inputs.steps);
-    let change = match earlier {
-        _ if !has_shrunk && layout.origin.as_ref().is_some_and(|own| own.variables == survey.origin.variables) => None,
+    own: Option<&Arc<SeriesRecord>>,
+    others: Vec<&Arc<SeriesRecord>>,
+) -> Result<Option<Inputs>> {
+    let (loaded, is_read) = (layout.origin.as_ref(), survey.steps() > 0);
+    let change_since = |inputs: &Inputs, series: &SeriesRecord| match own.map_or(series, |own| own) {
         // The step at which it failed may be mended, unless that is the first, which the model itself has.
-        Some((inputs, series)) if series.state == SeriesState::Failed => {
-            let certified = series.members.iter().take_while(|step| step.is_some_and(|it| it.is_certified()));
-            inputs.change_in(survey, certified.count().max(1))
-        }
-        Some((inputs, _)) => inputs.change_in(survey, inputs.steps),
-        None => Some("it is not recorded what its store held at each time".into()),
+        series if series.state == SeriesState::Failed => inputs.change_in(survey, series.certified().count().max(1)),
+        _ => inputs.change_in(survey, inputs.steps),
     };
-    change.map_or(Ok(survey.inputs(survey.steps())), |change| {
+    let mut others = others.into_iter().filter_map(|it| Some((Inputs::of(it)?, it)));
+    let other = others.find(|(inputs, _)| own.is_none() || inputs.has_files_of(loaded));
+    let has_shrunk = is_read && other.as_ref().is_some_and(|(inputs, _)| survey.steps() < inputs.steps);
+    let change = match (own.and_then(|it| Some((Inputs::of(it)?, it))), other) {
+        (Some((inputs, _)), _) if !is_read && inputs.has_files_of(Some(&survey.origin)) => return Ok(Some(inputs)),
+        (Some(_), _) if !is_read => Some("its steps were solved from another version of this store".into()),
+        (Some((inputs, series)), _) => change_since(&inputs, series),
+        _ if !has_shrunk && loaded.is_some_and(|own| own.variables == survey.origin.variables) => None,
+        (None, Some((inputs, series))) => change_since(&inputs, series),
+        (None, None) => Some("it is not recorded what its store held at each time".into()),
+    };
+    change.map_or(Ok(is_read.then(|| survey.inputs(survey.steps()))), |change| {
         Err(Error::conflict(format!(
             "the model called {} has other data: {change}. A simulation can grow only by later times; put that back, or \
              choose another name",

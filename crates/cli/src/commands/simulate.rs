@@ -6,7 +6,7 @@ use freewheel_api::{
     Cut, KnownAs, Layered, Prepared, Progress, ReadBy, Source, TimeSlot,
     json::{self, Job, Plan, Which},
 };
-use freewheel_layered::results::When;
+use freewheel_layered::results::{Timetable, When};
 use freewheel_model::{Hash, Layout};
 use serde::Serialize;
 use serde_json::json;
@@ -143,7 +143,7 @@ impl Simulate {
             None => embedded(&Source::Layered(model.clone()), Cut::default(), None)?,
         };
 
-        let times = &model.summary.times;
+        let (times, timetable) = (&model.summary.times, model.summary.timetable());
         let every = |every: u32| (every - 1..times.len() as u32).step_by(every as usize).collect();
         let plan = Plan {
             each: json::Submission { from_job: self.from_job, ..usual },
@@ -180,6 +180,11 @@ impl Simulate {
         let warnings = Vec::from_iter(model.summary.warning().into_iter().chain(prepared.first.warning.clone()));
         let (mut heard, known) = (Vec::new(), RefCell::new(vec![KnownAs::Unknown; times.len().max(1)]));
         let hear = async |step: usize, job: &Job| {
+            if job.timetable.as_ref().is_some_and(|own| !timetable.includes(own)) {
+                return Err(Failure::bad_input(
+                    "the store's times were changed while it was being read; run this again",
+                ));
+            }
             heard.push(step);
             let time = times.get(step).copied();
             let date = model.summary.dates.as_ref().zip(time).map(|(dates, time)| dates.at(time));
@@ -214,7 +219,7 @@ impl Simulate {
                 state.out = match &destination {
                     Some(store) => {
                         known.borrow_mut()[step] = KnownAs::Vector(reader.hash());
-                        let slot = time_slot(&prepared, &plan, times, step, &known.borrow());
+                        let slot = time_slot(&prepared, &plan, &timetable, step, &known.borrow());
                         reader.export(store, slot, &Progress::default()).await?;
                         Some(store.store.clone().into())
                     }
@@ -272,14 +277,22 @@ fn content(layout: &Layout, plan: &Plan) -> Hash {
 }
 
 /// Where a step comes among those that are kept. A steady state has a slot too, since it may be solved again as well.
-fn time_slot(prepared: &Prepared, plan: &Plan, times: &[f64], step: usize, known: &[KnownAs]) -> Option<TimeSlot> {
+fn time_slot(
+    prepared: &Prepared,
+    plan: &Plan,
+    timetable: &Timetable,
+    step: usize,
+    known: &[KnownAs],
+) -> Option<TimeSlot> {
+    let (times, dates) = (&timetable.ends, timetable.dates.clone());
     let kept = (0..times.len()).filter(|&step| plan.keeps(step, times.len()));
     // A model's number says nothing of its data, and the same data may be loaded again under another.
     let origin = prepared.layout.origin.as_ref()?;
     let simulation = [json!(origin.variables), json!(plan)].into_iter().chain(prepared.further_inputs()).collect();
     let lineage = json!([prepared.first.id, origin.variables, plan.each, prepared.plan.stores, plan.keep.is_some()]);
     let earlier = Vec::from_iter(kept.clone().take_while(|&earlier| earlier < step).map(|earlier| known[earlier]));
-    Some(TimeSlot { simulation, lineage, times: kept.map(|step| times[step]).collect(), index: earlier.len(), earlier })
+    let times = kept.map(|step| times[step]).collect();
+    Some(TimeSlot { simulation, lineage, times, dates, index: earlier.len(), earlier })
 }
 
 /// List the transient models that the cluster is solving, or has solved

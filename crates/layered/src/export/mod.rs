@@ -32,7 +32,7 @@ use crate::{
     invalid,
     location::side_by_side,
     memory,
-    results::{Content, Frame, Label, Piece, Variable, WellFlows, When},
+    results::{Content, Frame, Label, Piece, Timetable, Variable, WellFlows, When},
     seal::{SEAL_FILE, Seal, files_of},
 };
 
@@ -55,6 +55,8 @@ pub struct Export {
     /// A chunk has so many rows and columns, all layers, one time and a few systems.
     pub chunk: u32,
     pub when: When,
+    /// See [`Frame::own_times`].
+    pub own_times: Option<Timetable>,
     pub content: Content,
     /// Whether each site writes to a place of its own, which then has only that site's chunks.
     // Off by default: see `ZarrOutput::by_site` in crates/cli/src/commands/options/zarr_output.rs.
@@ -140,7 +142,9 @@ impl Export {
     }
 
     fn frame(&self, layout: &Layout) -> Result<Frame> {
-        Frame::read(layout.origin.as_ref(), self.grid, layout.legend.clone())
+        let mut frame = Frame::read(layout.origin.as_ref(), self.grid, layout.legend.clone())?;
+        frame.own_times.clone_from(&self.own_times);
+        Ok(frame)
     }
 
     fn claim(&self, nonce: u64) -> Result<Claim> {

@@ -1,11 +1,11 @@
 //! Where and when a result lies, as the coordinates and attributes that xarray and CF's conventions expect.
 
-use freewheel_model::{Grid, Hash, Legend, Origin, Result, Tile};
+use freewheel_model::{Grid, Legend, Origin, Result, Tile};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
-use super::{Variable, WellFlows};
-use crate::{Aquifer, Dates, axis::between, boundaries::KINDS, invalid};
+use super::{Timetable, Variable, WellFlows};
+use crate::{Aquifer, axis::between, boundaries::KINDS, invalid};
 
 /// By rioxarray's name.
 const PROJECTION: &str = "spatial_ref";
@@ -24,9 +24,10 @@ pub struct Frame {
     pub(super) widths: Option<[Vec<f64>; 2]>,
     pub(super) projection: Option<Map<String, Value>>,
     pub is_geographic: bool,
-    /// The end of each of the model's steps.
-    pub(super) times: Vec<f64>,
-    pub(super) dates: Option<Dates>,
+    /// What the store says now. It counts only as far as the legend vouches for it.
+    stored_times: Timetable,
+    /// The times that the results were solved for, if those are on record.
+    pub own_times: Option<Timetable>,
     pub legend: Legend,
 }
 
@@ -87,11 +88,11 @@ impl Frame {
             });
         };
         let aquifer = Aquifer::reopen_grid(origin)?;
-        let (is_geographic, dates, times) = (aquifer.is_geographic(), aquifer.dates(), aquifer.times.ends.clone());
+        let (is_geographic, stored_times) = (aquifer.is_geographic(), aquifer.timetable());
         let projection = aquifer.projection();
         let Aquifer { y, x, layers, .. } = aquifer;
         let (centres, widths) = ([y.centres, x.centres], Some([y.widths, x.widths]));
-        Ok(Self { layers, centres, widths, projection, is_geographic, times, dates, legend })
+        Ok(Self { layers, centres, widths, projection, is_geographic, stored_times, own_times: None, legend })
     }
 
     pub fn grid(&self) -> Grid {
@@ -115,25 +116,18 @@ impl Frame {
         Self { centres: cut(self.centres), widths: self.widths.map(cut), ..self }
     }
 
-    /// The time of each state. A steady one has none.
+    /// The time of each state. A steady one has none, nor has a step whose time is not known.
     pub(super) fn times_of(&self, when: &When) -> Vec<f64> {
         match when {
             When::Steady => Vec::new(),
-            When::Step(_) if self.has_other_times() => Vec::new(),
-            When::Step(step) => self.times.get(*step as usize).copied().into_iter().collect(),
+            When::Step(step) => self.timetable().of_step(*step).unwrap_or_default().ends,
             When::Along(times) => times.clone(),
         }
     }
 
-    /// Whether the store's times no longer begin with those that the model was loaded with.
-    fn has_other_times(&self) -> bool {
-        let found = |count| self.times.get(..count).map(|times| hash_of_times(times, self.dates.as_ref()));
-        self.legend.times.is_some_and(|(count, loaded)| found(count) != Some(loaded))
-    }
-
-    /// A time as a date, if the model has dates.
-    pub(super) fn moment(&self, time: f64) -> String {
-        self.dates.as_ref().map_or_else(|| time.to_string(), |dates| dates.at(time))
+    /// Of the steps whose times are known.
+    pub(super) fn timetable(&self) -> Timetable {
+        self.own_times.clone().or_else(|| self.stored_times.vouched_for(self.legend.times?)).unwrap_or_default()
     }
 
     /// Its projection as well-known text, or as `EPSG:28992`.
@@ -192,7 +186,12 @@ impl Frame {
         }
         if let Some(times) = Some(self.times_of(when)).filter(|times| !times.is_empty()) {
             let dimension = when.dimension().map(|(name, _)| name);
-            labels.push(Label::new("time", dimension, Values::Numbers(times), attributes(json!(self.dates))));
+            labels.push(Label::new(
+                "time",
+                dimension,
+                Values::Numbers(times),
+                attributes(json!(self.timetable().dates)),
+            ));
         }
         if let Some(projection) = self.projection.clone() {
             labels.push(Label::new(PROJECTION, None, Values::Integers(vec![0]), projection));
@@ -267,10 +266,6 @@ impl Values {
         let number = |name: &String| name.parse::<i32>().ok().filter(|it| it.to_string() == *name).map(i64::from);
         names.iter().map(number).collect::<Option<_>>().map_or(self, Self::Integers)
     }
-}
-
-pub(crate) fn hash_of_times(times: &[f64], dates: Option<&Dates>) -> Hash {
-    Hash::of(json!([times, dates]).to_string().as_bytes())
 }
 
 fn attributes(object: Value) -> Map<String, Value> {

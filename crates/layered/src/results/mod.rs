@@ -10,14 +10,16 @@ mod frame;
 mod gains;
 mod geometry;
 mod piece;
+mod timetable;
 mod variable;
 mod zones;
 
 pub use files::{Files, Format, State};
 pub use frame::{Frame, When};
-pub(crate) use frame::{Label, Values, hash_of_times};
+pub(crate) use frame::{Label, Values};
 pub use gains::Gains;
 pub use geometry::Geometry;
 pub use piece::{Piece, WellFlows};
+pub use timetable::Timetable;
 pub use variable::{Content, Variable};
 pub use zones::{ZoneAccounts, ZoneRuns, Zones};

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freewheel_model::{
-    Layout, Multiplier, Patch, Remedy, Result, Slab, StoredRhs, TilePoints,
+    JobRows, Layout, Multiplier, Patch, Remedy, Result, Slab, StoredRhs, TilePoints,
     groundwater::tile::{self, Adjoint, Gain, Role, Withdrawals},
 };
 pub use gradient::{Derivatives, Gradient, Parameter};
@@ -22,7 +22,7 @@ use crate::{Aquifer, Change, Intake, invalid, sources::Sources, window::Cell};
 /// One block's equations in a job.
 pub struct Forward {
     layout: Arc<Layout>,
-    patch: Arc<Patch>,
+    patch: JobRows,
     sources: Option<Sources>,
 }
 
@@ -43,10 +43,7 @@ pub fn aquifer_of(layout: &Layout, multipliers: &[Multiplier], changes: &[Change
 
 impl Forward {
     pub fn open(layout: Arc<Layout>, rows: Bytes, rhs: Bytes) -> Result<Self> {
-        let patch = Arc::new(Patch::decode(rows)?);
-        let rhs = StoredRhs::decode(rhs, patch.stored_rows());
-        let rhs = rhs.ok_or_else(|| invalid!("the job's vectors do not fit its model; load the model again"))?;
-        let patch = patch.under(&rhs)?;
+        let (patch, rhs) = JobRows::open(rows, rhs)?;
         if patch.stored_tile().is_none()
             || patch.block.index() >= layout.blocks.len()
             || layout.tile(patch.block).is_none()

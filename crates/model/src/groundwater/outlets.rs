@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Budget, Exchange};
 use crate::{
-    Patch, Pump,
+    JobRows, Pump,
     kind::{
         Kind, Row,
         groundwater::{Extent, FaceRule, Groundwater, Term},
@@ -32,7 +32,7 @@ pub struct Withdrawal {
 
 impl Outlets {
     /// Those of some withdrawals that are from a block's own rows. `None` if one is from no water table.
-    pub fn of_pumps(patch: &Patch, pumps: &[Pump]) -> Option<Self> {
+    pub fn of_pumps(patch: &JobRows, pumps: &[Pump]) -> Option<Self> {
         let (mut outlets, mut equations) = (Self::default(), patch.equations());
         for &(point, exchange, rate) in pumps.iter().filter(|pump| (pump.0 as usize) < patch.own_rows()) {
             outlets.push(point, exchange, Extent::of(equations.at(point as usize).nonlinear?.1)?, Term::Well { rate });

@@ -22,6 +22,7 @@ pub use equations::{Equation, EquationCursor};
 pub(crate) use grown::{GrownPoints, Partitioned};
 pub use ids::Ids;
 pub use outline::Outline;
+pub use pumps::JobRows;
 pub(crate) use ranged::Ranges;
 pub(crate) use tile_rows::{TileCursor, TileRows};
 pub use tiled::TilePoints;

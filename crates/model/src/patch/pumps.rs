@@ -1,7 +1,8 @@
 //! A patch under a job's own withdrawals from its water tables. Those can fail, so they are terms, and no part of `b`.
 
-use std::sync::Arc;
+use std::{ops::Deref, sync::Arc};
 
+use bytes::Bytes;
 use freewheel_groundwater::{
     Exchange,
     terms::{Extent, Groundwater, Term},
@@ -12,6 +13,28 @@ use crate::{
     error::invalid,
     kind::{Folding, Kind, Numbers, Terms},
 };
+
+/// A block's rows as one job has them. Whatever tells of a result takes these, and so cannot be given the model's own.
+#[derive(Clone)]
+pub struct JobRows(Arc<Patch>);
+
+impl JobRows {
+    /// From the model's stored `rows` and the job's stored right-hand side, which is returned too.
+    pub fn open(rows: Bytes, rhs: Bytes) -> Result<(Self, StoredRhs)> {
+        let patch = Arc::new(Patch::decode(rows)?);
+        let rhs = StoredRhs::decode(rhs, patch.stored_rows());
+        let rhs = rhs.ok_or_else(|| invalid!("a vector does not fit the rows of block {}", patch.block))?;
+        Ok((Self(patch.under(&rhs)?), rhs))
+    }
+}
+
+impl Deref for JobRows {
+    type Target = Patch;
+
+    fn deref(&self) -> &Patch {
+        &self.0
+    }
+}
 
 impl Patch {
     /// All that it has, in order of points. A matrix's terms do not say what each is for, so all count as wells.

@@ -110,6 +110,11 @@ pub struct ModelRecord {
 }
 
 impl ModelRecord {
+    /// The name of the loaded model from which it stems.
+    pub(crate) fn source(&self) -> &str {
+        self.derivation.as_ref().map_or(&self.name, |derivation| &derivation.source)
+    }
+
     /// Whether the two were loaded under one name, or were derived for one owner from models that were.
     pub(crate) fn is_akin_to(&self, other: &Self) -> bool {
         match (&self.derivation, &other.derivation) {
@@ -158,6 +163,9 @@ pub struct JobRecord {
     /// The changes to its model's variables that its forcing was made with, in the API's words.
     #[serde(default)]
     pub changes: Option<Arc<str>>,
+    /// Likewise, when the time step that its forcing was made for begins and ends.
+    #[serde(default)]
+    pub timetable: Option<Arc<str>>,
     /// In a time step this is also its [past](Self::past).
     pub guess: Option<Dataset>,
     /// The job whose result was asked for as the guess. That job may since have been deleted.
@@ -298,6 +306,7 @@ impl JobRecord {
             inactive_wells: spec.inactive_wells.clone(),
             forcing: if let crate::Rhs::Forced(_, forcing) = &spec.rhs { Some(forcing.clone()) } else { None },
             changes: spec.departure.as_ref().and_then(|it| it.changes.clone()),
+            timetable: spec.departure.as_ref().and_then(|it| it.timetable.clone()),
             own_matrix: spec
                 .departure
                 .as_ref()

@@ -173,6 +173,7 @@ impl Host {
                 patch,
                 forced,
                 has_own_matrix: matrix.is_some(),
+                is_rhs_pinned: resident.duty.is_rhs_pinned,
                 blobs,
                 last_step,
                 late,

@@ -73,6 +73,7 @@ pub(super) struct Beginning {
     pub forced: Option<Arc<Patch>>,
     /// Whether the run's set-up is for a [matrix of the job's own](crate::OwnMatrix).
     pub has_own_matrix: bool,
+    pub is_rhs_pinned: bool,
     /// Present for a block.
     pub blobs: Option<BlockBlobs>,
     pub last_step: Option<LastStep>,
@@ -252,6 +253,9 @@ impl Beginning {
         let rhs = StoredRhs::decode(rhs, stored.stored_rows()).ok_or("its right-hand side has the wrong length")?;
         let patch = self.forced.map_or_else(|| stored.under(&rhs), Ok).map_err(|error| error.to_string())?;
         let is_foreign = !self.has_own_matrix && rhs.variation.as_ref().is_some_and(|it| it.mark().is_some());
+        if is_foreign && self.is_rhs_pinned {
+            return Err("its right-hand side changes the model's matrix; ask for that with `changes`".into());
+        }
         let rhs = rhs.values;
         // Newton's steps need the very guess that is stored, since a successor takes its slopes there.
         let may_predict = aim == Aim::Solution

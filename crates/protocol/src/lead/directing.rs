@@ -109,7 +109,7 @@ impl Lead {
             let guess = guess.or(order.last_resort.and_then(blob));
             // Until it is pinned, the right-hand side is whichever has been made.
             let made = |block| Some(BlobName { dataset: run.rhs, block, hash: self.census.made_hash(run.rhs, block)? });
-            let rhs = rhs.or_else(|| made(unit.block()?));
+            let (is_rhs_pinned, rhs) = (rhs.is_some(), rhs.or_else(|| made(unit.block()?)));
             let is_held = |&name: &_| self.census.holders(name).next().is_some();
             let levels = run.guess.and_then(blob).filter(|&name| late && Some(name) != guess).filter(is_held);
             let (centre, past) = (run.centre().map_or(levels, blob), run.past.or(run.sent_past).and_then(blob));
@@ -128,7 +128,7 @@ impl Lead {
                 None => Mirror::among(if host == home { place.mirror } else { Some(home) }),
             };
             plan.duties(host, order.work)
-                .insert(unit, Duty { tenure, late, rows, rhs, next_rhs, past, guess, centre, mirror });
+                .insert(unit, Duty { tenure, late, rows, rhs, is_rhs_pinned, next_rhs, past, guess, centre, mirror });
         }
     }
 }

@@ -343,6 +343,8 @@ pub(crate) struct Duty {
     /// A block's blobs in the run's datasets. The right-hand side has no hash yet if its host is to make it.
     pub rows: Option<Hash>,
     pub rhs: Option<Hash>,
+    /// Whether that has been submitted, and is not only anticipated.
+    pub is_rhs_pinned: bool,
     /// That of the snapshot's sequel.
     pub next_rhs: Option<Hash>,
     pub past: Option<BlobName>,

@@ -73,6 +73,7 @@ fn encode<K: TiffKind>(
     let (mut image, strip_rows) = (encoder.image_directory()?, STRIP_VALUES.div_ceil(columns).min(rows));
     let (mut offsets, mut lengths, mut bands, times) =
         (Vec::new(), Vec::new(), Vec::new(), frame.times_of(&sheet.when));
+    let timetable = frame.timetable();
     for (at, state) in states.enumerate() {
         for (variable, system) in
             variables.iter().flat_map(|&it| sheet.systems(it).into_iter().map(move |system| (it, system)))
@@ -90,7 +91,7 @@ fn encode<K: TiffKind>(
                 let mut name = vec![variable.name().to_owned()];
                 name.extend(system.map(|(_, name)| name.to_owned()));
                 name.extend(variable.has_layers().then(|| format!("layer {layer}")));
-                name.extend(times.get(at).map(|&time| format!("time {}", frame.moment(time))));
+                name.extend(times.get(at).map(|&time| format!("time {}", timetable.moment(time))));
                 bands.push(name.join(", "));
             }
         }

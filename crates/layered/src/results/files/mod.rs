@@ -102,6 +102,9 @@ impl Files {
         let sheet = Arc::new(Sheet { frame, window, is_whole, when, content: content.clone(), origin, geometry });
         let mut all = Self { content: content.clone(), writers: Vec::new(), states_left };
         for (path, format) in files.iter().cloned() {
+            if matches!(format, Format::Heads | Format::Budget) {
+                modflow::check_times(&sheet)?;
+            }
             match (format, &mut all.content) {
                 (Format::GeoTiff, _) => geotiff::check(&sheet.frame)?,
                 (Format::Budget, content) => *content = Content::Flows,

@@ -10,7 +10,10 @@ use std::{
 use freewheel_model::{Tile, groundwater::Exchange};
 
 use super::{Sheet, State, States};
-use crate::results::{Content, Piece, Variable};
+use crate::{
+    invalid,
+    results::{Content, Piece, Variable, When},
+};
 
 const NO_HEAD: f64 = 1e30;
 const MODEL: &str = "FREEWHEEL";
@@ -34,7 +37,7 @@ struct Period(usize, f64, f64);
 
 pub(super) fn heads(sheet: &Sheet, mut out: Out, states: States) -> io::Result<()> {
     let nodes @ Nodes { shape: [rows, columns, layers], .. } = Nodes::of(sheet)?;
-    for (state, Period(period, length, end)) in states.zip(periods(sheet)) {
+    for (state, Period(period, length, end)) in states.zip(periods(sheet).expect("they were checked")) {
         let (heads, mut cells) = (sheet.paint(&state, Variable::Head, None), nodes.cells());
         for layer in 1..=layers {
             integers(&mut out, [1, period])?;
@@ -105,7 +108,7 @@ pub(super) fn grid(sheet: &Sheet, mut out: Out) -> io::Result<()> {
 pub(super) fn budget(sheet: &Sheet, mut out: Out, states: States) -> io::Result<()> {
     let nodes @ Nodes { shape: [rows, columns, layers], .. } = Nodes::of(sheet)?;
     let (links, mut row) = (nodes.count_links(), Vec::new());
-    for (state, period) in states.zip(periods(sheet)) {
+    for (state, period) in states.zip(periods(sheet).expect("they were checked")) {
         let (faces, inside) = (Variable::FACES.map(|it| sheet.paint(&state, it, None)), state.inside(&sheet.window));
         begin_record(&mut out, period, "FLOW-JA-FACE", [links, 1, 1], 1)?;
         for cell in nodes.cells() {
@@ -264,13 +267,25 @@ impl<'a> Nodes<'a> {
     }
 }
 
-fn periods(sheet: &Sheet) -> Vec<Period> {
-    let (all, times) = (&sheet.frame.times, sheet.frame.times_of(&sheet.when));
-    let period = |&end: &f64| {
-        let step = all.partition_point(|&time| time < end);
-        Period(step + 1, end - all[..step].last().unwrap_or(&0.0), end)
-    };
-    if times.is_empty() { vec![Period(1, 1.0, 1.0)] } else { times.iter().map(period).collect() }
+/// These files cannot leave a time out.
+fn periods(sheet: &Sheet) -> Option<Vec<Period>> {
+    let (timetable, times) = (sheet.frame.timetable(), sheet.frame.times_of(&sheet.when));
+    let period =
+        |&end: &f64| timetable.ending_at(end).map(|it| Period(it.first_step as usize + 1, end - it.start, end));
+    match sheet.when {
+        When::Steady => Some(vec![Period(1, 1.0, 1.0)]),
+        _ if times.is_empty() => None,
+        _ => times.iter().map(period).collect(),
+    }
+}
+
+pub(super) fn check_times(sheet: &Sheet) -> freewheel_model::Result<()> {
+    periods(sheet).map(drop).ok_or_else(|| {
+        invalid!(
+            "MODFLOW's files need this step's time, and the model's store is not known to have the times that it was \
+             solved for; put those back or solve it again, or write another format, which leaves the time out"
+        )
+    })
 }
 
 fn package_type(exchange: Exchange) -> &'static str {

@@ -66,6 +66,8 @@ impl Coordinator {
             Err(Refusal::Conflict(format!("{} has no place for a member {}", record.title(), member.index)))
         } else if !has_its_input {
             Err(Refusal::Invalid("each step of a chain, and no other member, starts from the result before it".into()))
+        } else if self.model(spec.model)?.source() != self.model(record.model())?.source() {
+            Err(Refusal::Invalid(format!("model {} does not stem from that of {}", spec.model, record.title())))
         } else if series.is_chain && !layouts[&spec.model].is_cut_like(&layouts[&series.model]) {
             Err(Refusal::Invalid(format!("model {} is cut otherwise than {}", spec.model, series.name)))
         } else {
