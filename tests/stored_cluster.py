@@ -67,8 +67,8 @@ def fill_with_an_observed_hole(cluster, scratch):
     assert cluster.run("series", "holed", scratch / "plan.json").json()["observed"][0] == 0
 
 
-def record(path, fill=fill):
-    with tempfile.TemporaryDirectory() as scratch, OperatedCluster(Path(scratch), *SIZE) as cluster:
+def record(path, fill=fill, size=SIZE):
+    with tempfile.TemporaryDirectory() as scratch, OperatedCluster(Path(scratch), *size) as cluster:
         fill(cluster, Path(scratch))
         said = {command: cluster.run(command).json() for command in ("models", "jobs", "batches", "simulations")}
         cluster.stop(*cluster.workers)

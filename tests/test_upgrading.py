@@ -26,6 +26,8 @@ FORMAT_6 = ROOT / "tests/data/format-6.zip"
 """Written by cf76650f."""
 FORMAT_7 = ROOT / "tests/data/format-7.zip"
 """Written by d4852355."""
+FORMAT_8 = ROOT / "tests/data/format-8.zip"
+"""Written by c0bd6c09."""
 WATERED_WELL = ROOT / "tests/data/format-3-watered-well.zip"
 """Written by 6d137ec4, with `fill_with_a_watered_well`."""
 OBSERVED_HOLE = ROOT / "tests/data/format-4-observed-hole.zip"
@@ -55,7 +57,7 @@ def assert_refuses_and_changes_nothing(cluster, complaint):
     assert state() == before
 
 
-@pytest.mark.parametrize("stored", [FORMAT_2, FORMAT_3, FORMAT_4, FORMAT_5, FORMAT_6, FORMAT_7], ids=list("234567"))
+@pytest.mark.parametrize("stored", [FORMAT_2, FORMAT_3, FORMAT_4, FORMAT_5, FORMAT_6, FORMAT_7, FORMAT_8], ids=list("2345678"))
 def test_what_an_earlier_format_stored_is_read_and_then_closed_to_its_build(cluster, tmp_path, stored):
     said = put_back(cluster, stored)
     identity = cluster.records()["identity"].partition(b" format ")[0]
