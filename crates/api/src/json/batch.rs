@@ -211,7 +211,8 @@ impl Scenario {
         let mut names = BTreeSet::new();
         for (name, member) in members.iter().enumerate().map(|(index, member)| (member.name(index), member)) {
             let flaw = |flaw: &dyn std::fmt::Display| Error::invalid(format!("member {name:?}: {flaw}"));
-            if name.is_empty() || name.contains(['/', '\0']) || !names.insert(name.clone()) {
+            if name.is_empty() || name.contains(|it: char| it == '/' || it.is_control()) || !names.insert(name.clone())
+            {
                 return Err(flaw(&"each needs a name of its own that could be a file's"));
             }
             model.check_axes(layout, member.edits.iter().map(|edit| edit.zone)).map_err(|error| flaw(&error))?;

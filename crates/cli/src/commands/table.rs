@@ -31,7 +31,7 @@ impl Table {
     }
 
     pub fn push(&mut self, row: Vec<String>) {
-        self.rows.push(row);
+        self.rows.push(row.into_iter().map(never_a_formula).collect());
     }
 
     /// The columns beyond these headings are numbered values.
@@ -54,4 +54,10 @@ impl Table {
             Place::Stream(_) => Ok(()),
         }
     }
+}
+
+/// A spreadsheet would carry out such text, unless an apostrophe comes first.
+fn never_a_formula(cell: String) -> String {
+    let is_a_formula = cell.trim_start().starts_with(['=', '+', '-', '@']) && cell.parse::<f64>().is_err();
+    if is_a_formula { format!("'{cell}") } else { cell }
 }

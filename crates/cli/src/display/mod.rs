@@ -1,5 +1,6 @@
 //! What people see. Colour and progress bars appear only on a terminal.
 
+mod harmless;
 mod inspection;
 mod lists;
 mod modflow;
@@ -17,6 +18,7 @@ use std::{
 
 use console::style;
 use freewheel_api::{Client, json::Job};
+use harmless::harmless;
 pub use inspection::inspection;
 pub use lists::{batches, cluster, guests_by_site, jobs, models, simulations, tokens};
 pub use modflow::modflow;
@@ -37,7 +39,7 @@ pub struct Output {
 
 impl Output {
     pub fn result(self, value: &impl Serialize, text: impl FnOnce() -> String) {
-        if self.json { self.line_of_json(value) } else { print(&text()) }
+        if self.json { self.line_of_json(value) } else { print(&harmless(&text(), console::colors_enabled())) }
     }
 
     /// With what only a person is told of a job.
@@ -85,12 +87,17 @@ fn write(text: &str) -> io::Result<()> {
 }
 
 fn complain(error: impl Display) {
-    writeln!(stderr(), "{} {error}", style("error:").for_stderr().red().bold()).ok();
+    remark(style("error:").red().bold(), error);
+}
+
+fn remark(mark: console::StyledObject<&str>, text: impl Display) {
+    let text = harmless(&text.to_string(), console::colors_enabled_stderr());
+    writeln!(stderr(), "{} {text}", mark.for_stderr()).ok();
 }
 
 /// The Python package raises each line that begins so as a warning of its own.
 pub fn warn(text: impl Display) {
-    writeln!(stderr(), "{} {text}", style("warning:").for_stderr().yellow().bold()).ok();
+    remark(style("warning:").yellow().bold(), text);
 }
 
 /// Several warnings as one, for a field of JSON.

@@ -1,6 +1,6 @@
 //! Progress on standard error. It is cleared when it is dropped.
 
-use std::{io::Write, time::Duration};
+use std::time::Duration;
 
 use console::style;
 use freewheel_api::{
@@ -112,7 +112,7 @@ impl Descent {
 
     /// Also where no bar is shown: a paused job must say what to do.
     fn say(&self, text: &str) {
-        self.bar.suspend(|| writeln!(std::io::stderr(), "{} {text}", style("•").for_stderr().yellow()).ok());
+        self.bar.suspend(|| super::remark(style("•").yellow(), text));
     }
 
     fn draw(&self) {
