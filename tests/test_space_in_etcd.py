@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from lab import wait_until
 from operated_cluster import PREFIX, OperatedCluster, encoded
 from test_containment import days
+from test_crowds import plain
 from test_zarr import write
 
 SMALL = "--sites=1", "--workers=2"
@@ -222,3 +223,31 @@ def test_with_the_queue_full_a_coordinator_takes_office_and_the_work_goes_on(tmp
         assert wait_until(lambda: (it := cluster.run(*submit)).status == 0 and it, "a job", 120).json()["certified"]
         cluster.ask("POST", f"/v1/batches/{batches[-1]['id']}/cancel")
         wait_until(lambda: cluster.call("POST", "/v1/jobs", slow)[0] == 200, "its places to be free", 120)
+
+
+def test_batches_side_by_side_keep_no_values_once_etcd_is_short_and_go_on_when_there_is_room(tmp_path, monkeypatch):
+    monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", str(24 << 20))
+    with OperatedCluster(tmp_path, *SMALL) as cluster:
+        cluster.run("load", write(plain(200), tmp_path / "plain.zarr")).json()
+        start = cluster.run("submit", "plain", "--wait").json()["id"]
+
+        def begin(row):
+            members = [{"edits": [{"row": row, "column": column, "add": -1}]} for column in range(3)]
+            plan = {"each": {"model": "plain", "from_job": start}, "members": members, "keep_only": [{"layer": 0}]}
+            status, answer = cluster.persist("POST", "/v1/batches", plan)
+            return status == 200 and json.loads(answer)["id"]
+
+        def running():
+            return [it for it in cluster.ask("GET", "/v1/batches") if it["state"] == "running"]
+
+        with ThreadPoolExecutor(24) as pool:
+            batches = list(filter(None, pool.map(begin, range(24))))
+        wait_until(lambda: cluster.call("POST", "/v1/jobs", {"model": "plain"})[0] == 507, "a refusal", 120, pause=1)
+        wait_until(lambda: not cluster.ask("GET", "/v1/jobs?unended=true"), "the queue to empty", 120)
+        assert "errors" not in cluster.etcd("maintenance/status")
+        waiting = running()[0]
+        for batch in set(batches) - {waiting["id"]}:
+            cluster.ask("POST", f"/v1/batches/{batch}/cancel")
+            cluster.ask("DELETE", f"/v1/batches/{batch}")
+        members = cluster.ask("GET", f"/v1/batches/{finish(cluster, waiting)}")["members"]
+        assert all(member["has_extract"] for member in members)

@@ -119,3 +119,10 @@ pub enum Gravity {
     /// Nor can any other.
     Fatal,
 }
+
+impl ChoreOutcome {
+    pub(crate) fn leaves_an_extract(&self) -> bool {
+        let is_a_refusal = |it: &ChoreFailure| matches!(it.gravity, Gravity::Lasting | Gravity::NoRoom);
+        matches!(self, Self::Read(_)) || matches!(self, Self::Failed(it) if is_a_refusal(it))
+    }
+}

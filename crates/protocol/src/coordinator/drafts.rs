@@ -177,6 +177,7 @@ impl Coordinator {
                 has_flows: true,
             };
             self.ledger.edit().models.insert(id, Arc::new(record));
+            self.ledger.count_bytes(serde_json::to_vec(&layout).map_or(0, |json| json.len()));
             self.ledger.edit().layouts.insert(id, layout);
         }
         Some(())

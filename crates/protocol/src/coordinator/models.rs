@@ -124,6 +124,9 @@ impl Coordinator {
             None if self.drafts.loads.contains_key(&id) => {}
             None => return Err(Refusal::UploadExpired),
         }
+        if !self.ledger.wanted.models.contains_key(&id) {
+            self.ledger.check_room_in_store()?;
+        }
         let (name, datasets, blocks) = match (self.drafts.loads.get(&id), self.ledger.wanted.models.get(&id)) {
             (Some(load), _) => (load.name.clone(), [load.rows, load.rhs], load.layout.blocks.len()),
             (None, Some(model)) => (model.name.clone(), [model.rows.id, model.rhs.id], model.blocks as usize),

@@ -50,11 +50,19 @@ impl Coordinator {
         for (key, mut waiting) in std::mem::take(&mut self.waiting) {
             let request = waiting.errand.request.as_ref().expect("only requests wait");
             let is_current = self.ledger.writes_confirmed > waiting.writes_before;
-            let is_new_work =
-                matches!(request, Request::BeginLoad { .. } | Request::Submit(_) | Request::BeginSeries(_));
+            let needs_room = match request {
+                Request::EndChore { outcome, .. } => outcome.leaves_an_extract(),
+                _ => matches!(
+                    request,
+                    Request::BeginLoad { .. }
+                        | Request::FinishLoad { .. }
+                        | Request::Submit(_)
+                        | Request::BeginSeries(_)
+                ),
+            };
             if let Some((_, refusal)) = refused.iter().find(|(refused, _)| refused == request) {
                 waiting.reply.get_or_insert(Err(refusal.clone()));
-            } else if is_new_work && !is_current && self.ledger.check_room_in_store().is_err() {
+            } else if needs_room && !is_current && self.ledger.check_room_in_store().is_err() {
                 // Room may have been made since the store was last measured, and a write measures it again.
                 if self.ledger.writes_begun == waiting.writes_before {
                     self.ledger.touch();

@@ -281,6 +281,8 @@ impl Coordinator {
         let standing = attempt.chores.values_mut().find(|it| it.chore.as_ref().is_some_and(|chore| chore.id == id))?;
         (standing.ended_at, standing.failure) = (now, None);
         match (standing.chore.take()?.work, outcome) {
+            // It is given again after a pause, until there is room.
+            _ if outcome.leaves_an_extract() && self.ledger.check_room_in_store().is_err() => {}
             (_, ChoreOutcome::Failed(failure)) => {
                 let note = failure.note[..failure.note.floor_char_boundary(MOST_NOTE_BYTES)].to_owned();
                 standing.failure = Some(ChoreFailure { note: note.clone(), ..failure.clone() });
