@@ -42,6 +42,7 @@ impl Client {
 
     /// To be called where the stores can be read.
     pub(crate) async fn fit_here(&self, given: Vec<Observation>, model: &Model, layout: &Layout) -> Result<Fitted> {
+        Observation::check_room_to_unpack(&given)?;
         model.check_axes(layout, given.iter().filter_map(Observation::zone))?;
         let has_steps = layout.origin.as_ref().is_some_and(|it| it.step == Some(0));
         let has_places = given.iter().any(|it| matches!(it, Observation::Well(_) | Observation::Table(_)));
@@ -118,6 +119,7 @@ fn packed(singles: &mut Vec<u64>) -> Option<Observation> {
 impl Reader {
     /// To be called where the stores can be read. All of one kind are read together.
     pub(crate) async fn observe(&self, observations: &[Observation]) -> Result<Vec<Option<f64>>> {
+        Observation::check_room_to_unpack(observations)?;
         let (mut zones, mut selection, mut flows) = (Vec::new(), Selection::default(), Vec::new());
         for observation in observations {
             match observation {
@@ -186,12 +188,22 @@ impl Reader {
             self.grid_for(&content).await?;
         }
         let pieces = self.pieces(&content, hull.as_slice()).await?;
-        let gains = blocking(move || Ok(Gains::of(pieces.iter().flatten()))).await?;
+        let boxes = Vec::from_iter(flows.iter().zip(&places).filter_map(|(flow, (reach, system))| match reach {
+            Reach::Box(tile, layers) => Some((flow.flow, *system, tile.clone(), layers.clone())),
+            _ => None,
+        }));
+        let sum = move || {
+            let gains = Gains::of(pieces.iter().flatten());
+            Ok(Vec::from_iter(
+                boxes.iter().map(|(flow, system, tile, layers)| gains.within(*flow, *system, tile, layers)),
+            ))
+        };
+        let mut sums = blocking(sum).await?.into_iter();
         let values = |(flow, (reach, system)): (&&ObservedFlow, &(Reach, _))| {
             let net = |budget| net_inflow(budget, flow, *system).unwrap_or(0.0);
             match reach {
                 Reach::Everywhere => vec![net(whole.as_ref())],
-                Reach::Box(tile, layers) => vec![gains.within(flow.flow, *system, tile, layers)],
+                Reach::Box(..) => Vec::from_iter(sums.next()),
                 Reach::Zones(path, zones) => zones.clone().map(|zone| net(arrays[path].get(&zone))).collect(),
             }
         };

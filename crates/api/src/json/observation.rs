@@ -3,13 +3,13 @@
 use std::ops::Range;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use freewheel_layered::Name;
+use freewheel_layered::{Name, memory_limit};
 use freewheel_model::{Hash, Layout, Span, Tile, Zone, groundwater::Exchange, limit};
 use serde::{Deserialize, Serialize, de::Error as _};
 use serde_json::Value;
 
 use super::Well;
-use crate::{Error, Result};
+use crate::{Error, Result, client::MOST_VALUES};
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 #[serde(untagged)]
@@ -99,6 +99,17 @@ impl<'de> Deserialize<'de> for Observation {
 }
 
 impl Observation {
+    /// A packed cell may take one byte, and takes hundreds while it is read.
+    pub(crate) fn check_room_to_unpack(all: &[Self]) -> Result<()> {
+        const MEMORY_PER_CELL: u64 = 1 << 10;
+        let counts = all.iter().map(|it| if let Self::Cells(cells) = it { cells.count() } else { 0 });
+        let most = (memory_limit() / MEMORY_PER_CELL).min(MOST_VALUES as u64) as usize;
+        match counts.fold(0, usize::saturating_add) <= most {
+            true => Ok(()),
+            false => Err(Error::invalid(format!("ask for at most {most} single cells at a time"))),
+        }
+    }
+
     pub fn zone(&self) -> Option<Zone> {
         if let Self::Zone(zone) = self { Some(*zone) } else { None }
     }
@@ -133,6 +144,12 @@ impl Cells {
     pub(crate) fn of(unknowns: &[u64]) -> Self {
         let steps = unknowns.iter().scan(0, |last, &it| Some(it.wrapping_sub(std::mem::replace(last, it)) as i64));
         Self { cells: BASE64_STANDARD.encode(postcard::to_stdvec(&Vec::from_iter(steps)).expect("they are numbers")) }
+    }
+
+    /// As its first bytes say, without unpacking it.
+    fn count(&self) -> usize {
+        let first = BASE64_STANDARD.decode(&self.cells.as_bytes()[..self.cells.len().min(16)]).unwrap_or_default();
+        postcard::from_bytes(&first).unwrap_or(0)
     }
 
     pub(crate) fn zones(&self) -> Result<Vec<Zone>> {

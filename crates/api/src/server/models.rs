@@ -18,6 +18,8 @@ use crate::{
 
 /// No model of the gallery takes less, even with most of its cells inactive.
 const LEAST_BYTES_PER_CELL: u64 = 32;
+/// Of a model's units and derivation. The records of all models are read to look up a name.
+const MOST_NOTE_BYTES: usize = 4 << 10;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -113,6 +115,11 @@ async fn begin_load(
     let BeginLoad { name, layout, gallery, derivation, follows, units, twin_of } = load;
     if !(1..=200).contains(&name.len()) || name.chars().all(|c| c.is_ascii_digit()) || name.contains(char::is_control) {
         return Err(Error::invalid("a model's name must be 1 to 200 printable characters, and not a number"));
+    }
+    if serde_json::json!([units, derivation]).to_string().len() > MOST_NOTE_BYTES {
+        return Err(Error::invalid(format!(
+            "a model's `units` and `derivation` may have {MOST_NOTE_BYTES} bytes at most"
+        )));
     }
     layout.validate()?;
     if layout.blocks.len() > MAX_BLOCKS {

@@ -95,11 +95,19 @@ impl Bounds {
             })
     }
 
-    /// Every unknown, in order.
+    /// Every unknown, in order. No place is visited that lies before the first or after the last.
     pub fn unknowns(&self) -> Box<dyn Iterator<Item = u64> + '_> {
         let Some((grid, tile, layers)) = &self.cells else { return Box::new(self.unknowns.clone()) };
         let under = move |(row, column)| layers.clone().map(move |layer| grid.top(row, column) + u64::from(layer));
-        Box::new(tile.places().flat_map(under).filter(|unknown| self.unknowns.contains(unknown)))
+        let Some(last) = self.unknowns.clone().next_back() else { return Box::new(std::iter::empty()) };
+        let [(first_row, first_column, _), (last_row, last_column, _)] =
+            [self.unknowns.start, last].map(|it| grid.cell(it));
+        let places = (first_row.max(tile.rows.start)..tile.rows.end.min(last_row + 1)).flat_map(move |row| {
+            let start = tile.columns.start.max(if row == first_row { first_column } else { 0 });
+            let end = tile.columns.end.min(if row == last_row { last_column + 1 } else { u32::MAX });
+            (start..end).map(move |column| (row, column))
+        });
+        Box::new(places.flat_map(under).filter(|unknown| self.unknowns.contains(unknown)))
     }
 
     /// False only if none of its cells lies in this tile.
@@ -131,5 +139,26 @@ impl FromStr for Zone {
             });
         }
         Ok(zone)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_unknown_of_a_vast_grid_is_found_without_a_walk_over_the_rest() {
+        let grid = Grid { rows: 1 << 24, columns: 1 << 24, layers: 2 };
+        let bounds = Bounds { unknowns: 1 << 48..(1 << 48) + 1, cells: Some((grid, grid.whole(), 0..2)) };
+        assert_eq!(Vec::from_iter(bounds.unknowns()), [1 << 48]);
+    }
+
+    #[test]
+    fn a_zone_lists_just_the_unknowns_that_it_contains() {
+        let grid = Grid { rows: 4, columns: 5, layers: 3 };
+        for (start, end) in (0..=60).flat_map(|start| (0..=60).map(move |end| (start, end))) {
+            let bounds = Bounds { unknowns: start..end, cells: Some((grid, Tile { rows: 1..3, columns: 1..4 }, 1..3)) };
+            assert!(bounds.unknowns().eq((0..60).filter(|&it| bounds.contains(it))), "{bounds:?}");
+        }
     }
 }

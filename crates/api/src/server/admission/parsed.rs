@@ -9,6 +9,8 @@ use crate::{Error, Result};
 
 /// For an object or a list, with the copies that a route makes of it (journal/clients-and-memory.md).
 const BYTES_PER_ITEM: usize = 2 << 10;
+/// So many numbers or strings in a list take as much as one of those.
+const VALUES_PER_ITEM: usize = 32;
 /// Requests up to this size have a budget of their own, so that they never queue behind large ones.
 const MODEST_BYTES: usize = 4 << 20;
 
@@ -35,13 +37,19 @@ impl Parsed {
 
     pub async fn make_room_for(&self, json: &[u8]) -> Result<Share> {
         // Brackets within strings count too, which errs on the safe side.
-        let (items, most) = (json.iter().filter(|byte| matches!(byte, b'{' | b'[')).count(), self.most_items);
+        let count = |marks: &[u8]| json.iter().filter(|byte| marks.contains(byte)).count();
+        let (items, values, most) = (count(b"{["), count(b","), self.most_items);
         if items > most {
             return Err(Error::invalid(format!(
                 "the body has {items} objects and lists, and this worker has memory for {most}; send fewer at a time"
             )));
+        } else if values / VALUES_PER_ITEM > most {
+            let most = most * VALUES_PER_ITEM;
+            return Err(Error::invalid(format!(
+                "the body has {values} values, and this worker has memory for {most}; send fewer at a time"
+            )));
         }
-        let bytes = items * BYTES_PER_ITEM;
+        let bytes = items.max(values / VALUES_PER_ITEM) * BYTES_PER_ITEM;
         if bytes <= SMALL_BYTES {
             return Ok(Share::default());
         }

@@ -1,0 +1,13 @@
+# T408 Long text swelled the records of models
+
+Status: fixed
+
+Found by: an independent test of a shared cluster.
+
+Tests: `tests/test_heavy_use.py::test_a_models_record_takes_no_long_text`
+
+**How it showed.** Twelve tiny models had 7 MB of text in `units`. Another user's `models` then took a worker past its limit.
+
+**Cause.** Only the reader of stores bounded that text. The route that begins a load took any.
+
+**Fix.** The route bounds `units` and `derivation` together, at 4 KiB. They are the only free text in the record besides its name.
