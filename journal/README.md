@@ -143,6 +143,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [review-of-one-answer.md](review-of-one-answer.md) | An independent review of the proof, the bounds and the changed tests, and ten other families |
 | [review-of-changed-tests.md](review-of-changed-tests.md) | An independent review of every test and auditor that format 7 changed |
 | [review-of-the-doors.md](review-of-the-doors.md) | An independent review of gateways, guests, tokens and upgrades |
+| [places-for-users.md](places-for-users.md) | Where the workers open stores for named users |
 | [bugs/](bugs/README.md) | A page for each bug that the independent reviews found, fixed or open |
 | [test-suite.md](test-suite.md) | What makes the tests slow to build and run |
 | [bugs-found-by-the-simulator.md](bugs-found-by-the-simulator.md), [bugs-found-by-the-fault-runs.md](bugs-found-by-the-fault-runs.md) | What they caught |

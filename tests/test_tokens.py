@@ -1,12 +1,14 @@
 """Named tokens: what each role may call, whose work a submitter may change, revocation, and the log."""
 
 import json
+import os
 import re
 import ssl
 import time
 import urllib.parse
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -48,7 +50,8 @@ class User:
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with OperatedCluster(tmp_path_factory.mktemp("home"), "--sites=2", "--workers=4") as cluster:
+    places = mock.patch.dict(os.environ, FREEWHEEL_USERS_WRITE=str(tmp_path_factory.getbasetemp()))
+    with places, OperatedCluster(tmp_path_factory.mktemp("home"), "--sites=2", "--workers=4") as cluster:
         cluster.run("load", "basin:side=24", "--name", "shared", "--blocks", 4).json()
         yield cluster
 

@@ -57,7 +57,9 @@ def assert_refuses_and_changes_nothing(cluster, complaint):
     assert state() == before
 
 
-@pytest.mark.parametrize("stored", [FORMAT_2, FORMAT_3, FORMAT_4, FORMAT_5, FORMAT_6, FORMAT_7, FORMAT_8], ids=list("2345678"))
+@pytest.mark.parametrize(
+    "stored", [FORMAT_2, FORMAT_3, FORMAT_4, FORMAT_5, FORMAT_6, FORMAT_7, FORMAT_8], ids=list("2345678")
+)
 def test_what_an_earlier_format_stored_is_read_and_then_closed_to_its_build(cluster, tmp_path, stored):
     said = put_back(cluster, stored)
     identity = cluster.records()["identity"].partition(b" format ")[0]

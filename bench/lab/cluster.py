@@ -47,6 +47,7 @@ class Cluster:
         command += ["--s3-endpoint", self._s3_endpoints[machine.site]] if self._s3_endpoints else []
         command += [*self._worker_options, *options]
         command += ["--threads", str(machine.threads_wanted)] if machine.threads_wanted > 1 else []
+        machine.settings["FREEWHEEL_USERS_WRITE"] = str(self.lab.folder)
         machine.start(machine.with_fallible_disk(command) if self._fallible_disks else command)
 
     def wait_for_workers(self, seconds=60):

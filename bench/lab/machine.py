@@ -18,6 +18,8 @@ class Machine:
         self.name, self.site, self.address, self.cores = name, host.site, host.address, cores
         self.data, self.log = folder / "data" / name, folder / "logs" / f"{name}.log"
         self.command, self.process = None, None
+        self.settings = {}
+        """Added to its service's environment."""
         self.paused, self.slow_down = False, 1
         self.threads_wanted = 1
         """How many cores it stands for, which may be more than it has."""
@@ -44,7 +46,9 @@ class Machine:
         self.command, self.paused = command or self.command, False
         self.started_at = time.monotonic()
         with self.log.open("ab") as log:
-            self.process = self.spawn(self.command, stdout=log, stderr=subprocess.STDOUT)
+            self.process = self.spawn(
+                self.command, env=os.environ | self.settings, stdout=log, stderr=subprocess.STDOUT
+            )
 
     @property
     def alive(self):

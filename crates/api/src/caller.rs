@@ -2,16 +2,18 @@
 
 use std::{fmt, net::IpAddr};
 
-use freewheel_protocol::{Role, User};
+use freewheel_protocol::{Owner, Role, User};
 use serde::{Deserialize, Serialize};
 
 /// The header in which a worker says for whom it calls. It counts only beside the cluster's own token.
 pub(crate) const ON_BEHALF_OF: &str = "freewheel-caller";
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Caller {
     /// `None` for the cluster's own token.
     pub user: Option<User>,
+    /// If the cluster acts by itself on this user's plan, it opens only the stores that they may.
+    pub stores_of: Owner,
     /// `None` if the cluster acts by itself.
     pub from: Option<IpAddr>,
     /// Whether it showed a named token to this very worker.

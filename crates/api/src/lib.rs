@@ -17,14 +17,14 @@ pub use client::{
     Prepared, Progress, ReadBy, Reader, Series, SeriesRun, Source, TimeSlot, Vectors,
 };
 pub use error::{Error, ErrorKind, Result};
-use freewheel_layered::Pulse;
+use freewheel_layered::{Pulse, Rights};
 use freewheel_node::containment::{Suspect, contain};
 pub use server::{Server, openapi, refuse_while_waiting};
 
 /// Runs arithmetic or file access off the runtime's thread.
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-    let (suspect, pulse) = (Suspect::of_this_thread(), Pulse::of_this_thread());
-    let outcome = tokio::task::spawn_blocking(move || contain(suspect, || pulse.enter(work))).await;
+    let (suspect, pulse, rights) = (Suspect::of_this_thread(), Pulse::of_this_thread(), Rights::of_this_thread());
+    let outcome = tokio::task::spawn_blocking(move || contain(suspect, || pulse.enter(|| rights.enter(work)))).await;
     outcome.map_err(|_| Error::unavailable("the process is stopping"))??
 }
 pub use freewheel_protocol::name_bytes;

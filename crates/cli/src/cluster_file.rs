@@ -9,6 +9,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use freewheel_layered::Places;
 use freewheel_node::{etcd::Member, gateways::GatewayMap};
 pub use gateways::{check_is_ours, known_as};
 use serde::Deserialize;
@@ -29,6 +30,9 @@ pub struct ClusterFile {
     etcd_port: u16,
     /// The most that copies of results may take of each link between sites.
     off_site_mbit: Option<f64>,
+    /// Where the workers read and write stores for named users.
+    #[serde(default)]
+    users: Places,
     sites: BTreeMap<String, Site>,
 }
 
@@ -96,6 +100,7 @@ pub struct Whereabouts {
     pub etcd: Vec<SocketAddr>,
     pub credentials: PathBuf,
     pub s3_endpoint: Option<String>,
+    pub places: Places,
     pub gateways: GatewayMap,
 }
 
@@ -164,6 +169,7 @@ impl ClusterFile {
             etcd: members.iter().map(|member| member.client).collect(),
             credentials: self.credentials.clone(),
             s3_endpoint: self.sites[site].s3_endpoint.clone(),
+            places: self.users.clone(),
             gateways: self.gateways(Some(site))?,
         })
     }
@@ -273,6 +279,7 @@ mod tests {
             etcd: vec![at("203.0.113.3:2379"), at("203.0.113.1:2379")],
             credentials: "/etc/keys".into(),
             s3_endpoint: Some("https://203.0.113.4:9000".into()),
+            places: Places::default(),
             gateways: GatewayMap::default(),
         };
         assert_eq!(file.whereabouts(None, None, 3).unwrap(), expected);

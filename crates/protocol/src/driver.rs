@@ -251,6 +251,8 @@ pub struct Transaction {
     pub reads: Vec<String>,
     /// Read after those.
     pub page: Option<Page>,
+    /// A prefix whose entries are read last, without their values.
+    pub listed: Option<&'static str>,
     /// Key prefixes, read if it does not.
     pub otherwise: Vec<String>,
     /// Reads may be answered by the nearest member alone, as of any revision no older than the last that this worker saw.
@@ -277,6 +279,7 @@ impl Page {
     /// An entry may have most of a megabyte, and a limit can be given only in entries.
     pub const FIRST: u32 = 16;
     pub const GROWTH: u32 = 8;
+    pub const LONGEST: u32 = 256;
 
     pub(crate) fn first_of(prefix: &'static str) -> Self {
         Self { prefix, from: prefix.into(), limit: Self::FIRST }
@@ -284,10 +287,9 @@ impl Page {
 
     /// How many entries to ask for after some with values of these lengths.
     pub fn next_limit(lengths: impl ExactSizeIterator<Item = usize>) -> u32 {
-        const LONGEST: u32 = 256;
         const BYTES: usize = 4 << 20;
         let (count, largest) = (lengths.len() as u32, lengths.max().unwrap_or(0));
-        ((BYTES / largest.max(1)) as u32).min(Self::GROWTH * count).clamp(1, LONGEST)
+        ((BYTES / largest.max(1)) as u32).min(Self::GROWTH * count).clamp(1, Self::LONGEST)
     }
 
     /// The next, unless these entries were the last.

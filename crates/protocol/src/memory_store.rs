@@ -11,7 +11,10 @@ pub struct MemoryStore {
 }
 
 impl MemoryStore {
-    pub fn transact(&mut self, Transaction { guard, writes, reads, page, otherwise, .. }: Transaction) -> Outcome {
+    pub fn transact(
+        &mut self,
+        Transaction { guard, writes, reads, page, listed, otherwise, .. }: Transaction,
+    ) -> Outcome {
         let revision_of = |key| self.entries.get(&key).map_or(0, |entry| entry.revision);
         let held = guard.is_none_or(|(key, revision)| revision_of(key) == revision);
         if held && !writes.is_empty() {
@@ -30,6 +33,8 @@ impl MemoryStore {
             let within = self.entries.range(from..).map(|(_, entry)| entry).take_while(|it| it.key.starts_with(prefix));
             entries.extend(within.take(limit as usize).cloned());
         }
+        let listed = listed.filter(|_| held).into_iter().flat_map(|prefix| self.read(prefix));
+        entries.extend(listed.map(|entry| Entry { value: Default::default(), ..entry }));
         Outcome { held, revision: self.revision, entries, space: None }
     }
 

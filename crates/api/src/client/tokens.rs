@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::http::Method;
-use freewheel_protocol::{Role, User};
+use freewheel_protocol::{Owner, Role, User};
 
 use super::{Call, Client, escaped, fresh_key, transport::Transport};
 use crate::{
@@ -35,6 +35,20 @@ impl Client {
     /// For a worker's own client.
     pub(crate) fn on_behalf_of(self, caller: Caller) -> Self {
         Self { caller: Some(Arc::new(caller)), ..self }
+    }
+
+    /// For work that the cluster does by itself, with the paths that this user has named.
+    pub(crate) fn with_stores_of(self, owner: Owner) -> Self {
+        match owner {
+            None => self,
+            stores_of => self.on_behalf_of(Caller { stores_of, ..Caller::default() }),
+        }
+    }
+
+    /// `None` stands for the cluster's own token.
+    pub(crate) fn user_of_stores(&self) -> Option<User> {
+        let Caller { user, stores_of, .. } = self.caller()?;
+        user.clone().or_else(|| Some(User { name: stores_of.clone()?, role: Role::Submitter }))
     }
 
     pub(crate) fn caller(&self) -> Option<&Caller> {

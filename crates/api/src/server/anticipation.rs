@@ -16,7 +16,7 @@ use freewheel_protocol::{Commission, JobSpec, MOST_RECIPE_BYTES, Request};
 use serde_json::{Value, json};
 use tokio::{sync::oneshot, task::JoinHandle};
 
-use super::{Gateway, makings};
+use super::{Gateway, makings, rights::within};
 use crate::{
     Client, Error, Result,
     advancing::while_advancing,
@@ -53,7 +53,7 @@ pub(super) fn anticipate(
 ) -> oneshot::Sender<()> {
     let (gateway, client, (guard, dropped)) = (gateway.clone(), client.clone(), oneshot::channel());
     let work = Hash::of(json!([recipe, Suspect::asker()]).to_string().as_bytes());
-    let recipe = json!([recipe, Suspect::asker(), name]).to_string();
+    let recipe = json!([recipe, Suspect::asker(), name, client.user_of_stores().map(|user| user.name)]).to_string();
     if recipe.len() <= MOST_RECIPE_BYTES {
         tokio::spawn(async move {
             let key = spec.key.clone();
@@ -67,10 +67,11 @@ pub(super) fn anticipate(
 
 pub(super) async fn take_commissions(gateway: Arc<Gateway>, client: Client) {
     while let Some(Commission { recipe, dataset, blocks }) = gateway.handle.next_commission().await {
-        let Ok((recipe, asker, name)) = serde_json::from_slice(&recipe) else { continue };
+        let Ok((recipe, asker, name, owner)) = serde_json::from_slice(&recipe) else { continue };
+        let client = client.clone().with_stores_of(owner);
         let making = Making { recipe, datasets: vec![dataset.0], blocks, asker, head_start: Some(name) };
         let (likeness, work) = (likeness(&making), makings::carry_out(gateway.clone(), client.clone(), making));
-        let task = tokio::spawn(async { while_advancing(work).await? });
+        let task = tokio::spawn(within(gateway.rights_of(&client), async { while_advancing(work).await? }));
         *gateway.head_start.0.lock().expect("no holder panics") = Some((likeness, task));
     }
     pending().await

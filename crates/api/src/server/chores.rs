@@ -6,8 +6,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use freewheel_node::containment::{Suspect, contain_future};
 use freewheel_protocol::{
-    Chore, ChoreFailure, ChoreOutcome, ChoreWork, Difference, Gravity, JobId, Membership, ModelId, Refusal, Reply,
-    Request, SeriesId, keys,
+    Chore, ChoreFailure, ChoreOutcome, ChoreWork, Difference, Gravity, JobId, Membership, ModelId, Owner, Refusal,
+    Reply, Request, SeriesId, keys,
 };
 use quick_cache::sync::Cache;
 use serde_json::json;
@@ -20,6 +20,7 @@ use super::{
     Gateway,
     gateway::{PATIENCE, ask},
     rescues,
+    rights::within,
 };
 use crate::{
     Client, Error, ErrorKind, Result,
@@ -30,8 +31,8 @@ use crate::{
 /// coordinator weighs at each step, and thousands would leave it no time for its users.
 const CHORES_AT_ONCE: usize = 64;
 
-/// A series' plan, and what its store held when its attempt began.
-type Script = (SeriesPlan, Option<Inputs>);
+/// A series' plan, what its store held when its attempt began, and whose it is.
+type Script = (SeriesPlan, Option<Inputs>, Owner);
 
 struct Hand {
     gateway: Arc<Gateway>,
@@ -80,40 +81,49 @@ impl Hand {
 
     async fn carry_out(&self, chore: &Chore) -> Result<ChoreOutcome> {
         match &chore.work {
-            ChoreWork::Relocate => return Ok(rescues::relocate(&self.client, chore.model).await),
+            ChoreWork::Relocate => return Ok(rescues::relocate(&self.gateway, &self.client, chore.model).await),
             ChoreWork::Resubmit { submission } => {
-                return Ok(rescues::resubmit(&self.client, chore.model, submission).await);
+                return Ok(rescues::resubmit(&self.gateway, &self.client, chore.model, submission).await);
             }
             _ => {}
         }
         let read = async {
             let series = self.gateway.series(chore.series, &[keys::plan]).await?;
-            Ok(Arc::new((SeriesPlan::of(&series)?, Inputs::of(&series))))
+            Ok(Arc::new((SeriesPlan::of(&series)?, Inputs::of(&series), series.owner.clone())))
         };
-        let (plan, inputs) = &*match self.plans.get_or_insert_async(&(chore.series, chore.attempt), read).await {
+        let (plan, inputs, owner) = &*match self.plans.get_or_insert_async(&(chore.series, chore.attempt), read).await {
             Err(error) if gravity(&error, &chore.work) != Gravity::Passing => {
                 return Ok(failure(Gravity::Fatal, error));
             }
             plan => plan?,
         };
+        let client = &self.client.clone().with_stores_of(owner.clone());
+        let rights = self.gateway.rights_of(client);
         match &chore.work {
             ChoreWork::Make { index, key, from_job } => {
                 let grown = inputs.as_ref().map(|inputs| inputs.origin.clone().into());
                 let submission = Submission { key: Some(key.clone()), grown, ..plan.member(*index, *from_job) };
-                self.make(chore, plan, *index, submission).await
+                within(rights, self.make(client, chore, plan, *index, submission)).await
             }
-            ChoreWork::Read { job, .. } => self.read(chore, plan, *job).await,
+            ChoreWork::Read { job, .. } => within(rights, self.read(client, chore, plan, *job)).await,
             ChoreWork::Relocate | ChoreWork::Resubmit { .. } => unreachable!("they need no plan"),
             ChoreWork::Describe => Ok(ChoreOutcome::Described(plan.conduct(false))),
         }
     }
 
-    async fn make(&self, chore: &Chore, plan: &SeriesPlan, index: u32, submission: Submission) -> Result<ChoreOutcome> {
+    async fn make(
+        &self,
+        client: &Client,
+        chore: &Chore,
+        plan: &SeriesPlan,
+        index: u32,
+        submission: Submission,
+    ) -> Result<ChoreOutcome> {
         let (member, model) = (Some(Membership { series: chore.series, index }), chore.model.to_string());
         let submission = Submission { member, model, ..submission };
-        let job = match self.client.submit_stored(&submission).await {
+        let job = match client.submit_stored(&submission).await {
             // A model that it would have shared may just have gone with an earlier member.
-            Err(Error { kind: ErrorKind::NotFound, .. }) => self.client.submit_stored(&submission).await,
+            Err(Error { kind: ErrorKind::NotFound, .. }) => client.submit_stored(&submission).await,
             job => job,
         }?;
         let (mut model, mut needs) = (ModelId(job.model), Vec::new());
@@ -134,7 +144,7 @@ impl Hand {
         plan.members.iter().rposition(shares).map(|last| (last as u32 + 1) * steps - 1)
     }
 
-    async fn read(&self, chore: &Chore, plan: &SeriesPlan, job: JobId) -> Result<ChoreOutcome> {
+    async fn read(&self, client: &Client, chore: &Chore, plan: &SeriesPlan, job: JobId) -> Result<ChoreOutcome> {
         let SeriesPlan::Batch(plan) = plan else { return Err(Error::invalid("only a batch has extracts")) };
         let job = Job::from(&*self.gateway.job(job.0).await?);
         // The batch must not wait for the site that it has left. The job stays, like any whose result is there.
@@ -143,7 +153,7 @@ impl Hand {
             return Err(Error::conflict(format!("the result of job {} is at a site that is absent", job.id)));
         }
         let job = Job { history: Vec::new(), events: Vec::new(), ..job };
-        let mut extract = self.client.observe(job, &plan.keep_only).await?;
+        let mut extract = client.observe(job, &plan.keep_only).await?;
         let room = plan.room_for_wells(extract.values.as_ref().map_or(0, Vec::len));
         extract.shortfall = extract.shortfall.map(|it| it.listing(room));
         Ok(ChoreOutcome::Read(extract.stored()))

@@ -126,10 +126,12 @@ pub(super) async fn require_token(State(doorman): State<Arc<Doorman>>, mut reque
     let named = user.is_some().then(|| headers.clone());
     let is_a_client = !headers.contains_key(FROM_A_WORKER);
     let caller = match headers.get(ON_BEHALF_OF).map(|it| serde_json::from_slice(it.as_bytes())) {
-        _ if user.is_some() => Caller { user, from, has_shown_token: true, is_a_client: true },
+        _ if user.is_some() => Caller { user, stores_of: None, from, has_shown_token: true, is_a_client: true },
         Some(Ok(caller)) => Caller { is_a_client, ..caller },
         Some(Err(error)) => return Error::invalid(error).into_response(),
-        None => Caller { user, from: from.filter(|_| is_a_client), has_shown_token: false, is_a_client },
+        None => {
+            Caller { user, stores_of: None, from: from.filter(|_| is_a_client), has_shown_token: false, is_a_client }
+        }
     };
     request.extensions_mut().insert(doorman.client.clone().on_behalf_of(caller));
     let response = next.run(request).await;

@@ -41,6 +41,14 @@ macro_rules! ask {
 }
 pub(super) use ask;
 
+/// Why a linearizable read has failed.
+pub(super) fn unread(refusal: Refusal) -> Error {
+    match refusal {
+        Refusal::Unavailable => Error::unavailable("no majority of etcd answers, and an old answer might be wrong"),
+        refusal => refusal.into(),
+    }
+}
+
 /// Digits alone, which no name may be. Rust's parser would take the name `+7` for a number too.
 pub(super) fn number_in(name: &str) -> Option<ModelId> {
     name.parse().ok().filter(|_| name.bytes().all(|digit| digit.is_ascii_digit())).map(ModelId)
@@ -78,8 +86,8 @@ pub(crate) struct Gateway {
     pub(super) makings: Turns,
     /// And for requests that visit every block of a result, each of which has many calls under way.
     pub(super) surveys: Turns,
-    /// And for long lists of jobs. A crowd's reads would pile up in etcd, and none would be answered in time.
-    pub(super) listings: Turns,
+    pub(super) listings: super::listing::Listings,
+    pub(super) loaded_stores: super::rights::LoadedStores,
     pub(super) watches: super::watch::Watches,
     pub(super) head_start: super::anticipation::HeadStart,
     pub(super) drained: Notify,
@@ -117,7 +125,8 @@ impl Gateway {
             selections: Turns::new(if freewheel_layered::memory_limit() < 4 << 30 { 1 } else { 2 }),
             makings: Turns::new(Self::most_makings(&handle)),
             surveys: Turns::new(4),
-            listings: Turns::new(16),
+            listings: Default::default(),
+            loaded_stores: Default::default(),
             watches: Default::default(),
             head_start: Default::default(),
             drained: Notify::new(),
@@ -155,10 +164,7 @@ impl Gateway {
 
     /// The same for several prefixes, all at one revision.
     pub(super) async fn read_together(&self, prefixes: Vec<String>) -> Result<Catalog> {
-        self.handle.read(prefixes, PATIENCE).await.map_err(|refusal| match refusal {
-            Refusal::Unavailable => Error::unavailable("no majority of etcd answers, and an old answer might be wrong"),
-            refusal => refusal.into(),
-        })
+        self.handle.read(prefixes, PATIENCE).await.map_err(unread)
     }
 
     /// An entry that never changes once it is written. The nearest member of etcd usually has it, and is asked first.

@@ -9,12 +9,13 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
+use freewheel_layered::Rights;
 use freewheel_node::{
     containment::{Suspect, contain_future},
     gateways::is_alias,
 };
 
-use super::MAX_JSON_BYTES;
+use super::{MAX_JSON_BYTES, rights::within};
 use crate::{Error, Result, advancing::while_advancing};
 
 /// A handler that panics or stands still answers with the reason, and a request that keeps crashing this worker is refused.
@@ -36,7 +37,7 @@ pub(super) async fn contain_failures(request: Request, next: Next) -> Result<Res
 
 /// The same for the work that a handler leaves to its answer's body, which is made once the handler has returned.
 pub(super) fn still_contained<T>(work: impl Future<Output = Result<T>>) -> impl Future<Output = Result<T>> {
-    let suspect = Suspect::of_this_thread();
+    let (suspect, work) = (Suspect::of_this_thread(), within(Rights::of_this_thread(), work));
     async move { while_advancing(contain_future(suspect, work)).await?? }
 }
 

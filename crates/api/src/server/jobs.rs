@@ -1,6 +1,6 @@
 //! Routes that submit, report on and end jobs.
 
-use std::{collections::BTreeSet, pin::pin, sync::Arc};
+use std::{collections::BTreeSet, ops::ControlFlow, pin::pin, sync::Arc};
 
 use axum::{
     Extension, Json,
@@ -22,7 +22,7 @@ use super::{
     rescues::unless_moving, watch,
 };
 use crate::{
-    Client, Error, Result,
+    Client, Error, Result, blocking,
     client::fresh_key,
     json::{BeginUpload, Forced, Job, JobPage, Model, Recipe, Submission, Tombstone, Uploading},
 };
@@ -71,34 +71,36 @@ async fn jobs(
     State(gateway): Worker,
     Query(page): Query<JobPage>,
     Query(Keyed { key }): Query<Keyed>,
-) -> Result<Json<Vec<Job>>> {
+) -> Result<Response> {
     let limit = page.limit.unwrap_or(JobPage::MOST);
     if !(1..=JobPage::MOST).contains(&limit) {
         return Err(Error::invalid(format!("the limit is {limit}, but must be from 1 to {}", JobPage::MOST)));
     }
     let is_unended_only = page.unended == Some(true);
-    let may_be_long = limit > SHORT_LIST && key.is_none() && !is_unended_only;
-    let _turn = if may_be_long { Some(gateway.listings.acquire().await) } else { None };
     // Nothing in the archive is unended.
-    let index = (!is_unended_only).then(|| keys::ARCHIVE_INDEX.into());
-    let Catalog { mut jobs, archive, .. } =
-        gateway.read_together(index.into_iter().chain([keys::JOBS.into()]).collect()).await?;
-    jobs.retain(|_, job| !(is_unended_only && job.state.has_ended()));
-    let mut all = match key {
-        Some(key) => BTreeSet::from_iter(
-            jobs.values().filter(|job| job.key == key).map(|job| job.id).chain(archive.with_key(&key)),
-        ),
-        None => BTreeSet::from_iter(jobs.keys().copied().chain(archive.jobs().map(|job| job.id))),
-    };
-    all.retain(|id| Some(id.0) > page.after);
-    let mut listed = Vec::from_iter(all.range(..JobId(page.before.unwrap_or(u64::MAX))).rev().take(limit));
-    listed.reverse();
-    // Archived records never change, so reading them later can only leave out one that has just been deleted.
-    let archived = Vec::from_iter(listed.iter().filter(|id| !jobs.contains_key(id)).map(|&&id| keys::archived_job(id)));
-    if !archived.is_empty() {
-        jobs.extend(gateway.read_together(archived).await?.jobs);
+    let listing = gateway.listing(if is_unended_only { &[] } else { &[keys::ARCHIVE_INDEX] }).await?;
+    let (archive, mut all) = (&listing.catalog.archive, BTreeSet::from_iter(listing.recent.keys().copied()));
+    match &key {
+        Some(key) => all.extend(archive.with_key(key)),
+        None => all.extend(archive.jobs().map(|job| job.id)),
     }
-    Ok(Json(listed.iter().filter_map(|id| jobs.get(id)).map(|job| Job::from(&**job)).collect()))
+    let earlier = all.range(..JobId(page.before.unwrap_or(u64::MAX))).rev();
+    let mut ids = Vec::from_iter(earlier.copied().take_while(|id| Some(id.0) > page.after));
+    let may_be_long = limit.min(ids.len()) > SHORT_LIST && key.is_none();
+    let _turn = if may_be_long { Some(gateway.listings.long.acquire().await) } else { None };
+    let is_wanted = |job: &Job| key.iter().all(|key| job.key == *key) && !(is_unended_only && job.state.has_ended());
+    let mut listed = Vec::new();
+    // An empty page ends the list, so others take the place of any that have just been deleted.
+    while listed.len() < limit && !ids.is_empty() {
+        let count = if key.is_none() && !is_unended_only { limit - listed.len() } else { usize::MAX };
+        let some = Vec::from_iter(ids.drain(..count.min(ids.len())));
+        let keep = |job: Arc<Job>| {
+            listed.extend(is_wanted(&job).then_some(job));
+            if listed.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        };
+        gateway.visit_jobs(&listing, &some, keep).await?;
+    }
+    blocking(move || Ok(Json(Vec::from_iter(listed.iter().rev().map(|job| &**job))).into_response())).await
 }
 
 /// Submits a job. It is acknowledged once its record is agreed and its data is on two machines.

@@ -13,7 +13,10 @@ use tokio::time::timeout;
 use utoipa_axum::routes;
 
 use super::{Routes, Worker, cluster::survey, gateway::PATIENCE};
-use crate::json::{Cluster, Job, JobState, Link, Site, Survival};
+use crate::{
+    Error,
+    json::{Cluster, Job, JobState, Link, Site, Survival},
+};
 
 /// All the figures of one worker take about a kilobyte. A larger cluster shows who is alive, and what is wrong.
 const MOST_WORKERS_IN_FULL: usize = 1000;
@@ -28,7 +31,11 @@ pub(super) fn routes() -> Routes {
 #[utoipa::path(get, path = "/metrics", tag = "cluster",
     responses((status = 200, content_type = "application/openmetrics-text", body = String)))]
 async fn metrics(State(gateway): Worker) -> impl IntoResponse {
-    let jobs = gateway.read_together(vec![keys::JOBS.into(), keys::ARCHIVE_INDEX.into(), keys::MODELS.into()]);
+    let jobs = async {
+        let (listing, mut jobs) = (gateway.listing(&[keys::ARCHIVE_INDEX, keys::MODELS]).await?, Jobs::default());
+        gateway.visit_recent_jobs(&listing, |job| jobs.add(job)).await?;
+        Ok::<_, Error>((listing.catalog, jobs))
+    };
     let losses = async { gateway.losses().await.map(|losses| losses.len()) };
     let space = async { timeout(PATIENCE, gateway.handle.etcd_space()).await.ok().flatten() };
     let (cluster, catalog, losses, survival, space) =
@@ -52,7 +59,7 @@ async fn metrics(State(gateway): Worker) -> impl IntoResponse {
         space.map(|it| (vec![], it.quota_bytes as f64)),
     );
     if let Ok(survival) = survival {
-        catalog.iter().for_each(|catalog| page.nights(&survival, catalog));
+        catalog.iter().for_each(|(catalog, _)| page.nights(&survival, catalog));
         let exposed = survival.results.iter().filter(|result| !result.site).count();
         page.gauge(
             "results_at_one_site",
@@ -68,12 +75,34 @@ async fn metrics(State(gateway): Worker) -> impl IntoResponse {
     if let Ok(cluster) = cluster {
         page.cluster(&cluster);
     }
-    if let Ok(catalog) = catalog {
-        page.jobs(&catalog.jobs.values().map(|job| Job::from(&**job)).collect::<Vec<_>>(), &catalog.archive);
+    if let Ok((catalog, jobs)) = catalog {
+        page.jobs(&jobs, &catalog.archive);
     }
     let mut body = String::new();
     text::encode(&mut body, &page.0).expect("a string has room");
     ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], body)
+}
+
+/// What is told of the jobs that are not archived.
+#[derive(Default)]
+struct Jobs {
+    states: Vec<JobState>,
+    is_waiting: bool,
+    /// The relative residual of the oldest that runs.
+    reported: Option<f64>,
+    last_certified_s: Option<f64>,
+}
+
+impl Jobs {
+    /// To be called with the oldest first.
+    fn add(&mut self, job: &Job) {
+        if job.state == JobState::Running && !self.states.contains(&JobState::Running) {
+            self.reported = job.report.map(|report| report.residual.relative_residual);
+        }
+        self.is_waiting |= job.state == JobState::Running && job.message.is_some();
+        self.last_certified_s = job.certified.then_some(job.elapsed_s).or(self.last_certified_s);
+        self.states.push(job.state);
+    }
 }
 
 struct Page(Registry);
@@ -153,22 +182,20 @@ impl Page {
         );
     }
 
-    fn jobs(&mut self, jobs: &[Job], archive: &ArchiveIndex) {
-        let states = || jobs.iter().map(|job| job.state).chain(archive.jobs().map(|job| job.state.into()));
+    fn jobs(&mut self, jobs: &Jobs, archive: &ArchiveIndex) {
+        let states = || jobs.states.iter().copied().chain(archive.jobs().map(|job| job.state.into()));
         let count = |state| states().filter(|&it| it == state).count() as f64;
         let by_state = JobState::ALL.map(|state| (labels([("state", &state.name().replace(' ', "-"))]), count(state)));
         self.gauge("jobs", "Jobs that have not been deleted", by_state);
 
-        let is_waiting = jobs.iter().any(|job| job.state == JobState::Running && job.message.is_some());
         self.gauge(
             "job_waiting",
             "Whether the running job says that it is waiting for something",
-            [(vec![], is_waiting.into())],
+            [(vec![], jobs.is_waiting.into())],
         );
-        let running = jobs.iter().find(|job| job.state == JobState::Running).and_then(|job| job.report);
-        let reported = running.map(|report| (vec![], report.residual.relative_residual));
+        let reported = jobs.reported.map(|residual| (vec![], residual));
         self.gauge("reported_relative_residual", "Of the running job's latest snapshot", reported);
-        let latest = jobs.iter().rfind(|job| job.certified).map(|job| (vec![], job.elapsed_s));
+        let latest = jobs.last_certified_s.map(|seconds| (vec![], seconds));
         self.gauge("last_certified_job_seconds", "How long the newest certified job ran", latest);
     }
 

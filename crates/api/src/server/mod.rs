@@ -17,6 +17,7 @@ mod guard;
 mod jobs;
 mod layered;
 mod listener;
+mod listing;
 mod losses;
 mod makings;
 mod manifests;
@@ -30,6 +31,7 @@ mod queries;
 mod ranges;
 mod relay;
 mod rescues;
+mod rights;
 mod roles;
 mod sensitivity;
 mod series;
@@ -109,7 +111,8 @@ fn routes() -> Routes {
 
 /// Lets anybody in. Requests must carry a [`Client`](crate::Client) as an extension.
 pub(crate) fn router(gateway: Arc<Gateway>) -> Router {
-    Router::from(routes().with_state::<()>(gateway))
+    Router::from(routes().with_state::<()>(gateway.clone()))
+        .route_layer(middleware::from_fn_with_state(gateway, rights::as_its_user))
         .route_layer(middleware::from_fn(queries::refuse_unknown_names))
         .route_layer(middleware::from_fn(roles::require_role))
         .fallback(async || StatusCode::NOT_FOUND)

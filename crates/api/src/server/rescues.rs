@@ -7,7 +7,7 @@ use freewheel_protocol::{ChoreFailure, ChoreOutcome, Gravity, ModelId, Request, 
 use futures::future::try_join_all;
 use tokio::time::sleep;
 
-use super::Gateway;
+use super::{Gateway, rights::within};
 use crate::{
     Client, Error, Progress, Result,
     caller::Caller,
@@ -41,19 +41,23 @@ pub(super) async fn unless_moving<T>(
     }
 }
 
-pub(super) async fn relocate(client: &Client, model: ModelId) -> ChoreOutcome {
-    outcome(Box::pin(client.rebalance(&model.to_string(), &Progress::default())).await)
+pub(super) async fn relocate(gateway: &Arc<Gateway>, client: &Client, model: ModelId) -> ChoreOutcome {
+    let rebalance = async {
+        let client = client.clone().with_stores_of(gateway.numbered_model(model).await?.owner.clone());
+        within(gateway.rights_of(&client), Box::pin(client.rebalance(&model.to_string(), &Progress::default()))).await
+    };
+    outcome(rebalance.await)
 }
 
-pub(super) async fn resubmit(client: &Client, twin: ModelId, original: &str) -> ChoreOutcome {
+pub(super) async fn resubmit(gateway: &Arc<Gateway>, client: &Client, twin: ModelId, original: &str) -> ChoreOutcome {
     let repeat = async {
         let original: Submission = serde_json::from_str(original).map_err(Error::invalid)?;
         // In its owner's name, so that any model which is made for it is the owner's too.
         let job = client.job_with_key(original.key.as_deref().unwrap_or_default()).await?;
         let user = job.and_then(|job| job.user).map(|name| User { name: name.into(), role: Role::Operator });
-        let client =
-            client.clone().on_behalf_of(Caller { user, from: None, has_shown_token: false, is_a_client: false });
-        client.submit_stored(&Submission { model: twin.to_string(), ..original }).await
+        let client = client.clone().on_behalf_of(Caller { user, ..Caller::default() });
+        within(gateway.rights_of(&client), client.submit_stored(&Submission { model: twin.to_string(), ..original }))
+            .await
     };
     outcome(repeat.await)
 }

@@ -24,7 +24,8 @@ Examples:
   freewheel token add prometheus --role reader > token
 
 A reader sees everything. A submitter also loads and submits, and changes only their own work.
-An operator may do all that the cluster's own token may.")]
+An operator may also change anybody's work, and look after the cluster.
+The workers use stores for a named token only in the places under [users] in the cluster file.")]
     Add {
         /// Who it is for: up to 32 of a-z, 0-9, - and _. Work belongs to this name, whatever token it has
         name: String,

@@ -98,6 +98,12 @@ pub struct Worker {
     /// The server behind this site's s3:// stores [default: the site's in the cluster file, or $AWS_ENDPOINT_URL]
     #[arg(long, value_name = "URL")]
     s3_endpoint: Option<String>,
+    /// Folders or s3:// prefixes in which it reads stores for named users, besides those in the cluster file
+    #[arg(long, env = "FREEWHEEL_USERS_READ", value_name = "PLACE")]
+    users_read: Vec<String>,
+    /// The same, for those in which it also writes for them. In both, {user} stands for the token's name
+    #[arg(long, env = "FREEWHEEL_USERS_WRITE", value_name = "PLACE")]
+    users_write: Vec<String>,
     /// How to write logs, which go to standard error
     #[arg(long, value_name = "FORMAT", default_value = "text")]
     log_format: logs::Format,
@@ -181,6 +187,7 @@ impl Worker {
             etcd: etcd.clone(),
             credentials: credentials.clone(),
             s3_endpoint: None,
+            places: Default::default(),
             gateways: Default::default(),
         })
     }
@@ -199,8 +206,12 @@ impl Worker {
             etcd,
             credentials,
             s3_endpoint,
+            mut places,
             gateways,
         } = self.whereabouts()?;
+        places.read.extend_from_slice(&self.users_read);
+        places.write.extend_from_slice(&self.users_write);
+        places.allow()?;
         if let Some(url) = self.s3_endpoint.clone().or(s3_endpoint) {
             freewheel_layered::use_s3_endpoint(url);
         }

@@ -153,9 +153,15 @@ async fn start_etcd(
 
 async fn start_workers(folder: &Path, plan: &Plan, address: &Address, newcomers: &mut Newcomers) -> Result<()> {
     let freewheel = env::current_exe().trying_to("find this program")?;
+    // It has no cluster file in which to list places for named users.
+    let home =
+        std::fs::canonicalize(crate::connection::home()).or_else(|_| std::path::absolute(crate::connection::home()));
+    let place = home.ok().filter(|_| env::var_os("FREEWHEEL_USERS_WRITE").is_none());
     for worker in &plan.workers {
         let process = Process::new(folder, &worker.machine);
-        newcomers.start(&process, &freewheel, plan.arguments(worker, &process.data(), &address.credentials)).await?;
+        let mut arguments = plan.arguments(worker, &process.data(), &address.credentials);
+        arguments.extend(place.iter().map(|place| format!("--users-write={}", place.display())));
+        newcomers.start(&process, &freewheel, arguments).await?;
     }
     Ok(())
 }

@@ -6,10 +6,7 @@
 //! 3. Every later write is [fenced](Location::write_while), so it has no effect once the claim has ended.
 //! 4. The store's description is written last, and then the lock and the marker are removed.
 
-use std::{
-    collections::BTreeSet,
-    path::{Path, PathBuf},
-};
+use std::path::Path;
 
 use bytes::Bytes;
 use freewheel_model::{Error, Hash, Result};
@@ -18,7 +15,7 @@ use serde_json::{Value, json};
 use super::DESCRIPTION;
 use crate::{
     invalid,
-    location::{DRAFT, Listing, Location, SCAFFOLDING, is_at_object_store, random},
+    location::{DRAFT, Listing, Location, Rights, SCAFFOLDING, is_at_object_store, random, without_links},
     seal::{SEAL_FILE, Seal},
 };
 
@@ -188,19 +185,10 @@ pub(super) fn check_is_in_no_store(store: &str) -> Result<()> {
         Location::open(place)
             .is_ok_and(|it| [DESCRIPTION, ".zgroup", ".zarray", LOCK].iter().any(|file| has(&it, file)))
     };
-    let parents = Path::new(store).ancestors().skip(1);
-    let parents: BTreeSet<PathBuf> = match is_at_object_store(store) {
-        true => parents.filter(|it| it.to_str().is_some_and(is_at_object_store)).map(Into::into).collect(),
-        // Where that leads cannot be told until the folders before it have been made.
-        false if parents.clone().any(|it| it.ends_with("..") && !it.exists()) => {
-            return Err(invalid!("{store} leads through a folder that is not there; leave out the `..`"));
-        }
-        false => {
-            let real = Vec::from_iter(parents.filter_map(|it| it.canonicalize().ok()));
-            real.iter().flat_map(|it| it.ancestors()).map(Into::into).collect()
-        }
-    };
-    match parents.iter().filter_map(|it| it.to_str()).find(|it| is_a_store(it)) {
+    let real = without_links(store.as_ref())
+        .ok_or_else(|| invalid!("{store} leads through a folder that is not there; leave out the `..`"))?;
+    let mut parents = real.ancestors().skip(1).filter_map(Path::to_str);
+    match Rights::Full.enter(|| parents.find(|it| is_a_store(it))) {
         Some(outer) => Err(invalid!("{store} lies within the store {outer}; give another place")),
         None => Ok(()),
     }

@@ -46,9 +46,7 @@ pub(super) struct Bucket {
 
 impl Bucket {
     /// `place` is `BUCKET/PREFIX`.
-    pub fn new(place: &str) -> Result<Self> {
-        // A store is opened for each batch of blocks, so the connections and any temporary credentials outlive it.
-        static CLIENTS: Mutex<BTreeMap<String, Arc<AmazonS3>>> = Mutex::new(BTreeMap::new());
+    pub fn parse(place: &str) -> Result<(&str, Path)> {
         let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
         // The name goes into a URL as it is, where it could name another host, to which the credentials would be sent.
         let is_a_name = bucket.contains(char::is_alphanumeric)
@@ -57,7 +55,12 @@ impl Bucket {
         if !is_a_name || prefix.contains('?') || bucket.contains(':') && prefix.contains('@') {
             return Err(invalid!("write a store as s3://BUCKET/PREFIX; credentials go in each worker's environment"));
         }
-        let prefix = Path::parse(prefix).map_err(|why| invalid!("{why}"))?;
+        Ok((bucket, Path::parse(prefix).map_err(|why| invalid!("{why}"))?))
+    }
+
+    pub fn new((bucket, prefix): (&str, Path)) -> Result<Self> {
+        // A store is opened for each batch of blocks, so the connections and any temporary credentials outlive it.
+        static CLIENTS: Mutex<BTreeMap<String, Arc<AmazonS3>>> = Mutex::new(BTreeMap::new());
         let mut clients = CLIENTS.lock().expect("no holder panics");
         let client = clients.get(bucket).cloned().map_or_else(|| connect(bucket).map(Arc::new), Ok)?;
         clients.insert(bucket.into(), client.clone());

@@ -19,7 +19,10 @@ use cap_std::{
 };
 use rustix::fs::OFlags;
 
-use super::{DRAFT, Files, Holds, Listing, MOST_TRIES, contended, if_present, private, random};
+use super::{
+    DRAFT, Files, Holds, Listing, MOST_TRIES, contended, if_present, private, random,
+    rights::{self, Use},
+};
 use crate::Pulse;
 
 /// A file is read and written in parts, so that a slow file system is seen to advance.
@@ -29,7 +32,7 @@ pub(super) struct Directory(Dir);
 
 impl Directory {
     pub fn open(path: &Path) -> io::Result<Self> {
-        Self::of(Dir::open_ambient_dir(path, ambient_authority())?)
+        Self::of(path, Dir::open_ambient_dir(path, ambient_authority())?)
     }
 
     /// Makes the folder if there is none, and any above it.
@@ -41,17 +44,25 @@ impl Directory {
             if rest.components().any(|part| part == Component::ParentDir) {
                 return Err(io::Error::other("`..` follows a folder that does not exist; give the path without it"));
             } else if above == path {
-                return Self::of(folder);
+                return Self::of(&path, folder);
             }
             private::check_outside(&folder)?;
+            rights::check_opened(&path, &folder, rest, Use::Writing)?;
             create_folder(&folder, rest)?;
-            return Self::of(folder.open_dir(rest)?);
+            return Self::of(&path, folder.open_dir(rest)?);
         }
         Err(ErrorKind::NotFound.into())
     }
 
-    fn of(root: Dir) -> io::Result<Self> {
-        private::check_apart(&root).map(|()| Self(root))
+    fn of(path: &Path, root: Dir) -> io::Result<Self> {
+        private::check_apart(&root)?;
+        let directory = Self(root);
+        directory.check_rights(path, Use::Reading).map(|()| directory)
+    }
+
+    /// `path` is that by which it was opened.
+    pub fn check_rights(&self, path: &Path, wanted: Use) -> io::Result<()> {
+        rights::check_opened(path, &self.0, "".as_ref(), wanted)
     }
 
     /// A file and its length.
@@ -211,10 +222,11 @@ impl Files for Directory {
 
 /// A file that is a whole store. It too may be reached through links, and may not lie within a private folder.
 pub(super) fn lone_file(path: &Path) -> io::Result<File> {
-    let path = path.canonicalize()?;
-    let (folder, name) = path.parent().zip(path.file_name()).ok_or(ErrorKind::NotFound)?;
+    let real = path.canonicalize()?;
+    let (folder, name) = real.parent().zip(real.file_name()).ok_or(ErrorKind::NotFound)?;
     let folder = Dir::open_ambient_dir(folder, ambient_authority())?;
     private::check_outside(&folder)?;
+    rights::check_opened(path, &folder, name.as_ref(), Use::Reading)?;
     Ok(Directory(folder).file(&name.to_string_lossy())?.ok_or(ErrorKind::NotFound)?.0)
 }
 

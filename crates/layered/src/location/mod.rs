@@ -8,6 +8,7 @@ mod archive;
 mod bucket;
 mod directory;
 mod private;
+mod rights;
 mod sandbox;
 
 use std::{
@@ -25,6 +26,9 @@ use bytes::Bytes;
 use directory::Directory;
 use freewheel_model::{Error, Hash, Result};
 pub use private::keep_stores_apart_from;
+use rights::Use;
+pub(crate) use rights::without_links;
+pub use rights::{OwnersOf, Places, Rights};
 
 use crate::{Pulse, invalid};
 
@@ -66,6 +70,8 @@ pub(crate) struct Listing {
 pub(crate) struct Location {
     pub name: String,
     files: Box<dyn Files>,
+    /// By the [`Rights`] with which it was opened.
+    is_writable: bool,
 }
 
 /// Whether a store's name is that of a place at an object store, and so is no path.
@@ -75,12 +81,12 @@ pub fn is_at_object_store(name: &str) -> bool {
 
 impl Location {
     pub fn open(name: &str) -> Result<Self> {
-        Self::of(name, Directory::open)
+        Self::of(name, Use::Reading)
     }
 
     /// Makes the folder, if there is none.
     pub fn create(name: &str) -> Result<Self> {
-        Self::of(name, Directory::create)
+        Self::of(name, Use::Writing)
     }
 
     /// `None` if there is no such folder. At an object store every place is there.
@@ -91,21 +97,26 @@ impl Location {
         }
     }
 
-    fn of(name: &str, open: fn(&Path) -> io::Result<Directory>) -> Result<Self> {
-        let files: Box<dyn Files> = match name.strip_prefix(S3_SCHEME) {
-            Some(place) => Box::new(Bucket::new(place)?),
-            // Whoever named it meant their own current folder, and the worker's may have another store of that name.
-            None if private::is_worker() && Path::new(name).is_relative() => {
-                return Err(invalid!(
-                    "{name:?} is a relative path, which a worker cannot follow; give an absolute one"
-                ));
+    fn of(name: &str, wanted: Use) -> Result<Self> {
+        let (path, failed) = (Path::new(name), |cause| failed(name.into(), cause));
+        // Whoever named it meant their own current folder, and the worker's may have another store of that name.
+        if private::is_worker() && path.is_relative() && !is_at_object_store(name) {
+            return Err(invalid!("{name:?} is a relative path, which a worker cannot follow; give an absolute one"));
+        }
+        // First, since a name with a secret in it must not be repeated.
+        let place = name.strip_prefix(S3_SCHEME).map(Bucket::parse).transpose()?;
+        rights::check_name(name, wanted).map_err(failed)?;
+        let (is_writable, files): (_, Box<dyn Files>) = match place {
+            Some(place) => (rights::check_name(name, Use::Writing).is_ok(), Box::new(Bucket::new(place)?)),
+            // It refuses every write by itself.
+            None if Archive::is_at(path) => (true, Box::new(Archive::open(path).map_err(failed)?)),
+            None => {
+                let open = if wanted == Use::Writing { Directory::create } else { Directory::open };
+                let directory = open(path).map_err(failed)?;
+                (directory.check_rights(path, Use::Writing).is_ok(), Box::new(directory))
             }
-            None if Archive::is_at(name.as_ref()) => {
-                Box::new(Archive::open(name.as_ref()).map_err(|cause| failed(name.into(), cause))?)
-            }
-            None => Box::new(open(name.as_ref()).map_err(|cause| failed(name.into(), cause))?),
         };
-        Ok(Self { name: name.into(), files })
+        Ok(Self { name: name.into(), files, is_writable })
     }
 
     pub fn read(&self, file: &str) -> Result<Option<Bytes>> {
@@ -131,6 +142,7 @@ impl Location {
 
     /// The same, but it leaves a file that is there as it is.
     pub fn create_file(&self, file: &str, bytes: impl Into<Bytes>) -> Result<()> {
+        self.check_is_writable()?;
         self.at(file, |files| files.create(file, bytes.into()))
     }
 
@@ -139,15 +151,18 @@ impl Location {
     ///
     /// Returns false if `holds` did not last. At an object store the file may then have been made, if there was none.
     pub fn write_while(&self, file: &str, bytes: impl Into<Bytes>, holds: impl Fn() -> Result<bool>) -> Result<bool> {
+        self.check_is_writable()?;
         self.at(file, |files| files.write_while(file, bytes.into(), &|| holds().map_err(io::Error::other)))
     }
 
     /// Makes every write that is under way ask again whether it may.
     pub fn void_drafts(&self) -> Result<()> {
+        self.check_is_writable()?;
         self.files.void_drafts().map_err(|cause| Error::Io { path: self.name.as_str().into(), cause })
     }
 
     pub fn remove(&self, file: &str) -> Result<()> {
+        self.check_is_writable()?;
         self.at(file, |files| files.remove(file))
     }
 
@@ -165,6 +180,10 @@ impl Location {
         side_by_side(&Vec::from_iter(names), at_once, |&name| (name.clone(), read(name)))
     }
 
+    fn check_is_writable(&self) -> Result<()> {
+        self.is_writable.then_some(()).ok_or_else(|| failed(self.name.as_str().into(), rights::refusal(Use::Writing)))
+    }
+
     /// Names come from clients and from a store's own descriptions, and none may lead elsewhere.
     fn at<T>(&self, file: &str, operation: impl FnOnce(&dyn Files) -> io::Result<T>) -> Result<T> {
         if file.split('/').any(|part| ["", ".", ".."].contains(&part)) {
@@ -177,7 +196,8 @@ impl Location {
 
 /// Does work that mostly waits, on at most so many threads. The outcomes are in order.
 pub(crate) fn side_by_side<T: Sync, U: Send>(items: &[T], threads: usize, work: impl Fn(&T) -> U + Sync) -> Vec<U> {
-    let (pulse, all) = (Pulse::of_this_thread(), |share: &[T]| Vec::from_iter(share.iter().map(&work)));
+    let (pulse, rights) = (Pulse::of_this_thread(), Rights::of_this_thread());
+    let all = |share: &[T]| rights.enter(|| Vec::from_iter(share.iter().map(&work)));
     let mut shares = items.chunks(items.len().div_ceil(threads).max(1));
     std::thread::scope(|scope| {
         let own = shares.next().unwrap_or_default();

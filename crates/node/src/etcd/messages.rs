@@ -2,7 +2,7 @@
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
-use freewheel_protocol::Entry;
+use freewheel_protocol::{Entry, Page};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 #[derive(Default, Serialize)]
@@ -39,6 +39,7 @@ pub enum Operation {
         range_end: Base64,
         serializable: bool,
         limit: u32,
+        keys_only: bool,
         /// Whether what the limit leaves out is to be [read afterwards](super::paging).
         #[serde(skip)]
         reads_on: bool,
@@ -51,17 +52,44 @@ pub enum Operation {
 
 impl Operation {
     pub fn get(key: &str) -> Self {
-        Self::Range { key: key.into(), range_end: Base64::default(), serializable: false, limit: 0, reads_on: false }
+        Self::Range {
+            key: key.into(),
+            range_end: Base64::default(),
+            serializable: false,
+            limit: 0,
+            keys_only: false,
+            reads_on: false,
+        }
     }
 
     /// A transaction whose reads are all `serializable` is answered without a word to the other members.
     pub fn get_prefix(prefix: &str, serializable: bool, limit: u32) -> Self {
-        Self::Range { key: prefix.into(), range_end: Base64::beyond(prefix), serializable, limit, reads_on: true }
+        Self::Range {
+            key: prefix.into(),
+            range_end: Base64::beyond(prefix),
+            serializable,
+            limit,
+            keys_only: false,
+            reads_on: true,
+        }
+    }
+
+    /// The same without the values.
+    pub fn list(prefix: &str, serializable: bool) -> Self {
+        let (key, range_end) = (prefix.into(), Base64::beyond(prefix));
+        Self::Range { key, range_end, serializable, limit: Page::LONGEST, keys_only: true, reads_on: true }
     }
 
     /// The first `limit` entries with this prefix, beginning at the key `from`.
     pub fn get_page(prefix: &str, from: &str, serializable: bool, limit: u32) -> Self {
-        Self::Range { key: from.into(), range_end: Base64::beyond(prefix), serializable, limit, reads_on: false }
+        Self::Range {
+            key: from.into(),
+            range_end: Base64::beyond(prefix),
+            serializable,
+            limit,
+            keys_only: false,
+            reads_on: false,
+        }
     }
 
     pub fn put(key: &str, value: Bytes) -> Self {

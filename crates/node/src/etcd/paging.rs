@@ -16,14 +16,14 @@ impl Gateway {
         let mut response: TxnResponse = self.call("kv/txn", txn, repeat).await?;
         let operations = if response.succeeded { &txn.success } else { &txn.failure };
         for (operation, answer) in operations.iter().zip(&mut response.responses) {
-            if let Operation::Range { range_end, reads_on: true, .. } = operation {
-                self.read_on(&mut answer.response_range, range_end, response.header.revision).await?;
+            if let Operation::Range { range_end, keys_only, reads_on: true, .. } = operation {
+                self.read_on(&mut answer.response_range, range_end, *keys_only, response.header.revision).await?;
             }
         }
         Ok(response)
     }
 
-    async fn read_on(&self, read: &mut Range, end: &Base64, revision: u64) -> Result<(), Failure> {
+    async fn read_on(&self, read: &mut Range, end: &Base64, keys_only: bool, revision: u64) -> Result<(), Failure> {
         let mut limit = next_limit(read);
         while let Some(last) = read.kvs.last().filter(|_| read.more) {
             // What a revision holds never changes, so any member that has it can answer alone.
@@ -32,6 +32,7 @@ impl Gateway {
                 "range_end": end,
                 "revision": revision.to_string(),
                 "limit": limit,
+                "keys_only": keys_only,
                 "serializable": true,
             });
             match self.call::<Range>("kv/range", &request, Repeat::Harmless).await {

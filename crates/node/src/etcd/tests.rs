@@ -111,6 +111,7 @@ async fn etcd_behaves_as_the_store_that_the_simulator_uses() {
         let guard = [current, current, 0, current + 1][step % 4];
         let value = if step == 60 { Some(large.clone()) } else { values[step % 3].clone() };
         let transaction = |base| Transaction {
+            listed: (step % 2 == 0).then_some("k/"),
             may_lag: false,
             page: None,
             guard: Some((key(3), if guard == 0 { 0 } else { guard + base })),

@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use freewheel_model::Hash;
 use freewheel_protocol::{
-    BlobName, Catalog, Chore, Commission, Config, Outcome, Refusal, Registration, Reply, Request, Transaction,
+    BlobName, Catalog, Chore, Commission, Config, Entry, Outcome, Refusal, Registration, Reply, Request, Transaction,
     WorkerId, keys,
 };
 use tokio::{
@@ -116,27 +116,42 @@ impl Handle {
     /// The records under these key prefixes, read linearizably and all at one revision.
     ///
     /// A store that has forgotten something of which this worker knew when it asked ends the worker.
-    pub async fn read(&self, mut prefixes: Vec<String>, patience: Duration) -> Result<Catalog, Refusal> {
+    pub async fn read(&self, prefixes: Vec<String>, patience: Duration) -> Result<Catalog, Refusal> {
+        Ok(self.read_and_list(prefixes, None, patience).await?.0)
+    }
+
+    /// The same, and also the entries with the prefix `listed`, without their values.
+    pub async fn read_and_list(
+        &self,
+        mut prefixes: Vec<String>,
+        listed: Option<&'static str>,
+        patience: Duration,
+    ) -> Result<(Catalog, Vec<Entry>), Refusal> {
         let (shelf, deadline) = (&self.0.services.shelf, Instant::now() + patience);
         let known = shelf.lineage();
         prefixes.push(keys::LINEAGE.into());
-        let read = self.read_catalog(Transaction { reads: prefixes, ..Transaction::default() });
-        let catalog = timeout_at(deadline, read).await.unwrap_or(Err(Refusal::Unavailable))?;
+        let read = self.read_catalog(Transaction { reads: prefixes, listed, ..Transaction::default() });
+        let (catalog, listed) = timeout_at(deadline, read).await.unwrap_or(Err(Refusal::Unavailable))?;
         if !catalog.lineage.includes(&known) || shelf.remember(catalog.lineage.clone()).is_err() {
             self.0.commands.send(Command::Fail(Error::StoreRolledBack)).ok();
             return Err(Refusal::Unavailable);
         }
-        timeout_at(deadline, self.await_witnesses()).await.unwrap_or(Err(Refusal::Unwitnessed)).map(|()| catalog)
+        timeout_at(deadline, self.await_witnesses())
+            .await
+            .unwrap_or(Err(Refusal::Unwitnessed))
+            .map(|()| (catalog, listed))
     }
 
     /// The same as the nearest member of etcd has them, which may be out of date but takes no trip between sites.
     pub async fn read_nearby(&self, prefixes: Vec<String>) -> Result<Catalog, Refusal> {
-        self.read_catalog(Transaction { reads: prefixes, may_lag: true, ..Transaction::default() }).await
+        Ok(self.read_catalog(Transaction { reads: prefixes, may_lag: true, ..Transaction::default() }).await?.0)
     }
 
-    async fn read_catalog(&self, read: Transaction) -> Result<Catalog, Refusal> {
-        let outcome = self.transact(read).await?;
-        Catalog::decode(&outcome.entries).map_err(|error| Refusal::Storage(error.to_string()))
+    async fn read_catalog(&self, read: Transaction) -> Result<(Catalog, Vec<Entry>), Refusal> {
+        let prefix = read.listed;
+        let is_listed = |entry: &Entry| prefix.is_some_and(|prefix| entry.key.starts_with(prefix));
+        let (listed, whole): (Vec<_>, Vec<_>) = self.transact(read).await?.entries.into_iter().partition(is_listed);
+        Ok((Catalog::decode(&whole).map_err(|error| Refusal::Storage(error.to_string()))?, listed))
     }
 
     /// The workers that belong to the cluster, read linearizably.

@@ -1,0 +1,79 @@
+//! Which stores a worker opens for whom. [`Rights`] has the rule, and this gives each piece of work those of its user.
+
+use std::{future::poll_fn, io, pin::pin, sync::Arc, time::Duration};
+
+use axum::{
+    Extension,
+    extract::{Request, State},
+    middleware::Next,
+    response::Response,
+};
+use freewheel_layered::Rights;
+use freewheel_protocol::{ModelId, Owner, Role, User, keys};
+use quick_cache::sync::Cache;
+use tokio::{runtime::Handle, time::Instant};
+
+use super::{Gateway, Worker};
+use crate::{Client, ErrorKind, Result};
+
+/// A deleted model's store stays open to all for this long.
+const REMEMBERED: Duration = Duration::from_secs(5);
+
+pub(super) struct LoadedStores {
+    of_models: Cache<ModelId, Option<Arc<str>>>,
+    owners: Cache<String, (Instant, Vec<Owner>)>,
+}
+
+impl Default for LoadedStores {
+    fn default() -> Self {
+        Self { of_models: Cache::new(4096), owners: Cache::new(64) }
+    }
+}
+
+pub(super) async fn as_its_user(
+    State(gateway): Worker,
+    Extension(client): Extension<Client>,
+    request: Request,
+    next: Next,
+) -> Response {
+    within(gateway.rights_of(&client), next.run(request)).await
+}
+
+pub(super) async fn within<T>(rights: Rights, work: impl Future<Output = T>) -> T {
+    let mut work = pin!(work);
+    poll_fn(|context| rights.enter(|| work.as_mut().poll(context))).await
+}
+
+impl Gateway {
+    pub(super) fn rights_of(self: &Arc<Self>, client: &Client) -> Rights {
+        let Some(User { name, role }) = client.user_of_stores() else { return Rights::Full };
+        let (gateway, runtime) = (self.clone(), Handle::current());
+        // Stores are opened off the runtime's thread.
+        let owners_of = move |store: &str| runtime.block_on(gateway.owners_of(store)).map_err(io::Error::other);
+        Rights::Limited { user: (role > Role::Reader).then_some(name), owners_of: Arc::new(owners_of) }
+    }
+
+    /// Those of the models that were loaded from this store.
+    async fn owners_of(&self, store: &str) -> Result<Vec<Owner>> {
+        let (LoadedStores { of_models, owners: known }, now) = (&self.loaded_stores, Instant::now());
+        if let Some((_, owners)) = known.get(store).filter(|(at, _)| now < *at + REMEMBERED) {
+            return Ok(owners);
+        }
+        let (models, mut owners) = (self.read(keys::MODELS).await?.models, Vec::new());
+        // A batch may have made thousands from one, and they all have its store.
+        for model in
+            models.values().filter(|it| it.derivation.as_ref().is_none_or(|it| !models.contains_key(&it.parent)))
+        {
+            let read = async { self.layout(model.id).await.map(|it| Some(it.origin.as_ref()?.store.as_str().into())) };
+            match of_models.get_or_insert_async(&model.id, read).await {
+                Ok(its) if its.as_deref() == Some(store) => owners.push(model.owner.clone()),
+                Err(error) if error.kind != ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+        }
+        if !owners.is_empty() {
+            known.insert(store.into(), (now, owners.clone()));
+        }
+        Ok(owners)
+    }
+}
