@@ -13,10 +13,11 @@ set -euo pipefail
 
 FREEWHEEL_CLUSTER=$(realpath "${1:?name the cluster file}")
 export FREEWHEEL_CLUSTER FREEWHEEL_SITE=${2:?name the site}
-export SRUN_CPUS_PER_TASK=${SLURM_CPUS_PER_TASK:-1}
+# Without that option, as with --exclusive, a step has all the cores of the allocation.
+[[ -z ${SLURM_CPUS_PER_TASK:-} ]] || export SRUN_CPUS_PER_TASK=$SLURM_CPUS_PER_TASK
 
 # A guest that crashes is started again, unless its arguments were wrong. The others go on when a node fails.
-srun --no-kill --kill-on-bad-exit=0 --wait=0 --label bash -c '
+srun --export=ALL --no-kill --kill-on-bad-exit=0 --wait=0 --label bash -c '
     trap exit TERM
     for _ in {1..20}; do
         freewheel guest --machine "$SLURMD_NODENAME" "$@" && exit

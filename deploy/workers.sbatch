@@ -18,8 +18,9 @@ export FREEWHEEL_CLUSTER
 # An allocation of several tasks a node still gets a worker for each, in a slot of its own.
 SLOTS=$([[ ${SLURM_TASKS_PER_NODE} =~ ^1(\(x[0-9]+\))?$ ]] || echo yes)
 export SLOTS
-export SRUN_CPUS_PER_TASK=${SLURM_CPUS_PER_TASK:-1}
+# Without that option, as with --exclusive, a step has all the cores of the allocation.
+[[ -z ${SLURM_CPUS_PER_TASK:-} ]] || export SRUN_CPUS_PER_TASK=$SLURM_CPUS_PER_TASK
 
 # The others go on when a task or a node fails. Slurm allows 30 s between SIGTERM and SIGKILL, unless told otherwise.
-srun --no-kill --kill-on-bad-exit=0 --wait=0 --label \
+srun --export=ALL --no-kill --kill-on-bad-exit=0 --wait=0 --label \
     bash -c 'exec freewheel worker --machine "$SLURMD_NODENAME" ${SLOTS:+--slot "$SLURM_LOCALID"} --drain-limit 20'

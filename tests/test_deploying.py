@@ -190,3 +190,15 @@ def test_guests_under_slurm_come_back_from_a_crash_and_leave_nothing_on_their_no
             cancel_all()
             assert not list(site.scratch.iterdir())
         assert all(site.run("verify", job).json()["verified"] for job in jobs)
+
+
+@pytest.mark.parametrize("options", [["--exclusive"], ["--cpus-per-task=2", "--export=PATH"]], ids=" ".join)
+def test_a_guest_gets_its_whole_node_under_ordinary_options(slurm, tmp_path, options):
+    environment, cancel_all = slurm
+    with HostSite(tmp_path) as site:
+        site.open()
+        script = ROOT / "deploy/guests.sbatch", site.guests_file, "hall", "--scratch", site.scratch
+        subprocess.run(["sbatch", "--nodelist=node1", *options, *script], env=environment, cwd=tmp_path, check=True)
+        wait_until(site.guests, "the guest")
+        assert "CPUs=2" in subprocess.check_output(["scontrol", "show", "step"], env=environment, text=True).split()
+        cancel_all()

@@ -1,17 +1,19 @@
 //! The one file that describes a cluster's sites. Workers, members of etcd and clients all find their places in it.
 
 mod gateways;
+mod names;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
-    net::{IpAddr, SocketAddr, TcpListener, ToSocketAddrs},
+    net::{IpAddr, SocketAddr},
     path::{Path, PathBuf},
 };
 
 use freewheel_layered::Places;
 use freewheel_node::{etcd::Member, gateways::GatewayMap};
 pub use gateways::{check_is_ours, known_as};
+use names::choose;
 use serde::Deserialize;
 
 use crate::exit::{Failure, Result};
@@ -98,6 +100,8 @@ pub struct Whereabouts {
     pub api_listen: SocketAddr,
     /// The addresses of etcd's members, that of its own site first.
     pub etcd: Vec<SocketAddr>,
+    /// Why some member is not among those.
+    pub unknown_member: Option<String>,
     pub credentials: PathBuf,
     pub s3_endpoint: Option<String>,
     pub places: Places,
@@ -151,12 +155,13 @@ impl ClusterFile {
         let choices = choices.map(|(site, name, host)| (name, host, (site, name, host)));
         let (site, machine, host) = choose(choices, machine, "machine")?;
         let port = slot.checked_mul(2).and_then(|offset| self.port.checked_add(offset)).filter(|&port| port < u16::MAX);
-        let (ip, port) = (resolve(host)?, port.ok_or(Failure::bad_input(format!("there is no port for slot {slot}")))?);
+        let (ip, port) =
+            (self.resolve(host)?, port.ok_or(Failure::bad_input(format!("there is no port for slot {slot}")))?);
         if !self.sites[site].gateways.is_empty() && slot >= self.sites[site].slots {
             let advice = format!("give that site `slots = {}` in the cluster file", slot + 1);
             return Err(Failure::bad_input(format!("the gateways of {site} do not lead to slot {slot}; {advice}")));
         }
-        let mut members = self.members()?;
+        let (mut members, unknown_member) = self.known_members()?;
         members.sort_by_key(|member| member.name != site);
         Ok(Whereabouts {
             site: site.into(),
@@ -167,6 +172,7 @@ impl ClusterFile {
             listen: (ip, port).into(),
             api_listen: (ip, port + 1).into(),
             etcd: members.iter().map(|member| member.client).collect(),
+            unknown_member,
             credentials: self.credentials.clone(),
             s3_endpoint: self.sites[site].s3_endpoint.clone(),
             places: self.users.clone(),
@@ -174,34 +180,53 @@ impl ClusterFile {
         })
     }
 
-    /// Where the first worker of each of a site's machines listens for others.
+    /// Where the first worker of each of a site's machines listens for others, as far as that is known.
     pub fn workers_at(&self, site: Option<&str>) -> Result<Vec<SocketAddr>> {
         let staffed =
             Vec::from_iter(self.sites.iter().filter(|(_, it)| !it.machines.is_empty()).map(|(name, _)| &**name));
         let site = site.or((staffed.len() == 1).then(|| staffed[0])).filter(|site| staffed.contains(site));
         let site =
             site.ok_or_else(|| Failure::bad_input(format!("give --site, with one of {}", staffed.join(", "))))?;
-        self.sites[site].machines.values().map(|host| Ok((resolve(host)?, self.port).into())).collect()
+        let mut found = self.resolve_all(&Vec::from_iter(self.sites[site].machines.values().map(String::as_str)));
+        if found.iter().any(Result::is_ok) {
+            found.retain(Result::is_ok);
+        }
+        found.into_iter().map(|ip| Ok((ip?, self.port).into())).collect()
     }
 
     /// The members of etcd. Each is named after its site.
     pub fn members(&self) -> Result<Vec<Member>> {
-        let gateways = self.gateways(None)?;
-        let ips = self.etcd_hosts().map(|(_, host)| resolve(host)).collect::<Result<Vec<_>>>()?;
-        let member = |((site, _), &ip): ((&str, _), &IpAddr)| {
+        self.look_up_members()?.into_iter().collect()
+    }
+
+    /// Those that have an address, if they are a majority, and why some other has none. Its name may have gone with its site.
+    pub fn known_members(&self) -> Result<(Vec<Member>, Option<String>)> {
+        let (known, unknown): (Vec<_>, Vec<_>) = self.look_up_members()?.into_iter().partition(Result::is_ok);
+        let is_a_majority = known.len() > unknown.len();
+        match unknown.into_iter().find_map(Result::err) {
+            Some(failure) if !is_a_majority => Err(failure),
+            failure => Ok((known.into_iter().flatten().collect(), failure.map(|it| it.error.message))),
+        }
+    }
+
+    fn look_up_members(&self) -> Result<Vec<Result<Member>>> {
+        let (gateways, (sites, hosts)): (_, (Vec<_>, Vec<_>)) = (self.gateways(None)?, self.etcd_hosts().unzip());
+        let found = self.resolve_all(&hosts);
+        let ips = Vec::from_iter(found.iter().flatten().copied());
+        let member = |site: &str, ip: IpAddr| {
             let client = known_as(&gateways, site, (ip, self.etcd_port).into())?;
             // etcd has stored its peers' addresses, so they stay the same when a site is put behind gateways.
             let is_shared = ips.iter().filter(|&&other| other == ip).count() > 1;
             let peer = (if is_shared { client.ip() } else { ip }, self.etcd_port + 1).into();
             Ok(Member { name: site.into(), client, peer })
         };
-        self.etcd_hosts().zip(&ips).map(member).collect()
+        Ok(sites.into_iter().zip(found).map(|(site, ip)| member(site, ip?)).collect())
     }
 
     /// The member of the named site, or else the one whose address this computer has, and its folder.
     pub fn member(&self, site: Option<&str>) -> Result<(Member, PathBuf)> {
-        let choices = self.etcd_hosts().zip(self.members()?).map(|((site, host), member)| (site, host, member));
-        let member = choose(choices, site, "site")?;
+        let choices = self.etcd_hosts().zip(self.look_up_members()?).map(|((site, host), member)| (site, host, member));
+        let member = choose(choices, site, "site")??;
         let folder = self.data.join(format!("etcd-{}", member.name));
         Ok((member, folder))
     }
@@ -214,7 +239,7 @@ impl ClusterFile {
     pub fn addresses(&self) -> Result<Vec<IpAddr>> {
         let hosts = self.etcd_hosts().map(|(_, host)| host).chain(self.machines().map(|(.., host)| host));
         let peers = self.members()?.into_iter().map(|member| Ok(member.peer.ip()));
-        Ok(Vec::from_iter(hosts.map(resolve).chain(peers).collect::<Result<BTreeSet<_>>>()?))
+        Ok(Vec::from_iter(hosts.map(|host| self.resolve(host)).chain(peers).collect::<Result<BTreeSet<_>>>()?))
     }
 
     /// The API of each machine's first worker, those at the site `near` first.
@@ -226,22 +251,6 @@ impl ClusterFile {
             Err(_) => Ok(format!("https://{host}:{}", self.port + 1)),
         };
         machines.into_iter().map(url).collect()
-    }
-}
-
-fn resolve(host: &str) -> Result<IpAddr> {
-    let found = (host, 0).to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
-    Ok(found.ok_or(Failure::failed(format!("the cluster file names {host}, which has no address")))?.ip())
-}
-
-/// From (name, address, choice): the one with this name, or else the only one whose address is ours.
-fn choose<'a, T>(choices: impl Iterator<Item = (&'a str, &'a str, T)>, named: Option<&str>, what: &str) -> Result<T> {
-    let is_ours = |host| resolve(host).is_ok_and(|ip| TcpListener::bind((ip, 0)).is_ok());
-    let mut found = choices.filter(|&(name, host, _)| named.map_or_else(|| is_ours(host), |named| named == name));
-    match (found.next(), found.next(), named) {
-        (Some((.., choice)), None, _) => Ok(choice),
-        (_, _, Some(name)) => Err(Failure::bad_input(format!("the cluster file has no place for {what} {name}"))),
-        _ => Err(Failure::bad_input(format!("this computer's addresses do not pick out one {what}; give --{what}"))),
     }
 }
 
@@ -277,6 +286,7 @@ mod tests {
             listen: at("127.0.0.1:7706"),
             api_listen: at("127.0.0.1:7707"),
             etcd: vec![at("203.0.113.3:2379"), at("203.0.113.1:2379")],
+            unknown_member: None,
             credentials: "/etc/keys".into(),
             s3_endpoint: Some("https://203.0.113.4:9000".into()),
             places: Places::default(),

@@ -13,7 +13,10 @@ use freewheel_node::{
 use serde::Deserialize;
 use tokio::time::timeout;
 
-use super::{ClusterFile, Site, choose, resolve};
+use super::{
+    ClusterFile, Site,
+    names::{choose, resolve},
+};
 use crate::exit::{Failure, Result};
 
 /// Many firewalls drop a site's calls to its own public address, so a first start often waits this long.

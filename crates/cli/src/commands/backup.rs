@@ -43,7 +43,7 @@ impl Place {
             Some(path) => {
                 let file = ClusterFile::read(&path)?;
                 let (api, gateways) = (file.apis(self.near.as_deref())?, file.gateways(self.near.as_deref())?);
-                (file.members()?, Address { api, credentials: file.credentials, gateways }, None)
+                (file.known_members()?.0, Address { api, credentials: file.credentials, gateways }, None)
             }
             None => {
                 let local = LocalCluster::find(self.dir)?;

@@ -10,7 +10,7 @@ use std::{
 
 use freewheel_node::{
     Credentials,
-    etcd::{Member, check_newcomer, make_room, replace_member},
+    etcd::{Member, check_newcomer, check_version, make_room, replace_member},
     gateways::{Forwarder, inside},
 };
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
@@ -60,10 +60,12 @@ impl Etcd {
             output.result(&json!({ "was_full": was_full }), || display::done(news));
             return Ok(Exit::Done);
         }
-        let (mut members, (member, folder)) = (file.members()?, file.member(self.site.or(gateways.home).as_deref())?);
+        let (member, folder) = file.member(self.site.or(gateways.home).as_deref())?;
         let gateways = file.gateways(Some(&member.name))?;
         let (program, credentials) = (find_etcd()?, Credentials::load(&file.credentials)?.through(&gateways));
         let is_new = !folder.join("member").exists();
+        // One that has run before has its peers in its folder.
+        let mut members = if is_new { file.members()? } else { file.known_members()?.0 };
         if is_new {
             check_is_ours(member.client, &gateways, &credentials).await?;
         }
@@ -80,7 +82,8 @@ impl Etcd {
         }
         let arguments = member.arguments(&members, &folder, &credentials, self.replace);
         let mut etcd = process::Command::new(&program);
-        etcd.args(arguments);
+        // A proxy for the object store is no way to its peers, nor to its own port.
+        etcd.args(arguments).env("NO_PROXY", "*");
         if !gateways.is_empty() {
             return escort(etcd, &member, &members, &credentials).await;
         }
@@ -121,7 +124,15 @@ pub fn find_etcd() -> Result<PathBuf> {
     let checkout = env::current_exe().ok().and_then(|program| tools_of_checkout(&program));
     let path = env::var_os("PATH").unwrap_or_default();
     let found = env::split_paths(&path).chain(checkout).map(|folder| folder.join("etcd")).find(|etcd| etcd.is_file());
-    found.ok_or(Failure::failed("etcd is not on the path; install Debian's etcd-server, or run `make tools`"))
+    let etcd =
+        found.ok_or(Failure::failed("etcd is not on the path; install Debian's etcd-server, or run `make tools`"))?;
+    let said =
+        process::Command::new(&etcd).arg("--version").output().trying_to(format_args!("run {}", etcd.display()))?;
+    String::from_utf8_lossy(&said.stdout)
+        .lines()
+        .filter_map(|it| it.strip_prefix("etcd Version: "))
+        .try_for_each(check_version)?;
+    Ok(etcd)
 }
 
 /// Only if the program lies in a checkout's `target`, and the tools are its owner's. Three folders above an installed

@@ -10,7 +10,7 @@ use std::{
 };
 
 use freewheel_api::Server;
-use freewheel_node::{Credentials, Error, NodeOptions, is_seen_to_be_empty};
+use freewheel_node::{Credentials, Error, NodeOptions, etcd::holds_a_cluster, is_seen_to_be_empty};
 use futures::FutureExt;
 use serde_json::json;
 use tokio::{
@@ -185,6 +185,7 @@ impl Worker {
             listen: *listen,
             api_listen: *api_listen,
             etcd: etcd.clone(),
+            unknown_member: None,
             credentials: credentials.clone(),
             s3_endpoint: None,
             places: Default::default(),
@@ -204,6 +205,7 @@ impl Worker {
             listen,
             api_listen,
             etcd,
+            unknown_member,
             credentials,
             s3_endpoint,
             mut places,
@@ -220,6 +222,13 @@ impl Worker {
         let Self { prefix, checkpoint_interval, scrub_interval, by_hand: ByHand { advertise, .. }, .. } = self;
         let private = [credentials.clone(), data.clone()];
         let credentials = Credentials::load(&credentials)?.through(&gateways);
+        if let Some(why) = unknown_member {
+            // A new cluster begins only with every member's word.
+            if !data.exists() && !holds_a_cluster(&credentials, &etcd, &prefix).await {
+                return Err(Failure::failed(why));
+            }
+            tracing::warn!("going on without a member of etcd: {why}");
+        }
 
         let listener = TcpListener::bind(api_listen).await.trying_to(format_args!("listen on {api_listen}"))?;
         let mut api = listener.local_addr().trying_to("find the API's port")?;

@@ -45,6 +45,7 @@ impl Etcd {
             found => found?,
         };
         let (credentials, members) = (credentials.clone(), members.to_vec());
+        super::fitness::check_running_version(&gateway).await?;
         Ok(Self {
             credentials,
             members,

@@ -4,6 +4,7 @@
 //! checks the store's *identity*, a random number that the first worker wrote, so that an etcd which has been emptied is
 //! never taken for a cluster with nothing in it.
 
+mod fitness;
 mod gateway;
 mod identity;
 mod joining;
@@ -28,6 +29,7 @@ use std::{
     time::Duration,
 };
 
+pub use fitness::{check_version, holds_a_cluster};
 use freewheel_model::Hash;
 use freewheel_protocol::{Outcome, Transaction, keys};
 use gateway::{Gateway, Repeat};
