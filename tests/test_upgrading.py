@@ -13,6 +13,8 @@ from operated_cluster import OperatedCluster, contents
 from stored_cluster import OVER_THE_WELL, SCENARIOS, SIZE, STEPS, put_back
 from support import aquifer, relative_residual, save_system
 from test_edits import valley, write
+from valley import STRESSES, refusal
+from valley import write as write_anew
 
 FORMAT_2 = ROOT / "tests/data/format-2.zip"
 """Written by 9350df9."""
@@ -117,6 +119,24 @@ def test_an_edit_whose_budget_an_earlier_build_stored_otherwise_is_solved_anew_u
         assert cluster.run(*submit, f"{key} anew").json()["id"] == anew
         assert f"job {earlier[key]}" in cluster.run(*submit, key).json(2)["error"]["message"]
         assert cluster.run(*submit, key, "--rtol", 1e-3).json(2)["error"]["kind"] == "conflict"
+
+
+@pytest.mark.parametrize("is_rebalanced", [False, True])
+def test_a_model_with_no_record_of_its_units_takes_none_until_it_is_loaded_again(cluster, tmp_path, is_rebalanced):
+    def night(units):
+        stresses = model[STRESSES].assign(recharge=model.recharge.assign_attrs(units=units))
+        return cluster.run("submit", "valley", "--stresses", write_anew(stresses, tmp_path / "night.zarr"), "--wait")
+
+    (model := valley()).k.attrs["units"] = "m/d"
+    load = "load", write(model, tmp_path / "valley.zarr")
+    key = f"catalog/model/{cluster.run(*load).json()['id']:020}"
+    cluster.stop(*cluster.workers)
+    cluster.put(key, json.dumps(json.loads(cluster.records()[key]) | {"units": None, "has_flows": is_rebalanced}))
+    cluster.up().json()
+    assert "load the model again" in refusal(night("mm/d").json(2))
+    cluster.run(*load).json()
+    assert "one unit of length" in refusal(night("mm/d").json(2))
+    assert night("m/d").json()["certified"]
 
 
 def test_a_result_on_a_model_that_an_earlier_build_derived_from_the_gallery_keeps_its_axes(cluster, tmp_path):

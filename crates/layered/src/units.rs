@@ -72,10 +72,17 @@ pub(crate) fn check(store: &Store, of_model: &StatedUnits) -> Result<()> {
 /// The one unit of each kind that the store and the model state.
 pub(crate) fn stated(store: &Store, of_model: &StatedUnits) -> Result<StatedUnits> {
     let measured = store.variables().filter(is_read).filter(|it| it.name != "time");
-    Ok(StatedUnits {
+    let stated = StatedUnits {
         length: agreed(of_model.length.as_ref(), measured, "length", LENGTHS)?,
         time: agreed(of_model.time.as_ref(), store.variables().filter(is_timed), "time", TIMES)?,
-    })
+        are_unrecorded: false,
+    };
+    match stated.time.as_ref().or(stated.length.as_ref()).filter(|_| of_model.are_unrecorded) {
+        Some(StatedUnit { statement, .. }) => Err(invalid!(
+            "{statement}, but an earlier version stored the model with no record of its units; load the model again"
+        )),
+        None => Ok(stated),
+    }
 }
 
 /// Of one variable from outside a model's store.

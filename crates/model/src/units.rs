@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 pub struct StatedUnits {
     pub length: Option<StatedUnit>,
     pub time: Option<StatedUnit>,
+    /// Whether it is not on record what the store stated, so that no unit can be held against it.
+    #[serde(skip)]
+    pub are_unrecorded: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -231,6 +231,14 @@ impl Gateway {
         Ok(model)
     }
 
+    /// A model that had none may have been given them by a later load.
+    pub(super) async fn units_of(&self, id: ModelId) -> Result<Option<Arc<freewheel_model::StatedUnits>>> {
+        match self.numbered_model(id).await?.units.clone() {
+            None if self.layout(id).await?.origin.is_some() => Ok(self.model(&id.to_string()).await?.units.clone()),
+            units => Ok(units),
+        }
+    }
+
     /// A name is read afresh. A number always means the same model, and the coordinator refuses one that is gone.
     pub(super) async fn model_to_submit_on(&self, name: &str) -> Result<Arc<ModelRecord>> {
         match number_in(name) {

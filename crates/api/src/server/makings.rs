@@ -220,7 +220,6 @@ struct Edited {
     layout: Arc<Layout>,
     rows: Pinned,
     rhs: Pinned,
-    units: Option<Arc<StatedUnits>>,
     has_flows: bool,
     edits: Vec<Edit>,
     step: Option<TimeStep>,
@@ -234,16 +233,7 @@ impl Edited {
             gateway.pinned(record.rows, record.id),
             gateway.pinned(record.rhs, record.id)
         )?;
-        Ok(Arc::new(Self {
-            gateway: gateway.clone(),
-            layout,
-            rows,
-            rhs,
-            units: record.units.clone(),
-            has_flows: record.has_flows,
-            edits,
-            step,
-        }))
+        Ok(Arc::new(Self { gateway: gateway.clone(), layout, rows, rhs, has_flows: record.has_flows, edits, step }))
     }
 
     fn editor(&self) -> Result<Editor<'_>> {
@@ -368,8 +358,9 @@ impl Forcer {
     async fn open(gateway: &Arc<Gateway>, forced: Forced, edits: Vec<Edit>) -> Result<Arc<Self>> {
         let Forced { grown, model, departure, marks } = forced;
         let edited = Edited::open(gateway, model, edits, None).await?;
-        let (layout, units) =
-            (crate::client::grown(edited.layout.clone(), grown.as_deref()), edited.units.clone().unwrap_or_default());
+        let layout = crate::client::grown(edited.layout.clone(), grown.as_deref());
+        let unrecorded = || StatedUnits { are_unrecorded: true, ..StatedUnits::default() }.into();
+        let units = gateway.units_of(ModelId(model)).await?.unwrap_or_else(unrecorded);
         let stresses = blocking(move || Ok(Stresses::open(&layout, &departure, &units)?));
         let stresses = stresses.map_err(|error| gateway.locate_in(&edited.layout, error));
         Ok(Arc::new(Self { stresses: stresses.await?, edited, marks, found: Mutex::default() }))

@@ -128,7 +128,7 @@ async fn begin_load(
     let gallery = gallery.map(|name| name.parse::<freewheel_model::Gallery>()).transpose()?;
     gallery.as_ref().map_or(Ok(()), |gallery| gallery.fits(&layout))?;
     let units = match &derivation {
-        Some(derivation) => gateway.numbered_model(derivation.parent).await?.units.clone(),
+        Some(derivation) => gateway.units_of(derivation.parent).await?,
         None => units.map(Arc::new),
     };
     let (layout, derivation) = (Arc::new(layout), derivation.map(Arc::new));

@@ -87,6 +87,14 @@ impl Coordinator {
                 (ModelId(number()), DatasetId(number()), DatasetId(number()))
             }
         };
+        // A twin that was rebalanced from a model of format 4 is not outdated, but has no record of its units.
+        let lacks_units = |catalog: &crate::Catalog| catalog.models.get(&model).is_some_and(|it| it.units.is_none());
+        if units.is_some() && lacks_units(&self.ledger.agreed) {
+            if lacks_units(&self.ledger.wanted) {
+                self.ledger.edit().models.entry(model).and_modify(|it| Arc::make_mut(it).units.clone_from(units));
+            }
+            return Ok(None);
+        }
         // An unfinished load of something else under this name was abandoned, or now is.
         self.drafts.loads.retain(|_, load| load.name != name);
         let (name, layout, gallery, wait) =
