@@ -12,7 +12,7 @@ import xarray as xr
 from lab import wait_until
 from support import BAD_INPUT
 from test_tidying import cluster, held_up, ids, name  # noqa: F401
-from valley import STRESSES, head_of, refusal, scenarios, through, true_heads, valley, write
+from valley import STRESSES, WELL, head_of, refusal, scenarios, through, true_head, true_heads, valley, write
 
 # ruff: noqa: F811 (the fixtures)
 
@@ -167,3 +167,25 @@ def test_only_the_cluster_fills_a_place_in_a_batch(cluster, name, tmp_path):
     answers = [cluster.persist("POST", "/v1/jobs", place | {"model": model}) for model in (f"o{name}", name)]
     assert cluster.run("batches", batch, "--cancel").json()[0]["members"][79] is None
     assert all(status == 400 and b"`member` is for the cluster" in answer for status, answer in answers)
+
+
+@pytest.mark.parametrize("observe", [[WELL], []], ids=["values", "files"])
+def test_a_member_that_is_lost_hides_no_other(cluster, name, tmp_path, observe):
+    cluster.run("load", write(valley(), tmp_path / "m.zarr"), "--name", name).json()
+    members = [{"name": f"m{more}", "edits": [WELL | {"add": -more}]} for more in (1, 2, 3)]
+    (plan := tmp_path / "plan.json").write_text(json.dumps({"scenarios": members, "observe": observe}))
+    lost = cluster.run("series", name, plan).lines[1]["id"]
+    dataset = cluster.ask("GET", f"/v1/jobs/{lost}/vector")["values"]["dataset"]
+    cluster.run("cluster", "down").json()
+    for blob in cluster.folder.glob(f"worker*/data/blobs/{dataset}-*"):
+        blob.unlink()
+    cluster.run("cluster", "up").json()
+
+    outcome = cluster.run("series", name, plan, "--table", tmp_path / "t.csv", "--out", tmp_path / "out", "--discard")
+    assert outcome.status == 3 and {file.stem for file in tmp_path.glob("out/*.npy")} == {"m1", "m3"}
+    table = pd.read_csv(tmp_path / "t.csv")
+    assert f"job {lost}" in table.message[1] and cluster.run("status", lost).json()["certified"]
+    if observe:
+        np.testing.assert_allclose(table.value_0, [true_head(valley(), added=it) for it in (-1, np.nan, -3)], 1e-6)
+    cluster.run("delete", "--job", lost).json()
+    assert cluster.run("series", name, plan, "--out", tmp_path / "out").status == 0

@@ -16,7 +16,7 @@ import numpy as np
 
 from . import command
 from .cluster import Cluster
-from .errors import BadInput
+from .errors import BadInput, Unavailable
 from .files import Matrix, Values, temporary_files
 from .options import JobOptions, job_flags
 from .progress import Count
@@ -221,7 +221,8 @@ def _run(model: Model | Matrix, series: dict[str, Any], options: Options, detach
 
 def _outcome(line: dict[str, Any]) -> Outcome:
     if "refusal" in line:
-        raise BadInput(f"member {line['name']!r}: {line['refusal']['message']}")
+        kind = Unavailable if line["refusal"]["kind"] in ("storage", "unavailable") else BadInput
+        raise kind(f"member {line['name']!r}: {line['refusal']['message']}")
     job = Job.from_json(line)
     return Outcome(
         job.certified(), job, np.array(line["observed"], float), line["x"], Shortfall.from_json(line.get("shortfall"))

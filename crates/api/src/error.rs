@@ -80,6 +80,11 @@ impl Error {
         Self::new(ErrorKind::Storage, message)
     }
 
+    /// Whether it is such a [loss](Self::lost), and not a full disk.
+    pub(crate) fn is_of_a_loss(&self) -> bool {
+        self.kind == ErrorKind::Storage && self.message.contains(" is lost: ")
+    }
+
     /// Whether a dataset is gone for good, and is not just missing at the worker that was asked.
     pub(crate) fn is_of_a_deletion(&self) -> bool {
         self.kind == ErrorKind::NotFound && self.message.ends_with(&Refusal::Deleted.to_string())

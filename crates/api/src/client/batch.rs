@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use axum::http::Method;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{Call, Client, following::Follower};
+use super::{Call, Client, following::Follower, gaps::Gaps};
 use crate::{
     Error, ErrorKind, Result,
     json::{Batch, BatchMember, BatchPlan, Extract, Job, JobState, Observation, SimulationState},
@@ -21,6 +21,8 @@ pub struct Heard<'a> {
     pub extract: &'a Extract,
     /// Whether its job is still there.
     pub is_stored: bool,
+    /// Whatever more is read of its result is read through this.
+    pub gaps: &'a Gaps,
 }
 
 impl Client {
@@ -77,14 +79,14 @@ impl Client {
         if !again.is_empty() {
             batch = self.start_batch(&BatchPlan { again, ..plan.clone() }).await?;
         }
-        let mut follower = self.follower(batch.id, batch.attempt);
+        let (mut follower, gaps) = (self.follower(batch.id, batch.attempt), &Gaps::new(self, plan));
         let read = async |index, member: Option<BatchMember>| match member.and_then(|it| recalled.get(&it.job)?.clone())
         {
             Some(extract) => Ok((extract, false)),
-            None => self.read_member(batch.id, index, member, observe).await,
+            None => self.read_member(batch.id, index, member, observe, gaps).await,
         };
-        let last = self.hear_members(&mut follower, plan, read, hear).await?;
-        if plan.discards || plan.is_awaited {
+        let last = self.hear_members(&mut follower, plan, gaps, read, hear).await?;
+        if (plan.discards || plan.is_awaited) && !gaps.has_any() {
             follower.say_collected(plan.discards).await?;
         }
         Ok(last)
@@ -97,9 +99,10 @@ impl Client {
         plan: &BatchPlan,
         hear: impl AsyncFnMut(Heard<'_>) -> Result<(), E>,
     ) -> Result<(), E> {
-        let read = async |index, member| self.read_member(batch.id, index, member, &plan.keep_only).await;
         let keeping = BatchPlan { discards: false, ..plan.clone() };
-        self.hear_members(&mut self.follower(batch.id, batch.attempt), &keeping, read, hear).await.map(drop)
+        let gaps = &Gaps::new(self, &keeping);
+        let read = async |index, member| self.read_member(batch.id, index, member, &plan.keep_only, gaps).await;
+        self.hear_members(&mut self.follower(batch.id, batch.attempt), &keeping, gaps, read, hear).await.map(drop)
     }
 
     /// Time steps stop at one that is not certified.
@@ -107,6 +110,7 @@ impl Client {
         &self,
         follower: &mut Follower<'_>,
         plan: &BatchPlan,
+        gaps: &Gaps,
         read: impl AsyncFn(u32, Option<BatchMember>) -> Result<(Extract, bool)>,
         mut hear: impl AsyncFnMut(Heard<'_>) -> Result<(), E>,
     ) -> Result<Option<u64>, E> {
@@ -134,17 +138,21 @@ impl Client {
                             step: plan.step_of(index),
                             extract: &extract,
                             is_stored,
+                            gaps,
                         })
                         .await?
                     }
                 }
                 last = extract.job.as_ref().filter(|job| job.certified).map(|job| job.id);
+                // One that is certified and stored, but cannot be read, is the past of the next all the same.
+                last = last.or(member.and_then(|it| it.job).filter(|_| is_stored && extract.job.is_none()));
                 if last.is_none() && plan.has_steps() {
                     break 'members;
                 }
                 // A step is needed until the next has been solved.
                 let is_needed = plan.has_steps() || !(index + 1).is_multiple_of(plan.steps_per_member());
-                let job = extract.job.as_ref().map(|job| job.id).filter(|_| plan.discards && is_stored);
+                let is_read = !gaps.take_new();
+                let job = extract.job.as_ref().map(|job| job.id).filter(|_| plan.discards && is_stored && is_read);
                 let own = job.map(|job| (index, job, extract));
                 let mut done = std::mem::take(&mut read_steps);
                 if is_needed { &mut read_steps } else { &mut done }.extend(own);
@@ -164,16 +172,19 @@ impl Client {
         index: u32,
         member: Option<BatchMember>,
         observe: &[Observation],
+        gaps: &Gaps,
     ) -> Result<(Extract, bool)> {
         let lacking = |why: &str| Extract { refusal: Some(Error::not_found(why)), ..Extract::default() };
         let extract = match member {
             None => Some(lacking("the batch was ended before its turn")),
             Some(BatchMember { has_extract: true, .. }) => self.extract(batch, index).await?,
             Some(BatchMember { job: Some(job), is_deleted: false, .. }) => {
-                match async { self.observe(self.status(job).await?, observe).await }.await {
+                let read = async |client: &Self| client.observe(self.status(job).await?, observe).await;
+                let gap = |why| Extract { refusal: Some(why), ..Extract::default() };
+                match gaps.read_ahead(job, read).await {
                     // Another reader has just discarded it.
                     Err(Error { kind: ErrorKind::NotFound, .. }) => self.extract(batch, index).await?,
-                    extract => return Ok((extract?, true)),
+                    extract => return Ok((extract?.unwrap_or_else(gap), true)),
                 }
             }
             Some(BatchMember { job: None, outcome: Some(JobState::NotCertified), .. }) => {

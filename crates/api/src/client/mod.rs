@@ -18,6 +18,7 @@ mod failover;
 mod files;
 mod following;
 mod forced;
+mod gaps;
 mod growth;
 mod handshakes;
 mod heads;

@@ -41,7 +41,7 @@ struct Outcome<'a> {
     step: Option<u32>,
     #[serde(flatten)]
     job: Option<&'a Job>,
-    /// Why it has no job.
+    /// Why it has no job, or no file.
     #[serde(skip_serializing_if = "Option::is_none")]
     refusal: Option<&'a Error>,
     observed: Vec<Option<f64>>,
@@ -68,14 +68,21 @@ impl<'a> Hearer<'a> {
         Ok(Self { client, keeping, has_saved, table, started, output, exit: Exit::Done })
     }
 
-    pub async fn hear(&mut self, Heard { name, step, extract, is_stored }: Heard<'_>) -> Result<()> {
+    pub async fn hear(&mut self, Heard { name, step, extract, is_stored, gaps }: Heard<'_>) -> Result<()> {
         let (name, Extract { job, values, shortfall, refusal }) = (name.as_str(), extract);
         let (observed, shortfall, mut out) = (values.clone().unwrap_or_default(), shortfall.clone(), None);
+        let mut refusal = refusal.clone();
         match (job.as_ref().filter(|job| job.certified), self.keeping.filter(|keeping| keeping.out.is_some())) {
             (None, _) => self.exit = Exit::NotCertified,
             (Some(job), Some(keeping)) if is_stored => {
-                out = keeping.save(name, &self.client.reader(job.id, Which::default()).await?).await?;
-                if keeping.discard && !self.client.is_embedded() {
+                let save = async |client: &Client| {
+                    keeping.save(name, &client.reader(job.id, Which::default()).await?).await.map_err(|it| it.error)
+                };
+                match gaps.read(job.id, save).await? {
+                    Ok(file) => out = file,
+                    Err(why) => (refusal, self.exit) = (Some(why), Exit::NotCertified),
+                }
+                if out.is_some() && keeping.discard && !self.client.is_embedded() {
                     keeping.sign(name, job, vector_hash(job))?;
                 }
             }
@@ -107,7 +114,7 @@ impl<'a> Hearer<'a> {
             out,
             wall_s,
         };
-        self.output.result(&outcome, || match job {
+        self.output.result(&outcome, || match job.as_ref().filter(|_| refusal.is_none()) {
             Some(job) => {
                 display::member(name, job, &outcome.observed) + &display::largest_shortfalls(outcome.shortfall.as_ref())
             }

@@ -42,7 +42,7 @@ With "keep_only_observed": true, a cluster keeps nothing else of each result.
 
 A cluster sees a series to its end, whatever becomes of this command, and the same command collects it.
 Steps with --discard wait for the command, and spare their origin and their last step.
-The exit status is 0 if every job is certified and 3 if not."#)]
+The exit status is 0 if every job is certified and could be read, and 3 if not."#)]
 pub struct Series {
     /// The model's name or number. With --here, what `solve` takes
     model: String,
