@@ -113,8 +113,10 @@ def test_a_job_and_its_key_are_its_owners_alone(cluster, ada, bob, operator):
     assert job["user"] == "ada"
     url = f"/v1/jobs/{job['id']}"
     assert bob.status("POST", f"{url}/cancel") == bob.status("DELETE", url) == 403
-    assert bob.status("POST", "/v1/jobs", ENDLESS | {"key": "mine"}) == 403
-    assert bob.status("POST", "/v1/uploads", {"model": "shared", "key": "mine"}) == 403
+    for key in ("mine", "mine~ada"):
+        his = bob.ask("POST", "/v1/jobs", ENDLESS | {"key": key})
+        assert his["id"] != job["id"] and (his["user"], his["key"]) == ("bob", key)
+        bob.ask("POST", f"/v1/jobs/{his['id']}/cancel")
     assert bob.ask("GET", url)["state"] != "cancelled"
     ada.ask("POST", f"{url}/cancel")
     assert bob.is_forbidden("delete", "--job", job["id"])
@@ -122,6 +124,41 @@ def test_a_job_and_its_key_are_its_owners_alone(cluster, ada, bob, operator):
 
     nobodys = cluster.run("submit", "shared", "--wait").json()
     assert "user" not in nobodys and ada.status("DELETE", f"/v1/jobs/{nobodys['id']}") == 403
+
+
+@pytest.mark.parametrize("key", ["2027-01-09", "k" * 200], ids=["date", "longest"])
+def test_each_user_has_keys_of_their_own(cluster, ada, bob, operator, reader, key):
+    def nights():
+        command = "submit", "shared", "--from-job", "last", "--key", key, "--wait", "--night"
+        return [user.run(*command, night).json()["id"] for night, user in enumerate(users, 1)]
+
+    def found_by(user):
+        return [job["id"] for job in user.ask("GET", f"/v1/jobs?key={key}")]
+
+    users = bob, cluster, ada, operator
+    jobs = nights()
+    assert len(set(jobs)) == 4 and nights() == jobs == found_by(reader)
+    assert [found_by(user) for user in users] == [[job] for job in jobs]
+
+    gone = {"model": "shared", "key": key[1:]}
+    bob.run("delete", "--job", bob.run("watch", bob.ask("POST", "/v1/jobs", gone)["id"]).json()["id"]).json()
+    assert (ada.status("POST", "/v1/jobs", gone), bob.status("POST", "/v1/jobs", gone)) == (200, 409)
+
+
+def test_a_key_that_was_recorded_without_its_user_is_still_that_users(tmp_path):
+    with OperatedCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
+        cluster.run("load", "basin:side=8").json()
+        ada, bob = (User(cluster, name, "submitter") for name in ("ada", "bob"))
+        submit = "submit", "basin", "--key", "old", "--wait"
+        job = ada.run(*submit).json()["id"]
+        cluster.stop(*cluster.workers)
+        cluster.put(
+            entry := f"catalog/job/{job:020}", json.dumps(json.loads(cluster.records()[entry]) | {"key": "old"})
+        )
+        cluster.up().json()
+        assert bob.run(*submit).json()["id"] != job == ada.run(*submit).json()["id"]
+        ada.ask("DELETE", f"/v1/jobs/{job}")
+        assert ada.status("POST", "/v1/jobs", {"model": "basin", "key": "old"}) == 409
 
 
 def test_a_header_cannot_make_a_submitter_somebody_else(cluster, ada, bob):
@@ -158,13 +195,13 @@ def test_a_model_and_its_name_and_its_blocks_are_its_owners_alone(cluster, ada, 
     assert bob.status("POST", "/v1/loads", {"name": "unfinished", "layout": layout}) == 403
     assert bob.status("POST", f"/v1/loads/{loading['model']}/finish", {}) == 403
     upload = ada.ask("POST", "/v1/uploads", {"model": "hers", "key": "unsent"})
-    assert bob.status("POST", "/v1/uploads", {"model": "shared", "key": "unsent"}) == 403
+    assert bob.ask("POST", "/v1/uploads", {"model": "hers", "key": "unsent"})["x0"] != upload["x0"]
     rows = upload["rows"]
     query = f"extent=own&rows={rows['dataset']}&rows_hash={rows['blocks'][0]}"
     values = bytes(8 * layout["blocks"][0]["rows"])
     for dataset in (upload["x0"], loading["rhs"], rows["dataset"]):
         assert bob.status("PUT", f"/v1/datasets/{dataset}/blocks/0/values?{query}", values) == 403
-    assert bob.status("PUT", f"/v1/datasets/{upload['x0'] + 1}/blocks/0/values?{query}", values) in (403, 410)
+    assert bob.status("PUT", f"/v1/datasets/{upload['x0'] + 1000}/blocks/0/values?{query}", values) in (403, 410)
     assert ada.status("PUT", f"/v1/datasets/{upload['x0']}/blocks/0/values?{query}", values) == 200
 
 
@@ -173,7 +210,8 @@ def test_what_an_operator_makes_is_not_his_who_began_the_same_and_stopped(cluste
     load = "POST", "/v1/loads", {"name": "begun", "layout": layout}
     for request in (load, ("POST", "/v1/uploads", {"model": "shared", "key": "begun"})):
         his, ours, again = bob.ask(*request), cluster.ask(*request), cluster.ask(*request)
-        assert his["rhs"] != ours["rhs"] == again["rhs"] and bob.status(*request) == 403
+        assert his["rhs"] != ours["rhs"] == again["rhs"]
+        assert bob.status(*request) == 403 if request is load else bob.ask(*request) == his
 
 
 def test_two_users_never_share_a_batch_or_a_model_that_was_made_for_a_job(cluster, ada, bob):

@@ -36,13 +36,13 @@ def share(trial: Trial, sites: Consortium) -> None:
     basin = Basin(SIDE, night=trial.dice.randrange(1, 10_000))
     night = "submit", "basin", "--night", basin.night, "--keep-last", 1, "--wait"
     hers = sites.must(*night, "--key", "tonight", *ada)["id"]
-    his = sites.must(*night, *bob, site=1)["id"]
+    his = sites.must(*night, "--key", "tonight", *bob, site=1)["id"]
+    trial.check(his != hers, "her key gives him a job of his own")
     attempts: list[tuple[object, ...]] = [
         ("cancel", hers, *bob),
         ("delete", "--job", hers, *bob),
         ("delete", "--model", "basin", *bob),
         ("load", "basin:side=8", "--name", "basin", *bob),
-        (*night, "--key", "tonight", *bob),
         ("drain", trial.dice.choice(sites.workers).name, *bob),
         ("token", "revoke", "ada", *bob),
         (*night, *rita),

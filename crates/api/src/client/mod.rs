@@ -68,6 +68,7 @@ pub use files::{Chart, FileOrder, FileWriter};
 pub(crate) use forced::count_steps;
 use freewheel_model::Layout;
 use freewheel_node::Handle;
+use freewheel_protocol::job_key;
 pub(crate) use growth::{grown, read_history};
 pub use last::Among;
 pub use layered::{Layered, ReadBy};
@@ -236,7 +237,13 @@ impl Client {
     }
 
     pub async fn job_with_key(&self, key: &str) -> Result<Option<Job>> {
-        Ok(self.ask::<Vec<Job>>(Call::get("/v1/jobs").query([("key", key)])).await?.pop())
+        let own = job_key::recorded(key, self.user_name());
+        Ok(self.jobs_with_key(key).await?.into_iter().find(|it| job_key::recorded(&it.key, it.user.as_deref()) == own))
+    }
+
+    /// If this user has none, those of others that it may see.
+    pub(crate) async fn jobs_with_key(&self, key: &str) -> Result<Vec<Job>> {
+        self.ask(Call::get("/v1/jobs").query([("key", key)])).await
     }
 
     pub async fn status(&self, job: u64) -> Result<Job> {

@@ -212,7 +212,7 @@ impl From<&JobRecord> for Job {
         let job = Self {
             id: record.id.0,
             version: record.version,
-            key: record.key.clone(),
+            key: protocol::job_key::shown(&record.key, record.owner.as_deref()).into(),
             user: record.owner.as_deref().map(Into::into),
             model: record.model.0,
             from_job: record.from_job.map(|job| job.0),

@@ -1,6 +1,6 @@
 //! The one way in which a route has the catalog changed: in its caller's name, and with that in the log.
 
-use freewheel_protocol::{DatasetId, Refusal, Reply, Request, Role};
+use freewheel_protocol::{DatasetId, Refusal, Reply, Request, Role, job_key};
 
 use super::{Gateway, gateway::PATIENCE};
 use crate::{Client, Result};
@@ -10,7 +10,7 @@ impl Gateway {
     pub(super) async fn change(&self, client: &Client, request: Request) -> Result<Reply, Refusal> {
         // A batch has thousands of members, and its own line says who asked for them.
         let is_a_chore = client.caller().is_none_or(|caller| caller.from.is_none());
-        let deed = describe(&request).filter(|_| !(is_a_chore && is_for_a_series(&request)));
+        let deed = describe(&request, client.user_name()).filter(|_| !(is_a_chore && is_for_a_series(&request)));
         deed.iter().for_each(|deed| client.log(format_args!("asks to {deed}")));
         let request = match client.caller().and_then(|caller| caller.user.clone()) {
             Some(user) => Request::By(user, request.into()),
@@ -48,7 +48,7 @@ fn is_for_a_series(request: &Request) -> bool {
 }
 
 /// `None` if it changes nothing that a user can see. Users' text is quoted, so that it cannot pass for a line of ours.
-fn describe(request: &Request) -> Option<String> {
+fn describe(request: &Request, user: Option<&str>) -> Option<String> {
     Some(match request {
         Request::BeginLoad { name, twin_of: Some(_), .. } => format!("rebalance {name:?}"),
         Request::BeginLoad { name, .. } => format!("begin loading {name:?}"),
@@ -56,7 +56,7 @@ fn describe(request: &Request) -> Option<String> {
         Request::DeleteModel(model) => format!("delete model {model}"),
         Request::Submit(spec) => {
             let rule = spec.options.keep_last.map(|kept| format!(", keeping the last {kept}")).unwrap_or_default();
-            format!("submit {:?} on model {}{rule}", spec.key, spec.model)
+            format!("submit {:?} on model {}{rule}", job_key::shown(&spec.key, user), spec.model)
         }
         Request::Cancel(job) => format!("cancel job {job}"),
         Request::DeleteJob(job) => format!("delete job {job}"),

@@ -8,9 +8,10 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use freewheel_layered::Departure;
+use freewheel_model::Hash;
 use freewheel_protocol::{
     self as protocol, Catalog, Guess, JobId, JobOptions, JobSpec, JobState, KeyDigest, Making, ModelRecord, Refusal,
-    Reply, Request, Rhs, keys,
+    Reply, Request, Rhs, Role, job_key, keys,
 };
 use futures::FutureExt;
 use serde::Deserialize;
@@ -61,7 +62,7 @@ struct Live {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 struct Keyed {
-    /// Only the job with this key.
+    /// Only the asker's job with this key. A reader or an operator who has none is given every user's.
     key: Option<String>,
 }
 
@@ -69,6 +70,7 @@ struct Keyed {
 #[utoipa::path(get, path = "/v1/jobs", tag = "jobs", params(JobPage, Keyed), responses((status = 200, body = Vec<Job>)))]
 async fn jobs(
     State(gateway): Worker,
+    Extension(client): Extension<Client>,
     Query(page): Query<JobPage>,
     Query(Keyed { key }): Query<Keyed>,
 ) -> Result<Response> {
@@ -78,17 +80,30 @@ async fn jobs(
     }
     let is_unended_only = page.unended == Some(true);
     // Nothing in the archive is unended.
-    let listing = gateway.listing(if is_unended_only { &[] } else { &[keys::ARCHIVE_INDEX] }).await?;
+    let prefixes =
+        (!is_unended_only).then_some(keys::ARCHIVE_INDEX).into_iter().chain(key.as_ref().map(|_| keys::TOKENS));
+    let listing = gateway.listing(&Vec::from_iter(prefixes)).await?;
+    let sees_all_keys = client.caller().is_none_or(|caller| caller.role() != Role::Submitter);
     let (archive, mut all) = (&listing.catalog.archive, BTreeSet::from_iter(listing.recent.keys().copied()));
     match &key {
-        Some(key) => all.extend(archive.with_key(key)),
+        Some(key) => {
+            let others = listing.catalog.tokens.keys().filter(|_| sees_all_keys).map(|name| Some(&**name));
+            let own = job_key::recorded(key, client.user_name());
+            let recorded =
+                others.map(|user| job_key::recorded(key, user)).chain(job_key::spellings(&own).map(Into::into));
+            let hashes = BTreeSet::from_iter(recorded.map(|key| Hash::of(key.as_bytes())));
+            all.extend(archive.jobs().filter(|job| hashes.contains(&job.key)).map(|job| job.id));
+        }
         None => all.extend(archive.jobs().map(|job| job.id)),
     }
     let earlier = all.range(..JobId(page.before.unwrap_or(u64::MAX))).rev();
     let mut ids = Vec::from_iter(earlier.copied().take_while(|id| Some(id.0) > page.after));
     let may_be_long = limit.min(ids.len()) > SHORT_LIST && key.is_none();
     let _turn = if may_be_long { Some(gateway.listings.long.acquire().await) } else { None };
-    let is_wanted = |job: &Job| key.iter().all(|key| job.key == *key) && !(is_unended_only && job.state.has_ended());
+    let own = key.as_ref().map(|key| job_key::recorded(key, client.user_name()));
+    let is_own = |job: &Job| own.iter().all(|own| *own == job_key::recorded(&job.key, job.user.as_deref()));
+    let has_key = |job: &Job| is_own(job) || sees_all_keys && key.as_ref() == Some(&job.key);
+    let is_wanted = |job: &Job| has_key(job) && !(is_unended_only && job.state.has_ended());
     let mut listed = Vec::new();
     // An empty page ends the list, so others take the place of any that have just been deleted.
     while listed.len() < limit && !ids.is_empty() {
@@ -99,6 +114,9 @@ async fn jobs(
             if listed.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         };
         gateway.visit_jobs(&listing, &some, keep).await?;
+    }
+    if listed.iter().any(|job| is_own(job)) {
+        listed.retain(|job| is_own(job));
     }
     blocking(move || Ok(Json(Vec::from_iter(listed.iter().rev().map(|job| &**job))).into_response())).await
 }
@@ -123,7 +141,8 @@ async fn submit(
 }
 
 async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Submission) -> Result<Job> {
-    let key = submission.key.get_or_insert_with(fresh_key).clone();
+    let key = checked_key(&client, submission.key.get_or_insert_with(fresh_key))?;
+    submission.key = Some(key.clone());
     if client.caller().is_some_and(|caller| caller.is_a_client) {
         check_only_asks(&gateway, &submission).await?;
     }
@@ -275,7 +294,7 @@ async fn spec(gateway: &Gateway, mut submission: Submission, model: &ModelRecord
     let options =
         JobOptions { tolerance, time_limit_s, status_share, method, audit, priority, keep_last: submission.keep_last };
     let original = submission.original.map(Into::into);
-    let (key, replaces) = (checked_key(key.unwrap_or_default())?, submission.replaces.map(JobId));
+    let (key, replaces) = (key.unwrap_or_default(), submission.replaces.map(JobId));
     let (matrix, changes) = (submission.matrix, submission.changed.map(|it| it.recorded().into()));
     let timetable = submission.timetable.map(|it| serde_json::json!(it).to_string().into());
     let departs = matrix.is_some() || changes.is_some() || timetable.is_some();
@@ -295,9 +314,15 @@ async fn spec(gateway: &Gateway, mut submission: Submission, model: &ModelRecord
     })
 }
 
-fn checked_key(key: String) -> Result<String> {
-    let fits = (1..=200).contains(&key.len()) && !key.contains(char::is_control);
-    if fits { Ok(key) } else { Err(Error::invalid("a job's key must be 1 to 200 printable characters")) }
+/// Returns it as it is recorded.
+fn checked_key(client: &Client, key: &str) -> Result<String> {
+    let user = client.user_name();
+    let fits = (1..=200).contains(&job_key::shown(key, user).len()) && !key.contains(char::is_control);
+    if fits {
+        Ok(job_key::recorded(key, user))
+    } else {
+        Err(Error::invalid("a job's key must be 1 to 200 printable characters"))
+    }
 }
 
 /// A job's status, read linearizably.
@@ -345,8 +370,12 @@ async fn delete_job(
 
 /// Whether a key's job has been deleted lately, read linearizably.
 #[utoipa::path(get, path = "/v1/tombstone", tag = "jobs", params(Keyed), responses((status = 200, body = Tombstone)))]
-async fn tombstone(State(gateway): Worker, Query(Keyed { key }): Query<Keyed>) -> Result<Json<Tombstone>> {
-    let key = key.unwrap_or_default();
+async fn tombstone(
+    State(gateway): Worker,
+    Extension(client): Extension<Client>,
+    Query(Keyed { key }): Query<Keyed>,
+) -> Result<Json<Tombstone>> {
+    let key = job_key::recorded(&key.unwrap_or_default(), client.user_name());
     Ok(Json(Tombstone { deleted_job: gateway.tombstone(&key).await?.deleted_job(&key).map(|job| job.0) }))
 }
 
@@ -365,6 +394,6 @@ async fn begin_upload(
 ) -> Result<Json<Uploading>> {
     let model = gateway.model_to_submit_on(&upload.model).await?;
     let rows = gateway.pinned(model.rows, model.id).await?;
-    ask!(gateway for client, Request::BeginUpload { key: checked_key(upload.key)?, model: model.id },
+    ask!(gateway for client, Request::BeginUpload { key: checked_key(&client, &upload.key)?, model: model.id },
         Reply::Uploads { rhs, guess } => Json(Uploading { model: model.id.0, rows, rhs: rhs.0, x0: guess.0 }))
 }

@@ -53,7 +53,7 @@ pub(super) async fn resubmit(gateway: &Arc<Gateway>, client: &Client, twin: Mode
     let repeat = async {
         let original: Submission = serde_json::from_str(original).map_err(Error::invalid)?;
         // In its owner's name, so that any model which is made for it is the owner's too.
-        let job = client.job_with_key(original.key.as_deref().unwrap_or_default()).await?;
+        let job = client.jobs_with_key(original.key.as_deref().unwrap_or_default()).await?.pop();
         let user = job.and_then(|job| job.user).map(|name| User { name: name.into(), role: Role::Operator });
         let client = client.clone().on_behalf_of(Caller { user, ..Caller::default() });
         within(gateway.rights_of(&client), client.submit_stored(&Submission { model: twin.to_string(), ..original }))

@@ -9,6 +9,7 @@ mod deletions;
 mod delta;
 mod derivation;
 mod index;
+pub mod job_key;
 mod joining;
 pub mod keys;
 mod lineage;

@@ -8,7 +8,8 @@ use freewheel_model::{Gallery, Hash, Layout};
 use super::{
     Coordinator,
     drafts::{JobDraft, Wait},
-    requests::{check_name, invalid},
+    jobs::check_key,
+    requests::invalid,
     sites::Sites,
 };
 use crate::{
@@ -19,7 +20,7 @@ use crate::{
 impl Coordinator {
     pub(super) fn draft_job(&mut self, now: Time, spec: &JobSpec, sites: &Sites) -> Result<JobId, Refusal> {
         let anticipated = self.drafts.take_anticipated(&spec.key);
-        check_name("a job's key", &spec.key)?;
+        check_key(&spec.key)?;
         let model = self.model(spec.model)?;
         check_options(spec.options)?;
         // Nobody will come for what a late repeat has uploaded.

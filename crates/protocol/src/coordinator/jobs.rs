@@ -8,11 +8,12 @@ use super::{
 };
 use crate::{
     Catalog, DatasetId, Guess, JobId, JobRecord, JobSpec, JobState, ModelId, ModelRecord, Refusal, Reply, Rhs, Time,
+    User, job_key,
 };
 
 impl Coordinator {
     pub(super) fn begin_upload(&mut self, now: Time, key: &str, model: ModelId, sites: &Sites) -> Answer {
-        check_name("a job's key", key)?;
+        check_key(key)?;
         let own_rhs = self.model(model)?.rhs;
         self.check_reach(now, model, sites)?;
         if !self.has_key_at_hand(key) {
@@ -186,14 +187,15 @@ impl Coordinator {
     pub(super) fn has_key_at_hand(&mut self, key: &str) -> bool {
         // A waiting request is looked at in every step, and only its first look need search the archive.
         self.job_with_key(key).is_some()
-            || self.ledger.wanted.archive.with_key(key).is_none_or(|id| self.ledger.has_at_hand(id))
+            || job_key::spellings(key)
+                .all(|key| self.ledger.wanted.archive.with_key(key).is_none_or(|id| self.ledger.has_at_hand(id)))
     }
 
     /// One that is only anticipated does not count.
     pub(super) fn job_with_key(&self, key: &str) -> Option<&JobRecord> {
         let is_submitted = |id| self.drafts.jobs.get(&id).is_none_or(|draft| draft.anticipation.is_none());
         let mut jobs = self.jobs().chain(self.ledger.recalled.values().map(|job| &**job));
-        jobs.find(|job| job.key == key && is_submitted(job.id))
+        jobs.find(|job| job.has_key(key) && is_submitted(job.id))
     }
 
     pub(super) fn agreed_job(&self, id: JobId, is_ready: impl Fn(&JobRecord) -> bool) -> Option<Reply> {
@@ -204,6 +206,12 @@ impl Coordinator {
 
 pub(super) fn no_such_job(id: JobId) -> Refusal {
     Refusal::NotFound(format!("there is no job {id}"))
+}
+
+/// Its user's name does not count towards its length.
+pub(super) fn check_key(key: &str) -> Result<(), Refusal> {
+    let parts = key.rsplit_once(User::MARK).filter(|(chosen, user)| !chosen.is_empty() && User::is_name(user));
+    check_name("a job's key", parts.map_or(key, |(chosen, _)| chosen))
 }
 
 fn key_is_taken(job: &JobRecord) -> Refusal {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use super::{Coordinator, requests::Answer, sites::Sites};
 use crate::{
-    Change, DatasetId, Derivation, JobId, Membership, ModelId, Owner, Refusal, Reply, Request, Role, SeriesId, Start,
-    Time, Token, User,
+    Change, DatasetId, Derivation, JobId, Membership, ModelId, Owner, Refusal, Reply, Request, Role, SeriesId, Time,
+    Token, User, job_key,
 };
 
 /// They are one entry in the store, which every worker reads whole.
@@ -136,7 +136,7 @@ impl Coordinator {
             return check(user, &series.owner, &series.title());
         }
         let mark = key.split_once(User::MARK).and_then(|(_, rest)| rest.split('.').next());
-        if (Start::is_key_of_an_origin(key) || key.starts_with("adjoint-")) && mark != Some(&user.name) {
+        if job_key::is_marked_by_its_maker(key) && mark != Some(&user.name) {
             return Err(reserved(key));
         }
         let uploads = self.drafts.uploads.get(key);

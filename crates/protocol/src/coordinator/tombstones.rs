@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use super::{Coordinator, requests::Answer};
-use crate::{Catalog, Change, JobId, KeyDigest, Refusal, Reply, Time, Tombstone};
+use crate::{Catalog, Change, JobId, KeyDigest, Refusal, Reply, Time, Tombstone, job_key};
 
 /// Far longer than a client goes on repeating, or a network holds a request. A new coordinator counts it afresh.
 const LIFETIME: Duration = Duration::from_secs(6 * 3600);
@@ -21,7 +21,8 @@ impl Coordinator {
     pub(super) fn bury(&mut self, id: JobId) {
         let catalog = &self.ledger.wanted;
         let archived = || catalog.archive.jobs().find(|job| job.id == id).map(|job| job.key.into());
-        if let Some(key) = catalog.jobs.get(&id).map(|job| KeyDigest::of(&job.key)).or_else(archived) {
+        let at_hand = self.job(id).map(|job| KeyDigest::of(&job_key::recorded(&job.key, job.owner.as_deref())));
+        if let Some(key) = at_hand.or_else(archived) {
             self.ledger.edit().tombstones.insert(key, Arc::new(Tombstone::Number(id.0)));
         }
     }
