@@ -4,15 +4,17 @@ import shutil
 
 import numpy as np
 import pytest
+import xarray as xr
 
 from lab import wait_until
 from local_cluster import LocalCluster
 from support import aquifer, save_system
+from test_exports import transient
 from test_nights import varied, write_stresses
 from test_reloads import switch_off_a_site
 from test_spares import Sites
-from test_zarr import write
-from valley import refusal, through, true_head, valley
+from test_zarr import plain, write
+from valley import refusal, scenarios, through, true_head, valley
 from valley import write as write_anew
 
 ENDLESS = {"method": "gauss-seidel", "rtol": 1e-30, "status_share": 0, "priority": "low"}
@@ -103,3 +105,26 @@ def test_a_simulation_that_has_grown_begins_anew_on_its_twin(tmp_path):
         last = simulate(whole).json()
         assert last["model"] == twin != job["model"]
         assert heads(cluster, last)[6 * 12 + 8] == pytest.approx(true_head(whole))
+
+
+def test_a_simulation_grows_on_after_a_rebalance(tmp_path):
+    # Large enough to be spread over the sites.
+    whole, out = transient(plain(300), [30, 60, 90]), tmp_path / "heads.zarr"
+    with LocalCluster(tmp_path, "--sites=3", "--workers=6") as cluster:
+
+        def simulate(steps):
+            store = write_anew(whole.isel(time=slice(steps)), tmp_path / "days.zarr")
+            outcome = cluster.run("simulate", store, "--no-budget", "--out", out)
+            assert outcome.json()["certified"]
+            return [line["id"] for line in outcome.lines]
+
+        switch_off_a_site(cluster)
+        wait_until(lambda: any(site["absent"] for site in cluster.ask("GET", "/v1/cluster")["sites"]), "its absence")
+        first = simulate(2)
+        cluster.run("cluster", "up").json()
+        twin = cluster.run("rebalance", "days").json()
+        assert twin["id"] != twin["former"]
+        jobs = simulate(3)
+        assert jobs[:2] == first and xr.open_zarr(out).sizes["time"] == 3
+        assert cluster.ask("GET", "/v1/simulations/days")["certified"] == jobs
+        assert [line["certified"] for line in scenarios(cluster, "days", [{}])] == [True] * 3

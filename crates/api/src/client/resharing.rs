@@ -7,12 +7,12 @@ use freewheel_model::{Layout, SiteShare};
 use serde_json::json;
 
 use super::{
-    Call, Client, Progress, ReadBy, commission::Commission, cutting::SMALL, derived::Label, pinning::Sources,
-    upload::Reservation,
+    Call, Client, Progress, ReadBy, commission::Commission, cutting::SMALL, derived::Label, escaped,
+    holders::places_call, pinning::Sources, upload::Reservation,
 };
 use crate::{
     Error, ErrorKind, Result,
-    json::{BeginLoad, BeginUpload, Copied, Model, Pinned, Recipe, Uploading},
+    json::{BeginLoad, BeginUpload, Copied, Model, Pinned, Place, Recipe, Simulation, Uploading, Which},
 };
 
 /// A site whose share is within this part of what its speed calls for is left as it is.
@@ -103,6 +103,45 @@ impl Client {
             }
             _ => error,
         })
+    }
+
+    /// A simulation goes on with the model on which it began, though that has been rebalanced into the `newest`, unless
+    /// something that its next step needs is lost or out of reach.
+    pub(crate) async fn twin_to_simulate(&self, newest: Model) -> Result<Model> {
+        let former = async {
+            let simulation: Simulation =
+                self.ask(Call::get(format!("/v1/simulations/{}", escaped(&newest.name)))).await?;
+            if simulation.model == newest.id || !self.can_go_on(&simulation).await? {
+                return Ok(None);
+            }
+            self.model(&simulation.model.to_string()).await.map(Some)
+        };
+        let is_a_twin = |it: &Model| (it.matrix_hash, it.rhs_hash) == (newest.matrix_hash, newest.rhs_hash);
+        match former.await {
+            Ok(Some(former)) if is_a_twin(&former) && former.has_flows == newest.has_flows => Ok(former),
+            Ok(_) | Err(Error { kind: ErrorKind::NotFound | ErrorKind::Storage, .. }) => Ok(newest),
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn can_go_on(&self, Simulation { model, certified, .. }: &Simulation) -> Result<bool> {
+        let (layout, cluster) = tokio::try_join!(self.layout(*model), self.cluster())?;
+        let is_well = |site| cluster.sites.iter().any(|it| it.name == site && !it.absent && it.trouble.is_none());
+        if !layout.distinct_sites().into_iter().all(is_well) {
+            return Ok(false);
+        }
+        let mut needed = vec![self.ask::<Pinned>(Call::get(format!("/v1/models/{model}/rows"))).await?.dataset];
+        if let Some(&job) = certified.last() {
+            needed.push(self.reader(job, Which::default()).await?.values.pinned().dataset);
+        }
+        for site in layout.distinct_sites() {
+            for &dataset in &needed {
+                if self.ask::<Vec<Place>>(places_call(dataset, site)).await?.iter().any(|place| place.lost) {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
     }
 
     /// Copies a job's result to where this model has the same blocks, as the guess that goes with a key.

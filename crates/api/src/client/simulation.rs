@@ -113,6 +113,7 @@ impl Client {
             }
             loaded => (loaded?, None),
         };
+        let first = if steps > 0 { self.twin_to_simulate(first).await? } else { first };
         let layout = self.layout(first.id).await?;
         plan.survey = match is_other {
             _ if steps == 0 => None,

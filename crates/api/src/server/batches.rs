@@ -12,7 +12,7 @@ use freewheel_protocol::{JobId, Membership, Reply, Request, SeriesId, SeriesReco
 use futures::TryFutureExt;
 use utoipa_axum::routes;
 
-use super::{Gateway, Routes, Worker, gateway::ask};
+use super::{Gateway, Routes, Worker, gateway::ask, simulations::simulations_of_twins};
 use crate::{
     Client, Error, Result,
     json::{Batch, BatchPlan, Extract, Follows, Inputs, Observation, SeriesPlan},
@@ -50,11 +50,13 @@ async fn start_batch(
     plan.fit(client.fit_here(plan.keep_only.clone(), &described, &layout).await?, &described, &layout)?;
     client.pin_stores(&plan.each.model, &plan.members, &mut plan.stores).await?;
     let from_job = plan.each.from_job;
-    let (catalog, ()) = tokio::try_join!(gateway.read(keys::SERIES), gateway.check_start(&client, from_job, &model))?;
+    let catalog = gateway
+        .read_together(plan.steps.map(|_| keys::MODELS.into()).into_iter().chain([keys::SERIES.into()]).collect());
+    let (catalog, ()) = tokio::try_join!(catalog, gateway.check_start(&client, from_job, &model))?;
     let others = || catalog.series.values().filter(|series| series.spec.model == model.id);
     // The model's simulation knows how its store has grown, or been mended.
-    let simulated = others().filter(|it| !it.spec.is_batch() && Some(it.spec.length) == plan.steps);
-    let simulated = simulated.max_by_key(|it| it.id);
+    let simulated = simulations_of_twins(&catalog, &model).into_iter().filter(|it| Some(it.spec.length) == plan.steps);
+    let simulated = simulated.max_by_key(|it| (it.spec.model == model.id, it.id));
     let revised = simulated.and_then(|it| Inputs::of(it)).filter(|it| !it.has_files_of(layout.origin.as_ref()));
     plan.revision = revised.map(|inputs| inputs.hash_of_steps());
     // A batch that was begun from the last job is also found by that job's number.

@@ -9,7 +9,9 @@ use axum::{
     extract::{Path, Query, State},
 };
 use freewheel_model::{Hash, Layout};
-use freewheel_protocol::{Catalog, JobId, ModelRecord, SeriesRecord, SeriesRequest, SeriesSpec, SeriesState, keys};
+use freewheel_protocol::{
+    Catalog, JobId, ModelId, ModelRecord, SeriesRecord, SeriesRequest, SeriesSpec, SeriesState, keys,
+};
 use utoipa_axum::routes;
 
 use super::{Gateway, Routes, Worker};
@@ -41,7 +43,10 @@ async fn start(
     Json(mut plan): Json<Plan>,
 ) -> Result<Json<Simulation>> {
     let catalog = gateway.read_together(vec![keys::MODELS.into(), keys::SERIES.into()]);
-    let (model, catalog) = tokio::try_join!(gateway.model(&plan.each.model), catalog)?;
+    let (mut model, catalog) = tokio::try_join!(gateway.model(&plan.each.model), catalog)?;
+    if plan.each.model == model.name && simulation_in(&catalog, &model).is_none() {
+        model = gateway.numbered_model(ModelId(client.twin_to_simulate((&*model).into()).await?.id)).await?;
+    }
     gateway.check_same_model(&plan.each.model, &model, follows).await?;
     plan.each.model = model.id.to_string();
     let (again, survey, name) = (std::mem::take(&mut plan.again), plan.survey.take(), plan.series_name(&model));
@@ -87,7 +92,7 @@ async fn start(
 }
 
 /// Those of a model and of its twins, the newest first.
-fn simulations_of_twins<'a>(catalog: &'a Catalog, model: &ModelRecord) -> Vec<&'a Arc<SeriesRecord>> {
+pub(super) fn simulations_of_twins<'a>(catalog: &'a Catalog, model: &ModelRecord) -> Vec<&'a Arc<SeriesRecord>> {
     let is_a_twin =
         |it: &Arc<ModelRecord>| (&it.name, it.rows.hash, it.rhs.hash) == (&model.name, model.rows.hash, model.rhs.hash);
     let simulations = catalog.series.values().rev().filter(|it| !it.spec.is_batch());
@@ -195,8 +200,15 @@ impl Gateway {
         }
     }
 
+    /// A name also stands for the twins that have had it.
     async fn simulation(&self, name: &str) -> Result<(Arc<ModelRecord>, Arc<SeriesRecord>)> {
-        let (model, catalog) = tokio::try_join!(self.model(name), self.read(keys::SERIES))?;
+        let catalog = self.read_together(vec![keys::MODELS.into(), keys::SERIES.into()]);
+        let (mut model, catalog) = tokio::try_join!(self.model(name), catalog)?;
+        if name == model.name
+            && let Some(twin) = simulations_of_twins(&catalog, &model).iter().map(|it| it.spec.model).max()
+        {
+            model = catalog.models[&twin].clone();
+        }
         let series = simulation_in(&catalog, &model).cloned();
         Ok((model, series.ok_or_else(|| Error::not_found(format!("model {name} has not been simulated")))?))
     }
