@@ -93,6 +93,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [named-tokens.md](named-tokens.md) | Roles and owners, and the doors by which one submitter could have undone another's work |
 | [losing-a-site.md](losing-a-site.md) | Pausing for a site, going on without it, and telling lost from out of reach |
 | [rebalancing.md](rebalancing.md) | Moving work off a lost site unasked, and giving a new site its share |
+| [counting-copies.md](counting-copies.md) | One rule for enough copies, and why a spare with nowhere to go stays |
 | [spares.md](spares.md) | Racks, third copies, and plain copies at another site against parity and an object store |
 | [archive.md](archive.md) | Ten thousand kept jobs, and what they may cost |
 | [room.md](room.md) | Memory and disk: refusing, waiting, shedding work, and learning a limit from being killed |

@@ -11,4 +11,4 @@ Tests: `crates/simulator/tests/seeds.rs::a_witness_at_the_floor_of_rounding_is_f
 **Cause.** The tiers reach their rounding on the witness within seconds, but are found stalled only after 12 to 51. Plain relaxation then starts from zero and fails too, and the Krylov step finds it.
 [That was left undone before](../bugs-found-by-the-simulator.md).
 
-**Tried.** Nothing yet. The seed was moved from the list of clean ones to a test that expects this one breach.
+**Tried.** Nothing yet. The seed passes again since the timing of copies changed, which mends nothing of this.

@@ -70,10 +70,10 @@ impl Error {
         Self::new(ErrorKind::Unavailable, message)
     }
 
-    pub(crate) fn lost(BlobName { dataset, block, .. }: BlobName, site: &str) -> Self {
+    pub(crate) fn lost(BlobName { dataset, block, .. }: BlobName) -> Self {
         let what = if block == Dataset::MANIFEST { "the manifest".into() } else { format!("block {block}") };
         let message = format!(
-            "{what} of dataset {dataset} is lost: no worker at site {site} has a sound copy. Mount any disk \
+            "{what} of dataset {dataset} is lost: no worker has a sound copy. Mount any disk \
              that is away. Otherwise, if it is of a result, solve that job again; if it is of a model, load that \
              again under the same name"
         );

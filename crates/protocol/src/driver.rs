@@ -215,6 +215,8 @@ pub enum ReplicaWrite {
     Draft { writes: Writes, is_first: bool },
     /// Brings the draft to this version, and puts it in the replica's place.
     Replace(Writes, Mark),
+    /// Writes nothing, but reads all of the replica from the disk, to learn how far it is sound.
+    Scrub,
 }
 
 /// Keys with their new values. `None` deletes the entry, or all that are beneath a key which ends in a slash.

@@ -432,8 +432,10 @@ pub struct SiteView {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Loss {
     pub model: ModelId,
-    /// Present if it is this job's result, and absent if it is the model itself.
+    /// Present if it is this job's, and absent if it is the model itself.
     pub job: Option<JobId>,
+    /// It is not the job's result, but its right-hand side or another vector with which that is checked.
+    pub is_of_evidence: bool,
     pub blocks: Vec<BlockId>,
     /// For some of them, no worker that is down had a copy either, so waiting will not help.
     pub is_for_good: bool,

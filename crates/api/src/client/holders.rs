@@ -219,7 +219,7 @@ impl Holders {
             let places = self.places_near(block, stale).await?;
             let holders = self.holders(block, &places, whom);
             if holders.is_empty() && places.iter().any(|place| place.block == block.0 && place.lost) {
-                return Err(Error::lost(self.pinned.blob(block), self.layout.site_of(block)));
+                return Err(Error::lost(self.pinned.blob(block)));
             }
             match self.ask_once(&holders, call, accept.clone()).await {
                 Ok(answer) => return Ok(answer),

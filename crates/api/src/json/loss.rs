@@ -4,32 +4,51 @@ use freewheel_protocol::{self as protocol, name_blocks};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// Blocks that are at an absent site, or of which their site has no copy: a model's, or a result's that no other site makes up for.
+/// Blocks that are at an absent site, or of which their site has no copy: a model's, or a certified job's that no other site makes up for.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Loss {
     pub model: u64,
-    /// The job whose result it is. Null if it is the model itself.
+    /// The job whose blocks they are. Null if they are the model's.
     pub job: Option<u64>,
+    /// They are not of the job's result, but of its right-hand side, past, witness or audited vectors.
+    #[serde(default)]
+    pub evidence: bool,
     pub blocks: Vec<u32>,
-    /// For some of them, no worker that is down had a copy either, so waiting will not help.
+    /// Every disk that could have a copy of one of them has answered or been forgotten, so waiting will not help.
     pub for_good: bool,
     /// What has happened, and what to do.
     pub message: String,
 }
 
 impl From<protocol::Loss> for Loss {
-    fn from(protocol::Loss { model, job, blocks, is_for_good }: protocol::Loss) -> Self {
+    fn from(protocol::Loss { model, job, is_of_evidence, blocks, is_for_good }: protocol::Loss) -> Self {
         let (what, remedy) = match job {
+            Some(job) if is_of_evidence => (
+                format!("the right-hand side of job {job}, or another vector that it is checked with,"),
+                "solve it again if it must be verified, and then delete the job",
+            ),
             Some(job) => (format!("the result of job {job}"), "delete the job and solve it again"),
             None => (format!("model {model}"), "load it again under the same name"),
         };
         let named = name_blocks(&blocks);
         let message = if is_for_good {
             format!("{what} is lost: no sound copy of {named} is left, unless on a disk that is not mounted; {remedy}")
+        } else if job.is_none() {
+            format!("{what} has no copy of {named} in reach of its jobs; start the workers that are down, or {remedy}")
         } else {
-            format!("{what} has no copy of {named} in reach; start the workers that are down, or {remedy}")
+            format!(
+                "{what} has no copy of {named} in reach; start the workers that are down and mend any disk that fails, or \
+                 `freewheel forget` those that are gone for good"
+            )
         };
         let blocks = blocks.iter().map(|block| block.0).collect();
-        Self { model: model.0, job: job.map(|job| job.0), blocks, for_good: is_for_good, message }
+        Self {
+            model: model.0,
+            job: job.map(|job| job.0),
+            evidence: is_of_evidence,
+            blocks,
+            for_good: is_for_good,
+            message,
+        }
     }
 }

@@ -142,20 +142,17 @@ async fn drain(
     match timeout(PATIENCE, begin_draining(gateway.clone())).await {
         Ok(Ok(drained)) => drained.map(Json).map_err(|error| Error::new(ErrorKind::Storage, error)),
         _ => {
-            let trouble = own_trouble(&gateway).await.map(|trouble| format!(", and {trouble}")).unwrap_or_default();
+            let trouble = gateway
+                .handle
+                .obstacle_to_draining()
+                .await
+                .map(|trouble| format!(", and {trouble}"))
+                .unwrap_or_default();
             Err(Error::unavailable(format!(
                 "still draining; its site needs two other machines to take its data{trouble}"
             )))
         }
     }
-}
-
-/// As its lead sees it.
-async fn own_trouble(gateway: &Gateway) -> Option<String> {
-    let config = gateway.handle.config();
-    let reply = gateway.handle.request(Request::Workers { site: config.site.clone() }, SITE_PATIENCE).await;
-    let Ok(Reply::Workers(workers, _)) = reply else { return None };
-    workers.into_iter().find(|worker| worker.id == config.id)?.trouble
 }
 
 /// Every worker that has not been drained or forgotten, whether or not it is running. A linearizable read.

@@ -9,17 +9,19 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use super::{Gateway, gateway::ask};
-use crate::{Error, Result};
+use crate::{Error, ErrorKind, Result};
 
 /// A site that answers sooner is the only one that is asked.
 const SILENCE: Duration = Duration::from_millis(700);
 /// For this long, a site that was out of reach is given no such start.
 const GRUDGE: Duration = Duration::from_secs(10);
 
-/// What the sites in reach have of a dataset.
+/// What the sites in reach have of a dataset. A block `is_lost` if no site that was to be asked can have it.
 struct Found {
     locations: BTreeMap<BlockId, Location>,
     out_of_reach: Vec<String>,
+    /// There is no other site, so the word of the one that was left out is final.
+    is_alone: bool,
 }
 
 impl Gateway {
@@ -33,7 +35,12 @@ impl Gateway {
         });
         let mut locations = tokio::select! {
             located = self.locations(site, dataset) => match located {
-                Err(error) if !error.is_of_a_deletion() => return self.locations_without(site, dataset).await.ok_or(error),
+                Err(error) if !error.is_of_a_deletion() => {
+                    // A site that is forgotten may have left spares with the others, who have yet to say.
+                    let unknown = || Error::unavailable(format!("site {site} is gone, and the others have not all answered"));
+                    let error = if error.kind == ErrorKind::Storage { unknown() } else { error };
+                    return self.locations_without(site, dataset).await.ok_or(error);
+                }
                 located => located?,
             },
             Some(locations) = &mut without_it => return Ok(locations),
@@ -41,28 +48,28 @@ impl Gateway {
         if locations.iter().any(|it| it.copies.is_empty() || it.is_lost || it.is_stuck) {
             let mut found = self.find(Some(site), dataset).await;
             for location in &mut locations {
-                let copies = found.as_mut().ok().and_then(|found| found.locations.remove(&location.block));
-                let copies = copies.map(|it| it.copies).unwrap_or_default();
+                let elsewhere = found.as_mut().ok().and_then(|found| found.locations.remove(&location.block));
                 if location.copies.is_empty() || location.is_lost || location.is_stuck {
-                    location.is_lost &= copies.is_empty() && found.is_ok();
-                    location.copies.extend(copies);
+                    location.is_lost &=
+                        elsewhere.as_ref().map_or(found.as_ref().is_ok_and(|it| it.is_alone), |it| it.is_lost);
+                    location.copies.extend(elsewhere.into_iter().flat_map(|it| it.copies));
                 }
             }
-            locations.extend(found.into_iter().flat_map(|found| found.locations.into_values()));
+            // This site has not been asked for its spares of the others' blocks.
+            let others = found.into_iter().flat_map(|found| found.locations.into_values());
+            locations.extend(others.map(|it| Location { is_lost: false, ..it }));
         }
         Ok(locations)
     }
 
     /// `None` unless the site is out of reach, and the others have answered.
     async fn locations_without(&self, site: &str, dataset: DatasetId) -> Option<Vec<Location>> {
-        let Found { locations, out_of_reach } = self.find(Some(site), dataset).await.ok()?;
+        let Found { locations, out_of_reach, .. } = self.find(Some(site), dataset).await.ok()?;
         if locations.is_empty() || !out_of_reach.iter().any(|it| it == site) {
             return None;
         }
         self.silent_sites.insert(site.into(), Instant::now());
-        let enrolled = self.enrolled_sites().await;
-        let is_all = enrolled.is_some_and(|enrolled| out_of_reach.iter().all(|site| !enrolled.contains(site)));
-        Some(locations.into_values().map(|it| Location { is_lost: is_all && it.copies.is_empty(), ..it }).collect())
+        Some(locations.into_values().collect())
     }
 
     /// Asks every site in reach, but for one.
@@ -73,17 +80,26 @@ impl Gateway {
         let mut locations = BTreeMap::<_, Location>::new();
         for answer in join_all(asked).await {
             for location in answer? {
-                let copies = location.copies.clone();
-                locations.entry(location.block).and_modify(|all| all.copies.extend(copies)).or_insert(location);
+                let add = |all: &mut Location| {
+                    all.copies.extend_from_slice(&location.copies);
+                    all.is_lost &= location.is_lost;
+                };
+                locations.entry(location.block).and_modify(add).or_insert(location);
             }
         }
+        let has_answered = |name: &String| sites.iter().any(|it| it.name == *name && it.reachable);
+        let enrolled = self.enrolled_sites().await.unwrap_or_else(|| sites.iter().map(|it| it.name.clone()).collect());
+        let have_all_answered = enrolled.iter().all(has_answered);
+        locations.values_mut().for_each(|it| it.is_lost &= have_all_answered);
+        let is_alone = have_all_answered && locations.is_empty();
         let out_of_reach = sites.into_iter().filter(|site| !site.reachable).map(|site| site.name).collect();
-        Ok(Found { locations, out_of_reach })
+        Ok(Found { locations, out_of_reach, is_alone })
     }
 
     /// A blob from any site that has it.
     pub(super) async fn blob_from_anywhere(&self, name: BlobName) -> Result<Bytes> {
         let location = self.find(None, name.dataset).await?.locations.remove(&name.block);
-        self.blob_from(location.ok_or(Error::unavailable("no site in reach has a copy"))?, name).await
+        let location = location.ok_or(Error::unavailable("no site in reach has a copy"))?;
+        if location.is_lost { Err(Error::lost(name)) } else { self.blob_from(location, name).await }
     }
 }

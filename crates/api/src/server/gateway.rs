@@ -292,7 +292,7 @@ impl Gateway {
         let own = async { Ok(self.handle.load(name).await?) };
         let anothers = self.blob_at(&self.handle.config().site, name);
         match hedge::first_success(vec![Either::Left(own), Either::Right(anothers)]).await {
-            Err(error) if !error.is_of_a_deletion() => Box::pin(self.blob_from_anywhere(name)).await.or(Err(error)),
+            Err(error) if !error.is_of_a_deletion() => Box::pin(self.blob_from_anywhere(name)).await,
             outcome => outcome,
         }
     }
@@ -300,9 +300,6 @@ impl Gateway {
     pub(super) async fn blob_at(&self, site: &str, name: BlobName) -> Result<Bytes> {
         let locations = self.locations(site, name.dataset).await?;
         let location = locations.into_iter().find(|location| location.block == name.block);
-        if location.as_ref().is_some_and(|location| location.is_lost) {
-            return Err(Error::lost(name, site));
-        }
         self.blob_from(location.ok_or(Error::unavailable("no worker that can be reached has a copy"))?, name).await
     }
 

@@ -109,7 +109,7 @@ async fn follow(gateway: Arc<Gateway>, client: Client, recipe: Recipe, batch: Ba
             layout.validate()?;
             let sources = gateway.sources_of(copied, &layout).await?;
             let copy =
-                async |block| try_join_all(Vec::from_iter(sources.iter().map(|it| gateway.blob(it.blob(block))))).await;
+                async |block| try_join_all(Vec::from_iter(sources.iter().map(|it| gateway.block_of(it, block)))).await;
             batch.each(&layout, &copy).await
         }
         Recipe::Layered(layout, marks) => {

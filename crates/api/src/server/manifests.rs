@@ -34,7 +34,11 @@ impl Gateway {
         let mut sites = Vec::from_iter(layout.distinct_sites());
         sites.sort_by_key(|&site| site != self.handle.config().site);
         let fetches = sites.into_iter().map(|site| self.blob_at(site, dataset.manifest_blob()));
-        let bytes = match hedge::first_success(fetches.collect()).await {
+        let fetched = match hedge::first_success(fetches.collect()).await {
+            Err(error) if !error.is_of_a_deletion() => Box::pin(self.blob_from_anywhere(dataset.manifest_blob())).await,
+            fetched => fetched,
+        };
+        let bytes = match fetched {
             Ok(bytes) => bytes,
             Err(error) => return self.manifest_from_names(dataset, &layout).await?.ok_or(error),
         };
@@ -51,7 +55,7 @@ impl Gateway {
             for location in locations.into_iter().filter(|location| is_its(location.block)) {
                 if location.is_lost {
                     let hash = Hash::default();
-                    return Err(Error::lost(BlobName { dataset: dataset.id, block: location.block, hash }, site));
+                    return Err(Error::lost(BlobName { dataset: dataset.id, block: location.block, hash }));
                 }
                 let versions = BTreeSet::from_iter(location.copies.iter().map(|&(hash, _)| hash));
                 hashes.insert(location.block, Vec::from_iter(versions));

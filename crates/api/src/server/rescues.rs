@@ -2,8 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use freewheel_model::Layout;
-use freewheel_protocol::{ChoreFailure, ChoreOutcome, Gravity, ModelId, Request, Role, User};
+use bytes::Bytes;
+use freewheel_model::{BlockId, Layout};
+use freewheel_protocol::{
+    BlobName, ChoreFailure, ChoreOutcome, Dataset, DatasetId, Gravity, ModelId, Request, Role, User, keys,
+};
 use futures::future::try_join_all;
 use tokio::time::sleep;
 
@@ -11,6 +14,7 @@ use super::{Gateway, rights::within};
 use crate::{
     Client, Error, Progress, Result,
     caller::Caller,
+    hedge,
     json::{Copied, Pinned, Submission},
 };
 
@@ -70,7 +74,7 @@ fn outcome<T>(result: Result<T>) -> ChoreOutcome {
 
 impl Gateway {
     /// The datasets that are to be copied for a model with this layout.
-    pub(super) async fn sources_of(&self, copied: Copied, layout: &Layout) -> Result<Vec<Pinned>> {
+    pub(super) async fn sources_of(&self, copied: Copied, layout: &Layout) -> Result<Vec<Source>> {
         let (model, datasets) = match copied {
             Copied::Model(model) => {
                 self.numbered_model(ModelId(model)).await.map(|it| (it.id, vec![it.rows, it.rhs]))?
@@ -80,6 +84,25 @@ impl Gateway {
         if datasets.is_empty() || !self.layout(model).await?.has_blocks_like(layout) {
             return Err(Error::invalid("what is to be copied does not have this model's blocks"));
         }
-        try_join_all(Vec::from_iter(datasets.into_iter().map(|dataset| self.pinned(dataset, model)))).await
+        let models = self.read(keys::MODELS).await?.models;
+        let name = models.get(&model).map(|it| &it.name);
+        let source = async |dataset: Dataset| {
+            let all = models.values().rev().filter(|it| Some(&it.name) == name).flat_map(|it| [it.rows, it.rhs]);
+            let twins = all.filter(|it| it.hash == dataset.hash && it.id != dataset.id).map(|it| it.id).collect();
+            Ok(Source { pinned: self.pinned(dataset, model).await?, twins })
+        };
+        try_join_all(Vec::from_iter(datasets.into_iter().map(source))).await
     }
+
+    pub(super) async fn block_of(&self, source: &Source, block: BlockId) -> Result<Bytes> {
+        let name = source.pinned.blob(block);
+        let datasets = [name.dataset].into_iter().chain(source.twins.iter().copied());
+        hedge::first_success(Vec::from_iter(datasets.map(|dataset| self.blob(BlobName { dataset, ..name })))).await
+    }
+}
+
+pub(super) struct Source {
+    pinned: Pinned,
+    /// Other datasets with the same bytes. An earlier twin's may have crossed before a site was lost, and its own not.
+    twins: Vec<DatasetId>,
 }

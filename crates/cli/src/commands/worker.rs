@@ -273,7 +273,10 @@ impl Worker {
         };
         let terminated = terminated.shared();
         let out_of_time = terminated.clone().then(|at| sleep(drain_limit.saturating_sub(at.elapsed()))).shared();
-        let too_late = || Failure::from(Error::NotDrained("--drain-limit has passed".into()));
+        let too_late = |obstacle: Option<String>| {
+            let why = obstacle.map(|obstacle| format!(", and {obstacle}")).unwrap_or_default();
+            Failure::from(Error::NotDrained(format!("--drain-limit has passed{why}")))
+        };
         // One that has not joined must go on starting. Even if its folder is empty, its real one may be on a disk that is
         // not mounted, which only the roster can tell. But it is not kept for long over that.
         let waits_in_vain = async {
@@ -294,7 +297,7 @@ impl Worker {
             never = freewheel_api::refuse_while_waiting(&listener, &options.credentials) => match never {},
             () = awaits_an_upgrade => return Err(Error::NotDrained("it was waiting for an upgrade".into()).into()),
             () = waits_in_vain => return Err(Error::NotDrained("it could not join, to learn whether it had another".into()).into()),
-            () = out_of_time.clone() => return Err(too_late()),
+            () = out_of_time.clone() => return Err(too_late(None)),
         };
 
         freewheel_layered::limit_memory(freewheel_node::memory_limit(options.memory_bytes));
@@ -314,7 +317,7 @@ impl Worker {
             error = worker.failed() => Err(error.into()),
             drained = terminated.then(|_| worker.drain()) => Ok(drained.map(|()| Exit::Done)?),
             () = server.serve(listener) => Ok(Exit::Done),
-            () = out_of_time => Err(too_late()),
+            () = out_of_time => Err(too_late(worker.obstacle_to_draining().await)),
         }
     }
 }

@@ -7,8 +7,8 @@ use std::{collections::BTreeMap, io::Write, net::SocketAddr, path::Path, time::D
 
 use freewheel_model::Draft;
 use freewheel_protocol::{
-    Backup, Catalog, FolderRecord, Obstacle, Offer, Outcome, Registration, Restore, RestoredStore, Summary, Survey,
-    Transaction, WorkerId, Writes, keys, take_part,
+    Backup, Catalog, Obstacle, Offer, Outcome, Registration, Restore, RestoredStore, Summary, Survey, Transaction,
+    WorkerId, Writes, keys, take_part,
 };
 
 use super::{
@@ -129,7 +129,7 @@ impl Records {
         };
         let replica = read(|key| Summary::KEYS.contains(&key)).await;
         let cluster = folder.store_identity().or(replica.as_ref().map(|replica| replica.cluster));
-        let record = FolderRecord { id: Some(folder.id()), replaced_at: 0 };
+        let record = folder.record_without_a_roster();
         let offer = Offer {
             worker: Registration { id, site, machine, api, folder: record, joining: None },
             cluster,

@@ -187,6 +187,10 @@ async fn open_services(options: NodeOptions, carriers: Carriers) -> Result<Opene
     let inheritance = Inheritance::accept(folder.clone(), id, &options, &etcd).await?;
     record.replaced_at = record.replaced_at.max(inheritance.replaced_at());
     let folder = Arc::into_inner(folder).expect("it has been given back");
+    // A worker must start even on a full disk.
+    if let Err(error) = folder.note_record(record) {
+        tracing::warn!("cannot write to {}: {error}", folder.path().display());
+    }
     let shelf = Arc::new(off_thread(move || Shelf::on_disk(folder, completions)).await?);
     let transport =
         Transport::new(id, &site, etcd.epoch(), &peers, shelf.clone(), inbox.senders.frames.clone(), carriers);

@@ -44,6 +44,8 @@ pub enum Command {
     /// Asks for [`Worker::site_size_and_absences`].
     Attendance(oneshot::Sender<(u32, u32)>),
     Drain,
+    /// It could not leave when it was released, and so must be released anew.
+    DrainAgain,
     Fail(Error),
 }
 
@@ -292,6 +294,11 @@ impl Driver {
             Command::Look => {}
             Command::Attendance(reply) => _ = reply.send(self.worker.site_size_and_absences()),
             Command::Drain => self.handle(Input::Drain),
+            Command::DrainAgain if self.has_failed() => {}
+            Command::DrainAgain => {
+                self.life.send_replace(Life::Working);
+                self.handle(Input::Drain);
+            }
             Command::Fail(error) => drop(self.life.send_replace(Life::Failed(error))),
         }
     }

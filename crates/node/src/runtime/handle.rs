@@ -36,6 +36,9 @@ const MIRROR_PATIENCE: Duration = Duration::from_millis(500);
 /// For a last look at the data folder. A worker whose disk hangs must still be able to leave.
 const FOLDER_PATIENCE: Duration = Duration::from_secs(2);
 
+/// Between a leaver's tries to get off the roster, and for finding out why it has not left.
+const LEAVERS_PAUSE: Duration = Duration::from_secs(1);
+
 /// A running worker. It can be used from any async runtime, and the worker stops when the last clone is dropped.
 #[derive(Clone)]
 pub struct Handle(pub(super) Arc<Running>);
@@ -227,9 +230,31 @@ impl Handle {
         self.with_services(|services| async move { services.fetch(from, name).await }).await
     }
 
-    /// Hands over all work and data. Succeeds only once its lead has seen all that it holds on two other machines.
+    /// Hands over all work and data. Succeeds only once its lead has seen all that it holds on two other machines, and it
+    /// is off the roster. Restarts, restores and the verdict of loss would all wait for a disk that is still on that.
     pub async fn drain(&self) -> Result<()> {
         self.0.commands.send(Command::Drain).ok();
+        loop {
+            self.await_release().await?;
+            if self.forget(self.config().id).await.is_ok() {
+                return Ok(());
+            }
+            self.0.commands.send(Command::DrainAgain).ok();
+            tokio::time::sleep(LEAVERS_PAUSE).await;
+        }
+    }
+
+    /// What is known to hold up its drain.
+    pub async fn obstacle_to_draining(&self) -> Option<String> {
+        let workers = self.ask(Request::Workers { site: self.config().site.clone() }, LEAVERS_PAUSE);
+        let (workers, roster) = tokio::join!(workers, timeout(LEAVERS_PAUSE, self.roster()));
+        let workers = if let Ok(Reply::Workers(workers, _)) = workers { workers } else { Vec::new() };
+        let trouble = workers.into_iter().find(|worker| worker.id == self.config().id).and_then(|own| own.trouble);
+        let silence = (!matches!(roster, Ok(Ok(_)))).then(|| "etcd does not answer, and a drain needs it".to_owned());
+        silence.into_iter().chain(trouble).reduce(|one, other| format!("{one}; {other}"))
+    }
+
+    async fn await_release(&self) -> Result<()> {
         let mut life = self.0.life.clone();
         let is_drained =
             matches!(life.wait_for(|life| !matches!(life, Life::Working)).await.as_deref(), Ok(Life::Drained));
@@ -242,7 +267,6 @@ impl Handle {
         {
             checked.map_err(|error| Error::NotDrained(error.to_string()))?;
         }
-        self.forget(self.config().id).await.ok();
         Ok(())
     }
 

@@ -13,7 +13,7 @@ use std::{
 };
 
 use freewheel_model::Hash;
-use freewheel_protocol::Lineage;
+use freewheel_protocol::{FolderRecord, Lineage};
 use serde::{Deserialize, Serialize};
 
 use super::{blobs_in, disk::file_name, label::Label, replica, spare::Spare};
@@ -30,6 +30,8 @@ const LABEL: &str = "cluster.json";
 const LINEAGE: &str = "lineage.json";
 /// Has a later lineage if that file could not be replaced. Without that file it counts for nothing.
 const SPARE: &str = "lineage.spare";
+/// An empty file, which is there if the roster says that the worker has had another folder. The roster may be lost.
+const REPLACEMENT: &str = "replacement";
 
 pub struct Folder {
     path: PathBuf,
@@ -116,12 +118,30 @@ impl Folder {
         self.label.as_ref().is_some_and(|label| label.folder.is_some())
     }
 
+    pub fn note_record(&self, record: FolderRecord) -> io::Result<()> {
+        let note = self.path.join(REPLACEMENT);
+        match (record.replaced_at > 0, note.exists()) {
+            (true, false) => File::create(note).and_then(|_| File::open(&self.path)?.sync_all()),
+            (false, true) => fs::remove_file(note),
+            _ => Ok(()),
+        }
+    }
+
+    /// Nothing then says when it took another's place, or that a new one has not.
+    pub fn record_without_a_roster(&self) -> FolderRecord {
+        let is_the_first = self.label.is_some() && matches!(self.path.join(REPLACEMENT).try_exists(), Ok(false));
+        FolderRecord { id: Some(self.id), replaced_at: if is_the_first { 0 } else { u64::MAX } }
+    }
+
     /// Removes what a worker keeps here, and the folder if that is all. The label goes after all that it describes.
     pub fn dissolve(self, notes: &[&str]) -> Result<()> {
         let blobs = blobs_in(&self.path)?.into_iter().map(|name| Path::new(BLOBS).join(file_name(name)));
-        for file in blobs
-            .chain(notes.iter().chain(&[replica::DRAFT, replica::REPLICA, SPARE, LINEAGE, LABEL]).map(PathBuf::from))
-        {
+        for file in blobs.chain(
+            notes
+                .iter()
+                .chain(&[replica::DRAFT, replica::REPLICA, SPARE, LINEAGE, REPLACEMENT, LABEL])
+                .map(PathBuf::from),
+        ) {
             match fs::remove_file(self.path.join(file)) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 removed => removed.trying_to(format_args!("empty {}", self.path.display()))?,

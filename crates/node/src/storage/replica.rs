@@ -10,7 +10,7 @@ use bytes::Bytes;
 use freewheel_model::Hash;
 use freewheel_protocol::{Backup, Input, Mark, ReplicaWrite, Writes};
 
-use super::{Folder, Shelf};
+use super::{Folder, Shelf, direct};
 use crate::catalog_file::{self, Extent};
 
 pub(super) const REPLICA: &str = "catalog";
@@ -82,6 +82,10 @@ impl Replica {
                 allow_for(2 * draft.metadata()?.len());
                 self.replace(draft, &writes, mark)
             }),
+            ReplicaWrite::Scrub => {
+                self.extent.inspect(|extent| allow_for(extent.bytes));
+                self.scrub()
+            }
         };
         if written.is_err() {
             fs::remove_file(self.folder.join(DRAFT)).ok();
@@ -97,6 +101,20 @@ impl Replica {
         }
         self.is_failing = written.is_err();
         self.news()
+    }
+
+    /// Falls back to the last version before any rot. The next write cuts the rest off.
+    fn scrub(&mut self) -> io::Result<()> {
+        let (path, Some(known)) = (self.folder.join(REPLICA), self.extent.take()) else { return Ok(()) };
+        direct::uncache(&File::open(&path)?);
+        let sound = catalog_file::scan(&path, |_| Ok(()))?
+            .filter(|it| (it.cluster, it.format) == (known.cluster, known.format));
+        // A write that failed may have left more.
+        self.extent = sound.map(|sound| if sound.bytes < known.bytes { sound } else { known });
+        if self.extent.is_none_or(|extent| extent.mark != known.mark) {
+            tracing::warn!("the replica of the catalog in {} has rotted", self.folder.display());
+        }
+        Ok(())
     }
 
     fn append(&mut self, writes: &Writes, mark: Mark) -> io::Result<Extent> {

@@ -1,4 +1,7 @@
-//! Which datasets get spare copies, and in what order.
+//! The inventory: which datasets must outlive a machine, which spare copies they get, and in what order.
+//!
+//! Any other has two copies too, but costs only time if it is lost: a checkpoint, a guess, or what a job has left that
+//! ended without a result.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -47,21 +50,44 @@ impl Cares {
             if let Some(result) = job.result {
                 let is_night = is_night(catalog, job.model, job.member.is_some());
                 cares.add_result(job.model, is_night, result.id, own.map(|(dataset, _)| dataset.id));
-            } else if !job.state.has_ended() && Some(job.rhs) != of_the_model {
-                let is_irreplaceable = job.rhs_gallery.is_none() && job.forcing.is_none();
-                cares.add(job.rhs.id, Care { model: job.model, rank: Rank::Input, is_irreplaceable, is_rows: false });
+            } else if !job.state.has_ended() {
+                let input = |is_irreplaceable| Care {
+                    model: job.model,
+                    rank: Rank::Input,
+                    is_irreplaceable,
+                    is_rows: false,
+                    is_missed: true,
+                };
+                if Some(job.rhs) != of_the_model {
+                    cares.add(job.rhs.id, input(job.rhs_gallery.is_none() && job.forcing.is_none()));
+                }
+                if let Some(start) = job.guess.filter(|_| job.is_time_step() || job.needs_its_guess()) {
+                    cares.add(start.id, input(false));
+                }
             }
         }
-        models.for_each(|model| cares.add_model(catalog, model, ranks.get(&model.id)));
+        // A twin takes over the next jobs of the model that it was made from, and so must cross as that has.
+        let mut of_twins = BTreeMap::new();
+        for model in models {
+            let mut rank = cares.models.get(&model.id).into_iter().chain(ranks.get(&model.id)).min().copied();
+            if model.derivation.is_none() {
+                let earlier: &mut Option<Rank> = of_twins.entry((&model.name, model.rows.hash)).or_default();
+                *earlier = rank.into_iter().chain(*earlier).min();
+                rank = *earlier;
+            }
+            cares.add_model(catalog, model, rank.as_ref());
+        }
         cares
     }
 
-    fn add_model(&mut self, catalog: &Catalog, model: &ModelRecord, in_archive: Option<&Rank>) {
+    fn add_model(&mut self, catalog: &Catalog, model: &ModelRecord, elsewhere: Option<&Rank>) {
         let has_a_store = || catalog.layouts.get(&model.id).is_some_and(|layout| layout.origin.is_some());
         let is_irreplaceable = model.gallery.is_none() && model.derivation.is_none() && !has_a_store();
-        let rank = self.models.get(&model.id).into_iter().chain(in_archive).min().copied().unwrap_or(Rank::Input);
+        let rank = self.models.get(&model.id).into_iter().chain(elsewhere).min().copied().unwrap_or(Rank::Input);
         for dataset in model.datasets() {
-            self.add(dataset.id, Care { model: model.id, rank, is_irreplaceable, is_rows: dataset == model.rows });
+            // The bounds that a witness has proved stay true without it.
+            let (is_rows, is_missed) = (dataset == model.rows, Some(dataset) != model.witness);
+            self.add(dataset.id, Care { model: model.id, rank, is_irreplaceable, is_rows, is_missed });
         }
     }
 
@@ -69,7 +95,7 @@ impl Cares {
         let of_equations = if is_night { Rank::EquationsOfNight } else { Rank::EquationsOfResult };
         for dataset in all {
             let rank = if dataset == result { of_equations.of_its_results() } else { of_equations };
-            self.add(dataset, Care { model, rank, is_irreplaceable: true, is_rows: false });
+            self.add(dataset, Care { model, rank, is_irreplaceable: true, is_rows: false, is_missed: true });
         }
         self.models.entry(model).and_modify(|rank| *rank = of_equations.min(*rank)).or_insert(of_equations);
     }

@@ -182,7 +182,11 @@ impl Coordinator {
         job.former_models.extend(former);
         let uploaded = job.guess.take().filter(|_| job.from_job.is_none());
         job.former_guess = uploaded.map(|guess| guess.hash).or(job.former_guess);
-        (job.checkpoint, job.enclosing, job.levelling) = (None, None, None);
+        (job.checkpoint, job.enclosing, job.levelling, job.witness) = (None, None, None, None);
+        // Its witness lies with the old model's blocks, so it proves another.
+        if let Some(own) = job.own_matrix.as_mut().filter(|own| own.witness.is_some()) {
+            (own.amplification, own.witness) = (None, None);
+        }
         let text = format!("moved to model {twin}, which has the same data at the sites that are in reach");
         job.add_event(Event { elapsed_s: job.elapsed_s, text });
         job

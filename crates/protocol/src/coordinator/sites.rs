@@ -262,14 +262,18 @@ impl Sites {
         layout.sites.iter().any(|site| self.0.get(site).is_some_and(|site| site.stuck.is_some()))
     }
 
-    /// A block that is lost for good counts as short of copies only while it `is_missed`.
-    pub fn views(&self, is_missed: impl Fn(DatasetId) -> bool) -> Vec<SiteView> {
+    /// A block that is lost for good counts as short of copies once for each loss that it is `told_as`.
+    pub fn views(&self, told_as: impl Fn(DatasetId) -> Vec<DatasetId>) -> Vec<SiteView> {
         let view = |(name, site): (&String, &Site)| {
             let state = site.state.clone().unwrap_or_default();
             let SiteState { workers, threads, machines, speed, .. } = *state;
             let Storage { missing, lost, .. } = &state.storage;
             let missing = missing.iter().flat_map(|(&dataset, blocks)| blocks.iter().map(move |&it| (dataset, it)));
-            let without_a_copy = missing.filter(|blob| !lost.contains(blob) || is_missed(blob.0)).count();
+            let named = missing.flat_map(|blob @ (dataset, block)| {
+                let names = if lost.contains(&blob) { told_as(dataset) } else { vec![dataset] };
+                names.into_iter().map(move |name| (name, block))
+            });
+            let without_a_copy = std::collections::BTreeSet::from_iter(named).len();
             let short_of_copies = state.storage.short_of_copies.saturating_add(without_a_copy as u32);
             let (lead, reachable) = (site.lead, site.reachable);
             let limit = |bytes: u64| Some(bytes).filter(|&bytes| bytes < u64::MAX / 2);

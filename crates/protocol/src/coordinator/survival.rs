@@ -20,7 +20,7 @@ pub(super) struct Certified {
     pub job: JobId,
     pub model: ModelId,
     pub result: DatasetId,
-    datasets: Vec<DatasetId>,
+    pub datasets: Vec<DatasetId>,
 }
 
 /// The oldest first.
@@ -77,15 +77,18 @@ impl<'a> Reckoning<'a> {
         })
     }
 
-    /// Whether the sites in reach have all said that they lack one block of these datasets. Too few copies of a lot do not
+    /// Whether every block of these datasets is at some site in reach. `None` while one has yet to count its copies.
+    pub fn are_whole(&mut self, model: ModelId, datasets: &[DatasetId]) -> Option<bool> {
+        datasets.iter().try_fold(true, |all, &dataset| Some(self.spread(model, dataset)?.sites_with_all > 0 && all))
+    }
+
+    /// Whether all disks of the sites that are not absent lack one block of these datasets. Too few copies of a lot do not
     /// show that, since its two keepers may lack different blocks.
     pub fn has_a_gap(&self, datasets: &[DatasetId]) -> bool {
-        let in_reach = || self.sites.0.values().filter(|site| site.reachable);
-        // A worker that is down may have the one copy at its site.
-        let is_everybody_here = in_reach().flat_map(|site| &site.state).all(|state| state.room.is_everybody_here);
-        let covers = in_reach().flat_map(|site| &site.covers);
+        let covers = self.sites.0.values().filter(|site| site.reachable).flat_map(|site| &site.covers);
+        let covers = covers.filter(|covers| covers.sites == self.keeping);
         let mut lots = covers.flat_map(|covers| datasets.iter().filter_map(|it| covers.datasets.get(it))).flatten();
-        is_everybody_here && lots.any(|(_, held)| held.has_a_gap)
+        lots.any(|(_, held)| held.has_a_gap)
     }
 
     fn spread(&mut self, model: ModelId, dataset: DatasetId) -> Option<Spread> {

@@ -216,7 +216,7 @@ impl Host {
                 self.troupes.values_mut().for_each(|troupe| troupe.threads = threads);
             }
             Input::Room(room) => self.room = room,
-            Input::Drain if self.drain == Drain::No => self.drain = Drain::Asked,
+            Input::Drain => self.drain = Drain::Asked,
             _ => return,
         }
         self.changed = true;

@@ -71,12 +71,12 @@ impl Lead {
                     flaws.lost.extend(self.is_lost((dataset, block, None), post).then_some(block));
                 }
             }
-            repairs += self.hand_over(dataset, Some(model), true, post, plan, &mut flaws.handover);
+            repairs += self.hand_over(dataset, Some(model), orders, post, plan, &mut flaws.handover);
             self.curator.record(now, dataset, flaws);
         }
         for dataset in self.unclaimed_of_leavers(post) {
             let mut flaws = Flaws::default();
-            repairs += self.hand_over(dataset, None, false, post, plan, &mut flaws.handover);
+            repairs += self.hand_over(dataset, None, orders, post, plan, &mut flaws.handover);
             self.curator.record(now, dataset, flaws);
         }
         // A worker that died just before may not be suspected yet, so its standing word is not enough.
@@ -118,7 +118,7 @@ impl Lead {
     fn file_manifest(&mut self, dataset: DatasetId, orders: &Orders, post: &Post, plan: &mut Plan) -> Option<()> {
         let placement = self.placements.get(&orders.datasets.get(&dataset)?.model).filter(|it| it.blocks() > 0)?;
         let copies = self.census.versions(dataset, Dataset::MANIFEST);
-        let machines = if orders.cares.contains_key(&dataset) { self.spares.most_copies } else { self.copies };
+        let machines = if orders.cares.contains_key(&dataset) { self.most_copies } else { self.copies };
         // It is small enough to need no reserve.
         let clerks = self.disks(0).complete(BlockId(dataset.0 as u32), copies.iter().map(|copy| copy.1), machines);
         for &clerk in &clerks {
@@ -138,7 +138,7 @@ impl Lead {
         let (mut short, mut asked) = (0, 0);
         for copies in self.census.versions(dataset, block).chunk_by(|one, other| one.0 == other.0) {
             let name = copies[0].0;
-            if self.members.machines(self.census.holders(name)).len() < self.copies {
+            if !self.are_enough(self.census.holders(name)) {
                 short += 1;
                 let takers = self.takers_of(name, &place, &self.takers());
                 plan.copy(name, &self.sources(name), &takers, ROUTINE_COPY);

@@ -48,6 +48,10 @@ impl Census {
         &later[..later.partition_point(|(name, _)| name.dataset == dataset)]
     }
 
+    pub fn includes(&self, worker: WorkerId) -> bool {
+        self.made.contains_key(&worker)
+    }
+
     pub fn len(&self) -> usize {
         self.copies.len()
     }

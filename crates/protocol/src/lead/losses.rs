@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 use freewheel_model::{BlockId, Hash};
 
-use super::{Lead, growth::Growth};
+use super::{Lead, growth::Growth, members::Member};
 use crate::{DatasetId, Outcome, Registration, WorkerId, keys, post::Post};
 
 #[derive(Default)]
@@ -41,6 +41,12 @@ impl Lead {
         // A follower may have joined since the roster was read.
         let followers = self.members.known.iter().filter(|&&id| told(id).is_some());
         self.losses.roster.as_ref().is_some_and(|roster| roster.iter().chain(followers).all(lacks))
+    }
+
+    /// Whether every disk on the roster has said all that it has.
+    pub(super) fn have_all_disks_answered(&self) -> bool {
+        let is_read = |member: &Member| !member.profile.has_unreadable_blobs;
+        self.attendance.is_full(&self.members) && self.members.alive.values().all(is_read)
     }
 
     /// Whether to read the roster now: at once when something goes missing, and then whenever the store `is_read` anyway.

@@ -173,6 +173,11 @@ impl Members {
         self.usable_profile(id).filter(|profile| !profile.doubts_its_disk && !self.hung.contains(&id))
     }
 
+    /// That of one which is also fit to be sent more.
+    pub fn well_profile(&self, id: WorkerId) -> Option<&Profile> {
+        self.keeper_profile(id).filter(|profile| profile.trouble.is_none() && !self.aside.contains_key(&id))
+    }
+
     /// The machines of those of these workers whose copies count.
     pub fn machines(&self, workers: impl Iterator<Item = WorkerId>) -> BTreeSet<&str> {
         workers.filter_map(|id| self.keeper_profile(id)).map(|profile| profile.machine.as_str()).collect()

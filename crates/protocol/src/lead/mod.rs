@@ -10,9 +10,11 @@ mod attendance;
 mod awaiting;
 mod cast;
 mod census;
+mod copies;
 mod curator;
 mod deputies;
 mod directing;
+mod former_folders;
 mod growth;
 mod guests;
 mod health;
@@ -49,6 +51,7 @@ use abdication::Abdication;
 use attendance::Attendance;
 use cast::Cast;
 use census::Census;
+use copies::LoneRack;
 use curator::Curator;
 use freewheel_iteration::UnitId;
 
@@ -61,7 +64,7 @@ use placement::Placement;
 use plan::Requests;
 pub(crate) use quarantine::Ailment;
 use quarantine::Quarantine;
-use release::Handover;
+use release::{Handover, Leaver};
 use relief::Relief;
 use spares::Spares;
 use way_out::WayOut;
@@ -88,7 +91,10 @@ const REVIEW: Duration = Duration::from_millis(250);
 pub(crate) struct Lead {
     site: String,
     term: Term,
+    /// On how many machines a blob must be, and on how many it may come to be with its spares.
     copies: usize,
+    most_copies: usize,
+    lone_rack: LoneRack,
     members: Members,
     /// Members of the last lead that have yet to follow this one.
     mustering: BTreeSet<WorkerId>,
@@ -119,6 +125,8 @@ pub(crate) struct Lead {
     growth: Growth,
     /// The members that keep a replica of the catalog.
     replicating: BTreeSet<WorkerId>,
+    /// A version that too few of those have, and since when.
+    unreplicated: Option<(u64, Time)>,
     /// A version that the site's disks have yet to witness, and since when.
     unwitnessed: Option<(u64, Time)>,
     losses: Losses,
@@ -127,8 +135,8 @@ pub(crate) struct Lead {
     /// When it first saw the horizon that its receipts answer, and whether one is withheld until a holder has answered.
     roll_called_at: Time,
     awaits_roll_call: bool,
-    /// The members that are draining, and since when it has known that.
-    leaving: BTreeMap<WorkerId, Time>,
+    /// The members that are draining.
+    leaving: BTreeMap<WorkerId, Leaver>,
     /// Those of them that have blobs of the working set still to hand over.
     handover: Handover,
     short_since: BTreeMap<BlobName, Time>,
@@ -151,6 +159,8 @@ impl Lead {
             site: config.site.clone(),
             term,
             copies: config.copies,
+            most_copies: config.copies + usize::from(config.makes_third_copies),
+            lone_rack: LoneRack::default(),
             mustering: known.clone(),
             muster_ends: now + MUSTER + MUSTER_PER_MEMBER * known.len() as u32,
             members: Members { known, ..Members::default() },
@@ -175,6 +185,7 @@ impl Lead {
             attendance: Attendance::default(),
             growth: Growth::default(),
             replicating: BTreeSet::new(),
+            unreplicated: None,
             unwitnessed: None,
             losses: Losses::default(),
             curator: Curator::default(),

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use super::{Lead, cast::Cast, census::Census, deputies::Deputies, plan::Plan};
+use super::{Lead, cast::Cast, census::Census, copies::LoneRack, deputies::Deputies, plan::Plan};
 use crate::{
     DatasetId, Time, Workload,
     notice::{Briefing, Notice, Orders, RunOrder, Scope, SiteRoutes, Warm},
@@ -13,6 +13,7 @@ use crate::{
 impl Lead {
     pub(super) fn plan(&mut self, now: Time, directory: &Directory, post: &mut Post) {
         let Some(orders) = self.orders(directory, post).filter(|_| self.mustering.is_empty()) else { return };
+        self.lone_rack = LoneRack::of(&self.members);
         self.look_at_archive(now, &orders, directory, post);
         let review = self.curator.review.clone();
         let scope = Scope::new(&orders.live, &review);

@@ -1,24 +1,35 @@
-//! The one definition of *drained*: every blob in a worker's folder has been seen on enough other machines, or is dead.
+//! The one definition of *drained*: all that is in a worker's folder has been seen in [enough](super::copies) other places,
+//! with the spares that the remaining disks allow, or is dead. That includes its replica of the catalog.
 //!
 //! It is asked of the leaver's own blobs, so nothing else that goes on at the site can hold a drain up, or excuse one.
 //! That takes in the blobs that it cannot read, and every version of a block, since these orders may be too old to say
 //! which one counts.
 //!
-//! A worker that has another folder than it once had cannot tell a disk that was replaced from one that is not mounted.
-//! So it is taken to hold every block that the former folder could.
+//! It also answers for its [former folders](super::former_folders).
 //!
 //! What is [unclaimed](crate::notice::Review::deleted) may be what a backup lacks, so it is handed over like the rest.
 
-use std::collections::BTreeSet;
+use std::{cell::LazyCell, collections::BTreeSet, time::Duration};
 
 use freewheel_model::BlockId;
 
 use super::{
     Lead,
-    placement::Placement,
     plan::{Plan, ROUTINE_COPY},
 };
-use crate::{BlobName, Dataset, DatasetId, ModelId, Time, WorkerId, notice::Orders, post::Post};
+use crate::{
+    BlobName, Dataset, DatasetId, ModelId, RowList, Time, WorkerId, keepers::Keepers, notice::Orders, post::Post,
+};
+
+/// A replica is usually made again sooner.
+const WORTH_TELLING: Duration = Duration::from_secs(2);
+
+/// When its lead learnt that a worker is draining, and the version of the catalog then.
+#[derive(Clone, Copy)]
+pub(super) struct Leaver {
+    pub since: Time,
+    pub version: u64,
+}
 
 /// The leavers that some datasets keep from going.
 #[derive(Clone, Default, PartialEq)]
@@ -30,14 +41,15 @@ pub(super) struct Handover {
 
 impl Lead {
     pub(super) fn note_leavers(&mut self, now: Time) {
+        let new = Leaver { since: now, version: self.catalog_version() };
         let leavers = self.members.alive.iter().filter(|(_, member)| member.profile.draining);
-        self.leaving = leavers.map(|(&id, _)| (id, self.leaving.get(&id).copied().unwrap_or(now))).collect();
+        self.leaving = leavers.map(|(&id, _)| (id, self.leaving.get(&id).copied().unwrap_or(new))).collect();
     }
 
     pub(super) fn hand_over_working_set(&self, orders: &Orders, post: &Post, plan: &mut Plan) -> Handover {
         let mut handover = Handover::default();
         for (&dataset, order) in &orders.datasets {
-            self.hand_over(dataset, Some(order.model), order.pinned, post, plan, &mut handover);
+            self.hand_over(dataset, Some(order.model), orders, post, plan, &mut handover);
         }
         handover
     }
@@ -48,14 +60,30 @@ impl Lead {
         &self,
         dataset: DatasetId,
         model: Option<ModelId>,
-        is_pinned: bool,
+        orders: &Orders,
         post: &Post,
         plan: &mut Plan,
         handover: &mut Handover,
     ) -> u32 {
-        let (mut asked, mut takers) = (0, None);
+        let (mut asked, all_takers, disks) = (0, LazyCell::new(|| self.takers()), LazyCell::new(|| self.disks(0)));
         let placement = model.and_then(|model| self.placements.get(&model));
-        for (&leaver, &since) in &self.leaving {
+        let is_pinned = orders.datasets.get(&dataset).is_none_or(|order| order.pinned);
+        let keeping = LazyCell::new(|| {
+            let care = self.care_of(dataset, orders)?;
+            let layout = post.library.layouts.get(&care.model)?;
+            Some((care, layout.blocks.len(), Keepers::new(layout, &orders.sites)))
+        });
+        // The disks that would bring a blob nearer to its complement.
+        let takers_of_a_spare = |name: BlobName| {
+            let Some((care, blocks, keepers)) = &*keeping else { return Vec::new() };
+            let block = RowList::listed_by(name.block).unwrap_or(name.block);
+            let (block, is_first) = match block {
+                Dataset::MANIFEST => (BlockId(dataset.0 as u32), true),
+                _ => (block, block.index() < *blocks && keepers.order(block).next() == Some(&self.site)),
+            };
+            disks.takers_towards(self.complement(*care, is_first), block, &disks.spread(self.census.holders(name)))
+        };
+        for (&leaver, &Leaver { since, .. }) in &self.leaving {
             let holdings = post.holdings_of(leaver).filter(|holdings| holdings.scope.covers(dataset));
             let Some(holdings) = holdings.filter(|_| placement.is_some() || model.is_none()) else {
                 handover.kept.insert(leaver);
@@ -64,28 +92,33 @@ impl Lead {
             let is_elsewhere = |&id: &WorkerId| self.members.machine_of(id) != self.members.machine_of(leaver);
             let mut names = BTreeSet::from_iter(holdings.files_of(dataset));
             if let Some(placement) = placement.filter(|_| is_pinned && dataset.0 < self.folder_replaced_at(leaver)) {
-                let (seen, is_whole) = self.blobs_seen(dataset, placement, post);
-                names.extend(seen);
-                if !is_whole {
+                let seen = self.blobs_seen(dataset, post);
+                if !self.is_accounted_for((dataset, placement), &seen, since, orders, post) {
                     handover.kept.insert(leaver);
                     handover.without_their_disks.insert(leaver);
                 }
+                let is_own = |block: BlockId| block == Dataset::MANIFEST || placement.units.contains_key(&block.into());
+                names.extend(seen.into_iter().filter(|name| is_own(name.block)));
             }
             for name in names {
                 // A manifest has no place, and nor has another site's block.
                 let place = placement.and_then(|it| it.units.get(&name.block.into())).copied().unwrap_or_default();
-                let others = self.census.holders(name).filter(is_elsewhere);
+                let holders = self.census.holders(name);
+                let takers = match self.are_enough_without(leaver, holders.clone()) {
+                    true => takers_of_a_spare(name),
+                    false => {
+                        let lacks_a_rack = self.only_rack(holders.clone()).is_some();
+                        let takers = self.takers_of(name, &place, &all_takers).into_iter();
+                        takers.filter(|taker| lacks_a_rack || is_elsewhere(taker)).collect()
+                    }
+                };
                 // A worker that died just before may not be suspected yet.
-                let present = others.clone().filter(|&holder| post.has_answered_since(holder, since));
-                if self.members.machines(present).len() < self.copies {
+                let present = holders.filter(|&holder| post.has_answered_since(holder, since));
+                if !takers.is_empty() || !self.are_enough_without(leaver, present) {
                     handover.kept.insert(leaver);
                 }
-                if self.members.machines(others).len() < self.copies {
-                    let mut takers = self.takers_of(name, &place, takers.get_or_insert_with(|| self.takers()));
-                    takers.retain(is_elsewhere);
-                    plan.copy(name, &self.sources(name), &takers, ROUTINE_COPY);
-                    asked += u32::from(!takers.is_empty() && self.census.holders(name).next().is_some());
-                }
+                plan.copy(name, &self.sources(name), &takers, ROUTINE_COPY);
+                asked += u32::from(!takers.is_empty() && self.census.holders(name).next().is_some());
             }
         }
         asked
@@ -93,21 +126,6 @@ impl Lead {
 
     fn folder_replaced_at(&self, worker: WorkerId) -> u64 {
         self.members.alive.get(&worker).map_or(0, |member| member.profile.folder_replaced_at)
-    }
-
-    /// The site's blobs of a dataset that some worker has, and whether every block is among them.
-    fn blobs_seen(&self, dataset: DatasetId, placement: &Placement, post: &Post) -> (Vec<BlobName>, bool) {
-        let manifest = post.library.manifests.get(&dataset);
-        let versions = |block: BlockId| {
-            let pinned = manifest.and_then(|manifest| manifest.get(block.index()));
-            let names = self.census.versions(dataset, block).iter().map(|&(name, _)| name);
-            names.filter(move |name| pinned.is_none_or(|hash| name.hash == *hash))
-        };
-        let blocks = || placement.units.keys().filter_map(|unit| unit.block());
-        // Only an archived dataset has its manifest among its blobs.
-        let is_archived = self.curator.archive.datasets.contains_key(&dataset) && placement.blocks() > 0;
-        let all = || blocks().chain(is_archived.then_some(Dataset::MANIFEST));
-        (all().flat_map(versions).collect(), all().all(|block| versions(block).next().is_some()))
     }
 
     pub(super) fn has_handed_over(&self, worker: WorkerId, orders: &Orders, post: &Post) -> bool {
@@ -125,16 +143,22 @@ impl Lead {
         });
         holdings.newest.is_none_or(are_all_accounted_for)
             && is_former_folder_accounted_for
+            && self.can_spare_the_replica_of(worker, post)
             && self.handovers().all(|it| !it.kept.contains(&worker))
     }
 
-    /// Why a drain will never end by itself.
-    pub(super) fn obstacle_to_leaving(&self, worker: WorkerId) -> Option<String> {
-        self.handovers().any(|handover| handover.without_their_disks.contains(&worker)).then(|| {
-            "it cannot be drained, since it had another data folder before, which may have blocks that are now missing; \
-             mount that disk, or delete or load again what is lost"
-                .into()
-        })
+    /// Why a drain may never end by itself.
+    pub(super) fn obstacle_to_leaving(&self, now: Time, worker: WorkerId, post: &Post) -> Option<String> {
+        let is_late = now >= self.leaving.get(&worker)?.since + WORTH_TELLING;
+        let why = if self.handovers().any(|handover| handover.without_their_disks.contains(&worker)) {
+            "it had another data folder before, which may have blocks that are now missing; mount that disk, start the \
+             workers that are down, or mend what `freewheel doctor` calls lost"
+        } else if is_late && !self.can_spare_the_replica_of(worker, post) {
+            "too few other machines have a replica of the catalog, and a new one needs etcd and a disk that is well"
+        } else {
+            return None;
+        };
+        Some(format!("it cannot be drained, since {why}"))
     }
 
     fn handovers(&self) -> impl Iterator<Item = &Handover> {

@@ -1,8 +1,11 @@
-//! Keeping every blob on enough machines, and giving receipts for those that are.
+//! Keeping every blob in [enough](super::copies) places, and giving receipts for those that are.
 //!
 //! Any further copies are [spares](super::spares).
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use freewheel_model::BlockId;
 
@@ -59,7 +62,7 @@ impl Lead {
                     }
                     continue;
                 };
-                if self.members.have_machines(self.copies, self.census.holders(name)) {
+                if self.are_enough(self.census.holders(name)) {
                     let is_confirmed = !order.awaited || self.is_confirmed(name, post);
                     self.awaits_roll_call |= !is_confirmed;
                     receipts.take_if(|_| !is_confirmed);
@@ -87,7 +90,9 @@ impl Lead {
             for (name, place, since) in short {
                 let is_late = late_after.is_some_and(|patience| now >= since + patience);
                 let is_discounted = self.census.holders(name).any(|it| self.members.keeper_profile(it).is_none());
-                let none_is_coming = is_discounted || place.mirror.is_none() || order.pinned && is_everybody_here;
+                let lacks_only_a_rack = self.members.have_machines(self.copies, self.census.holders(name));
+                let none_is_coming =
+                    is_discounted || lacks_only_a_rack || place.mirror.is_none() || order.pinned && is_everybody_here;
                 if is_late || none_is_coming || now >= since + GRACE || order.pinned && order.awaited {
                     let mut takers = self.takers_of(name, place, &takers);
                     // The first is the worker that is late.
@@ -133,7 +138,7 @@ impl Lead {
     /// A worker that died just before may not be suspected yet, so a receipt needs a sign of life.
     fn is_confirmed(&self, name: BlobName, post: &Post) -> bool {
         let present = self.census.holders(name).filter(|&holder| post.has_answered_since(holder, self.roll_called_at));
-        self.members.have_machines(self.copies, present)
+        self.are_enough(present)
     }
 
     /// The holders of a blob, those that are well first and guests last. Those whose disks hang get no turn, unless there are no others.
@@ -159,19 +164,23 @@ impl Lead {
 
     /// Workers on different machines that lack this blob. Its home and its mirror come first, since they would take it over.
     pub(super) fn takers_of(&self, name: BlobName, place: &Place, Takers { brisk, others }: &Takers) -> Vec<WorkerId> {
-        let mut machines = self.members.machines(self.census.holders(name));
-        let suits = |&id: &WorkerId| {
-            let profile = self.members.keeper_profile(id);
-            profile.is_some_and(|profile| profile.trouble.is_none() && machines.insert(&profile.machine))
-        };
+        let holders = self.census.holders(name);
         let (before, after) = brisk.split_at(name.block.index().checked_rem(brisk.len()).unwrap_or(0));
         let bystanders = after.iter().chain(before).chain(others).copied();
-        let mut takers =
-            Vec::from_iter(place.home.into_iter().chain(place.mirror).chain(bystanders).filter(suits).take(TAKERS));
-        let rack_of = |id| self.members.keeper_profile(id).map(|profile| &profile.rack);
-        // Where the mirror shares its home's rack, the other racks are too small to wait for.
-        if place.home.and_then(rack_of) != place.mirror.and_then(rack_of) || place.home.is_none() {
-            takers.sort_by_key(|&taker| self.census.holders(name).any(|holder| rack_of(holder) == rack_of(taker)));
+        let able =
+            place.home.into_iter().chain(place.mirror).chain(bystanders).filter_map(|id| {
+                Some((id, self.members.keeper_profile(id).filter(|profile| profile.trouble.is_none())?))
+            });
+        let (mut machines, mut takers) = (BTreeSet::new(), Vec::new());
+        if let Some(rack) = self.only_rack(holders.clone()) {
+            let apart = able.clone().filter(|(id, it)| it.rack != rack && !self.members.aside.contains_key(id));
+            takers.extend(apart.filter(|(_, it)| machines.insert(&*it.machine)).map(|(id, _)| id).take(TAKERS - 1));
+        }
+        // One more in the same rack is still a second copy, and may have a path to the others that the first lacks.
+        if takers.is_empty() || !self.members.have_machines(self.copies, holders.clone()) {
+            machines.extend(self.members.machines(holders));
+            let lacking = able.filter(|(_, it)| machines.insert(&it.machine));
+            takers.extend(lacking.map(|(id, _)| id).take(TAKERS - takers.len()));
         }
         // A copy on a leaver's own machine does nothing to release it.
         let leavers = self.census.holders(name).filter(|holder| self.leaving.contains_key(holder));

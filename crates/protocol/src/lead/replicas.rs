@@ -2,22 +2,22 @@
 //!
 //! A few are enough, so what a write costs does not grow with the site.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-};
+use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 
 use super::Lead;
 use crate::{
-    Term, WorkerId,
+    Term, Time, WorkerId,
     notice::{Notice, Replicated},
     post::Post,
+    worker::Holder,
 };
 
 /// Two are waited for, so one can be replaced, or be slow, at no cost to any client.
 const REPLICAS: usize = 3;
+/// A site is shown as short of copies once a version has been in too few for this long.
+const LONGEST_LAG: Duration = Duration::from_secs(10);
 
-/// The latest version that is in the replicas of one machine of a site, and of two if it has two that are well.
+/// The latest version that is in the replicas of one machine of a site, and in [enough](super::copies) if that many are well.
 pub(super) struct Reach {
     pub once: u64,
     pub twice: u64,
@@ -28,12 +28,29 @@ impl Lead {
     pub(super) fn direct_replicas(&mut self, post: &mut Post) {
         let mut candidates = Vec::from_iter(self.replicas(post));
         candidates.sort_by_cached_key(|&(id, _, replica)| {
-            let is_well = self.members.usable_profile(id).is_some() && self.has_a_prompt_disk(id, post);
-            (replica.is_failing, !is_well, id != post.me(), !self.replicating.contains(&id), Reverse(replica.version))
+            let (stays, is_prompt) = (self.members.usable_profile(id).is_some(), self.has_a_prompt_disk(id, post));
+            let is_well = is_prompt && self.members.keeper_profile(id).is_some();
+            (
+                replica.is_failing,
+                !stays,
+                !is_well,
+                id != post.me(),
+                !self.replicating.contains(&id),
+                Reverse(replica.version),
+            )
         });
         let mut machines = BTreeSet::new();
-        let apart = candidates.into_iter().filter(|&(_, machine, _)| machines.insert(machine));
-        let chosen = BTreeSet::from_iter(apart.take(REPLICAS).map(|(id, ..)| id));
+        candidates.retain(|&(_, machine, _)| machines.insert(machine));
+        let rack_of = |&(id, _, replica): &(_, _, Replicated)| {
+            self.members.well_profile(id).filter(|_| !replica.is_failing).map(|profile| &profile.rack)
+        };
+        let first_rack = candidates.iter().find_map(rack_of);
+        if let Some(apart @ REPLICAS..) =
+            candidates.iter().position(|it| rack_of(it).is_some() && rack_of(it) != first_rack)
+        {
+            candidates.swap(REPLICAS - 1, apart);
+        }
+        let chosen = BTreeSet::from_iter(candidates.into_iter().take(REPLICAS).map(|(id, ..)| id));
         self.replicating.difference(&chosen).for_each(|&id| post.tell(id, Notice::Replicate(Term::default())));
         for &id in &chosen {
             post.tell(id, Notice::Replicate(self.term));
@@ -52,17 +69,66 @@ impl Lead {
 
     /// `None` if no disk takes a replica. Nothing waits then, or disks that are all full could never be given room.
     pub(super) fn reach_of_replicas(&self, post: &Post) -> Option<Reach> {
-        let (mut machines, mut working, mut well) = (BTreeMap::new(), 0, 0);
-        for (id, machine, replica) in self.replicas(post) {
-            let best = machines.entry(machine).or_insert(0);
-            *best = replica.version.max(*best);
-            let works = self.replicating.contains(&id) && !replica.is_failing;
-            working += usize::from(works);
-            well += usize::from(works && self.has_a_prompt_disk(id, post));
+        let mut replicas = Vec::from_iter(self.replicas(post).map(|(id, _, replica)| (id, replica)));
+        replicas.sort_by_key(|(_, replica)| Reverse(replica.version));
+        let works = |(id, replica): &&(_, Replicated)| self.replicating.contains(id) && !replica.is_failing;
+        let (working, once) = (replicas.iter().filter(works).count(), replicas.first()?.1.version);
+        let well = replicas.iter().filter(works).map(|it| it.0).filter(|&id| self.has_a_prompt_disk(id, post));
+        // Where the rule cannot be met, even a leaver's is better than no second.
+        let (can_be_enough, can_be_two) = (self.are_enough(well.clone()), well.count() > 1);
+        let suffice = |count: &usize| {
+            let best = replicas[..*count].iter().map(|it| it.0);
+            match can_be_enough {
+                true => self.are_enough(best),
+                false => {
+                    BTreeSet::from_iter(best.map(|id| self.members.machine_of(id))).len() > usize::from(can_be_two)
+                }
+            }
+        };
+        let twice = (1..=replicas.len()).find(suffice).map_or(once, |count| replicas[count - 1].1.version);
+        (working > 0).then_some(Reach { once, twice })
+    }
+
+    pub(super) fn catalog_version(&self) -> u64 {
+        self.planned.as_ref().map_or(0, |orders| orders.live.lineage.confirmations())
+    }
+
+    /// Whether others have all of the catalog that a leaver has, or may have had in a former folder, and would refuse a
+    /// store with less.
+    pub(super) fn can_spare_the_replica_of(&self, leaver: WorkerId, post: &Post) -> bool {
+        let (Some(began), Some(_)) = (self.leaving.get(&leaver), self.best_replica(post)) else { return true };
+        let Some(own) = post.heard(leaver).and_then(|heard| heard.replicated) else { return false };
+        let known = began.version.min(self.catalog_version());
+        let version = known.max(own.version);
+        let vouches = |&id: &WorkerId| {
+            let witnessed = post.heard(id).and_then(|heard| heard.witnessed);
+            post.has_answered_since(id, began.since) && witnessed.is_some_and(|it| it.synced >= known)
+        };
+        if self.are_enough_without(leaver, self.members.alive.keys().copied()) {
+            return self.are_enough_without(leaver, self.replicas_with(version, post).into_iter().filter(vouches));
         }
-        let mut versions = Vec::from_iter(machines.into_values());
-        versions.sort_by_key(|&version| Reverse(version));
-        (working > 0).then(|| Reach { once: versions[0], twice: versions[usize::from(well > 1)] })
+        // The last machines of a site leave the catalog to another.
+        let has_it =
+            |lead: Holder| post.heard(lead.worker)?.site_synced.as_ref().filter(|it| it.count.secured >= version);
+        let is_empty = self.planned.as_ref().is_some_and(|orders| orders.models.is_empty());
+        is_empty || self.spares.partners().any(|lead| has_it(lead).is_some())
+    }
+
+    pub(super) fn watch_replicas(&mut self, now: Time, post: &Post) {
+        let (latest, can_be_enough) =
+            (self.catalog_version(), self.are_enough(self.replicas_with(0, post).into_iter()));
+        let lags = |&(version, _): &(u64, Time)| {
+            can_be_enough && !self.are_enough(self.replicas_with(version.min(latest), post).into_iter())
+        };
+        self.unreplicated = self.unreplicated.filter(lags).or_else(|| Some((latest, now)).filter(lags));
+    }
+
+    pub(super) fn is_short_of_replicas(&self, now: Time) -> bool {
+        self.unreplicated.is_some_and(|(_, since)| now >= since + LONGEST_LAG)
+    }
+
+    fn replicas_with(&self, version: u64, post: &Post) -> Vec<WorkerId> {
+        self.replicas(post).filter(|(.., replica)| replica.version >= version).map(|(id, ..)| id).collect()
     }
 
     fn replicas(&self, post: &Post) -> impl Iterator<Item = (WorkerId, &str, Replicated)> {

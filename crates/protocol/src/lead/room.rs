@@ -49,8 +49,6 @@ impl Lead {
         // However large one machine's disk is, the other copies must go elsewhere.
         let (all, largest) = (disk_by_machine.values().sum::<u128>(), disk_by_machine.values().max().unwrap_or(&0));
         let disk = if self.copies > 1 { (all - largest).min(all / self.copies as u128) } else { all };
-        // Spares give way. Only half of them are counted on, since their sizes are estimates.
-        let disk = disk + u128::from(self.spares.bytes() / 2) / self.copies as u128;
         let leaves_some_out = |cast: &Cast| {
             cast.placement.units.iter().any(|(&unit, place)| place.is_cramped && cast.host_of(unit).is_none())
         };

@@ -8,7 +8,7 @@ use super::{Lead, cast::Cast, members::Members};
 use crate::{
     DatasetId, Time, WorkerId,
     defect::Defects,
-    notice::{Notice, Profile, Progress, SiteState, Tallied},
+    notice::{Notice, Profile, Progress, SiteState, Storage, Tallied},
     post::Post,
 };
 
@@ -61,6 +61,7 @@ impl Lead {
         let troubled = |(worker, profile): (WorkerId, &Profile)| {
             Some(format!("machine {}: {}", profile.machine, self.trouble_of(now, worker, profile)?))
         };
+        let short_of_copies = self.storage.short_of_copies + u32::from(self.is_short_of_replicas(now));
         let state = SiteState {
             term: self.term,
             workers: self.members.usable().count() as u32,
@@ -76,7 +77,7 @@ impl Lead {
                 .trimmed(|culprit| self.planned.as_ref().is_some_and(|orders| orders.have_work_for(culprit))),
             awaited: self.lasting_waits(now),
             tallied: self.tallies().cloned().collect(),
-            storage: self.storage.clone(),
+            storage: Storage { short_of_copies, ..self.storage.clone() },
             room: self.room.clone(),
         };
         post.tell(coordinator, Notice::SiteState(Arc::new(state)));

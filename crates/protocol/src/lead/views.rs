@@ -51,7 +51,7 @@ impl Lead {
                 sweeps: heard.pulse.as_ref().map_or(0, |pulse| pulse.steps),
                 blobs: heard.holdings.as_ref().map_or(0, |holdings| holdings.blobs.len() as u32),
                 unclaimed: profile.unclaimed,
-                trouble: (self.obstacle_to_leaving(id).or_else(|| self.trouble_of(now, id, profile)))
+                trouble: (self.obstacle_to_leaving(now, id, post).or_else(|| self.trouble_of(now, id, profile)))
                     .or_else(|| profile.has_unreadable_blobs.then(|| UNREADABLE.into()))
                     .or_else(|| profile.room.lessons.iter().find(|it| it.teacher == Teacher::Kills).map(killed)),
                 aside: self.members.aside.get(&id).map(ToString::to_string),
@@ -78,9 +78,15 @@ impl Lead {
     pub fn copies_of(&mut self, now: Time, dataset: DatasetId, post: &Post) -> Option<Vec<Location>> {
         let layout = post.library.layouts.get(&self.bring_into_view(now, dataset)?)?;
         let held = self.census.of(dataset).iter().map(|(name, _)| name.block);
-        let location = |block| {
+        let is_stored = self.planned.as_ref()?.datasets.get(&dataset).is_none_or(|it| it.pinned && it.recipe.is_none());
+        let is_counted =
+            self.members.alive.keys().all(|&id| self.census.includes(id)) && self.have_all_told_of(dataset, post);
+        let is_final = is_stored && is_counted && self.have_all_disks_answered();
+        let location = |block: BlockId| {
+            let pinned = post.library.manifests.get(&dataset).and_then(|manifest| manifest.get(block.index()));
             let copies = self.contacts(dataset, block);
-            Location { block, home: None, mirror: None, copies, is_lost: false, is_stuck: false }
+            let is_lost = is_final && copies.iter().all(|(hash, _)| pinned.is_some_and(|pinned| pinned != hash));
+            Location { block, home: None, mirror: None, copies, is_lost, is_stuck: false }
         };
         Some(BTreeSet::from_iter(layout.block_ids().chain(held)).into_iter().map(location).collect())
     }

@@ -37,6 +37,7 @@ impl Lead {
         if beat.is_some() {
             self.plan_is_stale |= self.examine(now, post) | self.relieve(now, post).is_some();
             self.note_what_is_awaited(now, post);
+            self.watch_replicas(now, post);
         }
         self.muster(now, post);
         self.plan_is_stale |= changed;

@@ -16,6 +16,8 @@ pub(crate) struct Care {
     /// It cannot be made again from a store or the gallery, and so gets a third copy at its site.
     pub is_irreplaceable: bool,
     pub is_rows: bool,
+    /// Its loss would be [reported](crate::Loss), so no disk that may have its last copy is let go.
+    pub is_missed: bool,
 }
 
 /// The order in which spares are made. *Equations* are all that a result is verified with.
@@ -48,6 +50,8 @@ pub(crate) struct Trade {
     pub wants: BTreeMap<(DatasetId, BlockId), WorkerId>,
     /// Those of the other's wants that it has no copy for.
     pub lacks: BTreeSet<(DatasetId, BlockId)>,
+    /// No disk of its site has yet to answer, so it will go on lacking those.
+    pub is_final: bool,
 }
 
 /// From each lead to all: how well its site holds each dataset that it has counted since it last lost anything.
@@ -80,7 +84,7 @@ pub(crate) struct Held {
     pub racks: u8,
     /// An estimate for the blocks that are not there themselves. It is 0 only if there are none.
     pub lacking_bytes: u64,
-    /// Every other site in reach has said that it lacks one of those too.
+    /// Every disk of all the [sites](Covers::sites) has answered, and none has one of those.
     pub has_a_gap: bool,
 }
 

@@ -126,7 +126,11 @@ impl<S: RestoredStore> Restore<'_, S> {
     /// Leaves the store as after a stop of the whole cluster, at which those that have not offered were forgotten.
     async fn finish(&self, plan: Plan, survey: &Survey) -> Result<(), Obstacle> {
         let revision = self.amend(plan, deletions(&[keys::WORKERS, keys::SITES, keys::SEATS])).await?;
-        let roster = survey.offers.iter().map(|offer| (keys::worker(offer.worker.id), json(&offer.worker)));
+        let roster = survey.offers.iter().map(|offer| {
+            let mut worker = offer.worker.clone();
+            worker.folder.replaced_at = worker.folder.replaced_at.min(survey.best.numbers.reserved_below);
+            (keys::worker(worker.id), json(&worker))
+        });
         let seats = survey.best.numbers.sites.iter().map(|(name, site)| (keys::lead_seat(name), json(&site.lead)));
         put_all(self.store, revision, roster.chain(seats).collect()).await.ok_or(Obstacle::Superseded)?;
 

@@ -310,6 +310,7 @@ impl Running {
     fn tend_replica(&mut self, now: Time, lead: Holder) {
         let is_chosen = self.post.heard(lead.worker).is_some_and(|heard| heard.replicate == Some(lead.term));
         let is_wanted = is_chosen && self.host.has_had_trusted_orders();
+        self.replica.scrub(now, self.config.scrub_interval, &mut self.out);
         self.replica.poll(now, is_wanted, self.host.lineage(), &self.post.library.deltas, &mut self.out);
         self.replica.state(now).into_iter().for_each(|state| self.post.tell(lead.worker, Notice::Replicated(state)));
     }

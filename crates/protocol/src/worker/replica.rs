@@ -3,6 +3,8 @@
 //! It follows the coordinator's [deltas](Deltas), and knows nothing of what the keys mean. If it has missed one, it reads
 //! the store a page at a time into a draft. The pages are of different versions, so the deltas that came meanwhile are
 //! written over them, and only then does the draft take the old replica's place.
+//!
+//! It is read back in each round of the scrub. What lies beyond any rot counts as missed.
 
 use std::{sync::Arc, time::Duration};
 
@@ -29,6 +31,9 @@ pub(super) struct Replica {
     is_head_fresh: bool,
     unwritten: Writes,
     is_writing: bool,
+    is_scrubbing: bool,
+    /// The driver reads it at the start too.
+    scrubbed_at: Time,
     failed_at: Option<Time>,
     behind_since: Option<Time>,
     draft: Option<Draft>,
@@ -57,10 +62,20 @@ impl Replica {
     }
 
     pub fn handle_written(&mut self, now: Time, mark: Mark, has_failed: bool) {
-        if self.synced.replace(mark).is_none() || has_failed {
-            *self = Self { synced: Some(mark), head: mark, ..Self::default() };
+        let (before, was_scrubbed) = (self.synced.replace(mark), std::mem::take(&mut self.is_scrubbing));
+        let failed_at = has_failed.then_some(now).or(self.failed_at.filter(|_| was_scrubbed));
+        if before.is_none_or(|before| was_scrubbed && before != mark) || has_failed {
+            *self = Self { synced: Some(mark), head: mark, scrubbed_at: self.scrubbed_at, ..Self::default() };
         }
-        (self.is_writing, self.failed_at) = (false, has_failed.then_some(now));
+        (self.is_writing, self.failed_at) = (false, failed_at);
+    }
+
+    pub fn scrub(&mut self, now: Time, interval: Duration, out: &mut Outputs) {
+        let is_due = now >= self.scrubbed_at.saturating_add(interval);
+        if is_due && !self.is_writing && self.synced.is_some_and(|mark| mark.version > 0) {
+            (self.is_scrubbing, self.scrubbed_at) = (true, now);
+            self.write(ReplicaWrite::Scrub, out);
+        }
     }
 
     pub fn poll(&mut self, now: Time, is_wanted: bool, lineage: &Arc<Lineage>, deltas: &Deltas, out: &mut Outputs) {

@@ -19,6 +19,14 @@ impl Auditor {
         require!(Durable, self.short_disks.contains(&node), "{node} deleted {name:?}, which is needed");
         let left = machines(name, world.nodes(), Duration::MAX, world);
         require!(Durable, left >= 2, "{node} deleted {name:?} for room, and left it on {left} machines");
+        let [before, after] = [Some(node), None]
+            .map(|also| spread([&name], world, |holder, name| Some(holder) == also || has(world)(holder, name)));
+        let is_a_result = self.catalog.jobs.values().any(|job| job.result.is_some_and(|it| it.id == name.dataset));
+        let neighbours = world.nodes().filter(|&it| world[it].site == world[node].site);
+        let was_a_third_copy = is_a_result && machines(name, neighbours, Duration::MAX, world) >= 2;
+        let shown = [1 + usize::from(was_a_third_copy) + before[2].min(2), 2, 2];
+        let is_as_safe = (0..3).all(|at| after[at] >= before[at].min(shown[at]));
+        require!(Durable, is_as_safe, "{node} deleted {name:?} for room: from {before:?} places to {after:?}");
         self.count("spares that gave way");
         Ok(())
     }

@@ -14,7 +14,7 @@ use agenda::Agenda;
 use bytes::Bytes;
 pub(crate) use disk::{Disk, Image};
 pub use fleet::Fleet;
-use freewheel_protocol::{BlobName, Input, Lineage, ReplicaWrite, Transaction, TransactionId, WorkerId};
+use freewheel_protocol::{BlobName, FolderRecord, Input, Lineage, ReplicaWrite, Transaction, TransactionId, WorkerId};
 use futures::channel::oneshot;
 use network::Network;
 pub(crate) use process::Death;
@@ -79,6 +79,7 @@ pub(crate) struct Slot {
     /// It is none of the [nodes](World::nodes), so no user calls it, and the auditor counts nothing that it has.
     pub is_guest: bool,
     pub disk: Disk,
+    pub folder: FolderRecord,
     pub slowdown: f64,
     /// It is this many times slower again, in its messages too, and never measures that.
     pub throttle: f64,
@@ -193,6 +194,7 @@ impl World {
                 machine,
                 is_guest,
                 disk,
+                folder: FolderRecord::default(),
                 slowdown,
                 throttle: 1.0,
                 next_step_stalls: Duration::ZERO,

@@ -18,6 +18,8 @@ pub(crate) struct Network {
     pub cuts: Vec<(Vec<Node>, Vec<Node>)>,
     /// See [`Fleet::mishaps`].
     pub mishaps: f64,
+    /// The backlog between sites does not shrink, though frames get through.
+    pub holds_shipments_up: bool,
     pub frames: u64,
     pub frame_bytes: u64,
     pub fingerprint: u64,
@@ -28,7 +30,15 @@ pub(crate) struct Network {
 impl Network {
     pub fn new(fleet: &Fleet) -> Self {
         let free_at = vec![vec![Duration::ZERO; Fleet::SITES.len()]; Fleet::SITES.len()];
-        Self { cuts: Vec::new(), mishaps: fleet.mishaps, frames: 0, frame_bytes: 0, fingerprint: 0, free_at }
+        Self {
+            cuts: Vec::new(),
+            mishaps: fleet.mishaps,
+            holds_shipments_up: false,
+            frames: 0,
+            frame_bytes: 0,
+            fingerprint: 0,
+            free_at,
+        }
     }
 
     fn is_cut(&self, from: Node, to: Node) -> bool {
@@ -69,6 +79,9 @@ impl World {
 
     /// It is spread so thinly that no frame queues behind it.
     pub(super) fn send_shipment(&mut self, from: Node, shipment: &Shipment, name: BlobName, bytes: Bytes) {
+        if self.network.holds_shipments_up {
+            return;
+        }
         let (to, pace) = (Node::of(shipment.to), self.fleet.far_bytes_per_s.min(shipment.bytes_per_s as f64));
         let site = (0..).find(|&site| Fleet::site_name(site) == shipment.site).expect("it is for some site");
         if let Some(delay) = self.travel(from, to, 0).filter(|_| !self.network.is_cut(to, from)) {

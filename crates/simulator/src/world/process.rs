@@ -88,7 +88,7 @@ impl World {
             recent_jobs: [0, 0, 1, Config::RECENT_JOBS][life as usize % 4],
             relocate_after: RELOCATE_AFTER,
             one_job_at_a_time: false,
-            folder: Default::default(),
+            folder: self[node].folder,
             remembers_since: self[node].disk.remembers_since(),
             nonce: life << 32,
             // Some clocks were never set, and some are an hour fast.

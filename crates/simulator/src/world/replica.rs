@@ -9,6 +9,19 @@ pub(crate) struct Replica {
     pub mark: Mark,
     pub contents: Backup,
     draft: Backup,
+    /// What a read would find, if it has rotted. Whatever is added lies behind the rot.
+    sound_part: Option<(Mark, Backup)>,
+}
+
+#[cfg(test)]
+impl Replica {
+    pub fn rot_from_here(&mut self) {
+        self.sound_part.get_or_insert((self.mark, self.contents.clone()));
+    }
+
+    pub fn sound_version(&self) -> u64 {
+        self.sound_part.as_ref().map_or(self.mark, |(mark, _)| *mark).version
+    }
 }
 
 impl World {
@@ -21,7 +34,8 @@ impl World {
 
     pub(super) fn finish_replicating(&mut self, node: Node, write: ReplicaWrite) -> Input {
         let disk = &mut self.slots[usize::from(node.0)].disk;
-        let (replica, has_failed) = (&mut disk.replica, disk.is_full || disk.is_failing);
+        let lacks_room = disk.is_full && !matches!(write, ReplicaWrite::Scrub);
+        let (replica, has_failed) = (&mut disk.replica, lacks_room || disk.is_failing);
         disk.replicating_since = None;
         match write {
             _ if has_failed => {}
@@ -32,7 +46,13 @@ impl World {
             ReplicaWrite::Replace(writes, mark) => {
                 (replica.contents, replica.mark) = (std::mem::take(&mut replica.draft), mark);
                 replica.contents.apply(writes);
+                replica.sound_part = None;
                 self.sightings.push(Sighting::Replicated { node, is_new: true });
+            }
+            ReplicaWrite::Scrub => {
+                if let Some(sound) = replica.sound_part.take() {
+                    (replica.mark, replica.contents) = sound;
+                }
             }
             ReplicaWrite::Append(writes, mark) => {
                 replica.mark = mark;

@@ -10,13 +10,10 @@ use super::{
     Placement,
     loads::{Loads, about_least, least},
 };
-use crate::WorkerId;
+use crate::{WorkerId, lead::copies::is_lopsided};
 
 /// The whole job waits while a successor sets up and settles, which a sluggish one does no quicker for being idle.
 const SLUGGISH_PENALTY: f64 = 2.0;
-/// A rack with over this many times the workers of all the others mirrors its own blocks, or every job would wait for those
-/// few disks. They get [spares](crate::lead::spares) instead.
-const LOPSIDED: usize = 4;
 /// The blocks of a large site take turns at so many of its workers. To weigh all for each would take the square of its size.
 const MOST_WEIGHED: usize = 96;
 
@@ -27,7 +24,7 @@ impl Placement {
         let all: usize = disks.iter().sum();
         let suits = |home: usize, mirror: usize| {
             let (home, mirror) = (&loads[home], &loads[mirror]);
-            let may_share_its_rack = disks[home.rack] > LOPSIDED * (all - disks[home.rack]);
+            let may_share_its_rack = is_lopsided(disks[home.rack], all);
             mirror.can_store && mirror.machine != home.machine && (mirror.rack != home.rack || may_share_its_rack)
         };
         let mut mirrored = vec![0.0; loads.len()];

@@ -74,7 +74,7 @@ impl Spares {
         for &block in lacking {
             let of_the_layout = RowList::listed_by(block).unwrap_or(block).min(BlockId(layout.blocks.len() as u32 - 1));
             let source = keepers.order(of_the_layout).find(|site| scene.may_have(account, block, site));
-            account.gaps.extend(source.is_none().then_some(block));
+            account.gaps.extend((source.is_none() && self.has_all_answers).then_some(block));
             let Some((site, (blobs, all_bytes))) = source.and_then(|site| Some((site, windows.get_mut(site)?))) else {
                 continue;
             };

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freewheel_model::BlockId;
 
-use crate::{WorkerId, keepers::scatter};
+use crate::{WorkerId, keepers::scatter, lead::copies::Complement};
 
 /// So many take turns if a copy is late.
 const TAKERS: usize = 3;
@@ -63,14 +63,22 @@ impl<'a> Disks<'a> {
     /// The disks that would bring a blob to so many machines and to two racks, as far as there is room.
     pub fn complete(&self, block: BlockId, holders: impl Iterator<Item = WorkerId>, machines: usize) -> Vec<WorkerId> {
         let (mut spread, mut chosen) = (self.spread(holders), Vec::new());
-        while (spread.machines.len() < machines || spread.racks.len() < machines.min(2))
-            && let Some(&taker) = self.takers(block, &spread, spread.machines.len() < machines).first()
-        {
+        let wanted = Complement { machines, racks: machines.min(2) };
+        while let Some(&taker) = self.takers_towards(wanted, block, &spread).first() {
             spread.machines.insert(self.all[&taker].machine);
             spread.racks.insert(self.all[&taker].rack);
             chosen.push(taker);
         }
         chosen
+    }
+
+    /// Those that would bring a blob nearer to its complement.
+    pub fn takers_towards(&self, wanted: Complement, block: BlockId, spread: &Spread) -> Vec<WorkerId> {
+        let lacks_a_machine = spread.machines.len() < wanted.machines;
+        match lacks_a_machine || spread.racks.len() < wanted.racks {
+            true => self.takers(block, spread, lacks_a_machine),
+            false => Vec::new(),
+        }
     }
 
     /// The best first. They are in racks that lack the block, or if there are none and `any_will_do`, on machines that do.

@@ -9,6 +9,7 @@ use crate::{
     BlobName, Dataset, DatasetId, Manifest, RowList, WorkerId,
     footprint::Footprint,
     keepers::Keepers,
+    lead::copies::Complement,
     notice::{Care, Held, Lot, Rank},
 };
 
@@ -18,8 +19,8 @@ const FORCING_BYTES: u64 = 2;
 
 /// A block for which this site is one of the two keepers.
 pub(super) struct Ward {
-    block: BlockId,
-    lot: Lot,
+    pub block: BlockId,
+    pub lot: Lot,
     is_own: bool,
 }
 
@@ -47,10 +48,8 @@ impl Spares {
                 }
                 let wards = self.wards.entry(account.care.model).or_insert_with(|| scene.wards(layout));
                 let before = account.cover.take();
-                self.bytes -= u128::from(account.spare_bytes);
-                needs.insert(dataset, scene.count(dataset, account, wards, self.most_copies));
+                needs.insert(dataset, scene.count(dataset, account, wards));
                 account.blobs = blobs;
-                self.bytes += u128::from(account.spare_bytes);
                 self.open.insert(dataset);
                 self.has_news |= account.cover != before;
             }
@@ -124,12 +123,14 @@ impl<'a> Scene<'a> {
         names.map(|copies| copies[0].0).filter(|name| pinned.is_none_or(|hash| name.hash == *hash)).collect()
     }
 
-    fn count(&self, dataset: DatasetId, account: &mut Account, wards: &[Ward], most: usize) -> Needs {
-        let (care, least) = (account.care, self.lead.copies);
+    fn count(&self, dataset: DatasetId, account: &mut Account, wards: &[Ward]) -> Needs {
+        let (care, least, most) = (account.care, self.lead.copies, self.lead.most_copies);
+        // The first copies of its own blocks are for repair to make.
+        let is_repaired = |name| self.lead.are_enough(self.lead.census.holders(name));
         let travels = care.rank < Rank::Input && self.orders.copies_off_site;
         let is_listed = care.is_rows && self.layout(care).is_some_and(RowList::is_enough_for);
         let (mut needs, mut unlisted, mut cover) = (Needs::default(), Vec::new(), BTreeMap::new());
-        (account.is_complete, account.spare_bytes) = (true, 0);
+        (account.is_complete, account.has_spares) = (true, false);
         for &Ward { block, lot, is_own } in wards {
             let (bytes, mut names) = (self.bytes(care, block), self.versions(dataset, block));
             let mut held = Held::NO_BLOCKS;
@@ -144,24 +145,19 @@ impl<'a> Scene<'a> {
             if names.is_empty() {
                 (held.machines, held.racks) = (0, 0);
             }
-            let (needed, wanted, racks) = match lot.is_first {
-                true => (least, if care.is_irreplaceable { most } else { least }, 2),
-                false => (0, 1, 1),
-            };
+            let Complement { machines, racks } = self.lead.complement(care, lot.is_first);
             for name in names {
                 let spread = self.disks.spread(self.lead.census.holders(name));
                 let (on_machines, on_racks) = (spread.machines.len(), spread.racks.len());
-                let [machines, racks_held] = [on_machines, on_racks].map(|count| count.min(100) as u8);
-                held.include(Held { machines, racks: racks_held, ..Held::NO_BLOCKS });
-                if name.block == block {
-                    account.spare_bytes += bytes * on_machines.saturating_sub(needed) as u64;
-                }
-                let lacks_a_machine = on_machines < wanted.min(self.disks.machines);
+                // Any further copy may give way, and so is not shown.
+                let shown = (on_machines.min(machines) as u8, on_racks.min(racks) as u8);
+                held.include(Held { machines: shown.0, racks: shown.1, ..Held::NO_BLOCKS });
+                account.has_spares |= name.block == block && (on_machines > least || !lot.is_first);
+                let lacks_a_machine = on_machines < machines.min(self.disks.machines);
                 if lacks_a_machine || on_racks < racks.min(self.disks.racks) {
                     account.is_complete = false;
-                    // The first two copies of its own blocks are for repair to make.
                     let takers = self.disks.takers(block, &spread, lacks_a_machine);
-                    let is_ours = !takers.is_empty() && (on_machines >= least || !is_own);
+                    let is_ours = !takers.is_empty() && (!is_own || is_repaired(name));
                     needs.copies.extend(is_ours.then_some((name, takers)));
                 }
             }
@@ -176,9 +172,10 @@ impl<'a> Scene<'a> {
             if lacks_a_machine || spread.racks.len() < self.disks.racks.min(2) {
                 account.is_complete = false;
                 let takers = self.disks.takers(BlockId(dataset.0 as u32), &spread, lacks_a_machine);
-                needs.copies.extend((!takers.is_empty() && spread.machines.len() >= least).then_some((name, takers)));
+                needs.copies.extend((!takers.is_empty() && is_repaired(name)).then_some((name, takers)));
             }
         }
+        account.is_done_here = needs.copies.is_empty();
         if !travels {
             // Another site may have its own blocks all the same, for the sake of a result that has been deleted.
             let is_own = |block| self.layout(care).is_some_and(|layout| layout.site_of(block) == self.lead.site);

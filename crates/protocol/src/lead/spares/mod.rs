@@ -3,7 +3,7 @@
 //! A lead [counts](counting) what its site has of each dataset that the coordinator [cares](Care) for. It has a third copy
 //! made, in [another rack](choice), and [asks](asking) other sites for the blocks that it is to [keep](crate::keepers) and
 //! lacks: theirs, or its own after a loss. It [ships](shipping) what they ask for, at a [pace] that leaves the links to
-//! jobs. When a disk runs short, its spares [give way](yielding).
+//! jobs. When a disk runs short, its spares [move to others](yielding).
 //!
 //! As with all copies, nobody records where they are. A new lead counts again.
 
@@ -45,7 +45,7 @@ use crate::{
 const GRACE: Duration = Duration::from_millis(1500);
 /// While jobs run, a dataset that is not a night's waits this long. Many are deleted sooner.
 const SETTLING: Duration = Duration::from_secs(10);
-/// So many datasets are worked on at a time, beside those whose blocks are on their way.
+/// So many datasets are copied within the site at a time, and so many are asked of other sites.
 const AT_ONCE: usize = 8;
 /// A dataset stays in view for this long after the last work on it, so that a late copy is no surprise.
 const LINGERING: Duration = Duration::from_secs(1);
@@ -56,15 +56,11 @@ const PAUSE_PER_COVER: Duration = Duration::from_micros(200);
 
 #[derive(Default)]
 pub(super) struct Spares {
-    /// At one site.
-    pub most_copies: usize,
     accounts: BTreeMap<DatasetId, Account>,
     /// Every plan looks at these, and there may be very many others: all that are not complete, and perhaps some more.
     open: BTreeSet<DatasetId>,
     /// Those that have left the orders. They are remembered until the list has come that may have them.
     leaving: BTreeSet<DatasetId>,
-    /// The sum of their spare bytes.
-    bytes: u128,
     /// What they were drawn up from.
     cares: (BTreeMap<DatasetId, Care>, Arc<Archive>, bool),
     sites: Vec<String>,
@@ -73,6 +69,8 @@ pub(super) struct Spares {
     breadth: (usize, usize),
     /// The disks with room, and the other leads in reach.
     means: (Vec<WorkerId>, BTreeMap<String, Holder>),
+    /// Every disk of every site that keeps blocks has answered, so what they all lack is a gap.
+    has_all_answers: bool,
     resumes_at: Time,
     /// The archived datasets to keep in view, and until when.
     tended: BTreeMap<DatasetId, Time>,
@@ -94,15 +92,17 @@ struct Account {
     opened_at: Time,
     /// `None` until it is counted, and again once the site has lost anything.
     cover: Option<Cover>,
-    /// How many blobs it then had, and about how many bytes of them were spare.
+    /// How many blobs it then had, and whether any was spare.
     blobs: usize,
-    spare_bytes: u64,
+    has_spares: bool,
     is_complete: bool,
+    /// At its last count no copy could be made within the site, and nothing has changed since.
+    is_done_here: bool,
     lacks_row_lists: bool,
     rest: (Time, Duration),
     /// The sites that have said that they lack a block, since it last rested.
     refusals: BTreeSet<(BlockId, String)>,
-    /// The blocks that no site in reach could give, since anything last changed.
+    /// The blocks that no site could give, since anything last changed.
     gaps: BTreeSet<BlockId>,
 }
 
@@ -139,7 +139,7 @@ impl Lead {
         let others = || directory.leads.iter().filter(|(site, lead)| **site != self.site && lead.worker != post.me());
         let in_reach = others().filter(|(_, lead)| !post.is_silent(now, lead.worker, 1));
         let partners = in_reach.map(|(site, &lead)| (site.clone(), lead)).collect();
-        let blank = Trade { term: self.term, ..Trade::default() };
+        let blank = Trade { term: self.term, is_final: self.have_all_disks_answered(), ..Trade::default() };
         let mut trades = BTreeMap::from_iter(others().map(|(site, _)| (site.as_str(), blank.clone())));
 
         let mut spares = std::mem::take(&mut self.spares);
@@ -175,7 +175,7 @@ impl Lead {
     pub(super) fn disks(&self, reserve: u64) -> Disks<'_> {
         let disk = |&id: &WorkerId| {
             let profile = self.members.keeper_profile(id)?;
-            let is_well = profile.trouble.is_none() && !self.members.aside.contains_key(&id);
+            let is_well = self.members.well_profile(id).is_some();
             let has_room = is_well && profile.room.disk.is_none_or(|disk| disk.bytes / 2 >= reserve);
             Some(Disk { id, machine: &profile.machine, rack: &profile.rack, has_room })
         };
@@ -185,8 +185,7 @@ impl Lead {
 
 impl Spares {
     pub fn new(config: &Config) -> Self {
-        let most_copies = config.copies + usize::from(config.makes_third_copies);
-        Self { most_copies, shipping: Shipping::new(config.off_site_bytes_per_s), ..Self::default() }
+        Self { shipping: Shipping::new(config.off_site_bytes_per_s), ..Self::default() }
     }
 
     pub fn needs_attention(&self, now: Time) -> bool {
@@ -197,9 +196,9 @@ impl Spares {
             || self.yielding.is_busy()
     }
 
-    /// About how much of the site's disks would be free if all spares gave way.
-    pub fn bytes(&self) -> u64 {
-        u64::try_from(self.bytes).unwrap_or(u64::MAX)
+    /// The other sites' leads that were in reach at the last plan.
+    pub fn partners(&self) -> impl Iterator<Item = Holder> {
+        self.means.1.values().copied()
     }
 
     /// Some worker has come, or has gone or lost a blob.
@@ -236,12 +235,11 @@ impl Spares {
             .extend(differences(&ordered, &orders.cares).into_iter().chain(differences(&listed.cares, &archive.cares)));
         self.wards.retain(|model, _| orders.models.contains_key(model));
         for dataset in changed {
-            let both = [orders.cares.get(&dataset), archive.cares.get(&dataset)];
-            let Some(care) = both.into_iter().flatten().copied().min_by_key(|it| it.rank) else {
+            let Some(care) = lead.care_of(dataset, orders) else {
                 if !is_in_step {
                     self.leaving.insert(dataset);
-                } else if let Some(closed) = self.accounts.remove(&dataset) {
-                    (self.bytes, self.has_news) = (self.bytes - u128::from(closed.spare_bytes), true);
+                } else {
+                    self.has_news |= self.accounts.remove(&dataset).is_some();
                 }
                 continue;
             };
@@ -260,9 +258,15 @@ impl Spares {
 
     fn note_changes(&mut self, scene: &Scene) {
         let means = (scene.disks.with_room().collect(), scene.partners.clone());
-        let breadth = (scene.disks.machines.min(self.most_copies), scene.disks.racks.min(2));
-        if (&means, breadth, &scene.orders.sites) != (&self.means, self.breadth, &self.sites) {
+        let breadth = (scene.disks.machines.min(scene.lead.most_copies), scene.disks.racks.min(2));
+        let has_all_answers = scene.orders.sites.iter().all(|site| match *site == scene.lead.site {
+            true => scene.lead.have_all_disks_answered(),
+            false => scene.trade_of(site).is_some_and(|trade| trade.is_final),
+        });
+        let has_other_answers = std::mem::replace(&mut self.has_all_answers, has_all_answers) != has_all_answers;
+        if has_other_answers || (&means, breadth, &scene.orders.sites) != (&self.means, self.breadth, &self.sites) {
             self.accounts.values_mut().for_each(Account::wake);
+            self.yielding.search_again();
         }
         if self.sites != scene.orders.sites {
             (self.sites, self.wards) = (scene.orders.sites.clone(), BTreeMap::new());
@@ -276,6 +280,8 @@ impl Spares {
     }
 
     /// Counts what is in view, and then works on the datasets that come first: by rank, and then the newest.
+    ///
+    /// Copies within the site have turns of their own, so that they never wait for a link.
     fn make(&mut self, scene: &Scene, plan: &mut Plan) {
         self.close_requests(scene);
         let (now, mut needs) = (scene.now, self.count(scene));
@@ -289,28 +295,31 @@ impl Spares {
         let due = open().filter(|(_, account)| now >= due_at(account));
         let mut agenda = Vec::from_iter(due.map(|(&dataset, account)| (account.rank(), Reverse(dataset))));
         agenda.sort_unstable();
-        let (mut busy, mut turns) = (BTreeSet::new(), AT_ONCE);
+        let (mut busy, mut turns_here, mut turns_on_links) = (BTreeSet::new(), AT_ONCE, AT_ONCE);
         for (_, Reverse(dataset)) in agenda {
-            let is_under_way = needs.remove(&dataset).is_none_or(|Needs { copies, lacking }| {
-                for (name, takers) in &copies {
-                    let mut sources = scene.lead.sources(*name);
-                    // While jobs run, a worker sends one spare at a time.
-                    if let Some(first) = sources.iter().position(|&source| !scene.has_jobs || busy.insert(source)) {
-                        sources.rotate_left(first);
-                        plan.copy(*name, &sources, takers, ROUTINE_COPY);
-                    }
-                }
-                self.open_requests(scene, dataset, &lacking) || !copies.is_empty()
-            });
-            // One more count takes in the gaps that have just been found.
-            self.keep_in_view(now, dataset);
-            if !is_under_way {
-                self.accounts.entry(dataset).and_modify(|account| account.take_a_rest(now));
+            let (may_copy, may_ask) = (turns_here > 0 && !self.accounts[&dataset].is_done_here, turns_on_links > 0);
+            if !may_copy && !may_ask {
                 continue;
             }
-            turns -= 1;
-            if turns == 0 {
-                break;
+            // One more count takes in the gaps that are found now.
+            self.keep_in_view(now, dataset);
+            turns_here -= usize::from(may_copy);
+            let Some(Needs { copies, lacking }) = needs.remove(&dataset) else {
+                turns_on_links -= usize::from(may_ask);
+                continue;
+            };
+            for (name, takers) in copies.iter().filter(|_| may_copy) {
+                let mut sources = scene.lead.sources(*name);
+                // While jobs run, a worker sends one spare at a time.
+                if let Some(first) = sources.iter().position(|&source| !scene.has_jobs || busy.insert(source)) {
+                    sources.rotate_left(first);
+                    plan.copy(*name, &sources, takers, ROUTINE_COPY);
+                }
+            }
+            if may_ask && self.open_requests(scene, dataset, &lacking) {
+                turns_on_links -= 1;
+            } else if may_ask && copies.is_empty() {
+                self.accounts.entry(dataset).and_modify(|account| account.take_a_rest(now));
             }
         }
     }
@@ -334,8 +343,9 @@ impl Account {
             opened_at: now,
             cover: None,
             blobs: 0,
-            spare_bytes: 0,
+            has_spares: false,
             is_complete: false,
+            is_done_here: false,
             lacks_row_lists: false,
             rest: Default::default(),
             refusals: BTreeSet::new(),
@@ -355,7 +365,8 @@ impl Account {
     }
 
     fn wake(&mut self) {
-        self.rest = Default::default();
+        (self.rest, self.is_done_here) = Default::default();
+        self.refusals.clear();
         self.gaps.clear();
     }
 }

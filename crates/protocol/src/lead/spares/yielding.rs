@@ -1,5 +1,8 @@
 //! Spares give way when a disk runs short: those of the lowest rank first, and the oldest.
 //!
+//! A copy goes only once the site has the block's [complement](crate::lead::copies) without it. So it is first made again
+//! on a disk with room. If there is none it stays, and no result ever survives less than it was shown to.
+//!
 //! This is the one place where a blob that is alive is deleted, so no two such orders may each rely on the other's copy.
 //! Within a term, a copy that is to go leaves the census at once. Between terms, a worker obeys only the lead that it
 //! reports to, so no later lead counts a copy that an earlier one can still have deleted. Between sites, a copy goes only on
@@ -15,7 +18,10 @@ use super::{AT_ONCE, Scene, Spares};
 use crate::{
     BlobName, DatasetId, Incarnation, Time, WorkerId,
     footprint::Footprint,
-    lead::{Lead, plan::Plan},
+    lead::{
+        Lead,
+        plan::{Plan, ROUTINE_COPY},
+    },
     notice::{Care, Held, Lot, Orders},
     post::Post,
 };
@@ -44,6 +50,10 @@ pub(super) struct Yielding {
 impl Yielding {
     pub fn is_busy(&self) -> bool {
         !(self.ordered.is_empty() && self.deficits.is_empty())
+    }
+
+    pub fn search_again(&mut self) {
+        self.searched.clear();
     }
 }
 
@@ -83,13 +93,15 @@ impl Spares {
             !is_done && !is_void
         });
         self.note_deficits(scene, reserve);
-        self.search(scene);
+        self.search(scene, plan);
         let alive = self.yielding.ordered.iter().filter(|((_, it), _)| scene.lead.members.alive.contains_key(it));
         for ((name, worker), (_, until)) in Vec::from_iter(alive.map(|(&copy, &order)| (copy, order))) {
             plan.of(worker).surplus.push((name, until));
             self.keep_in_view(scene.now, name.dataset);
             // The number of its blobs may not show the change, if another arrives meanwhile.
-            self.accounts.entry(name.dataset).and_modify(|account| account.is_complete = false);
+            self.accounts
+                .entry(name.dataset)
+                .and_modify(|account| (account.is_complete, account.is_done_here) = (false, false));
             self.open.insert(name.dataset);
         }
     }
@@ -109,30 +121,51 @@ impl Spares {
         short.into_iter().for_each(|(id, deficit)| _ = deficits.entry(id).or_insert(deficit));
     }
 
-    fn search(&mut self, scene: &Scene) {
+    fn search(&mut self, scene: &Scene, plan: &mut Plan) {
         if self.yielding.deficits.values().all(|&deficit| deficit == 0) {
             return;
         }
-        let left = self.accounts.iter().filter(|(id, it)| it.spare_bytes > 0 && !self.yielding.searched.contains(id));
+        let left = self.accounts.iter().filter(|(id, it)| it.has_spares && !self.yielding.searched.contains(id));
         let mut left = Vec::from_iter(left.map(|(&dataset, account)| (dataset, account.care)));
         left.sort_unstable_by_key(|&(dataset, care)| (Reverse(care.rank), dataset));
         let in_view = left.iter().take_while(|(dataset, _)| scene.sees(*dataset)).count();
         left.iter().take(in_view + AT_ONCE).for_each(|&(dataset, _)| self.keep_in_view(scene.now, dataset));
         let Yielding { ordered, deficits, searched, .. } = &mut self.yielding;
+        // What is left of each deficit once the copies that are moving have gone.
+        let mut unmet = deficits.clone();
         for &(dataset, care) in &left[..in_view] {
+            let Some(wards) = self.wards.get(&care.model) else { continue };
             let mut has_more = false;
             for &copy @ (name, worker) in scene.lead.census.of(dataset) {
-                let others = scene.lead.census.holders(name).filter(|&it| !ordered.contains_key(&(name, it)));
-                let Some(deficit) = deficits.get_mut(&worker).filter(|_| scene.can_spare(care, copy, others)) else {
+                let stays = |&it: &WorkerId| {
+                    it != worker && !ordered.contains_key(&(name, it)) && !scene.lead.members.aside.contains_key(&it)
+                };
+                let others = scene.lead.census.holders(name).filter(stays);
+                let Some(unmet) = unmet.get_mut(&worker).filter(|_| scene.is_spare(care, copy, others.clone())) else {
                     continue;
                 };
-                let clock = scene.post.incarnation_of(worker).zip(scene.clock_of(worker));
-                let Some((incarnation, clock)) = clock.filter(|_| *deficit > 0) else {
-                    has_more = true;
-                    continue;
-                };
-                *deficit = deficit.saturating_sub(scene.bytes(care, name.block));
-                ordered.insert(copy, (incarnation, clock.saturating_add(VALIDITY)));
+                let ward = wards.binary_search_by_key(&name.block, |ward| ward.block).ok();
+                let wanted = ward.map(|at| scene.lead.complement(care, wards[at].lot.is_first)).unwrap_or_default();
+                let rest = scene.disks.spread(others);
+                let racks = scene.disks.spread(scene.lead.census.holders(name)).racks.len().min(wanted.racks);
+                let (lacks_a_machine, lacks_a_rack) = (rest.machines.len() < wanted.machines, rest.racks.len() < racks);
+                let takers =
+                    (lacks_a_machine || lacks_a_rack).then(|| scene.disks.takers(name.block, &rest, !lacks_a_rack));
+                let clock = scene.post.incarnation_of(worker).zip(scene.clock_of(worker)).filter(|_| *unmet > 0);
+                let bytes = scene.bytes(care, name.block);
+                match (takers, clock) {
+                    (Some(takers), _) if takers.is_empty() => continue,
+                    (_, None) => has_more = true,
+                    (Some(takers), _) => {
+                        plan.copy(name, &scene.lead.sources(name), &takers, ROUTINE_COPY);
+                        has_more = true;
+                    }
+                    (None, Some((incarnation, clock))) => {
+                        deficits.entry(worker).and_modify(|deficit| *deficit = deficit.saturating_sub(bytes));
+                        ordered.insert(copy, (incarnation, clock.saturating_add(VALIDITY)));
+                    }
+                }
+                *unmet = unmet.saturating_sub(bytes);
             }
             searched.extend((!has_more).then_some(dataset));
         }
@@ -144,20 +177,18 @@ impl Scene<'_> {
         Some(self.post.heard(worker)?.pulse.as_ref()?.at)
     }
 
-    /// `holders` are those that keep the blob as things stand.
-    fn can_spare(
+    /// Whether the copies of the `others` are enough without this one, or those of another site.
+    fn is_spare(
         &self,
         care: Care,
         (name, worker): (BlobName, WorkerId),
-        holders: impl Iterator<Item = WorkerId>,
+        others: impl Iterator<Item = WorkerId> + Clone,
     ) -> bool {
         let Self { lead, orders, .. } = self;
         let Some(layout) = self.layout(care).filter(|layout| name.block.index() < layout.blocks.len()) else {
             return false;
         };
-        let is_elsewhere = |&id: &WorkerId| lead.members.machine_of(id) != lead.members.machine_of(worker);
-        let is_well = |id: &WorkerId| !lead.members.aside.contains_key(id);
-        let are_enough_left = lead.members.machines(holders.filter(is_elsewhere).filter(is_well)).len() >= lead.copies;
+        let are_enough_left = lead.are_enough(others);
         let home = layout.site_of(name.block);
         if home == lead.site {
             let unit = name.block.into();

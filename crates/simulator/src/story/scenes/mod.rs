@@ -2,6 +2,7 @@
 
 mod audits;
 mod batches;
+mod copies;
 mod crossings;
 mod expiry;
 mod floor;
@@ -37,11 +38,21 @@ fn play(
     machines: &[usize],
     scene: impl AsyncFn(&Simulation, &Client, &mut Dice) -> Result<(), Breach> + Copy + 'static,
 ) -> Statistics {
+    play_in_racks(seeds, machines, 0, scene)
+}
+
+fn play_in_racks(
+    seeds: Range<u64>,
+    machines: &[usize],
+    racks: usize,
+    scene: impl AsyncFn(&Simulation, &Client, &mut Dice) -> Result<(), Breach> + Copy + 'static,
+) -> Statistics {
     let mut statistics = Statistics::default();
     for seed in seeds {
         let mut dice = Dice::new(seed);
         let fleet = Fleet {
             sites: machines.iter().map(|&machines| vec![(1, 1.0); machines]).collect(),
+            racks,
             far_delay: Duration::from_millis(40),
             far_bytes_per_s: 3e5,
             mishaps: 0.0,

@@ -1,0 +1,317 @@
+//! One count of copies, by machine, rack and site: for receipts, short disks, drains and the verdict of loss.
+
+use std::{collections::BTreeSet, rc::Rc, time::Duration};
+
+use freewheel_iteration::Method;
+use freewheel_protocol::{BlobName, Input, JobId, JobRecord, Loss, Pool, Reply, Request, Room};
+
+use super::{order, play, play_in_racks, problem, see_certified, submit};
+use crate::{
+    Breach, Client, Node, Order, Simulation, Source,
+    story::repair::destroy,
+    world::{Death, Image, SCRUB_INTERVAL},
+};
+
+/// Ample for any repair, and for a silent site to be found absent.
+const A_WHILE: Duration = Duration::from_secs(30);
+
+#[test]
+fn a_late_copy_does_not_confirm_a_result_in_one_rack() {
+    play_in_racks(0..8, &[10], 2, async |simulation, client, dice| {
+        let cube = problem(simulation, "cube:side=6,seed=1", 20);
+        let model = client.load(&cube).await?;
+        for key in 0..3 {
+            let job = client.submit(model, &Rc::new(order(&key.to_string(), &cube))).await?;
+            for _ in 0..2 {
+                let stalled = Node(dice.count(0..=9) as u16);
+                simulation.world()[stalled].disk.stalled_until = simulation.now() + Duration::from_secs(5);
+            }
+            let job = see_certified(client, job).await?;
+            simulation.auditor().judge_racks(job.id, &simulation.world())?;
+            simulation.sleep(A_WHILE).await;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_rack_whose_one_disk_hangs_is_not_waited_for() {
+    play_in_racks(0..4, &[3], 2, async |simulation, client, _| {
+        certify(simulation, client, "before", 3).await?;
+        let ends = simulation.now() + 2 * A_WHILE;
+        simulation.world()[Node(1)].disk.stalled_until = ends;
+        certify(simulation, client, "during", 3).await?;
+        assert!(simulation.now() < ends - A_WHILE);
+        Ok(())
+    });
+}
+
+/// The auditor holds each deletion against the copies that are left.
+#[test]
+fn short_disks_keep_the_only_copies_of_their_rack_and_of_their_site() {
+    for (machines, short) in [(&[4][..], [1, 3]), (&[3, 2], [3, 4])] {
+        play_in_racks(0..3, machines, 2, async move |simulation, client, _| {
+            let job = certify(simulation, client, "kept", 4).await?;
+            simulation.sleep(A_WHILE).await;
+            short.into_iter().for_each(|node| run_short(simulation, Node(node)));
+            simulation.sleep(A_WHILE).await;
+            simulation.auditor().judge_spares(job.id, &simulation.world())
+        });
+    }
+}
+
+#[test]
+fn the_spares_of_a_short_disk_move_to_one_with_room() {
+    let statistics = play_in_racks(0..3, &[5, 3], 2, async |simulation, client, _| {
+        let job = certify(simulation, client, "moved", 8).await?;
+        simulation.sleep(A_WHILE).await;
+        [1, 5].into_iter().for_each(|node| run_short(simulation, Node(node)));
+        simulation.sleep(A_WHILE).await;
+        simulation.auditor().judge_spares(job.id, &simulation.world())
+    });
+    assert!(statistics.counts.contains_key("spares that gave way"));
+}
+
+#[test]
+fn third_copies_do_not_wait_for_a_backlog_between_sites() {
+    play(0..3, &[3, 3], async |simulation, client, _| {
+        simulation.world().network.holds_shipments_up = true;
+        let mut blobs = Vec::new();
+        for key in 0..20 {
+            blobs.extend(result_of(simulation, &certify(simulation, client, &key.to_string(), 2).await?));
+        }
+        // The third copies that this takes must be made again, the oldest too.
+        destroy(simulation, Node(2), false);
+        simulation.world().start(Node(2));
+        simulation.sleep(A_WHILE).await;
+        assert!(blobs.iter().all(|&name| holders(simulation, name).len() == 3));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_drain_leaves_a_result_on_as_many_machines_and_racks() {
+    play_in_racks(0..6, &[6], 2, async |simulation, client, dice| {
+        let mut jobs = Vec::new();
+        for key in 0..12 {
+            jobs.push(certify(simulation, client, &key.to_string(), 6).await?.id);
+        }
+        simulation.sleep(A_WHILE).await;
+        assert!(is_drained(simulation, Node(dice.count(0..=5) as u16)).await);
+        jobs.iter().try_for_each(|&job| simulation.auditor().judge_spares(job, &simulation.world()))
+    });
+}
+
+#[test]
+fn the_last_replicas_stay_while_the_store_is_out_of_reach() {
+    play(0..4, &[6], async |simulation, client, _| {
+        certify(simulation, client, "recorded", 3).await?;
+        simulation.sleep(A_WHILE).await;
+        let lead = lead(simulation);
+        let version = simulation.world().store.version();
+        simulation.world().store.out_of_reach.extend((0..6).map(Node));
+        let leavers = Vec::from_iter(replicas(simulation, version).into_iter().filter(|&node| node != lead));
+        for &leaver in &leavers {
+            is_drained(simulation, leaver).await;
+            assert!(replicas(simulation, version).len() >= 2);
+        }
+        simulation.world().store.out_of_reach.clear();
+        simulation.sleep(A_WHILE).await;
+        assert!(leavers.iter().all(|&leaver| simulation.world()[leaver].retired));
+        Ok(())
+    });
+}
+
+#[test]
+fn the_replicas_are_in_two_racks() {
+    play_in_racks(0..4, &[6], 2, async |simulation, client, _| {
+        let rack_of = |node| simulation.world().rack_of(node);
+        let annex = Vec::from_iter((0..6).map(Node).filter(|&node| rack_of(node) != rack_of(lead(simulation))));
+        annex.iter().for_each(|&node| simulation.world().crash(node, Death::Killed));
+        certify(simulation, client, "in the hall", 3).await?;
+        annex.iter().for_each(|&node| simulation.world().start(node));
+        simulation.sleep(A_WHILE).await;
+        let version = simulation.world().store.version() + 1;
+        certify(simulation, client, "in both", 3).await?;
+        assert_eq!(BTreeSet::from_iter(replicas(simulation, version).into_iter().map(rack_of)).len(), 2);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_site_that_holds_no_blocks_can_be_drained_to_its_last_machine() {
+    play(0..3, &[3, 2], async |simulation, client, _| {
+        let (name, sites) = ("cube:side=4,seed=1", simulation.world().fleet.shares());
+        let cube = crate::Problem::from_gallery(name, name.parse().expect("it is in the gallery"), 2, &sites[..1]);
+        client.load(&Rc::new(cube)).await?;
+        assert!(is_drained(simulation, Node(3)).await && is_drained(simulation, Node(4)).await);
+        Ok(())
+    });
+}
+
+#[test]
+fn rot_in_the_replicas_is_mended_within_two_rounds() {
+    play(0..4, &[3], async |simulation, client, _| {
+        certify(simulation, client, "sound", 3).await?;
+        for node in (0..3).map(Node) {
+            simulation.world()[node].disk.replica.rot_from_here();
+        }
+        certify(simulation, client, "behind the rot", 3).await?;
+        let version = simulation.world().store.version();
+        simulation.sleep(2 * SCRUB_INTERVAL).await;
+        assert_eq!(replicas(simulation, version).len(), 3);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_worker_stays_while_its_unmounted_disk_has_the_last_spare_of_a_destroyed_site() {
+    play(0..4, &[5, 2], async |simulation, client, _| {
+        let job = certify(simulation, client, "crossed", 6).await?;
+        simulation.sleep(A_WHILE).await;
+        let (name, keeper) = a_spare_at(simulation, &job, 0);
+        simulation.world().crash(keeper, Death::Killed);
+        [5, 6].into_iter().for_each(|node| destroy(simulation, Node(node), false));
+        let disk = start_on_another_disk(simulation, keeper);
+        assert!(!is_drained(simulation, keeper).await);
+
+        let now = simulation.now();
+        simulation.world().crash(keeper, Death::Killed);
+        simulation.world()[keeper].disk.restore(now, disk);
+        simulation.world().start(keeper);
+        // The other machines have the rest of that site's blocks.
+        assert!(is_drained(simulation, keeper).await && holders(simulation, name).len() >= 2);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_checkpoint_that_went_with_its_site_holds_up_no_drain_there() {
+    play(0..4, &[2, 3], async |simulation, client, _| {
+        let mut slow = order("slow", &problem(simulation, "cube:side=16,seed=1", 4));
+        (slow.options.method, slow.options.audit) = (Some(Method::GaussSeidel), true);
+        let mut job = submit(client, &slow).await?;
+        while job.audited.is_empty() {
+            job = client.watch(&job).await?.unwrap_or(job);
+        }
+        client.cancel(job.id).await?;
+        assert!(simulation.auditor().catalog.jobs[&job.id].result.is_none());
+        see_certified(client, submit(client, &order("crossed", &slow.problem)).await?).await?;
+        simulation.sleep(A_WHILE).await;
+        (2..5).for_each(|node| drop(start_on_another_disk(simulation, Node(node))));
+        simulation.sleep(A_WHILE).await;
+        assert!(losses(client).await?.is_empty() && is_drained(simulation, Node(2)).await);
+        Ok(())
+    });
+}
+
+#[test]
+fn nothing_is_called_lost_while_the_site_of_its_spare_is_off() {
+    play(0..4, &[2, 2, 2], async |simulation, client, _| {
+        let job = certify(simulation, client, "crossed", 12).await?;
+        simulation.sleep(A_WHILE).await;
+        [4, 5].into_iter().for_each(|node| simulation.world().crash(Node(node), Death::PowerLoss));
+        [2, 3].into_iter().for_each(|node| drop(start_on_another_disk(simulation, Node(node))));
+        simulation.sleep(A_WHILE).await;
+        assert_eq!(verdict(client, job.id).await?, Some(false));
+        // Nor while only one of its machines is back, and has lost its disk.
+        start_on_another_disk(simulation, Node(4));
+        simulation.sleep(A_WHILE).await;
+        assert_eq!(verdict(client, job.id).await?, Some(false));
+        start_on_another_disk(simulation, Node(5));
+        simulation.sleep(A_WHILE).await;
+        assert_eq!(verdict(client, job.id).await?, Some(true));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_right_hand_side_that_has_rotted_everywhere_is_called_lost() {
+    play(0..4, &[3], async |simulation, client, _| {
+        let cube = problem(simulation, "cube:side=4,seed=1", 3);
+        let rhs = Source::File(cube.rhs.iter().map(|value| value + 1.0).collect());
+        let job = see_certified(client, submit(client, &Order { rhs, ..order("own", &cube) }).await?).await?;
+        let name = simulation.auditor().names(job.rhs.id)[0];
+        // A worker that had it in memory would save it again.
+        (0..3).for_each(|node| simulation.world().crash(Node(node), Death::Killed));
+        (0..3).for_each(|node| simulation.world().start(Node(node)));
+        simulation.sleep(A_WHILE).await;
+        holders(simulation, name).into_iter().for_each(|node| _ = simulation.world()[node].disk.rotten.insert(name));
+        simulation.sleep(A_WHILE).await;
+        let (model, blocks) = (job.model, vec![name.block]);
+        let loss = Loss { model, job: Some(job.id), is_of_evidence: true, blocks, is_for_good: true };
+        assert_eq!(losses(client).await?, [loss]);
+        assert_eq!(client.cluster().await?.sites[0].short_of_copies, 1);
+        Ok(())
+    });
+}
+
+async fn certify(simulation: &Simulation, client: &Client, key: &str, blocks: usize) -> Result<JobRecord, Breach> {
+    see_certified(client, submit(client, &order(key, &problem(simulation, "cube:side=4,seed=1", blocks))).await?).await
+}
+
+async fn losses(client: &Client) -> Result<Vec<Loss>, Breach> {
+    match client.ask(Request::Losses { enrolled_sites: None }).await? {
+        Ok(Reply::Losses(losses)) => Ok(losses),
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Whether a result is said to be lost for good, if it is missed.
+async fn verdict(client: &Client, job: JobId) -> Result<Option<bool>, Breach> {
+    Ok(losses(client).await?.iter().find(|loss| loss.job == Some(job)).map(|loss| loss.is_for_good))
+}
+
+/// Returns the moment that it has left, or after a while.
+async fn is_drained(simulation: &Simulation, node: Node) -> bool {
+    let deadline = simulation.now() + 2 * A_WHILE;
+    simulation.world().drain(node);
+    while !simulation.world()[node].retired && simulation.now() < deadline {
+        simulation.sleep(Duration::from_millis(2)).await;
+    }
+    simulation.world()[node].retired
+}
+
+/// Returns the disk that it had, which may only be unmounted.
+fn start_on_another_disk(simulation: &Simulation, node: Node) -> Image {
+    let (disk, newest) = (simulation.world()[node].disk.image(), simulation.auditor().needed().pop_last());
+    destroy(simulation, node, false);
+    simulation.world()[node].folder.replaced_at = newest.map_or(0, |dataset| dataset.0 + 1);
+    simulation.world().start(node);
+    disk
+}
+
+fn run_short(simulation: &Simulation, node: Node) {
+    simulation.auditor().short_disks.insert(node);
+    let disk = Some(Pool { name: node.0.into(), bytes: 100 << 20 });
+    simulation.world().tell(node, Input::Room(Room { disk, ..Room::default() }));
+}
+
+fn result_of(simulation: &Simulation, job: &JobRecord) -> Vec<BlobName> {
+    simulation.auditor().names(job.result.expect("it is certified").id)
+}
+
+/// A block of another site, with the one worker of this site that has it.
+fn a_spare_at(simulation: &Simulation, job: &JobRecord, site: usize) -> (BlobName, Node) {
+    let spare = |name| {
+        let mut here = holders(simulation, name);
+        here.retain(|&node| simulation.world()[node].site == site);
+        (here.len() == 1).then(|| (name, here[0]))
+    };
+    result_of(simulation, job).into_iter().find_map(spare).expect("the result has crossed")
+}
+
+fn holders(simulation: &Simulation, name: BlobName) -> Vec<Node> {
+    let world = simulation.world();
+    world.nodes().filter(|&node| world[node].disk.synced.contains_key(&name)).collect()
+}
+
+/// Those from which this version of the catalog could be restored.
+fn replicas(simulation: &Simulation, version: u64) -> Vec<Node> {
+    let world = simulation.world();
+    world.nodes().filter(|&node| world[node].disk.replica.sound_version() >= version).collect()
+}
+
+fn lead(simulation: &Simulation) -> Node {
+    simulation.world().seated("lead/")[0]
+}
