@@ -127,6 +127,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [transient-runs.md](transient-runs.md) | Time steps as one series, with a predicted start and no pause between them |
 | [sealing.md](sealing.md) | Telling a lost chunk of Zarr from an empty one, and a stale copy from a true one |
 | [missing-values.md](missing-values.md) | One reader decides what is missing, and refuses what tools disagree on |
+| [deletions.md](deletions.md) | When a result may go: references, kinds, safe successors and readers |
 | [sharing.md](sharing.md) | Jobs side by side on tracks, batches, and why scenarios are bound by their sweeps |
 | [series.md](series.md), [zarr-windows.md](zarr-windows.md) | Edits, time steps and Zarr, all made where the blocks lie |
 | [clients-and-memory.md](clients-and-memory.md) | Budgets for slow readers, stalled uploads and waiting clients |

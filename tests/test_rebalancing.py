@@ -88,6 +88,21 @@ def test_work_moves_by_itself_if_it_can_and_says_why_if_it_cannot(tmp_path, monk
         wait_until(lambda: status(stranded)["state"] == "running", "it to go on where it was")
 
 
+def test_last_is_a_job_that_has_moved_even_once_its_first_model_is_deleted(tmp_path, monkeypatch):
+    monkeypatch.setenv("FREEWHEEL_RELOCATE_AFTER", "11")
+    with LocalCluster(tmp_path, "--sites=3", "--workers=6") as cluster:
+        model = cluster.run("load", "basin:side=48", "--blocks", 6).json()["id"]
+        ahead = cluster.ask("POST", "/v1/jobs", {"model": "basin"} | ENDLESS | {"priority": "high"})["id"]
+        waiting = cluster.run("submit", "basin").json()["id"]
+        switch_off_a_site(cluster)
+        cluster.run("cancel", ahead).json()
+        cluster.run("delete", "--job", ahead).json()
+        moved = cluster.run("watch", waiting).json()
+        assert model < moved["id"] < moved["model"]
+        cluster.run("delete", "--model", model).json()
+        assert cluster.run("submit", "basin", "--from-job", "last", "--wait").json()["from_job"] == moved["id"]
+
+
 def test_a_simulation_that_has_grown_begins_anew_on_its_twin(tmp_path):
     whole = through([1, 2, 3, 4], valley())
     with Sites(tmp_path, "--sites=3", "--workers=6") as cluster:

@@ -255,13 +255,15 @@ def test_and_so_it_is_at_every_door_and_in_a_time_step_whose_parent_is_deleted(c
         cluster.run("fetch", job, "--zone", "unknown=0:400").json()["values"],
     ]:
         np.testing.assert_allclose(np.array(found, float), heads, atol=1e-5)
+    # Those steps are a batch, which would keep its model from being deleted.
+    alone = {"model": name, "from_job": job, "step": {"duration": 1, "storage": [{"capacity": 1}]}}
+    alone = cluster.run("watch", cluster.ask("POST", "/v1/jobs", alone)["id"]).json()["id"]
     for kind in ("batches", "jobs"):
         for it in cluster.ask("GET", f"/v1/{kind}"):
-            # The steps are a batch too, whose jobs would go with it.
-            if it["model"] == model and step.job.id not in [member["job"] for member in it.get("members", [])]:
+            if it["model"] == model:
                 cluster.ask("DELETE", f"/v1/{kind}/{it['id']}")
     cluster.ask("DELETE", f"/v1/models/{model}")
-    np.testing.assert_allclose(cluster.python.fetch_zones(step.job, zones), heads, atol=1e-5)
+    np.testing.assert_allclose(cluster.python.fetch_zones(alone, zones), heads, atol=1e-5)
 
 
 @pytest.mark.parametrize("more", [{}, {"drains": [[3, 9.0, 1.0]]}])

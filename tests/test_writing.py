@@ -9,6 +9,7 @@ import subprocess
 import numpy as np
 import pytest
 
+from lab import wait_until
 from lab.build import program
 from local_cluster import LocalCluster
 from support import BAD_INPUT, freewheel
@@ -98,7 +99,8 @@ def test_output_that_cannot_be_written_is_a_failure_and_costs_no_result(tmp_path
         )
         with open("/dev/full", "w") as full:
             assert run("series", "basin", steps, "--from-job", job, "--discard", stdout=full, env=where).returncode == 1
-        assert len(cluster.run("jobs").json()) == 2
+        wait_until(lambda: cluster.ask("GET", "/v1/batches")[0]["state"] == "finished", "the steps to be taken")
+        assert [it["certified"] for it in cluster.run("jobs").json()] == [True] * 4
 
         command = [program("freewheel"), "fetch", str(job)]
         with subprocess.Popen(command, env=where, stdout=subprocess.PIPE) as process:

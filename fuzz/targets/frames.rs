@@ -165,6 +165,7 @@ impl Cluster {
                     rhs: Rhs::Model,
                     guess: Guess::Zero,
                     options,
+                    kind: Default::default(),
                     member: None,
                 })
             }

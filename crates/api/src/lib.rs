@@ -14,7 +14,7 @@ mod server;
 
 pub use client::{
     Access, Afterwards, Among, Chart, Client, Cut, Destination, FileOrder, FileWriter, Heard, KnownAs, Layered,
-    Prepared, Progress, ReadBy, Reader, Series, SeriesRun, Source, TimeSlot, Vectors,
+    Prepared, Progress, ReadBy, Reader, Saved, Series, SeriesRun, Source, TimeSlot, Vectors,
 };
 pub use error::{Error, ErrorKind, Result};
 use freewheel_layered::{Pulse, Rights};

@@ -59,6 +59,7 @@ pub fn forecast(scenario: &Scenario, mut report: impl FnMut(Value)) -> Result<()
             replaces: None,
             original: None,
             is_by_name: false,
+            kind: Default::default(),
             inactive_wells: None,
             departure: None,
         })?;

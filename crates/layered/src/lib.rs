@@ -60,7 +60,7 @@ pub use axis::Axis;
 pub use boreholes::{Borehole, Opening};
 pub use budget::{Account, Vectors};
 pub use changes::{Change, Name};
-pub use export::{Export, ModelWriter, Record, Writer};
+pub use export::{Export, ModelWriter, Opened, Record, Writer};
 pub use history::History;
 pub use intake::{Intake, Night};
 pub use inventory::{Contents, Inventory, Seals};

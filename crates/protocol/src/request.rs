@@ -11,7 +11,7 @@ use freewheel_model::{BlockId, Forcing, Gallery, Hash, InactiveWells, Layout, St
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChoreId, ChoreOutcome, Dataset, DatasetId, Derivation, Freshness, JobId, JobRecord, KeyDigest, Manifest,
+    ChoreId, ChoreOutcome, Dataset, DatasetId, Derivation, Freshness, JobId, JobKind, JobRecord, KeyDigest, Manifest,
     Membership, ModelId, ModelRecord, SeriesId, SeriesNews, SeriesRecord, SeriesRequest, Token, User, WorkerId,
 };
 
@@ -95,11 +95,20 @@ pub enum Request {
         chore: ChoreId,
         outcome: ChoreOutcome,
     },
-    /// Deletes a member's job with the models that only it needed, and keeps what its reader saw: [`Reply::Done`].
+    /// Says that a reader has yet to read the members `from` this place on, or that it has left: [`Reply::Done`]. None of
+    /// those is discarded meanwhile. A reader that does not repeat this for ten minutes is taken to have left.
+    Collect {
+        series: SeriesId,
+        reader: u64,
+        from: Option<u32>,
+    },
+    /// [Releases](crate::Member::is_released) a member, and keeps what its reader saw: [`Reply::Done`].
     DiscardMember {
         member: Membership,
         job: JobId,
         extract: Option<String>,
+        /// It has done with all members up to this one.
+        reader: Option<u64>,
     },
     /// Says that an attempt has been read to its end: [`Reply::Done`].
     Collected {
@@ -189,6 +198,8 @@ pub struct JobSpec {
     pub rhs: Rhs,
     pub guess: Guess,
     pub options: JobOptions,
+    /// What it is, as far as the rest of this does not show that.
+    pub kind: JobKind,
     /// Its place in a series, if it has one.
     pub member: Option<Membership>,
     /// The [deleted job](crate::Catalog::deleted_job) that its key had when it was first tried.
@@ -456,8 +467,10 @@ pub struct Safety {
 pub struct SafetyOfResult {
     pub job: JobId,
     pub model: ModelId,
-    /// It is a job of its own on a model that a user loaded, and so is copied before scenarios and time steps.
+    /// Nights are copied before all other results.
     pub is_night: bool,
+    /// It is to be deleted, and stays only until the results that replace it are as safe.
+    pub awaits_replacement: bool,
     /// `None` while its copies are being counted.
     pub survival: Option<Survival>,
 }

@@ -55,6 +55,8 @@ pub struct SeriesNews {
     pub state: SeriesState,
     pub note: Option<String>,
     pub members: Vec<Option<Member>>,
+    /// Nobody is collecting it, and some members have yet to be deleted.
+    pub is_tidying: bool,
 }
 
 /// No two chores have the same.

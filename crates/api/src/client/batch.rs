@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use axum::http::Method;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{Call, Client, following::Follower, gaps::Gaps};
+use super::{Call, Client, collecting::Bookmark, following::Follower, gaps::Gaps};
 use crate::{
     Error, ErrorKind, Result,
     json::{Batch, BatchMember, BatchPlan, Extract, Job, JobState, Observation, SimulationState},
@@ -64,7 +64,21 @@ impl Client {
         has_saved: impl Fn(&str, &Job) -> bool,
         hear: impl AsyncFnMut(Heard<'_>) -> Result<(), E>,
     ) -> Result<Option<u64>, E> {
-        let mut batch = self.start_batch(plan).await?;
+        let id = self.start_batch(plan).await?.id;
+        let collect = async |bookmark| self.collect_batch((id, bookmark), plan, observe, has_saved, hear).await;
+        self.collecting(id, plan.discards, collect).await
+    }
+
+    async fn collect_batch<E: From<Error>>(
+        &self,
+        (id, bookmark): (u64, Bookmark),
+        plan: &BatchPlan,
+        observe: &[Observation],
+        has_saved: impl Fn(&str, &Job) -> bool,
+        hear: impl AsyncFnMut(Heard<'_>) -> Result<(), E>,
+    ) -> Result<Option<u64>, E> {
+        // What has not been deleted by now stays.
+        let mut batch = self.batch(id).await?;
         let is_discarded =
             |it: &BatchMember| it.is_deleted && it.outcome == Some(JobState::Converged) && plan.keep_only.is_empty();
         let discarded = (0..).zip(&batch.members).filter_map(|(index, it)| Some((index, it.filter(is_discarded)?)));
@@ -79,7 +93,7 @@ impl Client {
         if !again.is_empty() {
             batch = self.start_batch(&BatchPlan { again, ..plan.clone() }).await?;
         }
-        let (mut follower, gaps) = (self.follower(batch.id, batch.attempt), &Gaps::new(self, plan));
+        let (mut follower, gaps) = (self.follower(batch.id, batch.attempt, bookmark), &Gaps::new(self, plan));
         let read = async |index, member: Option<BatchMember>| match member.and_then(|it| recalled.get(&it.job)?.clone())
         {
             Some(extract) => Ok((extract, false)),
@@ -102,7 +116,10 @@ impl Client {
         let keeping = BatchPlan { discards: false, ..plan.clone() };
         let gaps = &Gaps::new(self, &keeping);
         let read = async |index, member| self.read_member(batch.id, index, member, &plan.keep_only, gaps).await;
-        self.hear_members(&mut self.follower(batch.id, batch.attempt), &keeping, gaps, read, hear).await.map(drop)
+        let collect = async |bookmark| {
+            self.hear_members(&mut self.follower(batch.id, batch.attempt, bookmark), &keeping, gaps, read, hear).await
+        };
+        self.collecting(batch.id, false, collect).await.map(drop)
     }
 
     /// Time steps stop at one that is not certified.
@@ -143,6 +160,7 @@ impl Client {
                         .await?
                     }
                 }
+                follower.bookmark.move_to(index + 1);
                 last = extract.job.as_ref().filter(|job| job.certified).map(|job| job.id);
                 // One that is certified and stored, but cannot be read, is the past of the next all the same.
                 last = last.or(member.and_then(|it| it.job).filter(|_| is_stored && extract.job.is_none()));
@@ -177,7 +195,10 @@ impl Client {
         let lacking = |why: &str| Extract { refusal: Some(Error::not_found(why)), ..Extract::default() };
         let extract = match member {
             None => Some(lacking("the batch was ended before its turn")),
-            Some(BatchMember { has_extract: true, .. }) => self.extract(batch, index).await?,
+            Some(BatchMember { has_extract: true, is_deleted, .. }) => match self.extract(batch, index).await? {
+                Some(extract) => return Ok((extract, !is_deleted)),
+                None => None,
+            },
             Some(BatchMember { job: Some(job), is_deleted: false, .. }) => {
                 let read = async |client: &Self| client.observe(self.status(job).await?, observe).await;
                 let gap = |why| Extract { refusal: Some(why), ..Extract::default() };

@@ -13,14 +13,14 @@ use freewheel_layered::{
     Dates, Export, Record, Writer,
     results::{Content, Timetable, WellFlows, When},
 };
-use freewheel_model::{BlockId, Hash, Layout, Tile};
+use freewheel_model::{BlockId, Grid, Hash, Layout, Tile};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
 use serde_json::{Map, Value, json};
 
-use super::{Call, Progress, Reader, transport::parse};
+use super::{Call, Client, Prepared, Progress, Reader, Saved, transport::parse};
 use crate::{
     Error, Result, blocking,
-    json::{ExportOrder, ExportPart, Written},
+    json::{ExportOrder, ExportPart, Which, Written},
 };
 
 /// No bulk passes through the client, so only its sockets limit this.
@@ -52,6 +52,8 @@ pub struct TimeSlot {
     pub lineage: Value,
     /// Empty if the model is steady.
     pub times: Vec<f64>,
+    /// Whether the last of those was asked for, and is not kept just for being the last.
+    pub wants_last_time: bool,
     pub dates: Option<Dates>,
     pub index: usize,
     /// What the caller takes the states before this one to be. Another run may have taken them over since.
@@ -61,7 +63,15 @@ pub struct TimeSlot {
 impl TimeSlot {
     /// The only one of a steady result, which may be solved again for whoever asks the same.
     pub fn steady(asked: Value) -> Self {
-        Self { simulation: asked, lineage: Value::Null, times: Vec::new(), dates: None, index: 0, earlier: Vec::new() }
+        Self {
+            simulation: asked,
+            lineage: Value::Null,
+            times: Vec::new(),
+            wants_last_time: false,
+            dates: None,
+            index: 0,
+            earlier: Vec::new(),
+        }
     }
 }
 
@@ -91,49 +101,99 @@ struct Place {
     nonce: u64,
 }
 
-impl Reader {
-    /// Writes this vector as a store of its own, or as one time of a store, which is finished with its last.
-    pub async fn export(&self, to: &Destination, slot: Option<TimeSlot>, progress: &Progress) -> Result<()> {
-        let grid = self.grid_for(&to.content).await?;
-        let earlier = slot.iter().flat_map(|slot| slot.earlier.iter().copied());
-        let known = Vec::from_iter(earlier.chain([KnownAs::Vector(self.hash())]));
+/// A step that is written last, since it takes the place of one that its store still shows.
+pub struct Postponed {
+    job: u64,
+    state: usize,
+    previous: Map<String, Value>,
+}
+
+impl Destination {
+    /// A slot with no times is for the result of one `reader`.
+    fn export(&self, grid: Grid, slot: Option<TimeSlot>, reader: Option<&Reader>) -> Export {
         let lineage = slot.as_ref().filter(|slot| !slot.times.is_empty());
         let own_times = match lineage {
             Some(slot) => Some(Timetable { dates: slot.dates.clone(), ..Timetable::default() }),
-            None => self.job.timetable.as_deref().cloned(),
+            None => reader.and_then(|it| it.job.timetable.as_deref().cloned()),
         };
-        let lineage =
-            lineage.map(|it| Hash::of(json!([it.lineage, to.chunk, to.is_by_site, to.content]).to_string().as_bytes()));
-        let (identity, times, state) = match slot {
-            Some(TimeSlot { simulation, times, index, .. }) => {
-                (simulation, (!times.is_empty()).then_some(times), index)
+        let lineage = lineage
+            .map(|it| Hash::of(json!([it.lineage, self.chunk, self.is_by_site, self.content]).to_string().as_bytes()));
+        let (identity, times, wants_last_time) = match slot {
+            Some(TimeSlot { simulation, times, wants_last_time, .. }) => {
+                (simulation, (!times.is_empty()).then_some(times), wants_last_time)
             }
-            None => (json!([self.job.id, self.hash()]), None, 0),
+            None => (json!(reader.map(|it| (it.job.id, it.hash()))), None, false),
         };
-        let token = Hash::of(json!([identity, times, to.chunk, to.is_by_site]).to_string().as_bytes());
-        let Destination { store, chunk, content, is_by_site } = to.clone();
+        let token = Hash::of(json!([identity, times, self.chunk, self.is_by_site]).to_string().as_bytes());
+        let Self { store, chunk, content, is_by_site } = self.clone();
         let token = match &content {
             _ if content.is_heads() => token,
             // Its adjoint may be solved again, which the state's source tells.
             Content::Gradient(gradient) => Hash::of(json!([token, gradient.parameters]).to_string().as_bytes()),
             _ => Hash::of(json!([token, content]).to_string().as_bytes()),
         };
-        let when = times.map_or_else(|| self.when(), When::Along);
-        let export = Export { store, token, lineage, grid, chunk, when, own_times, content, is_by_site };
+        let when = times.map_or_else(|| reader.map_or(When::Steady, Reader::when), When::Along);
+        Export { store, token, lineage, wants_last_time, grid, chunk, when, own_times, content, is_by_site }
+    }
+}
 
+impl Client {
+    /// Refuses a store that a simulation could not write, before that takes the place of the one which wrote it.
+    pub async fn check_store(&self, prepared: &Prepared, to: &Destination, slot: Option<TimeSlot>) -> Result<()> {
+        let (Some(grid), Some(_)) = (prepared.layout.grid, &slot) else { return Ok(()) };
+        let (export, model) = (to.export(grid, slot, None), prepared.first.id);
+        let call = Call::post("/v1/exports", &ExportOrder { export, model, nonce: 0, part: ExportPart::Check }).slow();
+        let mut patience = self.patience();
+        loop {
+            match self.ask::<Result<Written>>(call.clone()).await.flatten() {
+                Err(error) => patience.endure(error).await?,
+                Ok(_) => return Ok(()),
+            }
+        }
+    }
+}
+
+impl Reader {
+    /// Writes this vector as a store of its own.
+    pub async fn export(&self, to: &Destination, slot: Option<TimeSlot>, progress: &Progress) -> Result<()> {
+        self.export_step(to, slot, &mut None, progress).await.map(drop)
+    }
+
+    /// Writes it as one time of a store, which is finished with its last. All steps are given the same `postponed`.
+    pub async fn export_step(
+        &self,
+        to: &Destination,
+        slot: Option<TimeSlot>,
+        postponed: &mut Option<Postponed>,
+        progress: &Progress,
+    ) -> Result<Saved> {
+        let earlier = slot.iter().flat_map(|slot| slot.earlier.iter().copied());
+        let known = Vec::from_iter(earlier.chain([KnownAs::Vector(self.hash())]));
+        let state = slot.as_ref().map_or(0, |slot| slot.index);
+        let export = to.export(self.grid_for(&to.content).await?, slot, Some(self));
+        let is_last = state + 1 == export.states();
         let places = match self.left_to_finish(&export).await? {
             Some(places) => places,
             None => {
                 let previous = known.iter().rev().nth(1).map(|it| it.attributes()).unwrap_or_default();
-                self.write_everywhere(&export, state, previous, progress).await?
+                let Some(places) = self.write_everywhere(&export, (state, previous.clone()), is_last, progress).await?
+                else {
+                    *postponed = Some(Postponed { job: self.job.id, state, previous });
+                    return Ok(Saved::WithTheLast);
+                };
+                if let Some(Postponed { job, state, previous }) = postponed.take_if(|_| is_last) {
+                    let reader = self.values.client.reader(job, Which::default()).await?;
+                    reader.write_everywhere(&export, (state, previous), true, progress).await?;
+                }
+                places
             }
         };
         // The sites' places may be the same after all, so they are finished in turn.
-        for place in places.iter().filter(|_| state + 1 == export.states()) {
+        for place in places.iter().filter(|_| is_last) {
             let expected = known.iter().map(|it| it.attributes()).collect();
             self.order(place.block, &export, place.nonce, ExportPart::Finish { expected }).await?;
         }
-        Ok(())
+        Ok(Saved::Already)
     }
 
     /// A block for the one place, or for each site's.
@@ -163,22 +223,24 @@ impl Reader {
         Ok(Some(places).filter(|places| !places.is_empty()))
     }
 
-    /// Claims each place in turn, and sees that all have this state.
+    /// Claims each place in turn, and sees that all have this state. `None` if it is to be written after the rest.
     async fn write_everywhere(
         &self,
         export: &Export,
-        state: usize,
-        previous: Map<String, Value>,
+        (state, previous): (usize, Map<String, Value>),
+        has_written_the_rest: bool,
         progress: &Progress,
-    ) -> Result<Vec<Place>> {
+    ) -> Result<Option<Vec<Place>>> {
         let (mut places, vector) = (Vec::new(), export.source(self.hash()));
         for block in self.blocks_at_places(export).await? {
             places.push(Place { block, nonce: self.order(block, export, 0, ExportPart::Begin).await?.nonce });
         }
-        let part = ExportPart::Open { state, vector, previous };
+        let part = ExportPart::Open { state, vector, previous, has_written_the_rest };
         let open = |place: &Place| self.order(place.block, export, place.nonce, part.clone());
         let opened = try_join_all(Vec::from_iter(places.iter().map(open))).await?;
-        if opened.iter().all(|place| !place.has_state) {
+        if opened.iter().any(|place| place.comes_last) {
+            return Ok(None);
+        } else if opened.iter().all(|place| !place.has_state) {
             self.write_state(export, &places, state, progress).await?;
         } else if !opened.iter().all(|place| place.has_state) {
             let store = &export.store;
@@ -186,7 +248,7 @@ impl Reader {
                 "only some sites' {store} has these heads, from another solve; remove all"
             )));
         }
-        Ok(places)
+        Ok(Some(places))
     }
 
     async fn write_state(&self, export: &Export, places: &[Place], state: usize, progress: &Progress) -> Result<()> {

@@ -89,9 +89,13 @@ impl Reader {
             .map_or(When::Steady, When::Step)
     }
 
-    /// Writes files that have this state alone.
+    /// For files that are to have this state alone.
+    pub async fn begin_files(&self, order: &FileOrder) -> Result<FileWriter> {
+        self.chart().await?.begin_files(order, self.when()).await
+    }
+
     pub async fn write_files(&self, order: &FileOrder) -> Result<()> {
-        let mut writer = self.chart().await?.begin_files(order, self.when()).await?;
+        let mut writer = self.begin_files(order).await?;
         writer.add(self).await?;
         writer.finish().await
     }
@@ -178,8 +182,15 @@ impl FileWriter {
     }
 
     pub async fn finish(self) -> Result<()> {
+        self.finish_after(async { Ok(()) }).await
+    }
+
+    /// No file is replaced unless the `other` work succeeds, and that is not begun unless every file could be written.
+    pub async fn finish_after(self, other: impl Future<Output = Result<()>>) -> Result<()> {
         let files = self.files.ok_or_else(Self::failed)?;
-        blocking(move || Ok(files.finish()?)).await
+        let drafts = blocking(move || Ok(files.fill()?)).await?;
+        other.await?;
+        blocking(move || Ok(drafts.into_iter().try_for_each(freewheel_model::Draft::finish)?)).await
     }
 
     fn failed() -> Error {

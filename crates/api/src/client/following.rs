@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use tokio::task::JoinSet;
 
-use super::{Call, Client};
+use super::{Call, Client, collecting::Bookmark};
 use crate::{
     Error, ErrorKind, Result,
     json::{BatchMember, Collected, Discard, Extract, Members, MembersWanted, SimulationState},
@@ -23,16 +23,17 @@ pub(super) struct Follower<'a> {
     /// The place of the next member.
     pub index: u32,
     pub ready: VecDeque<Option<BatchMember>>,
+    pub bookmark: Bookmark,
     discards: JoinSet<Result<()>>,
     /// An embedded worker has no server to do its chores.
     _chores: JoinSet<()>,
 }
 
 impl Client {
-    pub(super) fn follower(&self, series: u64, attempt: u32) -> Follower<'_> {
+    pub(super) fn follower(&self, series: u64, attempt: u32, bookmark: Bookmark) -> Follower<'_> {
         let _chores = JoinSet::from_iter(self.shared.embedded.clone().map(|gateway| do_chores(gateway, self.clone())));
         let (state, (ready, discards)) = (SimulationState::Running, Default::default());
-        Follower { client: self, series, attempt, state, obstacle: None, index: 0, ready, discards, _chores }
+        Follower { client: self, series, attempt, state, obstacle: None, index: 0, ready, bookmark, discards, _chores }
     }
 }
 
@@ -59,7 +60,8 @@ impl Follower<'_> {
         self.await_discards(MOST_DISCARDS_AT_ONCE - 1).await?;
         // Nobody can come back to an embedded worker.
         let (client, extract) = (self.client.clone(), extract.filter(|_| !self.client.is_embedded()));
-        let call = Call::post(format!("/v1/series/{}/members/{index}/discard", self.series), &Discard { job, extract });
+        let discard = Discard { job, extract, reader: self.bookmark.reader_past(index) };
+        let call = Call::post(format!("/v1/series/{}/members/{index}/discard", self.series), &discard);
         self.discards.spawn(async move { client.ask(call).await });
         Ok(())
     }

@@ -52,7 +52,13 @@ impl Client {
     }
 
     /// Returns once the adjoint job for these weights is acknowledged. Asked again, it finds the same job, unless that has failed.
-    pub async fn submit_adjoint(&self, forward: &Reader, weights: &Weights, options: &Submission) -> Result<Job> {
+    /// It also tells whether the job is new.
+    pub async fn submit_adjoint(
+        &self,
+        forward: &Reader,
+        weights: &Weights,
+        options: &Submission,
+    ) -> Result<(Job, bool)> {
         forward.check_has_gradient()?;
         if weights.heads.len() > MOST_CELLS {
             return Err(Error::invalid(format!(
@@ -68,10 +74,11 @@ impl Client {
         let mut must_be_made = false;
         match self.job_with_key(&key).await? {
             Some(job) if job.state.has_ended() && !job.certified => self.delete(format!("/v1/jobs/{}", job.id)).await?,
-            Some(job) if job.missing_blocks.is_empty() => return Ok(job),
+            Some(job) if job.missing_blocks.is_empty() => return Ok((job, false)),
             // Making them again restores any blocks that were lost.
             found => must_be_made = found.is_some(),
         }
+        let is_new = !must_be_made;
         let (tombstone, parent) = (Call::get("/v1/tombstone").query([("key", &key)]), forward.model.to_string());
         let (tombstone, parent) = tokio::try_join!(self.ask::<Tombstone>(tombstone), self.model(&parent))?;
         let submission = Submission { key: Some(key), replaces: tombstone.deleted_job, ..options };
@@ -91,7 +98,7 @@ impl Client {
             let submission = Submission { model: model.id.to_string(), ..submission.clone() };
             let submit = || self.submit_made(submission.clone(), layout.clone(), &rhs, future::ok(Approval::default()));
             let error = match self.until_uploaded(submit).await {
-                Ok(job) => return Ok(job),
+                Ok(job) => return Ok((job, is_new)),
                 Err(error) => error,
             };
             // Another gradient of the same result may have discarded the model, or its only copy of a block has been lost.

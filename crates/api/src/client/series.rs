@@ -40,16 +40,20 @@ pub struct SeriesRun {
     observe: Vec<Observation>,
     /// The job that it was told to start from, or that was solved for it, which may have failed.
     pub origin: Option<Job>,
-    /// If time steps start from the last job: the newest that could be meant, and the newest that was submitted by itself.
+    /// If time steps start from the last job: the newest that could be meant, and the newest that may be a past.
     newest: Option<(u64, Option<u64>)>,
     pub warning: Option<String>,
 }
 
 impl SeriesRun {
-    /// What to tell the user once the first member has shown where the series started.
-    pub fn warning_of_start(&self, first: &Job) -> Option<String> {
-        let (origin, (newest, single)) = first.from_job.zip(self.newest).filter(|(origin, it)| it.0 > *origin)?;
-        let why = if single == Some(newest) { "is newer" } else { "is the newest, but is another series'" };
+    /// What to tell the user once it is known where the series started.
+    pub fn warning_of_start(&self, start: Option<u64>) -> Option<String> {
+        let (origin, (newest, single)) = start.zip(self.newest).filter(|(origin, it)| it.0 > *origin)?;
+        let why = if single == Some(newest) {
+            "is newer"
+        } else {
+            "is the newest, but is a what-if, a series' job or another user's"
+        };
         Some(format!(
             "these steps start from job {origin}. Job {newest} {why}. To begin them from it, give --from-job {newest}"
         ))
@@ -106,7 +110,7 @@ impl Client {
             async |is_wanted, among| if is_wanted { self.last_certified(&number, among).await } else { Ok(None) };
         // To a scenario its start is a guess, but to a time step it is the past, which no what-if may stand for.
         let (newest, single) =
-            tokio::try_join!(last(from_last, Among::Lasting), last(from_last && plan.has_steps(), Among::Single))?;
+            tokio::try_join!(last(from_last, Among::Lasting), last(from_last && plan.has_steps(), Among::Pasts))?;
         let origin = match (plan.each.from_job, if plan.has_steps() { single } else { newest }) {
             (None, Some(_)) => None,
             (None, None) if plan.steps.is_some() => None,
@@ -118,8 +122,15 @@ impl Client {
             },
         };
         plan.each.from_job = plan.each.from_job.or(origin.as_ref().map(|job| job.id));
-        let warning = (from_last && newest.is_none())
-            .then(|| format!("{} has no certified job yet, so there is none to start from", model.name));
+        let warning = match newest {
+            None if from_last => {
+                Some(format!("{} has no certified job yet, so there is none to start from", model.name))
+            }
+            Some(_) if plan.has_steps() && single.is_none() => {
+                Some(format!("{} has no certified night yet, so there is none to start from", model.name))
+            }
+            _ => None,
+        };
         let newest = newest.filter(|_| plan.has_steps()).map(|newest| (newest, single));
         Ok(SeriesRun { plan, observe: fitted.observations, origin, newest, warning })
     }
@@ -171,7 +182,7 @@ impl Client {
     }
 
     /// Leaves a series to the cluster.
-    pub async fn start_series(&self, run: SeriesRun) -> Result<Batch> {
+    pub async fn start_series(&self, run: &SeriesRun) -> Result<Batch> {
         self.start_batch(&run.plan).await
     }
 }

@@ -10,6 +10,7 @@ use serde_json::json;
 
 use super::{
     Afterwards, Call, Client, Cut, Layered, Progress, ReadBy, Source,
+    collecting::Bookmark,
     derived::{Label, origin_to_assemble},
     escaped,
 };
@@ -26,6 +27,13 @@ pub struct Prepared {
     pub plan: Plan,
     steps: usize,
     read_by: ReadBy,
+}
+
+/// When a step that has been heard of is in a file that outlasts the command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Saved {
+    Already,
+    WithTheLast,
 }
 
 impl Prepared {
@@ -59,7 +67,7 @@ impl Client {
     }
 
     /// Finds the steady state, or the state at each time. `hear` is told of each step that is kept, with its number, and
-    /// of one that is not certified, which is the last.
+    /// of one that is not certified, which is the last. No step is discarded before it is saved.
     ///
     /// A step's job may have been deleted before it is heard of, by an earlier run or by anybody. `can_spare` is asked whether
     /// the caller can do without it, and is given the layout, which says what data was loaded. If not, the steps are taken
@@ -69,18 +77,19 @@ impl Client {
         &Prepared { ref first, ref layout, ref plan, steps, read_by }: &Prepared,
         afterwards: Afterwards,
         can_spare: impl Fn(usize, u64, &Layout) -> bool,
-        mut hear: impl AsyncFnMut(usize, &Job) -> Result<(), E>,
+        mut hear: impl AsyncFnMut(usize, &Job) -> Result<Saved, E>,
     ) -> Result<(), E> {
         let discards = afterwards == Afterwards::Discard;
         if steps == 0 {
             return hear(0, &self.run_once(Submission { model: first.id.to_string(), ..plan.each.clone() }).await?)
-                .await;
+                .await
+                .map(drop);
         }
         let sent = (read_by == ReadBy::Client).then_some(Sent { steps: steps as u32, discards });
         let mut simulation = self.begin_simulation(first, Plan { sent, ..plan.clone() }).await?;
         let can_spare = |step, job| step + 1 < steps && can_spare(step, job, layout);
         if sent.is_some() {
-            let mut follower = self.follower(simulation.id, simulation.attempt);
+            let mut follower = self.follower(simulation.id, simulation.attempt, Bookmark::default());
             for (step, &job) in simulation.certified.iter().enumerate() {
                 if follower.next().await?.is_some_and(|it| it.is_deleted)
                     && plan.keeps(step, steps)
@@ -92,7 +101,9 @@ impl Client {
             }
         }
         simulation.plan.survey.clone_from(&plan.survey);
-        self.follow_simulation(first, &simulation, discards, can_spare, hear).await
+        let follow =
+            async |bookmark| self.follow_simulation(first, &simulation, bookmark, discards, can_spare, hear).await;
+        self.collecting(simulation.id, discards, follow).await
     }
 
     /// Stores the model with its first step, or finds the one whose store this was before it grew. Adds to the plan what its
@@ -161,18 +172,22 @@ impl Client {
         &self,
         first: &Model,
         simulation: &Simulation,
+        bookmark: Bookmark,
         discards: bool,
         can_spare: impl Fn(usize, u64) -> bool,
-        mut hear: impl AsyncFnMut(usize, &Job) -> Result<(), E>,
+        mut hear: impl AsyncFnMut(usize, &Job) -> Result<Saved, E>,
     ) -> Result<(), E> {
         let (Simulation { name, plan, .. }, steps) = (simulation, simulation.steps as usize);
-        let mut follower = self.follower(simulation.id, simulation.attempt);
-        let (mut jobs, mut read, mut missed) = (Vec::new(), None, Vec::new());
+        let mut follower = self.follower(simulation.id, simulation.attempt, bookmark);
+        let (mut jobs, mut saved, mut unsaved, mut missed) = (Vec::new(), None, Vec::new(), Vec::new());
         for step in 0..steps {
             if plan.sent.is_some() && step >= simulation.certified.len() {
                 self.send_step(first, simulation, step as u32, jobs.last().copied().or(plan.each.from_job)).await?;
             }
-            let member = follower.next().await?;
+            let member = follower.next().await.map_err(|error| match error.kind {
+                ErrorKind::NotFound => Error::conflict(format!("the simulation of {name} has given way to another")),
+                _ => error,
+            })?;
             let id = match (member.and_then(|it| it.job.zip(it.outcome)), follower.state, follower.obstacle.clone()) {
                 _ if follower.attempt != simulation.attempt => {
                     return Err(
@@ -190,7 +205,7 @@ impl Client {
                 }
                 (Some((job, _)), ..) => {
                     follower.await_end().await?;
-                    return hear(step, &self.status(job).await?).await;
+                    return hear(step, &self.status(job).await?).await.map(drop);
                 }
             };
             jobs.push(id);
@@ -202,17 +217,25 @@ impl Client {
                 missed.extend((!can_spare(step, id)).then_some(step));
                 continue;
             }
-            if let Some((step, job)) = read.replace((step as u32, id)).filter(|_| discards) {
+            if let Some((step, job)) = saved.take().filter(|_| discards) {
                 follower.discard(step, job, None).await?;
             }
             // Hearing of the last step may finish a store, after which no run follows.
             if step + 1 == steps {
                 follower.await_end().await?;
             }
-            hear(step, &job?).await?;
+            match hear(step, &job?).await? {
+                Saved::Already => saved = Some((step as u32, id)),
+                Saved::WithTheLast => unsaved.push((step as u32, id)),
+            }
+            follower.bookmark.move_to(unsaved.first().map_or(step as u32 + 1, |&(first, _)| first));
         }
         follower.await_end().await?;
         if discards {
+            for (step, job) in unsaved.into_iter().filter(|_| missed.is_empty()) {
+                follower.discard(step, job, None).await?;
+            }
+            follower.await_discards(0).await?;
             follower.say_collected(true).await?;
         }
         if missed.is_empty() { Ok(()) } else { Err(deleted_unread(&jobs, &missed).into()) }

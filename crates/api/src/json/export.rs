@@ -26,6 +26,8 @@ pub struct ExportOrder {
 pub enum ExportPart {
     /// Asks whether the store is finished, as `has_state`, and for the nonce of a claim that still stands.
     Survey,
+    /// Asks whether it could begin.
+    Check,
     Begin,
     /// Names the vector from which a state is to be written.
     Open {
@@ -34,6 +36,8 @@ pub enum ExportPart {
         /// Attributes that the state before it must have, if a finished store is to be changed.
         #[serde(default)]
         previous: Map<String, Value>,
+        #[serde(default)]
+        has_written_the_rest: bool,
     },
     /// Chunks of one snapshot of a job, in groups that lie close together.
     Chunks {
@@ -66,6 +70,8 @@ pub struct Written {
     pub nonce: u64,
     /// Whether the store has all of the state already, from an earlier solve.
     pub has_state: bool,
+    /// Whether the state is to be opened again once the rest are written.
+    pub comes_last: bool,
 }
 
 /// Asks for the values that a tile has in each of some windows.

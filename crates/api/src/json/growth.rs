@@ -5,6 +5,7 @@ use std::{
     ops::Range,
 };
 
+use base64::{Engine, prelude::BASE64_STANDARD};
 use freewheel_layered::History;
 use freewheel_model::{Hash, Origin, Slab};
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,7 @@ use serde_json::json;
 
 /// A record has a digest of a variable for each of so many last steps, and at most as many for all the steps before.
 const SPANS: usize = 32;
+const BYTES_PER_STEP: usize = 4;
 
 /// A transient store as a client has just found it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,6 +30,9 @@ pub(crate) struct Inputs {
     pub origin: Origin,
     pub steps: usize,
     spans: BTreeMap<String, Vec<String>>,
+    /// In Base64, a short digest of each step, for a span of which only a part is certified. Up to format 8 it is empty.
+    #[serde(default)]
+    each_step: String,
 }
 
 impl Survey {
@@ -40,7 +45,13 @@ impl Survey {
         let span = |digests: &[u64]| format!("{:.16}", Hash::of(Slab::from(digests.to_vec()).bytes()));
         let spans = |all: &[u64]| spans(steps).filter_map(|it| all.get(it)).map(span).collect();
         let spans = self.history.0.iter().map(|(name, digests)| (name.clone(), spans(digests))).collect();
-        Inputs { origin: self.origin.clone(), steps, spans }
+        let each_step = BASE64_STANDARD.encode(Vec::from_iter((0..steps).flat_map(|step| self.digest_of(step))));
+        Inputs { origin: self.origin.clone(), steps, spans, each_step }
+    }
+
+    fn digest_of(&self, step: usize) -> [u8; BYTES_PER_STEP] {
+        let digests = Vec::from_iter(self.history.0.values().filter_map(|all| all.get(step).copied()));
+        Hash::of(Slab::from(digests).bytes()).0.as_chunks().0[0]
     }
 }
 
@@ -56,7 +67,7 @@ impl Inputs {
 
     /// Of all that may differ between two simulations of one model. What does not lie along time is the model's own.
     pub fn hash_of_steps(&self) -> Hash {
-        let Self { origin: _, steps, spans } = self;
+        let Self { origin: _, steps, spans, each_step: _ } = self;
         Hash::of(json!([steps, spans]).to_string().as_bytes())
     }
 
@@ -69,9 +80,12 @@ impl Inputs {
             return Some("its y, x or layer has changed".into());
         }
         let names = BTreeSet::from_iter(self.origin.variables.keys().chain(now.origin.variables.keys()));
+        let each_step = BASE64_STANDARD.decode(&self.each_step).unwrap_or_default();
+        let is_as_it_was = |step| each_step.as_chunks().0.get(step) == Some(&survey.digest_of(step));
+        let is_only_mended = |span: &Range<usize>| span.end > fixed && (span.start..fixed).all(is_as_it_was);
         let change = |name: &String| match (self.spans.get(name), now.spans.get(name)) {
             (Some(was), Some(is)) => {
-                let mut spans = spans(self.steps).take_while(|span| span.start < fixed).enumerate();
+                let mut spans = spans(self.steps).take_while(|span| !is_only_mended(span)).enumerate();
                 let (_, Range { start: first, end }) = spans.find(|&(at, _)| was.get(at) != is.get(at))?;
                 Some(match end - 1 {
                     last if last == first => format!("its {name} has changed at step {first}"),

@@ -51,7 +51,7 @@ pub use report::{Report, Residual, Verification};
 pub(crate) use runs::Runs;
 pub use sensitivity::Measure;
 pub(crate) use sensitivity::{Gauging, GetGradient};
-pub use series::{Collected, Discard, Members};
+pub use series::{Collected, Collecting, Discard, Members};
 pub(crate) use series::{MembersWanted, SeriesPlan};
 pub(crate) use shortfall::BlockShortfall;
 pub use shortfall::{ShortWell, Shortfall};

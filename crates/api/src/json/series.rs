@@ -31,6 +31,8 @@ pub struct Members {
     pub obstacle: Option<Error>,
     /// Up to 256. One is `null` if the series ended before its turn.
     pub members: Vec<Option<BatchMember>>,
+    /// Nobody is collecting it, and some discarded members have yet to be deleted.
+    pub is_tidying: bool,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize, IntoParams)]
@@ -50,6 +52,17 @@ pub struct Discard {
     pub job: u64,
     /// What was read of a batch's member, for whoever runs that batch again. It is kept while there is room.
     pub extract: Option<Extract>,
+    /// The reader that has done with all members up to this one.
+    pub reader: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Collecting {
+    /// Any number that no other reader has.
+    pub reader: u64,
+    /// The place of the first member that it has yet to read, or `null` if it has done.
+    pub from: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
@@ -218,14 +231,14 @@ impl BatchPlan {
 }
 
 impl From<SeriesNews> for Members {
-    fn from(SeriesNews { attempt, state, note, members }: SeriesNews) -> Self {
+    fn from(SeriesNews { attempt, state, note, members, is_tidying }: SeriesNews) -> Self {
         let members = members.into_iter().map(|member| member.map(Into::into)).collect();
-        Self { attempt, state: state.into(), obstacle: note.as_deref().map(error_in), members }
+        Self { attempt, state: state.into(), obstacle: note.as_deref().map(error_in), members, is_tidying }
     }
 }
 
 impl From<Member> for BatchMember {
-    fn from(Member { job, outcome, is_deleted, has_extract }: Member) -> Self {
+    fn from(Member { job, outcome, is_deleted, has_extract, is_released: _ }: Member) -> Self {
         let job = Some(job.0).filter(|_| job != Member::REFUSED.job);
         Self { job, outcome: outcome.map(Into::into), is_deleted, has_extract }
     }

@@ -6,7 +6,7 @@ use freewheel_certificate::{Norm, Tolerance};
 use freewheel_iteration::Method;
 use freewheel_layered::{Change, results::Timetable};
 use freewheel_model::{Edit, Forcing, Gallery, Hash, InactiveWells, Layout, Span, TimeStep, limit, whole_number};
-use freewheel_protocol::{Derivation, JobSpec, Membership, Priority};
+use freewheel_protocol::{Derivation, JobKind, JobSpec, Membership, Priority};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -147,7 +147,11 @@ pub struct Submission {
     // same job at normal priority was not measured (journal/sharing.md).
     #[schema(value_type = Option<String>, example = "high")]
     pub priority: Option<Priority>,
-    /// Once it is certified, delete the older jobs on its model that also had this option, except the newest so many
+    /// `what-if` or `member`, for a job that would otherwise be taken for a night. Edits and changes make a what-if anyway.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, example = "what-if")]
+    pub kind: Option<JobKind>,
+    /// Once it is certified, delete the older jobs of its kind on its model that also had this option, except the newest so many
     /// results. Without it a job is kept until somebody deletes it.
     // It gains a bound on the disk that a nightly job takes, at 16 bytes an unknown for each result (docs/series.md).
     // It is off by default because it deletes results. Turn it on for a job that recurs. Its gain was not measured, and
@@ -193,7 +197,7 @@ impl Submission {
             stresses_hash, grown, past, stores, original, inactive_wells, changed, matrix, timetable, is_from_initial_heads,
             member: _, model: _, key: _, replaces: _, night: _, gallery: _, stresses: _, time_step: _, rhs: _, edits: _,
             conductivity: _, changes: _, step: _, from_job: _, x0: _, rtol: _, atol: _, reduction: _, norm: _, max_error: _,
-            time_limit_s: _, status_share: _, method: _, audit: _, priority: _, keep_last: _,
+            time_limit_s: _, status_share: _, method: _, audit: _, priority: _, kind: _, keep_last: _,
         } = self;
         let fields = [
             ("stresses_hash", stresses_hash.is_some()),

@@ -27,8 +27,10 @@ pub struct Survival {
 pub struct KeptResult {
     pub job: u64,
     pub model: u64,
-    /// It is a job of its own on a loaded model, and so is copied before scenarios and time steps.
+    /// It is a job of its own on a loaded model, with no edits or changes, and so is copied before all others.
     pub night: bool,
+    /// It is to be deleted, and stays only until the results that replace it are as safe.
+    pub awaits_replacement: bool,
     /// False while its copies are being counted, as after the loss of a machine. The rest is then false or 0.
     pub counted: bool,
     /// Whether all of it is in reach.
@@ -54,11 +56,13 @@ impl From<protocol::Safety> for Survival {
 }
 
 impl From<protocol::SafetyOfResult> for KeptResult {
-    fn from(protocol::SafetyOfResult { job, model, is_night: night, survival }: protocol::SafetyOfResult) -> Self {
+    fn from(
+        protocol::SafetyOfResult { job, model, is_night: night, awaits_replacement, survival }: protocol::SafetyOfResult,
+    ) -> Self {
         let protocol::Survival { is_readable: readable, machines, rack, site, site_with_equations } =
             survival.unwrap_or_default();
         let (job, model, counted) = (job.0, model.0, survival.is_some());
-        Self { job, model, night, counted, readable, machines, rack, site, site_with_equations }
+        Self { job, model, night, awaits_replacement, counted, readable, machines, rack, site, site_with_equations }
     }
 }
 

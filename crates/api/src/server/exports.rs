@@ -12,6 +12,7 @@ use axum::{
     body::Body,
     extract::{DefaultBodyLimit, State},
 };
+use freewheel_layered::Opened;
 use freewheel_model::{Slab, Tile};
 use freewheel_node::MAX_BLOB_BYTES;
 use freewheel_protocol::ModelId;
@@ -73,8 +74,11 @@ async fn carry_out(gateway: Arc<Gateway>, client: Client, order: ExportOrder) ->
             };
             blocking(begin).await
         }
-        ExportPart::Open { state, vector, previous } => {
-            blocking(move || Ok(Written { has_state: !export.open(nonce, state, vector, &previous)?, ..nothing })).await
+        ExportPart::Check => blocking(move || Ok(export.check_place().map(|()| nothing)?)).await,
+        ExportPart::Open { state, vector, previous, has_written_the_rest } => {
+            let opened =
+                blocking(move || Ok(export.open(nonce, (state, vector), &previous, has_written_the_rest)?)).await?;
+            Ok(Written { has_state: opened == Opened::Never, comes_last: opened == Opened::Last, ..nothing })
         }
         ExportPart::Chunks { job, snapshot, state, groups } => {
             let mut corners = BTreeSet::new();

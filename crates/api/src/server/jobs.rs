@@ -10,8 +10,8 @@ use axum::{
 use freewheel_layered::Departure;
 use freewheel_model::Hash;
 use freewheel_protocol::{
-    self as protocol, Catalog, Guess, JobId, JobOptions, JobSpec, JobState, KeyDigest, Making, ModelRecord, Refusal,
-    Reply, Request, Rhs, Role, job_key, keys,
+    self as protocol, Catalog, Guess, JobId, JobKind, JobOptions, JobSpec, JobState, KeyDigest, Making, ModelRecord,
+    Refusal, Reply, Request, Rhs, Role, job_key, keys,
 };
 use futures::FutureExt;
 use serde::Deserialize;
@@ -147,6 +147,9 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
         check_only_asks(&gateway, &submission).await?;
     }
     submission.note_original();
+    if !submission.edits.is_empty() {
+        submission.kind = submission.kind.max(Some(JobKind::WhatIf));
+    }
     // The coordinator would refuse it too, but only after a model may have been made for it.
     let (is_member, replaces) = (submission.member.is_some(), submission.replaces.map(JobId));
     let is_not_late = async {
@@ -303,6 +306,7 @@ async fn spec(gateway: &Gateway, mut submission: Submission, model: &ModelRecord
         departure,
         original,
         is_by_name: false,
+        kind: submission.kind.unwrap_or_default(),
         key,
         model: model.id,
         rhs,

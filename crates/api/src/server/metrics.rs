@@ -170,16 +170,13 @@ impl Page {
 
     /// Jobs' numbers only rise, so one that stands still for a day is a missed night, whatever the workers' clocks say.
     fn nights(&mut self, survival: &Survival, catalog: &Catalog) {
-        let nights = survival.results.iter().filter(|result| result.night).filter_map(|result| {
-            let model = catalog.models.get(&ModelId(result.model))?;
-            Some((model.derivation.as_ref().map_or(&model.name, |it| &it.source), result.job as f64))
-        });
+        let nights = survival
+            .results
+            .iter()
+            .filter(|result| result.night)
+            .filter_map(|result| Some((catalog.family(ModelId(result.model))?, result.job as f64)));
         let newest = BTreeMap::from_iter(nights).into_iter().map(|(name, job)| (labels([("model", name)]), job));
-        self.gauge(
-            "last_certified_job",
-            "The number of a model's newest result, outside batches and simulations",
-            newest,
-        );
+        self.gauge("last_certified_job", "The number of a model's newest certified night", newest);
     }
 
     fn jobs(&mut self, jobs: &Jobs, archive: &ArchiveIndex) {

@@ -15,6 +15,7 @@ mod follows;
 mod gateway;
 mod guard;
 mod jobs;
+mod last;
 mod layered;
 mod listener;
 mod listing;
@@ -91,6 +92,7 @@ fn routes() -> Routes {
         by_name(models::routes()),
         follows::routes(),
         jobs::routes(),
+        last::routes(),
         by_name(simulations::routes()),
         by_name(batches::routes()),
         series::routes(),

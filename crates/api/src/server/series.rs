@@ -15,14 +15,18 @@ use utoipa_axum::routes;
 use super::{Gateway, Routes, Worker, gateway::ask};
 use crate::{
     Client, Error, Result,
-    json::{Collected, Discard, Members, MembersWanted},
+    json::{Collected, Collecting, Discard, Members, MembersWanted},
 };
 
 /// How long a reader is kept waiting for news, before it is told that there is none.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(members)).routes(routes!(discard_member)).routes(routes!(collected))
+    Routes::new()
+        .routes(routes!(members))
+        .routes(routes!(collecting))
+        .routes(routes!(discard_member))
+        .routes(routes!(collected))
 }
 
 /// The next members of a batch or a simulation that have ended. It waits a little for the first.
@@ -41,19 +45,31 @@ async fn members(
     }
 }
 
-/// Deletes a member's job, with any model that only it needed. The latest of a run of time steps stays.
+/// Says which members a reader has yet to read. They are not discarded until it has, or has been silent for ten minutes.
+#[utoipa::path(post, path = "/v1/series/{series}/collecting", tag = "jobs", params(("series" = u64, Path)),
+    responses((status = 200, description = "Noted")))]
+async fn collecting(
+    State(gateway): Worker,
+    Extension(client): Extension<Client>,
+    Path(series): Path<u64>,
+    Json(Collecting { reader, from }): Json<Collecting>,
+) -> Result<Json<()>> {
+    ask!(gateway for client, Request::Collect { series: SeriesId(series), reader, from }, Reply::Done => Json(()))
+}
+
+/// Has a member's job deleted, with any model that only it needed, once nobody needs it. A time step stays until a later one is as safe.
 #[utoipa::path(post, path = "/v1/series/{series}/members/{member}/discard", tag = "jobs",
-    params(("series" = u64, Path), ("member" = u32, Path)), responses((status = 200, description = "Deleted")))]
+    params(("series" = u64, Path), ("member" = u32, Path)), responses((status = 200, description = "Deleted, or to be")))]
 async fn discard_member(
     State(gateway): Worker,
     Extension(client): Extension<Client>,
     Path((series, index)): Path<(u64, u32)>,
-    Json(Discard { job, extract }): Json<Discard>,
+    Json(Discard { job, extract, reader }): Json<Discard>,
 ) -> Result<Json<()>> {
     let (member, extract) = (Membership { series: SeriesId(series), index }, extract.map(|it| json!(it).to_string()));
     // Nothing limits how many of these a batch has in all.
     let extract = extract.filter(|it| it.len() <= SeriesSpec::MOST_EXTRACT_BYTES / 16);
-    ask!(gateway for client, Request::DiscardMember { member, job: JobId(job), extract }, Reply::Done => Json(()))
+    ask!(gateway for client, Request::DiscardMember { member, job: JobId(job), extract, reader }, Reply::Done => Json(()))
 }
 
 /// Says that an attempt has been read to its end.

@@ -68,15 +68,11 @@ async fn start(
     let earlier = old.and_then(|old| Some((old, Simulation::of(old, &model).ok()?.plan)));
     let same = earlier.filter(|(old, its)| old.spec.length as usize <= steps && plan.continues(its, old.spec.length));
     let (same, plan) = (same.map(|(old, _)| old), SeriesPlan::Simulation(plan));
-    match old.filter(|old| same.is_none() && old.state == SeriesState::Running) {
-        Some(old) if old.spec.needs_its_client() => drop(gateway.cancel_series(&client, old).await?),
-        Some(_) => {
-            return Err(Error::conflict(format!(
-                "{} is being simulated with other options; cancel that first",
-                model.name
-            )));
-        }
-        None => {}
+    if old.is_some_and(|old| same.is_none() && old.state == SeriesState::Running && !old.spec.needs_its_client()) {
+        return Err(Error::conflict(format!(
+            "{} is being simulated with other options; cancel that first",
+            model.name
+        )));
     }
     // An earlier format wrote the same plan in other words.
     let text =

@@ -7,6 +7,7 @@ use freewheel_api::{
     json::{Job, Submission, Which},
 };
 use freewheel_model::{Columns, Vector, VectorWriter};
+use freewheel_protocol::JobKind;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
@@ -45,7 +46,7 @@ pub fn key_of_column(key: &str, column: usize) -> String {
 }
 
 impl ColumnJobs<'_> {
-    /// On a cluster, where they run side by side. The first columns' `keep_last` may delete the job that they start from.
+    /// On a cluster, where they run side by side.
     pub async fn submit(&self, from_job: Option<FromJob>, wait: bool, output: Output) -> Result {
         let one = async |column| {
             let (submission, vectors) = self.input(column).await?;
@@ -88,7 +89,10 @@ impl ColumnJobs<'_> {
     async fn input(&self, column: usize) -> Result<(Submission, Vectors)> {
         let (columns, key) = (self.columns.clone(), self.usual.key.as_ref().map(|key| key_of_column(key, column)));
         let rhs = blocking(move || Ok(columns.column(column)?)).await?;
-        Ok((Submission { key, ..self.usual.clone() }, Vectors { rhs: Some(rhs), x0: self.x0.clone() }))
+        Ok((
+            Submission { key, kind: Some(JobKind::Member), ..self.usual.clone() },
+            Vectors { rhs: Some(rhs), x0: self.x0.clone() },
+        ))
     }
 
     async fn tell(&self, column: usize, job: Job, output: Output) {

@@ -9,7 +9,7 @@ use std::{
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use freewheel_api::{
-    Client, Cut, Destination, FileOrder, Source, TimeSlot, Vectors,
+    Client, Cut, Destination, ErrorKind, FileOrder, Source, TimeSlot, Vectors,
     json::{Job, Submission, Which},
 };
 use freewheel_layered::{
@@ -154,12 +154,11 @@ impl Gradient {
         };
 
         for (at, (name, objective, values, weights)) in wanted.iter().enumerate() {
-            let steps = Steps::new("adjoint");
-            let submitted = client.submit_adjoint(&reader, weights, &usual).await?;
-            let job = client.watch(submitted.id, false, |_| {}).await?;
-            drop(steps);
-            let (out, mut written) = (self.place_of(at), Ok(()));
-            if let Some(report) = job.report.filter(|_| job.certified) {
+            let out = self.place_of(at);
+            let collect = async |adjoint: u64, steps: Steps| {
+                let job = client.watch(adjoint, false, |_| {}).await?;
+                drop(steps);
+                let Some(report) = job.report.filter(|_| job.certified) else { return Ok::<_, Failure>(job) };
                 let content = Content::Gradient(Arc::new(sensitivity::Gradient {
                     adjoint: (job.id, report.residual.vector_hash),
                     objective: *objective,
@@ -169,16 +168,30 @@ impl Gradient {
                 }));
                 if let Some(store) = self.zarr.destination(Some(&out))? {
                     let (store, slot) = (Destination { content, ..store }, TimeSlot::steady(json!([asked, at])));
-                    written = reader.export(&store, Some(slot), &Steps::new("writing").progress()).await;
+                    reader.export(&store, Some(slot), &Steps::new("writing").progress()).await?;
                 } else if let Some(format) = format {
                     let files = vec![(out.clone(), format)];
-                    written = reader.write_files(&FileOrder { files, content, ends: [None; 2] }).await;
+                    reader.write_files(&FileOrder { files, content, ends: [None; 2] }).await?;
                 }
-            }
+                Ok(job)
+            };
+            let job = loop {
+                let steps = Steps::new("adjoint");
+                let (adjoint, is_new) = client.submit_adjoint(&reader, weights, &usual).await?;
+                match collect(adjoint.id, steps).await {
+                    // Another command has discarded it, so it is solved again.
+                    Err(_) if client.status(adjoint.id).await.is_err_and(|it| it.kind == ErrorKind::NotFound) => {}
+                    // A command that fails takes back only what it has added.
+                    Err(failure) if self.discard && is_new => {
+                        client.discard_adjoint(&adjoint, true).await.ok();
+                        return Err(failure);
+                    }
+                    outcome => break outcome?,
+                }
+            };
             if self.discard {
-                client.discard_adjoint(&job, at + 1 == wanted.len() || !job.certified || written.is_err()).await?;
+                client.discard_adjoint(&job, at + 1 == wanted.len() || !job.certified).await?;
             }
-            written?;
             let (out, wall_s) = (job.certified.then(|| out.display().to_string()), started.elapsed().as_secs_f64());
             let found = Found { name, objective: *objective, values, job: &job, forward: &forward, out: &out, wall_s };
             let text = || {

@@ -60,11 +60,11 @@ pub struct Submit {
     changes: Option<PathBuf>,
     #[command(flatten)]
     job: JobOptions,
-    /// Start from this job's result. `last` is the model's newest certified job
+    /// Start from this job's result. `last` is the model's newest certified job that is yours or a night
     // Off by default: see `Submission::from_job` in crates/api/src/json/submission.rs.
     #[arg(long, value_name = "JOB", conflicts_with = "x0")]
     from_job: Option<FromJob>,
-    /// Once certified, delete the older jobs on this model that also had this option, except the newest N results
+    /// Once certified, delete the older jobs of its kind on this model that also had this option, except the newest N results
     // Off by default: see `Submission::keep_last` in crates/api/src/json/submission.rs.
     #[arg(long, value_name = "N")]
     keep_last: Option<NonZeroU32>,

@@ -111,17 +111,15 @@ impl Fetch {
         let files = Vec::from_iter(writing.files.iter().flat_map(|order| &order.files).map(|(path, _)| path.clone()));
         match self.out.or(files.first().cloned()) {
             Some(path) => {
-                writing.write(&reader).await?;
-                match (&writing.plain, chosen) {
+                // It is begun first, so that a wrong path leaves the other files as they were.
+                let plain = writing.plain.as_ref().map(|path| VectorWriter::create(path, length)).transpose()?;
+                writing.write(&reader, None).await?;
+                match (plain, chosen) {
                     (None, _) => {}
-                    (_, Some(values)) => {
-                        let file = VectorWriter::create(&path, length)?;
-                        file.write(&Vec::from_iter(0..length), &values).and_then(|()| file.finish())?;
+                    (Some(file), Some(values)) => {
+                        file.write(&Vec::from_iter(0..length), &values).and_then(|()| file.finish())?
                     }
-                    (_, None) => {
-                        let file = VectorWriter::create(&path, length)?;
-                        reader.save(range, file, &Steps::new("fetching").progress()).await?;
-                    }
+                    (Some(file), None) => reader.save(range, file, &Steps::new("fetching").progress()).await?,
                 }
                 fetched["out"] = path.to_string_lossy().into();
                 output.result(&fetched, || {

@@ -105,8 +105,11 @@ impl Series {
                 Failure::failed(format!("job {}, from which the series starts, is not certified{why}", origin.id));
             return Err(Failure { exit: Exit::NotCertified, ..failure });
         } else if self.detach {
-            let batch = client.start_series(run).await?;
+            let batch = client.start_series(&run).await?;
             let id = batch.id;
+            if from_last {
+                run.warning_of_start(client.batch_plan(id).await?.each.from_job).iter().for_each(display::warn);
+            }
             output.result(&batch, || {
                 display::done(format!("Batch {id} is under way. Follow it with `freewheel batches {id}`."))
             });
@@ -115,7 +118,7 @@ impl Series {
         let (has_saved, mut is_first) = (self.keeping.has_saved(), true);
         let hear = async |member: Heard<'_>| {
             let first = member.extract.job.as_ref().filter(|_| std::mem::take(&mut is_first));
-            first.and_then(|job| run.warning_of_start(job)).iter().for_each(display::warn);
+            first.and_then(|job| run.warning_of_start(job.from_job)).iter().for_each(display::warn);
             hearer.hear(member).await
         };
         client.series(&run, |name: &str, job: &Job| has_saved(name, job.id, vector_hash(job)), hear).await?;

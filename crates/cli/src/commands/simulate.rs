@@ -3,7 +3,7 @@
 use std::{cell::RefCell, mem::ManuallyDrop, path::PathBuf};
 
 use freewheel_api::{
-    Cut, KnownAs, Layered, Prepared, Progress, ReadBy, Source, TimeSlot,
+    Cut, KnownAs, Layered, Prepared, Progress, ReadBy, Saved, Source, TimeSlot,
     json::{self, Job, Plan, Which},
 };
 use freewheel_layered::results::{Timetable, When};
@@ -179,6 +179,11 @@ impl Simulate {
         prepared.first.warning.iter().for_each(|warning| steps.aside(|| display::warn(warning)));
         let warnings = Vec::from_iter(model.summary.warning().into_iter().chain(prepared.first.warning.clone()));
         let (mut heard, known) = (Vec::new(), RefCell::new(vec![KnownAs::Unknown; times.len().max(1)]));
+        if let Some(store) = &destination {
+            client.check_store(&prepared, store, time_slot(&prepared, &plan, &timetable, 0, &[])).await?;
+        }
+        let mut postponed = None;
+        let states = (0..times.len().max(1)).filter(|&step| plan.keeps(step, times.len())).count();
         let hear = async |step: usize, job: &Job| {
             if job.timetable.as_ref().is_some_and(|own| !timetable.includes(own)) {
                 return Err(Failure::bad_input(
@@ -201,6 +206,8 @@ impl Simulate {
                 out: None,
                 warning: warning.as_deref(),
             };
+            // A single file has none of its steps until it has all. An embedded worker would lose them with it anyway.
+            let mut saved = if files.is_some() && !self.here { Saved::WithTheLast } else { Saved::Already };
             if job.certified {
                 let reader = client.reader(job.id, Which::default()).await?;
                 if !self.no_budget {
@@ -220,7 +227,7 @@ impl Simulate {
                     Some(store) => {
                         known.borrow_mut()[step] = KnownAs::Vector(reader.hash());
                         let slot = time_slot(&prepared, &plan, &timetable, step, &known.borrow());
-                        reader.export(store, slot, &Progress::default()).await?;
+                        saved = saved.max(reader.export_step(store, slot, &mut postponed, &Progress::default()).await?);
                         Some(store.store.clone().into())
                     }
                     None => self.keeping.save(&step.to_string(), &reader).await?,
@@ -228,6 +235,9 @@ impl Simulate {
                 if destination.is_none() && !self.here && !times.is_empty() {
                     self.keeping.sign(&step.to_string(), job, content(reader.layout(), &plan))?;
                 }
+            }
+            if let Some(files) = files.take_if(|_| job.certified && heard.len() == states) {
+                files.finish().await?;
             }
             exit = Exit::after(job);
             let text = || {
@@ -243,7 +253,7 @@ impl Simulate {
                     + &display::largest_shortfalls(state.shortfall.as_ref())
             };
             steps.aside(|| output.result(&state, text));
-            Ok::<_, Failure>(())
+            Ok::<_, Failure>(saved)
         };
         // A store knows which steps it has, and cannot be finished without all.
         let has_saved = self.keeping.has_saved();
@@ -253,9 +263,6 @@ impl Simulate {
                 && (destination.is_some() || has_saved(&step.to_string(), job, content(layout, &plan)))
         };
         client.simulate(&prepared, self.keeping.afterwards(self.here), can_spare, hear).await?;
-        if let Some(files) = files.filter(|_| exit == Exit::Done) {
-            files.finish().await?;
-        }
         let kept = (0..heard.last().copied().unwrap_or(0)).filter(|&step| plan.keeps(step, times.len()));
         let passed_over = Vec::from_iter(kept.filter(|step| heard.binary_search(step).is_err()));
         if let Some(first) = passed_over.first() {
@@ -291,8 +298,9 @@ fn time_slot(
     let simulation = [json!(origin.variables), json!(plan)].into_iter().chain(prepared.further_inputs()).collect();
     let lineage = json!([prepared.first.id, origin.variables, plan.each, prepared.plan.stores, plan.keep.is_some()]);
     let earlier = Vec::from_iter(kept.clone().take_while(|&earlier| earlier < step).map(|earlier| known[earlier]));
+    let wants_last_time = plan.keep.as_ref().is_none_or(|keep| keep.iter().any(|&it| it as usize + 1 == times.len()));
     let times = kept.map(|step| times[step]).collect();
-    Some(TimeSlot { simulation, lineage, times, dates, index: earlier.len(), earlier })
+    Some(TimeSlot { simulation, lineage, times, wants_last_time, dates, index: earlier.len(), earlier })
 }
 
 /// List the transient models that the cluster is solving, or has solved

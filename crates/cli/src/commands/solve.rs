@@ -57,7 +57,7 @@ impl Solve {
     pub async fn run(self, output: Output) -> Result {
         const MODEL: &str = "system";
         let (started, submission) = (Instant::now(), self.job.submission(MODEL)?);
-        let mut writing = self.outputs.writing(self.out.clone())?;
+        let writing = self.outputs.writing(self.out.clone())?;
         writing.plain.iter().try_for_each(|out| check_extension(out, "npy"))?;
         freewheel_node::try_huge_pages();
         let steps = Steps::new("reading");
@@ -81,7 +81,6 @@ impl Solve {
         let mut files = None;
         if let (Some(order), Source::Layered(model)) = (&writing.files, &source) {
             files = Some(model.chart(&client).begin_files(order, When::Steady).await?);
-            writing.files = None;
         }
         let solve = async {
             let model = client.load(MODEL, source, cut, &steps.begin("cutting")).await?;
@@ -98,17 +97,13 @@ impl Solve {
         let solved_s = started.elapsed().as_secs_f64();
 
         let is_written = job.certified || (self.uncertified && job.checkpoint.is_some());
-        if is_written && (self.out.is_some() || files.is_some() || writing.is_layered()) {
+        if is_written && (self.out.is_some() || writing.is_layered()) {
             let reader =
                 client.reader(job.id, Which { uncertified: Some(self.uncertified), ..Which::default() }).await?;
+            writing.write(&reader, files).await?;
             if let Some(file) = file {
                 reader.save(0..unknowns, file, &Steps::new("writing").progress()).await?;
             }
-            if let Some(mut files) = files {
-                files.add(&reader).await?;
-                files.finish().await?;
-            }
-            writing.write(&reader).await?;
         }
         if self.uncertified && !is_written {
             display::warn("no vector was good enough to keep, so nothing was written");

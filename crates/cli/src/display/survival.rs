@@ -11,7 +11,11 @@ pub fn survival(survival: Option<&Survival>) -> String {
     let is_waiting = all.copies_off_site && result.counted && !result.site_with_equations && all.backlog_bytes > 0;
     let backlog =
         is_waiting.then(|| format!(" The backlog between sites is about {}.", DecimalBytes(all.backlog_bytes)));
-    format!("Its result {}.{}\n", result.outlook(), backlog.unwrap_or_default())
+    let reprieve = match result.awaits_replacement {
+        true => "It is to be deleted, but stays until the results that replace it would survive all that it would.\n",
+        false => "",
+    };
+    format!("Its result {}.{}\n{reprieve}", result.outlook(), backlog.unwrap_or_default())
 }
 
 /// What is waiting to leave its site, if anything is.

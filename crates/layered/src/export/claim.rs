@@ -12,7 +12,7 @@ use bytes::Bytes;
 use freewheel_model::{Error, Hash, Result};
 use serde_json::{Value, json};
 
-use super::DESCRIPTION;
+use super::{DESCRIPTION, state::State};
 use crate::{
     invalid,
     location::{DRAFT, Listing, Location, Rights, SCAFFOLDING, is_at_object_store, random, without_links},
@@ -35,29 +35,13 @@ impl Claim {
         store: &str,
         token: Hash,
         forerunners: &[String],
-        inheritance: impl Fn(&Location) -> Result<Option<Vec<super::state::State>>>,
+        inheritance: impl Fn(&Location) -> Result<Option<Vec<State>>>,
         prepare: impl FnOnce() -> Result<()>,
     ) -> Result<Self> {
         let nonce_of = |marker: &str| nonce_in(marker, token);
-        let is_rivals = |file: &String| {
-            file.starts_with(SCAFFOLDING)
-                && file != LOCK
-                && !file.starts_with(DRAFT)
-                && !file.starts_with(&markers_of(token))
-                && !forerunners.iter().any(|marker| file.starts_with(marker))
-        };
-        let is_free = |location: &Location, top: &Listing| -> Result<bool> {
-            Ok(is_vacant(location, top)? || !top.files.iter().any(is_rivals) && inheritance(location)?.is_some())
-        };
-        if let Some(location) = Location::if_present(store)? {
-            let top = location.top()?;
-            if let Some(nonce) = top.files.iter().find_map(|file| nonce_of(file)) {
-                return Ok(Self { location, token, nonce });
-            } else if !is_free(&location, &top)? {
-                // Another attempt at this export may have begun while the place was being listed.
-                let nonce = location.top()?.files.iter().find_map(|file| nonce_of(file));
-                return nonce.map(|nonce| Self { location, token, nonce }).ok_or_else(|| taken(store));
-            }
+        let is_free = |location: &Location, top: &Listing| is_free(location, top, token, forerunners, &inheritance);
+        if let Some(claim) = Self::unless_taken(store, token, forerunners, &inheritance)? {
+            return Ok(claim);
         }
         prepare()?;
         let mut claim = Self { location: Location::create(store)?, token, nonce: random() };
@@ -76,6 +60,24 @@ impl Claim {
         }
         claim.release()?;
         Err(taken(store))
+    }
+
+    /// Refuses a place that could not be staked, and changes nothing. Returns this token's claim, if that stands already.
+    pub fn unless_taken(
+        store: &str,
+        token: Hash,
+        forerunners: &[String],
+        inheritance: impl Fn(&Location) -> Result<Option<Vec<State>>>,
+    ) -> Result<Option<Self>> {
+        let Some(location) = Location::if_present(store)? else { return Ok(None) };
+        let (top, nonce_at) = (location.top()?, |top: &Listing| top.files.iter().find_map(|it| nonce_in(it, token)));
+        let nonce = match nonce_at(&top) {
+            Some(nonce) => nonce,
+            None if is_free(&location, &top, token, forerunners, inheritance)? => return Ok(None),
+            // Another attempt at this export may have begun while the place was being listed.
+            None => nonce_at(&location.top()?).ok_or_else(|| taken(store))?,
+        };
+        Ok(Some(Self { location, token, nonce }))
     }
 
     /// This token's claim to a place, if anything is there. Its nonce is 0 if it has ended, or was never staked.
@@ -106,7 +108,11 @@ impl Claim {
 
     pub fn is_finished(&self) -> Result<bool> {
         let root = self.location.read(DESCRIPTION)?.and_then(|root| serde_json::from_slice::<Value>(&root).ok());
-        Ok(root.is_some_and(|root| root["attributes"][TOKEN_ATTRIBUTE] == json!(self.token)))
+        Ok(root.is_some_and(|root| self.has_written(&root)))
+    }
+
+    pub fn has_written(&self, root: &Value) -> bool {
+        root["attributes"][TOKEN_ATTRIBUTE] == json!(self.token)
     }
 
     /// Writes a file of a variable, and returns its hash.
@@ -200,6 +206,23 @@ pub(super) fn markers_of(token: Hash) -> String {
 
 fn nonce_in(marker: &str, token: Hash) -> Option<u64> {
     u64::from_str_radix(marker.strip_prefix(&markers_of(token))?, 16).ok()
+}
+
+fn is_free(
+    location: &Location,
+    top: &Listing,
+    token: Hash,
+    forerunners: &[String],
+    inheritance: impl Fn(&Location) -> Result<Option<Vec<State>>>,
+) -> Result<bool> {
+    let is_rivals = |file: &String| {
+        file.starts_with(SCAFFOLDING)
+            && file != LOCK
+            && !file.starts_with(DRAFT)
+            && !file.starts_with(&markers_of(token))
+            && !forerunners.iter().any(|marker| file.starts_with(marker))
+    };
+    Ok(is_vacant(location, top)? || !top.files.iter().any(is_rivals) && inheritance(location)?.is_some())
 }
 
 /// A listing may lag behind what is there, so the description is also asked for by name.

@@ -1,7 +1,7 @@
 //! Adding to a finished store, when the simulation that wrote it has grown. No other store is ever written to again.
 //!
-//! A finished store keeps the records of its states, which the next claim inherits. It can be read as it was until one of those
-//! is replaced, as the last is if it was kept only for being the last.
+//! A finished store keeps the records of its states, which the next claim inherits. Only its last state is ever replaced, if that was
+//! kept just for being the last, and only once all others are written. It [can be read](super::earlier) all the while.
 //!
 //! An export that stopped half-way is the *forerunner* of the next, which has another token if the simulation has grown or
 //! been mended meanwhile. Its states are inherited too, since their jobs may be gone.
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
 use super::{
-    DESCRIPTION, Export, Record,
+    DESCRIPTION, Export, Opened, Record,
     claim::{Claim, LOCK, markers_of},
     split,
     state::{State, file_of},
@@ -28,12 +28,15 @@ const PEDIGREE: &str = "-lineage";
 struct Finished {
     lineage: Hash,
     last_time: f64,
+    /// The times that were asked for, and so must stay. Up to format 8 they were not recorded.
+    #[serde(default)]
+    wanted_times: Vec<f64>,
     states: Vec<State>,
 }
 
 impl Export {
-    fn last_time(&self) -> Option<f64> {
-        if let When::Along(times) = &self.when { times.last().copied() } else { None }
+    fn times(&self) -> &[f64] {
+        if let When::Along(times) = &self.when { times } else { &[] }
     }
 
     /// What the store of a simulation keeps once it is finished.
@@ -41,13 +44,15 @@ impl Export {
         let state =
             |(&vector, record): (_, &Record)| State { vector, record: Some(record.clone()), is_inherited: true };
         let states = vectors.iter().zip(records).map(state).collect();
-        Some(json!(Finished { lineage: self.lineage?, last_time: self.last_time()?, states }))
+        let (&last_time, others) = self.times().split_last()?;
+        let wanted_times = if self.wants_last_time { self.times() } else { others }.into();
+        Some(json!(Finished { lineage: self.lineage?, last_time, wanted_times, states }))
     }
 
-    /// Ends the claims of its forerunners, and returns their markers. Their states stay until it has succeeded them.
-    pub(super) fn stop_forerunners(&self) -> Result<Vec<String>> {
-        let mut markers = Vec::new();
-        let (Some(lineage), When::Along(times)) = (self.lineage, &self.when) else { return Ok(markers) };
+    /// Their markers.
+    pub(super) fn forerunners(&self) -> Result<Vec<String>> {
+        let (mut markers, times) = (Vec::new(), self.times());
+        let Some(lineage) = self.lineage else { return Ok(markers) };
         let Some(location) = Location::if_present(&self.store)? else { return Ok(markers) };
         let leads_here = |(its, earlier): (Hash, Vec<f64>)| {
             let fits = |(last, others)| Some(last) <= times.last() && times.starts_with(others);
@@ -57,15 +62,21 @@ impl Export {
             if let Some(marker) = file.strip_suffix(PEDIGREE)
                 && location.read(file)?.and_then(|it| serde_json::from_slice(&it).ok()).is_some_and(leads_here)
             {
-                location.remove(marker)?;
-                location.void_drafts()?;
-                if location.read(LOCK)?.is_some_and(|lock| lock == marker.as_bytes()) {
-                    location.remove(LOCK)?;
-                }
                 markers.push(marker.to_owned());
             }
         }
         Ok(markers)
+    }
+
+    /// Ends a forerunner's claim. Its states stay until this export has succeeded it.
+    pub(super) fn stop(&self, marker: &str) -> Result<()> {
+        let location = Location::open(&self.store)?;
+        location.remove(marker)?;
+        location.void_drafts()?;
+        if location.read(LOCK)?.is_some_and(|lock| lock == marker.as_bytes()) {
+            location.remove(LOCK)?;
+        }
+        Ok(())
     }
 
     /// Lets a claim be a forerunner in its turn, and only then removes what its own have left.
@@ -98,33 +109,61 @@ impl Export {
         } else if self.lineage.is_none() || location.size(DESCRIPTION)?.is_none() {
             return Ok(None);
         }
-        let earlier =
-            location.read(&format!("time/{RECORDS}"))?.and_then(|it| serde_json::from_slice::<Finished>(&it).ok());
-        let is_ours = |it: &Finished| Some(it.lineage) == self.lineage && Some(it.last_time) < self.last_time();
-        Ok(earlier.filter(is_ours).map(|it| it.states).filter(|states| states.len() <= self.states()))
+        let is_ours = |it: &Finished| {
+            Some(it.lineage) == self.lineage
+                && Some(&it.last_time) < self.times().last()
+                && Some(&it.last_time) <= self.times().get(it.states.len().saturating_sub(1))
+                && self.times().starts_with(&it.wanted_times)
+        };
+        Ok(Finished::read(location)?.filter(is_ours).map(|it| it.states))
+    }
+
+    /// To be called before a state is written from this vector. The earlier store must not show it as its own.
+    pub(super) fn disinherit(
+        &self,
+        claim: &Claim,
+        (state, vector): (usize, Hash),
+        previous: &Map<String, Value>,
+        has_written_the_rest: bool,
+    ) -> Result<Opened> {
+        let replaced = claim.state(state)?.filter(|it| it.is_inherited && it.vector != vector);
+        let Some(record) = replaced.and_then(|it| it.record) else { return Ok(Opened::Now) };
+        let showing = claim.earlier()?.filter(|earlier| state < earlier.states());
+        let refuse = |state: usize| {
+            // A claim that has added nothing would only stand in the way of the right one.
+            if showing.as_ref().is_some_and(|it| claim.state(it.states()).is_ok_and(|added| added.is_none())) {
+                claim.release()?;
+            }
+            Err(invalid!(
+                "{} cannot grow: its state {state} is from another run of this simulation; give another store",
+                self.store
+            ))
+        };
+        if let Some(before) = state.checked_sub(1)
+            && !claim.state(before)?.and_then(|it| it.record).is_some_and(|it| it.has(previous))
+        {
+            return refuse(before);
+        }
+        let is_outgrown = |it: Finished| state + 1 == it.states.len() && Some(&it.last_time) < self.times().get(state);
+        if showing.is_some() && !Finished::read(&claim.location)?.is_some_and(is_outgrown) {
+            return refuse(state);
+        }
+        match showing {
+            Some(_) if !has_written_the_rest => return Ok(Opened::Last),
+            Some(earlier) => earlier.set_aside(state)?,
+            None => {}
+        }
+        if !claim.is_finished()? {
+            for (name, file) in record.chunks.keys().map(|chunk| split(chunk)) {
+                claim.location.remove(&format!("{name}/{file}"))?;
+            }
+        }
+        Ok(Opened::Now)
     }
 }
 
-impl Claim {
-    /// To be called before a state is written from this vector. The earlier store must not show it as its own.
-    pub(super) fn disinherit(&self, state: usize, vector: Hash, previous: &Map<String, Value>) -> Result<()> {
-        let replaced = self.state(state)?.filter(|it| it.is_inherited && it.vector != vector);
-        let Some(record) = replaced.and_then(|it| it.record) else { return Ok(()) };
-        if let Some(before) = state.checked_sub(1)
-            && !self.state(before)?.and_then(|it| it.record).is_some_and(|it| it.has(previous))
-        {
-            return Err(invalid!(
-                "{} cannot grow: its state {before} is from another run of this simulation, and this run's has been \
-                 deleted; give another store",
-                self.location.name
-            ));
-        }
-        if !self.is_finished()? {
-            self.location.remove(DESCRIPTION)?;
-            for (name, file) in record.chunks.keys().map(|chunk| split(chunk)) {
-                self.location.remove(&format!("{name}/{file}"))?;
-            }
-        }
-        Ok(())
+impl Finished {
+    fn read(location: &Location) -> Result<Option<Self>> {
+        Ok(location.read(&format!("time/{RECORDS}"))?.and_then(|it| serde_json::from_slice(&it).ok()))
     }
 }

@@ -12,6 +12,7 @@
 
 mod arrays;
 mod claim;
+mod earlier;
 mod growth;
 mod model;
 mod state;
@@ -51,6 +52,9 @@ pub struct Export {
     pub token: Hash,
     /// The same for every export of one simulation, however that has grown.
     pub lineage: Option<Hash>,
+    /// Whether its last time was asked for, and is not kept just for being the last.
+    #[serde(default)]
+    pub wants_last_time: bool,
     pub grid: Grid,
     /// A chunk has so many rows and columns, all layers, one time and a few systems.
     pub chunk: u32,
@@ -61,6 +65,16 @@ pub struct Export {
     /// Whether each site writes to a place of its own, which then has only that site's chunks.
     // Off by default: see `ZarrOutput::by_site` in crates/cli/src/commands/options/zarr_output.rs.
     pub is_by_site: bool,
+}
+
+/// When a state is to be written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Opened {
+    Now,
+    /// After all others, since it takes the place of one that the store still shows.
+    Last,
+    /// An earlier attempt has finished the store.
+    Never,
 }
 
 /// One state of an export, which this process has found open.
@@ -83,9 +97,26 @@ impl Export {
         claim::check_is_in_no_store(&self.store)
     }
 
+    /// Refuses a place at which it could not begin. Changes nothing.
+    pub fn check_place(&self) -> Result<()> {
+        let ((is_finished, _), forerunners) = (self.survey()?, self.forerunners()?);
+        let inheritance = |place: &_| self.inheritance(place, &forerunners);
+        if !is_finished
+            && Claim::unless_taken(&self.store, self.token, &forerunners, inheritance)?.is_none()
+            && forerunners.is_empty()
+            && let Some(claim) = Claim::find(&self.store, self.token)?
+            && let Some(earlier) = claim.earlier()?
+            && let Some(stray) = claim.location.top()?.folders.iter().find(|name| !earlier.has(name))
+        {
+            return Err(self.has_a_stray(stray));
+        }
+        Ok(())
+    }
+
     /// Takes up an unfinished store of this export, and refuses to touch anything else. Returns the nonce of its claim.
     pub fn begin(&self, layout: &Layout) -> Result<u64> {
-        let forerunners = self.stop_forerunners()?;
+        let forerunners = self.forerunners()?;
+        forerunners.iter().try_for_each(|marker| self.stop(marker))?;
         let inheritance = |place: &_| self.inheritance(place, &forerunners);
         // So that a model's store which has lost its coordinates fails now, and not after all the work.
         let claim = Claim::stake(&self.store, self.token, &forerunners, inheritance, || self.frame(layout).map(drop))?;
@@ -106,13 +137,21 @@ impl Export {
         }
     }
 
-    /// Lets a state be written from this vector. Returns false if an earlier attempt has finished the store.
-    pub fn open(&self, nonce: u64, state: usize, vector: Hash, previous: &Map<String, Value>) -> Result<bool> {
+    /// Lets a state be written from this vector.
+    pub fn open(
+        &self,
+        nonce: u64,
+        (state, vector): (usize, Hash),
+        previous: &Map<String, Value>,
+        has_written_the_rest: bool,
+    ) -> Result<Opened> {
         let claim = self.claim(nonce)?;
-        if self.lineage.is_some() {
-            claim.disinherit(state, vector, previous)?;
+        if self.lineage.is_some()
+            && self.disinherit(&claim, (state, vector), previous, has_written_the_rest)? == Opened::Last
+        {
+            return Ok(Opened::Last);
         }
-        claim.open_state(state, vector)
+        Ok(if claim.open_state(state, vector)? { Opened::Now } else { Opened::Never })
     }
 
     pub fn writer(&self, nonce: u64, state: usize, vector: Hash) -> Result<Writer> {
@@ -137,6 +176,9 @@ impl Export {
             && !claim.is_finished()?
         {
             return Err(error);
+        }
+        if self.lineage.is_some() {
+            claim.remove_what_was_set_aside()?;
         }
         claim.release()
     }
@@ -181,7 +223,14 @@ impl Export {
         records.iter().for_each(|record| wells.merge(record.wells.clone()));
         let rates = Vec::from_iter(records.iter().flat_map(|record| record.wells.along(&wells)));
         let table = (!rates.is_empty()).then(|| Label::by_well(&self.when, &wells, rates));
-        for label @ Label { name, .. } in frame.labels(&rasters, &self.when, &wells).into_iter().chain(table) {
+        let labels = Vec::from_iter(frame.labels(&rasters, &self.when, &wells).into_iter().chain(table));
+        let variables = BTreeSet::from_iter(descriptions.keys().cloned().chain(labels.iter().map(|it| it.name.into())));
+        if let Some(earlier) = claim.earlier()? {
+            self.check_whole(claim, &variables, &records)?;
+            let states = earlier.states();
+            earlier.set_aside(states)?;
+        }
+        for label @ Label { name, .. } in labels {
             let (description, file, bytes) = arrays::label(label);
             descriptions.insert(name.into(), description);
             files.insert(name, [(file.clone(), claim.write(name, &file, bytes)?)].into());
@@ -189,10 +238,12 @@ impl Export {
         if let Some((kept, files)) = self.records_to_keep(&vectors, &records).zip(files.get_mut("time")) {
             files.insert(growth::RECORDS.into(), claim.write("time", growth::RECORDS, kept.to_string())?);
         }
-        let variables = BTreeSet::from_iter(descriptions.keys().cloned());
+        // Together, since a reader that goes by these alone finds them at odds until all are written.
+        let describe = |name: &&str| claim.write(name, DESCRIPTION, descriptions[*name].to_string());
+        let hashes = side_by_side(&Vec::from_iter(files.keys().copied()), WRITES_AT_ONCE, describe);
         let mut seals = BTreeMap::new();
-        for (name, mut files) in files {
-            files.insert(DESCRIPTION.into(), claim.write(name, DESCRIPTION, descriptions[name].to_string())?);
+        for ((name, mut files), hash) in files.into_iter().zip(hashes) {
+            files.insert(DESCRIPTION.into(), hash?);
             seals.insert(name, claim.write(name, SEAL_FILE, Seal::contents(&variables, files))?);
         }
         self.check_whole(claim, &variables, &records)?;
@@ -227,12 +278,12 @@ impl Export {
                 }
             }
         }
-        match found.into_iter().chain(&claim.location.top()?.folders - variables).next() {
-            Some(stray) => {
-                Err(invalid!("{store} has {stray}, which is not this export's; remove that, and run it again"))
-            }
-            None => Ok(()),
-        }
+        let stray = found.into_iter().chain(&claim.location.top()?.folders - variables).next();
+        stray.map_or(Ok(()), |stray| Err(self.has_a_stray(&stray)))
+    }
+
+    fn has_a_stray(&self, stray: &str) -> freewheel_model::Error {
+        invalid!("{} has {stray}, which is not this export's; remove that, and run it again", self.store)
     }
 
     /// The rows and columns of every chunk that meets a tile.

@@ -5,9 +5,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use freewheel_model::Hash;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{DatasetId, JobId, JobState, ModelId, Owner, post::encode};
+use crate::{DatasetId, JobId, JobKind, JobState, ModelId, Owner, post::encode};
 
 const JOBS_PER_PAGE: usize = 128;
 
@@ -23,23 +23,29 @@ pub struct ArchivedJob {
     pub result: Option<DatasetId>,
     /// It was submitted under a [rule](crate::JobOptions::keep_last) that lets later results replace it.
     pub is_expendable: bool,
-    /// A page lists these after its jobs, and only if some job has one.
+    /// A page lists the owners after its jobs, and then the kinds. One of an earlier format may end before either.
     #[serde(skip)]
     pub owner: Owner,
+    #[serde(skip)]
+    pub kind: Option<JobKind>,
 }
 
 pub(super) fn encode_page(page: &Arc<Vec<ArchivedJob>>) -> bytes::Bytes {
-    let owners = Vec::from_iter(page.iter().map(|job| &job.owner));
-    if owners.iter().any(|it| it.is_some()) { encode(&(page, owners)) } else { encode(page) }
+    let (owners, kinds): (Vec<_>, Vec<_>) = page.iter().map(|job| (&job.owner, job.kind)).unzip();
+    encode(&(page, owners, kinds))
 }
 
 pub(super) fn decode_page(bytes: &[u8]) -> Option<Arc<Vec<ArchivedJob>>> {
     let (mut page, rest) = postcard::take_from_bytes::<Vec<ArchivedJob>>(bytes).ok()?;
-    if !rest.is_empty() {
-        let owners = postcard::from_bytes::<Vec<Owner>>(rest).ok().filter(|it| it.len() == page.len())?;
-        page.iter_mut().zip(owners).for_each(|(job, owner)| job.owner = owner);
-    }
+    let (owners, rest) = take_column(rest, page.len())?;
+    let (kinds, _) = take_column(rest, page.len())?;
+    page.iter_mut().zip(owners.into_iter().zip(kinds)).for_each(|(job, more)| (job.owner, job.kind) = more);
     Some(page.into())
+}
+
+fn take_column<T: Clone + DeserializeOwned>(bytes: &[u8], jobs: usize) -> Option<(Vec<Option<T>>, &[u8])> {
+    let taken = if bytes.is_empty() { Ok((vec![None; jobs], bytes)) } else { postcard::take_from_bytes(bytes) };
+    taken.ok().filter(|(column, _)| column.len() == jobs)
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -71,7 +77,7 @@ impl ArchiveIndex {
         Arc::make_mut(self.pages.entry(with_room.unwrap_or(job.id)).or_default()).push(job);
     }
 
-    pub(crate) fn remove(&mut self, id: JobId) {
+    pub fn remove(&mut self, id: JobId) {
         for page in self.pages.values_mut().filter(|page| page.iter().any(|job| job.id == id)) {
             Arc::make_mut(page).retain(|job| job.id != id);
         }

@@ -41,8 +41,8 @@ impl Catalog {
             }
             writes.extend(old.filter(|old| old.spec.is_batch() && new.is_none()).map(|_| (keys::plan(id), None)));
             let old = old.filter(|_| !before.unpaged.contains(&id));
-            let [old_head, new_head] =
-                [old, new].map(|series| series.map(|it| (&it.spec, it.state, &it.note, it.moved_to, it.is_awaited)));
+            let [old_head, new_head] = [old, new]
+                .map(|series| series.map(|it| (&it.spec, it.state, &it.note, it.moved_to, it.is_awaited, &it.readers)));
             if new.is_none() || old_head != new_head {
                 let head = new.map(|series| json(&SeriesRecord { members: Vec::new(), ..SeriesRecord::clone(series) }));
                 writes.push((keys::series(id), head));
@@ -69,7 +69,7 @@ impl SeriesRecord {
 
     /// The most that storing all of it takes.
     pub(crate) fn most_stored_bytes(&self) -> usize {
-        const MOST_ROW_BYTES: usize = 52;
+        const MOST_ROW_BYTES: usize = 54;
         2 * self.spec.plan.len() + self.spec.inputs.len() + MOST_ROW_BYTES * self.members.iter().flatten().count()
     }
 }
@@ -95,7 +95,13 @@ mod tests {
             conduct: None,
             inputs: String::new(),
         };
-        let member = |at| Member { job: JobId(at as u64 + 1), outcome, is_deleted: false, has_extract: false };
+        let member = |at| Member {
+            job: JobId(at as u64 + 1),
+            outcome,
+            is_deleted: false,
+            has_extract: false,
+            is_released: false,
+        };
         let members = (0..length as usize).map(|at| (at < certified).then(|| member(at))).collect();
         SeriesRecord {
             id: ID,
@@ -106,6 +112,7 @@ mod tests {
             members,
             moved_to: None,
             is_awaited: false,
+            readers: BTreeSet::new(),
         }
     }
 

@@ -12,10 +12,12 @@ mod index;
 pub mod job_key;
 mod joining;
 pub mod keys;
+mod kinds;
 mod lineage;
 mod members;
 mod numbers;
 mod records;
+mod references;
 mod series;
 mod tokens;
 mod tombstones;
@@ -33,12 +35,14 @@ use freewheel_model::Layout;
 pub use index::{ArchiveIndex, ArchivedJob};
 pub(crate) use joining::alone_until;
 pub use joining::{Enrolment, Joining};
+pub use kinds::{Among, JobKind, JobLine};
 pub use lineage::{Lineage, Mark};
 pub use numbers::{Doubt, Numbers, SiteRecord};
 pub use records::{
     Checkpoint, Dataset, Enclosing, Event, FolderRecord, FormerModel, JobRecord, JobState, Manifest, Milestone,
     ModelRecord, OwnMatrix, Registration, Report,
 };
+pub use references::{Reference, Target};
 use serde::Serialize;
 pub use series::{
     Conduct, Keep, Making, Member, MemberInput, Membership, SeriesRecord, SeriesSpec, SeriesState, Start,

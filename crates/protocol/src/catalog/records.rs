@@ -11,7 +11,7 @@ use freewheel_model::{
 use freewheel_strategy::{Findings, Levelling};
 use serde::{Deserialize, Serialize};
 
-use super::{Joining, Owner};
+use super::{JobKind, Joining, Owner};
 use crate::{
     BlobName, Culprit, DatasetId, Derivation, JobId, JobOptions, JobSpec, Membership, ModelId, SnapshotNumber, WorkerId,
 };
@@ -148,6 +148,9 @@ pub struct JobRecord {
     #[serde(default)]
     pub owner: Owner,
     pub model: ModelId,
+    /// Up to format 8 it was not recorded, so ask [`Catalog::kind_of`](crate::Catalog::kind_of).
+    #[serde(default)]
+    pub kind: Option<JobKind>,
     pub member: Option<Membership>,
     /// In a time step this is its forcing, to which the blocks add the water that was in storage.
     pub rhs: Dataset,
@@ -300,6 +303,7 @@ impl JobRecord {
             key: spec.key.clone(),
             owner: None,
             model: spec.model,
+            kind: None,
             member: spec.member,
             rhs,
             rhs_gallery: None,

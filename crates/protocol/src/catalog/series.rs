@@ -31,6 +31,9 @@ pub struct SeriesRecord {
     /// Whoever began this attempt has yet to read it to its end.
     #[serde(default)]
     pub is_awaited: bool,
+    /// The commands that are [collecting](crate::Request::Collect) its members.
+    #[serde(default)]
+    pub readers: BTreeSet<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,10 +130,13 @@ pub struct Member {
     pub is_deleted: bool,
     /// Whether the store has an *extract* for it: a short text from the API, such as the heads at a few wells.
     pub has_extract: bool,
+    /// Its job is to be deleted, as soon as nothing needs it and what replaces it is as safe.
+    pub is_released: bool,
 }
 
 /// A member as it is stored. Its page is written whole at every change, so members do without the names of their fields.
-type Row = (JobId, Option<JobState>, bool, bool);
+#[derive(Serialize, Deserialize)]
+struct Row(JobId, Option<JobState>, bool, bool, #[serde(default)] u8);
 
 /// A job's place in a series.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -207,6 +213,15 @@ impl SeriesSpec {
         self.conduct.as_ref().is_some_and(|it| it.is_paced || it.making == Making::Sent)
     }
 
+    /// Whether its plan keeps the job at this place, so that a reader may come for it.
+    pub(crate) fn keeps(&self, index: u32) -> bool {
+        self.conduct.as_ref().is_none_or(|conduct| match &conduct.keep {
+            Keep::All => true,
+            Keep::Steps(steps) => index + 1 == self.length || steps.contains(&index),
+            Keep::Extracts => false,
+        })
+    }
+
     /// Whether any extracts that it has are the answers that were asked for, and not just what a reader has left.
     pub(crate) fn keeps_extracts(&self) -> bool {
         self.conduct.as_ref().is_none_or(|conduct| conduct.keep == Keep::Extracts)
@@ -246,7 +261,13 @@ impl SeriesRecord {
         };
         let members = self.members.iter().copied().skip(from as usize).take(MOST_NEWS);
         let members = members.take_while(|it| state != SeriesState::Running || it.is_some_and(is_final)).collect();
-        SeriesNews { attempt: self.spec.attempt, state, note: self.note.clone(), members }
+        let is_tidying = self.readers.is_empty() && self.released().next().is_some();
+        SeriesNews { attempt: self.spec.attempt, state, note: self.note.clone(), members, is_tidying }
+    }
+
+    /// The members that wait to be deleted, with their places.
+    pub fn released(&self) -> impl Iterator<Item = (u32, Member)> {
+        (0..).zip(&self.members).filter_map(|(index, member)| Some((index, member.filter(|it| it.is_released)?)))
     }
 
     /// What its user calls it.
@@ -273,8 +294,13 @@ impl SeriesRecord {
 
 impl Member {
     /// One that could not even be made into a job. No job has the number 0.
-    pub const REFUSED: Self =
-        Self { job: JobId(0), outcome: Some(JobState::NotCertified), is_deleted: true, has_extract: true };
+    pub const REFUSED: Self = Self {
+        job: JobId(0),
+        outcome: Some(JobState::NotCertified),
+        is_deleted: true,
+        has_extract: true,
+        is_released: false,
+    };
     /// A time step of a scenario whose step before it has failed.
     pub const UNREACHED: Self = Self { has_extract: false, ..Self::REFUSED };
     /// One whose answer is [kept elsewhere](crate::SeriesRequest::spared).
@@ -286,13 +312,13 @@ impl Member {
 }
 
 impl From<Row> for Member {
-    fn from((job, outcome, is_deleted, has_extract): Row) -> Self {
-        Self { job, outcome, is_deleted, has_extract }
+    fn from(Row(job, outcome, is_deleted, has_extract, is_released): Row) -> Self {
+        Self { job, outcome, is_deleted, has_extract, is_released: is_released != 0 }
     }
 }
 
 impl From<Member> for Row {
-    fn from(Member { job, outcome, is_deleted, has_extract }: Member) -> Self {
-        (job, outcome, is_deleted, has_extract)
+    fn from(Member { job, outcome, is_deleted, has_extract, is_released }: Member) -> Self {
+        Self(job, outcome, is_deleted, has_extract, is_released.into())
     }
 }

@@ -80,6 +80,7 @@ impl Coordinator {
         let id = JobId(self.ledger.take_number());
         let owner = spec.member.and_then(|member| self.series(member.series).ok()?.owner.clone());
         let mut record = JobRecord { owner, rhs_gallery, guess, ..JobRecord::queued(id, spec, rhs, method) };
+        record.kind = Some(spec.kind.max(self.ledger.wanted.kind_of(&record)));
         anticipated.iter().for_each(|anticipated| record.succeed(anticipated));
         if let Guess::Carried { job, copy: None } = spec.guess {
             let text = format!("started from zero, since part of the result of job {job} is out of reach");

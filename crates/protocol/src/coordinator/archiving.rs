@@ -89,6 +89,7 @@ impl Coordinator {
             datasets: Vec::from_iter(datasets),
             result: job.result.map(|result| result.id),
             owner: job.owner.clone(),
+            kind: Some(self.ledger.wanted.kind_of(job)),
             is_expendable: job.options.keep_last.is_some(),
         }
     }

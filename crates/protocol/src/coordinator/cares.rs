@@ -3,14 +3,11 @@
 //! Any other has two copies too, but costs only time if it is lost: a checkpoint, a guess, or what a job has left that
 //! ended without a result.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use super::resting::Resting;
 use crate::{
-    Catalog, DatasetId, JobId, ModelId, ModelRecord,
+    Catalog, DatasetId, JobKind, ModelId, ModelRecord,
     notice::{Care, Rank},
 };
 
@@ -23,11 +20,11 @@ pub(super) struct Cares {
 
 impl Cares {
     pub fn of_archive(catalog: &Catalog, resting: &Resting) -> Self {
-        let (mut cares, members) = (Self::default(), members_of_series(catalog));
+        let (mut cares, nights) = (Self::default(), catalog.nights());
         for job in catalog.archive.jobs() {
             let filed = catalog.models.get(&job.model).filter(|model| job.datasets.contains(&model.rows.id));
             if let Some(result) = job.result {
-                let is_night = is_night(catalog, job.model, members.contains(&job.id));
+                let is_night = nights.contains(&job.id);
                 let is_own = |id: &DatasetId| filed.is_none_or(|model| model.datasets().all(|it| it.id != *id));
                 cares.add_result(job.model, is_night, result, job.datasets.iter().copied().filter(is_own));
             }
@@ -48,7 +45,7 @@ impl Cares {
             let of_the_model = catalog.models.get(&job.model).map(|model| model.rhs);
             let own = job.datasets().filter(|&(dataset, model)| model == job.model && Some(dataset) != of_the_model);
             if let Some(result) = job.result {
-                let is_night = is_night(catalog, job.model, job.member.is_some());
+                let is_night = catalog.kind_of(job) == JobKind::Night;
                 cares.add_result(job.model, is_night, result.id, own.map(|(dataset, _)| dataset.id));
             } else if !job.state.has_ended() {
                 let input = |is_irreplaceable| Care {
@@ -106,14 +103,4 @@ impl Cares {
             self.datasets.insert(dataset, care);
         }
     }
-}
-
-pub(super) fn members_of_series(catalog: &Catalog) -> BTreeSet<JobId> {
-    catalog.series.values().flat_map(|series| series.members.iter().flatten()).map(|member| member.job).collect()
-}
-
-/// A *night* is a job of its own on a model that a user loaded: no scenario, and no step of a simulation.
-pub(super) fn is_night(catalog: &Catalog, model: ModelId, is_a_member: bool) -> bool {
-    let derivation = catalog.models.get(&model).and_then(|model| model.derivation.as_ref());
-    !is_a_member && derivation.is_none_or(|it| it.stands_in_for().is_some())
 }

@@ -201,7 +201,10 @@ impl Coordinator {
         self.drafts.uploads.remove(&record.key);
         self.ledger.wanted.tombstones.remove(&KeyDigest::of(&record.key));
         if let Some(member) = record.member {
-            self.note_member(member, Member { job: id, outcome: None, is_deleted: false, has_extract: false });
+            self.note_member(
+                member,
+                Member { job: id, outcome: None, is_deleted: false, has_extract: false, is_released: false },
+            );
         }
         self.ledger.edit().jobs.insert(id, Arc::new(record));
         Some(())

@@ -1,7 +1,8 @@
 //! Deleting the results that later ones have replaced. Only jobs that were submitted with `keep_last` are ever deleted unasked.
 //!
-//! The rule counts results and not days, so a model whose jobs have stopped coming keeps its last heads for good. Each
-//! owner's results are counted apart.
+//! The rule counts results and not days, so a model whose jobs have stopped coming keeps its last heads for good. It
+//! counts like with like: the jobs of one owner, one kind and one family of models. A result that it has replaced stays
+//! until as many newer ones as it keeps are [as safe](super::replacement).
 //!
 //! A job that is *overtaken* ends after a later one whose rule would have replaced it, or an older result because of it.
 //! That rule is applied again once its user has had time to fetch it.
@@ -12,10 +13,17 @@ use std::{
     time::Duration,
 };
 
-use super::Coordinator;
-use crate::{Derivation, JobId, JobState, ModelId, Owner, Time};
+use super::{Coordinator, sites::Sites};
+use crate::{JobId, JobKind, JobLine, JobState, ModelId, Owner, Time};
 
 const TIME_TO_FETCH: Duration = Duration::from_secs(600);
+/// The columns of one command replace each other, and it must first hear how each has ended.
+const TIME_TO_HEAR: Duration = Duration::from_secs(5);
+/// Between two looks at what could not be deleted yet.
+pub(super) const PAUSE: Duration = Duration::from_millis(100);
+
+/// What the jobs have in common that are counted together.
+type Likeness<'a> = (Option<&'a str>, &'a Owner, JobKind);
 
 #[derive(Default)]
 pub(super) struct Expiry {
@@ -24,15 +32,20 @@ pub(super) struct Expiry {
     /// Each with the job whose rule is to be applied again, and when.
     overtaken: BTreeMap<JobId, (JobId, Time)>,
     has_taken_over: bool,
+    /// The jobs that are to go, each with how many newer results must be there, and the earliest time.
+    replaced: BTreeMap<JobId, (usize, Time)>,
+    next_look: Time,
+    /// Those of them that are safer than the newer results.
+    pub outstaying: BTreeSet<JobId>,
 }
 
 impl Coordinator {
-    pub(super) fn expire_results(&mut self, now: Time) {
+    pub(super) fn expire_results(&mut self, now: Time, sites: &Sites) {
         if !std::mem::replace(&mut self.expiry.has_taken_over, true) {
             self.take_over_rules(now);
         }
         for id in self.expiry.certified.clone() {
-            if self.end_is_committed(id) && self.apply_rule(id, &BTreeSet::new()) {
+            if self.end_is_committed(id) && self.apply_rule(now, id, &BTreeSet::new()) {
                 self.expiry.certified.remove(&id);
                 self.note_overtaken(now, id);
             }
@@ -43,9 +56,13 @@ impl Coordinator {
         // One at a time, since each goes through the whole archive.
         if let Some((&id, &(newer, _))) = self.expiry.overtaken.iter().find(|(_, (_, due))| now >= *due) {
             let spared = self.expiry.overtaken.iter().filter(|(_, (_, due))| now < *due).map(|(&id, _)| id).collect();
-            if self.apply_rule(newer, &spared) {
+            if self.apply_rule(now, newer, &spared) {
                 self.expiry.overtaken.remove(&id);
             }
+        }
+        if !self.expiry.replaced.is_empty() && now >= self.expiry.next_look {
+            self.expiry.next_look = now + PAUSE;
+            self.delete_replaced(now, sites);
         }
     }
 
@@ -55,82 +72,98 @@ impl Coordinator {
 
     /// The coordinator before it may have been waiting to apply the latest rule of any model.
     fn take_over_rules(&mut self, now: Time) {
-        let mut latest = BTreeMap::new();
-        for (id, model, owner, state) in self.expendable_jobs() {
-            let kind = (self.counted_as(model), owner);
-            match latest.get(&kind) {
-                Some(&newer) => {
-                    self.expiry
-                        .overtaken
-                        .insert(if state.has_ended() { newer } else { id }, (newer, now + TIME_TO_FETCH));
-                }
-                None => latest.extend((state == JobState::Converged).then_some((kind, id))),
-            }
+        let mut overtaken = BTreeMap::new();
+        for jobs in self.expendable_jobs().into_values() {
+            let mut jobs = jobs.into_iter().skip_while(|job| job.state != JobState::Converged);
+            let Some(JobLine { id: newer, .. }) = jobs.next() else { continue };
+            let awaited = jobs.map(|job| if job.state.has_ended() { newer } else { job.id });
+            overtaken.extend(awaited.map(|job| (job, (newer, now + TIME_TO_FETCH))));
         }
+        self.expiry.overtaken = overtaken;
     }
 
     fn note_overtaken(&mut self, now: Time, newer: JobId) {
-        let model = self.job(newer).map(|job| self.counted_as(job.model));
-        for job in self.ledger.agreed.jobs.range(..newer).map(|(_, job)| job) {
-            if job.options.keep_last.is_some() && !job.state.has_ended() && Some(self.counted_as(job.model)) == model {
-                let (latest, _) = self.expiry.overtaken.entry(job.id).or_insert((newer, now + TIME_TO_FETCH));
-                *latest = newer.max(*latest);
-            }
+        let unended = self.like_jobs_up_to(newer).into_iter().filter(|job| !job.state.has_ended());
+        for job in Vec::from_iter(unended.map(|job| job.id)) {
+            let (latest, _) = self.expiry.overtaken.entry(job).or_insert((newer, now + TIME_TO_FETCH));
+            *latest = newer.max(*latest);
         }
     }
 
-    /// Returns whether it is done. A job that cannot be deleted now is left to the next one's rule.
-    fn apply_rule(&mut self, id: JobId, spared: &BTreeSet<JobId>) -> bool {
+    /// Notes which jobs have ended, and are older than the results that this one wants kept. Returns whether that is done.
+    fn apply_rule(&mut self, now: Time, id: JobId, spared: &BTreeSet<JobId>) -> bool {
         if !self.ledger.has_at_hand(id) {
             return false;
         }
-        for (old, model) in self.replaced_by(id).into_iter().filter(|(old, _)| !spared.contains(old)) {
-            if !self.ledger.has_room() {
-                return false;
-            }
-            _ = self.delete_job(old);
-            // A model that was made for a night goes with its last job.
-            if self.counted_as(model) != model {
-                _ = self.delete_model(model);
-            }
+        let Some((job, kept)) = self.job(id).and_then(|job| Some((job, job.options.keep_last?.get() as usize))) else {
+            return true;
+        };
+        // The other columns of its command may have yet to start from the same job.
+        let (start, due) = match self.ledger.agreed.kind_of(job) {
+            JobKind::Member => (job.from_job, now + TIME_TO_HEAR),
+            _ => (None, now),
+        };
+        let mut jobs = self.like_jobs_up_to(id).into_iter();
+        jobs.by_ref().filter(|job| job.state == JobState::Converged).nth(kept - 1);
+        let replaced = jobs.filter(|job| job.state.has_ended() && !spared.contains(&job.id) && Some(job.id) != start);
+        for job in Vec::from_iter(replaced.map(|job| job.id)) {
+            self.expiry.replaced.entry(job).or_insert((kept, due)).0 = kept;
         }
         true
     }
 
-    pub(super) fn counted_as(&self, model: ModelId) -> ModelId {
-        let derivation = self.ledger.agreed.models.get(&model).and_then(|model| model.derivation.as_deref());
-        derivation.and_then(Derivation::stands_in_for).unwrap_or(model)
+    fn delete_replaced(&mut self, now: Time, sites: &Sites) {
+        let (groups, replaced) = (self.expendable_jobs(), &self.expiry.replaced);
+        let groups =
+            Vec::from_iter(groups.into_values().filter(|jobs| jobs.iter().any(|it| replaced.contains_key(&it.id))));
+        let standings = self.standings(sites, &groups.iter().flatten().map(|job| job.id).collect());
+        let (mut left, mut outstaying, mut due) = (BTreeMap::new(), BTreeSet::new(), Vec::new());
+        // A newer result that is being deleted by hand replaces nothing.
+        let staying = BTreeSet::from_iter(self.ledger.wanted.job_lines().map(|job| job.id));
+        for jobs in groups {
+            let mut newer = Vec::new();
+            for job in jobs.into_iter().filter(|job| staying.contains(&job.id)) {
+                let has_result = job.state == JobState::Converged;
+                if let Some(&(kept, when)) = replaced.get(&job.id).filter(|(kept, _)| *kept <= newer.len()) {
+                    left.insert(job.id, (kept, when));
+                    let mut as_safe = newer.iter().filter(|&&newer| standings.is_as_safe(newer, job.id));
+                    if has_result && as_safe.nth(kept - 1).is_none() {
+                        outstaying.insert(job.id);
+                    } else if now >= when {
+                        due.push((job.id, job.model));
+                        continue;
+                    }
+                }
+                newer.extend(has_result.then_some(job.id));
+            }
+        }
+        (self.expiry.replaced, self.expiry.outstaying) = (left, outstaying);
+        for (job, model) in due {
+            if self.ledger.has_room() && self.delete_job(job).is_ok() && self.was_made_for_a_night(model) {
+                // It stays while it has other jobs.
+                _ = self.delete_model(model);
+            }
+        }
+    }
+
+    fn was_made_for_a_night(&self, model: ModelId) -> bool {
+        self.model(model).is_ok_and(|it| it.derivation.as_ref().is_some_and(|it| it.stands_in_for().is_some()))
     }
 
     /// The newest first.
-    fn expendable_jobs(&self) -> Vec<(JobId, ModelId, Owner, JobState)> {
-        let catalog = &self.ledger.agreed;
-        let recent = catalog.jobs.values().filter(|job| job.options.keep_last.is_some());
-        let archived = catalog
-            .archive
-            .jobs()
-            .filter(|job| job.is_expendable)
-            .map(|job| (job.id, job.model, job.owner.clone(), job.state));
-        let mut jobs =
-            Vec::from_iter(archived.chain(recent.map(|job| (job.id, job.model, job.owner.clone(), job.state))));
-        jobs.sort_by_key(|&(id, ..)| Reverse(id));
-        jobs
+    fn expendable_jobs(&self) -> BTreeMap<Likeness<'_>, Vec<JobLine<'_>>> {
+        let (catalog, mut groups) = (&self.ledger.agreed, BTreeMap::<_, Vec<_>>::new());
+        for job in catalog.job_lines().filter(|job| job.is_expendable) {
+            let kind = job.kind.unwrap_or_else(|| catalog.kind_on(job.model));
+            groups.entry((catalog.family(job.model), job.owner, kind)).or_default().push(job);
+        }
+        groups.values_mut().for_each(|jobs| jobs.sort_by_key(|job| Reverse(job.id)));
+        groups
     }
 
-    /// The expendable jobs of this one's model that have ended, and are older than the results that it wants kept. Each
-    /// comes with the model that it ran on.
-    fn replaced_by(&self, id: JobId) -> Vec<(JobId, ModelId)> {
-        let Some((model, owner, Some(kept))) =
-            self.job(id).map(|job| (self.counted_as(job.model), &job.owner, job.options.keep_last))
-        else {
-            return Vec::new();
-        };
-        let mut jobs = self.expendable_jobs();
-        jobs.retain(|&(other, its_model, ref its_owner, state)| {
-            (self.counted_as(its_model), its_owner) == (model, owner) && other <= id && state.has_ended()
-        });
-        let oldest_kept = jobs.iter().filter(|(.., state)| *state == JobState::Converged).nth(kept.get() as usize - 1);
-        let is_replaced = |&(other, _): &(JobId, ModelId)| oldest_kept.is_some_and(|oldest| other < oldest.0);
-        jobs.iter().map(|job| (job.0, job.1)).filter(is_replaced).collect()
+    /// This job, and then the older ones that are counted with it.
+    fn like_jobs_up_to(&self, id: JobId) -> Vec<JobLine<'_>> {
+        let from_it = |jobs: Vec<_>| jobs.into_iter().skip_while(move |job: &JobLine| job.id != id);
+        self.expendable_jobs().into_values().flat_map(from_it).collect()
     }
 }

@@ -7,8 +7,8 @@ use super::{
     sites::Sites,
 };
 use crate::{
-    Catalog, DatasetId, Guess, JobId, JobRecord, JobSpec, JobState, ModelId, ModelRecord, Refusal, Reply, Rhs, Time,
-    User, job_key,
+    Catalog, DatasetId, Guess, JobId, JobRecord, JobSpec, JobState, ModelId, ModelRecord, Refusal, Reply, Rhs, Target,
+    Time, User, job_key,
 };
 
 impl Coordinator {
@@ -82,6 +82,7 @@ impl Coordinator {
             guess,
             options,
             member,
+            kind: _,
             replaces: _,
             departure: _,
             original: _,
@@ -161,7 +162,7 @@ impl Coordinator {
         if job.is_some_and(|job| !job.state.has_ended()) {
             return Err(Refusal::Conflict(format!("job {id} has not ended; cancel it first")));
         }
-        self.check_unneeded(id)?;
+        self.ledger.wanted.check_unneeded(Target::Job(id))?;
         let has = |catalog: &Catalog| catalog.jobs.contains_key(&id) || catalog.archive.contains(id);
         if has(&self.ledger.wanted) {
             // A member's place tells a late repeat by itself.

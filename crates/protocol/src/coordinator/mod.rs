@@ -24,6 +24,7 @@ mod orders;
 mod ownership;
 mod queue;
 mod relocation;
+mod replacement;
 mod requests;
 mod rescue;
 mod resting;
@@ -169,7 +170,8 @@ impl Coordinator {
             self.tend_series();
         }
         self.conduct_series(now);
-        self.expire_results(now);
+        self.delete_released_members(now, &sites);
+        self.expire_results(now, &sites);
         self.forget_spent_batches();
         self.sweep_tombstones(now);
         self.archive_old_jobs(now, &sites);

@@ -12,8 +12,8 @@ use super::{
     sites::Sites,
 };
 use crate::{
-    Change, DatasetId, Derivation, MAX_BLOCKS, Manifest, ModelId, ModelRecord, Refusal, Reply, SeriesRecord,
-    SeriesState, Time,
+    Change, DatasetId, Derivation, MAX_BLOCKS, Manifest, ModelId, ModelRecord, Reference, Refusal, Reply, SeriesState,
+    Target, Time,
 };
 
 impl Coordinator {
@@ -166,34 +166,13 @@ impl Coordinator {
     }
 
     pub(super) fn delete_model(&mut self, id: ModelId) -> Answer {
+        self.ledger.wanted.check_unneeded(Target::Model(id))?;
+        if let Some((&job, _)) =
+            self.drafts.jobs.iter().find(|(_, it)| it.anticipation.is_none() && it.record.model == id)
+        {
+            return Err(Reference::Equations(job, id).into());
+        }
         self.drafts.give_up(|draft| draft.anticipation.is_some() && draft.record.model == id);
-        let is_at_work = |it: &SeriesRecord| match it.spec.needs_its_client() {
-            true => it.members.iter().flatten().any(|member| member.outcome.is_none()),
-            false => !it.is_over(),
-        };
-        if self.ledger.wanted.series.values().any(|it| it.spec.model == id && !it.spec.is_batch() && is_at_work(it)) {
-            return Err(Refusal::Conflict(format!(
-                "a simulation uses this model; cancel it first, with `freewheel simulations --cancel {id}`"
-            )));
-        }
-        let archived = self.ledger.wanted.archive.jobs().map(|job| (job.id, job.model));
-        if let Some((job, _)) = self.jobs().map(|job| (job.id, job.model)).chain(archived).find(|it| it.1 == id) {
-            return Err(Refusal::Conflict(format!("job {job} uses this model; delete its jobs first")));
-        }
-        if let Some(job) = self.jobs().find(|job| job.former_models.iter().any(|former| former.model == id)) {
-            return Err(Refusal::Conflict(format!(
-                "job {} uses this model for the vectors that it audited before it moved; delete that job first",
-                job.id
-            )));
-        }
-        let has_answers = |it: &SeriesRecord| {
-            is_at_work(it) || it.spec.keeps_extracts() && it.members.iter().flatten().any(|it| it.has_extract)
-        };
-        let mut batches = self.ledger.wanted.series.values().filter(|it| it.spec.model == id && it.spec.is_batch());
-        let moved = || self.ledger.wanted.series.values().find(|it| it.moved_to == Some(id) && !it.is_over());
-        if let Some(batch) = batches.find(|batch| has_answers(batch)).or_else(moved) {
-            return Err(Refusal::Conflict(format!("batch {} uses this model; delete it first", batch.id)));
-        }
         for series in Vec::from_iter(self.ledger.wanted.series.values().filter(|it| it.spec.model == id).cloned()) {
             // There may be more of them than one write can delete.
             if !(self.drop_extracts(series.id, |_| true) && self.ledger.has_room()) {
@@ -201,7 +180,7 @@ impl Coordinator {
             }
             self.ledger.delete_series(series.id);
         }
-        self.drafts.loads.remove(&id);
+        self.drafts.loads.retain(|&model, load| model != id && load.twin_of != Some(id));
         self.drafts.uploads.retain(|_, uploads| uploads.model != id);
         if let Ok(model) = self.model(id) {
             // Users give no derived model its name, and a batch may delete thousands.

@@ -29,7 +29,7 @@ impl Coordinator {
         }
         let (first, asker) = (self.ledger.horizon(), user.map(|user| user.name.clone()));
         self.drop_anothers_draft(request, &asker);
-        let answer = self.evaluate(now, request, sites);
+        let answer = self.evaluate(now, asker.as_deref(), request, sites);
         if self.ledger.horizon() != first {
             self.assign_owners(first, asker);
         }
@@ -85,6 +85,7 @@ impl Coordinator {
                 if request.spec.is_batch() { Ok(()) } else { model(request.spec.model) }
             }
             Request::DiscardMember { member: Membership { series: id, .. }, .. }
+            | Request::Collect { series: id, .. }
             | Request::Collected { series: id, .. }
             | Request::CancelSeries { series: id, .. }
             | Request::DeleteBatch(id) => series(*id),

@@ -82,6 +82,7 @@ impl Coordinator {
                 request,
                 Request::Watch { .. }
                     | Request::WatchSeries { .. }
+                    | Request::Collect { from: Some(_), .. }
                     | Request::EndChore { .. }
                     | Request::Witness(_)
                     | Request::Cluster
@@ -121,7 +122,7 @@ impl Coordinator {
                 .request
                 .as_ref()
                 .filter(|it| matches!(it, Request::Cluster | Request::Losses { .. } | Request::Safety(_)))?;
-            let reply = self.evaluate(now, request, sites).transpose()?;
+            let reply = self.evaluate(now, None, request, sites).transpose()?;
             Some(errand.answered(reply))
         };
         errands.filter_map(answer).collect()
@@ -135,7 +136,7 @@ impl Coordinator {
         }
     }
 
-    pub(super) fn evaluate(&mut self, now: Time, request: &Request, sites: &Sites) -> Answer {
+    pub(super) fn evaluate(&mut self, now: Time, asker: Option<&str>, request: &Request, sites: &Sites) -> Answer {
         match request {
             Request::BeginLoad { name, layout, gallery, derivation, units, follows, twin_of } => {
                 self.check_load_not_late(name, gallery, *follows)?;
@@ -159,10 +160,14 @@ impl Coordinator {
             Request::Cancel(job) => self.cancel(*job),
             Request::DeleteUnclaimed { follows } => self.delete_unclaimed(*follows),
             Request::DeleteJob(job) => self.delete_job(*job),
-            Request::BeginSeries(request) => self.begin_series(request),
+            Request::BeginSeries(request) => self.begin_series(request, asker),
             Request::WatchSeries { series, attempt, from } => self.watch_series(*series, *attempt, *from),
             Request::EndChore { series, chore, outcome } => self.hear_of_chore(now, *series, *chore, outcome),
-            Request::DiscardMember { member, job, extract } => self.discard_member(*member, *job, extract.as_deref()),
+            Request::Collect { series, reader, from } => self.collect(now, *series, *reader, *from),
+            Request::DiscardMember { member, job, extract, reader } => {
+                reader.iter().for_each(|&reader| self.note_progress(now, *member, reader));
+                self.discard_member(*member, *job, extract.as_deref())
+            }
             Request::Collected { series, attempt, discards } => self.note_collection(*series, *attempt, *discards),
             Request::CancelSeries { series, attempt } => self.cancel_series(*series, *attempt),
             Request::DeleteBatch(series) => self.delete_batch(*series),

@@ -4,11 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{
-    Coordinator,
-    cares::{is_night, members_of_series},
-    sites::Sites,
-};
+use super::{Coordinator, sites::Sites};
 use crate::{
     Catalog, DatasetId, JobId, ModelId, RowList, Safety, SafetyOfResult, Survival,
     keepers::Keepers,
@@ -132,11 +128,14 @@ impl<'a> Reckoning<'a> {
 impl Coordinator {
     pub(super) fn safety(&self, sites: &Sites, job: Option<JobId>) -> Safety {
         let catalog = &self.ledger.agreed;
-        let (mut reckoning, members) = (Reckoning::new(self, sites), members_of_series(catalog));
+        let (mut reckoning, nights) = (Reckoning::new(self, sites), catalog.nights());
         let safety = |result: Certified| SafetyOfResult {
             job: result.job,
             model: result.model,
-            is_night: is_night(catalog, result.model, members.contains(&result.job)),
+            is_night: nights.contains(&result.job),
+            awaits_replacement: [&self.expiry.outstaying, &self.conductor.outstaying]
+                .iter()
+                .any(|it| it.contains(&result.job)),
             survival: reckoning.survival(&result),
         };
         let results = results(catalog).filter(|result| job.is_none_or(|job| job == result.job)).map(safety).collect();

@@ -6,6 +6,7 @@ mod copies;
 mod error;
 mod jobs;
 mod queue;
+mod references;
 mod repairs;
 mod replicas;
 mod residual;
@@ -238,8 +239,7 @@ impl Auditor {
         }
         self.judge_queue(&started, world)?;
         self.catalog.series.values().try_for_each(|series| self.judge_series(series, world))?;
-        let orphan = self.catalog.jobs.values().find(|job| !self.catalog.models.contains_key(&job.model));
-        require!(Durable, orphan.is_none(), "job {:?} has lost its model", orphan.map(|job| job.id));
+        self.judge_references()?;
         self.judge_filing(&removed, world)?;
         let deletions =
             Catalog::decode(&world.store.contents.read(keys::DELETIONS)).expect("they can be read").deletions;

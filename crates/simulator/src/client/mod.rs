@@ -68,6 +68,7 @@ impl Order {
             replaces: None,
             original: member.is_none().then(|| self.key.as_str().into()),
             is_by_name: false,
+            kind: Default::default(),
             inactive_wells: None,
             departure: None,
         }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use freewheel_api::{Destination, FileOrder, Reader};
+use freewheel_api::{Destination, FileOrder, FileWriter, Reader};
 use freewheel_layered::results::{Content, Format, Variable};
 
 use super::ZarrOutput;
@@ -90,14 +90,18 @@ impl Writing {
         self.store.is_some() || self.files.is_some()
     }
 
-    /// Writes one state, but not in NumPy's format.
-    pub async fn write(&self, reader: &Reader) -> Result<()> {
-        if let Some(files) = &self.files {
-            reader.write_files(files).await?;
-        }
-        if let Some(store) = &self.store {
-            reader.export(store, None, &Steps::new("writing").progress()).await?;
-        }
-        Ok(())
+    /// Writes one state, but not in NumPy's format. Its files may have been `begun` already.
+    pub async fn write(&self, reader: &Reader, begun: Option<FileWriter>) -> Result<()> {
+        let export = async {
+            let Some(store) = &self.store else { return Ok(()) };
+            reader.export(store, None, &Steps::new("writing").progress()).await
+        };
+        let mut files = match (begun, &self.files) {
+            (Some(files), _) => files,
+            (None, Some(order)) => reader.begin_files(order).await?,
+            (None, None) => return Ok(export.await?),
+        };
+        files.add(reader).await?;
+        Ok(files.finish_after(export).await?)
     }
 }

@@ -139,12 +139,13 @@ impl Files {
         }
     }
 
-    pub fn finish(self) -> Result<()> {
+    /// The files then lack only their names.
+    pub fn fill(self) -> Result<Vec<Draft>> {
         if self.states_left > 0 {
             return Err(invalid!("no file was written, since {} of its times are missing", self.states_left));
         }
         let threads = Vec::from_iter(self.writers.into_iter().map(|(_, thread)| thread));
-        threads.into_iter().map(join).collect::<Result<Vec<_>>>()?.into_iter().try_for_each(Draft::finish)
+        threads.into_iter().map(join).collect()
     }
 }
 

@@ -14,7 +14,7 @@ use crate::{
 
 impl Coordinator {
     /// The same work again goes on from the answers that it has. Other work takes the name of a series that has ended.
-    pub(in crate::coordinator) fn begin_series(&mut self, request: &SeriesRequest) -> Answer {
+    pub(in crate::coordinator) fn begin_series(&mut self, request: &SeriesRequest, asker: Option<&str>) -> Answer {
         self.check_spec(&request.spec)?;
         let (mut spec, all) = (request.spec.as_recorded(), &self.ledger.wanted.series);
         let named = all.values().find(|series| series.spec.name == spec.name);
@@ -25,7 +25,7 @@ impl Coordinator {
                 && it.spec.length < spec.length
         };
         let same = former.as_deref().filter(|it| it.spec.is_same_work(&spec) || is_extended(it));
-        let Search::Found(is_outdated) = self.has_outlived_its_origin(request, same) else { return Ok(None) };
+        let Search::Found(is_outdated) = self.has_outlived_its_origin(request, asker, same) else { return Ok(None) };
         let same = same.filter(|_| !is_outdated);
 
         let mut members = same.map_or_else(Vec::new, |same| worth_keeping(same, request));
@@ -35,13 +35,14 @@ impl Coordinator {
             match same.state {
                 // It is about to end, and can then be tried again.
                 SeriesState::Running if same.has_all_outcomes() && !has_all => return Ok(None),
-                SeriesState::Running if !wants_again => return Ok(self.join(same, &spec)),
-                SeriesState::Finished if has_all => return Ok(self.join(same, &spec)),
+                SeriesState::Running if !wants_again => return Ok(self.join(same, request)),
+                SeriesState::Finished if has_all => return Ok(self.join(same, request)),
                 _ => {}
             }
         }
         let is_running = former.as_ref().is_some_and(|it| it.state == SeriesState::Running);
-        if is_running && same.is_none() {
+        // One whose steps are sent may have been abandoned, so it gives way, but only once the new one has been admitted.
+        if is_running && same.is_none() && former.as_ref().is_some_and(|it| it.spec.making() != Making::Sent) {
             return Err(Refusal::Conflict(format!("{} is running with other options; cancel that first", spec.name)));
         }
         self.ledger.wanted.check_follows(Change::SeriesUndone(&spec), request.follows)?;
@@ -52,7 +53,7 @@ impl Coordinator {
         // Only its plan knows its priority.
         self.check_room_in_queue(Priority::Low)?;
         members.resize(spec.length as usize, None);
-        let Search::Found(start) = self.fix_origin(request, same, members[0])? else { return Ok(None) };
+        let Search::Found(start) = self.fix_origin(request, asker, same, members[0])? else { return Ok(None) };
         // Its extracts are numbered as the new members' would be.
         let is_needless = |index: u32| members.get(index as usize).is_none_or(Option::is_none);
         if former.as_ref().is_some_and(|it| !is_outdated && !self.drop_extracts(it.id, is_needless)) {
@@ -74,15 +75,23 @@ impl Coordinator {
         let (state, is_awaited) = (SeriesState::Running, request.is_awaited);
         let moved_to = same.and_then(|same| same.moved_to).filter(|_| is_running);
         let owner = same.and_then(|same| same.owner.clone());
+        let readers = same.map(|same| same.readers.clone()).unwrap_or_default();
+        if wants_results_kept(request) {
+            keep_all(&mut members);
+        }
         self.record_attempt(
-            SeriesRecord { id, owner, spec, state, note: None, members, moved_to, is_awaited },
+            SeriesRecord { id, owner, spec, state, note: None, members, moved_to, is_awaited, readers },
             &request.spec.plan,
         );
         Ok(None)
     }
 
     /// Answers with an attempt that needs no change. One that was begun with no account of its inputs gets this one.
-    fn join(&mut self, series: &SeriesRecord, asked: &SeriesSpec) -> Option<crate::Reply> {
+    fn join(&mut self, series: &SeriesRecord, request: &SeriesRequest) -> Option<crate::Reply> {
+        let asked = &request.spec;
+        if wants_results_kept(request) && series.released().next().is_some() {
+            keep_all(&mut self.edit_series(series.id).members);
+        }
         if series.spec.inputs.is_empty() && !asked.inputs.is_empty() {
             self.edit_series(series.id).spec.inputs.clone_from(&asked.inputs);
             return None;
@@ -129,6 +138,15 @@ impl Coordinator {
             Ok(())
         }
     }
+}
+
+/// Scenarios that are asked for without `--discard` stay, though an earlier command was done with them.
+fn wants_results_kept(request: &SeriesRequest) -> bool {
+    !request.spec.is_chain && !request.takes_extracts && !request.spec.keeps_extracts()
+}
+
+fn keep_all(members: &mut [Option<Member>]) {
+    members.iter_mut().flatten().for_each(|member| member.is_released = false);
 }
 
 /// The members that a new attempt need not solve again. A chain can go on only from heads that are still there.

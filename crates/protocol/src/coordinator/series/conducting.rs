@@ -17,6 +17,8 @@ const OBSTACLE_PAUSE: Duration = Duration::from_secs(2);
 const REPEAT_PAUSE: Duration = Duration::from_secs(10);
 /// The one that is being solved, and two more, since making a step may take longer than solving one.
 const MOST_STEPS_AHEAD: u32 = 3;
+/// A series whose members have all ended waits so long for those that it does not keep to go, and no longer.
+const TIME_TO_TIDY: Duration = Duration::from_secs(10);
 const MOST_NOTE_BYTES: usize = 16 << 10;
 
 /// One attempt at one series, on one model.
@@ -25,8 +27,10 @@ pub(super) struct Attempt {
     model: ModelId,
     /// Nothing more is to be done for the members before this.
     front: u32,
-    /// The members before this have been deleted.
+    /// The members before this have been released.
     unread: u32,
+    /// When the front reached the end.
+    done_at: Option<Time>,
     chores: BTreeMap<Purpose, Standing>,
     /// For each of the series' own models, the last member that is known to need it.
     pub needed_until: BTreeMap<ModelId, u32>,
@@ -92,7 +96,8 @@ impl Coordinator {
             let (number, model) = (series.spec.attempt, series.model());
             let attempt = former.remove(&series.id).filter(|it| (it.number, it.model) == (number, model));
             let (chores, needed_until) = Default::default();
-            let attempt = attempt.unwrap_or(Attempt { number, model, front: 0, unread: 0, chores, needed_until });
+            let attempt =
+                attempt.unwrap_or(Attempt { number, model, front: 0, unread: 0, done_at: None, chores, needed_until });
             self.conductor.attempts.insert(series.id, attempt);
             let verdict = self.conduct(now, &series);
             self.record_verdict(series.id, verdict);
@@ -140,9 +145,14 @@ impl Coordinator {
                 }
             }
         }
-        let Attempt { front, chores, .. } = self.attempt(series.id);
+        let Attempt { front, chores, done_at, .. } = self.attempt(series.id);
         chores.retain(|purpose, standing| standing.chore.is_some() || purpose.index() >= *front);
-        if *front == series.spec.length { Verdict::Finished } else { Verdict::Running(note) }
+        if *front < series.spec.length {
+            return Verdict::Running(note);
+        }
+        let may_wait = now < *done_at.get_or_insert(now) + TIME_TO_TIDY;
+        let is_tidy = self.ledger.wanted.series[&series.id].released().all(|(index, _)| series.spec.keeps(index));
+        if is_tidy || !may_wait { Verdict::Finished } else { Verdict::Running(note) }
     }
 
     /// How many members may be unfinished. Those of a paced series count until its reader has discarded them.
@@ -155,11 +165,13 @@ impl Coordinator {
             return (conduct.window + 2 * beside).min(conduct.window.max(PLACES_PER_SERIES as u32));
         }
         let unread = &mut self.attempt(series.id).unread;
-        while series.member(*unread).is_some_and(|member| member.is_deleted) {
+        while series.member(*unread).is_some_and(|member| member.is_deleted || member.is_released) {
             *unread += 1;
         }
         let made = series.members[*unread as usize..].iter().map_while(|member| *member);
-        conduct.window.saturating_sub(made.filter(|it| it.outcome.is_some() && !it.is_deleted).count() as u32)
+        conduct
+            .window
+            .saturating_sub(made.filter(|it| it.outcome.is_some() && !it.is_deleted && !it.is_released).count() as u32)
     }
 
     /// A fault is waited out. Bad input fails a member of a batch, and stops a chain once that has got so far.
@@ -211,19 +223,18 @@ impl Coordinator {
 
     /// Keeps of a member that has ended only what is wanted. Returns whether that is done, or cannot be.
     fn retire(&mut self, pass: &Pass, keep: &Keep, index: u32, member: Member, reads: &mut u32) -> bool {
+        let is_given_up = |member: Member| member.is_deleted || member.is_released;
         let is_due = match keep {
-            _ if member.is_deleted => return true,
-            Keep::All => return true,
-            Keep::Steps(steps) if index + 1 == pass.series.spec.length || steps.contains(&index) => return true,
+            _ if is_given_up(member) || pass.series.spec.keeps(index) => return true,
             // The latest stays, since a simulation that is stopped goes on from there.
-            Keep::Steps(_) => pass.series.member(index + 1).is_some_and(|next| next.is_certified()),
+            Keep::All | Keep::Steps(_) => pass.series.member(index + 1).is_some_and(|next| next.is_certified()),
             Keep::Extracts => member.has_extract && !pass.series.awaits_step_after(index),
         };
-        if self.series(pass.series.id).is_ok_and(|wanted| wanted.member(index).is_some_and(|it| it.is_deleted)) {
+        if self.series(pass.series.id).is_ok_and(|wanted| wanted.member(index).is_some_and(is_given_up)) {
             true
         } else if is_due {
             self.ledger.has_room() && {
-                self.discard_job(pass.series.id, member.job);
+                self.release(Membership { series: pass.series.id, index });
                 true
             }
         } else if *keep == Keep::Extracts && !member.has_extract && *reads > 0 {

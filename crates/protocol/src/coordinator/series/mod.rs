@@ -4,6 +4,7 @@
 //! - [`origin`] fixes the job that it starts from.
 //! - [`conducting`] has each member made and read when its turn is near, and ends the series.
 //! - [`places`] keeps jobs and their places in step, and hands a time step the result before it.
+//! - [`release`] says when a member that is no longer wanted may go.
 //! - [`retention`] deletes a member together with what was made for it.
 //!
 //! All that matters is in the record, so a new coordinator carries on from there.
@@ -12,14 +13,19 @@ mod beginning;
 mod conducting;
 mod origin;
 mod places;
+mod release;
 mod retention;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use conducting::Attempt;
 
 use super::{Coordinator, requests::Answer};
-use crate::{Change, Membership, Refusal, Reply, SeriesId, SeriesRecord, SeriesState, Time};
+use crate::{Change, JobId, Membership, Refusal, Reply, SeriesId, SeriesRecord, SeriesState, Time};
 
 /// For the uploads of a user whose key only looks like a member's.
 const GRACE: Duration = Duration::from_secs(20);
@@ -33,6 +39,12 @@ pub(super) struct Conductor {
     stranded: BTreeMap<SeriesId, String>,
     /// No batch has lost a job or ended since those with nothing left were last looked for.
     has_forgotten_all: bool,
+    /// For each reader of each series, the first member that it has yet to read, and when it last said so.
+    readers: BTreeMap<(SeriesId, u64), (u32, Time)>,
+    /// When the released members are next looked at.
+    next_look: Time,
+    /// The released steps that are safer than any later one.
+    pub outstaying: BTreeSet<JobId>,
 }
 
 impl Coordinator {

@@ -1,14 +1,9 @@
 //! The job that a series starts from. It is chosen in the write that begins the series, so no deletion can come between.
 
-use std::{cmp::Reverse, collections::BTreeSet};
-
 use crate::{
-    JobId, JobState, Member, Refusal, SeriesRecord, SeriesRequest, SeriesSpec, SeriesState, Start,
+    Among, JobId, JobState, Member, Refusal, SeriesRecord, SeriesRequest, SeriesSpec, SeriesState, Start,
     coordinator::{Coordinator, jobs::no_such_job},
 };
-
-/// Fewer than the records that are kept at hand, so that a search never has to begin again.
-const MOST_RECORDS_READ: usize = 128;
 
 pub(super) enum Search<T> {
     Found(T),
@@ -17,21 +12,22 @@ pub(super) enum Search<T> {
 }
 
 impl Coordinator {
-    /// Whether steps from the last job are to give way to new ones: they have ended and been read, and a newer job has been
-    /// submitted by itself, as a night is. So a forecast follows the nights, and never a what-if that came between.
+    /// Whether steps from the last job are to give way to new ones: they have ended, the asker is not coming back to read
+    /// them, and a newer night is there. So a forecast follows the nights, and never a what-if that came between.
     pub(super) fn has_outlived_its_origin(
         &mut self,
         request: &SeriesRequest,
+        asker: Option<&str>,
         same: Option<&SeriesRecord>,
     ) -> Search<bool> {
         let has_run_its_course = |it: &&SeriesRecord| {
-            it.state == SeriesState::Finished && !it.is_awaited
+            it.state == SeriesState::Finished && !(it.is_awaited && request.is_awaited)
                 || it.is_over() && it.members.iter().flatten().any(|it| it.outcome == Some(JobState::NotCertified))
         };
         let Some(steps) = same.filter(|it| request.from_last && it.spec.is_chain).filter(has_run_its_course) else {
             return Search::Found(false);
         };
-        match self.last_certified(&steps.spec) {
+        match self.last_certified(&steps.spec, asker) {
             Search::Found(last) => Search::Found(last > steps.spec.start.map(|start| start.job)),
             Search::Pending => Search::Pending,
         }
@@ -41,6 +37,7 @@ impl Coordinator {
     pub(super) fn fix_origin(
         &mut self,
         request: &SeriesRequest,
+        asker: Option<&str>,
         same: Option<&SeriesRecord>,
         first: Option<Member>,
     ) -> Result<Search<Option<Start>>, Refusal> {
@@ -61,7 +58,7 @@ impl Coordinator {
                 Some(_) => {}
             }
         }
-        let job = match request.from_last.then(|| self.last_certified(spec)) {
+        let job = match request.from_last.then(|| self.last_certified(spec, asker)) {
             Some(Search::Pending) => return Ok(Search::Pending),
             Some(Search::Found(last)) => last.or(request.from_job.filter(|&job| self.has_job(job))),
             None => request.from_job,
@@ -84,31 +81,14 @@ impl Coordinator {
         self.ledger.wanted.jobs.contains_key(&job) || self.ledger.wanted.archive.contains(job)
     }
 
-    /// The newest certified job on a series' model. A running series may delete its members at any moment, so they are passed
-    /// over. To a time step its start is the past, for which no job of any series may stand.
-    fn last_certified(&mut self, spec: &SeriesSpec) -> Search<Option<JobId>> {
-        let catalog = &self.ledger.wanted;
-        let others = catalog.series.values().filter(|it| spec.is_chain || it.state == SeriesState::Running);
-        let members = BTreeSet::from_iter(others.flat_map(|it| it.members.iter().flatten().map(|member| member.job)));
-        let recent = catalog.jobs.values().map(|job| (job.id, job.model, job.state));
-        let all = recent.chain(catalog.archive.jobs().map(|job| (job.id, job.model, job.state)));
-        let name_of = |model| catalog.models.get(&model).map(|it| &it.name);
-        let certified = all.filter(|&(id, model, state)| {
-            state == JobState::Converged
-                && !members.contains(&id)
-                && [model, self.counted_as(model)].map(name_of).contains(&name_of(spec.model))
-        });
-        let mut certified = Vec::from_iter(certified.map(|(id, ..)| id));
-        certified.sort_by_key(|&id| Reverse(id));
-        for id in certified.into_iter().take(MOST_RECORDS_READ) {
-            if !self.ledger.has_at_hand(id) {
-                return Search::Pending;
-            }
-            let is_single = |job: &crate::JobRecord| job.member.is_none() && !Start::is_key_of_an_origin(&job.key);
-            if !spec.is_chain || self.job(id).is_some_and(is_single) {
-                return Search::Found(Some(id));
+    fn last_certified(&mut self, spec: &SeriesSpec, asker: Option<&str>) -> Search<Option<JobId>> {
+        let among = if spec.is_chain { Among::Pasts } else { Among::Lasting };
+        match self.ledger.wanted.last_certified(spec.model, asker, among, &self.ledger.recalled) {
+            Ok(last) => Search::Found(last),
+            Err(archived) => {
+                self.ledger.has_at_hand(archived);
+                Search::Pending
             }
         }
-        Search::Found(None)
     }
 }

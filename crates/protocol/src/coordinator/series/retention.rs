@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use freewheel_model::Hash;
 
 use crate::{
-    Catalog, Change, JobId, JobState, Making, Member, MemberInput, Membership, ModelId, Refusal, Reply, SeriesId,
-    SeriesRecord, SeriesSpec, SeriesState,
+    Catalog, Change, JobId, JobState, Member, MemberInput, Membership, ModelId, Reference, Refusal, Reply, SeriesId,
+    SeriesRecord, SeriesSpec, SeriesState, Target,
     coordinator::{Coordinator, requests::Answer},
     keys,
 };
@@ -17,7 +17,7 @@ use crate::{
 const MOST_SPENT: usize = 16;
 
 impl Coordinator {
-    /// Deletes a member that its reader is done with. A chain keeps its latest step.
+    /// Releases a member that its reader is done with. A chain keeps its latest step.
     pub(in crate::coordinator) fn discard_member(
         &mut self,
         place: Membership,
@@ -26,16 +26,17 @@ impl Coordinator {
     ) -> Answer {
         let stored = |catalog: &Catalog| {
             let series = catalog.series.get(&place.series).filter(|it| !it.is_latest_step(place.index))?;
-            series.member(place.index).filter(|it| it.job == job && it.outcome.is_some() && !it.is_deleted)
+            series
+                .member(place.index)
+                .filter(|it| it.job == job && it.outcome.is_some() && !it.is_deleted && !it.is_released)
         };
         if let Some(member) = stored(&self.ledger.wanted) {
-            self.check_unneeded(job)?;
             let has_room = self.series(place.series)?.spec.is_batch() && self.ledger.check_room_in_store().is_ok();
             let extract = extract.filter(|it| has_room && it.len() <= SeriesSpec::MOST_EXTRACT_BYTES);
             if let Some(extract) = extract.filter(|_| member.is_certified() && !member.has_extract) {
                 self.keep_extract(place, member, extract);
             }
-            self.discard_job(place.series, job);
+            self.release(place);
         }
         Ok(stored(&self.ledger.agreed).is_none().then_some(Reply::Done))
     }
@@ -65,8 +66,10 @@ impl Coordinator {
                 return Err(Refusal::Conflict(format!("{id} is not a batch that has ended; cancel it first")));
             }
             let kept = Vec::from_iter(batch.members.iter().flatten().filter(|it| !it.is_deleted).map(|it| it.job));
-            let origins = self.ledger.wanted.series.values().filter_map(|other| other.needed_origin());
-            origins.filter(|job| kept.contains(job)).try_for_each(|job| self.check_unneeded(job))?;
+            let needed = |it: &Reference| matches!(it.target(), Target::Job(job) if kept.contains(&job));
+            if let Some(reference) = self.ledger.wanted.references().find(needed) {
+                return Err(reference.into());
+            }
             self.note_change(Change::SeriesUndone(&batch.spec));
             let is_bare = self.discard_jobs(id, kept)
                 && self.discard_strays(id)
@@ -85,7 +88,7 @@ impl Coordinator {
             return;
         }
         let mut places = if self.ledger.check_room_in_store().is_ok() { MOST_SPENT } else { 0 };
-        let mut spent = self.ledger.wanted.series.values().rev().filter(|series| series.is_spent());
+        let mut spent = self.ledger.wanted.series.values().rev().filter(|it| it.is_spent() && it.readers.is_empty());
         let needless = spent.find(|batch| {
             let stays = places > 0 && batch.members.iter().flatten().any(|member| member.has_extract);
             places -= usize::from(stays);
@@ -100,26 +103,6 @@ impl Coordinator {
                 }
             }
             None => self.conductor.has_forgotten_all = true,
-        }
-    }
-
-    /// Refuses the deletion of a job that a series has yet to go on from. One that waits for its client may have been abandoned,
-    /// and ends instead.
-    pub(in crate::coordinator) fn check_unneeded(&self, job: JobId) -> Result<(), Refusal> {
-        if let Some(series) = self.ledger.wanted.series.values().find(|it| it.needed_origin() == Some(job)) {
-            return Err(Refusal::Conflict(match series.spec.is_chain {
-                true => format!("{} has yet to go on from job {job}", series.title()),
-                false => format!(
-                    "the `reduction` of batch {} is measured from job {job}; wait for that batch to end, or cancel it",
-                    series.id
-                ),
-            }));
-        }
-        let Some((place, _)) = self.place_with(job) else { return Ok(()) };
-        let series = self.series(place.series)?;
-        match series.awaits_step_after(place.index) && !series.spec.needs_its_client() {
-            true => Err(Refusal::Conflict(format!("{} has yet to go on from job {job}", series.title()))),
-            false => Ok(()),
         }
     }
 
@@ -138,7 +121,7 @@ impl Coordinator {
         } else if is_missed {
             self.note_change(Change::SeriesUndone(&series.spec.clone()));
         }
-        self.note_member(place, Member { job: id, outcome, is_deleted: true, ..member });
+        self.note_member(place, Member { job: id, outcome, is_deleted: true, is_released: false, ..member });
         self.conductor.has_forgotten_all &= self.ledger.wanted.series[&place.series].state == SeriesState::Running;
         true
     }
@@ -239,19 +222,12 @@ impl Coordinator {
 }
 
 impl SeriesRecord {
-    /// The job that it starts from, while its answers still depend on that.
-    fn needed_origin(&self) -> Option<JobId> {
-        let has_gone_on = self.spec.is_chain && self.member(0).is_some_and(|first| first.is_certified());
-        let holds_it = self.state == SeriesState::Running && !has_gone_on && self.spec.making() != Making::Sent;
-        self.spec.start.filter(|start| start.is_needed && holds_it).map(|start| start.job)
-    }
-
     /// Whether it is a chain in which no step after this one has been certified.
     fn is_latest_step(&self, index: u32) -> bool {
         self.spec.is_chain && !self.member(index.saturating_add(1)).is_some_and(|next| next.is_certified())
     }
 
-    pub(super) fn awaits_step_after(&self, index: u32) -> bool {
+    pub(crate) fn awaits_step_after(&self, index: u32) -> bool {
         let is_unmade = !(index + 1).is_multiple_of(self.spec.steps()) && self.member(index + 1).is_none();
         let may_be_certified = self.member(index).is_some_and(|it| it.is_certified() || it.outcome.is_none());
         self.state == SeriesState::Running && (self.is_latest_step(index) || is_unmade) && may_be_certified

@@ -80,7 +80,10 @@ impl Plot {
                 let before = std::mem::replace(&mut read, own.filter(|_| is_needed));
                 for (member, job) in before.into_iter().chain(own.filter(|_| !is_needed)) {
                     self.simulation.auditor().expect_deletion(job.0);
-                    client.ask(Request::DiscardMember { member, job, extract: Some(job.to_string()) }).await?.ok();
+                    client
+                        .ask(Request::DiscardMember { member, job, extract: Some(job.to_string()), reader: None })
+                        .await?
+                        .ok();
                     self.count("steps discarded");
                 }
             }

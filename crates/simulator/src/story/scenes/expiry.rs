@@ -1,10 +1,10 @@
-//! Results that later ones replace, when jobs do not end in their order.
+//! Deletions that meet work which is still under way.
 
 use std::{num::NonZeroU32, time::Duration};
 
 use freewheel_certificate::Tolerance;
 use freewheel_iteration::Method;
-use freewheel_protocol::{JobOptions, Priority};
+use freewheel_protocol::{JobOptions, Priority, Request};
 
 use super::{order, play, problem, see_certified, submit};
 use crate::{Order, world::Death};
@@ -45,4 +45,26 @@ fn an_overtaken_result_stays_for_ten_minutes_and_then_the_rule_holds_whoever_coo
             Ok(())
         });
     }
+}
+
+#[test]
+fn a_deleted_model_does_not_return_as_the_twin_that_was_being_made() {
+    play(0..2, &[2, 2], async |simulation, client, _| {
+        let cube = problem(simulation, "cube:side=8,seed=1", 4);
+        let (model, shares) = (client.load(&cube).await?, simulation.world().fleet.shares());
+        let twin = Request::BeginLoad {
+            name: cube.name.clone(),
+            layout: cube.layout.reshared(&shares[..1]).expect("these are shares").into(),
+            gallery: cube.gallery.clone(),
+            derivation: None,
+            units: None,
+            follows: Some(simulation.world().store.version()),
+            twin_of: Some(model),
+        };
+        client.ask(twin).await?.expect("the model is there");
+        client.delete_model(model).await?;
+        simulation.sleep(Duration::from_secs(20)).await;
+        assert!(simulation.auditor().catalog.models.is_empty());
+        Ok(())
+    });
 }

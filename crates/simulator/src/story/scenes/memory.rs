@@ -45,6 +45,7 @@ fn submission(model: ModelId, order: &Order) -> Request {
         replaces: None,
         original: None,
         is_by_name: false,
+        kind: Default::default(),
         inactive_wells: None,
         departure: None,
     })

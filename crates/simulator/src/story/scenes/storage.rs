@@ -168,6 +168,7 @@ fn a_dead_dataset_is_not_made_again_on_the_orders_of_an_earlier_term() {
             replaces: None,
             original: None,
             is_by_name: false,
+            kind: Default::default(),
             inactive_wells: None,
             departure: None,
         };

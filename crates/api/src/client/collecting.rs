@@ -1,0 +1,112 @@
+//! Telling the cluster which members of a series a command has yet to read, so that no other command's `--discard` takes them.
+
+use std::{
+    fs, io,
+    os::{
+        linux::net::SocketAddrExt,
+        unix::net::{SocketAddr, UnixDatagram},
+    },
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
+    time::Duration,
+};
+
+use freewheel_model::Hash;
+use tokio::{task::JoinSet, time::timeout};
+
+use super::{Call, Client};
+use crate::{
+    Error, ErrorKind, Result,
+    json::{Collecting, Members, MembersWanted},
+};
+
+const REPEAT_EVERY: Duration = Duration::from_secs(5);
+/// A command that has failed may have lost its cluster.
+const TIME_TO_LEAVE: Duration = Duration::from_secs(2);
+/// The cluster deletes by itself whatever is left after this, as when a step has yet to cross to another site.
+const TIME_TO_TIDY: Duration = Duration::from_secs(10);
+const PAUSE: Duration = Duration::from_millis(50);
+/// Of one series, on one machine.
+const MOST_READERS: u32 = 64;
+
+/// How far one reader has come.
+#[derive(Clone, Default)]
+pub(super) struct Bookmark {
+    reader: Option<u64>,
+    unread: Arc<AtomicU32>,
+}
+
+impl Bookmark {
+    /// It needs no member before this one any more.
+    pub fn move_to(&self, index: u32) {
+        self.unread.fetch_max(index, Ordering::Relaxed);
+    }
+
+    /// Its reader, if that has done with all members up to this one.
+    pub fn reader_past(&self, index: u32) -> Option<u64> {
+        self.reader.filter(|_| index < self.unread.load(Ordering::Relaxed))
+    }
+}
+
+/// A number that no other reader has while the socket is open. That only holds a name, which the kernel frees when its
+/// process dies. So the next reader on this machine takes the place of one that was killed, and need not wait for its silence.
+fn take_number(series: u64) -> io::Result<(u64, UnixDatagram)> {
+    let (boot, space) = (fs::read_to_string("/proc/sys/kernel/random/boot_id")?, fs::read_link("/proc/self/ns/net")?);
+    let hold = |place| {
+        let name = format!("freewheel reader {place} of series {series}");
+        let socket = UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(&name).ok()?).ok()?;
+        let hash = Hash::of(format!("{boot} {space:?} {name}").as_bytes());
+        Some((u64::from_le_bytes(hash.0.as_chunks().0[0]), socket))
+    };
+    (0..MOST_READERS).find_map(hold).ok_or(io::ErrorKind::AddrInUse.into())
+}
+
+impl Client {
+    /// Does some `work` as a reader of a series.
+    pub(super) async fn collecting<T, E: From<Error>>(
+        &self,
+        series: u64,
+        discards: bool,
+        work: impl AsyncFnOnce(Bookmark) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let (reader, _name) = match take_number(series) {
+            Ok((reader, name)) => (reader, Some(name)),
+            Err(_) => (getrandom::u64().expect("the system has random numbers"), None),
+        };
+        // Nobody else can reach an embedded worker.
+        let joined = if self.is_embedded() { None } else { Some(self.say_collecting(series, reader, Some(0)).await) };
+        match joined {
+            // Anybody may read a series, but nobody else may make its owner keep it.
+            None | Some(Err(Error { kind: ErrorKind::Forbidden, .. })) => return work(Bookmark::default()).await,
+            Some(joined) => joined?,
+        }
+        let bookmark = Bookmark { reader: Some(reader), ..Bookmark::default() };
+        let (client, place) = (self.clone(), bookmark.unread.clone());
+        let mut repeating = JoinSet::from_iter([async move {
+            loop {
+                tokio::time::sleep(REPEAT_EVERY).await;
+                _ = client.say_collecting(series, reader, Some(place.load(Ordering::Relaxed))).await;
+            }
+        }]);
+        let outcome = work(bookmark).await;
+        repeating.shutdown().await;
+        let leave = async {
+            self.say_collecting(series, reader, None).await?;
+            let members = Call::get(format!("/v1/series/{series}/members"));
+            let members = members.query(MembersWanted { attempt: 0, from: u32::MAX });
+            while discards && self.ask::<Members>(members.clone()).await?.is_tidying {
+                tokio::time::sleep(PAUSE).await;
+            }
+            Ok::<_, Error>(())
+        };
+        _ = timeout(if outcome.is_ok() { TIME_TO_TIDY } else { TIME_TO_LEAVE }, leave).await;
+        outcome
+    }
+
+    async fn say_collecting(&self, series: u64, reader: u64, from: Option<u32>) -> Result<()> {
+        let collecting = Collecting { reader, from };
+        self.ask(Call::post(format!("/v1/series/{series}/collecting"), &collecting)).await
+    }
+}

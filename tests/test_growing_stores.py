@@ -1,0 +1,82 @@
+"""A finished store of heads goes on opening whatever later run fails on it, and no other simulation writes over it."""
+
+import numpy as np
+import pytest
+import xarray as xr
+
+from operated_cluster import contents
+from support import BAD_INPUT, freewheel
+from test_tidying import cluster, name  # noqa: F401
+from valley import refusal, through, true_heads, valley, write
+
+# ruff: noqa: F811 (the fixtures)
+pytestmark = pytest.mark.filterwarnings("ignore:Object at freewheel-unfinished")
+WHOLE = through(0.01 * np.arange(1, 131), valley())
+
+
+@pytest.fixture
+def simulate(cluster, name, tmp_path):
+    def run(model, steps, *options):
+        store = write(model.isel(time=slice(steps)), tmp_path / "days.zarr")
+        return cluster.run("simulate", store, "--name", name, "--out", tmp_path / "heads.zarr", "--discard", *options)
+
+    return run
+
+
+def assert_has(out, shown, by_each_variable=None):
+    for consolidated, steps in ((True, shown), (False, by_each_variable or shown)):
+        heads = xr.open_zarr(out, chunks=None, consolidated=consolidated)["head"].isel(y=6, x=8, layer=0)
+        assert list(heads.time) == list(WHOLE.time[list(steps)])
+        assert heads.values == pytest.approx(np.array(true_heads(WHOLE))[list(steps)])
+
+
+def with_rain(step, rain):
+    return WHOLE.assign(recharge=WHOLE.recharge.where(WHOLE.time != WHOLE.time.values[step], rain))
+
+
+def test_a_bad_time_far_from_the_end_can_be_mended_and_the_heads_open_meanwhile(simulate, tmp_path):
+    out, every = tmp_path / "heads.zarr", ("--keep-every", 7)
+    simulate(WHOLE, 10, *every).json()
+    assert "step 22" in refusal(simulate(with_rain(22, np.inf), 130, *every).json(BAD_INPUT))
+    assert_has(out, [6, 9])
+    assert "recharge has changed" in refusal(simulate(with_rain(21, 0), 130, *every).json(BAD_INPUT))
+    simulate(WHOLE, 130, *every).json()
+    assert_has(out, [*range(6, 130, 7), 129])
+    assert freewheel("seal", out, "--check").status == 0
+
+
+@pytest.mark.parametrize(
+    ("obstacle", "left"),
+    [("notes", [[1, 2]]), ("head/c/1/0/0/0", [[1]]), ("y/freewheel-seal.json", [[1], [1, 3, 5]])],
+    ids=["a variable of the user's", "as the last state is replaced", "once the times are written"],
+)
+def test_a_store_opens_wherever_its_growth_stops(simulate, tmp_path, obstacle, left):
+    out, every = tmp_path / "heads.zarr", ("--keep-every", 2, "--patience", 3)
+    simulate(WHOLE, 3, *every[:2]).json()
+    if obstacle != "notes":
+        (out / obstacle).unlink()
+    (out / obstacle).mkdir()
+    assert simulate(WHOLE, 6, *every).status != 0
+    (out / obstacle).rmdir()
+    assert_has(out, *left)
+    simulate(WHOLE, 6, *every[:2]).json()
+    assert_has(out, [1, 3, 5])
+    assert freewheel("seal", out, "--check").status == 0
+
+
+@pytest.mark.parametrize("other", ["5,7", "0,1,3,7", "1,5,7"])
+def test_a_simulation_with_other_kept_steps_is_refused_and_changes_nothing(cluster, name, simulate, tmp_path, other):
+    out = tmp_path / "heads.zarr"
+    simulate(WHOLE, 4, "--keep", "1,3").json()
+    before = contents(out), cluster.ask("GET", f"/v1/simulations/{name}")
+    assert "nothing is ever written over" in refusal(simulate(WHOLE, 8, "--keep", other).json(BAD_INPUT))
+    assert (contents(out), cluster.ask("GET", f"/v1/simulations/{name}")) == before
+    simulate(WHOLE, 8, "--keep", "1,3,5").json()
+    assert_has(out, [1, 3, 5, 7])
+
+
+def test_a_simulation_that_was_solved_anew_does_not_write_over_the_first(cluster, simulate, tmp_path):
+    cluster.run("delete", "--job", simulate(WHOLE, 3).json()["id"]).json()
+    before = contents(tmp_path / "heads.zarr")
+    assert "from another run" in refusal(simulate(WHOLE, 5).json(BAD_INPUT))
+    assert contents(tmp_path / "heads.zarr") == before

@@ -1,0 +1,178 @@
+"""A result goes only when nobody needs it and what replaces it is as safe, and retention counts like with like."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+import xarray as xr
+
+from lab import wait_until
+from operated_cluster import OperatedCluster
+from support import BAD_INPUT
+from test_space_in_etcd import SMALL, add_ballast
+from test_tidying import basin, cluster, held_up, ids, killed_after, name, stored  # noqa: F401
+from valley import STRESSES, WELL, refusal, through, true_heads, valley, write
+
+# ruff: noqa: F811 (the fixtures)
+
+
+def saved(path, content):
+    path.write_text(json.dumps(content))
+    return path
+
+
+def is_there(cluster, job):
+    return cluster.persist("GET", f"/v1/jobs/{job}")[0] == 200
+
+
+def survives(cluster, job):
+    return cluster.ask("GET", f"/v1/survival?job={job}")["results"][0]
+
+
+def test_a_result_that_would_outlive_a_site_stays_until_a_newer_one_would(tmp_path, monkeypatch):
+    with OperatedCluster(tmp_path, "--sites=2", "--workers=4") as cluster:
+        cluster.run("load", "basin:side=24", "--blocks", 4).json()
+
+        def newest_results(day):
+            store = write(through(range(1, 2 * day + 1), valley()), tmp_path / "days.zarr")
+            steps = [cluster.run("simulate", store, "--name", it[2:], it) for it in ("--keep-last", "--discard")]
+            night = cluster.run("submit", "basin", "--night", day, "--keep-last", 1, "--wait")
+            return [outcome.json()["id"] for outcome in [*steps, night]]
+
+        first = newest_results(1)
+        wait_until(lambda: all(survives(cluster, job)["site_with_equations"] for job in first), "them to cross", 120)
+        monkeypatch.setenv("FREEWHEEL_OFF_SITE_MBIT", "0")
+        cluster.restart_all()
+        second = newest_results(2)
+        assert all(is_there(cluster, job) for job in first)
+        wait_until(lambda: {job["id"] for job in cluster.ask("GET", "/v1/jobs")} == {*first, *second}, "the rest to go")
+        assert all(survives(cluster, job)["awaits_replacement"] for job in first)
+        assert not any(survives(cluster, job)["site"] for job in second)
+
+        monkeypatch.delenv("FREEWHEEL_OFF_SITE_MBIT")
+        cluster.restart_all()
+        third = cluster.run("submit", "basin", "--night", 3, "--keep-last", 1, "--wait").json()["id"]
+        left = {*second[:2], third}
+        wait_until(lambda: {job["id"] for job in cluster.ask("GET", "/v1/jobs")} == left, "the older to go", 120)
+
+
+@pytest.mark.parametrize("how", ["changes", "edits", "rhs", "columns"])
+def test_no_what_if_pushes_out_a_night(cluster, name, tmp_path, how):
+    unknowns = cluster.run("load", write(valley(), tmp_path / "valley.zarr"), "--name", name).json()["unknowns"]
+    stresses = write(valley(rate=-10.0)[STRESSES], tmp_path / "night.zarr")
+    night = cluster.run("submit", name, "--stresses", stresses, "--keep-last", 7, "--wait").json()["id"]
+    np.save(tmp_path / "b.npy", np.ones((unknowns, 2) if how == "columns" else unknowns))
+    what_if = {
+        "changes": ["--changes", saved(tmp_path / "changes.json", [{"variable": "k", "scale": 2}])],
+        "edits": ["--edits", saved(tmp_path / "edits.json", [WELL | {"add": -5}]), "--stresses", stresses],
+    }.get(how, ["--rhs", tmp_path / "b.npy"])
+    # So that the night is in the archive.
+    others = set(ids(cluster.run("series", name, saved(tmp_path / "many.json", {"scenarios": [{}] * 30}))))
+    first, last = (cluster.run("submit", name, *what_if, "--keep-last", 1, "--wait").json()["id"] for _ in range(2))
+    wait_until(lambda: not is_there(cluster, first), "the first what-if to go")
+    assert stored(cluster, name)[0] >= others | {night} and max(stored(cluster, name)[0]) >= last
+
+
+def test_columns_do_not_delete_the_job_that_they_start_from(cluster, basin, tmp_path):
+    command = "submit", basin, "--rhs", tmp_path / "B.npy", "--keep-last", 3, "--wait"
+    np.save(tmp_path / "B.npy", np.ones((16 * 16 * 8, 2)))
+    start, other = ids(cluster.run(*command))
+    np.save(tmp_path / "B.npy", np.random.default_rng(1).normal(size=(16 * 16 * 8, 24)))
+    columns = ids(cluster.run(*command, "--from-job", start))
+    assert len(columns) == 24
+    wait_until(lambda: stored(cluster, basin)[0] <= {start, *columns}, f"job {other} to go")
+    assert is_there(cluster, start)
+
+
+def test_a_model_is_not_deleted_from_under_a_finished_batch_on_models_of_its_own(cluster, basin, tmp_path):
+    walls = [{"edits": [{"column": [5, 7], "scale_couplings": factor}]} for factor in (0.1, 0.2)]
+    batch = cluster.ask("POST", "/v1/batches", {"each": {"model": basin}, "members": walls})["id"]
+    jobs = ids(cluster.run("batches", batch))
+    assert f"batch {batch} uses this model" in refusal(cluster.run("delete", "--model", basin).lines[-1])
+    assert ids(cluster.run("batches", batch)) == jobs
+    cluster.run("batches", batch, "--delete").json()
+    cluster.run("delete", "--model", basin).json()
+    assert stored(cluster, basin) == (set(), set())
+
+
+@pytest.mark.parametrize(("verb", "more"), [("series", []), ("simulate", []), ("series", ["--discard"])])
+def test_discard_takes_nothing_that_another_command_is_collecting(cluster, name, tmp_path, verb, more):
+    if verb == "series":
+        cluster.run("load", "basin:side=16", "--name", name).json()
+        command = verb, name, saved(tmp_path / "plan.json", {"scenarios": [{"night": at} for at in range(1, 21)]})
+    else:
+        command = verb, write(through(range(1, 21), valley()), tmp_path / "days.zarr"), "--name", name
+    with held_up(cluster, *command, "--out", tmp_path / "slow", *more) as slow:
+        slow.stdout.readline()
+        jobs = ids(cluster.run(*command, "--out", tmp_path / "quick", "--discard"))
+        slow.communicate(timeout=120)
+        assert slow.returncode == 0
+    for at in range(20):
+        # What the slow one had discarded before the other began was solved again.
+        slows, quicks = (np.load(tmp_path / folder / f"{at}.npy") for folder in ("slow", "quick"))
+        np.testing.assert_allclose(slows, quicks, rtol=1e-3 if more else 0)
+    wait_until(lambda: stored(cluster, name)[0].isdisjoint(jobs[:-1]), "the members to go")
+
+
+def test_gradients_that_discard_take_nothing_from_each_other_nor_when_they_are_refused(cluster, name, tmp_path):
+    heads = cluster.run("simulate", write(valley(), tmp_path / "valley.zarr"), "--name", name).json()["id"]
+    command = "gradient", heads, "--head", "850,650,1", "--out"
+    kept = cluster.run(*command, tmp_path / "kept.zarr").json()["id"]
+    write(valley(), tmp_path / "taken.zarr")
+    cluster.run(*command, tmp_path / "taken.zarr", "--discard").json(BAD_INPUT)
+    assert is_there(cluster, kept)
+
+    def discarding(chunk):
+        return cluster.run(*command, tmp_path / f"{chunk}.zarr", "--chunk", chunk, "--discard").json()
+
+    with ThreadPoolExecutor() as pool:
+        assert all(found["certified"] for found in pool.map(discarding, [1, 2, 64]))
+
+
+@pytest.mark.parametrize(("stop", "more"), [("killed", []), ("killed", ["--send"]), ("bad step", [])])
+def test_no_step_is_discarded_before_its_single_file_is_there(cluster, name, tmp_path, stop, more):
+    model, store, out = through(range(1, 21), valley()), tmp_path / "days.zarr", tmp_path / "heads.nc"
+    command = "simulate", write(model, store), "--name", name, "--out", out, "--discard", *more
+    if stop == "killed":
+        killed_after(5, cluster, *command)
+    else:
+        write(model.assign(recharge=model.recharge.where(model.time != 16, np.inf)), store)
+        cluster.run(*command).json(BAD_INPUT)
+        write(model, store)
+    last = cluster.run(*command).json()["id"]
+    assert list(xr.load_dataset(out)["head"].isel(y=6, x=8, layer=0)) == pytest.approx(true_heads(model))
+    wait_until(lambda: stored(cluster, name)[0] == {last}, "the steps to go")
+
+
+@pytest.mark.parametrize("out", ["heads.zarr", "nowhere/heads.npy"])
+@pytest.mark.parametrize("verb", ["fetch", "solve"])
+def test_a_command_whose_one_output_is_refused_replaces_no_other(cluster, name, tmp_path, verb, out):
+    source = write(valley(), tmp_path / "valley.zarr")
+    if verb == "fetch":
+        source = cluster.run("simulate", source, "--name", name).json()["id"]
+    write(valley(), tmp_path / "heads.zarr")
+    (file := tmp_path / "heads.nc").write_text("yesterday's")
+    assert cluster.run(verb, source, "--out", tmp_path / out, "--also", file).status != 0
+    assert file.read_bytes() == b"yesterday's"
+
+
+def test_a_simulation_that_is_refused_leaves_the_one_whose_place_it_would_take(tmp_path, monkeypatch):
+    monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", str(32 << 20))
+    with OperatedCluster(tmp_path, *SMALL) as cluster:
+        command = "simulate", write(through(range(1, 61), valley()), tmp_path / "days.zarr"), "--send", "--keep-every"
+
+        def interrupted(every):
+            key = cluster.ask("GET", f"/v1/jobs/{killed_after(1, cluster, *command, every)[0]}")["key"]
+            return f"/v1/series/{key.split('-')[1]}/members"
+
+        abandoned, running = interrupted(3), interrupted(2)
+        assert cluster.persist("GET", abandoned)[0] == 404
+        add_ballast(cluster, 18)
+
+        def is_full():
+            return "quota" in refusal(cluster.run("load", "cube:side=4", "--name", np.random.rand()).lines[-1])
+
+        wait_until(is_full, "etcd to be found short of space")
+        assert "quota" in refusal(cluster.run(*command, 4).lines[-1])
+        assert cluster.ask("GET", running)["state"] == "running"
