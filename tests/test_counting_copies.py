@@ -11,6 +11,7 @@ from lab import wait_until
 from one_site import OneSite
 from support import aquifer, save_system
 from test_monitors import problems
+from test_rebalancing import ENDLESS
 from test_restoring import lose_etcd
 from test_spares import Sites
 
@@ -184,3 +185,24 @@ def test_a_restore_does_not_let_an_unmounted_disk_with_the_last_copies_drain(tmp
         cluster.up().json()
         cluster.run("drain", away[0]).json()
         assert cluster.run("verify", job["id"]).json()["verified"]
+
+
+def test_a_job_whose_model_has_lost_blocks_moves_to_its_rebalanced_twin(tmp_path):
+    with Sites(tmp_path, "--sites=3", "--workers=6") as cluster:
+        cluster.stop(*cluster.at(2))
+        wait_until(lambda: any(site["absent"] for site in cluster.ask("GET", "/v1/cluster")["sites"]), "its absence")
+        model = cluster.run("load", "basin:side=100", "--blocks", 12).json()["id"]
+        job = cluster.ask("POST", "/v1/jobs", {"model": "basin"} | ENDLESS)["id"]
+        cluster.stop(*cluster.at(0), *cluster.at(1))
+        for path in cluster.folder.glob(f"*/data/blobs/{model + 1}-*"):
+            path.unlink()
+        cluster.up().json()
+
+        def standing():
+            return (it := cluster.ask("GET", f"/v1/jobs/{job}"))["state"], it["model"]
+
+        wait_until(lambda: standing() == ("paused", model), "it to pause")
+        wait_until(lambda: all(it["machines"] == 2 for it in cluster.ask("GET", "/v1/cluster")["sites"]), "every site")
+        twin = cluster.run("rebalance", "basin").json()["id"]
+        assert twin != model
+        wait_until(lambda: standing() == ("running", twin), "it to go on", 30)

@@ -29,7 +29,8 @@ impl Coordinator {
         let in_need = self.ledger.wanted.jobs.values().filter(|job| lacks_a_site || !job.missing_blocks.is_empty());
         let free = in_need.filter(|job| self.may_move(job) && !self.has_own_vectors(job));
         let moves = free.filter_map(|job| {
-            let twin = self.refuge(job.model, sites).or_else(|| self.renewal(job, sites))?;
+            let twin = self.refuge(job.model, sites).or_else(|| self.renewal(job, sites));
+            let twin = twin.or_else(|| self.whole_twin(job, sites))?;
             self.check_room_on(twin, job.options.method, sites).ok().map(|()| (job.id, twin))
         });
         for (job, twin) in Vec::from_iter(moves) {
@@ -65,12 +66,12 @@ impl Coordinator {
         has_own_rhs || job.needs_its_guess()
     }
 
-    /// Whether this repeat of a job's submission is its way out from an absent site.
+    /// Whether this repeat of a job's submission is its way out from an absent site, or from a model that has lost blocks.
     pub(super) fn is_moved_by(&self, job: &JobRecord, repeat: &JobSpec, sites: &Sites) -> bool {
         let Catalog { jobs, layouts, .. } = &self.ledger.wanted;
         let is_present = |model| sites.away(&layouts[model]).is_none();
         jobs.contains_key(&job.id)
-            && !is_present(&job.model)
+            && (!is_present(&job.model) || self.whole_twin(job, sites) == Some(repeat.model))
             && is_present(&repeat.model)
             && self.may_move(job)
             && self.are_twins(job.model, repeat.model)
@@ -160,6 +161,17 @@ impl Coordinator {
         (model.is_outdated(layout) && !job.missing_blocks.is_empty()).then_some(())?;
         let suits = |&twin: &ModelId| self.are_twins(twin, model.id) && layouts[&twin] == *layout;
         models.keys().rev().copied().find(suits).filter(|_| !sites.missing(layout, &[model.rows.id]).is_empty())
+    }
+
+    /// A later twin that has the blocks which a job's model has lost. A load mends only the newest model of a name.
+    fn whole_twin(&self, job: &JobRecord, sites: &Sites) -> Option<ModelId> {
+        let Catalog { models, layouts, .. } = &self.ledger.wanted;
+        let datasets = |model: &ModelId| [models[model].rows.id, models[model].rhs.id];
+        (!job.missing_blocks.is_empty() && sites.has_lost(&layouts[&job.model], &datasets(&job.model))).then_some(())?;
+        let is_whole =
+            |it: &ModelId| sites.away(&layouts[it]).is_none() && sites.missing(&layouts[it], &datasets(it)).is_empty();
+        let mut later = models.keys().rev().copied().take_while(|&it| it > job.model);
+        later.find(|twin| self.are_twins(*twin, job.model) && is_whole(twin))
     }
 
     fn relocate(&mut self, id: JobId, twin: ModelId) -> &mut JobRecord {

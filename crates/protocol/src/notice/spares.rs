@@ -48,6 +48,8 @@ pub(crate) struct Trade {
     pub term: Term,
     /// Blocks that it asks the other site to ship, each to this worker.
     pub wants: BTreeMap<(DatasetId, BlockId), WorkerId>,
+    /// Those of them that it is to fetch first, from a site that the asker reaches only by a detour.
+    pub origins: BTreeMap<(DatasetId, BlockId), String>,
     /// Those of the other's wants that it has no copy for.
     pub lacks: BTreeSet<(DatasetId, BlockId)>,
     /// No disk of its site has yet to answer, so it will go on lacking those.

@@ -1,4 +1,6 @@
 //! Asking other sites for blocks. What is asked for at a time is the window of each link.
+//!
+//! A blob takes no detour. So where a link is cut, a third site is asked as well, and fetches a copy of its own to pass on.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -36,6 +38,17 @@ impl Scene<'_> {
     pub(super) fn may_have(&self, account: &Account, block: BlockId, site: &str) -> bool {
         self.partners.contains_key(site)
             && (account.refusals.is_empty() || !account.refusals.contains(&(block, site.to_owned())))
+    }
+
+    /// The third site through which a blob can come, if the link to its own seems to be cut.
+    fn way_round(&self, asked: &Asked) -> Option<&str> {
+        let relay = self.post.relay_to(self.partners.get(&asked.site)?.worker)?;
+        let thirds = self.partners.iter().filter(|(_, lead)| self.post.relay_to(lead.worker).is_none());
+        let (site, _) = match asked.turn {
+            0 => thirds.clone().find(|(_, lead)| lead.worker == relay),
+            turn => thirds.cycle().nth(turn),
+        }?;
+        Some(site)
     }
 
     fn taker(&self, block: BlockId, turn: usize) -> Option<WorkerId> {
@@ -89,9 +102,26 @@ impl Spares {
         can_be_had
     }
 
+    /// For another site, whose window bounds how many these are.
+    pub(super) fn fetch_to_pass_on(
+        &mut self,
+        scene: &Scene,
+        blob @ (dataset, block): (DatasetId, BlockId),
+        site: &str,
+    ) {
+        if let Some(to) = scene.taker(block, 0).filter(|_| scene.partners.contains_key(site)) {
+            let bytes = scene.bytes(self.accounts[&dataset].care, block);
+            self.asked.entry(blob).or_insert(Asked { site: site.into(), to, bytes, since: scene.now, turn: 0 });
+        }
+    }
+
     pub(super) fn ask(&mut self, scene: &Scene, trades: &mut BTreeMap<&str, Trade>) {
         for (&blob, asked) in &self.asked {
             trades.get_mut(&*asked.site).into_iter().for_each(|trade| _ = trade.wants.insert(blob, asked.to));
+            if let Some(trade) = scene.way_round(asked).and_then(|site| trades.get_mut(site)) {
+                trade.wants.insert(blob, asked.to);
+                trade.origins.insert(blob, asked.site.clone());
+            }
         }
         for dataset in Vec::from_iter(self.asked.keys().map(|&(dataset, _)| dataset)) {
             self.keep_in_view(scene.now, dataset);

@@ -150,8 +150,8 @@ impl Lead {
         spares.open_accounts(&scene);
         spares.note_changes(&scene);
         spares.make(&scene, plan);
-        spares.ask(&scene, &mut trades);
         spares.ship(&scene, &mut trades, plan);
+        spares.ask(&scene, &mut trades);
         spares.give_way(&scene, reserve, plan);
         spares.draw_up_covers(&scene);
         let awaited =

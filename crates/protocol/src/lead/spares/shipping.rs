@@ -50,10 +50,12 @@ impl Spares {
                     (Stock::None, Some(listed)) => scene.stock(dataset, listed, &mut self.recalls),
                     (stock, _) => stock,
                 };
-                match stock {
-                    Stock::Unknown => {}
-                    Stock::None => drop(answer.lacks.insert((dataset, block))),
-                    Stock::Has(name) => cargo.push((name, block, to)),
+                let origin = scene.trade_of(site).and_then(|trade| trade.origins.get(&(dataset, block)));
+                match (stock, origin.filter(|_| self.shipping.most_bytes_per_s > 0.0)) {
+                    (Stock::Unknown, _) => {}
+                    (Stock::None, Some(origin)) => self.fetch_to_pass_on(scene, (dataset, block), origin),
+                    (Stock::None, None) => drop(answer.lacks.insert((dataset, block))),
+                    (Stock::Has(name), _) => cargo.push((name, block, to)),
                 }
             }
             let Some(lead) = scene.partners.get(site).filter(|_| !cargo.is_empty()) else { continue };

@@ -90,6 +90,19 @@ fn third_copies_do_not_wait_for_a_backlog_between_sites() {
 }
 
 #[test]
+fn spares_go_round_a_link_that_is_cut() {
+    play(0..4, &[2, 2, 2], async |simulation, client, _| {
+        client.load(&problem(simulation, "cube:side=4,seed=1", 12)).await?;
+        let (one, other) = (vec![Node(0), Node(1)], vec![Node(2), Node(3)]);
+        simulation.world().network.cuts.extend([(one.clone(), other.clone()), (other, one)]);
+        simulation.world().note_fault(4 * A_WHILE);
+        let job = certify(simulation, client, "round about", 12).await?;
+        simulation.sleep(3 * A_WHILE).await;
+        simulation.auditor().judge_spares(job.id, &simulation.world())
+    });
+}
+
+#[test]
 fn a_drain_leaves_a_result_on_as_many_machines_and_racks() {
     play_in_racks(0..6, &[6], 2, async |simulation, client, dice| {
         let mut jobs = Vec::new();
