@@ -467,6 +467,43 @@ def test_a_disk_that_was_passed_over_and_starts_alone_on_a_backup_loses_no_file_
             go_on_and_restore(cluster, job, sick, lambda: cluster.start(sick, site=site))
 
 
+@pytest.mark.parametrize(
+    ("stage", "sick", "site"),
+    [
+        (upgrade_a_pair_as_it_grows, "worker1", "site0"),
+        (give_the_sick_one_of_a_pair_another_worker, "worker1", "site0"),
+        (add_an_empty_disk_that_hangs, "worker2", "site0"),
+        (forget_another_just_before, "worker2", "far"),
+    ],
+)
+def test_nor_does_it_take_back_a_deletion(tmp_path, stage, sick, site):
+    with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
+        assert not takes_back_a_deletion(cluster, stage(cluster), sick, site=site)
+
+
+def test_a_job_that_had_ended_is_served_while_later_changes_wait_for_a_sick_disk(tmp_path):
+    with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
+        kept = solve_and_leave_a_pair(cluster)
+        deleted = cluster.run("submit", "basin", "--night", 1, "--wait").json()["id"]
+        sicken_once_up_to_date(cluster, "worker1")
+        start_and_await(cluster, "worker2")
+        await_living_workers(cluster, 3)
+        assert cluster.run("delete", "--job", deleted, "--patience", 5).status == 1
+        for api in cluster.apis[0::2]:
+            assert [cluster.answer(f"/v1/jobs/{job}", api) for job in (kept, deleted)] == [200, 503]
+        cluster.run("fetch", kept, "--out", tmp_path / "x.npy", "--patience", 20).json()
+
+
+@pytest.mark.xfail(strict=True, reason="J88: the sick machine could start the cluster alone on a backup")
+def test_a_pair_with_a_sick_disk_confirms_changes_once_it_has_grown(tmp_path):
+    with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
+        job = solve_and_leave_a_pair(cluster)
+        sicken_once_up_to_date(cluster, "worker1")
+        start_and_await(cluster, "worker2")
+        await_living_workers(cluster, 3)
+        cluster.run("delete", "--job", job, "--patience", 8).json()
+
+
 def go_on_and_restore(cluster, deleted, sick, start):
     """Returns whether the worker with the sick disk serves the backup."""
 

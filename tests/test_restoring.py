@@ -58,7 +58,8 @@ def test_a_restore_needs_no_backup_and_refuses_what_would_do_harm(cluster, tmp_p
     later = solve(cluster)
     # One machine goes with it the second time.
     lose_etcd(cluster), cluster.stop("worker0"), shutil.rmtree(cluster.data("worker0"))
-    assert "replica" in cluster.run("restore", backup).json()["source"]
+    assert "no disk came from worker0" in refusal(cluster.run("restore", backup), 1)
+    assert "replica" in cluster.run("restore", backup, "--accept-loss").json()["source"]
     assert jobs(cluster) == [kept, later]
     for job in (kept, later):
         cluster.run("verify", job).json()
@@ -92,7 +93,8 @@ def test_a_worker_that_slept_through_a_restore_stops_and_then_joins(cluster):
     plan.write_text(json.dumps(cluster.plan | {"workers": cluster.plan["workers"][:2]}))
     try:
         lose_etcd(cluster)
-        assert "did not start" in cluster.run("restore", "--wait", 3).json()["warning"]
+        assert "may know of later changes" in refusal(cluster.run("restore", "--wait", 3), 1)
+        assert "did not start" in cluster.run("restore", "--wait", 3, "--accept-loss").json()["warning"]
         cluster.run("delete", "--job", job).json()
     finally:
         plan.write_text(whole)

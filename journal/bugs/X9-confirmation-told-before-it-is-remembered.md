@@ -77,7 +77,7 @@ An independent tester broke that mend, as told below. Four of its cases are mend
 
 That adds two kinds of key to etcd (format 4), a field to a lead's report (wire 5), one small key to its check of the seats, and a read of the roster by each lead after a `forget` or a drain.
 
-**Four cases are still open**, in which a disk is passed over that can start the cluster alone on a backup. The test before the last stages them. The cures below were worked out on paper and not built, since each makes a cluster wait for one sick disk where it need not.
+**Four cases were left open** until [J53](J53-one-sick-disk-takes-back-a-deletion.md), in which a disk is passed over that can start the cluster alone on a backup. The test before the last stages them. The cures below were worked out on paper and not built, since each makes a cluster wait for one sick disk where it need not.
 - *A pair gets a third machine at the stop for an upgrade.* All join anew at one count, so the sick disk seems to have only just joined. To excuse only folders that joined empty would have every upgrade wait for a sick disk that has missed nothing.
   To date the old entries one confirmation earlier is unsafe, since an entry between its two writes looks the same. By reading, it is the same if the sick worker is forgotten at that stop and joins again.
 - *The sick machine of a pair gains a worker.* The machine then counts as its well worker ([N51](N51-one-sick-worker-stops-every-answer.md)). To count it as the sick one until that has heard of the second would bring N51's wait back whenever the well one is replaced.

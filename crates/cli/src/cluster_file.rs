@@ -143,7 +143,7 @@ impl ClusterFile {
     }
 
     /// Each one's site, name and address.
-    fn machines(&self) -> impl Iterator<Item = (&str, &str, &str)> {
+    pub fn machines(&self) -> impl Iterator<Item = (&str, &str, &str)> {
         self.sites.iter().flat_map(|(site, it)| it.machines.iter().map(move |(name, host)| (&**site, &**name, &**host)))
     }
 

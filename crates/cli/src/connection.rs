@@ -137,10 +137,19 @@ impl Address {
     }
 
     pub fn remembered() -> Option<Self> {
+        Self::read().filter(|address| !address.api.is_empty())
+    }
+
+    /// What is left once it has been [forgotten](Self::forget).
+    pub fn forgotten() -> Option<Self> {
+        Self::read().filter(|address| address.api.is_empty())
+    }
+
+    fn read() -> Option<Self> {
         if !Self::is_of_the_homes_owner() {
             Self::check_is_ours().ok()?;
         }
-        serde_json::from_slice(&fs::read(Self::file()).ok()?).ok().filter(|address: &Self| !address.api.is_empty())
+        serde_json::from_slice(&fs::read(Self::file()).ok()?).ok()
     }
 
     /// Whoever made the file chooses where models are sent and whose answers are believed, or by a link what is written over.
@@ -167,8 +176,12 @@ impl Address {
         Draft::write(&Self::file(), &json).trying_to("write the cluster's address")
     }
 
-    pub fn forget() -> Result<()> {
-        fs::remove_file(Self::file()).trying_to(format_args!("remove {}", Self::file().display()))
+    /// No client goes there any more, but the operator's commands still find the folder.
+    pub fn forget(self) -> Result<()> {
+        // A cluster must be able to stop on a full disk.
+        Self { api: Vec::new(), ..self }
+            .remember()
+            .or_else(|_| fs::remove_file(Self::file()).trying_to(format_args!("remove {}", Self::file().display())))
     }
 
     fn file() -> PathBuf {

@@ -4,14 +4,14 @@
 use std::{
     io::{self, Write},
     net::SocketAddr,
-    path::Path,
+    path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
 use freewheel_model::Hash;
 use tokio::{sync::Mutex, task::JoinHandle, time::timeout_at};
 
-use crate::{Handle, NodeOptions, etcd, gateways::Knock, runtime::present_speed};
+use crate::{Handle, NodeOptions, etcd, gateways::Knock, runtime::present_speed, storage::passed_over};
 
 /// Time enough to issue new certificates.
 const CERTIFICATE_NOTICE: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -46,6 +46,8 @@ pub struct Disk {
     pub total_bytes: u64,
     /// How long it took to sync one small file.
     pub sync: Duration,
+    /// Copies of the catalog with changes that a restore has left out.
+    pub passed_over: Vec<PathBuf>,
 }
 
 impl Checkup {
@@ -65,10 +67,10 @@ impl Checkup {
             (peer, tokio::spawn(async move { routes.connect(peer).await.is_ok() }))
         };
         let calls: Vec<_> = peers.iter().map(call).collect();
-        let folder = options.folder.clone();
+        let (folder, taken_over) = (options.folder.clone(), options.take_over.clone());
         let disk = async {
             let turn = DISK_TURN.lock().await;
-            tokio::task::spawn_blocking(move || (examine_disk(&folder), turn).0).await?
+            tokio::task::spawn_blocking(move || (examine_disk(&folder, &taken_over), turn).0).await?
         };
         let hung = || io::Error::other(format!("it has not answered for {} s", PATIENCE.as_secs()));
         let threads = worker.threads();
@@ -105,10 +107,16 @@ async fn by<T>(deadline: tokio::time::Instant, mut task: JoinHandle<T>) -> Optio
     result.ok()?.ok()
 }
 
-fn examine_disk(folder: &Path) -> io::Result<Disk> {
+fn examine_disk(folder: &Path, taken_over: &[PathBuf]) -> io::Result<Disk> {
     let (space, started) = (rustix::fs::statvfs(folder)?, Instant::now());
     let mut file = tempfile::NamedTempFile::new_in(folder)?.into_file();
     file.write_all(&[0; 4096]).and_then(|()| file.sync_all())?;
     let (free_bytes, total_bytes) = (space.f_bavail * space.f_frsize, space.f_blocks * space.f_frsize);
-    Ok(Disk { free_bytes, total_bytes, sync: started.elapsed() })
+    let folders = taken_over.iter().map(PathBuf::as_path).chain([folder]);
+    Ok(Disk {
+        free_bytes,
+        total_bytes,
+        sync: started.elapsed(),
+        passed_over: folders.flat_map(passed_over::kept_in).collect(),
+    })
 }

@@ -40,6 +40,13 @@ pub enum Error {
     )]
     StoreReplaced,
     #[error(
+        "etcd and this worker's folder are empty, but that etcd has had a cluster, whose data other machines may still \
+         hold; mount any disk that is away, or run `freewheel restore`. Only to give that cluster up and begin a new one, \
+         remove {}",
+        .0.display()
+    )]
+    AllEmpty(PathBuf),
+    #[error(
         "{0} and {1} are members of two different etcds, as when members are added to the cluster file of a running one; \
          stop those that were added and take them out of the file. Their sites can use the members that there were"
     )]

@@ -26,6 +26,9 @@ pub struct Checkup {
     pub disk: Option<Disk>,
     /// Why nothing can be written to its data folder.
     pub disk_trouble: Option<String>,
+    /// Its files with changes of the catalog that a restore has left out.
+    #[serde(default)]
+    pub passed_over: Vec<String>,
     /// How fast it can compute just now. Only ratios between workers mean anything.
     pub speed: f64,
     /// Those of the `peers` to which it could not connect.
@@ -87,6 +90,7 @@ impl From<freewheel_node::Checkup> for Checkup {
             clock_s: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64(),
             certificate_lasts,
             disk_trouble: disk.as_ref().err().map(ToString::to_string),
+            passed_over: disk.iter().flat_map(|it| &it.passed_over).map(|it| it.display().to_string()).collect(),
             disk: disk.ok().map(|disk| Disk {
                 free_bytes: disk.free_bytes,
                 total_bytes: disk.total_bytes,

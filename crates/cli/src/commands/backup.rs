@@ -1,10 +1,11 @@
 //! Backing the catalog up, and putting it back into an etcd that has lost it.
 
-use std::{path::PathBuf, time::Duration};
+use std::{collections::BTreeSet, path::PathBuf, time::Duration};
 
+use freewheel_api::ErrorKind;
 use freewheel_node::{
     Credentials,
-    etcd::{Records, read_backup},
+    etcd::{Member, Records, RestoreOptions, read_backup},
 };
 use freewheel_protocol::{Obstacle, Source, Survey};
 use serde_json::json;
@@ -36,23 +37,32 @@ pub(super) struct Place {
     prefix: String,
 }
 
+pub(super) struct Found {
+    pub records: Records,
+    members: Vec<Member>,
+    address: Address,
+    machines: BTreeSet<String>,
+    local: Option<LocalCluster>,
+}
+
 impl Place {
-    pub(super) fn find(self) -> Result<(Records, Address, Option<LocalCluster>)> {
+    pub(super) fn find(self) -> Result<Found> {
         let variable = std::env::var_os("FREEWHEEL_CLUSTER").filter(|it| !it.is_empty() && self.dir.is_none());
-        let (members, address, local) = match self.cluster.or(variable.map(PathBuf::from)) {
+        let (members, address, machines, local) = match self.cluster.or(variable.map(PathBuf::from)) {
             Some(path) => {
                 let file = ClusterFile::read(&path)?;
                 let (api, gateways) = (file.apis(self.near.as_deref())?, file.gateways(self.near.as_deref())?);
-                (file.known_members()?.0, Address { api, credentials: file.credentials, gateways }, None)
+                let machines = file.machines().map(|(_, name, _)| name.to_owned()).collect();
+                (file.known_members()?.0, Address { api, credentials: file.credentials, gateways }, machines, None)
             }
             None => {
                 let local = LocalCluster::find(self.dir)?;
-                (local.members().to_vec(), local.address(), Some(local))
+                (local.members().to_vec(), local.address(), local.machines(), Some(local))
             }
         };
-        let members = Vec::from_iter(members.iter().map(|member| member.client));
+        let clients = Vec::from_iter(members.iter().map(|member| member.client));
         let credentials = Credentials::load(&address.credentials)?.through(&address.gateways);
-        Ok((Records::new(&credentials, &members, &self.prefix), address, local))
+        Ok(Found { records: Records::new(&credentials, &clients, &self.prefix), members, address, machines, local })
     }
 }
 
@@ -73,7 +83,7 @@ pub struct Backup {
 
 impl Backup {
     pub async fn run(self, output: Output) -> Result {
-        let contents = self.place.find()?.0.back_up(&self.file).await?;
+        let contents = self.place.find()?.records.back_up(&self.file).await?;
         let (models, jobs) = (many(contents.models as u64, "model"), many(contents.jobs as u64, "job"));
         let text = || display::done(format!("Wrote the records of {models} and {jobs} to {}.", self.file.display()));
         output.result(&contents, text);
@@ -100,32 +110,34 @@ pub struct Restore {
     /// How long to wait for the next worker, while some have not started
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
     wait: Duration,
-    /// Go on although confirmed changes are in no copy that was found, or may be at a site that has not started
-    // Off by default: it gains a cluster that works again when a site or every replica is gone for good, but lost jobs
+    /// Go on although confirmed changes are in no copy that was found, or may be on a disk that has not come.
+    /// It revokes every named token, since a revocation may be among them
+    // Off by default: it gains a cluster that works again when a disk or every replica is gone for good, but lost jobs
     // are then denied and deleted ones shown. See journal/restoring-etcd.md.
     #[arg(long)]
     accept_loss: bool,
+    /// Go back to the backup although there is a newer catalog, as when an earlier restore has left its changes out
+    // Off by default: it gains the changes that only the backup has, and loses all that were made since that restore.
+    // See journal/complete-restores.md.
+    #[arg(long, requires_all = ["backup", "accept_loss"])]
+    prefer_backup: bool,
 }
 
 impl Restore {
     pub async fn run(self, output: Output) -> Result {
         let backup = self.backup.as_deref().map(read_backup).transpose()?;
-        let (records, address, local) = self.place.find()?;
-        let client = address.client()?.with_patience(Duration::ZERO);
-        if tokio::time::timeout(SIGN_OF_LIFE, client.models()).await.is_ok_and(|it| it.is_ok_and(|it| !it.is_empty())) {
-            return Err(Failure::bad_input(
-                "the cluster is answering from etcd, so nothing was restored; if its answers are out of date, stop the workers first",
-            ));
-        }
+        let Found { records, members, address, machines, local } = self.place.find()?;
+        check_is_silent(&address).await?;
+        let (prefers_backup, wait, accepts_loss) = (self.prefer_backup, self.wait, self.accept_loss);
+        let options = RestoreOptions { backup, prefers_backup, machines, wait, accepts_loss };
         let steps = Steps::new("waiting for the workers");
         let has_begun = tokio::sync::Notify::new();
         let progress = |offered, expected: Option<usize>| {
             has_begun.notify_one();
             expected.into_iter().for_each(|all| steps.show(offered, all));
         };
-        let restore =
-            async { records.restore(backup.as_ref(), self.wait, self.accept_loss, &progress).await?.map_err(explain) };
-        let survey = match local {
+        let restore = async { records.restore(&options, &progress).await?.map_err(explain) };
+        let survey = match &local {
             Some(local) => local.start_around(restore, &has_begun, &steps).await?,
             None => restore.await?,
         };
@@ -137,19 +149,48 @@ impl Restore {
             Source::Backup => "the backup".into(),
             Source::Store => "what etcd had".into(),
         };
-        let absent = survey.expected().unwrap_or(0).saturating_sub(workers);
+        let absent = survey.expected().unwrap_or(0).saturating_sub(survey.offered());
         let forgotten =
             (absent > 0).then(|| format!("{} did not start, and may join later", many(absent as u64, "worker")));
-        let warning = display::joined((!survey.is_whole()).then(|| risk(&survey)).into_iter().chain(forgotten));
+        let loss = || {
+            format!("{}; every named token is revoked, so issue them again with `freewheel token add`", risk(&survey))
+        };
+        let removed = records.missing_among(&members).await.into_iter().map(|name| {
+            format!(
+                "etcd's member {name} did not start, and is no longer one; to bring it back, move its folder away and \
+                 run `freewheel etcd --replace` there"
+            )
+        });
+        let warning = display::joined((!survey.is_whole()).then(loss).into_iter().chain(forgotten).chain(removed));
         warning.iter().for_each(display::warn);
+        let folder = local.map(|local| local.folder);
         let result = json!({
             "source": source, "version": version, "workers": workers, "complete": survey.is_whole(),
-            "lost_changes": survey.latest() - version, "warning": warning,
+            "lost_changes": survey.lost_changes(), "warning": warning, "dir": folder,
         });
         output.result(&result, || {
-            display::done(format!("Restored etcd from {source}, with {}.", many(workers as u64, "worker")))
+            let place = folder.as_ref().map(|folder| format!(", in {}", folder.display())).unwrap_or_default();
+            display::done(format!("Restored etcd from {source}, with {}{place}.", many(workers as u64, "worker")))
         });
         Ok(Exit::Done)
+    }
+}
+
+/// A restore stops every worker.
+async fn check_is_silent(address: &Address) -> Result<()> {
+    let client = address.client()?.with_patience(Duration::ZERO);
+    match tokio::time::timeout(SIGN_OF_LIFE, client.models()).await {
+        Ok(Ok(models)) if !models.is_empty() => Err(Failure::bad_input(
+            "the cluster is answering from etcd, so nothing was restored; if its answers are out of date, stop the workers first",
+        )),
+        // Earlier builds tell of an etcd that is not theirs as trouble with storage.
+        Ok(Err(error)) if !matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Storage) => {
+            Err(Failure::bad_input(format!(
+                "the cluster is answering, though with an error ({error}), so nothing was restored; mend that, or stop \
+                 the workers first"
+            )))
+        }
+        _ => Ok(()),
     }
 }
 
@@ -162,29 +203,52 @@ fn explain(obstacle: Obstacle) -> Failure {
         ),
         Obstacle::NoCopy => Failure::failed(
             "no worker with a replica of the catalog has started, so nothing was restored; start the workers and run \
-             this again, or name a backup. To begin a new cluster instead, empty the folders of etcd and of the workers",
+             this again, or name a backup. To begin a new cluster instead, empty the folders of etcd and of the workers, \
+             and remove the file `founded` from their credentials",
+        ),
+        Obstacle::NothingNewer => Failure::failed(
+            "etcd has a catalog of an earlier format, and no worker with a later one has started, so nothing was \
+             restored, and etcd is as it was; start the workers. `freewheel upgrade` says whom an upgrade waits for",
         ),
         Obstacle::MayLose(survey) => Failure::failed(format!(
-            "{}. So nothing was restored. Start any that are missing, and run this again. If \
-             there are no more, add --accept-loss",
+            "{}. So nothing was restored. Start any that are missing, with their disks mounted, and run this again. If \
+             there are no more, add --accept-loss, which forgets them with all that only they hold, and revokes every \
+             named token",
             risk(&survey)
         )),
+        Obstacle::BackupHasForked => Failure::failed(
+            "the backup has changes that the newest catalog lacks, as when an earlier restore has left them out. The two \
+             cannot be merged, so nothing was restored. To keep the newest, name no backup. To go back to the backup, and \
+             lose every change that it lacks, add --prefer-backup and --accept-loss",
+        ),
         Obstacle::Superseded => Failure::failed("another `freewheel restore` has taken over from this one"),
     }
 }
 
 fn risk(survey: &Survey) -> String {
-    let lacking = survey.lacks_changes().then(|| match survey.latest() - survey.best.lineage.confirmations() {
-        0 => "some workers have run on another history of the catalog than the longest".into(),
-        lost if survey.is_recent() => format!(
-            "the newest replica lacks the last {}, of which no client was told unless a better replica is missing or the \
-             disks were full",
-            many(lost, "change")
-        ),
-        lost => format!("the newest copy of the catalog lacks the last {}", many(lost, "change")),
+    const MOST_NAMED: usize = 32;
+    let lost = many(survey.lost_changes(), "change");
+    let lacking = survey.lacks_changes().then(|| {
+        if survey.has_forked() {
+            "some workers have run on another history of the catalog".into()
+        } else if survey.is_recent() && survey.has_every_disk() {
+            format!(
+                "the newest replica lacks the last {lost}, of which no client was told unless a better replica is missing \
+                 or damaged, or the disks were full"
+            )
+        } else {
+            format!("the best copy of the catalog lacks the last {lost}")
+        }
     });
+    let machines = survey.absent_machines();
+    let (named, more) = machines.split_at(machines.len().min(MOST_NAMED));
+    let more = if more.is_empty() { String::new() } else { format!(" and {} more", more.len()) };
+    let named = (!named.is_empty()).then(|| format!("no disk came from {}{more}", named.join(", ")));
     let silent = survey.silent_sites().into_iter().map(|(site, (offered, enrolled))| {
-        format!("only {offered} of the {enrolled} machines of site {site} came with their disks, and the others may know of later changes")
+        format!("only {offered} of the {enrolled} machines of site {site} came with their disks")
     });
-    display::joined(lacking.into_iter().chain(silent)).unwrap_or("no worker came with its disk".into())
+    let workers = || format!("the disks of {} did not come", many(survey.absent_disks().max(1) as u64, "worker"));
+    let absent = display::joined(named.into_iter().chain(silent)).unwrap_or_else(workers);
+    let absent = (!survey.has_every_disk()).then(|| format!("{absent}, and any one disk may know of later changes"));
+    display::joined(lacking.into_iter().chain(absent)).unwrap_or_default()
 }

@@ -27,7 +27,7 @@ pub struct Upgrade {
 
 impl Upgrade {
     pub async fn run(self, output: Output) -> Result {
-        let records = self.place.find()?.0;
+        let records = self.place.find()?.records;
         let mut upgrade = records.upgrade().await?;
         if self.finalize && !upgrade.is_done() {
             if upgrade.waiting.is_empty() {

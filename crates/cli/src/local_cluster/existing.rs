@@ -1,6 +1,6 @@
 //! A local cluster that has been made before: finding it, stopping it, and starting it around a restore.
 
-use std::path::PathBuf;
+use std::{collections::BTreeSet, path::PathBuf};
 
 use freewheel_node::etcd::Member;
 use tokio::sync::Notify;
@@ -13,14 +13,14 @@ use crate::{
 };
 
 pub struct LocalCluster {
-    pub(super) folder: PathBuf,
+    pub folder: PathBuf,
     plan: Plan,
 }
 
 impl LocalCluster {
     /// By default that of the last `cluster up`.
     pub fn find(folder: Option<PathBuf>) -> Result<Self> {
-        let folder = folder.or_else(Self::current).unwrap_or_else(|| home().join("cluster"));
+        let folder = folder.or_else(Self::current).or_else(Self::last).unwrap_or_else(|| home().join("cluster"));
         let folder = folder.canonicalize().unwrap_or(folder);
         let no_cluster = || Failure::bad_input(format!("there is no cluster in {}; give --dir", folder.display()));
         let plan = Plan::load(&folder)?.ok_or_else(no_cluster)?;
@@ -29,6 +29,15 @@ impl LocalCluster {
 
     pub(super) fn current() -> Option<PathBuf> {
         Some(Address::remembered()?.credentials.parent()?.to_owned())
+    }
+
+    /// That of the last `cluster up`, after `cluster down`.
+    fn last() -> Option<PathBuf> {
+        Some(Address::forgotten()?.credentials.parent()?.to_owned())
+    }
+
+    pub fn machines(&self) -> BTreeSet<String> {
+        self.plan.workers.iter().map(|worker| worker.machine.clone()).collect()
     }
 
     pub fn members(&self) -> &[Member] {

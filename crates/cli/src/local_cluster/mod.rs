@@ -14,7 +14,7 @@ use std::{
 
 pub use existing::LocalCluster;
 pub use folder::is_anothers;
-use freewheel_node::{Credentials, etcd};
+use freewheel_node::{Credentials, etcd, is_seen_to_be_empty};
 use plan::Plan;
 use process::Process;
 use serde_json::json;
@@ -82,11 +82,16 @@ impl Up {
             Address { api: plan.apis(), credentials: folder.join("credentials"), gateways: Default::default() };
         let credentials = folder::credentials(&address.credentials)?;
 
+        let members = Vec::from_iter(plan.members.iter().map(|member| member.client));
+        // Every folder is here to be seen, so no cluster can be left on another machine.
+        if has_no_data(&folder, &plan) {
+            std::fs::remove_file(etcd::Founded::path(&credentials)).ok();
+        }
+
         let steps = Steps::new("starting");
         let mut newcomers = Newcomers(Vec::new());
         start_etcd(&folder, &plan.members, &credentials, &mut newcomers).await?;
         start_workers(&folder, &plan, &address, &mut newcomers).await?;
-        let members = Vec::from_iter(plan.members.iter().map(|member| member.client));
         let room = async { Ok(etcd::make_room(&credentials, &members).await?) };
         tokio::try_join!(wait_for_workers(&address, &plan, &newcomers.0, &steps), room)?;
         newcomers.0.clear();
@@ -100,6 +105,13 @@ impl Up {
         });
         Ok(Exit::Done)
     }
+}
+
+fn has_no_data(folder: &Path, plan: &Plan) -> bool {
+    let data = |name: &String| Process::new(folder, name).data();
+    let has_no_blobs = |data: PathBuf| !data.join("blobs").exists() || is_seen_to_be_empty(&data);
+    plan.members.iter().all(|member| !data(&member.name).join("member").exists())
+        && plan.workers.iter().all(|worker| has_no_blobs(data(&worker.machine)))
 }
 
 /// Whatever answers at the cluster's ports must be a process of this very folder, and not of one that it is a copy of.
@@ -219,7 +231,7 @@ impl Down {
         let (_alone, folder) = (folder::lock(&cluster.folder).await?, &cluster.folder);
         let stopped = cluster.stop().await?;
         if LocalCluster::current().as_ref() == Some(folder) {
-            Address::forget()?;
+            cluster.address().forget()?;
         }
         output.result(&json!({ "dir": folder, "stopped": stopped }), || {
             display::done(format!("The cluster is down. Its data stays in {}.", folder.display()))

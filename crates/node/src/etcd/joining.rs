@@ -6,7 +6,7 @@ use freewheel_model::Hash;
 use freewheel_protocol::{Catalog, Entry, keys};
 
 use super::{
-    Etcd,
+    Etcd, Founded,
     gateway::{Gateway, Repeat},
     identity::{self, Identity},
     leadership::Leadership,
@@ -24,7 +24,8 @@ pub const JOIN_GAP: Duration = Duration::from_millis(200);
 const PAGE: u32 = 32;
 
 impl Etcd {
-    /// Waits until etcd answers. It must have the `expected` identity, or is given one if it has none and none is expected.
+    /// Waits until etcd answers. It must have the `expected` identity, or is given one if it has none, none is expected,
+    /// and it is not known to have [had one](Founded).
     pub async fn join(
         credentials: &Credentials,
         members: &[SocketAddr],
@@ -35,15 +36,20 @@ impl Etcd {
         let prefix = super::with_slash(prefix);
         let key = format!("{prefix}{}", identity::KEY);
         let mut txn = Txn { success: vec![Operation::get(&key)], ..Txn::default() };
+        let founded = Founded::new(credentials, members, &prefix);
         if expected.is_none() {
             let is_founded = || async { insist(&gateway, &txn).await.entries(&prefix).next().is_some() };
             check_members(credentials, members, is_founded).await?;
-            txn = founding(&key);
+            if !founded.is_noted() {
+                txn = founding(&key);
+            }
         }
         let (identity, revision) = match identity_after(&gateway, &prefix, &txn, expected).await {
+            Err(Error::StoreReplaced) if expected.is_none() => return Err(Error::AllEmpty(founded.path)),
             Err(Error::StoreReplaced) => return Err(why_replaced(credentials, members).await),
             found => found?,
         };
+        founded.note();
         let (credentials, members) = (credentials.clone(), members.to_vec());
         super::fitness::check_running_version(&gateway).await?;
         Ok(Self {

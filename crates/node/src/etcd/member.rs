@@ -18,6 +18,8 @@ use crate::{Credentials, Error, Result, error::Context, gateways::inside};
 
 /// etcd refuses to change its membership until the others have been connected for five seconds.
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(30);
+/// For a member that was started just after the others.
+const TIME_TO_START: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Member {
@@ -87,7 +89,8 @@ pub async fn check_newcomer(credentials: &Credentials, members: &[Member], newco
     };
     Err(Error::Invalid(format!(
         "the etcd at {other} is running, and has no member at {}, so this one could found a second cluster beside it; \
-         take the `etcd` line of site {} out of the cluster file. Its workers will use the members that there are",
+         take the `etcd` line of site {} out of the cluster file. Its workers will use the members that there are. If \
+         `freewheel restore` has removed this member, start it once with --replace instead",
         newcomer.peer, newcomer.name
     )))
 }
@@ -133,6 +136,33 @@ pub async fn replace_member(
         format!(" while {name} is down (start that one, or replace it if it has lost its disk too, and then try again)")
     });
     Err(failure).trying_to(format_args!("replace etcd's member {}{advice}", lost.name))
+}
+
+/// Removes those that have never started in this etcd. One that was emptied has the ids of the etcd before it, so such a
+/// member could return with its old folder and its higher term, win an election, and put the old records back.
+pub(super) async fn remove_unstarted(gateway: &Gateway) {
+    let started = Instant::now();
+    let attempt = async || {
+        let list: MemberList = gateway.call("cluster/member/list", &json!({}), Repeat::Harmless).await?;
+        let Some(absent) = list.members.iter().find(|member| member.client_urls.is_empty()) else { return Ok(true) };
+        if started.elapsed() >= TIME_TO_START {
+            let removal = json!({ "ID": absent.id.to_string() });
+            gateway.call::<IgnoredAny>("cluster/member/remove", &removal, Repeat::Never).await?;
+        }
+        Ok::<_, Failure>(false)
+    };
+    while !attempt().await.inspect_err(|error| tracing::warn!("no answer from etcd: {error}")).unwrap_or(false) {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}
+
+impl super::Records {
+    /// The names of those that etcd is known to lack.
+    pub async fn missing_among<'a>(&self, members: &'a [Member]) -> Vec<&'a str> {
+        let list = self.gateway.call::<MemberList>("cluster/member/list", &json!({}), Repeat::Harmless).await;
+        let is_missing = |member: &&Member| list.as_ref().is_ok_and(|list| !list.has(member));
+        members.iter().filter(is_missing).map(|member| member.name.as_str()).collect()
+    }
 }
 
 /// Gives the members that there are afterwards.

@@ -196,6 +196,9 @@ pub struct Listed {
     pub id: u64,
     #[serde(default, rename = "peerURLs")]
     pub peer_urls: Vec<String>,
+    /// Empty until it has started in this etcd.
+    #[serde(default, rename = "clientURLs")]
+    pub client_urls: Vec<String>,
 }
 
 fn number<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {

@@ -5,6 +5,7 @@
 //! never taken for a cluster with nothing in it.
 
 mod fitness;
+mod founded;
 mod gateway;
 mod identity;
 mod joining;
@@ -30,6 +31,7 @@ use std::{
 };
 
 pub use fitness::{check_version, holds_a_cluster};
+pub use founded::Founded;
 use freewheel_model::Hash;
 use freewheel_protocol::{Outcome, Transaction, keys};
 use gateway::{Gateway, Repeat};
@@ -38,7 +40,7 @@ pub(crate) use joining::JOIN_GAP;
 use leadership::Leadership;
 pub use member::{Member, check_newcomer, replace_member};
 use messages::{Operation, Txn, TxnResponse};
-pub use restoring::{Contents, Records, read_backup};
+pub use restoring::{Contents, Records, RestoreOptions, read_backup};
 use space::Upkeep;
 pub(crate) use space::is_half_full;
 pub use space::make_room;

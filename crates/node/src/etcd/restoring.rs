@@ -3,7 +3,13 @@
 //! While one lasts, the store's [identity] says so, and no worker's transaction holds. Afterwards it has
 //! a new *epoch*, so that a worker which has run on through it all must start again before it can talk to any other.
 
-use std::{collections::BTreeMap, io::Write, net::SocketAddr, path::Path, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::Write,
+    net::SocketAddr,
+    path::Path,
+    time::Duration,
+};
 
 use freewheel_model::Draft;
 use freewheel_protocol::{
@@ -14,7 +20,7 @@ use freewheel_protocol::{
 use super::{
     gateway::{Failure, Gateway, Repeat},
     identity::{self, Identity},
-    translation,
+    space, translation,
 };
 use crate::{
     Credentials, Error, NodeOptions, Result, catalog_file,
@@ -28,6 +34,20 @@ use crate::{
 const PATIENCE: Duration = Duration::from_secs(20);
 
 const FORMAT_OF_UNMARKED_OFFERS: u32 = 7;
+/// Until this one a cluster took its numbers from etcd's revision, which no file of records can carry.
+const FIRST_FORMAT_WITH_BACKUPS: u32 = 5;
+/// Has the identity while a restore stands in its place. It is empty if there was none.
+const FORMER_IDENTITY: &str = "restore/identity";
+
+/// What the operator says of a [`Restore`].
+pub struct RestoreOptions {
+    /// With its format.
+    pub backup: Option<(Backup, u32)>,
+    pub prefers_backup: bool,
+    pub machines: BTreeSet<String>,
+    pub wait: Duration,
+    pub accepts_loss: bool,
+}
 
 /// A cluster's part of etcd, whatever identity that has.
 pub struct Records {
@@ -51,6 +71,16 @@ impl RestoredStore for Records {
     async fn sleep(&self, duration: Duration) {
         tokio::time::sleep(duration).await;
     }
+
+    async fn shut_out_absentees(&self) {
+        super::member::remove_unstarted(&self.gateway).await;
+    }
+
+    async fn compact(&self, revision: u64) {
+        if let Err(error) = space::compact(self.gateway.best(), revision, space::REWRITING_LIMIT).await {
+            tracing::warn!("etcd was not compacted: {error}");
+        }
+    }
 }
 
 impl Records {
@@ -65,6 +95,12 @@ impl Records {
         let mut entries = BTreeMap::from_iter(read.entries.into_iter().map(|entry| (entry.key, entry.value)));
         let identity = entries.remove(identity::KEY).and_then(|value| Identity::parse(&value));
         identity.iter().try_for_each(|identity| format::check(identity.format, "etcd"))?;
+        if let Some(Identity { format, .. }) = identity.filter(|it| it.format < FIRST_FORMAT_WITH_BACKUPS) {
+            return Err(Error::Invalid(format!(
+                "etcd has a cluster of format {format}, and a backup needs {FIRST_FORMAT_WITH_BACKUPS} or later, so none was \
+                 written. Nothing is lost. Until it is upgraded, stop the cluster and copy the folders of etcd's members"
+            )));
+        }
         let backup = identity.map(|Identity { cluster, .. }| Backup { cluster, entries });
         let Some((summary, backup)) = backup.and_then(|backup| Some((backup.summary()?, backup))) else {
             let advice = "so no backup was written. If it has been lost, run `freewheel restore`";
@@ -72,7 +108,7 @@ impl Records {
         };
         // A backup that is made every night must not put an etcd that was rolled back in the place of the last good one.
         let former = path.is_file().then(|| catalog_file::scan(path, |_| Ok(())).ok()).flatten().flatten();
-        if former.is_some_and(|former| former.cluster != backup.cluster || !summary.lineage.has(former.mark)) {
+        if former.is_some_and(|former| former.cluster != backup.cluster || !summary.has(former.mark)) {
             return Err(Error::Invalid(format!(
                 "{} is a backup of another cluster, or has changes that etcd has forgotten, so it was kept; name another file",
                 path.display()
@@ -97,47 +133,86 @@ impl Records {
     /// `progress` is told how many workers have offered their disks, and how many are expected.
     pub async fn restore(
         &self,
-        backup: Option<&(Backup, u32)>,
-        wait: Duration,
-        accepts_loss: bool,
+        options: &RestoreOptions,
         progress: &dyn Fn(usize, Option<usize>),
     ) -> Result<Result<Survey, Obstacle>> {
-        let found = self.read(&[identity::KEY]).await?.entries.first().and_then(|it| Identity::parse(&it.value));
+        let entries = self.read(&[identity::KEY, FORMER_IDENTITY]).await?.entries;
+        let value = |key| entries.iter().find(|entry| entry.key == key).map(|entry| entry.value.clone());
+        let former = match value(identity::KEY).unwrap_or_default() {
+            closed if closed == identity::RESTORING => value(FORMER_IDENTITY),
+            open => Some(open),
+        };
+        let found = former.as_deref().and_then(Identity::parse);
         found.iter().try_for_each(|found| format::check(found.format, "etcd"))?;
         let (epoch, cluster) = (random(), found.map(|found| found.cluster));
-        let identity = |text: String| Writes::from([(identity::KEY.into(), Some(text.into()))]);
-        let (backup, of_backup) = backup.map(|(backup, format)| (backup, *format)).unzip();
+        let identities = |now, former| Writes::from([(identity::KEY.into(), now), (FORMER_IDENTITY.into(), former)]);
+        let (backup, of_backup) = options.backup.as_ref().map(|(backup, format)| (backup, *format)).unzip();
         // A restore is no upgrade, whichever build's command makes it.
         let opening = &|survey: &Survey| {
             let folders = survey.offers.iter().filter(|offer| offer.cluster.is_some());
             let folders = folders.map(|offer| offer.format.unwrap_or(FORMAT_OF_UNMARKED_OFFERS));
             let stored = found.filter(|found| found.cluster == survey.cluster).map(|found| found.format);
             let format = folders.chain(stored).chain(of_backup).max().unwrap_or(FORMAT);
-            identity(Identity { cluster: survey.cluster, format, epoch: Some(epoch) }.to_string())
+            identities(Some(Identity { cluster: survey.cluster, format, epoch: Some(epoch) }.to_string().into()), None)
         };
-        let (token, closing) = (u64::from_le_bytes(epoch.0.as_chunks().0[0]), identity(identity::RESTORING.into()));
-        Ok(Restore { store: self, token, cluster, backup, wait, accepts_loss, closing, opening, progress }.run().await)
+        let restore = Restore {
+            store: self,
+            token: u64::from_le_bytes(epoch.0.as_chunks().0[0]),
+            cluster,
+            backup,
+            prefers_backup: options.prefers_backup,
+            machines: &options.machines,
+            wait: options.wait,
+            accepts_loss: options.accepts_loss,
+            closing: identities(Some(identity::RESTORING.into()), former.clone()),
+            opening,
+            reopening: former.map(|former| identities(Some(former).filter(|it| !it.is_empty()), None)),
+            progress,
+        };
+        Ok(restore.run().await)
     }
 
-    /// Offers what a worker's folder knows to the restore that is under way, and returns once that is over.
-    pub(crate) async fn take_part(options: &NodeOptions, id: WorkerId, folder: &Folder) -> Result<()> {
-        tracing::warn!("etcd is being restored; this worker starts once `freewheel restore` has succeeded");
+    /// Offers what a worker's folder knows to the restore that is under way, and returns once that is over. It speaks for
+    /// the `others` too, which it is to take over.
+    pub(crate) async fn take_part(
+        options: &NodeOptions,
+        id: WorkerId,
+        folder: &Folder,
+        others: &[Folder],
+    ) -> Result<()> {
+        tracing::warn!(
+            "etcd is being restored; this worker starts once `freewheel restore` has ended. If that was interrupted, run it again"
+        );
         let NodeOptions { site, machine, api, .. } = options.clone();
-        let read = |is_wanted: fn(&str) -> bool| {
+        let read = |folder: &Folder, is_wanted: fn(&str) -> bool| {
             let path = folder.replica_path();
             off_thread(move || catalog_file::read(&path, is_wanted).ok().flatten())
         };
-        let replica = read(|key| Summary::KEYS.contains(&key)).await;
-        let cluster = folder.store_identity().or(replica.as_ref().map(|replica| replica.cluster));
+        let (mut cluster, mut formats, mut marks, mut replicas) = (None, Vec::new(), Vec::new(), Vec::new());
+        for folder in [folder].into_iter().chain(others) {
+            let replica = read(folder, |key| Summary::KEYS.contains(&key)).await;
+            let its_cluster = folder.store_identity().or(replica.as_ref().map(|replica| replica.cluster));
+            cluster = cluster.or(its_cluster);
+            if its_cluster.is_some() && its_cluster != cluster {
+                return Err(Error::ForeignFolder(folder.path().into()));
+            }
+            let replica = replica.filter(|replica| Some(replica.cluster) == cluster);
+            replicas.extend(replica.and_then(|replica| Some((folder, replica.summary()?))));
+            marks.extend(Some(folder.lineage()?.mark()).filter(|mark| mark.version > 0));
+            formats.extend(folder.format());
+        }
+        let (best, replica) = replicas.into_iter().max_by_key(|(_, replica)| replica.lineage.confirmations()).unzip();
         let record = folder.record_without_a_roster();
         let offer = Offer {
             worker: Registration { id, site, machine, api, folder: record, joining: None },
             cluster,
-            format: folder.format(),
-            heard: folder.lineage()?.mark(),
-            replica: replica.filter(|replica| Some(replica.cluster) == cluster).and_then(|replica| replica.summary()),
+            format: formats.into_iter().max(),
+            more_disks: marks.len().saturating_sub(1),
+            heard: marks.into_iter().max_by_key(|mark| mark.version).unwrap_or_default(),
+            replica,
         };
-        take_part(&Self::new(&options.credentials, &options.etcd, &options.prefix), &offer, || read(|_| true)).await;
+        let store = Self::new(&options.credentials, &options.etcd, &options.prefix);
+        take_part(&store, &offer, || read(best.unwrap_or(folder), |_| true)).await;
         Ok(())
     }
 

@@ -45,7 +45,7 @@ const USUAL_QUOTA_BYTES: u64 = 2 << 30;
 pub const ALARM: &str = "NOSPACE";
 
 const PATIENCE: Duration = Duration::from_secs(90);
-const REWRITING_LIMIT: Duration = Duration::from_secs(600);
+pub const REWRITING_LIMIT: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub struct Upkeep {
@@ -180,7 +180,7 @@ pub async fn measure(gateway: &Gateway) -> Result<StoreSpace, Failure> {
     Ok(StoreSpace { used_bytes: status.used_bytes, quota_bytes, was_short: false })
 }
 
-async fn compact(member: &Endpoint, revision: u64, patience: Duration) -> Result<(), Failure> {
+pub async fn compact(member: &Endpoint, revision: u64, patience: Duration) -> Result<(), Failure> {
     let request = json!({ "revision": revision.to_string(), "physical": true });
     match member.call_within::<IgnoredAny>("kv/compaction", &request, patience).await {
         Err(Failure::Unknown(_, why)) if why.contains("has been compacted") => Ok(()),

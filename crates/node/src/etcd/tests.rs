@@ -180,6 +180,8 @@ async fn an_emptied_etcd_is_refused_by_running_and_by_restarted_workers() {
 
     assert!(matches!(cluster.join(&[0], "", Some(etcd.identity())).await, Err(Error::StoreReplaced)));
     assert!(matches!(insist(&etcd, get("catalog/")).await, Err(Error::StoreReplaced)));
+    assert!(matches!(cluster.join(&[0], "", None).await, Err(Error::AllEmpty(_))));
+    fs::remove_file(super::Founded::path(&cluster.credentials)).unwrap();
     // Nor does it help that a worker with an empty folder has begun a new cluster there.
     let newcomer = cluster.join(&[0], "", None).await.unwrap();
     assert!(matches!(insist(&etcd, put("seat", "mine")).await, Err(Error::StoreReplaced)));

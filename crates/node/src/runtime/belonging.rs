@@ -3,12 +3,14 @@
 //! The label may be lost, or from before labels named a site. It is written only after this check, since a wrong one
 //! would keep the folder out of its own cluster.
 
-use freewheel_protocol::{BlobName, Catalog, Entry, FolderRecord, Outcome, Registration, Transaction, WorkerId, keys};
+use freewheel_protocol::{
+    BlobName, Catalog, Entry, FolderRecord, Outcome, Registration, Summary, Transaction, WorkerId, keys,
+};
 
 use crate::{
     Error, Result,
     etcd::{Etcd, JOIN_GAP},
-    storage::{Folder, blobs_in},
+    storage::{Folder, blobs_in, off_thread, passed_over},
 };
 
 pub async fn check(folder: &Folder, worker: WorkerId, site: &str, etcd: &Etcd) -> Result<()> {
@@ -56,6 +58,16 @@ async fn home_if_not(site: &str, blobs: &[BlobName], etcd: &Etcd) -> Result<Opti
         }
     }
     Ok(elsewhere)
+}
+
+/// A replica with changes that a restore has left out may be their last record, and would soon be written over.
+pub async fn keep_what_was_passed_over(folder: &Folder, etcd: &Etcd) -> Result<()> {
+    let read = Transaction { reads: Summary::KEYS.map(String::from).into(), ..Transaction::default() };
+    let catalog = Catalog::decode(&persist(etcd, &read).await?.entries).map_err(Error::StoreUnreadable)?;
+    let Some(stored) = Summary::of(catalog).filter(|stored| !stored.leaps.is_empty()) else { return Ok(()) };
+    let replica = folder.replica_path();
+    // One that is ahead of the lineage shows that etcd was rolled back, and is needed where it is.
+    off_thread(move || passed_over::keep_if(&replica, |mark| stored.lineage.has(mark) && !stored.has(mark))).await
 }
 
 /// Compares the folder with the one that the roster has for this worker.

@@ -171,7 +171,9 @@ async fn open_services(options: NodeOptions, carriers: Carriers) -> Result<Opene
 
     let etcd = loop {
         match Etcd::join(&credentials, &etcd, &prefix, folder.store_identity()).await {
-            Err(Error::StoreRestored) => Records::take_part(&options, id, &folder).await?,
+            Err(Error::StoreRestored) => {
+                Records::take_part(&options, id, &folder, &Inheritance::folders_in_reach(&options)).await?
+            }
             Ok(joined) if joined.has_earlier_format() => {
                 let succeeds = |roster| Inheritance::foreseen(&folder, id, &options, roster);
                 Records::new(&credentials, &etcd, &prefix).await_upgrade(id, &options.machine, succeeds).await?;
@@ -180,6 +182,7 @@ async fn open_services(options: NodeOptions, carriers: Carriers) -> Result<Opene
         }
     };
     belonging::check(&folder, id, &site, &etcd).await?;
+    belonging::keep_what_was_passed_over(&folder, &etcd).await?;
     let mut record = belonging::record_of(&folder, id, &etcd).await?;
     let (inbox, identity) = (Inbox::new(), etcd.identity());
     let completions = inbox.senders.completions.clone();

@@ -95,7 +95,7 @@ impl Handle {
         let is_of_the_catalog = request.is_of_the_catalog();
         let answer = self.ask(request, patience).await;
         if is_of_the_catalog && !matches!(answer, Err(Refusal::Unavailable)) {
-            self.await_witnesses().await?;
+            self.await_witnesses(None).await?;
         }
         answer
     }
@@ -126,20 +126,21 @@ impl Handle {
     /// The same, and also the entries with the prefix `listed`, without their values.
     pub async fn read_and_list(
         &self,
-        mut prefixes: Vec<String>,
+        prefixes: Vec<String>,
         listed: Option<&'static str>,
         patience: Duration,
     ) -> Result<(Catalog, Vec<Entry>), Refusal> {
         let (shelf, deadline) = (&self.0.services.shelf, Instant::now() + patience);
-        let known = shelf.lineage();
-        prefixes.push(keys::LINEAGE.into());
-        let read = self.read_catalog(Transaction { reads: prefixes, listed, ..Transaction::default() });
+        let (known, is_a_list) = (shelf.lineage(), listed.is_some());
+        let reads = [&prefixes[..], &[keys::LINEAGE.into()]].concat();
+        let read = self.read_catalog(Transaction { reads, listed, ..Transaction::default() });
         let (catalog, listed) = timeout_at(deadline, read).await.unwrap_or(Err(Refusal::Unavailable))?;
         if !catalog.lineage.includes(&known) || shelf.remember(catalog.lineage.clone()).is_err() {
             self.0.commands.send(Command::Fail(Error::StoreRolledBack)).ok();
             return Err(Refusal::Unavailable);
         }
-        timeout_at(deadline, self.await_witnesses())
+        let version = catalog.unchanged_since(&prefixes).filter(|_| !is_a_list);
+        timeout_at(deadline, self.await_witnesses(version))
             .await
             .unwrap_or(Err(Refusal::Unwitnessed))
             .map(|()| (catalog, listed))
@@ -186,7 +187,7 @@ impl Handle {
             if let Err(error @ Error::StoreRestored) = &outcome {
                 alarm.send(Command::Fail(error.clone())).ok();
             }
-            outcome.map_err(|error| Refusal::Storage(error.to_string()))?.ok_or(Refusal::Unavailable)
+            outcome.map_err(|error| Refusal::OutOfReach(error.to_string()))?.ok_or(Refusal::Unavailable)
         })
         .await
     }

@@ -41,6 +41,7 @@ impl Inheritance {
                 return Err(Error::ForeignFolder(path.into()));
             }
             belonging::check_contents(&folder, id, &options.site, etcd).await?;
+            belonging::keep_what_was_passed_over(&folder, etcd).await?;
             folders.push(folder);
         }
         if folders.is_empty() {
@@ -53,10 +54,15 @@ impl Inheritance {
         Ok(Self { folders: off_thread(inherit).await?, workers })
     }
 
+    /// Those that the heir would take over now.
+    pub fn folders_in_reach(options: &NodeOptions) -> Vec<Folder> {
+        let open = |path: &PathBuf| Folder::open(path, options.credentials.authority(), &options.site).ok();
+        options.take_over.iter().filter(|path| path.is_dir()).filter_map(open).collect()
+    }
+
     /// The other workers whose folders the heir has, or would take over now.
     pub fn foreseen(heir: &Folder, id: WorkerId, options: &NodeOptions, roster: Vec<Registration>) -> Vec<WorkerId> {
-        let open = |path: &PathBuf| Folder::open(path, options.credentials.authority(), &options.site).ok();
-        let others = Vec::from_iter(options.take_over.iter().filter(|path| path.is_dir()).filter_map(open));
+        let others = Self::folders_in_reach(options);
         let folders = Vec::from_iter(others.iter().chain(heir.has_lasting_id().then_some(heir)));
         owners_of(&folders, id, options, roster).iter().map(|worker| worker.id).collect()
     }

@@ -10,10 +10,10 @@ use super::{Handle, services::Store};
 const LONGEST_WAIT: Duration = Duration::from_secs(4);
 
 impl Handle {
-    /// Returns once all that this worker has heard of the store's history is on enough disks.
-    pub(super) async fn await_witnesses(&self) -> Result<(), Refusal> {
+    /// Returns once this version is on enough disks, or without one all that this worker has heard of.
+    pub(super) async fn await_witnesses(&self, version: Option<u64>) -> Result<(), Refusal> {
         let (shelf, witnessed) = (&self.0.services.shelf, &self.0.witnessed);
-        let count = shelf.lineage().confirmations();
+        let count = version.unwrap_or_else(|| shelf.lineage().confirmations());
         if matches!(self.0.services.store, Store::Memory(_)) || witnessed.load(Relaxed) >= count {
             return Ok(());
         }

@@ -13,6 +13,7 @@ mod inheriting;
 pub mod label;
 mod open_rows;
 pub mod parcel;
+pub mod passed_over;
 mod queue;
 mod reading;
 mod replica;

@@ -22,6 +22,8 @@ pub const DELETIONS: &str = "catalog/deleted/";
 pub const NUMBERS: &str = "catalog/numbers";
 pub const TOKENS: &str = "catalog/tokens";
 pub const LINEAGE: &str = "catalog/lineage";
+/// The [`Leap`](crate::Leap) of each restore. No coordinator reads it.
+pub const LEAPS: &str = "catalog/leaps";
 
 /// The entries that can each be decoded alone. The rest are text.
 pub const RECORDS: [&str; 12] = [

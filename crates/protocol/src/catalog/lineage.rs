@@ -12,8 +12,6 @@ use crate::{Catalog, DatasetId, Outcome};
 
 /// A lineage travels in every briefing, so only the latest reigns are named.
 const MOST_REIGNS: usize = 32;
-/// More confirmations than a worker that missed a restore can have heard of beyond the others.
-const LEAP: u64 = 1_000_000_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
@@ -38,11 +36,22 @@ pub struct Mark {
     token: u64,
 }
 
+/// What the lineage [after a restore](Lineage::after_a_restore) has forgotten: which of the histories before it was kept.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leap {
+    pub from: Lineage,
+    /// The first version after it.
+    pub to: u64,
+}
+
 impl Lineage {
+    /// More confirmations than a worker that missed a restore can have heard of beyond the others.
+    pub(crate) const LEAP: u64 = 1_000_000_000;
+
     /// One that includes every history, since it has forgotten all that is not far beyond the `latest` version that is known.
     /// No store from before includes it in turn.
     pub(crate) fn after_a_restore(latest: u64, token: u64) -> Self {
-        let from = latest + LEAP;
+        let from = latest + Self::LEAP;
         Self { reigns: vec![Reign { token, from, to: from + 1 }] }
     }
 

@@ -36,7 +36,7 @@ pub use index::{ArchiveIndex, ArchivedJob};
 pub(crate) use joining::alone_until;
 pub use joining::{Enrolment, Joining};
 pub use kinds::{Among, JobKind, JobLine};
-pub use lineage::{Lineage, Mark};
+pub use lineage::{Leap, Lineage, Mark};
 pub use numbers::{Doubt, Numbers, SiteRecord};
 pub use records::{
     Checkpoint, Dataset, Enclosing, Event, FolderRecord, FormerModel, JobRecord, JobState, Manifest, Milestone,
@@ -68,6 +68,8 @@ pub struct Catalog {
     /// What has lately become of keys and names.
     pub tombstones: BTreeMap<KeyDigest, Arc<Tombstone>>,
     pub lineage: Arc<Lineage>,
+    /// The oldest first.
+    pub leaps: Vec<Leap>,
     pub numbers: Option<Arc<Numbers>>,
     pub deletions: Arc<Deletions>,
     pub tokens: Arc<Tokens>,
@@ -92,6 +94,9 @@ impl Catalog {
     fn include(&mut self, Entry { key, value, .. }: &Entry) -> Option<()> {
         if key == keys::LINEAGE {
             return serde_json::from_slice(value).ok().map(|lineage| self.lineage = lineage);
+        }
+        if key == keys::LEAPS {
+            return serde_json::from_slice(value).ok().map(|leaps| self.leaps = leaps);
         }
         if key == keys::NUMBERS {
             return serde_json::from_slice(value).ok().map(|numbers| self.numbers = Some(numbers));
@@ -127,6 +132,12 @@ impl Catalog {
             _ => return None,
         }
         Some(())
+    }
+
+    /// A version since which a read of these prefixes has always given this. That is known only of a job that has ended.
+    pub fn unchanged_since(&self, prefixes: &[String]) -> Option<u64> {
+        let (&id, job) = self.jobs.first_key_value()?;
+        job.ended_in.filter(|_| prefixes.iter().all(|it| *it == keys::job(id) || *it == keys::archived_job(id)))
     }
 
     /// Every dataset that some record outside the archive needs, and the model that it belongs to.

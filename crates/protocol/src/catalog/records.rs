@@ -217,6 +217,9 @@ pub struct JobRecord {
     /// Where those lie that were stored before it moved, oldest first.
     #[serde(default)]
     pub former_models: Vec<FormerModel>,
+    /// The version of the catalog that recorded its end, after which it never changes. Formats before 9 do not say.
+    #[serde(default)]
+    pub ended_in: Option<u64>,
     /// These two are present exactly when the job has converged.
     pub certificate: Option<Certificate>,
     pub result: Option<Dataset>,
@@ -338,6 +341,7 @@ impl JobRecord {
             levelling: None,
             audited: Vec::new(),
             former_models: Vec::new(),
+            ended_in: None,
             certificate: None,
             result: None,
             witness: None,

@@ -262,6 +262,13 @@ impl Ledger {
         self.wanted.manifests.retain(move |dataset, _| is_needed(dataset.0));
         (self.changes, self.new_hashes) = (0, 0);
 
+        let version = self.wanted.version() + 1;
+        for (id, job) in self.wanted.jobs.iter_mut().filter(|(_, job)| job.state.has_ended() && job.ended_in.is_none())
+        {
+            if self.agreed.jobs.get(id).is_none_or(|before| !before.state.has_ended()) {
+                Arc::make_mut(job).ended_in = Some(version);
+            }
+        }
         let mut writes = self.wanted.changes_since(&self.agreed);
         writes.extend(std::mem::take(&mut self.attachments));
         // Even a report: a backup without it would show a client an earlier one again.

@@ -66,9 +66,10 @@ impl Numbering {
         &self.record.doubts
     }
 
-    pub fn note_roster(&mut self, workers: u32) {
-        self.wants_a_write |= self.record.workers.replace(workers) != Some(workers);
+    /// Returns whether their number has changed.
+    pub fn note_roster(&mut self, workers: u32) -> bool {
         self.record.doubts.iter_mut().for_each(|doubt| _ = doubt.workers.get_or_insert(workers));
+        self.record.workers.replace(workers) != Some(workers)
     }
 
     /// Returns whether any site's number of machines has changed.

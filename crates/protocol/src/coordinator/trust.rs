@@ -29,7 +29,10 @@ impl Coordinator {
     pub(super) fn seek_trust(&mut self, now: Time, directory: &Directory, post: &Post) -> bool {
         let sites = || witnesses(directory, post);
         let is_up_to_date = || sites().all(|site| site.heard <= self.ledger.agreed.lineage.confirmations());
-        if self.trust != Trust::Given && sites().any(|site| site.vouches) && is_up_to_date() {
+        if self.trust != Trust::Given
+            && sites().any(|site| site.vouches || self.ledger.agreed.is_new())
+            && is_up_to_date()
+        {
             (self.trust, self.took_office) = (Trust::Given, now);
         }
         self.trust == Trust::Given
@@ -56,12 +59,13 @@ impl Coordinator {
         let rosters = witnesses(directory, post).filter_map(|site| site.roster.as_ref());
         let Some(roster) = rosters.max_by_key(|roster| roster.revision) else { return };
         let numbering = &mut self.ledger.numbering;
-        numbering.note_roster(roster.workers.max(witnesses(directory, post).map(|site| site.workers).sum()));
+        let has_other_workers =
+            numbering.note_roster(roster.workers.max(witnesses(directory, post).map(|site| site.workers).sum()));
         let record = |(name, lead): (&String, &Holder)| {
             (name.clone(), SiteRecord { lead: lead.worker, machines: roster.machines.get(name).copied().unwrap_or(0) })
         };
         // Only a confirmation reaches the replicas, by which a restore knows whom to wait for.
-        if numbering.note_sites(directory.leads.iter().map(record).collect()) {
+        if numbering.note_sites(directory.leads.iter().map(record).collect()) || has_other_workers {
             self.ledger.outdate_backups();
         }
     }

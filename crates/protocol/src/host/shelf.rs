@@ -30,7 +30,6 @@ pub(super) struct Shelf {
     pub lineage: Arc<Lineage>,
     /// How many of that history's confirmations the disk has.
     pub witnessed: u64,
-    is_new: bool,
     /// How many the disk first had, and how many there were by the first orders since the start.
     remembers_since: Option<u64>,
     first_heard: Option<u64>,
@@ -54,7 +53,6 @@ pub(super) struct Shelf {
 impl Shelf {
     pub fn new(holdings: Vec<BlobName>, lineage: Lineage, remembers_since: Option<u64>) -> Self {
         Self {
-            is_new: holdings.is_empty() && lineage.confirmations() == 0,
             remembers_since,
             first_heard: None,
             first_replied: u64::MAX,
@@ -83,7 +81,7 @@ impl Shelf {
         let (first_heard, heard) = first_heard.map_or((0, 0), |first| (first, self.lineage.confirmations()));
         // A disk that was emptied learns the version of a backup before any coordinator has trusted that.
         let first_known = self.remembers_since.map_or(first_heard, |since| first_heard.min(since + 1));
-        Witnessed { synced: self.witnessed, heard, is_new: self.is_new, first_heard, first_known }
+        Witnessed { synced: self.witnessed, heard, first_heard, first_known }
     }
 
     pub fn on_disk(&self) -> &BTreeSet<BlobName> {

@@ -5,18 +5,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::members::{Member, Members};
-use crate::{Joining, Outcome, Registration, WorkerId, catalog::alone_until, notice::RosterCount};
+use crate::{Catalog, Joining, Outcome, Registration, WorkerId, catalog::alone_until, notice::RosterCount};
 
 /// By the roster as it was last read.
 #[derive(Default)]
 pub(super) struct Growth {
     count: RosterCount,
+    read_at: u64,
+    outdated_by: u64,
     alone_until: Option<u64>,
     joinings: BTreeMap<WorkerId, Joining>,
-    /// When each of the site's machines joined.
-    machines: BTreeMap<String, u64>,
-    /// The same, the earliest first.
+    /// When each of the site's machines joined, the earliest first.
     machines_joined_at: Vec<u64>,
+    /// For each of the site's workers, how many confirmations there were when it last had its machine to itself, or 0.
+    unshared_until: BTreeMap<WorkerId, u64>,
 }
 
 impl Growth {
@@ -36,10 +38,12 @@ impl Growth {
         }
         Self {
             count,
+            read_at: Catalog::decode(&read.entries).map_or(0, |catalog| catalog.version()),
+            outdated_by: 0,
             alone_until: alone_until(roster, &read.entries),
             joinings: at_site().filter_map(|worker| Some((worker.id, worker.joining?))).collect(),
-            machines,
             machines_joined_at,
+            unshared_until: unshared_until(at_site()),
         }
     }
 
@@ -69,13 +73,19 @@ impl Growth {
         members.alive.iter().any(|(id, member)| member.incarnation.0 > self.count.revision && is_unknown(id, member))
     }
 
-    /// An empty disk has nothing to take back. Nor has one that has had no news since it joined, if the roster was long
-    /// enough with it: on a backup from just before, its worker would join again. Not so if it only has a new address,
-    /// since that backup has its machine already.
-    pub fn is_blank(&self, member: &Member, synced: u64) -> bool {
-        let is_as_it_joined = member.profile.joining.is_some_and(|joining| joining.at == synced)
-            && self.machines.get(&member.profile.machine).is_none_or(|&at| at >= synced);
-        synced == 0 || (is_as_it_joined && self.alone_until.is_some_and(|until| until <= synced))
+    /// How many confirmations there were when the roster was read.
+    pub fn read_at(&self) -> u64 {
+        self.read_at
+    }
+
+    /// True once for each later version, since a worker may have left the roster before it.
+    pub fn is_newly_outdated(&mut self, version: u64) -> bool {
+        version > self.read_at && std::mem::replace(&mut self.outdated_by, version) != version
+    }
+
+    /// Whether a disk with so many confirmations would accept a backup on which its worker is a whole machine.
+    pub fn could_pass_for_its_machine(&self, id: WorkerId, synced: u64) -> bool {
+        synced > 0 && self.unshared_until.get(&id).is_none_or(|&until| synced <= until)
     }
 
     /// The most that may be told, given how many confirmations the machines have that are not blank.
@@ -88,4 +98,20 @@ impl Growth {
         };
         (1..).zip(counts).find(|&(machines, count)| could_start(machines, count)).map(|(_, count)| count)
     }
+}
+
+/// A worker that has had several addresses goes by its folder.
+fn unshared_until<'a>(workers: impl Iterator<Item = &'a Registration> + Clone) -> BTreeMap<WorkerId, u64> {
+    let folder_of = |worker: &Registration| worker.folder.id.ok_or(worker.id);
+    let mut machines = BTreeMap::<_, BTreeMap<_, u64>>::new();
+    for worker in workers.clone() {
+        let joined_at = machines.entry(&worker.machine).or_default().entry(folder_of(worker)).or_insert(u64::MAX);
+        *joined_at = worker.joining.map_or(u64::MAX, |it| it.at).min(*joined_at);
+    }
+    let until = |worker: &Registration| {
+        let (folders, own) = (&machines[&worker.machine], folder_of(worker));
+        let next = folders.iter().filter(|(folder, _)| **folder != own).map(|(_, &at)| at).min().unwrap_or(u64::MAX);
+        (worker.id, if next >= folders[&own] { next } else { 0 })
+    };
+    workers.map(until).collect()
 }

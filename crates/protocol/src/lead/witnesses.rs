@@ -50,7 +50,7 @@ impl Lead {
     ) {
         let is_only_site = directory.has_one_site();
         let Some(heard) = self.witnesses(post).map(|it| it.heard).max() else { return };
-        let vouches = heard > 0 || (self.would_know_a_backup(is_only_site, post) && !self.attendance.is_a_bystander());
+        let vouches = heard > 0 || (self.has_enough_machines(is_only_site) && !self.attendance.is_a_bystander());
         let mut synced = Witnessing::default();
         if self.mustering.is_empty() {
             self.direct_replicas(post);
@@ -79,8 +79,17 @@ impl Lead {
         let in_full = lineages.secured.min(twice);
         self.unwitnessed.take_if(|&mut (version, _)| in_full >= version);
         self.unwitnessed = self.unwitnessed.or((in_full < heard).then_some((heard, now)));
-        let is_a_sick_bystander = self.attendance.is_a_bystander() && lineages.awaited == u64::MAX;
-        match is_a_sick_bystander || self.unwitnessed.is_some_and(|(_, since)| now >= since + OVERDUE) {
+        if self.attendance.is_a_bystander() && lineages.awaited == u64::MAX {
+            // Its sick disk is passed over only for versions at which it is known to have been a bystander.
+            if self.growth.is_newly_outdated(heard) {
+                self.attendance.ask_again();
+            }
+            return Witnessing {
+                awaited: self.growth.read_at().max(lineages.secured),
+                secured: lineages.secured.min(once),
+            };
+        }
+        match self.unwitnessed.is_some_and(|(_, since)| now >= since + OVERDUE) {
             true => Witnessing { secured: lineages.secured.min(once), ..lineages },
             false => Witnessing { awaited: in_full, secured: in_full },
         }
@@ -89,11 +98,6 @@ impl Lead {
     pub(super) fn has_a_prompt_disk(&self, id: WorkerId, post: &Post) -> bool {
         let pulse = post.heard(id).and_then(|heard| heard.pulse.as_ref());
         !self.members.aside.contains_key(&id) && pulse.is_none_or(|pulse| pulse.disk_lately_s < SLOW_DISK_S)
-    }
-
-    fn would_know_a_backup(&self, is_only_site: bool, post: &Post) -> bool {
-        // Workers with empty disks have nothing to take back, and must be able to go on without those that are gone.
-        self.witnesses(post).all(|it| it.is_new) || self.has_enough_machines(is_only_site)
     }
 
     /// A worker is counted before it has orders, or it could later stand in for another that knew more.
@@ -130,16 +134,19 @@ impl Lead {
         let mut not_blank = BTreeMap::<_, Vec<_>>::new();
         for (&id, member) in &self.members.alive {
             let synced = post.heard(id).and_then(|heard| heard.witnessed).map_or(0, |it| it.synced);
-            machines.entry(&member.profile.machine).or_default().push(synced);
-            let unless_blank = if self.growth.is_blank(member, synced) { u64::MAX } else { synced };
-            not_blank.entry(&member.profile.machine).or_default().push(unless_blank);
+            let is_needed = self.growth.could_pass_for_its_machine(id, synced);
+            machines.entry(&member.profile.machine).or_default().push((synced, is_needed));
+            // On a backup from before an empty disk came, its worker would join again, and be no majority.
+            let unless_blank = if synced == 0 { u64::MAX } else { synced };
+            not_blank.entry(&member.profile.machine).or_default().push((unless_blank, is_needed));
             if member.profile.trouble.is_none() && self.has_a_prompt_disk(id, post) {
                 on_well_disks = on_well_disks.min(synced);
             }
         }
-        let of_machine = |mut counts: Vec<u64>| {
+        let of_machine = |mut counts: Vec<(u64, bool)>| {
             counts.sort_unstable();
-            counts[SPARED_WORKERS.min(counts.len() - 1)]
+            let spared = counts.iter().take(SPARED_WORKERS).take_while(|(_, is_needed)| !is_needed).count();
+            counts[spared.min(counts.len() - 1)].0
         };
         let mut counts = Vec::from_iter(machines.into_values().map(of_machine));
         counts.sort_by_key(|&count| Reverse(count));

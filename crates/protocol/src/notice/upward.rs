@@ -67,8 +67,6 @@ pub(crate) struct Witnessed {
     pub synced: u64,
     /// From a coordinator that trusted the store, since it started, or 0.
     pub heard: u64,
-    /// It started with an empty disk.
-    pub is_new: bool,
     /// The first that it has [heard](Self::heard).
     pub first_heard: u64,
     /// The same, or the one after the first that [its disk had](crate::Config::remembers_since).

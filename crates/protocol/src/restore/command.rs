@@ -1,11 +1,11 @@
 //! The operator's part in a restore.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use freewheel_model::Hash;
 
 use super::{Backup, Offer, PAUSE, Plan, RestoredStore, Source, Stage, Summary, Survey, put_all, read};
-use crate::{Change, Lineage, Numbers, Tombstone, Transaction, Writes, catalog::json, keys};
+use crate::{Change, Leap, Lineage, Numbers, Tombstone, Transaction, Writes, catalog::json, keys};
 
 /// A worker that writes nothing of its replica for this long has stopped, and all begins again.
 const STALL: Duration = Duration::from_secs(30);
@@ -17,23 +17,33 @@ pub struct Restore<'a, S> {
     /// The cluster that the store says it is of.
     pub cluster: Option<Hash>,
     pub backup: Option<&'a Backup>,
+    /// Whether the backup is to be taken even if a copy is newer.
+    pub prefers_backup: bool,
+    /// All that the operator knows the cluster to have.
+    pub machines: &'a BTreeSet<String>,
     /// How long to wait for the next worker, while some have not offered.
     pub wait: Duration,
     pub accepts_loss: bool,
     /// What the driver wants written as it begins, to keep workers out, and as it ends, to let this cluster's in.
     pub closing: Writes,
     pub opening: &'a dyn Fn(&Survey) -> Writes,
+    /// What undoes the closing, by this run or by one that was interrupted. `None` if that is not known.
+    pub reopening: Option<Writes>,
     /// Is told how many workers have offered, and how many are expected.
     pub progress: &'a dyn Fn(usize, Option<usize>),
 }
 
-/// Why a restore has not been made. The catalog in the store is as it was, unless it was `Superseded`.
+/// Why a restore has not been made. The store is as it was, unless it was `Superseded`, or some run had begun to fill it.
 #[derive(Debug)]
 pub enum Obstacle {
     /// The backup is not of the cluster whose models the store has, or of that of any worker.
     OtherCluster,
     NoCopy,
+    /// The store has a catalog from before there were replicas, and no later one was found.
+    NothingNewer,
     MayLose(Box<Survey>),
+    /// The backup and a newer copy each have changes that the other lacks.
+    BackupHasForked,
     /// Another run of the command has begun.
     Superseded,
 }
@@ -49,19 +59,51 @@ impl<S: RestoredStore> Restore<'_, S> {
         if occupant.is_some() && occupant != wanted {
             return Err(Obstacle::OtherCluster);
         }
-        let mut plan = Plan { token, cluster, stage: Stage::Gathering };
+        let has_written = former.is_some_and(|plan| match plan.stage {
+            Stage::Gathering => plan.has_written,
+            Stage::Uploading(..) => true,
+            Stage::Done => false,
+        });
+        let mut plan = Plan { token, cluster, stage: Stage::Gathering, has_written };
         self.replace(former.map(|plan| plan.token), plan, self.closing.clone()).await?;
         loop {
             self.amend(plan, deletions(&[keys::OFFERS])).await?;
-            let survey = self.gather(plan, wanted).await?;
-            if !survey.is_whole() && !self.accepts_loss {
-                return Err(Obstacle::MayLose(survey.into()));
-            }
-            plan.cluster = Some(survey.cluster);
+            let survey = match self.gather(plan, wanted).await.and_then(|survey| self.approve(survey)) {
+                Ok(survey) => survey,
+                Err(Obstacle::NoCopy) if occupant.is_some() && !plan.has_written => {
+                    return self.withdraw(plan).await.and(Err(Obstacle::NothingNewer));
+                }
+                Err(obstacle) => return self.withdraw(plan).await.and(Err(obstacle)),
+            };
+            self.store.shut_out_absentees().await;
+            (plan.cluster, plan.has_written) = (Some(survey.cluster), true);
             if self.fill(plan, &survey).await? {
                 return self.finish(plan, &survey).await.map(|()| survey);
             }
         }
+    }
+
+    fn approve(&self, survey: Survey) -> Result<Survey, Obstacle> {
+        if self.backup.and_then(Backup::summary).is_some_and(|backup| !survey.best.has(backup.lineage.mark())) {
+            Err(Obstacle::BackupHasForked)
+        } else if survey.is_whole() || self.accepts_loss {
+            Ok(survey)
+        } else {
+            Err(Obstacle::MayLose(survey.into()))
+        }
+    }
+
+    /// Opens the store as it was. An empty one stays closed once a cluster's worker has come, since that would only stop,
+    /// and workers with empty folders could begin another cluster.
+    async fn withdraw(&self, plan: Plan) -> Result<(), Obstacle> {
+        let offers = offers_among(&read(self.store, &[keys::OFFERS]).await);
+        let is_awaited = plan.cluster.is_none() && offers.iter().any(|offer| offer.cluster.is_some());
+        let Some(reopening) = self.reopening.clone().filter(|_| !plan.has_written && !is_awaited) else {
+            return Ok(());
+        };
+        self.amend(Plan { stage: Stage::Done, ..plan }, [reopening, deletions(&[keys::OFFERS])].concat())
+            .await
+            .map(drop)
     }
 
     /// Until all have offered, or no more are coming.
@@ -69,9 +111,8 @@ impl<S: RestoredStore> Restore<'_, S> {
         let (mut count, mut waited) = (0, Duration::ZERO);
         let backup = self.backup.and_then(Backup::summary).map(|copy| (Source::Backup, copy));
         loop {
-            let entries = read(self.store, &[keys::OFFERS, keys::LINEAGE, keys::NUMBERS]).await;
-            let offers = entries.iter().filter(|entry| entry.key.starts_with(keys::OFFERS));
-            let offers: Vec<Offer> = offers.filter_map(|entry| serde_json::from_slice(&entry.value).ok()).collect();
+            let entries = read(self.store, &[&[keys::OFFERS], &Summary::KEYS[..]].concat()).await;
+            let offers = offers_among(&entries);
             waited = if offers.len() > count { Duration::ZERO } else { waited + PAUSE };
             count = offers.len();
 
@@ -82,9 +123,14 @@ impl<S: RestoredStore> Restore<'_, S> {
             let has_an_elder = self.backup.is_none() && eldest != cluster;
             let are_strangers = eldest.is_some() && (has_an_elder || labelled().all(|offer| offer.cluster != cluster));
             let stored = crate::Catalog::decode(&entries).ok().filter(|_| plan.cluster == cluster);
-            let stored = stored.and_then(Summary::of).map(|copy| (Source::Store, copy));
+            // To restore a catalog from before there were replicas onto itself would only shut its own build out.
+            let stored = stored
+                .and_then(Summary::of)
+                .filter(|copy| self.reopening.is_none() || plan.has_written || !copy.numbers.sites.is_empty());
+            let stored = stored.map(|copy| (Source::Store, copy));
             let copies = backup.iter().cloned().chain(stored).collect();
-            let survey = cluster.and_then(|cluster| Survey::of(cluster, offers, copies));
+            let survey =
+                cluster.and_then(|cluster| Survey::of(cluster, offers, copies, self.machines, self.prefers_backup));
             (self.progress)(count, survey.as_ref().and_then(Survey::expected));
             // An old copy may have a short roster, so those that it lacks are waited for.
             let is_final = survey.as_ref().is_some_and(|survey| survey.have_all_offered() && survey.is_recent());
@@ -102,13 +148,14 @@ impl<S: RestoredStore> Restore<'_, S> {
         let worker = match (&survey.source, self.backup) {
             (Source::Replica(worker), _) => worker,
             (Source::Backup, Some(backup)) => {
-                let revision = self.amend(plan, deletions(&[keys::CATALOG])).await?;
+                let revision = self.empty(plan).await?;
                 return backup.upload(self.store, revision).await.map(|()| true).ok_or(Obstacle::Superseded);
             }
             _ => return Ok(true),
         };
         let stage = Stage::Uploading(worker.id, survey.best.lineage.mark());
-        self.amend(Plan { stage, ..plan }, deletions(&[keys::CATALOG])).await?;
+        self.empty(plan).await?;
+        self.amend(Plan { stage, ..plan }, Writes::new()).await?;
         let (mut progress, mut waited) = (None, Duration::ZERO);
         while waited < STALL {
             self.store.sleep(PAUSE).await;
@@ -121,6 +168,13 @@ impl<S: RestoredStore> Restore<'_, S> {
         }
         tracing::warn!("{} has stopped writing its replica, so the workers are asked again", worker.machine);
         Ok(false)
+    }
+
+    /// The store may have no room for a second catalog. Returns the plan's revision.
+    async fn empty(&self, plan: Plan) -> Result<u64, Obstacle> {
+        let revision = self.amend(plan, deletions(&[keys::CATALOG])).await?;
+        self.store.compact(revision).await;
+        Ok(revision)
     }
 
     /// Leaves the store as after a stop of the whole cluster, at which those that have not offered were forgotten.
@@ -137,7 +191,11 @@ impl<S: RestoredStore> Restore<'_, S> {
         let lineage = Lineage::after_a_restore(survey.latest(), self.token);
         let mut writes = (self.opening)(survey);
         writes.extend([(keys::LINEAGE.into(), Some(json(&lineage))), (keys::OFFERS.into(), None)]);
-        if !survey.is_beyond_doubt() {
+        let leap = Leap { from: Lineage::clone(&survey.best.lineage), to: lineage.confirmations() };
+        writes.push((keys::LEAPS.into(), Some(json(&[&survey.best.leaps[..], &[leap]].concat()))));
+        if !survey.is_whole() {
+            // Any of them may have been revoked.
+            writes.push((keys::TOKENS.into(), None));
             // Every disk accepts the new lineage, so none could show later that these numbers were put to use.
             let numbers = Numbers { open: Vec::new(), doubts: Vec::new(), ..Numbers::clone(&survey.best.numbers) };
             let forgotten = Tombstone::Change { version: lineage.confirmations() };
@@ -169,6 +227,11 @@ impl<S: RestoredStore> Restore<'_, S> {
             }
         }
     }
+}
+
+fn offers_among(entries: &[crate::Entry]) -> Vec<Offer> {
+    let offers = entries.iter().filter(|entry| entry.key.starts_with(keys::OFFERS));
+    offers.filter_map(|entry| serde_json::from_slice(&entry.value).ok()).collect()
 }
 
 fn deletions(prefixes: &[&str]) -> Writes {

@@ -4,7 +4,7 @@
 //!
 //! 1. The command writes a [`Plan`]. No worker registers while that stands. Each [offers](take_part) what its disk knows.
 //! 2. The command [surveys](Survey) the offers. Unless told to accept a loss, it goes on only if they show that no client
-//!    was told of a later version than the best that it can have.
+//!    was told of a later version than the best that it can have. If it does not go on, it opens the store as it was.
 //! 3. It empties the catalog, and has that version written.
 //! 4. It gives the catalog a [lineage](crate::Lineage::after_a_restore) that every worker accepts, and ends the plan.
 //!
@@ -36,6 +36,10 @@ pub trait RestoredStore {
     /// `None` if the outcome is unknown.
     fn transact(&self, transaction: &Transaction) -> impl Future<Output = Option<Outcome>>;
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()>;
+    /// Keeps out any part of the store that has yet to start, since it may come back with what the lost store had.
+    fn shut_out_absentees(&self) -> impl Future<Output = ()>;
+    /// Frees the room of all that was deleted or written over, up to this revision.
+    fn compact(&self, revision: u64) -> impl Future<Output = ()>;
 }
 
 /// Every entry of a cluster's catalog, at one version: a backup, or a worker's replica.
@@ -82,6 +86,9 @@ struct Plan {
     /// Whose catalog the store has, if any.
     cluster: Option<Hash>,
     stage: Stage,
+    /// Whether some run has begun to replace the catalog. The store can then no longer be opened as it was.
+    #[serde(default)]
+    has_written: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

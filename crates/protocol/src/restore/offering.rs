@@ -18,6 +18,15 @@ pub struct Offer {
     /// The end of its lineage.
     pub heard: Mark,
     pub replica: Option<Summary>,
+    /// For how many more workers' folders it speaks, since it is to take them over.
+    #[serde(default)]
+    pub more_disks: usize,
+}
+
+impl Offer {
+    pub fn has_its_disk(&self) -> bool {
+        self.heard.version > 0
+    }
 }
 
 /// Returns once no restore is under way. `read_replica` is called only if that is chosen.

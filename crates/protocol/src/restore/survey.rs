@@ -1,8 +1,8 @@
 //! Which copy of the catalog is the best, and whether a client can have been told of a later one.
 //!
-//! A client is told of a version once it is in the lineage of half of some site's machines. Any site may have been that
-//! one. So if most machines of every site have offered their disks, and none has heard of more than a copy has, that
-//! copy has all that was ever confirmed.
+//! The cluster confirms on as few disks as are up, which may be one, and that one may have joined after the others went
+//! down. So no majority proves anything. A copy is *whole* only if every disk of its own roster has been offered, and a
+//! disk of every machine that the operator names, and none has heard of more. journal/complete-restores.md has the argument.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,20 +13,28 @@ use freewheel_model::Hash;
 use serde::{Deserialize, Serialize};
 
 use super::Offer;
-use crate::{Catalog, Lineage, Numbers, Registration, keys};
+use crate::{Catalog, Leap, Lineage, Mark, Numbers, Registration, keys};
 
 /// As much of a copy of the catalog as it takes to choose among them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
     pub lineage: Arc<Lineage>,
     pub numbers: Arc<Numbers>,
+    #[serde(default)]
+    pub leaps: Vec<Leap>,
 }
 
 impl Summary {
-    pub const KEYS: [&str; 2] = [keys::LINEAGE, keys::NUMBERS];
+    pub const KEYS: [&str; 3] = [keys::LINEAGE, keys::NUMBERS, keys::LEAPS];
 
-    pub(super) fn of(catalog: Catalog) -> Option<Self> {
-        (catalog.version() > 0).then_some(Self { lineage: catalog.lineage, numbers: catalog.numbers? })
+    pub fn of(catalog: Catalog) -> Option<Self> {
+        let Catalog { lineage, numbers, leaps, .. } = catalog;
+        (lineage.confirmations() > 0).then_some(Self { lineage, numbers: numbers?, leaps })
+    }
+
+    /// Whether this copy has all the changes up to that version. Its lineage also accepts those that a restore left out.
+    pub fn has(&self, mark: Mark) -> bool {
+        self.leaps.iter().find(|leap| mark.version < leap.to).map_or(&*self.lineage, |leap| &leap.from).has(mark)
     }
 }
 
@@ -45,15 +53,32 @@ pub struct Survey {
     pub best: Summary,
     /// Those of this cluster's workers, and of workers with empty folders.
     pub offers: Vec<Offer>,
+    /// The machines that the operator has named. They may have joined after the best copy was made.
+    named: BTreeSet<String>,
+    /// The end of each copy, whether it was taken or not.
+    copies: Vec<Mark>,
 }
 
 impl Survey {
     /// `copies` are those besides the workers'. Of equals the last is taken. `None` if there is no copy at all.
-    pub(super) fn of(cluster: Hash, mut offers: Vec<Offer>, copies: Vec<(Source, Summary)>) -> Option<Self> {
+    pub(super) fn of(
+        cluster: Hash,
+        mut offers: Vec<Offer>,
+        copies: Vec<(Source, Summary)>,
+        named: &BTreeSet<String>,
+        prefers_backup: bool,
+    ) -> Option<Self> {
         offers.retain(|offer| offer.cluster.is_none_or(|its| its == cluster));
         let replicas = offers.iter().filter_map(|it| Some((Source::Replica(it.worker.clone()), it.replica.clone()?)));
-        let (source, best) = replicas.chain(copies).max_by_key(|(_, copy)| copy.lineage.confirmations())?;
-        Some(Self { cluster, source, best, offers })
+        let all = Vec::from_iter(replicas.chain(copies));
+        let copies = all.iter().map(|(_, copy)| copy.lineage.mark()).collect();
+        let rank =
+            |(source, copy): &(_, Summary)| (prefers_backup && *source == Source::Backup, copy.lineage.confirmations());
+        let (source, best) = all.into_iter().max_by_key(rank)?;
+        // Workers that are told their places by hand need not go by the cluster file's names.
+        let are_in_use = offers.is_empty() || offers.iter().any(|offer| named.contains(&offer.worker.machine));
+        let named = if are_in_use { named.clone() } else { BTreeSet::new() };
+        Some(Self { cluster, source, best, offers, named, copies })
     }
 
     /// How many workers were on the roster.
@@ -61,44 +86,90 @@ impl Survey {
         self.best.numbers.workers.map(|workers| workers as usize)
     }
 
+    /// How many of them have started, or have had their folders offered by another.
+    pub fn offered(&self) -> usize {
+        self.disks(|_| true)
+    }
+
     pub fn have_all_offered(&self) -> bool {
-        let machines = self.machines(|_| true);
-        self.expected().is_some_and(|expected| self.offers.len() >= expected)
-            && machines.values().all(|&(offered, enrolled)| offered >= enrolled)
+        self.are_all_there(|_| true)
     }
 
-    /// The latest version that any disk has heard of.
+    /// The latest version that any disk or copy has heard of.
     pub fn latest(&self) -> u64 {
-        self.offers.iter().map(|offer| offer.heard.version).fold(self.best.lineage.confirmations(), u64::max)
+        self.marks().map(|mark| mark.version).max().unwrap_or(0)
     }
 
-    /// Whether some disk has heard of a change that the best copy lacks.
+    /// Whether some disk or copy knows of a change that the best copy lacks.
     pub fn lacks_changes(&self) -> bool {
-        self.offers.iter().any(|offer| !self.best.lineage.has(offer.heard))
+        self.marks().any(|mark| !self.best.has(mark))
+    }
+
+    /// How many it is known to lack. Those of another history, beyond a fork or a leap, count as one.
+    pub fn lost_changes(&self) -> u64 {
+        let beyond = self.latest() - self.best.lineage.confirmations();
+        if self.has_forked() { 1 } else { beyond }
+    }
+
+    /// Whether what it lacks is of another history, and not just later than it.
+    pub fn has_forked(&self) -> bool {
+        let end = self.best.lineage.confirmations();
+        self.marks().any(|mark| !self.best.has(mark) && !(end + 1..end + Lineage::LEAP).contains(&mark.version))
+    }
+
+    fn marks(&self) -> impl Iterator<Item = Mark> {
+        self.offers.iter().map(|offer| offer.heard).chain(self.copies.iter().copied())
     }
 
     /// Whether it lacks no more than can have been on their way to the replicas when everything stopped.
     pub fn is_recent(&self) -> bool {
         const UNDER_WAY: u64 = 8;
         let is_a_replica = matches!(self.source, Source::Replica(_));
-        !self.lacks_changes() || (is_a_replica && self.latest() <= self.best.lineage.confirmations() + UNDER_WAY)
+        !self.lacks_changes() || (is_a_replica && !self.has_forked() && self.lost_changes() <= UNDER_WAY)
+    }
+
+    /// The named machines that have not come with a disk.
+    pub fn absent_machines(&self) -> Vec<&str> {
+        self.absent(Offer::has_its_disk)
     }
 
     /// The sites that could know of more: how many of their machines have come with their disks, and how many there were.
     pub fn silent_sites(&self) -> BTreeMap<&str, (usize, usize)> {
-        let mut sites = self.machines(|offer| offer.heard.version > 0);
-        sites.retain(|_, (offered, enrolled)| 2 * *offered <= *enrolled);
+        let mut sites = self.machines(Offer::has_its_disk);
+        sites.retain(|_, (offered, enrolled)| offered < enrolled);
         sites
     }
 
-    /// Whether the best copy is known to have all that any client was told.
-    pub fn is_whole(&self) -> bool {
-        !self.lacks_changes() && self.silent_sites().is_empty() && self.offers.iter().any(|it| it.heard.version > 0)
+    /// How many of the roster's workers have not come with their disks.
+    pub fn absent_disks(&self) -> usize {
+        self.expected().unwrap_or(0).saturating_sub(self.disks(Offer::has_its_disk))
     }
 
-    /// Whether every disk is there to show that no change at all was made beyond it.
-    pub fn is_beyond_doubt(&self) -> bool {
-        self.is_whole() && self.have_all_offered() && self.offers.iter().all(|offer| offer.heard.version > 0)
+    pub fn has_every_disk(&self) -> bool {
+        self.are_all_there(Offer::has_its_disk)
+    }
+
+    /// Whether every disk is there to show that no change at all was made beyond the best copy.
+    pub fn is_whole(&self) -> bool {
+        !self.lacks_changes() && self.has_every_disk()
+    }
+
+    fn are_all_there(&self, counts: fn(&Offer) -> bool) -> bool {
+        self.disks(counts) >= self.expected().unwrap_or(1)
+            && self.machines(counts).values().all(|(offered, enrolled)| offered >= enrolled)
+            && self.absent(counts).is_empty()
+    }
+
+    fn absent(&self, counts: fn(&Offer) -> bool) -> Vec<&str> {
+        let came = BTreeSet::from_iter(self.offers.iter().filter(|it| counts(it)).map(|it| &it.worker.machine));
+        self.named.iter().filter(|machine| !came.contains(machine)).map(String::as_str).collect()
+    }
+
+    /// A folder that has been offered from two addresses counts once.
+    fn disks(&self, counts: fn(&Offer) -> bool) -> usize {
+        let offers = self.offers.iter().filter(|offer| counts(offer));
+        let disks = offers.map(|it| ((&it.worker.machine, it.worker.folder.id.ok_or(it.worker.id)), 1 + it.more_disks));
+        BTreeMap::from_iter(disks).values().sum()
     }
 
     fn machines(&self, counts: impl Fn(&Offer) -> bool) -> BTreeMap<&str, (usize, usize)> {

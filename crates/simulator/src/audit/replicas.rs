@@ -46,7 +46,7 @@ impl Auditor {
     /// The store has been restored to this version, and whatever came after that has never happened.
     pub fn judge_restore(&mut self, version: u64, world: &World) -> Result<(), Breach> {
         let Version { at, contents, catalog, filed, .. } = &self.versions[&version];
-        let is_exact = are_alike(contents, &world.store.backup(), &[keys::LINEAGE, keys::TOMBSTONES]);
+        let is_exact = are_alike(contents, &world.store.backup(), &[keys::LINEAGE, keys::LEAPS, keys::TOMBSTONES]);
         require!(Durable, is_exact, "the store that was restored is not version {version} of the catalog");
         (self.catalog, self.filed) = (catalog.clone(), filed.clone());
         self.history.values_mut().for_each(|records| records.retain(|(when, _)| when <= at));

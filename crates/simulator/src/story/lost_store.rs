@@ -82,7 +82,7 @@ pub(super) async fn lose_the_store(simulation: &Simulation, client: &Client, mut
     simulation.sleep(dice.seconds(1.0, 10.0)).await;
     let gone = (&files_before - &files()).into_iter().find(|name| !deleted.contains(&name.dataset));
     require!(Durable, gone.is_none(), "the restore has cost every copy of {gone:?}");
-    if !survey.is_beyond_doubt() {
+    if !survey.is_whole() {
         client.delete_unclaimed().await?;
         // A coordinator whose clock is behind the lost one's never comes to these numbers.
         let world = simulation.world();
@@ -104,7 +104,7 @@ pub(super) async fn during<B, T>(
     }
 }
 
-async fn outage(simulation: &Simulation, lasts: Duration) {
+pub(super) async fn outage(simulation: &Simulation, lasts: Duration) {
     simulation.world().note_fault(lasts);
     simulation.sleep(lasts).await;
 }
@@ -207,7 +207,7 @@ fn harm_the_disks(simulation: &Simulation, were_well: bool, dice: &mut Dice) -> 
 }
 
 /// Does what the command advises: starts the rest of the workers, and at last accepts a loss.
-async fn restore(
+pub(super) async fn restore(
     simulation: &Simulation,
     backup: Option<&Backup>,
     prompt: &[Node],
@@ -215,6 +215,7 @@ async fn restore(
     mut dice: Dice,
 ) -> Result<Survey, Breach> {
     let store = Link { simulation, doubt: dice.pick(&[0.0, 0.0, 0.3]), dice: dice.fork().into() };
+    let machines = all.iter().map(|&node| format!("machine-{}", simulation.world()[node].machine)).collect();
     for (nodes, accepts_loss) in [(prompt, false), (all, false), (all, true)] {
         let workers = join_all(Vec::from_iter(nodes.iter().map(|&node| offer(&store, node, dice.fork()))));
         let (tokens, interrupted_after) = ([(); 2].map(|()| dice.count(1..=1 << 30) as u64), dice.seconds(0.01, 3.0));
@@ -222,7 +223,21 @@ async fn restore(
             let (wait, closing, opening, progress) =
                 (Duration::from_secs(60), Vec::new(), &|_: &_| Vec::new(), &|_, _| {});
             let cluster = (simulation.world().store.version() > 0).then(Default::default);
-            Restore { store: &store, token, cluster, backup, wait, accepts_loss, closing, opening, progress }.run()
+            Restore {
+                store: &store,
+                token,
+                cluster,
+                backup,
+                prefers_backup: false,
+                machines: &machines,
+                reopening: Some(Vec::new()),
+                wait,
+                accepts_loss,
+                closing,
+                opening,
+                progress,
+            }
+            .run()
         };
         let is_interrupted = dice.chance(0.3);
         let operator = async {
@@ -263,7 +278,17 @@ async fn offer(store: &Link<'_>, node: Node, mut dice: Dice) {
         let (api, folder, joining) = Default::default();
         let (heard, replica) = (slot.disk.lineage.mark(), slot.disk.replica.contents.clone());
         let worker = Registration { id: node.id(), site, machine, api, folder, joining };
-        (Offer { worker, cluster: Some(Default::default()), format: None, heard, replica: replica.summary() }, replica)
+        (
+            Offer {
+                worker,
+                cluster: Some(Default::default()),
+                format: None,
+                heard,
+                replica: replica.summary(),
+                more_disks: 0,
+            },
+            replica,
+        )
     };
     let play = || take_part(store, &offer, || async { Some(replica.clone()) });
     store.sleep(dice.seconds(0.3, 1.0)).await;
@@ -300,4 +325,10 @@ impl RestoredStore for Link<'_> {
     async fn sleep(&self, duration: Duration) {
         outage(self.simulation, duration).await;
     }
+
+    /// This store has no parts.
+    async fn shut_out_absentees(&self) {}
+
+    /// This store keeps no old versions.
+    async fn compact(&self, _: u64) {}
 }

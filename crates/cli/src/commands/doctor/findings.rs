@@ -125,6 +125,15 @@ pub fn disks(examined: &[Examined], cluster: Option<&Cluster>) -> Finding {
     let free = DecimalBytes(disks().map(|disk| disk.free_bytes).min().unwrap_or(0));
     let sync = seconds(disks().map(|disk| disk.sync_s).fold(0.0, f64::max));
     let problems = examined.iter().filter_map(|worker| unwritable(worker).or_else(|| problem(worker)));
+    let passed_over = examined.iter().flat_map(|(name, checkup)| {
+        checkup.passed_over.iter().map(move |file| {
+            format!(
+                "{name} has changes that a restore left out, in {file}; to go back to them, stop the workers and give \
+                 that file to `freewheel restore`. To give them up, remove it"
+            )
+        })
+    });
+    let problems = problems.chain(passed_over);
     let mut summary = format!("at least {free} free, and a sync takes at most {sync}");
     let keepers =
         cluster.iter().flat_map(|it| &it.workers).filter(|worker| worker.alive && worker.unclaimed > 0).count();

@@ -1,0 +1,226 @@
+"""A restore proves that it is complete, passes nothing over in silence, and changes nothing if it is refused."""
+
+import json
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from lab import wait_until
+from lab.build import program
+from operated_cluster import OperatedCluster
+from restored_site import RestoredSite
+from stored_cluster import SIZE, put_back
+from support import BAD_INPUT
+from test_upgrading import FORMAT_2, FORMAT_4, FORMAT_6
+
+
+@pytest.fixture
+def site(tmp_path):
+    with RestoredSite(tmp_path) as site:
+        yield site
+
+
+def test_a_majority_that_was_down_does_not_pass_for_all_that_was_confirmed(site):
+    site.open("abcde")
+    kept, deleted = site.solve(), site.solve()
+    site.stop(*"abc")
+    site.run("delete", "--job", deleted).json()
+    site.lose_etcd()
+    assert "no disk came from d, e" in site.refusal("abc")
+    assert site.restore("abcde").json()["complete"] and site.jobs() == [kept]
+
+
+def test_nor_does_all_of_an_old_roster_and_what_the_late_know_can_be_brought_back(site):
+    site.open("abc")
+    old = site.solve()
+    site.stop(*"ab")
+    site.describe("abcde"), site.start(*"de"), site.await_workers(3)
+    site.run("load", "cube:side=4").json()
+    job = site.run("submit", "cube", "--wait").json()["id"]
+    site.lose_etcd()
+    assert "no disk came from c, d, e" in site.refusal("ab")
+    assert not site.restore("ab", "--accept-loss").json()["complete"]
+
+    site.start(*"cde"), site.await_workers(5)
+    assert site.jobs() == [old] and "a restore left out" in site.run("doctor").stdout
+    kept = max(site.folder.glob("data/*/0/catalog.passed-over-*"), key=lambda path: int(path.name.split("-")[-1]))
+    site.stop(*"abcde")
+    site.restore("abcde", kept, "--prefer-backup", "--accept-loss").json()
+    assert site.jobs() == [old, job] and site.run("verify", job).json()["verified"]
+
+
+def test_a_backup_that_a_restore_has_left_out_is_neither_passed_over_nor_written_over(site, tmp_path):
+    site.open("abc")
+    monday, tuesday = tmp_path / "monday", tmp_path / "tuesday"
+    site.run("backup", monday).json()
+    job = site.solve()
+    site.run("backup", tuesday).json()
+    site.lose_etcd()
+    for replica in site.folder.glob("data/*/0/catalog"):
+        replica.unlink()
+    site.restore("abc", monday, "--accept-loss").json()
+    assert site.jobs() == []
+
+    assert "so it was kept" in site.run("backup", tuesday).json(BAD_INPUT)["error"]["message"]
+    site.run("backup", monday).json()
+    site.stop(*"abc")
+    assert "--prefer-backup" in site.refusal("abc", tuesday, "--accept-loss")
+    assert site.jobs() == []
+    site.stop(*"abc")
+    assert not site.restore("abc", tuesday, "--prefer-backup", "--accept-loss").json()["complete"]
+    assert site.run("verify", job).json()["verified"]
+
+
+def test_a_cluster_that_refuses_the_token_is_not_taken_for_silent(site):
+    site.open("abc")
+    workers = dict(site.processes)
+    (site.folder / "keys/token").write_text("0" * 64)
+    assert "is answering" in site.refusal("", status=BAD_INPUT)
+    assert all(process.poll() is None for process in workers.values())
+
+
+def test_a_restore_that_may_lack_a_revocation_leaves_no_named_token(site, tmp_path):
+    def names():
+        return [token["name"] for token in site.run("token", "list").json()]
+
+    site.open("abc")
+    site.run("token", "add", "bob", "--role", "reader").json()
+    site.lose_etcd()
+    assert site.restore("abc").json()["complete"] and names() == ["bob"]
+
+    site.run("backup", backup := tmp_path / "backup").json()
+    site.run("token", "revoke", "bob").json()
+    site.lose_etcd()
+    for replica in site.folder.glob("data/*/0/catalog"):
+        shutil.copy(backup, replica)
+    assert "token" in site.restore("abc", "--accept-loss").json()["warning"] and names() == []
+
+
+def test_a_worker_offers_the_folders_that_it_is_to_take_over(site):
+    site.open("abc", [machine + slot for machine in "abc" for slot in "01"])
+    job = site.solve()
+    site.lose_etcd()
+    for machine in "abc":
+        replicas = sorted(site.folder.glob(f"data/{machine}/*/catalog"), key=lambda path: path.stat().st_mtime_ns)
+        replicas[-1].rename(site.folder / f"data/{machine}/1/catalog")
+        (site.folder / f"data/{machine}/0/catalog").unlink(missing_ok=True)
+    assert site.restore("abc").json()["complete"] and site.run("verify", job).json()["verified"]
+
+
+def test_every_worker_of_a_machine_is_waited_for(site):
+    site.open("ab", ["a0", "a1", "b0"])
+    site.solve(), site.lose_etcd()
+    assert "the disks of 1 worker did not come" in site.refusal(["a0", "b0"])
+    site.stop("a0")
+    assert site.restore(["a", "b0"]).json()["complete"]
+
+
+def test_empty_workers_on_an_empty_etcd_begin_no_cluster_where_there_has_been_one(site):
+    site.open("abcd")
+    job = site.solve()
+    site.lose_etcd()
+    for name in "ab":
+        shutil.rmtree(site.folder / "data" / name)
+    site.start("a")
+    assert site.processes["a"].wait(60) == 1 and "has had a cluster" in site.log("a")
+    site.restore("abcd", "--accept-loss").json()
+    assert site.jobs() == [job]
+
+    site.lose_etcd()
+    for name in "abcd":
+        shutil.rmtree(site.folder / "data" / name)
+    (site.folder / "keys/founded").unlink()
+    site.start(*"ab")
+    assert site.jobs() == []
+
+
+@pytest.mark.xfail(strict=True, reason="J54: nothing tells it from a cluster's first worker")
+def test_nor_does_one_whose_credentials_have_never_been_used(site):
+    site.open("abc")
+    site.lose_etcd()
+    shutil.rmtree(site.folder / "data/a"), (site.folder / "keys/founded").unlink()
+    site.start("a")
+    wait_until(lambda: site.processes["a"].poll() or "is ready at" in site.log("a"), "it to decide")
+    assert "is ready at" not in site.log("a")
+
+
+def test_a_restore_onto_a_snapshot_that_is_nearly_half_full_leaves_room(site, tmp_path, monkeypatch):
+    monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", str(32 << 20))
+    site.open("abc")
+    job, first, second = site.solve(), site.solve(), site.solve()
+    for batch in range(1, 60):
+        edits = [{"row": it % 20, "column": 7, "layer": 1, "add": -1e-3 * batch} for it in range(9000)]
+        (plan := tmp_path / "plan.json").write_text(json.dumps({"scenarios": [{"name": "wells", "edits": edits}]}))
+        if (outcome := site.run("series", "basin", plan, "--from-job", job, "--detach")).status:
+            break
+    assert "over half of its quota" in outcome.stdout
+    site.stop("etcd"), shutil.copytree(site.etcd_folder, tmp_path / "snapshot"), site.start("etcd")
+    site.run("delete", "--job", first).json()
+    site.stop(*site.processes), shutil.rmtree(site.etcd_folder), (tmp_path / "snapshot").rename(site.etcd_folder)
+    site.start("etcd")
+    # A batch may have been writing as all was killed.
+    site.restore("abc", "--accept-loss").json()
+    site.run("delete", "--job", second).json()
+    assert {first, second}.isdisjoint(site.jobs())
+
+
+@pytest.mark.parametrize("stored", [FORMAT_2, FORMAT_4, FORMAT_6], ids=list("246"))
+def test_a_restore_that_is_killed_and_then_refused_leaves_an_older_cluster_as_it_was(tmp_path, stored):
+    def records():
+        return {key: value for key, value in cluster.records().items() if not key.startswith("restore/")}
+
+    with OperatedCluster(tmp_path, *SIZE) as cluster:
+        job = put_back(cluster, stored)["jobs"][0]["id"]
+        port, before = cluster.plan["members"][0]["client"].split(":")[1], records()
+        (file := tmp_path / "cluster.toml").write_text(
+            f'credentials = "{cluster.authority.parent}"\ndata = "unused"\netcd_port = {port}\n'
+            f"port = {cluster.plan['workers'][0]['listen'].split(':')[1]}\n"
+            '[sites.site0]\netcd = "127.0.0.1"\nmachines = { worker0 = "127.0.0.1" }'
+        )
+        with subprocess.Popen([program("freewheel"), "restore", "--cluster", file]) as killed:
+            wait_until(lambda: records() != before, "etcd to be closed")
+            killed.kill()
+        refusal = cluster.run("restore", "--cluster", file, "--wait", 1, "--accept-loss").json(1)
+        assert records() == before and "etcd is as it was" in refusal["error"]["message"]
+        if stored != FORMAT_6:
+            assert "of format" in cluster.run("backup", tmp_path / "backup").json(BAD_INPUT)["error"]["message"]
+        cluster.up().json()
+        assert cluster.run("verify", job).json()["verified"]
+
+
+def test_alone_it_takes_the_local_cluster_that_was_last_up(tmp_path):
+    with OperatedCluster(tmp_path, *SIZE):
+        pass
+    with OperatedCluster(tmp_path, *SIZE, "--dir", tmp_path / "project") as cluster:
+        cluster.run("load", "basin:side=20").json()
+        cluster.run("cluster", "down").json()
+        assert "no cluster is known" in cluster.run("models").stderr
+        shutil.rmtree(cluster.data("etcd0"))
+        try:
+            restored, models = cluster.run("restore", "--accept-loss").json(), cluster.run("models").json()
+        finally:
+            cluster.run("cluster", "down").json()
+        assert [model["name"] for model in models] == ["basin"] and restored["dir"] == str(cluster.folder)
+
+
+def test_a_member_of_etcd_that_missed_the_restore_cannot_come_back_with_its_old_folder(tmp_path):
+    with OperatedCluster(tmp_path, "--sites=3", "--workers=6") as cluster:
+        cluster.run("load", "basin:side=20").json()
+        command = Path(f"/proc/{cluster.pid('etcd2')}/cmdline").read_text().split("\0")[:-1]
+        cluster.run("cluster", "down").json()
+        shutil.rmtree(cluster.data("etcd0")), shutil.rmtree(cluster.data("etcd1"))
+        # It cannot start on a file, as if its machine were off.
+        old = cluster.data("etcd2").rename(tmp_path / "old")
+        cluster.data("etcd2").touch()
+        # That fails the start of a local cluster, but only once etcd has been restored.
+        assert "etcd2" in cluster.run("restore", "--accept-loss").json(1)["error"]["message"]
+        cluster.data("etcd2").unlink(), old.rename(cluster.data("etcd2"))
+
+        cluster.spawn("etcd2", command)
+        cluster.up()
+        wait_until(lambda: "permanently removed" in cluster.log("etcd2"), "the old member to be turned away")
+        cluster.stop("etcd2"), shutil.rmtree(cluster.data("etcd2"))
+        cluster.up().json()
+        assert cluster.run("submit", "basin", "--wait").json()["certified"]
