@@ -161,3 +161,13 @@ def test_a_preconditioner_that_changes_the_system_is_never_in_force(plume):
 @pytest.mark.parametrize(("kind", "reason"), [("nan", "DIVERGED_NANORINF"), ("empty", "DIVERGED_BREAKDOWN")])
 def test_bad_values_give_petsc_a_reason_and_the_next_solve_goes_on(plume, kind, reason):
     assert [it for it, _ in plume(2, "-kind", kind, name="operators")] == [reason, "CONVERGED_RTOL"]
+
+
+@pytest.mark.parametrize("kind", ["applied", "factored"])
+def test_a_petsc_program_may_go_on_to_use_its_own_factors(plume, kind):
+    solves = plume(1, "-kind", kind, "-pc_type", "lu", name="operators")
+    assert [(reason, residual <= 1e-12) for reason, residual in solves] == [("CONVERGED_RTOL", True)] * 2
+
+
+def test_factors_that_it_does_not_use_are_not_made_so_a_row_may_lack_its_diagonal(plume):
+    assert [it for it, _ in plume(1, "-kind", "constrained", name="operators")] == ["CONVERGED_RTOL"] * 2

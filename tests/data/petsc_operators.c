@@ -87,6 +87,13 @@ int main(int argc, char **argv) {
             PetscCall(KSPSetType(blocks[0], KSPPREONLY));
         }
         PetscCall(KSPSolve(ksp, b, x));
+        if (is("applied") || is("factored")) {
+            PC pc;
+            Mat factors = NULL;
+            PetscCall(KSPGetPC(ksp, &pc));
+            if (is("factored")) PetscCall(PCFactorGetMatrix(pc, &factors));
+            PetscCall(factors ? MatSolve(factors, b, x) : PCApply(pc, b, x));
+        }
         PetscCall(MatMult(A, x, r));
         PetscCall(VecAXPY(r, -1, b));
         PetscCall(VecNorm(r, NORM_2, &residual));

@@ -252,7 +252,82 @@ static PetscErrorCode set_from_options(KSP ksp, OptionItems PetscOptionsObject) 
     PetscFunctionReturn(0);
 }
 
-// Freewheel brings its own preconditioners, so PETSc need not set one up. But one that is made of inner solvers stays,
+// A preconditioner *sleeps* until the program itself uses it, and meanwhile PETSc finds nothing in it to set up. Its own routines
+// are kept in a spare one, which is attached to it under this name and freed with it.
+#define SPARE "freewheel_spare"
+
+// Those that a sleeping preconditioner keeps.
+static struct _PCOps housekeeping(struct _PCOps routines, struct _PCOps from) {
+    routines.destroy = from.destroy, routines.reset = from.reset;
+    routines.view = from.view, routines.setfromoptions = from.setfromoptions;
+    return routines;
+}
+
+static PetscErrorCode wake(PC pc) {
+    PC spare;
+
+    PetscFunctionBegin;
+    PetscCall(PetscObjectQuery((PetscObject)pc, SPARE, (PetscObject *)&spare));
+    *pc->ops = housekeeping(*spare->ops, *pc->ops);
+    pc->setupcalled = 0;
+    PetscCall(PCSetUp(pc));
+    PetscFunctionReturn(0);
+}
+
+static PetscErrorCode wake_to_apply(PC pc, Vec x, Vec y) {
+    PetscFunctionBegin;
+    PetscCall(wake(pc));
+    PetscCall(PCApply(pc, x, y));
+    PetscFunctionReturn(0);
+}
+
+static PetscErrorCode wake_to_apply_transpose(PC pc, Vec x, Vec y) {
+    PetscFunctionBegin;
+    PetscCall(wake(pc));
+    PetscCall(PCApplyTranspose(pc, x, y));
+    PetscFunctionReturn(0);
+}
+
+static PetscErrorCode wake_to_apply_left(PC pc, Vec x, Vec y) {
+    PetscFunctionBegin;
+    PetscCall(wake(pc));
+    PetscCall(PCApplySymmetricLeft(pc, x, y));
+    PetscFunctionReturn(0);
+}
+
+static PetscErrorCode wake_to_apply_right(PC pc, Vec x, Vec y) {
+    PetscFunctionBegin;
+    PetscCall(wake(pc));
+    PetscCall(PCApplySymmetricRight(pc, x, y));
+    PetscFunctionReturn(0);
+}
+
+static PetscErrorCode wake_for_factors(PC pc, Mat *factors) {
+    PetscFunctionBegin;
+    PetscCall(wake(pc));
+    PetscCall(PCFactorGetMatrix(pc, factors));
+    PetscFunctionReturn(0);
+}
+
+// One that has been set up is in use.
+static PetscErrorCode put_to_sleep(PC pc) {
+    struct _PCOps asleep = {.apply = wake_to_apply, .applysymmetricleft = wake_to_apply_left,
+                            .applysymmetricright = wake_to_apply_right};
+    PC spare;
+
+    PetscFunctionBegin;
+    if (pc->setupcalled || !pc->ops->setup) PetscFunctionReturn(0);
+    if (pc->ops->applytranspose) asleep.applytranspose = wake_to_apply_transpose;
+    if (pc->ops->getfactoredmatrix) asleep.getfactoredmatrix = wake_for_factors;
+    PetscCall(PCCreate(PETSC_COMM_SELF, &spare));
+    *spare->ops = housekeeping(*pc->ops, *spare->ops);
+    *pc->ops = housekeeping(asleep, *pc->ops);
+    PetscCall(PetscObjectCompose((PetscObject)pc, SPARE, (PetscObject)spare));
+    PetscCall(PCDestroy(&spare));
+    PetscFunctionReturn(0);
+}
+
+// Freewheel brings its own preconditioners, so PETSc need not set one up. But one that is made of inner solvers is,
 // since a program may go on to fetch and tune those. Its blocks are then set up only if somebody applies it.
 static PetscErrorCode set_up(KSP ksp) {
     PetscBool has_inner_solvers, is_by_blocks, has_blocks;
@@ -271,8 +346,10 @@ static PetscErrorCode set_up(KSP ksp) {
         // Block Jacobi names that routine only as it is set up.
         if (is_by_blocks) PetscCall(PCSetUp(ksp->pc));
         ksp->pc->ops->setuponblocks = NULL;
-    } else {
+    } else if (ksp->pc->ops->presolve || ksp->pc->ops->postsolve || !((PetscObject)ksp->pc)->type_name) {
         PetscCall(PCSetType(ksp->pc, PCNONE));
+    } else {
+        PetscCall(put_to_sleep(ksp->pc));
     }
 #if HAS_DIAGONAL_SCALE
     // We would certify another system.
