@@ -252,3 +252,14 @@ def test_flows_are_the_same_to_the_bit_when_a_worker_dies_as_they_are_written(tm
             assert not (out / "zarr.json").exists()
         assert fetch.returncode == 0
     xr.testing.assert_equal(opened(out), opened(tmp_path / "calm.zarr"))
+
+
+def test_a_numbered_system_does_not_take_anothers_name_in_a_budget_file(tmp_path):
+    rivers = dict(river_stage=("river_system", [31.0, 32, 33]), river_conductance=1.0, river_bottom=20.0)
+    names = ["riv-2", "main channel of the north", "main channel of the south"]
+    places = dict(y=[0.0, 100], x=[0.0, 100], layer=[1], river_system=names)
+    model = xr.Dataset(dict(top=50.0, bottom=("layer", [0.0]), k=5.0) | rivers, places)
+    layered.solve(model, files=tmp_path / "flows.cbc")
+    with CellBudgetFile(tmp_path / "flows.cbc", precision="double") as budget:
+        found = [it["paknam2"].strip() for it in budget.recordarray if it["text"].strip() == b"RIV"]
+    assert found == [b"RIV-2", b"RIV-5", b"RIV-3"]

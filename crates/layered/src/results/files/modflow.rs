@@ -309,7 +309,9 @@ fn package_names(text: &str, systems: &[Option<(u16, &str)>]) -> Vec<String> {
         systems.iter().map(|it| String::from_iter(it.map_or(text, |it| it.1).chars().take(16).map(letter))),
     );
     let is_unique = |name: &String| !name.is_empty() && names.iter().filter(|other| *other == name).count() == 1;
-    (1..).zip(&names).map(|(at, name)| if is_unique(name) { name.clone() } else { format!("{text}-{at}") }).collect()
+    // Numbers that differ by a multiple of the count belong to one system, so no two take the same.
+    let numbered = |at| (at..).step_by(names.len()).map(|at: usize| format!("{text}-{at}")).find(|it| !is_unique(it));
+    (1..).zip(&names).filter_map(|(at, name)| if is_unique(name) { Some(name.clone()) } else { numbered(at) }).collect()
 }
 
 /// Its values are an array if the `method` is 1, and a list if it is 6.
