@@ -3,6 +3,8 @@
 They use the `mf6` that is on the path, if it has `libmf6.so` beside it, and otherwise install MODFLOW 6.2.1.
 """
 
+import os
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -13,6 +15,8 @@ from flopy import mf6, utils
 
 import modflow_cases
 from freewheel import BadInput, NotCertified, modflow
+from lab.build import program
+from local_cluster import LocalCluster
 from support import BAD_INPUT, NOT_CERTIFIED, freewheel
 
 TIGHT = dict(outer_dvclose=1e-9, inner_dvclose=1e-10, rcloserecord=1e-7, outer_maximum=200, inner_maximum=300)
@@ -124,14 +128,17 @@ def test_the_certified_residual_is_the_imbalance_of_modflows_own_flows(libmf6, t
     assert np.array_equal(run.heads, flow.output.head().get_data())
 
 
-def test_a_system_with_no_solution_is_left_to_modflow_and_never_called_certified(libmf6, tmp_path):
+@pytest.mark.parametrize(("rain", "fate"), [(-1e-3, "by_modflow"), (1e-3, "flooded")])
+def test_a_system_with_no_solution_is_left_to_modflow_and_never_called_certified(libmf6, tmp_path, rain, fate):
+    """Unless it gains water, and is flooded instead."""
     records = dict(print_option="all", csv_inner_output_filerecord="inner.csv", outer_maximum=3, inner_maximum=5)
     made = simulation(tmp_path, [(1.0, 6, 1.0)], {"continue_": True}, **records)
-    plain(made, side=6, shore=False).npf.icelltype = 0
+    flow = plain(made, side=6, shore=False)
+    flow.npf.icelltype, flow.rcha.recharge = 0, rain
     report = freewheel("modflow", written(made), "--json").json(NOT_CERTIFIED)
     (solves,) = report["solutions"]
     assert report["finished"] and report["time_steps"] == 6 and not report["certified"]
-    assert solves["by_modflow"] == solves["solves"] and solves["uncertified_steps"] == 6 and solves["certified"] == 0
+    assert solves[fate] == solves["solves"] and solves["uncertified_steps"] == 6 and solves["certified"] == 0
 
 
 @pytest.mark.parametrize("is_drained", [True, False])
@@ -205,3 +212,73 @@ def test_a_cluster_does_the_solves_and_is_left_as_it_was(libmf6, tmp_path, conne
     assert solves.certified == solves.solves and solves.by_modflow == 0
     after = connected.load("after", "basin:side=4")
     assert after.id > before.id + solves.solves and connected.models() == [before, after] and not connected.jobs()
+
+
+def rained_on(folder, side, rain):
+    """In metres and seconds, with MODFLOW's default closure, and heads that begin far under the only outlets."""
+    made = mf6.MFSimulation(sim_ws=folder, verbosity_level=0)
+    mf6.ModflowTdis(made), mf6.ModflowIms(made)
+    flow = mf6.ModflowGwf(made, modelname="m")
+    mf6.ModflowGwfdis(flow, nrow=side, ncol=side, delr=100, delc=100, top=50, botm=0)
+    mf6.ModflowGwfic(flow, strt=20), mf6.ModflowGwfnpf(flow, k=1e-4), mf6.ModflowGwfrcha(flow, recharge=rain)
+    mf6.ModflowGwfdrn(flow, stress_period_data=[((0, row, 0), 40, 0.01) for row in range(side)])
+    mf6.ModflowGwfoc(flow, head_filerecord="m.hds", saverecord=[("head", "all")])
+    made.write_simulation(silent=True)
+    return folder
+
+
+@pytest.mark.parametrize("rain", [1e-8, 1e-10])
+@pytest.mark.parametrize("side", [10, 12, 15, 18, 20, 25])
+def test_rain_that_is_under_the_closure_still_fills_a_model_to_its_drains(libmf6, tmp_path, side, rain):
+    rises = rain * 1e4 * np.array([side / 0.01, *(np.arange(side - 1, 0, -1) / 5e-3)])
+    assert modflow.run(rained_on(tmp_path, side, rain)).heads[0, 0] == pytest.approx(40 + rises.cumsum(), abs=0.01)
+
+
+def test_a_run_keeps_its_own_heads_when_its_folder_has_another(libmf6, tmp_path):
+    dry, wet = (modflow.run(rained_on(tmp_path, 10, rain)) for rain in (1e-8, 2e-8))
+    assert [it.heads[0, 0, 0] for it in (dry, wet)] == pytest.approx([40.1, 40.2], abs=1e-3)
+    assert wet.simulation.model_names == ["m"]
+    with pytest.raises(BadInput, match="a later run has overwritten"):
+        _ = dry.simulation
+
+
+def test_a_faint_plume_keeps_its_mass_under_the_default_closure(libmf6, tmp_path):
+    made, rows, columns = simulation(tmp_path, [(1000.0, 20, 1.0)]), 30, 80
+    flow, plume = mf6.ModflowGwf(made, modelname="f", save_flows=True), mf6.ModflowGwt(made, modelname="t")
+    made.register_ims_package(mf6.ModflowIms(made, filename="t.ims", linear_acceleration="bicgstab"), ["t"])
+    grid = dict(nrow=rows, ncol=columns, delr=2, delc=2, top=0, botm=-1)
+    mf6.ModflowGwfdis(flow, **grid), mf6.ModflowGwtdis(plume, **grid)
+    mf6.ModflowGwfic(flow, strt=10), mf6.ModflowGwtic(plume, strt=0)
+    mf6.ModflowGwfnpf(flow, k=10 ** np.random.default_rng(0).uniform(0, 1, (1, rows, columns)))
+    ends = [((0, row, at), 10 + 0.01 * (columns - at)) for row in range(rows) for at in (0, columns - 1)]
+    mf6.ModflowGwfchd(flow, stress_period_data=ends)
+    mf6.ModflowGwfwel(flow, auxiliary="c", stress_period_data=[((0, rows // 2, 5), 0.1, 1e-3)], pname="w")
+    mf6.ModflowGwtadv(plume), mf6.ModflowGwtmst(plume, porosity=0.25)
+    mf6.ModflowGwtssm(plume, sources=[("w", "aux", "c")]), mf6.ModflowGwfgwt(made, exgmnamea="f", exgmnameb="t")
+    mf6.ModflowGwtoc(plume, concentration_filerecord="c.ucn", saverecord=[("concentration", "last")])
+    made.write_simulation(silent=True)
+    modflow.run(tmp_path)
+    # Each cell holds 1 of water, and the plume has not reached the outlet.
+    with utils.HeadFile(tmp_path / "c.ucn", text="concentration", precision="double") as file:
+        assert file.get_data().sum() == pytest.approx(0.1, rel=1e-3)
+
+
+def test_a_run_whose_jobs_site_has_died_ends_with_its_patience(libmf6, tmp_path):
+    folder = rained_on(tmp_path / "model", 300, 1e-8)
+    (folder / "m.ic").write_text("BEGIN GRIDDATA\nSTRT\nCONSTANT 45\nEND GRIDDATA\n")
+    (tmp_path / "home").mkdir()
+    with LocalCluster(tmp_path / "home", "--sites", 3, "--workers", 6) as cluster:
+        command = [program("freewheel"), "modflow", folder, "--on-cluster", "--patience", "15"]
+        environment = os.environ | {"FREEWHEEL_HOME": str(cluster.home)}
+        with subprocess.Popen(command, env=environment, stderr=subprocess.PIPE, text=True) as run:
+            try:
+                while not (jobs := cluster.ask("GET", "/v1/jobs?unended=true")):
+                    assert run.poll() is None
+                layout = cluster.call("GET", f"/v1/models/{jobs[0]['model']}/layout")[1]
+                site = re.search(rb"site\d", layout)[0]
+                for name in [it.name for it in cluster.folder.glob("worker*") if it.is_dir()]:
+                    if site in Path(f"/proc/{cluster.pid(name)}/cmdline").read_bytes():
+                        cluster.kill(name)
+                assert "the run was ended by a solve on the cluster" in run.communicate(timeout=150)[1]
+            finally:
+                run.kill()

@@ -20,6 +20,14 @@ const GREATEST_DRIFT: f64 = 1e-3;
 /// solver runs away upwards there, and spends all its inner iterations on the whole model meanwhile (journal/routes.md).
 const RISE: f64 = 1e4;
 
+/// An island that gains or loses this part of its flows has no solution, even if each cell's share is under `INNER_RCLOSE`,
+/// as all flows are in metres and seconds.
+const IMBALANCE: f64 = 1e-2;
+
+/// A solve goes on until its steps are this part of what it began with, however loose the closure. One of MODFLOW's iterations
+/// may gain several digits where one of our steps gains one, and what each solve leaves undone adds up over the time steps.
+const LEAST_REDUCTION: f64 = 1e-4;
+
 /// Where MODFLOW keeps a system. It allocates all of this once, before the first solve.
 #[derive(Clone, Copy)]
 struct Arrays {
@@ -50,6 +58,8 @@ pub(crate) struct Solution {
     /// Whether a system of this time step was too stiff to solve. A later one may pass only because that solve has drained the
     /// stiff cells, or because pseudo-transient continuation holds them where it left them.
     was_too_stiff: bool,
+    /// The largest rounding of a row when MODFLOW's own solver was first given a system. It may have run away since.
+    rounding_when_handed_back: Option<f64>,
 }
 
 impl Solution {
@@ -92,6 +102,7 @@ impl Solution {
             is_in_doubt,
             unknowns_when_lost,
             was_too_stiff,
+            rounding_when_handed_back: None,
         })
     }
 
@@ -124,13 +135,15 @@ impl Solution {
             return true;
         }
         let (residual, count) = match &outcome {
-            Ok(solved) => (Some(solved.certificate.residual), &mut self.solves.certified),
+            Ok(solved) if !self.has_run_away(solved.certificate.residual) => {
+                (Some(solved.certificate.residual), &mut self.solves.certified)
+            }
             Err(Error::NotCertified(it))
                 if it.reason == Reason::Rounding && self.is_resolved(it.residual, elsewhere) =>
             {
                 (Some(it.residual), &mut self.solves.at_rounding)
             }
-            Err(_) => (None, &mut self.solves.by_modflow),
+            _ => (None, &mut self.solves.by_modflow),
         };
         *count += 1;
         if let Some(residual) = residual {
@@ -138,7 +151,10 @@ impl Solution {
             self.record(residual);
             self.write();
         } else {
-            self.was_too_stiff |= self.is_too_stiff();
+            self.read();
+            let at_start = self.solver.as_ref().and_then(|solver| solver.residual(&self.b, &self.x).ok());
+            self.was_too_stiff |= self.is_too_stiff(at_start);
+            self.rounding_when_handed_back = self.rounding_when_handed_back.or(at_start.map(|it| it.largest_rounding));
         }
         self.solves.solve_s += started.elapsed().as_secs_f64();
         residual.is_some()
@@ -156,6 +172,8 @@ impl Solution {
         let solver =
             self.solver.as_mut().and_then(|solver| solver.set_values(&self.matrix.values).is_ok().then_some(solver));
         let residual = solver.and_then(|solver| solver.residual(&self.b, &self.x).ok());
+        let residual =
+            residual.filter(|&it| self.is_fine(it) && self.unbalanced_islands(it.largest_rounding).is_empty());
         let certificate = residual.and_then(|residual| Criterion::from(self.tolerance()).certify(residual));
         self.is_in_doubt = certificate.is_none();
         if let Some(certificate) = certificate {
@@ -173,19 +191,18 @@ impl Solution {
     /// Gives the solver the system. Islands that gain water while all their outlets are off leave it with no solution, so
     /// their gains are taken out, and their cells returned.
     fn prepare(&mut self) -> std::result::Result<Vec<usize>, Error> {
-        let slack = self.tolerance().absolute;
-        let solver = match &mut self.solver {
-            Some(solver) => solver.set_values(&self.matrix.values).map(|()| solver)?,
-            None => self.solver.insert(Solver::new(self.matrix.clone())?),
-        };
-        if slack == 0.0 || solver.unbalanced_parts(&self.b, slack).is_empty() {
-            return Ok(Vec::new());
+        match &mut self.solver {
+            Some(solver) => solver.set_values(&self.matrix.values)?,
+            None => self.solver = Some(Solver::new(self.matrix.clone())?),
         }
+        let Some(solver) = self.solver.as_ref().filter(|_| !self.unbalanced_islands(0.0).is_empty()) else {
+            return Ok(Vec::new());
+        };
         let residual = solver.residual(&self.b, &self.x)?;
-        let islands = solver.unbalanced_parts(&self.b, slack + residual.largest_rounding);
+        let islands = self.unbalanced_islands(residual.largest_rounding);
         let cells = Vec::from_iter(islands.iter().flat_map(|island| island.rows.iter().copied()));
-        // Only MODFLOW can say which cells a falling level would dry, and where most are adrift there is nothing to spare it.
-        if islands.iter().any(|island| island.gain < 0.0 || !island.floats) || 2 * cells.len() > self.unknowns() {
+        // Only MODFLOW can say which cells a falling level would dry, and heads that have run away are beyond any flood.
+        if islands.iter().any(|island| island.gain < 0.0 || !island.floats || self.has_run_away(residual)) {
             return Err(Error::NotCertified(Box::new(Shortfall {
                 reason: Reason::Stalled,
                 residual,
@@ -199,12 +216,40 @@ impl Solution {
         Ok(cells)
     }
 
-    fn certify(&mut self, elsewhere: Option<Correct>) -> std::result::Result<freewheel_solver::Solved, Error> {
-        let aim = Aim { max_change: Some(self.solves.closure.inner_dvclose), ..self.tolerance().into() };
-        let solver = self.solver.as_mut().expect("it has been prepared");
-        match elsewhere {
-            Some(correct) => solver.solve_by(&self.b, &mut self.x, aim, correct),
-            None => solver.solve(&self.b, &mut self.x, aim),
+    /// Those that leave the system with no solution, by more than this `rounding` in each row.
+    fn unbalanced_islands(&self, rounding: f64) -> Vec<Unbalanced> {
+        let slack = self.tolerance().absolute;
+        let rounding = rounding.min(self.rounding_when_handed_back.unwrap_or(rounding));
+        let counts = |Unbalanced { rows, gain, .. }: &Unbalanced| {
+            slack > 0.0 && gain.abs() > (slack + rounding) * rows.len() as f64
+                || gain.abs() > IMBALANCE * rows.iter().map(|&row| self.b[row].abs()).sum::<f64>()
+        };
+        self.solver.iter().flat_map(|solver| solver.unbalanced_parts(&self.b, rounding)).filter(counts).collect()
+    }
+
+    /// Rounding then hides what the cells gain, and a loose closure is met by any heads.
+    fn has_run_away(&self, residual: Residual) -> bool {
+        self.rounding_when_handed_back.is_some() && !self.is_fine(residual)
+    }
+
+    fn certify(&mut self, mut elsewhere: Option<Correct>) -> std::result::Result<freewheel_solver::Solved, Error> {
+        let (tolerance, solver) = (self.tolerance(), self.solver.as_mut().expect("it has been prepared"));
+        let reduced = LEAST_REDUCTION * solver.residual(&self.b, &self.x)?.scaled.computed;
+        let (closure, start) = (self.solves.closure.inner_dvclose, self.x.clone());
+        let mut solve_to = |max_change, x: &mut [f64]| {
+            let aim = Aim { max_change: Some(max_change), ..tolerance.into() };
+            match &mut elsewhere {
+                Some(correct) => solver.solve_by(&self.b, x, aim, correct),
+                None => solver.solve(&self.b, x, aim),
+            }
+        };
+        match solve_to(closure.min(reduced), &mut self.x) {
+            // No solve removes an island's imbalance, which the closure may allow.
+            Err(Error::NotCertified(it)) if it.reason == Reason::Stalled && reduced < closure => {
+                self.x = start;
+                solve_to(closure, &mut self.x)
+            }
+            outcome => outcome,
         }
     }
 
@@ -237,9 +282,7 @@ impl Solution {
 
     /// Whether one row's rounding would move the head of an ordinary cell, at the heads with which this solve began. Heads
     /// that have run away say nothing of the model, and MODFLOW often comes back from them.
-    fn is_too_stiff(&mut self) -> bool {
-        self.read();
-        let residual = self.solver.as_mut().and_then(|solver| solver.residual(&self.b, &self.x).ok());
+    fn is_too_stiff(&self, residual: Option<Residual>) -> bool {
         let Some(residual) = residual.filter(|&it| self.is_fine(it)) else { return false };
         let a = self.matrix.view();
         let joined = (0..a.width).filter(|&i| a.entries(i).any(|(j, value)| j != i && value != 0.0));

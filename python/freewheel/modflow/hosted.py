@@ -49,16 +49,41 @@ class Run:
     solutions: list[Solves]
     library: Path = field(repr=False)
 
-    @functools.cached_property
+    def __post_init__(self) -> None:
+        # The next run overwrites the files. Whatever keeps the heads from being read is raised when they are asked for.
+        with contextlib.suppress(Exception):
+            _ = self._listing_at_the_end, self._heads
+
+    @property
     def simulation(self) -> Any:
-        """FloPy's simulation, each of whose models has its `.output`."""
-        with needing("modflow"):
-            import flopy
-        return flopy.mf6.MFSimulation.load(sim_ws=self.folder, verbosity_level=0, load_only=["oc"])
+        """FloPy's simulation, each of whose models has its `.output`. It is refused once the folder has had another run."""
+        if self._listing() != self._listing_at_the_end:
+            raise BadInput(
+                f"a later run has overwritten this one's files in {self.folder}; give each run its own folder"
+            )
+        return self._simulation
 
     @property
     def heads(self) -> Vector:
         """The last that the first flow model saved, with MODFLOW's 1e30 in inactive cells and -1e30 in dry ones."""
+        return self._heads.copy()
+
+    def _listing(self) -> int | None:
+        listing = self.folder / "mfsim.lst"
+        return listing.stat().st_mtime_ns if listing.exists() else None
+
+    @functools.cached_property
+    def _listing_at_the_end(self) -> int | None:
+        return self._listing()
+
+    @functools.cached_property
+    def _simulation(self) -> Any:
+        with needing("modflow"):
+            import flopy
+        return flopy.mf6.MFSimulation.load(sim_ws=self.folder, verbosity_level=0, load_only=["oc"])
+
+    @functools.cached_property
+    def _heads(self) -> Vector:
         models = (self.simulation.get_model(name) for name in self.simulation.model_names)
         model = next((model for model in models if model.model_type.startswith("gwf")), None)
         if not (file := model and getattr(model.output, "head", lambda: None)()):

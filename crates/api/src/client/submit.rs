@@ -11,8 +11,8 @@ use super::{
     upload::{Contents, Reservation},
 };
 use crate::{
-    ErrorKind, Result, blocking,
-    json::{BeginUpload, Extent, Job, News, Pinned, Submission, Tombstone, Uploading},
+    Error, ErrorKind, Result, blocking,
+    json::{BeginUpload, Extent, Job, JobState, News, Pinned, Submission, Tombstone, Uploading},
 };
 
 /// The vectors to upload with a job.
@@ -49,6 +49,31 @@ impl Client {
         let path = format!("/v1/jobs?watch=true&live={live}");
         let send = async |submission: &Submission| self.follow(Call::post(&path, submission), live, &mut listen).await;
         self.submit_by(submission, vectors, send).await
+    }
+
+    /// As [`Self::run`], for a job that is of use only to its caller. One that stays paused beyond our patience is taken away.
+    pub async fn run_or_give_up(&self, submission: Submission, vectors: &Vectors) -> Result<Job> {
+        let (sender, mut heard) = tokio::sync::mpsc::unbounded_channel();
+        let mut run = std::pin::pin!(self.run(submission, vectors, false, move |news| drop(sender.send(news.clone()))));
+        let mut pause = None::<(tokio::time::Instant, u64)>;
+        loop {
+            let (waited, id) = pause.map(|(since, id)| (since.elapsed(), id)).unwrap_or_default();
+            tokio::select! {
+                biased;
+                job = &mut run => return job,
+                Some(news) = heard.recv() => if let News::Job(job) = news {
+                    let is_paused = job.state == JobState::Paused;
+                    pause = is_paused.then(|| pause.unwrap_or((tokio::time::Instant::now(), job.id)));
+                },
+                () = tokio::time::sleep(self.patience.saturating_sub(waited)), if pause.is_some() => {
+                    if self.cancel(id).await.is_ok() {
+                        _ = self.delete_job(id).await;
+                    }
+                    let why = format!("job {id} was paused for longer than --patience; see `freewheel workers`");
+                    return Err(Error::unavailable(why));
+                }
+            }
+        }
     }
 
     async fn submit_by(

@@ -77,7 +77,7 @@ async fn solve(client: &Client, name: &str, model: &mut Option<(String, u64)>, p
     };
     let Some((id, unknowns)) = model.clone() else { return Ok(None) };
     let submission = Submission { model: id, rtol: Some(REDUCTION), ..Submission::default() };
-    let job = client.run(submission, &Vectors { rhs, x0: None }, false, |_| ()).await?;
+    let job = client.run_or_give_up(submission, &Vectors { rhs, x0: None }).await?;
     let correction = match job.certified {
         true => Some(client.reader(job.id, Which::default()).await?.values(0..unknowns).await?),
         false => None,
