@@ -74,6 +74,7 @@ def test_an_island_at_rest_is_imported_at_the_level_at_which_it_began(libmf6, tm
             assert store.initial_head.values[:, -3:, -3:] == pytest.approx(20, abs=1e-6)
 
 
+@pytest.mark.filterwarnings("ignore:nothing holds the level of the water")
 @pytest.mark.parametrize("name", CLOSED)
 def test_a_closed_part_of_a_steady_model_is_imported_with_a_level(libmf6, tmp_path, name):
     case = dict(CLOSED[name])

@@ -18,6 +18,7 @@ use crate::{
     Axis, Dates, Reading,
     axis::{between, coordinate},
     boundaries::KINDS,
+    fitting,
     globe::Globe,
     invalid, memory,
     store::{Chunk, Field, Store, Variable, wide},
@@ -73,6 +74,7 @@ impl Aquifer {
         let store = Store::open(path, None)?;
         units::check(&store, &StatedUnits::default())?;
         let aquifer = Self::of(store)?;
+        fitting::check(&aquifer.store)?;
         for it in aquifer.observations()? {
             aquifer.place(&it).map_err(|claim| it.refuse("observation", claim))?;
         }

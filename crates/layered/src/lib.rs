@@ -27,6 +27,7 @@ mod edits;
 mod element;
 mod export;
 mod filters;
+mod fitting;
 mod floors;
 mod folder;
 mod formula;

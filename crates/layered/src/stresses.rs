@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Aquifer, Change, Intake, Night, Reading, Window,
     boundaries::KINDS,
-    invalid,
+    fitting, invalid,
     results::Timetable,
     variables::{is_boundary, is_of_the_aquifer, is_stress},
     wells::Well,
@@ -52,6 +52,9 @@ impl Stresses {
             }
             (origin, _) => origin.as_ref().ok_or_else(|| invalid!("only a model from Zarr has time steps"))?,
         };
+        if origin.is_fitted() && !(multipliers.is_empty() && changes.is_empty()) {
+            return Err(Origin::misfit());
+        }
         let mut is_assembled = !(replaced.is_empty() && multipliers.is_empty())
             || changes.iter().any(|change| !is_stress(&change.variable))
             || forcing.is_none() && origin.step.is_some();
@@ -84,6 +87,10 @@ impl Stresses {
         units: &StatedUnits,
     ) -> Result<Aquifer> {
         let night = Aquifer::open_stresses(path, origin, units)?;
+        if origin.is_fitted() && !night.has(Origin::FITTED) {
+            return Err(Origin::misfit());
+        }
+        fitting::check(&night.store)?;
         let keeps_sources =
             night.store.data().any(is_boundary) && !night.store.data().any(is_stress) && !night.has("k");
         // A night may give layers for screens, or screens for layers.

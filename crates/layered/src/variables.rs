@@ -1,6 +1,6 @@
 //! The variables that a model may have, and the dimensions along which each may vary.
 
-use freewheel_model::Result;
+use freewheel_model::{Origin, Result};
 
 use crate::{boundaries::KINDS, invalid, store::Store};
 
@@ -23,6 +23,7 @@ const VARIABLES: &[(&[&str], &[&str])] = &[
     (&["active"], OF_CELLS),
     (&["convertible"], OF_CELLS),
     (&["upstream_weighting"], &[]),
+    (&[Origin::FITTED], &[]),
     // It is accepted, but every dry cell seals whatever it says.
     (&["dry_cells_seal"], &[]),
     (&["initial_head"], OF_CELLS),
@@ -58,7 +59,7 @@ pub(crate) fn is_boundary(name: &str) -> bool {
 /// Those that a job may [change](crate::Change). The others say which cells and wells there are, and what equations they have.
 pub(crate) fn changeable() -> impl Iterator<Item = &'static str> {
     let is_fixed = |name: &str| {
-        ["active", "convertible", "upstream_weighting", "dry_cells_seal", "transient"].contains(&name)
+        ["active", "convertible", "upstream_weighting", "dry_cells_seal", "transient", Origin::FITTED].contains(&name)
             || name != "well_rate" && ["well_", "observation_"].iter().any(|table| name.starts_with(table))
     };
     VARIABLES.iter().flat_map(|(names, _)| names.iter().copied()).filter(move |name| !is_fixed(name))

@@ -78,6 +78,9 @@ pub struct Layout {
     /// How many blocks each share had when the system was cut, if they have been [shared out anew](Self::reshared) since.
     #[serde(default, deserialize_with = "if_stored")]
     pub cut: Vec<u32>,
+    /// Whether it is an aquifer on any grid that is [fitted](Origin::FITTED). A layered model's origin says that.
+    #[serde(default, deserialize_with = "if_stored")]
+    pub is_fitted: bool,
 }
 
 /// A layout of formats 2 to 6 ends after its blocks, or a byte later.
@@ -114,6 +117,25 @@ pub struct Origin {
     /// What its conductivities are multiplied by, if they are not the store's own.
     #[serde(default)]
     pub multipliers: Vec<Multiplier>,
+}
+
+impl Origin {
+    /// The variable of a model that `import` has fitted to MODFLOW's heads for its own values.
+    pub const FITTED: &str = "fitted_to_modflow";
+
+    pub fn is_fitted(&self) -> bool {
+        self.variables.contains_key(Self::FITTED)
+    }
+
+    /// The refusal of any other values for such a model.
+    pub fn misfit() -> crate::Error {
+        crate::Error::Invalid(format!(
+            "`import` fitted this model's dry cells or thin water to MODFLOW's heads, so with other values it would not \
+             give those. Change the MODFLOW model and import it again, or import it with `--own-equations`. To keep those \
+             cells and faces as they are, drop its {}",
+            Self::FITTED
+        ))
+    }
 }
 
 /// A factor on the conductivities of some cells of a layered model, both horizontal and vertical.

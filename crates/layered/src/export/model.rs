@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use freewheel_model::Result;
+use freewheel_model::{Origin, Result};
 use serde_json::{Value, json};
 use zarrs::{
     array::{Array, ArraySubset, Element},
@@ -10,7 +10,7 @@ use zarrs::{
 };
 
 use super::{DESCRIPTION, arrays::array};
-use crate::{invalid, location::Location};
+use crate::{fitting, invalid, location::Location, store::Store};
 
 /// The cells of a chunk along `y` and along `x`: about those of a block's window.
 const CHUNK_SIDE: u32 = 256;
@@ -50,6 +50,11 @@ impl ModelWriter {
         let description = self.describe(name, &[&["time"], dimensions].concat())?;
         (0..self.sizes["time"])
             .try_for_each(|step| self.write_chunks(name, &description, Some(step.into()), &of_step(step as usize)))
+    }
+
+    /// Says that the model is right only for the values that have been written.
+    pub fn mark_as_fitted(&self) -> Result<()> {
+        self.write(Origin::FITTED, &[], &[fitting::checksum(&Store::open(&self.location.name, None)?)?])
     }
 
     fn describe(&self, name: &str, dimensions: &[&str]) -> Result<Value> {

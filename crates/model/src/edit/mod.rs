@@ -123,6 +123,9 @@ impl<'a> Editor<'a> {
             layout.nonlinear.is_none() || (step.is_none() && !edits.iter().any(Edit::changes_matrix)),
             "only the right-hand side of a nonlinear model can be edited; load another for other coefficients or a step"
         );
+        if !edits.is_empty() && (layout.is_fitted || layout.origin.as_ref().is_some_and(crate::Origin::is_fitted)) {
+            return Err(crate::Origin::misfit());
+        }
         let fit = |&Edit { zone, change }: &Edit| {
             if let Change::ScaleCouplings(by) = change {
                 ensure!(by > 0.0, "couplings can only be scaled by a positive number, not by {by}");

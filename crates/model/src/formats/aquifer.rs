@@ -6,16 +6,18 @@ use std::{collections::BTreeMap, fs::File, path::Path};
 
 use super::npz::{Archive, members_of, write_members};
 use crate::{
-    Error, Result, Slab,
+    Error, Origin, Result, Slab,
     error::{ensure, invalid},
     groundwater::{Cell, Connection, Direction, Face, Formulation, Storage, Stress, Unstructured},
     kind::index_below,
+    mix,
     storage::read_file,
     sync_name,
 };
 
-const MEMBERS: [&str; 10] = [
+const MEMBERS: [&str; 11] = [
     "formulation",
+    Origin::FITTED,
     "cells",
     "faces",
     "recharge",
@@ -26,6 +28,7 @@ const MEMBERS: [&str; 10] = [
     "evapotranspiration",
     "storage",
 ];
+const TABLES: &[&str] = MEMBERS.split_at(2).1;
 
 impl Unstructured {
     /// What it is called in its folder.
@@ -37,15 +40,25 @@ impl Unstructured {
         let read = || {
             // A table with a misspelt name would be a stress that is left out in silence.
             if let Some(name) = members_of(bytes.clone())?.into_iter().find(|name| !MEMBERS.contains(&name.as_str())) {
-                return Err(invalid!("there is no table called {name}; there are {}", MEMBERS[1..].join(", ")));
+                return Err(invalid!("there is no table called {name}; there are {}", TABLES.join(", ")));
             }
             read(&Archive::open(bytes, &MEMBERS, "numpy.savez", 1)?)
         };
         read().map_err(|error| error.within(path.display()))
     }
 
-    /// Makes a folder that has these tables, each with its number of columns, and syncs them.
-    pub fn save(folder: &Path, formulation: &str, tables: BTreeMap<&str, (usize, Vec<f64>)>) -> Result<()> {
+    /// Makes a folder that has these tables, each with its number of columns, and syncs them. If it [`is_fitted`](Origin::FITTED), it
+    /// opens only with these values.
+    pub fn save(
+        folder: &Path,
+        formulation: &str,
+        mut tables: BTreeMap<&str, (usize, Vec<f64>)>,
+        is_fitted: bool,
+    ) -> Result<()> {
+        if is_fitted {
+            let sum = checksum(|name| Ok(tables.get(name).cloned().unwrap_or_default().1))?;
+            tables.insert(Origin::FITTED, (1, vec![sum]));
+        }
         let (path, word) = (folder.join(Self::FILE), format!("|S{}", formulation.len()));
         let table = |(name, (columns, all)): (_, (usize, Vec<f64>))| {
             (name, [all.len() / columns, columns].map(|it| it as u64), Slab::from(all))
@@ -90,7 +103,26 @@ fn read(archive: &Archive) -> Result<Unstructured> {
     let connections = table(archive, "faces")?.into_iter().map(connection).collect::<Result<Vec<_>>>()?;
     let stresses = stresses(archive)?.into_iter().map(|(cell, stress)| Ok((index(cell)?, stress)));
     let stresses = stresses.collect::<Result<_>>()?;
-    Unstructured::new(formulation, cells, &initial_heads, &connections, stresses)
+    let is_fitted = archive.has(Origin::FITTED);
+    let values = |name: &str| {
+        let numbers = archive.has(name).then(|| archive.get(name)?.flattened()).transpose()?;
+        Ok(numbers.iter().flat_map(|all| (0..all.len()).map(|at| all.value(at))).collect())
+    };
+    if is_fitted && table::<1>(archive, Origin::FITTED)? != [[checksum(values)?]] {
+        return Err(Origin::misfit());
+    }
+    let mut aquifer = Unstructured::new(formulation, cells, &initial_heads, &connections, stresses)?;
+    aquifer.is_fitted = is_fitted;
+    Ok(aquifer)
+}
+
+/// Of every table's values, as a whole number that float64 holds exactly.
+fn checksum(values: impl Fn(&str) -> Result<Vec<f64>>) -> Result<f64> {
+    let mut hash = 0;
+    for name in TABLES {
+        hash = values(name)?.into_iter().fold(mix(!hash), |hash, value| mix(hash ^ value.to_bits()));
+    }
+    Ok((hash >> 11) as f64)
 }
 
 /// Each with its cell, which is the first column of every table.

@@ -197,6 +197,7 @@ impl Source for Mesh {
         };
         let layout = Layout {
             is_adjoint: false,
+            is_fitted: false,
             cut: Vec::new(),
             legend: Default::default(),
             unknowns,

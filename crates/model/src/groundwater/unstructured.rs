@@ -36,6 +36,7 @@ pub struct Unstructured {
     levels: Levels,
     /// The cells that are fixed only because nothing holds their level.
     at_rest: Vec<usize>,
+    pub(crate) is_fitted: bool,
 }
 
 /// Where the water goes at some heads.
@@ -105,8 +106,16 @@ impl Unstructured {
         let mut connections = Vec::from_iter(connections.iter().filter(is_open).flat_map(both_sides));
         connections.sort_by_key(|connection| connection.cells);
         let outlets = mark_stacks(&mut cells, &connections, &stresses);
-        let mut aquifer =
-            Self { formulation, cells, connections, stresses, outlets, levels: Levels::default(), at_rest: Vec::new() };
+        let mut aquifer = Self {
+            formulation,
+            cells,
+            connections,
+            stresses,
+            outlets,
+            levels: Levels::default(),
+            at_rest: Vec::new(),
+            is_fitted: false,
+        };
         aquifer.hold_what_is_adrift(initial_heads)?;
         Ok(aquifer)
     }
@@ -144,6 +153,7 @@ impl Unstructured {
         levels.initial_heads.retain(|_| !numbers.is_empty());
         let system = System {
             is_aquifer: true,
+            is_fitted: self.is_fitted,
             levels: Some(Arc::new(levels)),
             ..System::from_csr(&starts, &columns, &values, rhs)?
         };

@@ -75,6 +75,7 @@ impl System {
             non_diffusive: !is_diffusive(&self.matrix),
             has_dense_rows: 4 * survey.longest_row >= self.unknowns(),
             is_aquifer: self.is_aquifer,
+            is_fitted: self.is_fitted,
             nonlinear,
             ..layout
         };

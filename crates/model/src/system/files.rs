@@ -166,6 +166,7 @@ impl System {
             terms: None,
             damping: None,
             is_aquifer: false,
+            is_fitted: false,
             levels: None,
             embedding: None,
         })

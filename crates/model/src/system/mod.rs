@@ -28,6 +28,7 @@ pub struct System {
     /// See [`Layout::damping`](crate::Layout::damping).
     pub(crate) damping: Option<f64>,
     pub(crate) is_aquifer: bool,
+    pub(crate) is_fitted: bool,
     pub(crate) levels: Option<Arc<Levels>>,
     /// Present if the user gave each row's cell.
     pub(crate) embedding: Option<Arc<Embedding>>,
@@ -102,7 +103,17 @@ impl System {
     pub(crate) fn new(matrix: Matrix, rhs: Vector, threads: usize) -> Result<Self> {
         rhs.check_len(matrix.rows() as u64).map_err(|error| error.within("b"))?;
         let survey = Survey::of(&matrix, threads)?;
-        Ok(Self { survey, matrix, rhs, terms: None, damping: None, is_aquifer: false, levels: None, embedding: None })
+        Ok(Self {
+            survey,
+            matrix,
+            rhs,
+            terms: None,
+            damping: None,
+            is_aquifer: false,
+            is_fitted: false,
+            levels: None,
+            embedding: None,
+        })
     }
 
     pub fn unknowns(&self) -> u64 {

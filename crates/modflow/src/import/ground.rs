@@ -169,6 +169,10 @@ impl Ground {
         self.active[self.cells[node]] > 0.0
     }
 
+    pub fn has_lost_cells(&self) -> bool {
+        !(0..self.cells.len()).all(|node| self.is_wet(node))
+    }
+
     /// A dry cell begins at its bottom, and not at the -1e30 that MODFLOW leaves in it.
     pub fn begin_at(&mut self, heads: &[f64]) {
         self.initial_head = heads.iter().enumerate().map(|(node, head)| head.max(self.extent(node).bottom)).collect();

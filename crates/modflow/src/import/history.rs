@@ -22,6 +22,8 @@ pub(super) struct History {
     pub is_matched: bool,
     /// Whether MODFLOW was to be followed, and found no heads for some step.
     pub has_unsolved_step: bool,
+    /// Whether the first step is steady, and has an island with no outlet whose flows balance.
+    pub has_island: bool,
 }
 
 impl History {
@@ -37,6 +39,7 @@ impl History {
         // Of the steady steps at the start: whether all have the first one's stresses, and whether they have the same wet cells.
         let (mut history, mut first, mut has_one_state, mut other_cells) = (Self::default(), None, true, Ok(()));
         let may_turn_transient = model.integer("INSTO") != 0 && model.variables.value::<i32>("TDIS/NPER")? > 1;
+        let mut first_heads = Vec::new();
         while !library.has_ended()? {
             library.prepare_time_step()?;
             let (is_steady, time) = (model.integer("ISS") != 0, model.variables.value::<f64>("TDIS/TOTIM")?);
@@ -62,7 +65,9 @@ impl History {
                 if history.has_storage() { outcome? } else { other_cells = other_cells.and(outcome) }
             }
             ground.keep(|node| status[node] != 0);
-            if is_spin_up || is_steady && !history.has_storage() && is_solved && follower.is_some() {
+            let has_modflows_heads =
+                is_spin_up || is_steady && !history.has_storage() && is_solved && follower.is_some();
+            if has_modflows_heads {
                 ground.begin_at(&model.array("X")?);
             }
 
@@ -85,6 +90,14 @@ impl History {
                 }
                 history.changes.push((history.times.len(), stresses));
             }
+            if is_steady && history.times.is_empty() {
+                let islands = islands::balanced(model, ground, &history.changes[0].1)?;
+                history.has_island = islands.iter().any(|island| !island.has_outlet);
+                if !has_modflows_heads {
+                    islands::level(library, model, ground, &islands)?;
+                }
+                first_heads.clone_from(&ground.initial_head);
+            }
             history.times.push(time - history.spin_up_until.unwrap_or(0.0));
             history.is_transient.push(!is_steady);
         }
@@ -93,6 +106,8 @@ impl History {
             (history.times, history.is_transient, history.changes[0].0) = Default::default();
         } else if !history.has_storage() {
             other_cells?;
+            // No step was a spin-up after all, so the store begins with the first.
+            ground.initial_head = first_heads;
         }
         if !ground.is_layered && !history.times.is_empty() {
             refusals.add("anything but one steady state on a DISV or DISU grid");
@@ -104,6 +119,11 @@ impl History {
             Some(follower) => history.solved = Some(follower.solved).filter(|_| !history.has_unsolved_step),
         }
         Ok(history)
+    }
+
+    /// Whether what was read gives MODFLOW's heads only as it stands.
+    pub fn is_fitted(&self, ground: &Ground) -> bool {
+        self.is_matched || ground.has_lost_cells()
     }
 
     pub fn has_storage(&self) -> bool {

@@ -1,7 +1,7 @@
 //! Gives a level to the cells of a steady model that nothing holds.
 //!
-//! If their flows balance, any level solves their equations. MODFLOW leaves them near their initial heads, but a steady
-//! store has no way to ask for that, so one cell of each such island gets a fixed head. No water passes through it.
+//! If their flows balance, any level solves their equations. MODFLOW leaves them near the mean of their initial heads, and a
+//! store at the initial head of one cell (docs/free-levels.md). So their initial heads become a solution with that mean.
 
 use std::collections::BTreeSet;
 
@@ -9,35 +9,57 @@ use super::{
     Ground, Model, Refusals, Stresses, following,
     stresses::{Kind, barriers},
 };
-use crate::Result;
+use crate::{Library, Result, stand_in};
 
 /// Gains and losses balance if they differ by no more than this part of them, which is under the usual tolerance.
 const BALANCE: f64 = 1e-9;
 
-/// Returns whether there was any such island. One that does not balance has no solution, and is left to say so.
-pub(super) fn anchor(model: Model, ground: &Ground, stresses: &mut Stresses) -> Result<bool> {
-    let mut anchors = Vec::new();
-    for part in parts(model, ground)? {
+pub(super) struct Island {
+    nodes: Vec<usize>,
+    has_flows: bool,
+    /// A drain or evapotranspiration.
+    pub has_outlet: bool,
+}
+
+/// One that does not balance finds its level at an outlet, or has no solution and is left to say so.
+pub(super) fn balanced(model: Model, ground: &Ground, stresses: &Stresses) -> Result<Vec<Island>> {
+    let island = |nodes: Vec<usize>| {
+        let is_here = |&kind: &Kind| !kind.is_passive() && nodes.iter().any(|&node| stresses.at(kind, node).is_some());
+        let boundaries = Vec::from_iter(stresses.0.keys().copied().filter(is_here));
+        let is_held = boundaries.iter().any(|kind| !matches!(kind, Kind::Drain(_) | Kind::Evapotranspiration));
         let at = |kind, node| stresses.at(kind, node).map(|values| values[0]);
-        let is_passive = |kind| matches!(kind, Kind::Well | Kind::Recharge | Kind::BarrierX | Kind::BarrierY);
-        let mut holders = stresses.0.iter().filter(|&(&kind, _)| !is_passive(kind));
-        let is_held = holders.any(|(_, nodes)| part.iter().any(|node| nodes.contains_key(node)));
         let gains = |node| [at(Kind::Well, node), at(Kind::Recharge, node).map(|rate| rate * ground.area[node])];
-        let flows = || part.iter().flat_map(|&node| gains(node)).flatten();
-        if is_held || flows().sum::<f64>().abs() > BALANCE * flows().map(f64::abs).sum::<f64>() {
-            continue;
-        }
-        let level = part.iter().map(|&node| ground.initial_head[node]).sum::<f64>() / part.len() as f64;
-        // A fixed head would take the place of a cell's own flows in the budget, and must not leave the cell dry.
-        let rank = |node| (gains(node) != [None; 2], ground.bottom[ground.cells[node]]);
-        let best = part.iter().min_by(|&&a, &&b| rank(a).partial_cmp(&rank(b)).unwrap_or(std::cmp::Ordering::Equal));
-        let is_wet = |&&node: &&usize| ground.convertible[node] == 0.0 || level > ground.bottom[ground.cells[node]];
-        anchors.extend(best.filter(is_wet).map(|&node| (node, [level, 0.0, 0.0])));
+        let flows = || nodes.iter().flat_map(|&node| gains(node)).flatten();
+        let (gain, size) = (flows().sum::<f64>(), flows().map(f64::abs).sum::<f64>());
+        let island = Island { nodes, has_flows: size > 0.0, has_outlet: !boundaries.is_empty() };
+        (!is_held && gain.abs() <= BALANCE * size).then_some(island)
+    };
+    Ok(parts(model, ground)?.into_iter().filter_map(island).collect())
+}
+
+/// Sets their initial heads, in a step that MODFLOW has not solved. It does so now if they have flows, unless cells could dry.
+pub(super) fn level(library: &Library, model: Model, ground: &mut Ground, islands: &[Island]) -> Result<()> {
+    let mut heads = model.array::<f64>("X")?;
+    for Island { nodes, .. } in islands {
+        let first = ground.initial_head[nodes[0]];
+        let level =
+            first + nodes.iter().map(|&node| ground.initial_head[node] - first).sum::<f64>() / nodes.len() as f64;
+        nodes.iter().for_each(|&node| (ground.initial_head[node], heads[node]) = (level, level));
     }
-    if !anchors.is_empty() {
-        stresses.0.entry(Kind::FixedHead).or_default().extend(anchors.iter().copied());
+    let stirred = Vec::from_iter(islands.iter().filter(|island| island.has_flows).flat_map(|island| &island.nodes));
+    if stirred.is_empty() || ground.may_lose_cells() {
+        return Ok(());
     }
-    Ok(!anchors.is_empty())
+    model.set("X", &heads)?;
+    library.prepare_solve()?;
+    let mut iterations = (0..model.variables.value::<i32>("SLN_1/MXITER")?).map(|_| library.iterate());
+    let has_closed = iterations.find(|it| !matches!(it, Ok(false))).unwrap_or(Ok(false))?;
+    stand_in::end_time_step()?;
+    if has_closed && stand_in::has_certified_all() {
+        let solved = model.array::<f64>("X")?;
+        stirred.into_iter().for_each(|&node| ground.initial_head[node] = solved[node]);
+    }
+    Ok(())
 }
 
 /// Refuses a steady state in which dry cells have cut off an island. MODFLOW leaves that wherever its solver happens to.

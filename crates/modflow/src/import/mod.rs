@@ -120,10 +120,6 @@ pub fn import(library: &Library, folder: &Path, store: &Path, own_equations: boo
     let storage = history.has_storage().then(|| ground.storage(model, &mut refusals)).transpose()?;
     refusals.check()?;
     confinement::check()?;
-    let is_anchored = match &mut history.changes[..] {
-        [(_, stresses)] if history.times.is_empty() && ground.is_layered => islands::anchor(model, &ground, stresses)?,
-        _ => false,
-    };
 
     if ground.is_layered {
         store::write(&store, |draft| store::write_variables(draft, &ground, storage, &history, &packages))?;
@@ -133,12 +129,11 @@ pub fn import(library: &Library, folder: &Path, store: &Path, own_equations: boo
         history.is_matched |= is_matched;
         refusals.check()?;
         let formulation = if ground.is_newton { "newton" } else { "standard" };
-        store::write(&store, |draft| Unstructured::save(Path::new(draft), formulation, tables))?;
+        store::write(&store, |draft| {
+            Unstructured::save(Path::new(draft), formulation, tables, history.is_fitted(&ground))
+        })?;
     }
     let (shape, active, mut cautions) = (ground.shape, ground.cells.len(), cautions(model, &ground, &history, follows));
-    cautions.extend(is_anchored.then_some(
-        "nothing holds the level of some cells, so one of each group has been fixed at their initial heads",
-    ));
     cautions.extend(
         refusals.has_recharge_as_wells.then_some("recharge beneath the highest active cell is among the store's wells"),
     );
@@ -163,13 +158,18 @@ fn cautions(model: Model, ground: &Ground, history: &History, follows: bool) -> 
             "a cell that dries stays in the model and can wet again, unlike in MODFLOW",
         ),
         (
-            !(0..ground.cells.len()).all(|node| ground.is_wet(node)),
-            "the cells that MODFLOW dries are inactive in the store, with their wells, and stay so whatever is edited",
+            ground.has_lost_cells(),
+            "the cells that MODFLOW dries are inactive in the store, with their wells; that suits only these stresses, so \
+             import with `--own-equations` if you mean to edit those",
         ),
         (
             history.is_matched,
             "where the water is thin, the store's barriers and wells are set so as to give MODFLOW's flows; they suit \
              only these stresses, so import with `--own-equations` if you mean to edit those",
+        ),
+        (
+            history.has_island && !history.has_storage(),
+            "nothing holds the level of some cells, so each group of them stands at about the mean of its initial heads",
         ),
         (history.has_unsolved_step, "MODFLOW does not converge on this model, so it has no heads to follow"),
         (pumps_it && !follows, "a well takes less as its cell dries, where MODFLOW's takes all or nothing"),

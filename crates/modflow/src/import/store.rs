@@ -39,7 +39,11 @@ pub(super) fn write_variables(
     packages: &[Package],
 ) -> freewheel_model::Result<()> {
     let History { times, changes, .. } = history;
-    let kinds = BTreeSet::from_iter(changes.iter().flat_map(|(_, stresses)| stresses.0.keys().copied()));
+    let mut kinds = BTreeSet::from_iter(changes.iter().flat_map(|(_, stresses)| stresses.0.keys().copied()));
+    // A steady store must name some boundary, if only one that is nowhere.
+    if history.has_island && kinds.iter().all(|kind| kind.is_passive()) {
+        kinds.insert(Kind::FixedHead);
+    }
     let wells = BTreeSet::from_iter(
         changes.iter().filter_map(|(_, it)| it.0.get(&Kind::Well)).flat_map(|it| it.keys().copied()),
     );
@@ -124,6 +128,9 @@ pub(super) fn write_variables(
                 store.write_in_time(name, &dimensions, values)?;
             }
         }
+    }
+    if history.is_fitted(ground) {
+        store.mark_as_fitted()?;
     }
     seal(path).map(drop)
 }

@@ -68,6 +68,11 @@ impl Kind {
         matches!(self, Self::Recharge | Self::Evapotranspiration)
     }
 
+    /// Whether it could never hold a level.
+    pub fn is_passive(self) -> bool {
+        matches!(self, Self::Well | Self::Recharge | Self::BarrierX | Self::BarrierY)
+    }
+
     /// What a cell gains from it at this head.
     fn gain(self, [first, second, third]: [f64; 3], head: f64, area: f64) -> f64 {
         match self {
