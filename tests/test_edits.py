@@ -242,3 +242,17 @@ def test_nor_is_a_free_cell_taken_for_one_at_rest_by_the_last_bit_of_its_entry(o
     start = one_site.submit("lone-20")
     [step] = series.steps("lone-30", [{"capacity": 1}], [1.0], cluster=one_site, start=start, fetch=True)
     assert step.x == pytest.approx([25])
+
+
+def test_nor_is_one_between_fixed_heads_taken_for_one_of_them_in_an_edited_copy(one_site, tmp_path):
+    """Its row is 128 times its head, and theirs are 32 times. A copy of the copy must know as much."""
+    centres, fixed = 100.0 * np.arange(8), np.full((8, 8), np.nan)
+    fixed[:3, :3], fixed[1, 1] = 30.0, np.nan
+    model = xr.Dataset({"top": 32.0, "bottom": 0.0, "k": 1.0}, {"layer": [1], "y": centres, "x": centres})
+    model = one_site.load("ringed", write(model.assign(fixed_head=(("y", "x"), fixed)), tmp_path / "ringed.zarr"))
+    start = one_site.submit(model, edits=[{"row": 1, "column": 1, "add": -1280}])
+    for row in 5, 6:
+        edited = one_site.watch(one_site.submit(model, edits=[{"row": row, "column": 6, "add_diagonal": 0.01}]))
+        model = str(one_site._run("status", edited.id)["model"])
+        [step] = series.steps(model, [{"capacity": 128 * 9}], [1.0], cluster=one_site, start=start, fetch=True)
+        assert step.x[8:11] == pytest.approx([30, 21, 30])

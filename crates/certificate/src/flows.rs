@@ -11,18 +11,21 @@
 
 use std::{array, convert::identity, ops::AddAssign};
 
-use freewheel_model::{Equation, Patch, Remedy, kind::Rounded};
+use freewheel_groundwater::laws::NEAR_DATUM;
+use freewheel_model::{Equation, Patch, kind::Rounded};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Demand, Equations, Levels, Norm, Quantity, Residual, Size,
-    islands::IslandBudgets,
+    Demand, Equations, Levels, Lopsided, Norm, Quantity, Residual, Size, Tolerance,
+    islands::Islands,
     norm::SumOfSquares,
     sums::{BATCH, raise, reduce},
 };
 
 /// A flow is no doubt real if it is this many times what one rounding of its cell's head would move.
 const REAL_FLOW: f64 = 1e6;
+/// The bound on a term's rounding charges at least so many roundings of what it subtracts.
+const CHARGES: f64 = 2.0;
 /// Rounding may leave the water budget open by this part of all that enters and leaves.
 pub(crate) const OPEN_BUDGET: f64 = 1e-4;
 /// Or by this part, as far as the last digit of the heads under a stiff boundary explains it.
@@ -41,7 +44,7 @@ pub struct OuterFlows {
     #[serde(skip)]
     setting: Option<Setting>,
     #[serde(skip)]
-    pub(crate) on_islands: Option<Demand>,
+    pub(crate) islands: Islands,
     #[serde(skip)]
     pub(crate) levels: Levels,
     #[serde(skip)]
@@ -86,7 +89,6 @@ type Batched<T> = [T; BATCH];
 /// What the outer flows need of some rows.
 pub(crate) struct FlowRows<'a> {
     len: usize,
-    points: &'a Batched<u32>,
     rhs: &'a Batched<f64>,
     heads: &'a Batched<f64>,
     /// The number of each one's entries, their sum, and the sum of their sizes.
@@ -98,8 +100,8 @@ type OfTerms<'a> = (&'a Batched<bool>, &'a Batched<Rounded>, &'a Batched<f64>);
 
 impl<'a> FlowRows<'a> {
     #[inline(always)]
-    pub fn new(len: usize, points: &'a Batched<u32>, rhs: &'a Batched<f64>, heads: &'a Batched<f64>) -> Self {
-        Self { len, points, rhs, heads, entries: [[0.0; BATCH]; 3] }
+    pub fn new(len: usize, rhs: &'a Batched<f64>, heads: &'a Batched<f64>) -> Self {
+        Self { len, rhs, heads, entries: [[0.0; BATCH]; 3] }
     }
 
     #[inline(always)]
@@ -110,26 +112,14 @@ impl<'a> FlowRows<'a> {
     }
 }
 
-/// The outer flows of a block, while its rows are gone through.
-pub(crate) struct Flows<'a> {
-    pub sums: FlowSums,
-    pub islands: IslandBudgets,
-    remedy: Option<&'a Remedy>,
-}
-
-impl<'a> Flows<'a> {
-    pub fn new(patch: &'a Patch, rhs: &[f64]) -> Self {
-        Self { sums: FlowSums::default(), islands: IslandBudgets::of(patch, rhs), remedy: patch.remedy.as_ref() }
-    }
-
+impl FlowSums {
     /// Over a block's own rows, which have these heads.
-    pub fn of(patch: &'a Patch, rhs: &[f64], heads: &[f64]) -> Self {
-        let (mut flows, mut even, mut rows) = (Self::new(patch, rhs), Vec::new(), patch.equations());
+    pub fn of(patch: &Patch, rhs: &[f64], heads: &[f64]) -> Self {
+        let (mut flows, mut even, mut rows) = (Self::default(), Vec::new(), patch.equations());
         for (heads, first) in heads.chunks(BATCH).zip((0..).step_by(BATCH)) {
             let padded = |values: &[f64]| array::from_fn(|at| values.get(at).copied().unwrap_or(0.0));
-            let (points, batch_rhs, batch_heads) =
-                (array::from_fn(|at| (first + at) as u32), padded(&rhs[first..]), padded(heads));
-            let mut batch = FlowRows::new(heads.len(), &points, &batch_rhs, &batch_heads);
+            let (batch_rhs, batch_heads) = (padded(&rhs[first..]), padded(heads));
+            let mut batch = FlowRows::new(heads.len(), &batch_rhs, &batch_heads);
             let (mut has_terms, mut losses, mut starts) = ([false; BATCH], [Rounded::default(); BATCH], [0.0; BATCH]);
             for (at, &head) in heads.iter().enumerate() {
                 let Equation { entries, nonlinear, .. } = rows.at(first + at);
@@ -146,50 +136,37 @@ impl<'a> Flows<'a> {
     }
 
     #[inline(always)]
-    pub fn include(
-        &mut self,
-        &FlowRows { len, points, rhs, heads, ref entries }: &FlowRows,
-        of_terms: Option<OfTerms>,
-    ) {
+    pub fn include(&mut self, &FlowRows { len, rhs, heads, ref entries }: &FlowRows, of_terms: Option<OfTerms>) {
         let ([counts, sums, sizes], mut flows, mut levels) = (entries, [Rounded::default(); BATCH], [0.0; BATCH]);
         for at in 0..BATCH {
             flows[at] = linear_flow(counts[at], [sums[at], sizes[at]], rhs[at], heads[at]);
             let is_held = sums[at].abs() > REAL_FLOW * f64::EPSILON * sizes[at];
             levels[at] = if is_held { heads[at] } else { 0.0 };
         }
+        // Storage is rounded by the depth of its water, wherever the datum is.
+        let mut of_their_own = [0.0; BATCH];
         if let Some((has_terms, losses, starts)) = of_terms {
             for at in 0..BATCH {
                 let (of_terms, linear) = ((Rounded::exact(rhs[at]) - losses[at], starts[at]), (flows[at], levels[at]));
                 (flows[at], levels[at]) = if has_terms[at] { of_terms } else { linear };
+                of_their_own[at] = if has_terms[at] { flows[at].error() / CHARGES } else { 0.0 };
             }
         }
         let [mut least, mut excesses, mut grains] = [[0.0; BATCH]; 3];
         for at in 0..BATCH {
-            (least[at], grains[at]) = (flows[at].least_size(), f64::EPSILON * f64::abs(sums[at] * heads[at]));
-            excesses[at] = least[at] - REAL_FLOW * f64::EPSILON * sizes[at] * heads[at].abs();
+            let digit = f64::EPSILON * heads[at].abs().max(NEAR_DATUM);
+            (least[at], grains[at]) = (flows[at].least_size(), (digit * sums[at].abs()).max(of_their_own[at]));
+            excesses[at] = least[at] - REAL_FLOW * (digit * sizes[at]).max(of_their_own[at]);
         }
-        raise(&mut self.sums.largest, self.sums.squares.include_all(&least[..len]));
-        self.sums.setting.merge(Setting {
+        raise(&mut self.largest, self.squares.include_all(&least[..len]));
+        self.setting.merge(Setting {
             turnover: reduce(&least[..len], 0.0, identity, f64::add_assign),
             grain: reduce(&grains[..len], 0.0, identity, f64::add_assign),
             is_stirred: reduce(&excesses[..len], 0.0, identity, raise) > 0.0,
             level: reduce(&levels[..len], 0.0, f64::abs, raise),
         });
-        let Some(remedy) = self.remedy.filter(|remedy| !remedy.islands.is_empty()) else { return };
-        for (at, flow) in flows[..len].iter().enumerate() {
-            if let Some(&island @ 1..) = remedy.islands.get(points[at] as usize)
-                && !remedy.drained.contains_key(&island)
-            {
-                let rounding = flow.error() + f64::EPSILON * sizes[at] * heads[at].abs().max(levels[at].abs());
-                if rhs[at] != 0.0 || flow.value().abs() > rounding {
-                    self.islands.include(island, Rounded::within(flow.value(), rounding));
-                }
-            }
-        }
     }
-}
 
-impl FlowSums {
     pub fn merge(&mut self, other: Self) {
         self.squares.merge(other.squares);
         raise(&mut self.largest, other.largest);
@@ -201,7 +178,7 @@ impl FlowSums {
             norm: self.squares.root(),
             largest: self.largest,
             setting: Some(self.setting),
-            on_islands: None,
+            islands: Islands::default(),
             levels: Levels::default(),
             trickle: 0.0,
         }
@@ -226,21 +203,22 @@ fn linear_flow(entries: f64, [sum, size]: [f64; 2], rhs: f64, head: f64) -> Roun
 }
 
 impl Residual {
-    /// What a tolerance that has given way to rounding still asks of a water balance, unless the aquifer is at rest.
+    /// What a tolerance that has given way to rounding still asks of a water balance.
     ///
     /// Rounding excuses nothing that is large beside the real flows. The flows between cells cancel in the sum of the residuals,
     /// and their rounding with them, so that sum is water which comes from nowhere. Heads that have run away make their own
-    /// rounding, which then excuses none of it.
+    /// rounding, which then excuses none of it. An aquifer at rest has no real flows, and is held to its rows' rounding.
     pub(crate) fn closing_its_budget(&self, relative: f64) -> Option<Demand> {
         let Setting { turnover, grain, is_stirred, .. } = self.outer_flows?.setting?;
         let limit = match self.may_have_run_away() {
             true => relative * turnover,
             false => {
-                // A dry cell that is set at its bottom draws nothing from its support to make up for its trickle.
-                let trickle = self.trickle(Norm::Two) * (self.rows as f64).sqrt();
-                is_stirred.then(|| {
-                    grain.min(OPEN_BUDGET_AT_STIFF_BOUNDARIES * turnover).max(OPEN_BUDGET * turnover) + trickle
-                })?
+                let rounding = if is_stirred {
+                    grain.min(OPEN_BUDGET_AT_STIFF_BOUNDARIES * turnover)
+                } else {
+                    self.sum_of_floors()
+                };
+                rounding.max(OPEN_BUDGET * turnover) + self.total_trickle()
             }
         };
         let size = Size { computed: self.imbalance.abs(), rounding: 0.0 };
@@ -252,9 +230,33 @@ impl Residual {
         self.outer_flows.map_or(0.0, |flows| flows.trickle.min(self.size(norm).computed))
     }
 
-    /// Whether the flows of some island of a layered model are far from balancing.
-    pub fn has_an_open_island(&self) -> bool {
-        self.outer_flows.is_some_and(|flows| flows.on_islands.is_some())
+    /// A bound on its sum. A dry cell that is set at its bottom draws nothing from its support to make up for it.
+    pub(crate) fn total_trickle(&self) -> f64 {
+        self.trickle(Norm::Two) * (self.rows as f64).sqrt()
+    }
+
+    /// The bound on rounding, but no less than an aquifer's would be with its heads [`NEAR_DATUM`].
+    pub fn floor(&self, norm: Norm) -> f64 {
+        let rows = if norm == Norm::Two { self.rows as f64 } else { 1.0 };
+        self.size(norm).rounding.max(self.least_floor_of_a_row() * rows.sqrt())
+    }
+
+    fn sum_of_floors(&self) -> f64 {
+        self.total.rounding.max(self.least_floor_of_a_row() * self.rows as f64)
+    }
+
+    fn least_floor_of_a_row(&self) -> f64 {
+        self.outer_flows.and(self.equilibrated).map_or(0.0, |it| f64::EPSILON * NEAR_DATUM * it.typical_entry)
+    }
+
+    /// The water that some island gains or lacks at these heads, if its budget is open.
+    pub fn open_island(&self) -> Option<f64> {
+        self.outer_flows?.islands.open.map(|[gap, _]| gap)
+    }
+
+    /// Only a fresh tally knows.
+    pub fn island_without_solution(&self, tolerance: Tolerance) -> Option<Lopsided> {
+        self.outer_flows?.islands.without_solution(tolerance)
     }
 
     /// What a fresh tally saw of the levels that no equation holds.
@@ -287,7 +289,7 @@ impl Equations {
 
     /// This block's part of the squared norm of the outer flows, if its own rows had these heads.
     pub fn outer_flows_squared(&self, heads: &[f64]) -> f64 {
-        let of_rows = || Flows::of(&self.patch, &self.rhs, heads).sums.norms().norm.powi(2);
+        let of_rows = || FlowSums::of(&self.patch, &self.rhs, heads).norms().norm.powi(2);
         self.tiled().map_or_else(of_rows, |tile| tile.squared_outer_flows(Some(heads)))
     }
 }

@@ -8,7 +8,8 @@ use crate::{
     Levels, Tally,
     checksum::Checksum,
     enclosure::Fencing,
-    flows::Flows,
+    flows::FlowSums,
+    islands::IslandBudgets,
     ownership::{Ownership, Territory},
     rows::Rows,
     tailoring::Tailoring,
@@ -152,18 +153,17 @@ impl Frozen {
 
         let (outside, tailored) = (&outsides[0], tailoring.as_ref().map(|tailoring| tailoring.rhs(rhs, &outsides[1])));
         let rows = Rows::new(patch, tailored.as_deref().unwrap_or(rhs), &self.values, outside);
-        let flows;
-        (tally.sums, flows) = match self.equations.tiled() {
+        (tally.sums, tally.flows) = match self.equations.tiled() {
             Some(tile) => tile.sums(&rows),
-            None => (rows.sums(*is_water_balance), is_water_balance.then(|| Flows::of(patch, rhs, &self.values))),
+            None => (rows.sums(*is_water_balance), is_water_balance.then(|| FlowSums::of(patch, rhs, &self.values))),
         };
         let Holding { rows: ref held, astray_by, is_pending } = self.holding;
         tally.sums.levels = Levels { astray_by, is_pending, held_norm: rows.norm_of(held), ..tally.sums.levels };
         for &(row, level) in &self.equations.pins {
             tally.sums.levels.include_pin(patch.diagonal(row), self.values[row] - level);
         }
-        if let Some(Flows { sums, islands, .. }) = flows {
-            (tally.flows, tally.islands) = (Some(sums), islands);
+        if *is_water_balance {
+            tally.islands = IslandBudgets::of(patch, rhs, &self.values);
         }
         tally.standing = fencing.as_ref().map(|fencing| fencing.standing(&self.equations, &self.values, outside));
         Ok(tally)

@@ -1,81 +1,187 @@
-//! The water budget of each island of a layered model, by itself.
+//! The water budget of each island of an aquifer, by itself.
 //!
-//! The whole model's budget may be left open by a part of all its flows, and a small well on an island could hide under that. But
-//! no water passes between an island and the rest, so its outer flows must balance each other, whatever the method did.
+//! A tolerance is a part of all the model's flows, and a small well on an island could hide under that. But no water passes between an
+//! island and the rest, so its outer flows must balance each other, whatever the method did. The flows between its cells are not summed,
+//! so their rounding, which grows with the datum, excuses nothing.
 
 use std::collections::BTreeMap;
 
-use freewheel_model::{DrainedPart, Patch, groundwater::Flow, kind::Rounded};
+use freewheel_model::{
+    Equation, Patch,
+    groundwater::{Flow, Ties},
+    kind::{
+        Rounded,
+        groundwater::{Beyond, Term},
+    },
+};
 use serde::{Deserialize, Serialize};
 
-use crate::{Demand, Levels, Quantity, Size, flows::OPEN_BUDGET};
+use crate::{Demand, Levels, Quantity, Size, Tolerance, flows::OPEN_BUDGET, tolerance::USUAL};
 
-/// An island is at rest unless some flow is this many times its rounding.
-const REAL_FLOW: f64 = 1e3;
-
-/// By the islands' numbers. One with no flows takes no room.
+/// By the islands' numbers.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct IslandBudgets {
-    budgets: BTreeMap<u32, Budget>,
-    /// Those that are drained have none. Each has what its sources give and take.
-    drained: BTreeMap<u32, Flow>,
-    has_undrained: bool,
-}
+pub(crate) struct IslandBudgets(BTreeMap<u32, Budget>);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Budget {
+    first_row: u64,
+    is_drained: bool,
+    /// An edit has given it a boundary or storage, so it balances at some level whatever its sources.
+    is_held: bool,
+    /// What it gets and gives at any head.
+    sources: Flow,
+    /// What its wells in water tables ask, and the most that those and all its other outlets can take.
+    asked: f64,
+    most_taken: f64,
+    /// The sum of its outer flows at these heads, and of their bounds on rounding.
     gain: f64,
-    /// How far that may be left from 0.
-    allowance: f64,
-    is_stirred: bool,
+    rounding: f64,
+    /// How far its outlets are from taking nothing, or all that they can. Only between those do they hold its level.
+    grip: f64,
+    thickest_cell: f64,
+}
+
+/// What the islands' budgets come to.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Islands {
+    /// The one that is furthest from having a solution.
+    lopsided: Option<Lopsided>,
+    /// The gain and the allowance of the one whose budget is furthest from closing, if any is open.
+    pub open: Option<[f64; 2]>,
+}
+
+/// An island that no heads can balance.
+#[derive(Clone, Copy, Debug)]
+pub struct Lopsided {
+    pub first_row: u64,
+    /// What it gains at best. That is negative if it is overdrawn.
+    pub surplus: f64,
+    turnover: f64,
 }
 
 impl IslandBudgets {
-    /// With no flows yet, but with the sources of the block's drained islands.
-    pub fn of(patch: &Patch, rhs: &[f64]) -> Self {
-        let Some(remedy) = patch.remedy.as_ref().filter(|_| patch.terms.is_some()) else { return Self::default() };
-        let mut drained = DrainedPart::sources(patch, rhs, &remedy.islands);
-        let has_undrained = drained.len() > remedy.drained.len();
-        drained.retain(|island, _| remedy.drained.contains_key(island));
-        Self { drained, has_undrained, ..Self::default() }
-    }
-
-    /// Adds what the islands of a nonlinear aquifer say of its levels. Those of a linear one are pinned where they belong.
-    pub fn bearing_on(&self, levels: Levels) -> Levels {
-        let has_free_island = self.has_undrained || self.drained.values().any(|sources| sources.balances());
-        Levels { has_island: !self.drained.is_empty(), has_free_island, ..levels }
-    }
-
-    /// Adds a cell's outer flow, whose error must cover one rounding of its head.
-    pub fn include(&mut self, island: u32, flow: Rounded) {
-        let (gain, rounding) = (flow.value(), flow.error());
-        let (allowance, is_stirred) = (OPEN_BUDGET * gain.abs() + rounding, gain.abs() > REAL_FLOW * rounding);
-        self.budgets.entry(island).or_default().merge(Budget { gain, allowance, is_stirred });
+    /// Of a block's own rows, which have these heads.
+    pub fn of(patch: &Patch, rhs: &[f64], heads: &[f64]) -> Self {
+        let mut all = Self::default();
+        let Some(remedy) = patch.remedy.as_ref().filter(|remedy| !remedy.islands.is_empty()) else { return all };
+        let (mut equations, mut room) = (patch.equations(), Vec::new());
+        for (point, &island) in remedy.islands.iter().enumerate().filter(|&(_, &island)| island > 0) {
+            let (first_row, is_drained) = (patch.ids.at(point), remedy.drained.contains_key(&island));
+            let cell = Budget::of_cell(equations.at(point), rhs[point], heads[point], &mut room);
+            all.include(island, Budget { first_row, is_drained, ..cell });
+        }
+        all
     }
 
     pub fn merge(&mut self, other: &Self) {
-        other.budgets.iter().for_each(|(&island, &budget)| self.budgets.entry(island).or_default().merge(budget));
-        for (&island, &Flow { inflow, outflow }) in &other.drained {
-            let sum = self.drained.entry(island).or_default();
-            *sum = Flow { inflow: sum.inflow + inflow, outflow: sum.outflow + outflow };
-        }
-        self.has_undrained |= other.has_undrained;
+        other.0.iter().for_each(|(&island, &budget)| self.include(island, budget));
     }
 
-    /// Of the island that is furthest from closing its budget, if any fails to.
-    pub fn unmet_demand(&self) -> Option<Demand> {
-        let miss = |budget: &Budget| budget.gain.abs() / budget.allowance;
-        let worst =
-            self.budgets.values().filter(|it| it.is_stirred).max_by(|one, other| miss(one).total_cmp(&miss(other)))?;
-        let size = Size { computed: worst.gain.abs(), rounding: 0.0 };
-        Some(Demand { on: Quantity::Imbalance, size, limit: worst.allowance }).filter(|_| miss(worst) > 1.0)
+    fn include(&mut self, island: u32, part: Budget) {
+        self.0.entry(island).and_modify(|sum| sum.merge(part)).or_insert(part);
+    }
+
+    /// Adds what the islands of a nonlinear aquifer say of its levels.
+    pub fn bearing_on(&self, levels: Levels) -> Levels {
+        Levels {
+            has_island: self.0.values().any(|it| it.is_drained),
+            has_free_island: self.0.values().any(Budget::may_be_free),
+            thickest_cell: self.0.values().map(|it| it.thickest_cell).fold(levels.thickest_cell, f64::max),
+            ..levels
+        }
+    }
+
+    /// The `trickle` through sealed cells may leave any of them open.
+    pub fn judge(&self, trickle: f64) -> Islands {
+        let stirred = || self.0.values().filter(|it| !it.is_held && it.turnover() > 0.0);
+        let gaps = stirred().map(|it| [it.gain.abs(), it.allowance() + trickle]);
+        let part = |it: &Lopsided| it.surplus.abs() / it.turnover;
+        Islands {
+            lopsided: stirred().map(Budget::at_best).max_by(|one, other| part(one).total_cmp(&part(other))),
+            open: gaps.filter(|[gap, most]| gap > most).max_by(|[a, b], [c, d]| (a / b).total_cmp(&(c / d))),
+        }
+    }
+}
+
+impl Islands {
+    /// An island's sources must balance to the relative tolerance of their own sizes. No absolute one excuses them.
+    pub fn without_solution(&self, tolerance: Tolerance) -> Option<Lopsided> {
+        let part = tolerance.relative.max(tolerance.reduction).max(USUAL);
+        self.lopsided.filter(|it| it.surplus.abs() > part * it.turnover)
+    }
+
+    /// Under the tolerance as the user gave it.
+    pub fn unmet_demand(&self, tolerance: Tolerance) -> Option<Demand> {
+        let looser = (tolerance.relative.max(tolerance.reduction) / OPEN_BUDGET).max(1.0);
+        let open = self.open.map(|[gap, allowance]| [gap, (looser * allowance).max(tolerance.absolute)]);
+        let [computed, limit] =
+            self.without_solution(tolerance).map(|it| [it.surplus.abs(), USUAL * it.turnover]).or(open)?;
+        (computed > limit).then_some(Demand { on: Quantity::Imbalance, size: Size { computed, rounding: 0.0 }, limit })
     }
 }
 
 impl Budget {
+    fn of_cell(
+        equation @ Equation { entries, nonlinear, .. }: Equation,
+        rhs: f64,
+        head: f64,
+        x: &mut Vec<f64>,
+    ) -> Self {
+        let (mut cell, mut gain) = (Self::default(), Rounded::exact(rhs));
+        cell.sources.include(rhs);
+        cell.is_held = Ties::of(equation, rhs).is_held;
+        if let Some((_, row)) = nonlinear {
+            x.clear();
+            x.resize(entries.len(), head);
+            for term in Term::all(row).filter(|term| !matches!(term.beyond(), Some(Beyond::Entry(_)))) {
+                let loss = term.flow(row, x).out;
+                let most = match term {
+                    Term::Well { rate } | Term::Evapotranspiration { rate, .. } => rate,
+                    Term::Boundary { conductance, .. } if conductance > 0.0 => f64::INFINITY,
+                    _ => 0.0,
+                };
+                match term {
+                    Term::Well { rate } => cell.asked += rate,
+                    Term::Cell(extent) => cell.thickest_cell = extent.thickness,
+                    _ => {}
+                }
+                cell.grip += loss.value().min(most - loss.value()).max(0.0);
+                (gain, cell.most_taken) = (gain - loss, cell.most_taken + most);
+            }
+        }
+        Self { gain: gain.value(), rounding: gain.error(), ..cell }
+    }
+
     fn merge(&mut self, other: Self) {
+        self.first_row = self.first_row.min(other.first_row);
+        self.is_held |= other.is_held;
+        self.sources += other.sources;
+        self.asked += other.asked;
+        self.most_taken += other.most_taken;
         self.gain += other.gain;
-        self.allowance += other.allowance;
-        self.is_stirred |= other.is_stirred;
+        self.rounding += other.rounding;
+        self.grip += other.grip;
+        self.thickest_cell = self.thickest_cell.max(other.thickest_cell);
+    }
+
+    fn turnover(&self) -> f64 {
+        self.sources.inflow + self.sources.outflow + self.asked
+    }
+
+    /// How far its gain may be left from 0.
+    fn allowance(&self) -> f64 {
+        OPEN_BUDGET * self.turnover() + self.rounding
+    }
+
+    fn at_best(&self) -> Lopsided {
+        let Flow { inflow, outflow } = self.sources;
+        let surplus = (inflow - outflow - self.most_taken).max(0.0).min(inflow - outflow);
+        Lopsided { first_row: self.first_row, surplus, turnover: (inflow + outflow).max(f64::MIN_POSITIVE) }
+    }
+
+    fn may_be_free(&self) -> bool {
+        let with_wells = Flow { outflow: self.sources.outflow + self.asked, ..self.sources };
+        let is_loose = self.sources.inflow > 0.0 && self.gain.abs().max(self.grip) <= self.allowance();
+        !self.is_drained || with_wells.balances() || is_loose
     }
 }

@@ -10,8 +10,8 @@ use freewheel_model::{
 };
 use serde::{Deserialize, Serialize};
 
-/// A pin that is this near to its level is at it.
-const NEAR: f64 = 1e-4;
+/// A pin that is this near to its level is at it, even in kilometres.
+const NEAR: f64 = 1e-6;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Levels {
@@ -20,8 +20,10 @@ pub struct Levels {
     /// At a face of some cell with no source, the water on one side is under the sill.
     pub(crate) has_closed_face: bool,
     pub(crate) has_island: bool,
-    /// Some island has no drain, or sources that balance.
+    /// Some island has no drain, or flows that balance at more than one level.
     pub has_free_island: bool,
+    /// Of those that were looked at. It tells roughly what the unit of length is.
+    pub thickest_cell: f64,
     /// The next three are from the blocks' [holdings](freewheel_model::groundwater::Holding).
     pub astray_by: f64,
     pub is_pending: bool,
@@ -59,6 +61,7 @@ impl Levels {
         if ties.is_stirred && !is_dry_through {
             return;
         }
+        self.thickest_cell = self.thickest_cell.max(row.and_then(Extent::of).map_or(0.0, |own| own.thickness));
         equation.sills(sills);
         let is_open_to_earlier = |(&column, &sill)| (column as usize) < point && sill == f64::NEG_INFINITY;
         self.has_unfed_cell |= is_dry_through || !equation.columns.iter().zip(&*sills).any(is_open_to_earlier);
@@ -77,6 +80,7 @@ impl Levels {
         self.has_unfed_cell |= other.has_unfed_cell;
         self.has_closed_face |= other.has_closed_face;
         self.astray_by = self.astray_by.max(other.astray_by);
+        self.thickest_cell = self.thickest_cell.max(other.thickest_cell);
         self.is_pending |= other.is_pending;
         self.held_norm = self.held_norm.hypot(other.held_norm);
     }

@@ -54,6 +54,7 @@ pub use enclosure::{Clearance, Enclosure, Fence, Side};
 pub use equilibrated::{Equilibrated, Sizes};
 pub use flows::OuterFlows;
 pub use frozen::{BadBorder, Equations, Frozen};
+pub use islands::Lopsided;
 pub use levels::Levels;
 pub use ownership::{Miscut, Territory};
 pub use residual::Residual;

@@ -3,7 +3,7 @@
 use freewheel_model::Hash;
 use serde::{Deserialize, Serialize};
 
-use crate::{Equilibrated, Norm, OuterFlows, Size, sums::Sums};
+use crate::{Equilibrated, Norm, OuterFlows, Size, sums::Sums, tolerance::USUAL};
 
 /// The residual `r = b − A x` of one consistent vector.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -74,9 +74,15 @@ impl Residual {
         if scale > 0.0 { self.norm / scale } else { self.norm }
     }
 
-    /// The same over `‖b‖₂`, whatever the model: what an iteration from zero has gained.
+    /// The same over the [yardstick](Self::yardstick), whatever the model: what an iteration from zero has gained.
     pub fn relative_to_rhs(&self) -> f64 {
-        if self.rhs_norm > 0.0 { self.norm / self.rhs_norm } else { self.norm }
+        if self.yardstick() > 0.0 { self.norm / self.yardstick() } else { self.norm }
+    }
+
+    /// What a method's gains and losses are measured by: `‖b‖₂`. But an aquifer's vanishes where its water stands at the datum, so there
+    /// it is kept well above the rounding. No verdict rests on it.
+    pub fn yardstick(&self) -> f64 {
+        self.rhs_norm.max(if self.is_in_place() { self.floor(Norm::Two) / USUAL } else { 0.0 })
     }
 
     pub fn is_finite(&self) -> bool {

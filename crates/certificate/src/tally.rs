@@ -83,11 +83,15 @@ impl Tally {
     pub fn residual(&self, layout: &Layout, rows: &[Hash], rhs: &[Hash]) -> Result<Residual, Void> {
         self.check(layout, rows, rhs)?;
         let hashes = [Hash::of_list(rows), Hash::of_list(rhs), Hash::of_list(self.frozen.values())];
-        let mut flows = self.flows.map(FlowSums::norms);
-        if let Some(flows) = &mut flows {
-            (flows.on_islands, flows.levels) = (self.islands.unmet_demand(), self.islands.bearing_on(self.sums.levels));
+        let mut residual = Residual::of(self.sums, self.flows.map(FlowSums::norms), hashes);
+        let islands = self.islands.judge(residual.total_trickle());
+        // The islands of a linear aquifer are pinned where they belong.
+        let levels =
+            if layout.nonlinear.is_some() { self.islands.bearing_on(self.sums.levels) } else { self.sums.levels };
+        if let Some(flows) = &mut residual.outer_flows {
+            (flows.islands, flows.levels) = (islands, levels);
         }
-        Ok(Residual::of(self.sums, flows, hashes))
+        Ok(residual)
     }
 
     /// How dominant the whole matrix is, if every block was [`Weighed`].

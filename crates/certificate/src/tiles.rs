@@ -14,7 +14,7 @@ use multiversion::multiversion;
 
 use crate::{
     Equations, Levels,
-    flows::{FlowRows, Flows},
+    flows::{FlowRows, FlowSums},
     rows::{Rows, linear_rounding},
     sums::{self, Sums, raise},
 };
@@ -40,9 +40,9 @@ impl Equations {
     }
 }
 
-impl<'a> Tiled<'a> {
-    pub fn sums(self, rows: &Rows) -> (Sums, Option<Flows<'a>>) {
-        let (mut sums, mut flows) = (Sums::default(), Flows::new(self.patch, self.rhs));
+impl Tiled<'_> {
+    pub fn sums(self, rows: &Rows) -> (Sums, Option<FlowSums>) {
+        let (mut sums, mut flows) = (Sums::default(), FlowSums::default());
         let (mut equations, mut near, mut room) = (None, Vec::new(), Vec::new());
         let heads = Heads { own: rows.own, outside: rows.outside, freeboard: FREEBOARD };
         self.tile.for_each_balance(self.withdrawals, self.rhs, heads, |batch| {
@@ -134,8 +134,8 @@ fn doubts(batch: &Balances, levels: Levels) -> [Batched<bool>; 2] {
 }
 
 #[multiversion(targets("x86_64+avx2"))]
-fn include_flows(flows: &mut Flows, batch: &Balances) {
-    let mut rows = FlowRows::new(batch.len, &batch.points, &batch.rhs, &batch.heads[OWN]);
+fn include_flows(flows: &mut FlowSums, batch: &Balances) {
+    let mut rows = FlowRows::new(batch.len, &batch.rhs, &batch.heads[OWN]);
     for at in 0..BATCH {
         for entries in &batch.entries {
             rows.add_entry(at, entries[at]);

@@ -2,8 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Residual, flows::OPEN_BUDGET};
+use crate::Residual;
 
+/// The relative tolerance, unless one is named.
+pub(crate) const USUAL: f64 = 1e-8;
 /// A residual within this factor of its bound on rounding is as small as float64 heads allow.
 const FLOOR: f64 = 2.0;
 
@@ -44,7 +46,7 @@ impl Tolerance {
         max_error: Option<f64>,
     ) -> Self {
         let is_default = relative.or(reduction).or(max_error).is_none();
-        let relative = relative.unwrap_or(if reduction.or(max_error).is_some() { 0.0 } else { 1e-8 });
+        let relative = relative.unwrap_or(if reduction.or(max_error).is_some() { 0.0 } else { USUAL });
         let (absolute, reduction) = (absolute.unwrap_or(0.0), reduction.unwrap_or(0.0));
         Self { relative, absolute, reduction, norm: norm.unwrap_or_default(), max_error, is_default }
     }
@@ -75,12 +77,12 @@ impl Tolerance {
     /// An aquifer at rest has no flows to be relative to, and one that lies high above its datum may have too few. So
     /// where none was named, an absolute tolerance at float64's floor is added, which the certificate then shows.
     /// The floor includes what trickles through sealed cells, which on an island has nowhere to go.
-    /// A vector that has run away has a floor as high as you like, so it is at most `relative · ‖b‖`. But where heads of zero
-    /// would lie under every drain, `b` is only the rain. So heads that are in place may also have a small part of the outer flows.
+    /// A vector that may have run away has a floor as high as you like, so there it is at most `relative · ‖b‖`. For heads that are in
+    /// place no such limit is fair, since the datum may make `b` as small as you like.
     pub fn settled_by(self, residual: &Residual) -> Self {
-        let least = residual.size(self.norm).rounding + residual.trickle(self.norm);
-        let of_flows = if residual.is_in_place() { OPEN_BUDGET * residual.scale(self.norm) } else { 0.0 };
-        let floor = (FLOOR * least).min(of_flows.max(self.relative * residual.rhs_size(self.norm)));
+        let least = residual.floor(self.norm) + residual.trickle(self.norm);
+        let most = if residual.is_in_place() { f64::MAX } else { self.relative * residual.rhs_size(self.norm) };
+        let floor = (FLOOR * least).min(most);
         let gives_way = self.is_default && floor > self.relative * residual.scale(self.norm);
         Self { absolute: if gives_way { floor.max(self.absolute) } else { self.absolute }, is_default: false, ..self }
     }

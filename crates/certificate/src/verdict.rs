@@ -1,5 +1,6 @@
 //! The verdict: does a residual meet a tolerance, in exact arithmetic and for anyone who recomputes it?
 
+use freewheel_groundwater::laws::NEAR_DATUM;
 use serde::{Deserialize, Serialize};
 
 use crate::{Amplification, Enclosure, Norm, Residual, Size, Tolerance};
@@ -68,7 +69,7 @@ impl Criterion {
         // The floor is one norm over all rows, and the rounding of a few huge ones must not excuse the others.
         let on_each_row = (tolerance.absolute > self.tolerance.absolute).then(|| residual.at_its_own_floor());
         let on_budget = on_each_row.and_then(|_| residual.closing_its_budget(tolerance.relative));
-        let on_islands = on_each_row.and_then(|_| residual.outer_flows?.on_islands);
+        let on_islands = residual.outer_flows.and_then(|flows| flows.islands.unmet_demand(self.tolerance));
         tolerance
             .limits_residual()
             .then_some(on_residual)
@@ -115,7 +116,9 @@ impl Criterion {
 impl Residual {
     /// Asks that every unknown be within so many roundings of the value that would satisfy its own row.
     fn at_its_own_floor(&self) -> Demand {
-        let rounding = self.scaled.rounding.max(f64::EPSILON * self.least_value.abs().max(self.greatest_value.abs()));
+        let least = if self.outer_flows.is_some() { NEAR_DATUM } else { 0.0 };
+        let furthest = self.least_value.abs().max(self.greatest_value.abs()).max(least);
+        let rounding = self.scaled.rounding.max(f64::EPSILON * furthest);
         Demand { on: Quantity::Scaled, size: self.scaled, limit: ROUNDINGS_A_ROW * rounding }
     }
 

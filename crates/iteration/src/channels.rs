@@ -18,11 +18,12 @@ pub(crate) const ACCORD: Channel = Channel::Start(5);
 pub(crate) const REVISION: Channel = Channel::Start(6);
 /// Between neighbouring blocks, once for each round trip while either needs to know how long that takes.
 pub(crate) const ECHO: Channel = Channel::Start(7);
-/// In [a survey of levels](crate::levels): the heads on a neighbour's patch; the three messages of the flood; and the anchors there.
+/// In [a survey of levels](crate::levels): the heads on a neighbour's patch; the three messages of each flood; and the anchors there.
 pub(crate) const SURVEYED: Channel = Channel::Start(9);
-pub(crate) const FLOOD_OFFER: Channel = Channel::Start(10);
-pub(crate) const FLOOD_REPORT: Channel = Channel::Start(11);
-pub(crate) const FLOOD_END: Channel = Channel::Start(12);
+pub(crate) const FLOODS: [[Channel; 3]; 2] = [
+    [Channel::Start(10), Channel::Start(11), Channel::Start(12)],
+    [Channel::Start(16), Channel::Start(17), Channel::Start(18)],
+];
 pub(crate) const ANCHORS: Channel = Channel::Start(13);
 
 /// A time step's right-hand side, on a neighbour's overlap.
@@ -31,4 +32,4 @@ pub(crate) const RHS: Channel = Channel::Start(14);
 pub(crate) const SPREAD: Channel = Channel::Start(15);
 
 /// This number and all above it belong to [`rounds`](crate::rounds).
-pub(crate) const FIRST_OF_ROUNDS: u8 = 16;
+pub(crate) const FIRST_OF_ROUNDS: u8 = 19;

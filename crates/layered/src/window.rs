@@ -98,7 +98,7 @@ impl<'a> Window<'a> {
 
     /// With the water that is in storage at the start, if the model has any.
     pub(crate) fn after_initial_heads(&self, patch: &Patch, intake: &Intake, night: Night) -> Night {
-        if intake.reservoirs.is_empty() {
+        if patch.stored_tile().is_none_or(|(tile, _)| tile.storage.is_none()) {
             return night;
         }
         let past = self.initial_heads(patch, |_| true).into_iter().map(|it| if it.is_nan() { 0.0 } else { it });

@@ -53,7 +53,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
 
     /// A step of Newton's has ended here. From so far out the way back is longer than the way from no guess, if there is one.
     pub(crate) fn flee_overshoot(&mut self, end: &Residual) -> Option<Next> {
-        self.flee_if(end.rhs_norm > 0.0 && end.norm > RUINOUS_GROWTH * end.rhs_norm)
+        self.flee_if(end.rhs_norm > 0.0 && end.norm > RUINOUS_GROWTH * end.yardstick())
     }
 
     /// A method that the user has named has long patience, but that is not owed to the guess.

@@ -1,6 +1,7 @@
 //! What one snapshot can show to be beyond every method, and what to tell the user then.
 
-use freewheel_certificate::{Demand, Norm, Quantity, Residual};
+use freewheel_certificate::{Demand, Lopsided, Norm, Quantity, Residual};
+use freewheel_model::Layout;
 
 /// A residual within this factor of its rounding bound is of a vector whose bound will change no more.
 const NEAR_THE_FLOOR: f64 = 10.0;
@@ -30,6 +31,16 @@ pub(crate) fn inconsistency(residual: &Residual, demands: &[Demand]) -> Option<S
             )
         })
     })
+}
+
+pub(crate) fn lopsided(Lopsided { first_row, surplus, .. }: Lopsided, layout: &Layout) -> String {
+    let (verb, limit) = if surplus < 0.0 { ("loses", "reach") } else { ("gets", "leave") };
+    format!(
+        "the system is singular and inconsistent, so it has no solution: the part of the aquifer that begins at {} {verb} {:.3e} more \
+         water than can {limit} it; balance its sources, or give it a fixed or general head",
+        layout.name_of(first_row),
+        surplus.abs()
+    )
 }
 
 /// `radius` is a bound on the error that has been proved of another vector.

@@ -17,9 +17,12 @@ use crate::{
 
 /// Each stride of the bisection is this part of the last. With over a half, later strides can make up for a wrong one.
 const NARROWING: f64 = 0.55;
+/// This and the next are in the survey's [`Survey::metre`].
 const LAST_STRIDE: f64 = 1e-4;
 /// An anchor that still carries water after a stride so short is on a body that does not balance at all.
 const HOPELESS_STRIDE: f64 = 1e-6;
+/// A model whose cells and heads span less is taken to have a longer unit than the metre, up to the kilometre.
+const LEAST_RELIEF: f64 = 10.0;
 /// For each method.
 const MOST_CALMINGS: usize = 4;
 /// A run with a smaller relative residual is left to finish, for as long as it gains.
@@ -32,10 +35,11 @@ const FUTILE_STEPS: u32 = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Levelling<V> {
-    /// These three are those of the [`Survey`].
+    /// These four are those of the [`Survey`].
     pub heads: V,
     pub round: Round,
     noise: f64,
+    metre: Option<f64>,
     search: Search,
     /// How many the job has made, with this one, and how many of them were to calm the method.
     surveys: u8,
@@ -71,18 +75,26 @@ impl<V> Levelling<V> {
     /// What a block begins with, given its own rows of the heads and of any past.
     pub fn survey(&self, heads: Slab<f64>, past: Option<Slab<f64>>) -> Survey {
         let anchors_still_cells = self.calmings > 0 && self.round != Round::Release;
-        Survey { heads, past, round: self.round, noise: self.noise, anchors_still_cells }
+        Survey { heads, past, round: self.round, noise: self.noise, metre: self.metre(), anchors_still_cells }
+    }
+
+    fn metre(&self) -> f64 {
+        self.metre.unwrap_or(1.0)
     }
 
     fn next(&self, cause: Cause, astray_by: f64) -> (Round, Search) {
         use {Cause::*, Round::*, Search::*};
         match (cause, self.round, self.search) {
             (Solved, Keep, search) => (Move(astray_by), search),
-            (Solved, Move(stride), Bisecting) if stride > LAST_STRIDE => (Move(NARROWING * stride), Bisecting),
+            (Solved, Move(stride), Bisecting) if stride > LAST_STRIDE * self.metre() => {
+                (Move(NARROWING * stride), Bisecting)
+            }
             (Solved, _, Bisecting) => (Keep, Done),
             (Solved, _, search) => (Keep, search),
             (HeldAmiss, Move(_), Direct) => (Release, Refused),
-            (HeldAmiss, Move(stride), _) if stride > HOPELESS_STRIDE => (Move(NARROWING * stride), Bisecting),
+            (HeldAmiss, Move(stride), _) if stride > HOPELESS_STRIDE * self.metre() => {
+                (Move(NARROWING * stride), Bisecting)
+            }
             (HeldAmiss, Move(_), _) => (Release, Abandoned),
             (HeldAmiss, Calm | Keep, search @ (Direct | Refused)) if astray_by > 0.0 => (Move(astray_by), search),
             // The pin of a still island is never let go. It carries the trickle from the dry cells, until those are set.
@@ -119,7 +131,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         match would_pass {
             _ if is_on_its_way(residual) => None,
             true => self.is_unlevelled(residual).then_some(Cause::Solved),
-            false if self.is_held_amiss(residual) => Some(Cause::HeldAmiss),
+            false if self.is_held_amiss(residual) || gap_at_an_anchor(residual).is_some() => Some(Cause::HeldAmiss),
             false => self.is_restless(residual).then_some(Cause::Restless),
         }
     }
@@ -170,12 +182,16 @@ impl<V: Copy + PartialEq> Strategy<V> {
     pub(crate) fn survey(&mut self, cause: Cause, heads: V, residual: &Residual) -> Next {
         let noise = match cause {
             Cause::HeldAmiss => {
-                (NOISE * (free_norm(residual) + residual.rounding_bound)).min(residual.worst_residual.abs() / 2.0)
+                let carried = residual.worst_residual.abs().min(gap_at_an_anchor(residual).unwrap_or(f64::INFINITY));
+                (NOISE * (free_norm(residual) + residual.rounding_bound)).min(carried / 2.0)
             }
             Cause::Restless => 3.0 * self.least_norm(residual) + NOISE * residual.rounding_bound,
             Cause::Solved => NOISE * (residual.norm + residual.rounding_bound),
         };
-        let none = Levelling { heads, round: Round::Release, noise, search: Search::Direct, surveys: 0, calmings: 0 };
+        let relief = residual.levels().thickest_cell.max(residual.greatest_value - residual.least_value);
+        let metre = Some((relief / LEAST_RELIEF).clamp(1e-3, 1.0));
+        let none =
+            Levelling { heads, round: Round::Release, noise, metre, search: Search::Direct, surveys: 0, calmings: 0 };
         let last = self.findings.levelling.take().unwrap_or(none);
         if last.surveys >= MOST_SURVEYS {
             return self.condemn(|it| it.give_up("the water that nothing holds did not come to rest".into()));
@@ -185,7 +201,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         self.findings.levelling = Some(match (cause, last.round) {
             // Those need better heads than these, so the same is made again, with the still cells anchored.
             (Cause::Restless, Round::Keep | Round::Move(_)) => Levelling { surveys, calmings, ..last },
-            _ => Levelling { heads, round, noise, search, surveys, calmings },
+            _ => Levelling { heads, round, noise, metre, search, surveys, calmings },
         });
         // The residual will rise if any water is moved, and that is no fault of the method's.
         self.findings.checkpoint = Some(Checkpoint { vector: heads, residual_norm: from_scratch(residual) });
@@ -199,6 +215,11 @@ impl<V: Copy + PartialEq> Strategy<V> {
 fn is_on_its_way(residual: &Residual) -> bool {
     let levels = residual.levels();
     levels.is_pending || levels.pin_water > NOISE * (residual.norm + residual.rounding_bound)
+}
+
+/// What leaves an island's budget open, if an anchor may be carrying that under the rounding of the rest of the model.
+fn gap_at_an_anchor(residual: &Residual) -> Option<f64> {
+    residual.open_island().filter(|gap| has_met_the_floor(residual) && residual.levels().held_norm > gap / 2.0)
 }
 
 /// The 2-norm of the residuals of the rows that are not held, as far as a difference of squares can tell it.

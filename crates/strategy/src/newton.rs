@@ -27,7 +27,7 @@ const BLOW_UP: f64 = 1e13;
 
 /// Whether a step's end is no place to go on from.
 fn has_blown_up(residual: &Residual) -> bool {
-    !residual.is_finite() || residual.rhs_norm > 0.0 && residual.norm > BLOW_UP * residual.rhs_norm
+    !residual.is_finite() || residual.rhs_norm > 0.0 && residual.norm > BLOW_UP * residual.yardstick()
 }
 
 pub(crate) struct Newton {

@@ -58,7 +58,10 @@ impl<V: Copy + PartialEq> Strategy<V> {
 
     pub(crate) fn judge_solution(&mut self, sighting: &Sighting, stored: impl Fn() -> V) -> Next {
         let (residual, role) = (sighting.residual, self.role_of(sighting));
-        if let Role::Unlevelled(cause) = role {
+        if let Some(island) = residual.island_without_solution(self.tolerance) {
+            // That is so of the equations, so no fault and no method has a part in it.
+            return Next::GiveUp(hopeless::lopsided(island, &self.layout));
+        } else if let Role::Unlevelled(cause) = role {
             return self.survey(cause, stored(), &residual);
         }
         let (demands, norm) = (self.demands(&residual), self.gauged(&residual).norm);
@@ -102,5 +105,5 @@ impl<V: Copy + PartialEq> Strategy<V> {
 
 /// The same, where nothing is stored. A run's first sweeps may well be worse than zero, whose residual is `b`.
 pub(crate) fn from_scratch(residual: &Residual) -> f64 {
-    10.0 * residual.rhs_norm
+    10.0 * residual.yardstick()
 }

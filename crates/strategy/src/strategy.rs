@@ -285,7 +285,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         let verdict = if verdict == Verdict::CarryOn && is_crawling { Verdict::Crawling } else { verdict };
         let is_going_well = matches!(verdict, Verdict::CarryOn | Verdict::Rough) && !self.is_worried();
         let is_floor_sound =
-            hopeless::has_met_the_floor(residual) && !residual.may_have_run_away() && !residual.has_an_open_island();
+            hopeless::has_met_the_floor(residual) && !residual.may_have_run_away() && residual.open_island().is_none();
         if !is_going_well && self.layout.nonlinear.is_none() && !is_floor_sound {
             self.diagnosis.handle_trouble();
         }

@@ -33,7 +33,7 @@ const SHORT_PATIENCE: u64 = 100;
 const MOTIONLESS: f64 = 1e-7;
 
 fn is_oversized(residual: &Residual) -> bool {
-    residual.rhs_norm > 0.0 && residual.rounding_bound > OVERSIZED_ROUNDING * residual.rhs_norm
+    residual.rhs_norm > 0.0 && residual.rounding_bound > OVERSIZED_ROUNDING * residual.yardstick()
 }
 
 /// Whether a vector is so large that its computed residual says nothing.
@@ -242,7 +242,7 @@ impl Supervisor {
         // Near the floor a dead band that lets a change through makes a brief spike. Only growth that lasts is divergence.
         self.grown_at = has_grown_from(anchor.norm).then(|| self.grown_at.unwrap_or(rounds));
         let grown_for =
-            self.grown_at.map(|at| if norm > residual.rhs_norm { passed } else { rounds.saturating_sub(at) });
+            self.grown_at.map(|at| if norm > residual.yardstick() { passed } else { rounds.saturating_sub(at) });
         // Where blocks sweep at unequal rates their values do not meet at the borders, so one snapshot's norm may be ten
         // times the next's. In a balance of flows those residuals cancel, and the sum goes on falling as the values do.
         let factor = self.patience().factor;

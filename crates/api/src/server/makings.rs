@@ -13,7 +13,7 @@ use bytes::Bytes;
 use freewheel_layered::{Intake, Night, Stresses, memory_limit};
 use freewheel_model::{
     BlockId, Edit, Editor, Gallery, Hash, Layout, Outline, Patch, Reach, StatedUnits, StoredRhs, TimeStep,
-    groundwater::{InactiveRows, IslandMark},
+    groundwater::{FixedHeads, InactiveRows, IslandMark},
 };
 use freewheel_node::containment::{Suspect, contain_future};
 use freewheel_protocol::{BlobName, DatasetId, ModelId, WorkerId, name_bytes};
@@ -272,6 +272,7 @@ impl Edited {
         let patch = Patch::decode(rows.clone())?;
         let intake = self.layout.origin.as_ref().and_then(|_| Intake::of(rows).ok());
         let fixed = intake.and_then(|intake| intake.fixed_heads(&self.layout, &patch.ids));
+        let fixed = fixed.or_else(|| Some(FixedHeads::of(rows)?.0));
         Ok((patch, self.editor()?.with_fixed_heads(fixed)))
     }
 
@@ -284,7 +285,7 @@ impl Edited {
             editor.check_faces(&patch, b.as_deref().unwrap_or(&[]))?;
             let edited = match editor.rows(&patch)? {
                 Some(edited) if self.layout.is_aquifer => InactiveRows::of(&rows, &rhs)?.encode_with(&edited),
-                Some(edited) => edited.encode(),
+                Some(edited) => editor.encode(&edited),
                 None => rows,
             };
             Ok((vec![edited, rhs], editor.reach(&patch)))

@@ -21,6 +21,9 @@ pub const LEAST_WET: f64 = 1e-6;
 pub const SEALED: f64 = 1e-14;
 /// A well's rate falls from all to nothing over this lowest part of its cell.
 pub const NEARLY_DRY: f64 = 1e-3;
+/// A head that is nearer to the datum counts as rounded like one so far from it. Otherwise water that sinks back to the datum, and
+/// to no other level, would have ever more digits, and never come to rest.
+pub const NEAR_DATUM: f64 = 1e-3;
 /// The slope of a boundary that is switched off, as a part of its conductance. With none, the slopes could be singular.
 /// With 1e-10 they nearly were, from a guess below every boundary, and no method could take the first step.
 pub const SEEPAGE: f64 = 1e-6;

@@ -12,15 +12,16 @@ use std::collections::BTreeMap;
 use freewheel_model::{BlockId, Patch, Slab, mix};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Payload, Update,
-    channels::{FLOOD_END, FLOOD_OFFER, FLOOD_REPORT},
-    patches::neighbour_index,
-};
+use crate::{Channel, Payload, Update, patches::neighbour_index};
 
 const CHILDREN: u32 = 32;
+/// The places of its channels.
+const OFFER: usize = 0;
+const REPORT: usize = 1;
+const END: usize = 2;
 
 pub(super) struct Flood {
+    pub channels: [Channel; 3],
     block: BlockId,
     blocks: u32,
     /// By neighbour: the latest offer that was made to it, and the latest that it has made.
@@ -40,10 +41,11 @@ struct Report {
 }
 
 impl Flood {
-    pub fn new(patch: &Patch, blocks: usize) -> Self {
+    pub fn new(patch: &Patch, blocks: usize, channels: [Channel; 3]) -> Self {
         let none = vec![None; patch.neighbours.len()];
         let (block, blocks, children) = (patch.block, blocks as u32, BTreeMap::new());
         Self {
+            channels,
             block,
             blocks,
             made: none.clone(),
@@ -56,12 +58,12 @@ impl Flood {
     }
 
     pub fn receive(&mut self, patch: &Patch, Update { peer, channel, payload }: Update) -> Option<()> {
-        match (channel, payload) {
-            (FLOOD_OFFER, Payload::Values(offer)) => self.heard[neighbour_index(patch, peer)?] = Some(offer),
-            (FLOOD_REPORT, Payload::Bytes(report)) => {
+        match (self.channels.iter().position(|&it| it == channel)?, payload) {
+            (OFFER, Payload::Values(offer)) => self.heard[neighbour_index(patch, peer)?] = Some(offer),
+            (REPORT, Payload::Bytes(report)) => {
                 self.children.insert(peer.block()?, postcard::from_bytes(&report).ok()?);
             }
-            (FLOOD_END, Payload::Bytes(report)) => self.confirmed = Some(postcard::from_bytes(&report).ok()?),
+            (END, Payload::Bytes(report)) => self.confirmed = Some(postcard::from_bytes(&report).ok()?),
             _ => return None,
         }
         self.has_news = true;
@@ -82,7 +84,7 @@ impl Flood {
             let heard = heard.as_ref().map_or(0, |offer| checksum(neighbour.block, self.block, offer));
             report.add(Report { blocks: 0, made: checksum(self.block, neighbour.block, &offer), heard });
             if made.replace(offer.clone()).is_none_or(|last| last != offer) {
-                publish.push(Update::values(neighbour.block.into(), FLOOD_OFFER, offer));
+                publish.push(Update::values(neighbour.block.into(), self.channels[OFFER], offer));
             }
         }
         self.children.values().for_each(|&child| report.add(child));
@@ -91,14 +93,14 @@ impl Flood {
         };
         let parent = self.block.0.checked_sub(1).map(|before| BlockId(before / CHILDREN));
         if let Some(parent) = parent.filter(|_| self.reported.replace(report) != Some(report)) {
-            tell(parent, FLOOD_REPORT, &report);
+            tell(parent, self.channels[REPORT], &report);
         }
         let has_ended = match parent {
             Some(_) => self.confirmed == Some(report),
             None => report.blocks == self.blocks && report.made == report.heard,
         };
         if has_ended {
-            self.children.iter().for_each(|(&child, report)| tell(child, FLOOD_END, report));
+            self.children.iter().for_each(|(&child, report)| tell(child, self.channels[END], report));
         }
         has_ended
     }

@@ -1,6 +1,7 @@
 //! The three marks that tell what holds the water in each cell, given heads that solve the equations.
 //!
-//! Each is the least value that can travel to the cell from any other, so one [flood](super::flood) finds all three.
+//! Each is the least value that can travel to the cell from any other, which a [flood](super::flood) finds. Where water comes to rest
+//! depends on which cells are reached, so that takes a second flood.
 
 use std::{cmp::Reverse, collections::BinaryHeap};
 
@@ -31,6 +32,8 @@ enum Mark {
 }
 
 const MARKS: [Mark; 3] = [Mark::Reached, Mark::Rest, Mark::Body];
+/// Those of each flood.
+const STAGES: [&[Mark]; 2] = [&[Mark::Reached], &[Mark::Rest, Mark::Body]];
 
 pub(super) struct Marks {
     survey: Survey,
@@ -68,22 +71,26 @@ impl Marks {
     }
 
     /// Takes a neighbour's [offer](Self::offer).
-    pub fn take(&mut self, patch: &Patch, points: &[u32], offer: &[f64]) {
-        for (&point, values) in points.iter().zip(offer.as_chunks::<3>().0) {
-            MARKS.into_iter().zip(values).for_each(|(mark, &value)| self.lower(patch, mark, point, value));
+    pub fn take(&mut self, patch: &Patch, stage: usize, points: &[u32], offer: &[f64]) {
+        for (&point, values) in points.iter().zip(offer.chunks(STAGES[stage].len())) {
+            STAGES[stage].iter().zip(values).for_each(|(&mark, &value)| self.lower(patch, mark, point, value));
         }
     }
 
-    pub fn offer(&self, points: &[u32]) -> Slab<f64> {
-        points.iter().flat_map(|&point| self.marks[point as usize]).collect()
+    pub fn offer(&self, stage: usize, points: &[u32]) -> Slab<f64> {
+        points
+            .iter()
+            .flat_map(|&point| STAGES[stage].iter().map(move |&mark| self.marks[point as usize][mark as usize]))
+            .collect()
     }
 
     /// Carries every mark as far as it goes within the block.
-    pub fn spread(&mut self, patch: &Patch) {
+    pub fn spread(&mut self, patch: &Patch, stage: usize) {
         let (mut rows, mut sills, mut x) = (patch.equations(), Vec::new(), Vec::new());
         // A cell that moving water may come to must not be taken for still.
-        let freeboard = if let Round::Move(stride) = self.survey.round { -2.0 * stride } else { FREEBOARD };
-        for mark in MARKS {
+        let metre = self.survey.metre;
+        let freeboard = if let Round::Move(stride) = self.survey.round { -2.0 * stride } else { FREEBOARD * metre };
+        for &mark in STAGES[stage] {
             // Most cells get the very value that is passed on, and need not queue for their turn.
             let mut next = Vec::new();
             while let Some((key, point)) = next.pop().or_else(|| Some(self.queues[mark as usize].pop()?.0)) {
@@ -97,14 +104,17 @@ impl Marks {
                     let (known, beyond) = (self.marks[other as usize][mark as usize], self.heads[other as usize]);
                     let offered = match mark {
                         _ if known <= value => continue,
-                        Mark::Rest => value.max(bottoms_at(entry, equation).map_or(sill, |[_, other]| other.min(sill))),
+                        Mark::Rest => match bottoms_at(entry, equation) {
+                            Some([_, other]) => value.max(other.max(self.kept_at(point as usize)).min(sill)),
+                            None => value.max(sill),
+                        },
                         Mark::Reached if value != REACHED && -value > sill => value,
                         Mark::Reached if value != REACHED => continue,
                         Mark::Reached if head > sill + freeboard || head > sill && sill == bottom(equation) => value,
                         Mark::Reached if bottoms_at(entry, equation).is_some_and(|[own, _]| head > own + freeboard) => {
                             self.behind_an_inlet(head.min(sill), self.flow_to(entry, equation, &mut x))
                         }
-                        Mark::Body if head.min(beyond) > sill + SUBMERGED => value,
+                        Mark::Body if head.min(beyond) > sill + SUBMERGED * metre => value,
                         Mark::Body if self.flow_to(entry, equation, &mut x).abs() > self.survey.noise => value,
                         Mark::Reached | Mark::Body => continue,
                     };
@@ -119,7 +129,15 @@ impl Marks {
         }
     }
 
-    /// Once the flood has ended.
+    /// The level at which some source keeps a cell. Nothing drains into it from under that, not even by an inlet that lets none back.
+    fn kept_at(&self, point: usize) -> f64 {
+        match self.marks[point][Mark::Reached as usize] {
+            REACHED => self.heads[point] - FREEBOARD * self.survey.metre,
+            filled => -filled,
+        }
+    }
+
+    /// Once the floods have ended.
     pub fn settings(&self, patch: &Patch) -> Settings {
         let mut settings = Settings { stages: vec![f64::NAN; patch.own_rows()], ..Settings::default() };
         let (mut rows, mut x) = (patch.equations(), Vec::new());
@@ -132,7 +150,7 @@ impl Marks {
                 settings.stages[point] = if is_anchored { rest } else { f64::INFINITY };
             } else if let Some((stage, astray_by)) = self.anchor(patch, point, body, rows.at(point), &mut x) {
                 (settings.stages[point], settings.astray_by) = (stage, settings.astray_by.max(astray_by));
-            } else if rest.is_finite() && head < rest + SUBMERGED {
+            } else if rest.is_finite() && head < rest + SUBMERGED * self.survey.metre {
                 settings.floors.push((point as u32, rest));
             }
         }
@@ -159,6 +177,10 @@ impl Marks {
         // An anchor that carries water has pushed its body against an outlet, which then seems to hold it.
         (body == patch.ids.at(point) as f64 || carried != 0.0).then_some(())?;
         let (head, least) = (self.heads[point], Ties::of(equation, self.rhs[point]).least_for_wells);
+        let least = terms(equation).fold(least, |least, term| match term {
+            Term::Evapotranspiration { surface, depth, .. } if head > surface - depth / 2.0 => least.max(surface),
+            _ => least,
+        });
         let full = equation.nonlinear.map_or(0.0, |(kind, row)| kind.start(row));
         // An island that was stored without its initial heads has been put at its level by its pin.
         let wanted = self
@@ -172,20 +194,24 @@ impl Marks {
         } else {
             (last - stride.copysign(carried)).max(least)
         };
-        let astray_by =
-            Some((wanted - stage).abs()).filter(|&by| by > NEAR + self.survey.noise / patch.diagonal(point));
+        let astray_by = Some((wanted - stage).abs())
+            .filter(|&by| by > NEAR * self.survey.metre + self.survey.noise / patch.diagonal(point));
         Some((stage, astray_by.unwrap_or(0.0)))
     }
 
     fn own_marks(&self, patch: &Patch, point: usize, equation: Equation, x: &mut Vec<f64>) -> [f64; 3] {
         let (ties, noise) = (Ties::of(equation, self.rhs[point]), self.survey.noise);
         let rest = self.initial_head(patch, point).map_or(UNMARKED, |head| head.max(ties.bottom)).min(ties.outlet);
-        let is_outlet =
-            |term| matches!(term, Term::Boundary { .. } | Term::Evapotranspiration { .. } | Term::Support { .. });
+        let is_outlet = |term| matches!(term, Term::Boundary { .. } | Term::Support { .. });
         let (drained, pumped) = (self.loss(equation, is_outlet, x).abs(), self.pumped(point, equation, x));
-        let asked = terms(equation).map(|term| if let Term::Well { rate } = term { rate } else { 0.0 }).sum::<f64>();
+        let (mut asked, mut is_throttled) = (0.0, false);
+        for (term, rate) in terms(equation).filter_map(|term| Some((term, full_rate(term)?))) {
+            self.gather(equation, x);
+            let taken = equation.nonlinear.map_or(0.0, |(_, row)| term.flow(row, x).out.value());
+            (asked, is_throttled) = (asked + rate, is_throttled || taken.min(rate - taken) > noise);
+        }
         let was_anchored = pumped > 0.0 || is_pin(patch, point);
-        let body = if ties.is_held || drained > noise || pumped > noise && asked - pumped > noise {
+        let body = if ties.is_held || drained > noise || is_throttled {
             HELD
         } else if was_anchored && self.survey.round == Round::Release && self.carried(point, equation, x) != 0.0 {
             // It cannot stand where it was put, and must be left to find what holds it.
@@ -219,9 +245,9 @@ impl Marks {
         }
     }
 
-    /// What the cell's wells take.
+    /// What the cell's wells and its evapotranspiration take.
     fn pumped(&self, point: usize, equation: Equation, x: &mut Vec<f64>) -> f64 {
-        self.loss(equation, |term| matches!(term, Term::Well { .. }), x) - self.rhs[point].min(0.0)
+        self.loss(equation, |term| full_rate(term).is_some(), x) - self.rhs[point].min(0.0)
     }
 
     /// The water that an anchor must have given the cell, or 0 if that is only noise.
@@ -269,6 +295,14 @@ fn order(value: f64) -> i64 {
 
 fn terms(equation: Equation<'_>) -> impl Iterator<Item = Term> {
     equation.nonlinear.into_iter().flat_map(|(_, row)| Term::all(row))
+}
+
+/// Of a term that takes no more than so much, however high the head. While it does, it holds no level.
+fn full_rate(term: Term) -> Option<f64> {
+    match term {
+        Term::Well { rate } | Term::Evapotranspiration { rate, .. } => Some(rate),
+        _ => None,
+    }
 }
 
 fn bottom(equation: Equation) -> f64 {

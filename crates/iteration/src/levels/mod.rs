@@ -18,7 +18,7 @@ use surveying::{Surveyed, Surveying};
 
 use crate::{
     Readiness, Start, Step, Unit, Update,
-    channels::{ANCHORS, FLOOD_END, FLOOD_OFFER, FLOOD_REPORT, SURVEYED},
+    channels::{ANCHORS, FLOODS, SURVEYED},
 };
 
 /// What a levelling run begins with. Every block, and every successor, has its part of the very same vectors.
@@ -31,6 +31,8 @@ pub struct Survey {
     pub round: Round,
     /// A flow that is no larger may come only of the heads' residual.
     pub noise: f64,
+    /// About a metre in the model's unit, or less. The small lengths of the rule are parts of it.
+    pub metre: f64,
     /// Every still cell is anchored too. That takes a new set-up, and is for a method that does not come to rest on them.
     pub anchors_still_cells: bool,
 }
@@ -135,7 +137,8 @@ impl Unit for Levelled {
     fn receive(&mut self, update: Update) {
         match &mut self.surveying {
             Some(surveying) => surveying.receive(&self.patch, update),
-            None if matches!(update.channel, SURVEYED | FLOOD_OFFER | FLOOD_REPORT | FLOOD_END | ANCHORS) => {}
+            None if matches!(update.channel, SURVEYED | ANCHORS) || FLOODS.as_flattened().contains(&update.channel) => {
+            }
             None => self.inner.receive(update),
         }
     }

@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     Start, Update,
-    channels::{ANCHORS, FLOOD_END, FLOOD_OFFER, FLOOD_REPORT, SURVEYED},
+    channels::{ANCHORS, FLOODS, SURVEYED},
     spread::Spread,
 };
 
@@ -18,7 +18,9 @@ pub(super) struct Surveying {
     survey: Survey,
     /// It also keeps what has come for the method meanwhile.
     heads: Spread,
-    flood: Flood,
+    floods: [Flood; 2],
+    /// Which of those is under way.
+    stage: usize,
     marks: Option<Marks>,
     anchors: Spread,
     settings: Option<Settings>,
@@ -38,7 +40,8 @@ pub(super) struct Surveyed {
 impl Surveying {
     pub fn new(patch: &Patch, blocks: usize, start: Start, survey: Survey) -> Self {
         let (heads, anchors) = (Spread::on(SURVEYED, patch, survey.heads.to_vec()), Spread::on(ANCHORS, patch, vec![]));
-        Self { start, survey, heads, flood: Flood::new(patch, blocks), marks: None, anchors, settings: None }
+        let floods = FLOODS.map(|channels| Flood::new(patch, blocks, channels));
+        Self { start, survey, heads, floods, stage: 0, marks: None, anchors, settings: None }
     }
 
     pub fn heads(&self) -> &[f64] {
@@ -46,17 +49,17 @@ impl Surveying {
     }
 
     pub fn receive(&mut self, patch: &Patch, update: Update) {
-        match update.channel {
-            FLOOD_OFFER | FLOOD_REPORT | FLOOD_END => _ = self.flood.receive(patch, update),
-            ANCHORS => self.anchors.receive(patch, update),
-            _ => self.heads.receive(patch, update),
+        match self.floods.iter_mut().find(|flood| flood.channels.contains(&update.channel)) {
+            Some(flood) => _ = flood.receive(patch, update),
+            None if update.channel == ANCHORS => self.anchors.receive(patch, update),
+            None => self.heads.receive(patch, update),
         }
     }
 
     pub fn is_waiting(&self) -> bool {
         match self.settings {
             Some(_) => self.anchors.is_waiting(),
-            None => self.heads.is_waiting() || !self.flood.has_news,
+            None => self.heads.is_waiting() || !self.floods[self.stage].has_news,
         }
     }
 
@@ -76,14 +79,18 @@ impl Surveying {
         let rhs: Slab<f64> = self.start.rhs.clone().expect("a block begins with a right-hand side");
         let new = || Marks::new(patch, self.survey.clone(), rhs, self.heads.on_every_point(patch));
         let marks = self.marks.get_or_insert_with(new);
-        self.flood.offers(patch).for_each(|(points, offer)| marks.take(patch, points, offer));
-        marks.spread(patch);
-        if self.flood.answer(patch, |points| marks.offer(points), publish) {
-            let settings = self.settings.insert(marks.settings(patch));
-            self.anchors.own = std::mem::take(&mut settings.stages);
-            self.anchors.speak(patch, publish);
-            self.marks = None;
+        for (stage, flood) in self.floods.iter_mut().enumerate().skip(self.stage) {
+            self.stage = stage;
+            flood.offers(patch).for_each(|(points, offer)| marks.take(patch, stage, points, offer));
+            marks.spread(patch, stage);
+            if !flood.answer(patch, |points| marks.offer(stage, points), publish) {
+                return;
+            }
         }
+        let settings = self.settings.insert(marks.settings(patch));
+        self.anchors.own = std::mem::take(&mut settings.stages);
+        self.anchors.speak(patch, publish);
+        self.marks = None;
     }
 
     fn finish(&mut self, patch: &Patch, settings: Settings) -> Surveyed {

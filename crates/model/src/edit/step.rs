@@ -25,6 +25,9 @@ pub struct Capacity {
 /// How far a solve may have left a cell from where it is held.
 const AT_REST: f64 = 0.01;
 
+/// A cell that is this near to its steady head has the same step whether it is fixed or free.
+const UNMOVED: f64 = 1e-6;
+
 /// `S/Δt`.
 pub(super) struct Rates(Vec<(Bounds, f64)>);
 
@@ -65,7 +68,16 @@ impl Editor<'_> {
                 None => self.is_of_aquifer() && Balance::is_row_of_fixed_head(rows.row(point).1),
             };
             if is_fixed {
-                *value = b / patch.diagonal(point);
+                let held = b / patch.diagonal(point);
+                // Only the load of an aquifer from tables sees to it that no free cell has such a row.
+                let is_known = self.fixed_heads.is_some() || self.layout.origin.is_none();
+                ensure!(
+                    is_known || (*value - held).abs() <= UNMOVED,
+                    "this edited copy does not record whether {} is a fixed head; take the step on the model that was loaded, \
+                     and give the edits with it",
+                    self.layout.name_of(patch.ids[point])
+                );
+                *value = held;
             } else if self.fixed_heads.is_none()
                 && self.is_of_aquifer()
                 && let &[entry] = rows.row(point).1

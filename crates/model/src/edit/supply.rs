@@ -4,8 +4,15 @@
 //! water table. Where the parts of `b` are known they are edited as a [`Supply`]. Where they are not, an edit to `b` is
 //! allowed only in the rows where it comes to the same.
 
+use bytes::Bytes;
+
 use super::{Change, Editor};
-use crate::{BlockId, Error, Patch, Result, error::invalid, groundwater::Exchange, kind::groundwater::Term};
+use crate::{
+    BlockId, Error, Patch, Result,
+    error::invalid,
+    groundwater::{Exchange, FixedHeads},
+    kind::groundwater::Term,
+};
 
 /// What a row with no couplings may be.
 pub(super) const MAY_BE_FIXED: &str = "is a fixed head, is inactive or has no free neighbour";
@@ -78,6 +85,11 @@ impl Editor<'_> {
     pub fn with_fixed_heads(self, mut unknowns: Option<Vec<u64>>) -> Self {
         unknowns.iter_mut().for_each(|unknowns| unknowns.sort_unstable());
         Self { fixed_heads: unknowns, ..self }
+    }
+
+    /// The stored form of that block's edited rows, which must not forget them.
+    pub fn encode(&self, edited: &Patch) -> Bytes {
+        self.fixed_heads.clone().map_or_else(|| edited.encode(), |fixed| FixedHeads(fixed).encode_with(edited))
     }
 
     /// Whether `add_diagonal` applies to a row. As in a store, a river does not move a fixed head.

@@ -9,6 +9,7 @@
 //! withdrawn from a cell falls to nothing as it dries. The cell is wet again as soon as its head rises.
 
 mod balance;
+mod fixed;
 mod inactive;
 mod islands;
 mod outlets;
@@ -17,6 +18,7 @@ mod ties;
 mod unstructured;
 
 pub use balance::Balance;
+pub use fixed::FixedHeads;
 pub use freewheel_groundwater::{
     Budget, Cell, Direction, Exchange, Face, Flaw, Flow, Formulation, Reservoir, Storage, Stress, tile,
 };

@@ -24,8 +24,10 @@ impl Reservoirs {
         Self::of_tile(patch).or_else(|| Self::of_annex(rows))
     }
 
+    /// A tile with no free cell, as at sea, has no storage even in a time step. Its reservoirs hold nothing.
     pub fn of_tile(patch: &Patch) -> Option<Self> {
-        let (tile, _) = patch.stored_tile().filter(|(tile, _)| tile.storage.is_some())?;
+        let (tile, _) = patch.stored_tile()?;
+        (tile.storage.is_some() || !(0..tile.cells()).any(|cell| tile.role(cell).is_free())).then_some(())?;
         let (mut elastic, mut water_tables) = (vec![0.0; patch.stored_rows()], Vec::new());
         tile.for_each_active(|layer, column, point| {
             let Some(reservoir) = tile.reservoir(layer, column) else { return };
@@ -35,10 +37,6 @@ impl Reservoirs {
         });
         water_tables.sort_by_key(|&(point, _)| point);
         Some(Self { elastic, water_tables })
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.elastic.is_empty()
     }
 
     fn of_annex(rows: &Bytes) -> Option<Self> {

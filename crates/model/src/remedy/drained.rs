@@ -1,11 +1,9 @@
 //! A *drained* island is one whose only boundaries are drains and evapotranspiration.
 //!
 //! While its flows balance those take nothing, so any level that is low enough solves its equations. But on a
-//! wetter night it must rise to them. So it has no budget of its own, and any pin is let go on such a night.
+//! wetter night it must rise to them. So any pin is let go on such a night.
 
 use std::collections::BTreeMap;
-
-use crate::{Patch, groundwater::Flow, kind::groundwater::Term};
 
 /// A drained island's own rows in one block.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -19,21 +17,6 @@ impl DrainedPart {
     pub fn all(labels: &[u32], level: impl Fn(u32) -> Option<f64>) -> BTreeMap<u32, Self> {
         let islands = labels.chunk_by(PartialEq::eq).map(|run| run[0]).filter(|&island| island > 0);
         islands.filter_map(|island| Some((island, Self { level: level(island)? }))).collect()
-    }
-
-    /// By island, what the sources of the rows with these labels give and take, with every well at its full rate.
-    pub fn sources(patch: &Patch, rhs: &[f64], labels: &[u32]) -> BTreeMap<u32, Flow> {
-        let (mut sources, mut equations) = (BTreeMap::<u32, Flow>::new(), patch.equations());
-        for (point, &island) in labels.iter().enumerate().filter(|&(_, &island)| island > 0) {
-            let flows = sources.entry(island).or_default();
-            flows.include(rhs[point]);
-            for term in equations.at(point).nonlinear.into_iter().flat_map(|(_, row)| Term::all(row)) {
-                if let Term::Well { rate } = term {
-                    flows.include(-rate);
-                }
-            }
-        }
-        sources
     }
 
     /// Each is its island's number and its level.

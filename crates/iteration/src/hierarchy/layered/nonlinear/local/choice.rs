@@ -78,8 +78,8 @@ impl Choice<'_> {
     fn rounding(&mut self, column: u32) -> f64 {
         self.flows.excerpt.copy(self.system, &[column]);
         self.flows.read(self.x);
-        let Flows { excerpt, heads, .. } = &*self.flows;
-        let of_row = |i: usize| excerpt.rows[i].conductances.iter().sum::<f64>() * heads[i].abs();
+        let excerpt = &self.flows.excerpt;
+        let of_row = |i: usize| excerpt.rows[i].conductances.iter().sum::<f64>() * self.flows.height(i);
         2.0 * f64::EPSILON * excerpt.free_rows.clone().map(of_row).sum::<f64>()
     }
 

@@ -12,6 +12,9 @@ const COLUMN_REDUCTION: f64 = 0.05;
 const MOST_COLUMN_STEPS: usize = 6;
 /// So many halvings of a distance span all that float64 can tell apart.
 const MOST_TRIES: usize = 60;
+/// A pass ends after so many tries for each column, and so many more. No sweep can be interrupted, and other jobs wait for it.
+const TRIES_A_COLUMN: usize = 20;
+const SPARE_TRIES: usize = 20_000;
 
 #[derive(Default)]
 pub(super) struct Relaxation {
@@ -21,6 +24,8 @@ pub(super) struct Relaxation {
     visits: Vec<u8>,
     /// For each row of one column: its head before a step, the step, and the part of the next row's that it follows.
     steps: Vec<[f64; 3]>,
+    /// In this pass.
+    tries: usize,
 }
 
 impl Relaxation {
@@ -28,10 +33,14 @@ impl Relaxation {
     /// `span` is about how far the heads differ across the frame.
     pub fn pass(&mut self, flows: &mut Flows, threshold: f64, span: f64) -> f64 {
         let free = flows.excerpt.free_columns.clone();
+        self.tries = 0;
+        self.queue.clear();
         self.visits.clear();
         self.visits.resize(free.end, 0);
         free.clone().for_each(|column| self.offer(flows, column, threshold));
-        while let Some(column) = self.queue.pop().map(|key| key as u32 as usize) {
+        while let Some(column) = self.queue.pop().map(|key| key as u32 as usize)
+            && self.tries < SPARE_TRIES + TRIES_A_COLUMN * free.len()
+        {
             self.visits[column] += 1;
             let imbalance = flows.imbalance(column);
             if imbalance > threshold {
@@ -73,6 +82,7 @@ impl Relaxation {
             // Each is a length and the slope there. The far one is beyond the least energy.
             let (mut length, mut near, mut far) = ((span / longest).min(1.0), (0.0, first), None);
             for attempt in 0..MOST_TRIES {
+                self.tries += 1;
                 let heads = flows.heads[rows.clone()].iter_mut().zip(&self.steps);
                 heads.for_each(|(head, [from, rise, _])| *head = from + length * rise);
                 if flows.evaluate_column(column) <= enough.max(rounding) {
@@ -98,7 +108,7 @@ impl Relaxation {
             let inverse = (hold + below).recip();
             self.steps.push([flows.heads[i], residual * inverse, below * inverse]);
             (held, handed) = (hold * (below * inverse), residual * (below * inverse));
-            rounding += (hold + 2.0 * below) * flows.heads[i].abs();
+            rounding += (hold + 2.0 * below) * flows.height(i);
         }
         let (mut under, mut longest) = (0.0, 0.0);
         for [_, rise, part] in self.steps.iter_mut().rev() {

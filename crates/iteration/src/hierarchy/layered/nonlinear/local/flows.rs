@@ -1,6 +1,6 @@
 //! The heads of an [`Excerpt`], with every flow and its true derivatives, which stay current as single columns move.
 
-use freewheel_groundwater::laws::{self, Side};
+use freewheel_groundwater::laws::{self, NEAR_DATUM, Side};
 
 use super::excerpt::{Excerpt, NOBODY, Row};
 
@@ -80,6 +80,13 @@ impl Flows {
         let ([north, west, ..], [east, south]) = (self.excerpt.beside[i], &self.faces[i]);
         let before = self.faces[north as usize][1].pulls[1] + self.faces[west as usize][0].pulls[1];
         self.grounds[i] + before + (east.pulls[0] + south.pulls[0])
+    }
+
+    /// The length by which a cell's flows are rounded: its head, or the depth of its water, from which its storage is found.
+    #[inline(always)]
+    pub fn height(&self, i: usize) -> f64 {
+        let depth = self.heads[i] - self.excerpt.rows[i].extent.bottom;
+        self.heads[i].abs().max(if depth.is_finite() { depth } else { 0.0 }).max(NEAR_DATUM)
     }
 
     /// The conductance from a row to the next.

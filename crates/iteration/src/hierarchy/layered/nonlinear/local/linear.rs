@@ -54,7 +54,7 @@ impl Linear {
             after[i] = Links { pulls: [below, of(east, to_east[1]), of(south, to_south[1])], others: [east, south] };
             later[i] = below + of(east, to_east[0]) + of(south, to_south[0]);
             let slope = flows.sideways_slope(i) + (above + below);
-            rounding += slope * flows.heads[i].abs();
+            rounding += slope * flows.height(i);
             diagonal[i] = slope + flows.residuals[i].abs() * hold;
             let eliminated = |k: usize, j: usize| {
                 let pull = before[i].pulls[k];
