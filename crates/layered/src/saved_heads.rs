@@ -1,4 +1,4 @@
-//! Reading back heads that were exported, for a simulation to start from.
+//! Reading back heads that were exported, or a model's initial ones, for a simulation to start from.
 
 use freewheel_model::{Origin, Result, Tile};
 
@@ -6,13 +6,17 @@ use crate::{
     Aquifer, Reading,
     axis::coordinate,
     invalid,
-    store::{Store, wide},
+    store::{Store, Variable, wide},
     units,
 };
 
-/// The variable `head` of a store, at its last time if it has times.
+const INITIAL: &str = "initial_head";
+const FIXED: &str = "fixed_head";
+
+/// A variable of a store, at its last time if it has times.
 pub struct SavedHeads {
     store: Store,
+    variable: &'static str,
     layers: usize,
 }
 
@@ -33,22 +37,34 @@ impl SavedHeads {
         if certified.is_some_and(|it| *it == 0 || *it == false) {
             return Err(invalid!("the heads in {path} are not certified"));
         }
-        Ok(Self { layers: aquifer.layers.len(), store })
+        Ok(Self { layers: aquifer.layers.len(), store, variable: "head" })
+    }
+
+    /// A transient model's own `initial_head`.
+    pub fn initial(model: &Origin) -> Result<Self> {
+        let aquifer = Aquifer::reopen_grid(model)?;
+        Ok(Self { layers: aquifer.layers.len(), store: aquifer.store, variable: INITIAL })
     }
 
     /// By row, then column, then layer.
     pub fn window(&self, tile: &Tile) -> Result<Vec<f64>> {
-        let head = self.store.require("head")?;
-        let times = head.length("time").unwrap_or(1).max(1);
-        let (y, x) = (wide(&tile.rows), wide(&tile.columns));
-        let field = &head.read([("y", y), ("x", x), ("layer", 0..self.layers as u64), ("time", times - 1..times)])?;
+        let read = |variable: &Variable, time: u64| {
+            let (y, x) = (wide(&tile.rows), wide(&tile.columns));
+            variable.read([("y", y), ("x", x), ("layer", 0..self.layers as u64), ("time", time..time + 1)])
+        };
+        let (head, is_initial) = (self.store.require(self.variable)?, self.variable == INITIAL);
+        let field = read(head, head.length("time").unwrap_or(1).max(1) - 1)?;
+        let fixed = self.store.get(FIXED).filter(|_| is_initial).map(|it| read(it, 0)).transpose()?;
+        // A cell that stores no water needs no initial head.
+        let at = &|cell| match field.at(cell) {
+            head if head.is_finite() || !is_initial => head,
+            _ => fixed.as_ref().map(|it| it.at(cell)).filter(|head| head.is_finite()).unwrap_or(0.0),
+        };
         let places = (0..tile.rows.len()).flat_map(|row| (0..tile.columns.len()).map(move |column| (row, column)));
-        Ok(places
-            .flat_map(|(row, column)| (0..self.layers).map(move |layer| field.at([row, column, layer, 0])))
-            .collect())
+        Ok(places.flat_map(|(row, column)| (0..self.layers).map(move |layer| at([row, column, layer, 0]))).collect())
     }
 
     pub fn reading(&self) -> Result<Reading> {
-        Reading::of(&self.store, |name| name == "head").map(Reading::of_a_part)
+        Reading::of(&self.store, |name| name == self.variable).map(Reading::of_a_part)
     }
 }

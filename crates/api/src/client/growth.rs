@@ -82,6 +82,7 @@ impl Client {
                 Sources::default().and_store(path, &self.contents_for(submission, &reservation.layout, path).await?)
             }
             Past::Job(_) => Sources::default(),
+            Past::InitialHeads => Sources::of_model(&reservation.layout),
         };
         let recipe = Recipe::Past(uploading.model, past.clone());
         let mut commission = Commission::new(reservation, &recipe, [uploading.x0]);

@@ -4,12 +4,13 @@
 //! each step once the one before it is certified.
 
 use axum::http::Method;
-use freewheel_model::{Layout, Origin};
+use freewheel_layered::SavedHeads;
+use freewheel_model::{Layout, Origin, Vector};
 use freewheel_protocol::{Difference, Membership, SeriesId};
 use serde_json::json;
 
 use super::{
-    Afterwards, Call, Client, Cut, Layered, Progress, ReadBy, Source,
+    Afterwards, Call, Client, Cut, Layered, Progress, ReadBy, Source, Vectors,
     collecting::Bookmark,
     derived::{Label, origin_to_assemble},
     escaped,
@@ -256,6 +257,17 @@ impl Client {
             layout.legend.times = times;
             submission.model =
                 self.store_layered(&label, layout, ReadBy::Client, &Progress::default()).await?.id.to_string();
+        } else if submission.needs_initial_heads() {
+            let layout = self.layout(first.id).await?;
+            let layout = super::grown(layout, simulation.plan.survey.as_ref().map(|survey| &survey.origin));
+            let read = move || {
+                let heads = SavedHeads::initial(super::assembly::origin(&layout)?)?;
+                Ok(Vector::from_values(heads.window(&layout.grid.expect("it has an origin").whole())?)?)
+            };
+            return self
+                .submit(submission, &Vectors { rhs: None, x0: Some(crate::blocking(read).await?) })
+                .await
+                .map(drop);
         }
         self.submit_stored(&submission).await.map(drop)
     }

@@ -127,7 +127,7 @@ impl SeriesPlan {
     /// `input` is the job that the coordinator has it start from. Up to format 4, only the plan of a batch named that.
     pub fn member(&self, index: u32, input: Option<JobId>) -> Submission {
         let from_job = input.map(|job| job.0);
-        match self {
+        let member = match self {
             Self::Simulation(plan) => {
                 let (past, stores) = (plan.past().filter(|_| index == 0 && input.is_none()), plan.stores.clone());
                 Submission { time_step: Some(index), from_job, past, stores, ..plan.each.clone() }
@@ -142,6 +142,11 @@ impl SeriesPlan {
                     ..scenario.submission(&plan.each, &plan.stores)
                 }
             }
+        };
+        if member.needs_initial_heads() {
+            Submission { past: Some(super::Past::InitialHeads), ..member }
+        } else {
+            member
         }
     }
 }

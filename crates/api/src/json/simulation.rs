@@ -48,6 +48,8 @@ pub struct Plan {
 pub enum Past {
     Job(u64),
     Store(String),
+    /// Those of the model's own store.
+    InitialHeads,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]

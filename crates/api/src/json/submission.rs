@@ -259,6 +259,12 @@ impl Submission {
         origin.step == Some(step) && has_its_past && (self.rhs.is_none() || self.is_from_initial_heads)
     }
 
+    /// Whether it is a first step whose `reduction` is from the model's initial heads. The stored equations have only the water that those hold.
+    pub(crate) fn needs_initial_heads(&self) -> bool {
+        let has_a_start = self.from_job.is_some() || self.past.is_some();
+        self.time_step == Some(0) && !has_a_start && self.reduction.is_some_and(|reduction| reduction > 0.0)
+    }
+
     /// Its model, its tolerances and its options, with nothing that says what is to be solved or from where.
     pub(crate) fn options_only(&self) -> Self {
         let Self {

@@ -59,6 +59,9 @@ impl Copier {
             Past::Store(path) => {
                 (path.clone(), Source::Store(blocking(move || Ok(SavedHeads::open(&path, &origin)?.into())).await?))
             }
+            Past::InitialHeads => {
+                (origin.store.clone(), Source::Store(blocking(move || Ok(SavedHeads::initial(&origin)?.into())).await?))
+            }
         };
         Ok(Self { gateway: gateway.clone(), layout, rows, source, name })
     }
