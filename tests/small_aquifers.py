@@ -129,6 +129,8 @@ WITHOUT_AN_ANSWER = {
     "a pumped island with an idle drain": wells(island(drain=8.0, **STIFF), (5, 18, 2, -3e-4)),
     "an island whose well is under the tolerance": wells(island(), (5, 18, 2, -1e-9)),
     "an island that a trace of rain fills": island(rain=1e-16, convertible=True),
+    "a well that takes more than a brook can give": wells(with_a_brook(island(**WIDE_AND_THIN)), (5, 18, 2, -1.1)),
+    "the same by a millionth": wells(with_a_brook(island()), (5, 18, 2, -1.000001)),
     "wells that nearly balance": wells(island(drain=8.0, **STIFF), (5, 18, 2, -1.00001), (9, 15, 2, 1.0)),
     "a little more rain than can evaporate": evaporating(island(rain=1.00001e-7, **STIFF), 1e-7, *ISLAND),
 }
@@ -149,6 +151,7 @@ STEADY = {
         (0, 13, 0),
         0,
     ),
+    "an island that a brook just feeds": (wells(with_a_brook(island()), (5, 18, 2, -0.9)), (20, 20, 0), 4.1),
     "a pond": (hollow(), (5, 18, 1), -2),
     "a pond whose rain evaporates": (evaporating(hollow(1e-3), 1e-3, *ISLAND), (0, 13, 0), -2),
     "a pond between wells": (wells(hollow(), (5, 18, 2, -1.0), (9, 15, 2, 1.0)), (5, 18, 1), -2),

@@ -5,7 +5,6 @@ import pytest
 import xarray as xr
 from scipy.optimize import brentq, minimize_scalar
 
-from open_bugs import Breach, promised
 from stored_water_tables import cliff, strip
 from test_several_solutions import coast, second_tries, solve
 
@@ -52,13 +51,9 @@ def test_a_well_fails_just_where_it_asks_more_than_the_peak_and_the_first_method
     assert (job["method"], second_tries(job)) == ("nonlinear-tiers", [])
 
 
-CREEPS = pytest.mark.xfail(raises=Breach, reason="N116: wells side by side that ask just too much creep down together")
-
-
-@pytest.mark.parametrize("method", ["nonlinear-tiers", "gauss-seidel", pytest.param("grid-tiers", marks=CREEPS)])
+@pytest.mark.parametrize("method", ["nonlinear-tiers", "gauss-seidel", "grid-tiers", "tiers"])
 def test_so_does_a_line_of_wells(tmp_path, method):
-    with promised():
-        _, heads = solved(pairs_of_wells(1.001 * MOST_PUMPED, is_walled=False), tmp_path, "--method", method)
+    _, heads = solved(pairs_of_wells(1.001 * MOST_PUMPED, is_walled=False), tmp_path, "--method", method)
     assert heads[0] == pytest.approx(0.02 / 1.001, abs=1e-8)
 
 

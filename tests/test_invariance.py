@@ -7,8 +7,12 @@ import numpy as np
 import pytest
 
 import freewheel
-from freewheel import NotCertified, layered
-from small_aquifers import SIDE, STEADY, TRANSIENT, WITHOUT_AN_ANSWER, Frame
+from freewheel import NotCertified, layered, series
+from open_bugs import Breach, promised
+from small_aquifers import SIDE, STEADY, TRANSIENT, WITHOUT_AN_ANSWER, Frame, in_steps, plain
+from support import NOT_CERTIFIED
+from support import freewheel as command
+from test_zarr import write
 
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
 each_seed = pytest.mark.parametrize("seed", range(*map(int, os.environ.get("INVARIANCE_SEEDS", "0:3").split(":"))))
@@ -62,3 +66,49 @@ def test_water_starts_at_rest_and_comes_to_rest_at_any_datum(name, seed):
         return frame.metres(layered.solve(frame.of(TRANSIENT[name]), time_limit_s=LIMIT, progress=False)["head"].values)
 
     assert abs(history(draw(name, seed)[0]) - history(Frame(30.0))).max() < 1e-6
+
+
+def test_nor_are_tables_in_which_a_well_takes_more_than_its_river_can_give(tmp_path):
+    def solve(rate):
+        cells = [[1, 10, 0, 1, 1, 1, 1, 0, fixed, 5] for fixed in (np.nan, np.nan, 5)]
+        tables = dict(faces=[[0, 1, 0, 1, 0.5, 0.5, 0]], rivers=[[0, 5, 1, 4]], wells=[[1, -rate]])
+        np.savez(tmp_path / "aquifer.npz", cells=cells, **{name: np.array(it, float) for name, it in tables.items()})
+        return freewheel.solve(tmp_path).x
+
+    assert solve(0.9)[0] == pytest.approx(4.1)
+    with pytest.raises(NotCertified, match="more water than can reach it"):
+        solve(1.000001)
+
+
+@pytest.mark.xfail(
+    raises=Breach, strict=True, reason="N538: a part with a river has a budget only if it was loaded overdrawn"
+)
+def test_an_edit_that_takes_more_than_a_brook_can_give_is_not_certified(tmp_path):
+    model = Frame(1500.0).of(WITHOUT_AN_ANSWER["a well that takes more than a brook can give"])
+    store = write(model.assign(well_rate=model.well_rate / 2), tmp_path / "m.zarr")
+    with promised(pytest.fail.Exception), pytest.raises(NotCertified):
+        series.scenarios(store, {"more": [{"row": 5, "column": 18, "layer": 1, "add": -0.55}]})
+
+
+@pytest.mark.parametrize("name", ["an island at rest", "an island whose rain evaporates", "a pond", "a pocket"])
+def test_a_job_that_can_get_no_bound_names_the_free_water_and_does_not_step_down(tmp_path, name):
+    store = write(STEADY[name][0], tmp_path / "m.zarr")
+    job = command("solve", store, "--max-error", 1e-3, "--time-limit", LIMIT, "--json").json(NOT_CERTIFIED)
+    assert "nothing holds the level of the water in" in job["message"] and job["method"] == "nonlinear-tiers"
+
+
+@pytest.mark.parametrize("convertible", [False, True])
+@pytest.mark.parametrize("route", ["read by the workers", "sent", "in a batch"])
+def test_a_first_steps_reduction_is_from_the_initial_heads(connected, tmp_path, route, convertible):
+    """Those are level, so their residual is the rain. The sea needs none."""
+    model = in_steps(plain(convertible=convertible), [1e-4], 30).rename(general_head="fixed_head")
+    model = model.drop_vars("general_head_conductance").assign(
+        initial_head=(0 * model.x).where(model.fixed_head.isnull())
+    )
+    store = write(Frame(1500.0).of(model), tmp_path / f"{tmp_path.name}.zarr")
+    [first] = (it.job for it in layered.simulate(store, connected, reduction=1e-3, send=route == "sent"))
+    if route == "in a batch":
+        before = {job.id for job in connected.jobs()}
+        series.scenarios(tmp_path.name, {"same": []}, cluster=connected, reduction=1e-3)
+        first = min((job for job in connected.jobs() if job.id not in before), key=lambda job: job.id)
+    assert first.certificate.starting_residual == pytest.approx(np.sqrt(SIDE * (SIDE - 1)), rel=1e-6)

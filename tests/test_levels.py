@@ -5,10 +5,9 @@ import pytest
 import xarray as xr
 
 import freewheel
-from free_water import draw, trial
+from free_water import cells_of, draw, save_tables, trial
 from freewheel import layered, series
 from lab.build import ROOT
-from open_bugs import Breach, promised
 from operated_cluster import OperatedCluster
 from stored_cluster import SIZE, put_back
 from support import freewheel as command
@@ -164,7 +163,13 @@ def test_every_guess_and_cut_gives_a_random_aquifer_the_same_heads(seed):
     assert len({run.method for run in outcome.certified}) > 3 and all(run.method for run, _ in outcome.missed)
 
 
-@pytest.mark.xfail(raises=Breach, strict=False, reason="N134: Newton's steps have no safeguard")
 def test_newtons_steps_settle_on_rainless_slopes_with_several_layers():
-    with promised(freewheel.NotCertified):
-        layered.solve(draw(9), method="tiers", time_limit_s=10)
+    named, usual = (layered.solve(draw(9), method=it, time_limit_s=180)["head"] for it in ("tiers", None))
+    assert abs(named - usual).max() < 1e-3
+
+
+@pytest.mark.parametrize(("seed", "blocks"), [(9, 2), (9014, 5)])
+def test_tables_of_such_slopes_are_cut_to_suit_the_default_method(tmp_path, seed, blocks):
+    tables = save_tables(draw(seed), tmp_path / "tables", cells_of(draw(seed), "initial_head"), None)
+    job = command("solve", tables, "--blocks", blocks, "--time-limit", 120, "--json").json()
+    assert job["certified"] and job["method"] == "nonlinear-tiers"

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 import freewheel
-from open_bugs import Breach, promised
 from terrains.trial import attempt
 
 
@@ -45,11 +44,9 @@ def test_a_perched_face_that_is_given_upside_down_is_refused(tmp_path, is_conver
         solve(0, 1)
 
 
-@pytest.mark.xfail(raises=Breach, reason="N175: Newton's steps do not settle on deep, dry ground")
 def test_newtons_steps_solve_a_desert_basin(tmp_path):
     [outcome] = outcomes(224, 2500, ["newton"], tmp_path)
-    with promised():
-        assert is_right(outcome)
+    assert is_right(outcome)
 
 
 def test_a_high_hillslope_with_only_rain_and_drains_is_certified_by_default(tmp_path):

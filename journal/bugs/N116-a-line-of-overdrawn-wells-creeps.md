@@ -1,6 +1,6 @@
 # N116 Under Newton's steps, a line of wells that ask just too much creeps
 
-Status: open
+Status: fixed
 
 Found by: the author of [the capped face](../capped-faces.md).
 
@@ -12,4 +12,7 @@ Tests: `tests/test_capped_faces.py::test_so_does_a_line_of_wells`
 **Cause.** The steps use symmetric slopes, in which a cell behind a capped face seems to gain water as it falls. It gains none, so each step takes it down by only its deficit over that slope, and the residual stays as it is.
 One such cell is relaxed by its true derivative after each step. In a line, its neighbours hold it up.
 
-**Why it is not fixed.** A cure must solve the cells together, with true derivatives, as the other two methods do. `nonlinear-tiers` do that only on a grid. A job that names no method steps down to `gauss-seidel`.
+**Fix.** A cure must solve the cells together, with true derivatives, as the last resort does. So where an aquifer's job cannot step down and its steps do not settle, that polishes their vector. The job keeps its method, and has an event that says so.
+The steps themselves are as they were. Mending each step inside its block [had failed](../dry-ground.md#what-failed).
+
+**Cost.** A named method takes longer to give up on an aquifer with no solution.

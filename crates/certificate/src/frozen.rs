@@ -10,6 +10,7 @@ use crate::{
     enclosure::Fencing,
     flows::FlowSums,
     islands::IslandBudgets,
+    levels::thickest_cell,
     ownership::{Ownership, Territory},
     rows::Rows,
     tailoring::Tailoring,
@@ -157,12 +158,15 @@ impl Frozen {
             Some(tile) => tile.sums(&rows),
             None => (rows.sums(*is_water_balance), is_water_balance.then(|| FlowSums::of(patch, rhs, &self.values))),
         };
-        let Holding { rows: ref held, astray_by, is_pending } = self.holding;
-        tally.sums.levels = Levels { astray_by, is_pending, held_norm: rows.norm_of(held), ..tally.sums.levels };
+        let Holding { rows: ref held, astray_by, free_row, is_pending } = self.holding;
+        let free_row = free_row.map(|row| patch.ids.at(row as usize));
+        tally.sums.levels =
+            Levels { astray_by, free_row, is_pending, held_norm: rows.norm_of(held), ..tally.sums.levels };
         for &(row, level) in &self.equations.pins {
             tally.sums.levels.include_pin(patch.diagonal(row), self.values[row] - level);
         }
         if *is_water_balance {
+            tally.sums.levels.thickest_cell = thickest_cell(patch);
             tally.islands = IslandBudgets::of(patch, rhs, &self.values);
         }
         tally.standing = fencing.as_ref().map(|fencing| fencing.standing(&self.equations, &self.values, outside));

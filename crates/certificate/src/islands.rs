@@ -33,12 +33,13 @@ struct Budget {
     /// What its wells in water tables ask, and the most that those and all its other outlets can take.
     asked: f64,
     most_taken: f64,
+    /// By its rivers.
+    most_given: f64,
     /// The sum of its outer flows at these heads, and of their bounds on rounding.
     gain: f64,
     rounding: f64,
     /// How far its outlets are from taking nothing, or all that they can. Only between those do they hold its level.
     grip: f64,
-    thickest_cell: f64,
 }
 
 /// What the islands' budgets come to.
@@ -86,7 +87,6 @@ impl IslandBudgets {
         Levels {
             has_island: self.0.values().any(|it| it.is_drained),
             has_free_island: self.0.values().any(Budget::may_be_free),
-            thickest_cell: self.0.values().map(|it| it.thickest_cell).fold(levels.thickest_cell, f64::max),
             ..levels
         }
     }
@@ -129,7 +129,6 @@ impl Budget {
     ) -> Self {
         let (mut cell, mut gain) = (Self::default(), Rounded::exact(rhs));
         cell.sources.include(rhs);
-        cell.is_held = Ties::of(equation, rhs).is_held;
         if let Some((_, row)) = nonlinear {
             x.clear();
             x.resize(entries.len(), head);
@@ -140,15 +139,16 @@ impl Budget {
                     Term::Boundary { conductance, .. } if conductance > 0.0 => f64::INFINITY,
                     _ => 0.0,
                 };
-                match term {
-                    Term::Well { rate } => cell.asked += rate,
-                    Term::Cell(extent) => cell.thickest_cell = extent.thickness,
-                    _ => {}
+                if let Term::Well { rate } = term {
+                    cell.asked += rate;
                 }
+                cell.most_given += term.most_given();
                 cell.grip += loss.value().min(most - loss.value()).max(0.0);
                 (gain, cell.most_taken) = (gain - loss, cell.most_taken + most);
             }
         }
+        let has_only_rivers = cell.most_given > 0.0 && cell.most_given.is_finite();
+        cell.is_held = Ties::of(equation, rhs).is_held && !has_only_rivers;
         Self { gain: gain.value(), rounding: gain.error(), ..cell }
     }
 
@@ -158,10 +158,10 @@ impl Budget {
         self.sources += other.sources;
         self.asked += other.asked;
         self.most_taken += other.most_taken;
+        self.most_given += other.most_given;
         self.gain += other.gain;
         self.rounding += other.rounding;
         self.grip += other.grip;
-        self.thickest_cell = self.thickest_cell.max(other.thickest_cell);
     }
 
     fn turnover(&self) -> f64 {
@@ -175,7 +175,7 @@ impl Budget {
 
     fn at_best(&self) -> Lopsided {
         let Flow { inflow, outflow } = self.sources;
-        let surplus = (inflow - outflow - self.most_taken).max(0.0).min(inflow - outflow);
+        let surplus = (inflow - outflow - self.most_taken).max(0.0).min(inflow - outflow + self.most_given);
         Lopsided { first_row: self.first_row, surplus, turnover: (inflow + outflow).max(f64::MIN_POSITIVE) }
     }
 

@@ -4,7 +4,7 @@
 //! and the strategy then has it levelled before it may be certified.
 
 use freewheel_model::{
-    Equation,
+    Equation, Patch,
     groundwater::{FREEBOARD, Ties},
     kind::groundwater::{Extent, Term},
 };
@@ -22,10 +22,11 @@ pub struct Levels {
     pub(crate) has_island: bool,
     /// Some island has no drain, or flows that balance at more than one level.
     pub has_free_island: bool,
-    /// Of those that were looked at. It tells roughly what the unit of length is.
+    /// Of those with a water table. It tells roughly what the unit of length is.
     pub thickest_cell: f64,
-    /// The next three are from the blocks' [holdings](freewheel_model::groundwater::Holding).
+    /// The next four are from the blocks' [holdings](freewheel_model::groundwater::Holding).
     pub astray_by: f64,
+    pub free_row: Option<u64>,
     pub is_pending: bool,
     /// The 2-norm of the residuals of the rows that are held.
     pub held_norm: f64,
@@ -61,7 +62,6 @@ impl Levels {
         if ties.is_stirred && !is_dry_through {
             return;
         }
-        self.thickest_cell = self.thickest_cell.max(row.and_then(Extent::of).map_or(0.0, |own| own.thickness));
         equation.sills(sills);
         let is_open_to_earlier = |(&column, &sill)| (column as usize) < point && sill == f64::NEG_INFINITY;
         self.has_unfed_cell |= is_dry_through || !equation.columns.iter().zip(&*sills).any(is_open_to_earlier);
@@ -81,7 +81,18 @@ impl Levels {
         self.has_closed_face |= other.has_closed_face;
         self.astray_by = self.astray_by.max(other.astray_by);
         self.thickest_cell = self.thickest_cell.max(other.thickest_cell);
+        self.free_row = self.free_row.into_iter().chain(other.free_row).min();
         self.is_pending |= other.is_pending;
         self.held_norm = self.held_norm.hypot(other.held_norm);
     }
+}
+
+pub(crate) fn thickest_cell(patch: &Patch) -> f64 {
+    let thicker = |most: f64, it: Extent| if it.bottom.is_finite() { most.max(it.thickness) } else { most };
+    if let Some((tile, _)) = patch.stored_tile() {
+        return tile.tables.iter().flat_map(|it| (0..it.bottom.len()).map(|at| it.extent(at))).fold(0.0, thicker);
+    }
+    let mut equations = patch.equations();
+    let rows = (0..patch.own_rows()).filter(|&row| patch.has_terms(row));
+    rows.filter_map(|row| Extent::of(equations.at(row).nonlinear?.1)).fold(0.0, thicker)
 }

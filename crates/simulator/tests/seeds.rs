@@ -276,7 +276,7 @@ fn the_seeds_that_once_found_bugs_are_clean() {
     }
 }
 
-#[test] // N523
+#[test]
 fn a_witness_at_the_floor_of_rounding_is_found_in_time() {
     simulate(49910).unwrap_or_else(|breach| panic!("{breach}"));
 }

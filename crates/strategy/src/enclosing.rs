@@ -10,6 +10,7 @@ use freewheel_iteration::Method;
 use crate::{
     Aim, Checkpoint, Enclosing, Next, Sighting, Strategy, hopeless,
     solving::from_scratch,
+    supervisor::Verdict,
     tailoring::{TAILORING, limit_on_centre},
     witness::SEEKING_WITNESS,
 };
@@ -114,7 +115,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
             None => (Fence::shift_around(centre).max(self.least_shift(centre)), SEEKING_FENCES),
         };
         self.news.push(news.into());
-        self.chances.tailoring.is_wanted = false;
+        (self.chances.tailoring.is_wanted, self.chances.free_row) = (false, centre.levels().free_row);
         self.findings.enclosing = Some(Enclosing { shift, origin: None, above: None, enclosure: None });
         self.reconsider()
     }
@@ -143,8 +144,10 @@ impl<V: Copy + PartialEq> Strategy<V> {
         // The centre's residual was a lucky draw, and the floor is too high for a fence so near.
         let is_unlucky =
             self.is_draw(sighting) && self.newton.futile_steps >= UNLUCKY_DRAWS && hopeless::has_met_the_floor(trial);
+        let is_failing = verdict != Verdict::CarryOn || trial.meets(demand) || self.newton.is_on_its_last_step();
         match sighting.clearance {
             Some(clearance) => self.handle_clearance(clearance),
+            None if is_failing && self.chances.free_row.is_some() => self.reject_centre(self.what_parts_fences()),
             None if trial.meets(demand) => {
                 self.reject_centre("a larger right-hand side does not raise every unknown".into())
             }
@@ -157,18 +160,33 @@ impl<V: Copy + PartialEq> Strategy<V> {
     }
 
     fn handle_clearance(&mut self, clearance: Clearance) -> Next {
+        let may_be_finer = self.roughness() > 1.0 || self.is_linearised() && !self.chances.needs_finest_centre;
         match self.enclosing().above.map(|above| (above, Enclosure::between(clearance, above))) {
             None => self.enclosing().above = Some(clearance),
             Some((_, Some(found))) if is_within(found, self.tolerance.max_error) => {
                 self.enclosing().enclosure = Some(found)
             }
-            Some(_) if self.roughness() > 1.0 || self.is_linearised() && !self.chances.needs_finest_centre => {
+            Some(_) if may_be_finer && self.chances.free_row.is_none() => {
                 self.news.push("went back to solving, since fences need a finer answer to stand close enough".into());
                 (self.chances.needs_finest_centre, self.findings.enclosing) = (true, None);
             }
-            Some((above, found)) => return self.reject_centre(shortfall(&self.layout, found, above)),
+            Some((_, Some(Enclosure { radius, .. }))) => {
+                let why = format!("{}; {}", self.what_parts_fences(), hopeless::advice_on_error(radius));
+                return self.reject_centre(why);
+            }
+            Some((above, None)) => return self.reject_centre(out_of_reach(&self.layout, above)),
         }
         self.reconsider()
+    }
+
+    fn what_parts_fences(&self) -> String {
+        match self.chances.free_row {
+            Some(row) => format!(
+                "nothing holds the level of the water in {}, so other levels solve the equations too",
+                self.layout.name_of(row)
+            ),
+            None => "rounding in float64 keeps them too far apart".into(),
+        }
     }
 
     /// No fences will do for this centre, so another attempt would have to find another.
@@ -187,15 +205,10 @@ fn is_within(enclosure: Enclosure, limit: Option<f64>) -> bool {
     limit.is_some_and(|limit| 1.001 * enclosure.radius <= limit)
 }
 
-fn shortfall(layout: &freewheel_model::Layout, found: Option<Enclosure>, above: Clearance) -> String {
-    match found {
-        Some(Enclosure { radius, .. }) => {
-            format!("rounding in float64 keeps them too far apart; {}", hopeless::advice_on_error(radius))
-        }
-        None => format!(
-            "the equation of {} may jump near the answer, or rise with another unknown, as it does in groundwater \
-             where the head drops by more than the water is deep",
-            layout.name_of(above.least_reaching_row)
-        ),
-    }
+fn out_of_reach(layout: &freewheel_model::Layout, above: Clearance) -> String {
+    format!(
+        "the equation of {} may jump near the answer, or rise with another unknown, as it does in groundwater \
+         where the head drops by more than the water is deep",
+        layout.name_of(above.least_reaching_row)
+    )
 }

@@ -17,6 +17,8 @@ pub struct Findings<V> {
     pub checkpoint: Option<Checkpoint<V>>,
     /// Present while the checkpoint's error is being bounded, by fences or by a tailored witness.
     pub enclosing: Option<Enclosing<V>>,
+    /// The best stored attempt at the witness that is being sought.
+    pub attempt: Option<Checkpoint<V>>,
     /// Present once an aquifer's free levels are being put right.
     pub levelling: Option<Levelling<V>>,
     /// These two belong to the model, and serve every later job on it. Not every amplification needs a witness.
@@ -34,7 +36,7 @@ pub struct Checkpoint<V> {
 pub struct Enclosing<V> {
     /// The fences' shift, or the tailored witness's unit.
     pub shift: f64,
-    /// The latest stored step towards a fence, or the best stored attempt at the witness.
+    /// The latest stored step towards a fence.
     pub origin: Option<Checkpoint<V>>,
     pub above: Option<Clearance>,
     pub enclosure: Option<Enclosure>,
@@ -42,8 +44,9 @@ pub struct Enclosing<V> {
 
 impl<V> Default for Findings<V> {
     fn default() -> Self {
-        let (guess, start, best, checkpoint, enclosing, levelling, amplification, witness) = Default::default();
-        Self { guess, start, best, checkpoint, enclosing, levelling, amplification, witness }
+        let (guess, start, best, checkpoint, enclosing, attempt, levelling, amplification, witness) =
+            Default::default();
+        Self { guess, start, best, checkpoint, enclosing, attempt, levelling, amplification, witness }
     }
 }
 

@@ -89,9 +89,11 @@ pub(crate) fn advice_on_error(proved: f64) -> String {
 
 /// Whether the 2-norm is as small as its rounding, so that only a demand on the worst rows can still be met.
 pub(crate) fn has_met_the_floor(residual: &Residual) -> bool {
-    residual.is_finite()
-        && residual.norm <= NEAR_THE_FLOOR * residual.rounding_bound
-        && residual.relative_to_rhs() < 1e-6
+    is_all_rounding(residual) && residual.relative_to_rhs() < 1e-6
+}
+
+pub(crate) fn is_all_rounding(residual: &Residual) -> bool {
+    residual.is_finite() && residual.norm <= NEAR_THE_FLOOR * residual.rounding_bound
 }
 
 pub(crate) fn has_left_the_floor(residual: &Residual) -> bool {
@@ -103,7 +105,10 @@ pub(crate) fn is_within_polishing(residual: &Residual) -> bool {
 }
 
 /// Whether only the equilibrated residual misses, and is small. Multigrid may have left the rounding of large rows in small ones.
+/// At the floor, those are also what a bound on the error waits for.
 pub(crate) fn lacks_little_in_small_rows(residual: &Residual, demands: &[Demand]) -> bool {
+    let is_of_small_rows = |on| on == Quantity::Equilibrated || on == Quantity::Error && has_met_the_floor(residual);
     let missed = demands.iter().filter(|demand| !residual.meets(**demand)).map(|demand| demand.on);
-    missed.eq([Quantity::Equilibrated]) && residual.equilibrated.is_some_and(|it| it.relative().computed < 1e-6)
+    missed.map(is_of_small_rows).min() == Some(true)
+        && residual.equilibrated.is_some_and(|it| it.relative().computed < 1e-6)
 }

@@ -27,6 +27,9 @@ pub(crate) struct Chances {
     /// Fences round a rough centre have stood too far apart.
     pub needs_finest_centre: bool,
     pub inheritance: Inheritance,
+    /// A row of the centre whose water nothing holds. No other method would find fences round that.
+    pub free_row: Option<u64>,
+    pub has_polished_witness: bool,
     /// The last method may diverge once, since nothing follows it.
     is_reprieved: bool,
     /// The residual norm of the vector from which a stalled method last started again.
@@ -41,7 +44,8 @@ pub(crate) struct Chances {
 impl Chances {
     /// For another attempt by the same method.
     pub fn renew(&mut self) {
-        *self = Self { has_failed: self.has_failed, inheritance: self.inheritance, ..Self::default() };
+        let Self { has_failed, inheritance, free_row, .. } = *self;
+        *self = Self { has_failed, inheritance, free_row, ..Self::default() };
     }
 
     pub fn handle_run(&mut self) {
@@ -49,7 +53,7 @@ impl Chances {
     }
 
     pub fn handle_new_aim(&mut self) {
-        self.is_reprieved = false;
+        (self.is_reprieved, self.has_polished_witness) = (false, false);
     }
 }
 
@@ -156,7 +160,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
 
     fn fail(&mut self, how: &str) -> Next {
         self.chances.has_failed = true;
-        self.start_elsewhere().unwrap_or_else(|| self.step_down(how))
+        self.start_elsewhere().or_else(|| self.settle_by_continuation()).unwrap_or_else(|| self.step_down(how))
     }
 
     fn step_down(&mut self, how: &str) -> Next {
@@ -209,8 +213,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         let news = format!("the {method} method left some rows rough");
         self.chances.polishings += 1;
         if self.chances.polishings <= MOST_POLISHINGS {
-            self.news.push(format!("{news}, so sweeps of gauss-seidel began to polish them"));
-            self.begin(Stage { method: Method::GaussSeidel, polishes: Some(method), ..self.stage }, false)
+            self.begin_polishing(&news)
         } else if self.methods_left().is_empty() {
             self.condemn(|it| it.fail("stalled"))
         } else {
@@ -219,6 +222,11 @@ impl<V: Copy + PartialEq> Strategy<V> {
                 it.change_method(Method::GaussSeidel, false)
             })
         }
+    }
+
+    pub(crate) fn begin_polishing(&mut self, why: &str) -> Next {
+        self.news.push(format!("{why}, so sweeps of gauss-seidel began to polish them"));
+        self.begin(Stage { method: Method::GaussSeidel, polishes: Some(self.stage.method), ..self.stage }, false)
     }
 
     fn leave_polishing(&mut self, norm: f64) -> Next {

@@ -12,7 +12,10 @@ use freewheel_model::Slab;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Aim, Checkpoint, Next, Strategy, hopeless::has_met_the_floor, solving::from_scratch, strategy::SWITCHES_HAVE_TURNED,
+    Aim, Checkpoint, Next, Strategy,
+    hopeless::{has_met_the_floor, is_all_rounding},
+    solving::from_scratch,
+    strategy::SWITCHES_HAVE_TURNED,
 };
 
 /// Each stride of the bisection is this part of the last. With over a half, later strides can make up for a wrong one.
@@ -132,6 +135,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
             _ if is_on_its_way(residual) => None,
             true => self.is_unlevelled(residual).then_some(Cause::Solved),
             false if self.is_held_amiss(residual) || gap_at_an_anchor(residual).is_some() => Some(Cause::HeldAmiss),
+            false if has_floated_off(residual) && self.is_unlevelled(residual) => Some(Cause::Solved),
             false => self.is_restless(residual).then_some(Cause::Restless),
         }
     }
@@ -206,7 +210,9 @@ impl<V: Copy + PartialEq> Strategy<V> {
         // The residual will rise if any water is moved, and that is no fault of the method's.
         self.findings.checkpoint = Some(Checkpoint { vector: heads, residual_norm: from_scratch(residual) });
         self.findings.best = None;
+        let needs_finest_centre = self.chances.needs_finest_centre;
         self.chances.renew();
+        self.chances.needs_finest_centre = needs_finest_centre;
         self.turn_to(Aim::Solution)
     }
 }
@@ -215,6 +221,11 @@ impl<V: Copy + PartialEq> Strategy<V> {
 fn is_on_its_way(residual: &Residual) -> bool {
     let levels = residual.levels();
     levels.is_pending || levels.pin_water > NOISE * (residual.norm + residual.rounding_bound)
+}
+
+/// Whether an island balances at a level so far off that its rounding keeps it from passing. Only a survey will bring it back.
+fn has_floated_off(residual: &Residual) -> bool {
+    residual.levels().has_free_island && residual.may_have_run_away() && is_all_rounding(residual)
 }
 
 /// What leaves an island's budget open, if an anchor may be carrying that under the rounding of the rest of the model.

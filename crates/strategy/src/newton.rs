@@ -84,8 +84,18 @@ impl<V: Copy + PartialEq> Strategy<V> {
         if self.newton.goes_on() { self.restart(true) } else { self.condemn(Self::leave_steps) }
     }
 
+    /// Newton's steps have no safeguard, and their slopes are wrong behind a capped face and on dry ground. So where an aquifer's job
+    /// cannot step down, it keeps its method, and the last resort polishes what the steps could not settle.
+    pub(crate) fn settle_by_continuation(&mut self) -> Option<Next> {
+        let is_last_chance = self.is_linearised() && self.methods_left().is_empty();
+        (is_last_chance && self.layout.is_water_balance() && self.stage.aim.is_solution()).then(|| {
+            self.hand_down_to_last_resort();
+            self.begin_polishing("Newton's steps did not settle in some rows")
+        })
+    }
+
     fn leave_steps(&mut self) -> Next {
-        if let Some(next) = self.start_elsewhere() {
+        if let Some(next) = self.start_elsewhere().or_else(|| self.settle_by_continuation()) {
             return next;
         }
         match self.methods_left().last().copied() {

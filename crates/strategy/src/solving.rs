@@ -2,7 +2,11 @@
 
 use freewheel_certificate::{Demand, Residual};
 
-use crate::{Checkpoint, Next, Purpose, Sighting, Strategy, Worth, hopeless, levelling::Cause, supervisor::is_swamped};
+use crate::{
+    Checkpoint, Next, Purpose, Sighting, Strategy, Worth, hopeless,
+    levelling::Cause,
+    supervisor::{Verdict, is_swamped},
+};
 
 /// The part that such a vector is to play.
 #[derive(Clone, Copy, PartialEq)]
@@ -78,10 +82,19 @@ impl<V: Copy + PartialEq> Strategy<V> {
             self.restart(false)
         } else if self.turns_to_tailoring(&verdict, &residual, &demands) {
             Next::CarryOn
+        } else if self.has_polishing_met_its_floor(&verdict, &residual, &demands) {
+            self.follow(Verdict::Rough)
         } else {
             let verdict = self.spare_for_tailoring(verdict, &residual);
             self.follow_step(verdict, sighting)
         }
+    }
+
+    /// It can then be refined, and need not first use up the patience of a last resort.
+    fn has_polishing_met_its_floor(&mut self, verdict: &Verdict, residual: &Residual, demands: &[Demand]) -> bool {
+        (self.stage.polishes.is_some() && self.layout.nonlinear.is_none() && *verdict == Verdict::CarryOn)
+            && self.supervisor.stays_rough_near_the_floor(residual, demands)
+            && self.vector_to_refine().is_some()
     }
 
     /// Whether `b` has turned out to be 0, under a tolerance that is relative to it. That allows no residual at all, so

@@ -98,7 +98,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
     /// The stored vector that is nearest to what the run is solving for. A solution is no guess at a witness.
     pub fn origin(&self) -> Option<Checkpoint<V>> {
         let on_the_way = self.findings.enclosing.and_then(|enclosing| enclosing.origin);
-        on_the_way.or(self.findings.checkpoint.filter(|_| !self.stage.aim.is_witness()))
+        if self.stage.aim.is_witness() { self.findings.attempt } else { on_the_way.or(self.findings.checkpoint) }
     }
 
     /// What has been decided since the last call, in sentences for the user.
@@ -220,7 +220,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
     pub(crate) fn turn_to(&mut self, aim: Aim<V>) -> Next {
         let own = self.stage.polishes.unwrap_or(self.stage.method);
         let method = if self.stage.aim == Aim::WitnessByComparison { self.ladder[0] } else { own };
-        (self.newton, self.shown_target) = (Newton::default(), None);
+        (self.newton, self.shown_target, self.findings.attempt) = (Newton::default(), None, None);
         self.chances.handle_new_aim();
         self.begin(Stage { aim, method, polishes: None, ..self.stage }, false)
     }
@@ -262,7 +262,10 @@ impl<V: Copy + PartialEq> Strategy<V> {
     pub(crate) fn supervise(&mut self, residual: &Residual, demands: &[Demand], fallback_norm: f64) -> Verdict {
         self.shown_target = Target::shown_by(residual, demands).or(self.shown_target);
         let lacks_little = self.layout.nonlinear.is_none() && hopeless::lacks_little_in_small_rows(residual, demands);
-        let residual = &if self.stage.aim.is_solution() { self.gauged(residual) } else { *residual };
+        // Where the large rows are all rounding, the worst of them moves about though the small ones stand still.
+        let worst_row = if lacks_little && hopeless::has_met_the_floor(residual) { 0 } else { residual.worst_row };
+        let gauged = if self.stage.aim.is_solution() { self.gauged(residual) } else { *residual };
+        let residual = &Residual { worst_row, ..gauged };
         if self.diagnosis.is_unpromising(self.methods_left().is_empty()) {
             self.supervisor.hurry(Patience::if_unpromising(self.stage.method));
         }
@@ -273,7 +276,9 @@ impl<V: Copy + PartialEq> Strategy<V> {
         self.supervisor.is_sure_to_converge = self.ladder == [Method::GaussSeidel]
             && self.layout.nonlinear.is_none()
             && self.diagnosis.suits_relaxation();
-        if self.stage.polishes.is_some() && hopeless::has_left_the_floor(residual) && !lacks_little {
+        let polishes_rounding = self.stage.aim.is_solution() && self.layout.nonlinear.is_none();
+        if self.stage.polishes.is_some() && polishes_rounding && hopeless::has_left_the_floor(residual) && !lacks_little
+        {
             return Verdict::Scratched(residual.norm);
         }
         // In mid-step the true residual may be far above the origin's. Going back would only begin the same step again.

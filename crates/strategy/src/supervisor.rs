@@ -260,9 +260,18 @@ impl Supervisor {
     }
 
     /// Multigrid spreads the rounding of large rows over small ones, which a few sweeps of Gauss-Seidel put right.
-    pub fn stays_rough(&mut self, residual: &Residual, demands: &[Demand]) -> bool {
+    fn stays_rough(&mut self, residual: &Residual, demands: &[Demand]) -> bool {
+        self.keeps_missing(demands, hopeless::has_met_the_floor(residual))
+    }
+
+    /// The same for polishing, which may drift off the floor, and for a witness, whose floor may be any part of `b`.
+    pub fn stays_rough_near_the_floor(&mut self, residual: &Residual, demands: &[Demand]) -> bool {
+        self.keeps_missing(demands, !hopeless::has_left_the_floor(residual))
+    }
+
+    fn keeps_missing(&mut self, demands: &[Demand], is_at_the_floor: bool) -> bool {
         let (miss, rounds) = (miss_of_worst_rows(demands), self.call.rounds);
-        let is_rough = miss > 1.0 && hopeless::has_met_the_floor(residual);
+        let is_rough = miss > 1.0 && is_at_the_floor;
         self.roughness.take_if(|former| !is_rough || miss < former.norm / 2.0);
         is_rough && rounds >= self.roughness.get_or_insert(Anchor { norm: miss, rounds }).rounds + ROUNDS_TO_STAY_ROUGH
     }

@@ -30,7 +30,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
                 Verdict::Hopeless(_) => true,
                 Verdict::Stalled(_) => self.vector_to_refine().is_none(),
                 Verdict::Rough => self.chances.polishings > 0,
-                _ => self.stage.polishes.is_some() && self.supervisor.stays_rough(residual, demands),
+                _ => self.stage.polishes.is_some() && self.supervisor.stays_rough_near_the_floor(residual, demands),
             };
         if is_at_its_end {
             (self.chances.tailoring.is_wanted, self.chances.tailoring.wanted_at) = (true, Some(residual.norm));

@@ -59,11 +59,21 @@ impl<V: Copy + PartialEq> Strategy<V> {
         }
     }
 
-    /// Whether the next run starts from this attempt at a tailored witness. A method that is in trouble has often left
+    /// Whether the next run starts from this attempt at a witness. A method that is in trouble has often left
     /// only a few weak rows rough, and the slower one that follows should not have to find the rest again.
     pub(crate) fn is_origin_of_witness(&self, Sighting { residual: trial, .. }: &Sighting) -> bool {
         let to_beat = self.origin().map_or(trial.rhs_norm, |origin| origin.residual_norm);
-        self.findings.enclosing.is_some() && self.is_troubled() && trial.norm < to_beat
+        self.is_troubled() && trial.norm < to_beat
+    }
+
+    fn may_polish_witness(&self) -> bool {
+        self.stage.method.lets_blocks_rest() && self.findings.attempt.is_some() && !self.chances.has_polished_witness
+    }
+
+    /// As for a solution, but only once. If that gains too little, the job's own method goes on.
+    fn polish_witness(&mut self) -> Next {
+        self.chances.has_polished_witness = true;
+        self.begin_polishing(&format!("the {} method left some rows of the witness rough", self.stage.method))
     }
 
     /// A witness is stored, so that anybody can check it later.
@@ -75,13 +85,18 @@ impl<V: Copy + PartialEq> Strategy<V> {
             return self.handle_witness(sighting.enclosure);
         }
         if self.is_origin_of_witness(sighting) {
-            self.enclosing().origin = Some(Checkpoint { vector: stored(), residual_norm: trial.norm });
+            self.findings.attempt = Some(Checkpoint { vector: stored(), residual_norm: trial.norm });
         }
         let demand = Amplification::demand_on_witness(trial);
         let verdict = self.supervise(trial, &[demand], from_scratch(trial));
+        let is_rough = self.supervisor.stays_rough_near_the_floor(trial, &[demand]);
+        if let Some(own) = self.stage.polishes.filter(|_| is_rough || verdict != Verdict::CarryOn) {
+            return self.change_method(own, false);
+        }
         let disproved = || Verdict::Hopeless("the matrix is not an H-matrix, so it has none".into());
         match verdict {
             _ if trial.meets(demand) => self.follow(disproved()),
+            Verdict::CarryOn if is_rough && self.may_polish_witness() => self.polish_witness(),
             Verdict::CarryOn => Next::CarryOn,
             // A job that has an amplification can do without a witness of its own, and leaves no method for its sake.
             _ if self.findings.amplification.is_some() => self.handle_witness(None),

@@ -159,6 +159,17 @@ impl Term {
         }
     }
 
+    /// The most that it can give as the head falls, if it is a boundary or storage.
+    pub fn most_given(self) -> f64 {
+        match self {
+            Self::Boundary { conductance, stage, floor, .. } if conductance > 0.0 && floor < stage => {
+                conductance * (stage - floor)
+            }
+            Self::Store { elastic, pores, .. } if elastic + pores > 0.0 => f64::INFINITY,
+            _ => 0.0,
+        }
+    }
+
     /// Whether its flow depends on how wet the row's own cell is.
     pub fn needs_extent(self) -> bool {
         matches!(self, Self::Face { .. } | Self::Upstream { .. } | Self::Well { .. })

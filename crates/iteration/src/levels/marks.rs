@@ -56,6 +56,8 @@ pub(super) struct Settings {
     /// For each row, the stage of its anchor. With none, that is infinite if the cell is still, and otherwise NaN.
     pub stages: Vec<f64>,
     pub astray_by: f64,
+    /// The first cell that is anchored, or still and not dry.
+    pub free_row: Option<u32>,
 }
 
 impl Marks {
@@ -148,8 +150,12 @@ impl Marks {
                 settings.still.push((point as u32, rest));
                 let is_anchored = self.survey.anchors_still_cells || is_pin(patch, point);
                 settings.stages[point] = if is_anchored { rest } else { f64::INFINITY };
+                if settings.free_row.is_none() && rest > bottom(rows.at(point)) {
+                    settings.free_row = Some(point as u32);
+                }
             } else if let Some((stage, astray_by)) = self.anchor(patch, point, body, rows.at(point), &mut x) {
                 (settings.stages[point], settings.astray_by) = (stage, settings.astray_by.max(astray_by));
+                settings.free_row.get_or_insert(point as u32);
             } else if rest.is_finite() && head < rest + SUBMERGED * self.survey.metre {
                 settings.floors.push((point as u32, rest));
             }

@@ -182,6 +182,7 @@ impl Unit for Levelled {
         Holding {
             rows: self.held_rows.clone(),
             astray_by: self.settings.astray_by,
+            free_row: self.settings.free_row,
             is_pending: self.surveying.is_some(),
         }
     }

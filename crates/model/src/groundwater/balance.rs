@@ -201,14 +201,20 @@ impl Balance {
         withdraws || self.sources.iter().any(|&(_, rate)| rate != 0.0)
     }
 
-    /// Whether the cell trades water both ways with something other than a free cell, and so holds its level.
-    pub fn is_anchored(&self) -> bool {
-        self.terms.iter().any(|&(exchange, term)| match term {
-            Term::Boundary { conductance, stage, floor, .. } => conductance > 0.0 && floor < stage,
-            Term::Store { elastic, pores, .. } => elastic + pores > 0.0,
-            Term::Well { .. } | Term::Evapotranspiration { .. } => false,
-            _ => exchange.is_some(),
-        })
+    /// The most that anything but a free cell or a source can give it as it falls. If that is anything, it holds the cell's level.
+    pub(super) fn most_given(&self) -> f64 {
+        let of_term = |&(exchange, term): &(Option<_>, Term)| match term {
+            Term::Boundary { .. } | Term::Well { .. } | Term::Evapotranspiration { .. } | Term::Store { .. } => {
+                term.most_given()
+            }
+            _ => exchange.map_or(0.0, |_| f64::INFINITY),
+        };
+        self.terms.iter().map(of_term).sum()
+    }
+
+    /// What its sources give at any head.
+    pub(super) fn sure_gain(&self) -> f64 {
+        self.sources.iter().map(|&(_, rate)| rate).sum()
     }
 
     /// The head above which a drain or evapotranspiration takes water from it, if it has any.

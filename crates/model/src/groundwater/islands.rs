@@ -4,7 +4,8 @@
 //! only those that have no boundary of their own, each with the faces through which it leaves the block. Pieces that
 //! share a face are one, and they are an island if none of their faces leads anywhere else.
 //!
-//! Drains and evapotranspiration do not count as boundaries here. See [`DrainedPart`](crate::DrainedPart).
+//! Drains and evapotranspiration do not count as boundaries here. See [`DrainedPart`](crate::DrainedPart). Nor do rivers, if more is taken
+//! at any head than they can give.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -41,6 +42,9 @@ pub struct LoosePiece {
     /// What its recharge and wells give and take, and whether any of the latter would fail as its cell dried.
     flows: Flow,
     may_dry: bool,
+    /// The most that its rivers can give, and what its sources give at any head.
+    most_from_rivers: f64,
+    sure_gain: f64,
     /// Of a whole island: the first cells of its pieces.
     #[serde(skip)]
     seeds: Vec<[u32; 3]>,
@@ -109,6 +113,8 @@ pub struct IslandSearch<'a> {
     tile: &'a tile::Tile,
     /// By cell: whether it trades water both ways with something other than a free cell, and so holds its level.
     are_anchored: Vec<bool>,
+    /// The same, but for rivers, which give only so much.
+    are_moored: Vec<bool>,
 }
 
 const NO_LABEL: u32 = u32::MAX;
@@ -120,15 +126,18 @@ impl<'a> IslandSearch<'a> {
         let (tile, _) = patch.stored_tile().expect("only a tile is searched");
         let mut are_anchored = vec![false; tile.cells()];
         let boundaries =
-            tile.leaks.iter().chain(tile.boundaries.iter()).filter(|it| it.conductance > 0.0 && it.floor < it.stage);
-        for cell in boundaries.map(|it| it.cell).chain(tile.fixed_faces.cell.iter().copied()) {
+            || tile.leaks.iter().chain(tile.boundaries.iter()).filter(|it| it.conductance > 0.0 && it.floor < it.stage);
+        let unlimited = boundaries().filter(|it| it.floor == f64::NEG_INFINITY);
+        for cell in unlimited.map(|it| it.cell).chain(tile.fixed_faces.cell.iter().copied()) {
             are_anchored[cell as usize] = true;
         }
         let pores = tile.tables.iter().map(|table| (tile.layer(table.layer).start, &table.pores));
         for (first, stores) in pores.chain(tile.storage.iter().map(|stores| (0, &stores.elastic))) {
             are_anchored[first..].iter_mut().zip(&**stores).for_each(|(is_anchored, &it)| *is_anchored |= it > 0.0);
         }
-        Self { patch, tile, are_anchored }
+        let are_moored = are_anchored.clone();
+        boundaries().for_each(|it| are_anchored[it.cell as usize] = true);
+        Self { patch, tile, are_anchored, are_moored }
     }
 
     pub fn is_anchored(&self, cell: usize) -> bool {
@@ -161,7 +170,7 @@ impl<'a> IslandSearch<'a> {
                         .for_each(|&it| forest.join(label as usize, it as usize));
                 }
                 (labels[cell], above[column]) = (label, if below[cell] != 0.0 { label } else { NO_LABEL });
-                anchored.extend((self.are_anchored[cell] && anchored.last() != Some(&label)).then_some(label));
+                anchored.extend((self.are_moored[cell] && anchored.last() != Some(&label)).then_some(label));
             }
         }
         let mut pieces = Vec::from_iter((0..forest.add()).map(|label| Some(forest.root(label))));
@@ -179,10 +188,27 @@ impl<'a> IslandSearch<'a> {
         }
         let (_, withdrawals) = self.patch.stored_tile().expect("only a tile is searched");
         let (mut rows, mut pieces, mut terms) = (Rows::new(tile, &beside, withdrawals), BTreeMap::new(), Vec::new());
+        let mut rivers = BTreeMap::<usize, (f64, f64)>::new();
+        for it in tile.boundaries.iter().filter(|it| it.conductance > 0.0 && it.floor < it.stage) {
+            if let Some(&Some(root)) = roots.get(labels[it.cell as usize] as usize) {
+                let (most, stage) = rivers.entry(root).or_insert((0.0, it.stage));
+                (*most, *stage) = (*most + it.conductance * (it.stage - it.floor), stage.min(it.stage));
+            }
+        }
         tile.for_each_active(|layer, at, point| {
             let index = layer * beside.len() + at;
             let Some(&Some(root)) = roots.get(labels[index] as usize) else { return };
-            let ([row, column], equation) = (tile.columns.place(at), rows.equation(layer, at));
+            let [row, column] = tile.columns.place(at);
+            // Most pieces with a river are mainland, and only their sums are wanted.
+            let is_inside = |own: &Range<u32>, at: u32| own.start < at && at + 1 < own.end;
+            if is_inside(&own.rows, row)
+                && is_inside(&own.columns, column)
+                && rivers.contains_key(&root)
+                && let Some(LoosePiece { sure_gain, .. }) = pieces.get_mut(&root)
+            {
+                return *sure_gain += rhs[point];
+            }
+            let equation = rows.equation(layer, at);
             terms.clear();
             if tile.role(index).has_terms() {
                 rows.terms(layer, at, &equation, |term| terms.push(term));
@@ -202,6 +228,12 @@ impl<'a> IslandSearch<'a> {
             part.openings.extend(open.map(|(.., line, at)| Opening { line, along: at..at + 1 }));
             pieces.entry(root).or_insert_with(|| LoosePiece::empty(cell)).absorb(part);
         });
+        for (root, (most, stage)) in rivers {
+            pieces.entry(root).and_modify(|piece| {
+                (piece.most_from_rivers, piece.sill, piece.around) =
+                    (most.min(f64::MAX), Some(Height::of(stage)), own.clone());
+            });
+        }
         pieces.into_values().map(LoosePiece::with_runs_joined).collect()
     }
 }
@@ -218,6 +250,8 @@ impl LoosePiece {
             sill: None,
             flows: Flow::default(),
             may_dry: false,
+            most_from_rivers: 0.0,
+            sure_gain: 0.0,
             seeds: Vec::new(),
             openings: Vec::new(),
         }
@@ -236,7 +270,16 @@ impl LoosePiece {
                 may_dry = true;
             }
         }
-        Self { cells: 1, firmest: (firmness, cell), level, sill, flows, may_dry, ..Self::empty(cell) }
+        Self {
+            cells: 1,
+            firmest: (firmness, cell),
+            level,
+            sill,
+            flows,
+            may_dry,
+            sure_gain: sources,
+            ..Self::empty(cell)
+        }
     }
 
     fn absorb(&mut self, part: Self) {
@@ -252,6 +295,8 @@ impl LoosePiece {
         self.sill = self.sill.into_iter().chain(part.sill).reduce(Height::lower);
         (self.cells, self.first_cell) = (self.cells + part.cells, self.first_cell.min(part.first_cell));
         self.may_dry |= part.may_dry;
+        self.most_from_rivers = sum(self.most_from_rivers, part.most_from_rivers);
+        self.sure_gain = sum(self.sure_gain, part.sure_gain).max(f64::MIN);
         self.seeds.extend(part.seeds);
         self.openings.extend(part.openings);
     }
@@ -269,7 +314,8 @@ impl LoosePiece {
             drained_level,
         };
         if let Some(sill) = self.sill {
-            return Some(mark(self.flows.balances().then_some(self.firmest.1), Some(self.level.lower(sill))));
+            let balances = self.flows.balances() && self.most_from_rivers == 0.0;
+            return Some(mark(balances.then_some(self.firmest.1), Some(self.level.lower(sill))));
         }
         let runs_dry = self.may_dry && self.flows.outflow > (1.0 + BALANCE) * self.flows.inflow;
         let pin = (!runs_dry).then_some(self.firmest.1);
@@ -298,6 +344,7 @@ impl LoosePiece {
         };
         let groups = joined(pieces.into_iter().zip(shared_faces).map(judge).collect(), forest).into_values();
         let mut islands = Vec::from_iter(groups.filter(|(_, is_anchored)| !is_anchored).map(|(island, _)| island));
+        islands.retain(|it| it.most_from_rivers == 0.0 || is_overdrawn(it.sure_gain, it.most_from_rivers));
         islands.sort_by_key(|island| (std::cmp::Reverse(island.cells), island.first_cell));
         islands
     }
@@ -311,6 +358,11 @@ impl LoosePiece {
         });
         self
     }
+}
+
+/// Whether a part loses more at any head than its rivers can give.
+pub(super) fn is_overdrawn(sure_gain: f64, most_from_rivers: f64) -> bool {
+    sure_gain + (1.0 + BALANCE) * most_from_rivers < 0.0
 }
 
 /// One piece for each of the forest's trees, which is anchored if any of its parts is.

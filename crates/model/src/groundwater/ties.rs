@@ -107,6 +107,8 @@ pub struct Holding {
     pub rows: crate::Slab<u32>,
     /// The furthest that it has anchored any body of water from its initial head, or 0.
     pub astray_by: f64,
+    /// An own row whose water it has set or anchored, since nothing holds it.
+    pub free_row: Option<u32>,
     /// It has yet to finish its survey.
     pub is_pending: bool,
 }

@@ -181,13 +181,21 @@ impl Unstructured {
     fn hold_what_is_adrift(&mut self, initial_heads: &[f64]) -> Result<()> {
         let count = self.cells.len();
         // One more member stands for all that holds a level.
-        let mut groups = Forest::new(count + 1);
+        let (mut groups, mut supplies) = (Forest::new(count + 1), Vec::with_capacity(count));
         self.for_each_cell(|cell, balance, row| {
             row.iter().for_each(|&(other, _)| groups.join(cell, other));
-            if balance.is_anchored() || !balance.is_free() {
+            supplies.push([balance.sure_gain(), if balance.is_free() { balance.most_given() } else { f64::INFINITY }]);
+        })?;
+        let mut sums = vec![[0.0; 2]; count];
+        for (cell, [gain, most]) in supplies.into_iter().enumerate() {
+            let sum = &mut sums[groups.root(cell)];
+            *sum = [sum[0] + gain, sum[1] + most];
+        }
+        for (cell, [gain, most]) in sums.into_iter().enumerate().filter(|(_, [_, most])| *most > 0.0) {
+            if !super::islands::is_overdrawn(gain, most) {
                 groups.join(cell, count);
             }
-        })?;
+        }
         let (held, mut islands) = (groups.root(count), BTreeMap::<usize, Island>::new());
         self.levels = Levels { initial_heads: initial_heads.to_vec(), labels: vec![0; count], islands: Vec::new() };
         if (0..count).any(|cell| groups.root(cell) != held) {
@@ -270,7 +278,9 @@ impl Island {
     fn include(&mut self, cell: usize, balance: &Balance) {
         let Flow { inflow, outflow } = balance.full_sources();
         self.cells.push(cell);
-        self.sill = self.sill.into_iter().chain(balance.sill()).reduce(f64::min);
+        // An island has rivers only if it overdraws them. They would drain it on a wetter night.
+        let of_rivers = (balance.most_given() > 0.0).then_some(f64::MAX);
+        self.sill = self.sill.into_iter().chain(balance.sill()).chain(of_rivers).reduce(f64::min);
         self.flows = Flow { inflow: self.flows.inflow + inflow, outflow: self.flows.outflow + outflow };
         self.may_dry |= balance.withdrawals().next().is_some();
     }

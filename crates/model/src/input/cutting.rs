@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use super::{Blocks, Input, Irregular};
 use crate::{
-    BlockInfo, Cutting, Grid, Layout, Result, SiteShare, System, Tile,
+    BlockInfo, Census, Cutting, Grid, Layout, Result, SiteShare, System, Tile,
     embedding::{Embedding, VACANT},
     error::ensure,
     has_lenses,
@@ -30,7 +30,7 @@ impl System {
                 .cut_embedded(embedding, &Cutting { blocks: cutting.blocks.map(|_| blocks), ..cutting.clone() });
         }
         match grid_cut {
-            Some(Some(GridCut::Upright(grid))) => self.cut_into_tiles(grid, sites, blocks, overlap),
+            Some(Some(GridCut::Upright(grid))) => self.cut_into_tiles(grid, blocks, cutting),
             None if overlap.unwrap_or(0) == 0 && is_small_world(&self.matrix, threads) => {
                 // Between sites the link is the limit, and each block that uses a value gets its own copy.
                 let suits_the_cache = cutting.blocks.is_none() && sites.len() == 1;
@@ -82,14 +82,27 @@ impl System {
         (layout, prescription)
     }
 
-    fn cut_into_tiles(&self, grid: Grid, sites: &[SiteShare], blocks: u32, overlap: Option<u32>) -> Result<Input> {
-        let (tiled, prescription) =
-            self.describe(Layout::tiled(grid, sites, blocks, overlap.unwrap_or(crate::DEFAULT_OVERLAP))?);
+    fn cut_into_tiles(&self, grid: Grid, blocks: u32, cutting: &Cutting) -> Result<Input> {
+        let (tiled, least_overlap) =
+            self.for_hard_ground(Layout::of_grid(grid, &cutting.sites, blocks)?, None, cutting)?;
+        let (tiled, prescription) = self.describe(tiled);
         let cells =
             |window: &Tile| window.places().flat_map(|(row, column)| grid.top(row, column)..grid.top(row, column + 1));
         let has_lenses = has_lenses(grid, |window| Ok(self.diagonals(cells(window).map(|cell| cell as u32))))?;
-        let layout = Layout { overlap: overlap.unwrap_or_else(|| overlap::for_tiles(&tiled)), has_lenses, ..tiled };
+        let overlap = cutting.overlap.unwrap_or_else(|| overlap::for_tiles(&tiled).max(least_overlap));
+        let layout = Layout { overlap, has_lenses, ..tiled };
+        layout.validate()?;
         Ok(Input { system: self.clone(), layout, prescription, blocks: Blocks::Tiles })
+    }
+
+    /// A nonlinear aquifer needs the nonlinear tiers, however finely it is cut. Returns tiles that suit those, and the least overlap.
+    fn for_hard_ground(&self, tiled: Layout, census: Option<&Census>, cutting: &Cutting) -> Result<(Layout, u32)> {
+        let has_same_tiles =
+            |it: &Layout| it.blocks.iter().map(|it| &it.tile).eq(tiled.blocks.iter().map(|it| &it.tile));
+        if !(self.is_aquifer && self.terms.is_some()) || cutting.stored.as_deref().is_some_and(has_same_tiles) {
+            return Ok((tiled, 0));
+        }
+        tiled.on_coarse_lines(census, cutting).map(|tiled @ Layout { overlap, .. }| (tiled, overlap))
     }
 
     /// Each row's cell, if the user gave it or it can be found, and the rows are not simply numbered as a grid's cells are.
@@ -107,7 +120,9 @@ impl System {
     }
 
     fn cut_embedded(&self, embedding: Arc<Embedding>, cutting: &Cutting) -> Result<Input> {
-        let tiled = Layout::of_census(&embedding.census(cutting.threads)?, cutting)?;
+        let census = embedding.census(cutting.threads)?;
+        let (tiled, least_overlap) =
+            self.for_hard_ground(Layout::of_census(&census, cutting)?, Some(&census), cutting)?;
         let renumbered = |block: &BlockInfo| {
             let span = embedding.span(block.tile.as_ref().expect("each block is a tile"));
             BlockInfo { span, ..block.clone() }
@@ -116,7 +131,8 @@ impl System {
         let (layout, prescription) =
             self.describe(Layout { unknowns: self.unknowns(), grid: None, underlying: tiled.grid, blocks, ..tiled });
         // A matrix that has turned out not to be symmetric needs less overlap.
-        let overlap = cutting.overlap.unwrap_or_else(|| layout.overlap.min(overlap::for_tiles(&layout)));
+        let overlap =
+            cutting.overlap.unwrap_or_else(|| layout.overlap.min(overlap::for_tiles(&layout)).max(least_overlap));
         let has_lenses = has_lenses(embedding.grid, |window| Ok(self.diagonals(embedding.rows_in(window))))?;
         let layout = Layout { overlap, has_lenses, ..layout };
         layout.validate()?;

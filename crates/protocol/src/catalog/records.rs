@@ -209,6 +209,9 @@ pub struct JobRecord {
     pub checkpoint: Option<Checkpoint>,
     /// While the checkpoint's error is being bounded, by fences or by a tailored witness.
     pub enclosing: Option<Enclosing>,
+    /// The best stored attempt at a witness, while one is being sought.
+    #[serde(default)]
+    pub attempt: Option<Checkpoint>,
     /// While the levels that no equation holds are being put right.
     #[serde(default)]
     pub levelling: Option<Levelling<Dataset>>,
@@ -338,6 +341,7 @@ impl JobRecord {
             events: Vec::new(),
             checkpoint: None,
             enclosing: None,
+            attempt: None,
             levelling: None,
             audited: Vec::new(),
             former_models: Vec::new(),
@@ -423,16 +427,16 @@ impl JobRecord {
 
     pub(crate) fn end(&mut self, state: JobState, message: Option<String>) {
         (self.state, self.message, self.missing_blocks, self.enclosing) = (state, message, Vec::new(), None);
-        (self.levelling, self.original) = (None, None);
+        (self.attempt, self.levelling, self.original) = (None, None, None);
         self.witness = self.witness.filter(|_| state == JobState::Converged);
     }
 
     /// What its strategy has found, as far as that is recorded here and with its model.
     pub(crate) fn findings(&self, model: &ModelRecord) -> Findings<Dataset> {
-        let Self { guess, start, checkpoint, enclosing, levelling, .. } = *self;
+        let Self { guess, start, checkpoint, enclosing, attempt, levelling, .. } = *self;
         let best = self.best.map(|best| best.residual);
         let (amplification, witness) = self.proof(model);
-        Findings { guess, start, best, checkpoint, enclosing, levelling, amplification, witness }
+        Findings { guess, start, best, checkpoint, enclosing, attempt, levelling, amplification, witness }
     }
 
     pub(crate) fn matrix(&self) -> Option<u64> {
@@ -447,14 +451,23 @@ impl JobRecord {
     /// The datasets that must be kept for this job's sake, each with the model by whose layout it is stored.
     pub fn datasets(&self) -> impl Iterator<Item = (Dataset, ModelId)> {
         let guess = self.guess.filter(|_| !self.state.has_ended()).or(self.past());
-        let stored = [self.checkpoint, self.enclosing.and_then(|enclosing| enclosing.origin)];
-        let [checkpoint, origin] = stored.map(|stored| Some(stored?.vector));
-        [Some(self.rhs), guess, checkpoint, origin, self.levelling.map(|it| it.heads), self.result, self.witness]
-            .into_iter()
-            .flatten()
-            .chain(self.own_matrix.as_ref().and_then(|own| own.witness))
-            .chain(self.audited.iter().copied())
-            .map(|dataset| (dataset, self.former_model_of(dataset).map_or(self.model, |former| former.model)))
-            .chain(self.former_models.iter().map(|former| (former.rhs, former.model)))
+        let stored = [self.checkpoint, self.enclosing.and_then(|enclosing| enclosing.origin), self.attempt];
+        let [checkpoint, origin, attempt] = stored.map(|stored| Some(stored?.vector));
+        [
+            Some(self.rhs),
+            guess,
+            checkpoint,
+            origin,
+            attempt,
+            self.levelling.map(|it| it.heads),
+            self.result,
+            self.witness,
+        ]
+        .into_iter()
+        .flatten()
+        .chain(self.own_matrix.as_ref().and_then(|own| own.witness))
+        .chain(self.audited.iter().copied())
+        .map(|dataset| (dataset, self.former_model_of(dataset).map_or(self.model, |former| former.model)))
+        .chain(self.former_models.iter().map(|former| (former.rhs, former.model)))
     }
 }

@@ -194,7 +194,7 @@ impl Coordinator {
         job.former_models.extend(former);
         let uploaded = job.guess.take().filter(|_| job.from_job.is_none());
         job.former_guess = uploaded.map(|guess| guess.hash).or(job.former_guess);
-        (job.checkpoint, job.enclosing, job.levelling, job.witness) = (None, None, None, None);
+        (job.checkpoint, job.enclosing, job.attempt, job.levelling, job.witness) = (None, None, None, None, None);
         // Its witness lies with the old model's blocks, so it proves another.
         if let Some(own) = job.own_matrix.as_mut().filter(|own| own.witness.is_some()) {
             (own.amplification, own.witness) = (None, None);

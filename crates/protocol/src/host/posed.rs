@@ -24,16 +24,15 @@ impl Posed {
         late: bool,
     ) -> Result<Self, String> {
         let (patch, centre) = (equations.patch.clone(), centre.ok_or("its centre has the wrong length"));
-        // Only of a tailored witness are attempts stored, so no other has a guess.
         let (patch, rhs, guess, aside) = match aim {
             Aim::Solution => (patch, equations.rhs.clone(), guess, None),
-            Aim::Witness => (patch, equations.patch.diagonals().collect(), None, Some(equations.comparison())),
+            Aim::Witness => (patch, equations.patch.diagonals().collect(), guess, Some(equations.comparison())),
             Aim::WitnessByComparison => {
                 let (comparison, remedy) = (equations.comparison(), patch.remedy.as_ref().map(Remedy::unsigned));
                 (
                     Arc::new(Patch { remedy, ..Patch::clone(&comparison.patch) }),
                     comparison.rhs.clone(),
-                    None,
+                    guess,
                     Some(comparison),
                 )
             }

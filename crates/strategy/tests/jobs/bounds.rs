@@ -113,6 +113,18 @@ fn a_method_that_stalls_short_of_a_tailored_witness_leaves_its_best_attempt_to_t
 }
 
 #[test]
+fn a_witness_that_stays_rough_at_the_floor_is_soon_polished_from_its_best_attempt() {
+    let mut job = Job::new(BASIN, to_a_millimetre());
+    assert_eq!(job.strategy.handle_matrix(Dominance { has_like_signs: true, ..dominance(1.0) }, Vec::new()), AGAIN);
+    let (own, mut rough) = (job.method(), residual(ROUNDING));
+    rough.scaled.computed = 36.0;
+    assert_eq!((job.shows(rough, Purpose::Status), job.shows(rough, Purpose::Status)), (Next::CarryOn, AGAIN));
+    assert_eq!((job.strategy.stage().polishes, job.strategy.guess()), (Some(own), Some(2)));
+    assert_eq!((job.runs([0.01]), job.method(), job.strategy.stage().aim), (AGAIN, own, Aim::Solution));
+    assert_eq!(job.strategy.guess(), None);
+}
+
+#[test]
 fn a_lost_centre_is_found_again() {
     let mut job = tailoring();
     assert_eq!((job.strategy.abandon_centre(), job.strategy.stage().aim), (AGAIN, Aim::Solution));

@@ -42,7 +42,12 @@ fn steps_that_get_nowhere_give_way_to_the_last_method_or_end_the_job() {
     let mut job =
         Job::resumed("wetland:side=100", Tolerance::relative(1e-10), Some(Method::Tiers), Findings::default());
     assert!((0..20).all(|_| job.steps_to(0.1) == NEXT_STEP));
-    assert!(gives_up(job.steps_to(0.1), "did not settle"));
+    assert_eq!(job.steps_to(0.1), Next::Begin { set_up_anew: false });
+    assert!(job.has_said("did not settle"));
+    assert_eq!((job.method(), job.strategy.stage().polishes), (Method::GaussSeidel, Some(Method::Tiers)));
+    // It has one more run, from the job's own start.
+    assert_eq!(job.runs([0.1; 200]), Next::Begin { set_up_anew: false });
+    assert!(gives_up(job.runs([0.1; 200]), "may have no solution"));
 }
 
 #[test]

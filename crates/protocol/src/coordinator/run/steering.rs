@@ -20,7 +20,7 @@ impl Coordinator {
         let before = *run.job.strategy.findings();
         let next = decide(&mut run.job.strategy);
         run.job.strategy.take_news().into_iter().for_each(|news| run.note(now, news));
-        let (model, Findings { start, checkpoint, enclosing, levelling, amplification, witness, .. }) =
+        let (model, Findings { start, checkpoint, enclosing, attempt, levelling, amplification, witness, .. }) =
             (run.order.model, *run.job.strategy.findings());
         if before.amplification.is_some() {
             // Other jobs' bounds may rest on the model's witness, so one that is found later stays with its job.
@@ -34,11 +34,12 @@ impl Coordinator {
             let model = Arc::make_mut(self.ledger.edit().models.get_mut(&model).expect("a job keeps its model"));
             (model.amplification, model.witness) = (amplification, witness);
         }
-        if (start, checkpoint, enclosing, levelling)
-            != (before.start, before.checkpoint, before.enclosing, before.levelling)
+        if (start, checkpoint, enclosing, attempt, levelling)
+            != (before.start, before.checkpoint, before.enclosing, before.attempt, before.levelling)
         {
             let job = self.edit_running_job(now, id);
-            (job.start, job.checkpoint, job.enclosing, job.levelling) = (start, checkpoint, enclosing, levelling);
+            (job.start, job.checkpoint, job.enclosing, job.attempt, job.levelling) =
+                (start, checkpoint, enclosing, attempt, levelling);
         }
         match next {
             Next::CarryOn => {}
