@@ -9,6 +9,7 @@ import xarray as xr
 
 from lab import wait_until
 from one_site import OneSite
+from restored_site import RestoredSite
 from support import aquifer, save_system
 from test_monitors import problems
 from test_rebalancing import ENDLESS
@@ -206,3 +207,16 @@ def test_a_job_whose_model_has_lost_blocks_moves_to_its_rebalanced_twin(tmp_path
         twin = cluster.run("rebalance", "basin").json()["id"]
         assert twin != model
         wait_until(lambda: standing() == ("running", twin), "it to go on", 30)
+
+
+def test_a_restore_does_not_write_off_the_late_machines_that_have_a_result(tmp_path):
+    with RestoredSite(tmp_path) as site:
+        site.open(machines := "abcdefg")
+        job = site.run("submit", "basin", "--wait").json()
+        site.lose_etcd()
+        late = sorted({path.parents[2].name for path in tmp_path.glob(f"data/*/0/blobs/{job['snapshot']}-0-*")})
+        assert len(late) >= 2
+        assert f"no disk came from {', '.join(late)}" in site.refusal([it for it in machines if it not in late])
+        assert site.restore(machines).json()["complete"]
+        assert site.run("verify", job["id"]).json()["verified"]
+        assert not site.run("status", job["id"], "--live").json().get("loss", {}).get("for_good")

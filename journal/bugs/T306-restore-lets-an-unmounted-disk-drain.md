@@ -13,3 +13,5 @@ Tests: `tests/test_counting_copies.py::test_a_restore_does_not_let_an_unmounted_
 **Fix.** In a restore, a new folder is taken to have replaced another just then. So is one that had replaced another before etcd was lost, which an empty file in it now tells.
 
 **Cost.** After a restore, such a worker is not drained while anything from before the restore is reported as lost.
+
+The first script restores without `--accept-loss`, which is now refused while a disk is missing. The test gives it, and asks the same of `drain`.
