@@ -112,3 +112,14 @@ def test_a_first_steps_reduction_is_from_the_initial_heads(connected, tmp_path, 
         series.scenarios(tmp_path.name, {"same": []}, cluster=connected, reduction=1e-3)
         first = min((job for job in connected.jobs() if job.id not in before), key=lambda job: job.id)
     assert first.certificate.starting_residual == pytest.approx(np.sqrt(SIDE * (SIDE - 1)), rel=1e-6)
+
+
+def test_a_member_with_a_reduction_keeps_its_change_to_the_initial_heads(connected, tmp_path):
+    store = write(Frame(1500.0).of(in_steps(plain(convertible=True), [1e-4], 1)), tmp_path / "raised.zarr")
+    layered.simulate(store, connected)
+    members = {"wet": {"changes": [{"variable": "initial_head", "add": 2}]}}
+    usual, reduced = (
+        series.scenarios("raised", members, cluster=connected, fetch=True, **it).popitem()[1].x
+        for it in ({}, {"reduction": 1e-3})
+    )
+    assert usual.max() > 1501.9 and abs(reduced - usual).max() < 1e-3

@@ -143,10 +143,13 @@ impl SeriesPlan {
                 }
             }
         };
-        if member.needs_initial_heads() {
-            Submission { past: Some(super::Past::InitialHeads), ..member }
-        } else {
+        if !member.needs_initial_heads() {
             member
+        } else if member.changes.iter().any(|change| change.variable == "initial_head") {
+            // No store has the heads that it starts from, so its other tolerances or the usual one must do.
+            Submission { reduction: None, ..member }
+        } else {
+            Submission { past: Some(super::Past::InitialHeads), ..member }
         }
     }
 }
