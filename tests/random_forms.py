@@ -81,16 +81,23 @@ def graph(random):
     return solve_and_judge(random, freewheel.PageRank(links, damping), a, teleport)
 
 
-def edited(a, b, edits):
-    a, b = a.copy(), b.copy()
+def edited(given, b, edits):
+    """Rounded just as the stored equations are, since it is those that a certificate is of."""
+    a, b, added = given.copy(), b.copy(), np.zeros(len(b))
     for edit in edits:
         zone = np.arange(*edit["unknown"])
         a[zone, zone] += edit.get("add_diagonal", 0.0)
+        added[zone] += edit.get("add_diagonal", 0.0)
         b[zone] = b[zone] * edit.get("scale", 1.0) + edit.get("add", 0.0)
         for row, column in ((row, column) for row in zone for column in zone if row != column):
-            scaled = edit.get("scale_couplings", 1.0) * a[row, column]
-            a[row, row] += a[row, column] - scaled
-            a[row, column] = scaled
+            a[row, column] *= edit.get("scale_couplings", 1.0)
+    for at, row in enumerate(given):
+        before, after = np.delete(row, at), np.delete(a[at], at)
+        is_balanced = abs(row.cumsum()[-1]) <= 2 * np.count_nonzero(row) * np.finfo(float).eps * abs(row[at])
+        if is_balanced and (before != after).any():
+            a[at, at] = added[at] - after.cumsum()[-1]
+        else:
+            a[at, at] = np.cumsum([a[at, at], *(before - after)])[-1]
     return a, b
 
 

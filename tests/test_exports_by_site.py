@@ -1,7 +1,10 @@
 """An export to a place at each site, which are finished one after another."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
 
+import pytest
 import xarray as xr
 
 from lab import wait_until
@@ -11,7 +14,9 @@ from support import BAD_INPUT
 from test_zarr import plain, write
 
 
-def test_an_export_that_stops_between_two_sites_last_writes_is_taken_up(tmp_path, monkeypatch):
+@pytest.fixture
+def sites(tmp_path, monkeypatch):
+    """A cluster, the object stores of its two sites, and a command that exports a result to both."""
     folders = [tmp_path / site for site in ("near", "far")]
     for folder in folders:
         (folder / "results").mkdir(parents=True)
@@ -30,16 +35,59 @@ def test_an_export_that_stops_between_two_sites_last_writes_is_taken_up(tmp_path
         cluster.run("load", write(plain(60), tmp_path / "plain.zarr"), "--blocks", 4).json()
         job = cluster.run("submit", "plain", "--wait").json()["id"]
         fetch = "fetch", job, "--out", "s3://results/heads.zarr", "--by-site", "--chunk", 10
+        yield cluster, (near, far), fetch
 
-        last_write = "PUT", "results/heads.zarr/zarr.json"
-        far.fault = lambda request: (403, b"") if (request.verb, request.key) == last_write else None
-        assert cluster.run(*fetch).status != 0
-        assert [(folder / last_write[1]).exists() for folder in folders] == [True, False]
-        far.fault = lambda request: None
-        cluster.run(*fetch).json()
-        assert "nothing is ever written over" in cluster.run(*fetch).json(BAD_INPUT)["error"]["message"]
-        cluster.run("fetch", job, "--out", tmp_path / "whole.zarr", "--chunk", 10).json()
 
-    for folder in folders:
-        shutil.copytree(folder / "results/heads.zarr", tmp_path / "merged.zarr", dirs_exist_ok=True)
-    xr.testing.assert_equal(*(xr.open_zarr(tmp_path / name)["head"] for name in ("merged.zarr", "whole.zarr")))
+def assert_is_whole(cluster, stores, fetch):
+    merged, whole = cluster.home / "merged.zarr", cluster.home / "whole.zarr"
+    cluster.run(*fetch[:2], "--out", whole, "--chunk", 10).json()
+    for store in stores:
+        assert (store.folder / "results/heads.zarr/zarr.json").exists()
+        shutil.copytree(store.folder / "results/heads.zarr", merged, dirs_exist_ok=True)
+    xr.testing.assert_equal(*(xr.open_zarr(it)["head"] for it in (merged, whole)))
+
+
+def test_an_export_that_stops_between_two_sites_last_writes_is_taken_up(sites):
+    cluster, (near, far), fetch = sites
+    last_write = "PUT", "results/heads.zarr/zarr.json"
+    far.fault = lambda request: (403, b"") if (request.verb, request.key) == last_write else None
+    assert cluster.run(*fetch).status != 0
+    assert [(it.folder / last_write[1]).exists() for it in (near, far)] == [True, False]
+    far.fault = lambda request: None
+    cluster.run(*fetch).json()
+    assert "nothing is ever written over" in cluster.run(*fetch).json(BAD_INPUT)["error"]["message"]
+    assert_is_whole(*sites)
+
+
+def test_a_site_that_dies_during_an_export_is_waited_for_and_named(sites):
+    cluster, (_, far), fetch = sites
+    status = "status", fetch[1], "--live"
+    wait_until(lambda: cluster.run(*status).json().get("survives", {}).get("site_with_equations"), "the spares", 90)
+    is_writing, is_dead = Event(), Event()
+
+    def never_gets_a_chunk(request):
+        if request.verb == "PUT" and "/head/c/" in request.key and not is_dead.is_set():
+            is_writing.set()
+            is_dead.wait(60)
+            return 503, b""
+
+    far.fault = never_gets_a_chunk
+    with ThreadPoolExecutor() as pool:
+        export = pool.submit(cluster.run, *fetch, "--patience", 20)
+        assert is_writing.wait(60)
+        for name in cluster.workers[2:]:
+            cluster.kill(name)
+        is_dead.set()
+        error = export.result().lines[-1]["error"]
+    assert error["kind"] == "unavailable" and "no worker at site1" in error["message"]
+    for name in cluster.workers[2:]:
+        cluster.start(name)
+    rows = cluster.ask("GET", f"/v1/models/{cluster.run(*status).json()['model']}/rows")["dataset"]
+
+    def is_back():
+        return all(it["home"] for it in cluster.ask("GET", f"/v1/datasets/{rows}/sites/site1"))
+
+    wait_until(is_back, "the site to return")
+    cluster.up().json()
+    cluster.run(*fetch).json()
+    assert_is_whole(*sites)

@@ -50,6 +50,11 @@ pub struct Failure {
 }
 
 impl Error {
+    /// Of a job that cannot be the state before a time step.
+    pub(crate) fn other_coordinates(job: u64) -> Self {
+        Self::invalid(format!("job {job} is of a model with other coordinates y, x or layer"))
+    }
+
     pub fn new(kind: ErrorKind, message: impl ToString) -> Self {
         Self { kind, message: message.to_string() }
     }

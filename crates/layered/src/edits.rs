@@ -1,9 +1,16 @@
 //! Edits to a layered model's recharge and wells, which its [`Intake`] can tell from the rest of its right-hand side.
 
-use bytes::Bytes;
-use freewheel_model::{Change, Changes, Layout, Result, StoredRhs, Supply};
+use std::collections::BTreeMap;
 
-use crate::{Intake, Night, intake::Role, invalid, sources::Sources};
+use bytes::Bytes;
+use freewheel_model::{Change, Changes, Layout, Result, StoredRhs, Supply, groundwater::Exchange};
+
+use crate::{
+    Intake, Night,
+    intake::Role,
+    invalid,
+    sources::{Draw, Items, Sources},
+};
 
 impl Intake {
     /// The night that a model was stored with, from its right-hand side.
@@ -29,6 +36,10 @@ impl Intake {
         let holds_past_water = !sources.held.is_empty();
         let (mut rests, mut given_pumps) = (self.rest.iter().peekable(), given_pumps.into_iter().peekable());
         let (mut rhs, mut pumps) = (before.clone(), Vec::new());
+        let mut taps = BTreeMap::<_, Vec<_>>::new();
+        for (at, tap) in sources.items.iter().flat_map(|items| &items.wells).enumerate() {
+            taps.entry(tap.point).or_default().push(at);
+        }
         for ((point, &id), b) in (0..).zip(ids).zip(&mut rhs) {
             let rest = rests.next_if(|&&(at, _)| at == point).map_or(0.0, |&(_, rest)| rest);
             let rest = if holds_past_water { *b } else { rest };
@@ -66,9 +77,35 @@ impl Intake {
             for &(exchange, rate) in supply.made_good.iter().filter(|_| (point as usize) < self.own_rows) {
                 sources.make_good((point, exchange, rate));
             }
+            if let Some((items, taps)) = sources.items.as_mut().zip(taps.get(&point)) {
+                items.follow(taps, &supply, role == Role::Convertible);
+            }
             pumps.extend(supply.withdrawals.into_iter().map(|(exchange, rate)| (point, exchange, rate)));
         }
         self.account_for_edits(&before, &rhs, &mut sources);
         Ok(Night { rhs, sources, pumps, variation })
+    }
+}
+
+impl Items {
+    /// Notes what has become of one cell's wells, which have these places in the list, in its edited supply.
+    fn follow(&mut self, taps: &[usize], supply: &Supply, has_water_table: bool) {
+        let withdrawn_by = |exchange| supply.withdrawals.iter().filter(move |it| it.0 == exchange).map(|it| it.1);
+        // They are in the order of the wells, and edits take them away from the end.
+        let mut left = withdrawn_by(Exchange::Wells);
+        let is_overdrawn = supply.given == 0.0 && withdrawn_by(Exchange::Edits).next().is_some();
+        for &at in taps {
+            let tap = &self.wells[at];
+            let mut draw = Draw::scaled(tap, supply.factor);
+            if has_water_table {
+                draw.is_withdrawn = if draw.is_withdrawn { !supply.withdrawals.is_empty() } else { is_overdrawn };
+                if tap.rate < 0.0 && supply.factor > 0.0 {
+                    draw.rate = -left.next().unwrap_or(0.0);
+                }
+            }
+            if draw != Draw::scaled(tap, 1.0) {
+                self.edited_wells.insert(at, draw);
+            }
+        }
     }
 }

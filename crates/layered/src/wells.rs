@@ -11,7 +11,7 @@ use crate::{
     Aquifer,
     aquifer::perhaps_lost,
     boreholes::Reach,
-    sources::{Items, Sources, Tap},
+    sources::{Sources, Tap},
     store::wide,
     window::Cell,
 };
@@ -123,9 +123,9 @@ pub struct FailingWell {
 impl FailingWell {
     /// From the withdrawals of a block that fell short, and the annex of the forcing that has them.
     pub fn all(short: Vec<Withdrawal>, annex: Option<&[u8]>) -> Vec<Self> {
-        let Items { wells, names, .. } = annex.and_then(|annex| Sources::decode(annex)?.items).unwrap_or_default();
+        let items = annex.and_then(|annex| Sources::decode(annex)?.items).unwrap_or_default();
         let (mut by_point, mut totals) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, f64>::new());
-        for tap in wells.into_iter().filter(|tap| tap.rate < 0.0) {
+        for tap in items.draws().map(|(tap, draw)| Tap { rate: draw.rate, ..tap }).filter(|tap| tap.rate < 0.0) {
             by_point.entry(tap.point).or_default().push(tap);
             *totals.entry(tap.well).or_default() -= tap.rate;
         }
@@ -141,7 +141,7 @@ impl FailingWell {
                 known.entry(well).or_insert(Withdrawal { asked: totals[&well], got: totals[&well], ..withdrawal });
             whole.got = (whole.got - asked).max(0.0) + got;
         }
-        let named = |(well, withdrawal)| Self { withdrawal, well: Some(well), name: names.get(&well).cloned() };
+        let named = |(well, withdrawal)| Self { withdrawal, well: Some(well), name: items.names.get(&well).cloned() };
         known.into_iter().map(named).chain(others).collect()
     }
 }

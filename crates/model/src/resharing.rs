@@ -1,6 +1,6 @@
 //! Giving a layout's blocks to other sites. The blocks stay as they were cut, and so keep their bytes.
 
-use crate::{BlockInfo, Cutting, Layout, Result, SiteShare, partition::sited};
+use crate::{BlockInfo, Cutting, Hash, Layout, Result, SiteShare, partition::sited};
 
 impl Layout {
     /// Shares that make the same blocks again, since a cut depends on them only through their numbers of blocks.
@@ -32,6 +32,11 @@ impl Layout {
     pub fn has_blocks_like(&self, other: &Self) -> bool {
         let unsited = |block: &BlockInfo| BlockInfo { site: 0, ..block.clone() };
         self.blocks.iter().map(unsited).eq(other.blocks.iter().map(unsited))
+    }
+
+    /// What tells where the cells of a layered model lie.
+    pub fn coordinates(&self) -> Option<(Hash, &[f64])> {
+        self.origin.as_ref().map(|origin| (origin.plan, &origin.layers[..]))
     }
 
     fn sited_like(mut self, other: &Self) -> Self {

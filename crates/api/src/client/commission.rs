@@ -88,7 +88,9 @@ impl<'a, const N: usize> Commission<'a, N> {
 
     /// The mark of the matrix that a forcing gives its job, unless that is the model's.
     pub fn matrix(&self) -> Option<u64> {
-        self.marks_of_matrices.values().copied().reduce(u64::wrapping_add)
+        // With their blocks' numbers, since the same change to another block may have the same mark.
+        let hash = Hash::of(json!(self.marks_of_matrices).to_string().as_bytes());
+        hash.0.first_chunk().copied().map(u64::from_le_bytes).filter(|_| !self.marks_of_matrices.is_empty())
     }
 
     /// To be called after [`Self::fulfil`], and before what was made is recorded.

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use freewheel_model::{Edit, Editor, Hash, InactiveWells, Layout, Span, Zone};
+use freewheel_model::{Change, Edit, Editor, Hash, InactiveWells, Layout, Span, Zone};
 use freewheel_protocol::Difference;
 use futures::future;
 use serde_json::json;
@@ -64,14 +64,11 @@ impl Client {
             return job;
         }
         let difference = if step.is_some() { Difference::Stepped } else { Difference::Edited };
+        // A model that an earlier release made by another rule must not be taken for this one.
+        let has_wall = of_matrix.iter().any(|edit| matches!(edit.change, Change::ScaleCouplings(_)));
+        let rule = if has_wall { "with balanced rows" } else { "between free cells, and with pins" };
         let recipe = Recipe::Model { model, edits: of_matrix, step, spared_pins: Vec::new() };
-        let label = Label::derived(
-            self,
-            original,
-            &submission,
-            difference,
-            &json!([recipe, "between free cells, and with pins"]),
-        );
+        let label = Label::derived(self, original, &submission, difference, &json!([recipe, rule]));
         // Nobody else makes a series' models, and to make one again after a takeover does no harm.
         let known = match submission.member {
             Some(_) => self.shared.edited_models.get(&label.name).map(|model| model.to_string()),

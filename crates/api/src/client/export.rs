@@ -95,10 +95,20 @@ impl KnownAs {
 }
 
 /// One place that is written to.
+#[derive(Clone)]
 struct Place {
     /// A block whose holders can reach it.
     block: BlockId,
     nonce: u64,
+    /// Where it was claimed, if each site has its own.
+    site: Option<String>,
+}
+
+impl Place {
+    /// Whichever a holder of this block sees.
+    fn near(block: BlockId) -> Self {
+        Self { block, nonce: 0, site: None }
+    }
 }
 
 /// A step that is written last, since it takes the place of one that its store still shows.
@@ -142,7 +152,9 @@ impl Client {
     pub async fn check_store(&self, prepared: &Prepared, to: &Destination, slot: Option<TimeSlot>) -> Result<()> {
         let (Some(grid), Some(_)) = (prepared.layout.grid, &slot) else { return Ok(()) };
         let (export, model) = (to.export(grid, slot, None), prepared.first.id);
-        let call = Call::post("/v1/exports", &ExportOrder { export, model, nonce: 0, part: ExportPart::Check }).slow();
+        let call =
+            Call::post("/v1/exports", &ExportOrder { export, model, nonce: 0, site: None, part: ExportPart::Check })
+                .slow();
         let mut patience = self.patience();
         loop {
             match self.ask::<Result<Written>>(call.clone()).await.flatten() {
@@ -191,7 +203,7 @@ impl Reader {
         // The sites' places may be the same after all, so they are finished in turn.
         for place in places.iter().filter(|_| is_last) {
             let expected = known.iter().map(|it| it.attributes()).collect();
-            self.order(place.block, &export, place.nonce, ExportPart::Finish { expected }).await?;
+            self.order(place.clone(), &export, ExportPart::Finish { expected }).await?;
         }
         Ok(Saved::Already)
     }
@@ -213,12 +225,12 @@ impl Reader {
             return Ok(None);
         }
         for (at, block) in blocks.into_iter().enumerate() {
-            let Written { has_state: is_finished, nonce, .. } =
-                self.order(block, export, 0, ExportPart::Survey).await?;
+            let Written { has_state: is_finished, nonce, site, .. } =
+                self.order(Place::near(block), export, ExportPart::Survey).await?;
             if !is_finished && (at == 0 || nonce == 0) {
                 return Ok(None);
             }
-            places.extend((nonce != 0).then_some(Place { block, nonce }));
+            places.extend((nonce != 0).then_some(Place { block, nonce, site }));
         }
         Ok(Some(places).filter(|places| !places.is_empty()))
     }
@@ -233,10 +245,11 @@ impl Reader {
     ) -> Result<Option<Vec<Place>>> {
         let (mut places, vector) = (Vec::new(), export.source(self.hash()));
         for block in self.blocks_at_places(export).await? {
-            places.push(Place { block, nonce: self.order(block, export, 0, ExportPart::Begin).await?.nonce });
+            let Written { nonce, site, .. } = self.order(Place::near(block), export, ExportPart::Begin).await?;
+            places.push(Place { block, nonce, site });
         }
         let part = ExportPart::Open { state, vector, previous, has_written_the_rest };
-        let open = |place: &Place| self.order(place.block, export, place.nonce, part.clone());
+        let open = |place: &Place| self.order(place.clone(), export, part.clone());
         let opened = try_join_all(Vec::from_iter(places.iter().map(open))).await?;
         if opened.iter().any(|place| place.comes_last) {
             return Ok(None);
@@ -260,13 +273,13 @@ impl Reader {
         let mut wells = WellFlows::default();
         by_nonce.values().for_each(|written| wells.merge(written.wells.clone()));
         // Sites that share a place have one nonce, and one record.
-        let places = BTreeMap::from_iter(places.iter().map(|place| (place.nonce, place.block)));
-        let record = |(nonce, block)| {
+        let places = BTreeMap::from_iter(places.iter().map(|place| (place.nonce, place.clone())));
+        let record = |(nonce, place)| {
             let others = by_nonce.iter().filter(|&(&other, _)| other != nonce);
             let elsewhere = BTreeSet::from_iter(others.flat_map(|(_, written)| written.chunks.keys().cloned()));
             let attributes = self.provenance(&export.content);
             let record = Record { attributes, chunks: chunks.clone(), elsewhere, wells: wells.clone() };
-            self.order(block, export, nonce, ExportPart::Record { state, vector: export.source(self.hash()), record })
+            self.order(place, export, ExportPart::Record { state, vector: export.source(self.hash()), record })
         };
         try_join_all(Vec::from_iter(places.into_iter().map(record))).await.map(drop)
     }
@@ -290,9 +303,10 @@ impl Reader {
         let order = |&(_, batch): &(usize, &[(BlockId, Vec<Tile>)])| {
             let groups = batch.iter().map(|(_, chunks)| chunks.clone()).collect();
             let block = batch[0].0;
-            let of_site = places.iter().find(|place| sites[place.block.index()] == sites[block.index()]);
-            let nonce = of_site.unwrap_or(&places[0]).nonce;
-            self.order_all(block, export, nonce, state, groups).map_ok(move |written| (nonce, written))
+            let of_site = places.iter().find(|place| place.site.as_ref() == Some(&sites[block.index()]));
+            let place = Place { block, ..of_site.unwrap_or(&places[0]).clone() };
+            let nonce = place.nonce;
+            self.order_all(place, export, state, groups).map_ok(move |written| (nonce, written))
         };
         let orders = Vec::from_iter(batches.iter().map(order));
         let (mut orders, mut written, mut done) =
@@ -306,26 +320,20 @@ impl Reader {
     }
 
     /// Orders these groups of chunks, and again whatever the worker had no time for.
-    async fn order_all(
-        &self,
-        block: BlockId,
-        export: &Export,
-        nonce: u64,
-        state: usize,
-        groups: Vec<Vec<Tile>>,
-    ) -> Result<Written> {
+    async fn order_all(&self, place: Place, export: &Export, state: usize, groups: Vec<Vec<Tile>>) -> Result<Written> {
         let mut written = Written { left: groups, ..Written::default() };
         while !written.left.is_empty() {
             let groups = std::mem::take(&mut written.left);
             let part = ExportPart::Chunks { job: self.job.id, snapshot: self.snapshot(), state, groups };
-            written.merge(self.order(block, export, nonce, part).await?);
+            written.merge(self.order(place.clone(), export, part).await?);
         }
         Ok(written)
     }
 
     /// Any worker at the block's site could do it, so if the block's home fails another of its holders is asked.
-    async fn order(&self, block: BlockId, export: &Export, nonce: u64, part: ExportPart) -> Result<Written> {
-        let call = Call::post("/v1/exports", &ExportOrder { export: export.clone(), model: self.model, nonce, part });
+    async fn order(&self, Place { block, nonce, site }: Place, export: &Export, part: ExportPart) -> Result<Written> {
+        let call =
+            Call::post("/v1/exports", &ExportOrder { export: export.clone(), model: self.model, nonce, site, part });
         let hitch = Arc::new(Mutex::new(None));
         let noted = hitch.clone();
         let settled = move |bytes: bytes::Bytes| match parse::<Result<Written>>(&bytes).flatten() {

@@ -24,6 +24,9 @@ impl Client {
     pub(crate) async fn result_to_follow(&self, job: Option<u64>, layout: &Layout) -> Result<Option<Reader>> {
         let Some(job) = job else { return Ok(None) };
         let reader = self.reader(job, Which::default()).await?;
+        if reader.layout.coordinates().zip(layout.coordinates()).is_some_and(|(theirs, own)| theirs != own) {
+            return Err(Error::other_coordinates(job));
+        }
         if reader.layout.has_blocks_like(layout) { Ok(Some(reader)) } else { Err(foreign(job)) }
     }
 

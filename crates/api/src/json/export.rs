@@ -18,6 +18,9 @@ pub struct ExportOrder {
     /// What `Begin` answered, at the place that the worker is meant to see.
     #[serde(default)]
     pub nonce: u64,
+    /// The site whose place that is, if each has its own.
+    #[serde(default)]
+    pub site: Option<String>,
     pub part: ExportPart,
 }
 
@@ -68,6 +71,8 @@ pub struct Written {
     pub left: Vec<Vec<Tile>>,
     /// That of the claim to the store's place.
     pub nonce: u64,
+    /// That of the worker which saw the claim there, if each site has its own place.
+    pub site: Option<String>,
     /// Whether the store has all of the state already, from an earlier solve.
     pub has_state: bool,
     /// Whether the state is to be opened again once the rest are written.

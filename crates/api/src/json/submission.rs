@@ -120,11 +120,11 @@ pub struct Submission {
     // Turn it on when the answer must be right to so many metres.
     pub max_error: Option<f64>,
     // It gains an end by a known time, with checkpoints four times within it. It is off by default because hopeless
-    // jobs end by themselves, and a limit also ends a sound job that is waiting out a fault. Turn it on for a deadline,
-    // or with a `status_share` of 0. No gain was measured (journal/giving-up.md).
+    // jobs end by themselves, and a limit also ends a sound job that is waiting out a fault. Turn it on for a deadline.
+    // No gain was measured (journal/giving-up.md).
     pub time_limit_s: Option<f64>,
     /// The share of compute for status reports, checkpoints and supervision. The default is 0.0125. At 0 a snapshot is
-    /// taken only when the end seems near or the residual soars, so a job that stalls runs until its time limit.
+    /// taken only when the end seems near, or the residual soars or has stopped falling.
     pub status_share: Option<f64>,
     /// Use this method and no other.
     // Off by default, because a job that names a method cannot step down when that fails. Naming one saves the time

@@ -47,7 +47,7 @@ async fn export(State(gateway): Worker, Extension(client): Extension<Client>, Js
 }
 
 async fn carry_out(gateway: Arc<Gateway>, client: Client, order: ExportOrder) -> Result<Written> {
-    let ExportOrder { mut export, model, nonce, part } = order;
+    let ExportOrder { mut export, model, nonce, site, part } = order;
     let layout = gateway.layout(ModelId(model)).await?;
     if layout.grid != Some(export.grid) {
         return Err(Error::invalid("the export does not fit the model's grid"));
@@ -61,7 +61,18 @@ async fn carry_out(gateway: Arc<Gateway>, client: Client, order: ExportOrder) ->
         ExportPart::Finish { .. } => client.log(format_args!("asks to finish the store {:?}", export.store)),
         _ => {}
     }
-    let nothing = Written::default();
+    let here = &gateway.handle.config().site;
+    // A worker that holds a spare can stand in for another site only if the two share their place.
+    if let Some(site) = site.filter(|site| site != here) {
+        let seen = export.clone();
+        if blocking(move || Ok(seen.survey()?)).await?.1 != nonce {
+            return Err(Error::unavailable(format!(
+                "no worker at {site} answers, to write its part of {}",
+                export.store
+            )));
+        }
+    }
+    let nothing = Written { site: export.is_by_site.then(|| here.clone()), ..Written::default() };
     match part {
         ExportPart::Survey => {
             let (has_state, nonce) = blocking(move || Ok(export.survey()?)).await?;

@@ -6,8 +6,9 @@ use axum::{
     Extension, Json,
     extract::{Path, State},
 };
+use bytes::Bytes;
 use freewheel_layered::{Account, Aquifer, Intake, Inventory, Summary, Vectors};
-use freewheel_model::Layout;
+use freewheel_model::{BlockId, Layout};
 use freewheel_protocol::ModelId;
 use futures::{FutureExt, future::OptionFuture};
 use utoipa_axum::routes;
@@ -118,13 +119,18 @@ impl Gateway {
             tokio::try_join!(self.intake(of.rows), self.blob(of.rows), self.blob(of.rhs), self.blob(of.heads), past)?;
         let mut vectors = Vectors { rows, heads, rhs, past, loaded_rhs: None };
         if !intake.explains(&vectors.rhs) {
-            let model = self.numbered_model(ModelId(of.model)).await?;
-            let (loaded, block) = (self.pinned(model.rhs, model.id).await?, of.rows.block);
-            if block.index() >= loaded.blocks.len() {
-                return Err(Error::invalid(format!("the model has no block {block}")));
-            }
-            vectors.loaded_rhs = Some(self.blob(loaded.blob(block)).await?);
+            vectors.loaded_rhs = Some(self.loaded_rhs(of.model, of.rows.block).await?);
         }
         Ok((intake, vectors))
+    }
+
+    /// A block of a model's own right-hand side. It has the wells of a job whose own does not say what it is made of.
+    pub(super) async fn loaded_rhs(&self, model: u64, block: BlockId) -> Result<Bytes> {
+        let model = self.numbered_model(ModelId(model)).await?;
+        let loaded = self.pinned(model.rhs, model.id).await?;
+        if block.index() >= loaded.blocks.len() {
+            return Err(Error::invalid(format!("the model has no block {block}")));
+        }
+        self.blob(loaded.blob(block)).await
     }
 }

@@ -323,6 +323,7 @@ impl Edited {
                     let stepped = move || {
                         let values = self.editor()?.stepped(&outline.ids, night.rhs().into(), past.as_deref())?;
                         Ok(match (intake.suits(&night), &self.step) {
+                            (true, None) if night.has_edited_wells() => intake.stored(&night),
                             (true, _) => values.bytes().clone(),
                             (false, Some(_)) => StoredRhs::encode(&values, night.pumps(), &[], None),
                             (false, None) => intake.stored(&night),

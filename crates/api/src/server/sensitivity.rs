@@ -76,7 +76,10 @@ async fn gradient(State(gateway): Worker, body: Body) -> Result<Bytes> {
             (serde_json::from_str(&changed).map_err(Error::invalid)?, layout.clone());
         let (forward, heads, adjoint) =
             tokio::try_join!(gateway.forward(&of), gateway.blob(of.heads), gateway.blob(adjoint))?;
+        let loaded_rhs =
+            if forward.knows_its_wells() { None } else { Some(gateway.loaded_rhs(of.model, of.rows.block).await?) };
         let found = blocking(move || {
+            let forward = loaded_rhs.into_iter().fold(forward, Forward::with_wells_of);
             let (heads, adjoint) = (own_values(&forward, heads)?, own_values(&forward, adjoint)?);
             let aquifer = aquifer_of(&of_model, &changed.multipliers, &changed.changes)?;
             Ok(Arc::new(forward.gradient(&aquifer, [(&heads, &around[0]), (&adjoint, &around[1])], &gradient)?))

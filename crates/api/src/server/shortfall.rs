@@ -6,7 +6,7 @@ use axum::{
 };
 use freewheel_layered::FailingWell;
 use freewheel_model::{
-    JobRows, Slab,
+    JobRows, Slab, StoredRhs,
     groundwater::{Outlets, Withdrawal},
 };
 use freewheel_protocol::ModelId;
@@ -50,7 +50,7 @@ async fn block_shortfall(State(gateway): Worker, Json(of): Json<BlockShortfall>)
         let pumps = intake.as_ref().map_or_else(of_matrix, |intake| intake.pump_outlets(&patch, &rhs));
         Ok((pumps.ok_or_else(misfit)?, intake.and(rhs.annex)))
     });
-    let (pumps, annex) = pumps.await?;
+    let (pumps, mut annex) = pumps.await?;
     if pumps == Outlets::default() {
         return Ok(Json(Shortfall::default()));
     }
@@ -59,8 +59,12 @@ async fn block_shortfall(State(gateway): Worker, Json(of): Json<BlockShortfall>)
     if short.is_empty() {
         return Ok(Json(Shortfall::default()));
     }
-    let short = FailingWell::all(short, annex.as_deref());
     let ids = gateway.outline(of.rows).await?.ids;
+    if annex.is_none() && layout.origin.is_some() {
+        let (loaded, rows) = (gateway.loaded_rhs(of.model, of.rows.block).await?, ids.len());
+        annex = blocking(move || Ok(StoredRhs::decode(loaded, rows).and_then(|it| it.annex))).await?;
+    }
+    let short = FailingWell::all(short, annex.as_deref());
     let well = |FailingWell { withdrawal: Withdrawal { point, boundary, asked, got }, well, name }| {
         let unknown = *ids.get(point as usize).ok_or_else(misfit)?;
         Ok(ShortWell { well, name, ..ShortWell::new(&layout, unknown, boundary, asked, got) })

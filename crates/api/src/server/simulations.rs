@@ -181,12 +181,11 @@ impl Gateway {
             job => job?,
         };
         let its = self.layout(job.model).await?;
-        let coordinates = |layout: &Layout| layout.origin.as_ref().map(|origin| (origin.plan, origin.layers.clone()));
         let has_same_cells = its.is_cut_like(layout) && (!layout.has_holes() || mask(&its) == mask(layout));
         if job.result.is_none() {
             Err(Error::invalid(format!("job {id} is not certified, so a simulation cannot start from it")))
-        } else if its.grid != layout.grid || coordinates(&its) != coordinates(layout) {
-            Err(Error::invalid(format!("job {id} is of a model with other coordinates y, x or layer")))
+        } else if its.grid != layout.grid || its.coordinates() != layout.coordinates() {
+            Err(Error::other_coordinates(id))
         } else if plan.sent.is_some() && !has_same_cells {
             Err(Error::invalid(format!(
                 "job {id} has other blocks than this model; put its heads in the store, as initial_head"

@@ -14,7 +14,7 @@ impl Gateway {
     /// Whatever else is wrong with that job is for the coordinator to say, which also knows a repeat and a spare guess.
     pub(super) async fn check_start(&self, client: &Client, job: Option<u64>, model: &ModelRecord) -> Result<()> {
         let Some(job) = job else { return Ok(()) };
-        let Some(other) = self.model_of_job(job).await?.filter(|other| other.rows.hash != model.rows.hash) else {
+        let Some(other) = self.model_of_job(job).await?.filter(|other| other.id != model.id) else {
             return Ok(());
         };
         let sources = (self.source_of(&other).await?, self.source_of(model).await?);
@@ -23,10 +23,9 @@ impl Gateway {
         }
         let (theirs, own) = tokio::try_join!(self.layout(other.id), self.layout(model.id))?;
         // For a time step it is no mere guess, but the state before.
-        let [given, wanted] = [&theirs, &own].map(|it| it.origin.as_ref().map(|origin| (origin.plan, &origin.layers)));
-        if own.origin.as_ref().is_some_and(|it| it.step.is_some()) && given != wanted {
-            return Err(Error::invalid(format!("job {job} is of a model with other coordinates y, x or layer")));
-        } else if !theirs.has_blocks_like(&own) {
+        if own.origin.as_ref().is_some_and(|it| it.step.is_some()) && theirs.coordinates() != own.coordinates() {
+            return Err(Error::other_coordinates(job));
+        } else if other.rows.hash == model.rows.hash || !theirs.has_blocks_like(&own) {
             return Ok(());
         }
         let rows = tokio::try_join!(self.pinned(other.rows, other.id), self.pinned(model.rows, model.id))?;

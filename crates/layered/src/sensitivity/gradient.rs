@@ -17,7 +17,7 @@ use crate::{
     Aquifer,
     ground::Ground,
     results::{Piece, Variable},
-    sources::Tap,
+    sources::{Draw, Items, Tap},
 };
 
 /// What a gradient is by. But for pumping, each is the store's variable of that name.
@@ -254,23 +254,25 @@ impl Fields<'_> {
 
     /// A cell that conducts better draws a greater share of a well that is screened in several. These are by the logarithm of that.
     fn by_screens_of_wells(&self, aquifer: &Aquifer) -> Result<Vec<(usize, f64)>> {
-        let (Forward { layout, patch, sources }, tile) = (self.forward, self.forward.tile().0);
-        let mut taps = sources.as_ref().and_then(|it| it.items.as_ref()).map_or(Vec::new(), |it| it.wells.clone());
-        taps.sort_by_key(|tap| tap.well);
-        let place = |tap: &Tap| self.forward.cell(layout.grid?.cell(patch.ids.at(tap.point as usize)).into());
+        let tile = self.forward.tile().0;
+        let mut taps = Vec::from_iter(self.forward.sources.iter().flat_map(|it| &it.items).flat_map(Items::draws));
+        taps.sort_by_key(|(tap, _)| tap.well);
         let mut derivatives = Vec::new();
-        for taps in taps.chunk_by(|one, other| one.well == other.well).filter(|taps| taps.len() > 1) {
-            let cells = Vec::from_iter(taps.iter().filter_map(|tap| Some((place(tap)?, tap.rate))));
-            let whole: f64 = cells.iter().map(|(_, rate)| rate).sum();
-            if whole == 0.0 {
+        for taps in taps.chunk_by(|one, other| one.0.well == other.0.well).filter(|taps| taps.len() > 1) {
+            let with_worth = |(tap, draw): &(Tap, Draw)| {
+                let cell = self.forward.cell_of(tap)?;
+                Some((cell, tap.rate, draw.factor * self.worth(cell, draw.is_withdrawn)))
+            };
+            let cells = Vec::from_iter(taps.iter().filter_map(with_worth));
+            if taps.iter().all(|(tap, draw)| tap.rate * draw.factor == 0.0) {
                 continue;
-            } else if let Some(&(cell, _)) = cells.iter().find(|(cell, _)| tile.role(*cell) == Role::Fixed) {
+            } else if let Some(&(cell, ..)) = cells.iter().find(|(cell, ..)| tile.role(*cell) == Role::Fixed) {
                 let claim = "is a fixed head in the screen of a well, so there is no gradient by conductivity; shorten the screen";
                 return Err(aquifer.refuse(self.at(cell), claim));
             }
-            let worth = |cell| self.worth(cell, whole < 0.0);
-            let mean = cells.iter().map(|&(cell, rate)| rate * worth(cell)).sum::<f64>() / whole;
-            derivatives.extend(cells.iter().map(|&(cell, rate)| (cell, rate * (worth(cell) - mean))));
+            let whole: f64 = cells.iter().map(|(_, rate, _)| rate).sum();
+            let mean = cells.iter().map(|(_, rate, worth)| rate * worth).sum::<f64>() / whole;
+            derivatives.extend(cells.iter().map(|&(cell, rate, worth)| (cell, rate * (worth - mean))));
         }
         Ok(derivatives)
     }

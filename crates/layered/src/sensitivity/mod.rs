@@ -17,12 +17,17 @@ use freewheel_model::{
 pub use gradient::{Derivatives, Gradient, Parameter};
 pub use objective::{Ends, Flow, Gauge, Gauges, Head, Objective, Weights};
 
-use crate::{Aquifer, Change, Intake, invalid, sources::Sources, window::Cell};
+use crate::{
+    Aquifer, Change, Intake, invalid,
+    sources::{Draw, Sources, Tap},
+    window::Cell,
+};
 
 /// One block's equations in a job.
 pub struct Forward {
     layout: Arc<Layout>,
     patch: JobRows,
+    rhs: Slab<f64>,
     sources: Option<Sources>,
 }
 
@@ -52,7 +57,32 @@ impl Forward {
                 "a model whose coefficients were edited, or that was stored before format 6, has no gradient; load it from Zarr"
             ));
         }
-        Ok(Self { layout, patch, sources: rhs.annex.and_then(|annex| Sources::decode(&annex)) })
+        Ok(Self { layout, patch, rhs: rhs.values, sources: rhs.annex.and_then(|annex| Sources::decode(&annex)) })
+    }
+
+    /// Whether its right-hand side says what it is made of.
+    pub fn knows_its_wells(&self) -> bool {
+        self.sources.is_some()
+    }
+
+    /// With the wells of the model's own right-hand side, but for those in whose place other numbers were uploaded.
+    pub fn with_wells_of(self, loaded_rhs: Bytes) -> Self {
+        let sources = StoredRhs::decode(loaded_rhs, self.rhs.len()).and_then(|loaded| {
+            let mut sources = Sources::decode(&loaded.annex?)?;
+            let items = sources.items.as_mut()?;
+            for (at, tap) in items.wells.iter().enumerate() {
+                let is_a_term = tap.rate < 0.0 && self.tile().0.role(self.cell_of(tap)?) == Role::Convertible;
+                if !is_a_term && loaded.values.get(tap.point as usize) != self.rhs.get(tap.point as usize) {
+                    items.edited_wells.insert(at, Draw::scaled(tap, 0.0));
+                }
+            }
+            Some(sources)
+        });
+        Self { sources, ..self }
+    }
+
+    fn cell_of(&self, tap: &Tap) -> Option<usize> {
+        self.cell(self.layout.grid?.cell(self.patch.ids.at(tap.point as usize)).into())
     }
 
     pub fn patch(&self) -> &Patch {

@@ -148,21 +148,25 @@ impl<'a> Editor<'a> {
         let (given, mut values) = (patch.sparse(), patch.sparse().values.to_vec());
         for (point, ends) in given.starts.windows(2).enumerate() {
             let entries = ends[0] as usize..ends[1] as usize;
-            let (columns, row) = (&given.columns[entries.clone()], &mut values[entries]);
+            let (columns, before) = (&given.columns[entries.clone()], &given.values[entries.clone()]);
+            let (row, mut added) = (&mut values[entries], 0.0);
             let diagonal = columns.iter().position(|&column| column as usize == point).expect("a row has a diagonal");
             for (bounds, change) in edits.reaching(ids[point]) {
                 match *change {
-                    Change::AddDiagonal(by) if self.takes_a_bed(ids[point], row.len())? => row[diagonal] += by,
+                    Change::AddDiagonal(by) if self.takes_a_bed(ids[point], row.len())? => {
+                        row[diagonal] += by;
+                        added += by;
+                    }
                     Change::ScaleCouplings(by) => {
                         let is_inside = |&entry: &usize| bounds.contains(ids[columns[entry] as usize]);
                         for entry in (0..row.len()).filter(|&entry| entry != diagonal).filter(is_inside) {
-                            let scaled = by * row[entry];
-                            (row[diagonal], row[entry]) = (row[diagonal] + (row[entry] - scaled), scaled);
+                            row[entry] *= by;
                         }
                     }
                     Change::AddDiagonal(_) | Change::Add(_) | Change::Scale(_) | Change::Set(_) => {}
                 }
             }
+            row[diagonal] = rebalanced(before, row, diagonal, added);
             row[diagonal] += self.step.as_ref().map_or(0.0, |rates| rates.at(ids[point]));
             let is_sound = row[diagonal] != 0.0 && row.iter().all(|value| value.is_finite());
             ensure!(
@@ -219,5 +223,18 @@ impl<'a> Editor<'a> {
 
     fn adds_to_diagonal(&self) -> bool {
         self.step.is_some() || self.edits.iter().any(|(_, change)| matches!(change, Change::AddDiagonal(_)))
+    }
+}
+
+/// The diagonal that keeps a row's sum once its couplings are scaled. So much has been `added` to it since `before`.
+///
+/// A sum that is only the rounding of the old diagonal is kept as 0. Beside much weaker couplings it would act as a boundary.
+fn rebalanced(before: &[f64], row: &[f64], diagonal: usize, added: f64) -> f64 {
+    let couplings = || (0..row.len()).filter(|&entry| entry != diagonal);
+    let rounding = 2.0 * row.len() as f64 * f64::EPSILON * before[diagonal].abs();
+    if couplings().any(|entry| row[entry] != before[entry]) && before.iter().sum::<f64>().abs() <= rounding {
+        added - couplings().map(|entry| row[entry]).sum::<f64>()
+    } else {
+        couplings().fold(row[diagonal], |sum, entry| sum + (before[entry] - row[entry]))
     }
 }

@@ -26,15 +26,22 @@ pub struct Supply {
     pub withdrawals: Vec<(Exchange, f64)>,
     /// What `add` has taken off the model's own withdrawals. A budget shows that much coming in as an edit, and going out again.
     pub made_good: Vec<(Exchange, f64)>,
+    /// What its first rates have been multiplied by, which is 0 after a `set`.
+    pub factor: f64,
     has_water_table: bool,
 }
 
 impl Supply {
     pub fn new(given: f64, withdrawals: Vec<(Exchange, f64)>, has_water_table: bool) -> Self {
-        Self { given, withdrawals, made_good: Vec::new(), has_water_table }
+        Self { given, withdrawals, made_good: Vec::new(), factor: 1.0, has_water_table }
     }
 
     pub fn change(&mut self, change: Change) {
+        let factor = match change {
+            Change::Scale(by) => self.factor * by,
+            Change::Set(_) => 0.0,
+            Change::Add(_) | Change::AddDiagonal(_) | Change::ScaleCouplings(_) => self.factor,
+        };
         match change {
             Change::Add(rate) => self.add(rate),
             Change::Set(rate) => {
@@ -53,6 +60,7 @@ impl Supply {
             }
             Change::AddDiagonal(_) | Change::ScaleCouplings(_) => {}
         }
+        self.factor = factor;
     }
 
     /// In a water table it first lessens what flows the other way, as less rain or a well that is turned down would.

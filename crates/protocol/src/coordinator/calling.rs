@@ -30,7 +30,8 @@ impl Coordinator {
         if target.is_known && run.order.method.lets_blocks_rest() {
             run.timing.aim_at(target.norm, run.layout.active());
         }
-        let status_share = options.status_share.or(run.job.strategy.is_in_doubt().then_some(TROUBLED_STATUS_SHARE));
+        let status_share =
+            run.timing.named_share(now, &options).or(run.job.strategy.is_in_doubt().then_some(TROUBLED_STATUS_SHARE));
         let checkpoint_interval = checkpoint_interval(self.checkpoint_interval, options.time_limit_s);
         let due = run.timing.purpose(now, &run.progress, target.norm, lead_s, status_share, checkpoint_interval);
         let purpose = match (subject, due) {

@@ -9,7 +9,7 @@ use freewheel_model::Layout;
 use freewheel_strategy::Purpose;
 
 use crate::{
-    Time,
+    JobOptions, Time,
     notice::{Ample, Progress},
 };
 
@@ -54,6 +54,11 @@ const PAUSE: f64 = 2.5;
 const WIDE_MISS: f64 = 100.0;
 /// A live residual that has grown by this factor is worth a look.
 const ALARMING_GROWTH: f64 = 1e4;
+/// One that has not fallen by this factor in the last tenth of its run, nor in so many seconds, may have stalled.
+const HEADWAY: f64 = 0.5;
+const STALL_S: f64 = 5.0;
+/// A job that names its method has no other to step down to, so no answer waits for that verdict.
+const STALL_OF_A_NAMED_METHOD_S: f64 = 600.0;
 
 pub(super) struct Timing {
     /// Recent live residual norms.
@@ -61,6 +66,10 @@ pub(super) struct Timing {
     least_estimate: f64,
     /// When the estimate last fell markedly, and to what. Only kept for a method that gains a digit in a few sweeps.
     last_fall: Option<(Time, f64)>,
+    /// When it last made any [`HEADWAY`], and to what.
+    last_headway: (Time, f64),
+    /// It stays set, since a verdict takes several snapshots.
+    may_have_stalled: bool,
     /// The true residual of the latest snapshot, over what was predicted for it.
     bias: f64,
     pub ample: Ample,
@@ -96,6 +105,8 @@ impl Timing {
             estimates,
             least_estimate,
             last_fall: has_discord.then_some((now, f64::INFINITY)),
+            last_headway: (now, f64::INFINITY),
+            may_have_stalled: false,
             bias,
             ample: Ample::default(),
             first_bias: bias,
@@ -129,7 +140,17 @@ impl Timing {
             self.estimates.pop_front();
         }
         self.least_estimate = self.least_estimate.min(estimate);
+        if estimate < HEADWAY * self.last_headway.1 {
+            self.last_headway = (now, estimate);
+        }
         self.last_fall = self.last_fall.map(|last| if estimate < LEVELLED * last.1 { (now, estimate) } else { last });
+    }
+
+    /// The share that the job names, unless that is less than usual and the run may have stalled, which only snapshots can tell.
+    pub fn named_share(&mut self, now: Time, options: &JobOptions) -> Option<f64> {
+        let stall_s = if options.method.is_some() { STALL_OF_A_NAMED_METHOD_S } else { STALL_S };
+        self.may_have_stalled |= (now - self.last_headway.0).as_secs_f64() > stall_s.max(self.age_s(now) / 10.0);
+        options.status_share.filter(|&share| share >= STATUS_SHARE || !self.may_have_stalled)
     }
 
     /// `limit` is the norm that would pass, and `lead_s` the time from a block's estimate to its hearing of a snapshot.
