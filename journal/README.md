@@ -127,6 +127,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [resting-models.md](resting-models.md) | Derived models that only archived jobs use, kept out of the orders |
 | [transient-runs.md](transient-runs.md) | Time steps as one series, with a predicted start and no pause between them |
 | [sealing.md](sealing.md) | Telling a lost chunk of Zarr from an empty one, and a stale copy from a true one |
+| [stated-and-absent.md](stated-and-absent.md) | Units, projections and absent chunks are understood or refused |
 | [missing-values.md](missing-values.md) | One reader decides what is missing, and refuses what tools disagree on |
 | [deletions.md](deletions.md) | When a result may go: references, kinds, safe successors and readers |
 | [sharing.md](sharing.md) | Jobs side by side on tracks, batches, and why scenarios are bound by their sweeps |

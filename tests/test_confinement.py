@@ -9,7 +9,6 @@ import signal
 import socket
 import threading
 
-import numpy as np
 import pytest
 
 from lab.waiting import wait_until
@@ -187,8 +186,7 @@ def test_a_gateways_404_is_not_an_absent_chunk(tmp_path, verbs):
         write(model, tmp_path / "models/model.zarr", encoding={"barrier_x": {"chunks": (8, 8)}})
         solve = ["solve", "s3://models/model.zarr", "--json", "--out", tmp_path / "heads.npy"]
         (tmp_path / "models/model.zarr/barrier_x/c/1/1").unlink()
-        assert "lacks chunks of barrier_x" in freewheel(*solve, **store.environment).stderr
-        assert np.load(tmp_path / "heads.npy").size
+        assert "barrier_x lacks its chunk c/1/1" in freewheel(*solve, **store.environment).stderr
         store.fault = lambda it: it.verb in verbs and it.key.endswith("barrier_x/c/0/1") and (404, b"page not found")
         outcome = freewheel(*solve, **store.environment)
         assert outcome.status == BAD_INPUT and "barrier_x/c/0/1" in outcome.stderr and "404" in outcome.stderr

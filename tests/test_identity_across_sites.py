@@ -3,6 +3,7 @@
 An answer is of the copy at the site that was asked, or is refused with the name of what differs.
 """
 
+import functools
 import os
 import shutil
 from pathlib import Path
@@ -17,7 +18,11 @@ from random_changes import Sequence
 from seeds import seeds
 from support import freewheel
 from test_zarr import plain
-from valley import STRESSES, head_of, refusal, through, true_head, valley, write
+from valley import STRESSES, head_of, refusal, through, true_head, valley
+from valley import write as write_whole
+
+# As by default in xarray, a chunk that is set to the fill value is deleted.
+write = functools.partial(write_whole, write_empty_chunks=False)
 
 
 class TwoSites(OperatedCluster):

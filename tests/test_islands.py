@@ -1,7 +1,6 @@
 """Cells whose level nothing holds stay at their initial heads, and a load says where they are."""
 
 import re
-import shutil
 
 import numpy as np
 import pytest
@@ -51,10 +50,7 @@ def test_every_way_of_loading_a_store_passes_its_warnings_on(connected, tmp_path
     days = xr.open_zarr(island, consolidated=False).load().assign(initial_head=25.0, specific_storage=0.0)
     days = write(days.assign_coords(time=[1.0, 2.0]), tmp_path / "days.zarr")
     lake = still(active | True).assign(k=(CELL, np.ones(active.shape)))
-    lake = write(
-        lake, tmp_path / "lake.zarr", encoding={"general_head": {"chunks": (12, 1), "write_empty_chunks": True}}
-    )
-    shutil.rmtree(lake / "general_head/c/1")
+    lake = write(lake.assign(convertible=False), tmp_path / "lake.zarr", write_empty_chunks=False)
     for warning, call in [
         ("one group", lambda: connected.load("island", island)),
         ("one group", lambda: connected.solve(island)),
@@ -62,8 +58,8 @@ def test_every_way_of_loading_a_store_passes_its_warnings_on(connected, tmp_path
         ("one group", lambda: series.batch(island, {"one": {}}, observe=[{"unknown": 0}])),
         ("one group", lambda: layered.simulate(days, connected)),
         ("one group", lambda: connected._run("simulate", days, name="detached", detach=True)),
-        ("general_head", lambda: connected.load("lake", lake)),
-        ("general_head", lambda: freewheel.solve(lake)),
+        ("convertible", lambda: connected.load("lake", lake)),
+        ("convertible", lambda: freewheel.solve(lake)),
     ]:
         with pytest.warns(RuntimeWarning, match=warning) as heard:
             call()

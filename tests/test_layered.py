@@ -242,10 +242,11 @@ def test_a_coordinate_that_is_part_of_the_model_is_refused_if_it_holds_no_plain_
     layered.solve(masked.assign_coords(zone=odd))
 
 
-def test_a_lost_chunk_of_a_mask_that_is_a_coordinate_is_warned_of(masked, tmp_path):
+def test_a_lost_chunk_of_a_mask_that_is_a_coordinate_is_refused(masked, tmp_path):
     masked.to_zarr(store := tmp_path / "model.zarr", encoding={"active": {"chunks": (1, 3, 4)}}, consolidated=False)
     (store / "active/c/1/1/0").unlink()
-    assert "lacks chunks of active" in freewheel("solve", store).stderr
+    with pytest.raises(BadInput, match="active lacks its chunk c/1/1/0"):
+        layered.solve(store)
 
 
 def test_a_variable_that_has_both_a_formula_and_chunks_is_refused(tmp_path):

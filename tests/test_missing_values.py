@@ -163,8 +163,8 @@ def test_a_night_a_field_and_initial_heads_are_read_by_the_same_rules(connected,
     model, is_east = valley(), valley().x > 600
     layered.simulate(write(model, tmp_path / "rules.zarr"), connected)
     night = model[STRESSES].assign(recharge=model.recharge.where(is_east, 999).assign_attrs(valid_max=1))
-    found = layered.night("rules", write(night, tmp_path / "night.zarr"), connected).window()[0, 6, 8]
-    assert found == pytest.approx(true_head(model.assign(recharge=model.recharge.where(is_east, 0))))
+    with pytest.raises(BadInput, match=r"x 150\.0 has no value for its recharge"):
+        layered.night("rules", write(night, tmp_path / "night.zarr"), connected)
     holed = field(2.0).assign(multiplier=field(2.0).multiplier.where(is_east, 9999).assign_attrs(nodata=9999))
     assert "positive conductivity" in refusal_of(connected, "rules", {"field": write(holed, tmp_path / "field.zarr")})
     with pytest.raises(BadInput, match="the cell at layer 1"):

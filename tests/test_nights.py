@@ -23,7 +23,7 @@ def varied(physics):
 
 def tomorrow(model):
     """It is wetter, except for a patch with no recharge and one that loses water. One well has gone, two share a cell, and one is in a fixed head."""
-    recharge = (1.3 * model.recharge).where((model.x > 200) | (model.y < 4000))
+    recharge = (1.3 * model.recharge).where((model.x > 200) | (model.y < 4000), 0)
     recharge[30:33, 30:33] = -1e-4
     x, rate = [400, 2000, 2000, 3000, float(model.x[20])], [-450.0, -20, -30, 70, -10]
     wells = {"well_x": x, "well_y": [160, 2400, 2400, 800, 80], "well_layer": [3, 1, 1, 1, 1], "well_rate": rate}

@@ -22,7 +22,7 @@ def mainland_and_island(rates):
         general_head=xr.where((model.x == 0) & (model.layer == 0), 20.0, np.nan),
         general_head_conductance=100.0,
         initial_head=15.0,
-        recharge=xr.where(model.x < 1000, 1e-4, np.nan) * xr.ones_like(model.y),
+        recharge=xr.where(model.x < 1000, 1e-4, 0.0) * xr.ones_like(model.y),
         well_y=("well", [500.0, 300.0]),
         well_x=("well", [1500.0, 2000.0]),
         well_layer=("well", [0, 0]),
@@ -32,7 +32,7 @@ def mainland_and_island(rates):
 
 def test_an_island_that_a_night_overdraws_falls_until_its_well_fails(connected, tmp_path):
     connected.load("overdrawn", write(mainland_and_island([-32.0, 32.0]), tmp_path / "model.zarr"), blocks=6)
-    night = write_stresses(mainland_and_island([-64.0, 32.0]), tmp_path / "night.zarr")
+    night = write_stresses(mainland_and_island([-64.0, 32.0]), tmp_path / "night.zarr", write_empty_chunks=True)
     for _ in range(10):
         state = layered.night("overdrawn", night, connected, time_limit_s=60)
         assert state.shortfall.total == pytest.approx(32, rel=1e-5)

@@ -21,11 +21,11 @@ def test_a_lost_chunk_of_recharge_is_refused_even_with_no_seal(tmp_path, version
         layered.solve(store)
 
 
-def test_chunks_that_the_writer_left_out_are_warned_of_until_the_store_is_sealed(tmp_path, recwarn):
+def test_chunks_that_the_writer_left_out_are_refused_until_the_store_is_sealed(tmp_path, recwarn):
     model = plain(24)
-    store = write(model, tmp_path / "m.zarr", encoding=CHUNKS)
-    with pytest.warns(RuntimeWarning, match="not sealed, and lacks chunks of general_head"):
-        assert imbalance(model, layered.solve(store)["head"]) <= 1.001e-8
+    store = write(model, tmp_path / "m.zarr", encoding=CHUNKS, write_empty_chunks=False)
+    with pytest.raises(BadInput, match=r"general_head lacks its chunk .* run `freewheel seal`"):
+        layered.solve(store)
     layered.seal(store)
     xr.testing.assert_equal(xr.open_zarr(store, consolidated=False, chunks=None), model)
     assert imbalance(model, layered.solve(store)["head"]) <= 1.001e-8 and not recwarn
@@ -34,15 +34,17 @@ def test_chunks_that_the_writer_left_out_are_warned_of_until_the_store_is_sealed
 def test_a_desert_needs_a_seal_but_a_sea_does_not(tmp_path):
     model = plain(24)
     corner = (model.x > model.x[CHUNK - 1]) & (model.y < model.y[CHUNK - 1])
-    desert = model.assign(recharge=model.recharge.where(~corner), well_x=("well", [400, 500]))
-    store = write(desert, tmp_path / "desert.zarr", encoding={"recharge": CHUNKS["recharge"]})
+    desert = model.assign(recharge=model.recharge.where(~corner, 0), well_x=("well", [400, 500]))
+    encoding = {"recharge": CHUNKS["recharge"] | {"fill_value": 0.0}}
+    store = write(desert, tmp_path / "desert.zarr", encoding=encoding, write_empty_chunks=False)
     with pytest.raises(BadInput, match="recharge lacks its chunk"):
         layered.solve(store)
     layered.seal(store)
     for given in (store, desert):
-        assert imbalance(desert.assign(recharge=desert.recharge.fillna(0)), layered.solve(given)["head"]) <= 1.001e-8
+        assert imbalance(desert, layered.solve(given)["head"]) <= 1.001e-8
 
-    sea = write(desert.assign(active=~corner), tmp_path / "sea.zarr", encoding={"recharge": CHUNKS["recharge"]})
+    sea = desert.assign(active=~corner, recharge=model.recharge.where(~corner))
+    sea = write(sea, tmp_path / "sea.zarr", encoding={"recharge": CHUNKS["recharge"]}, write_empty_chunks=False)
     with pytest.warns(RuntimeWarning, match="recharge"):
         assert layered.solve(sea)["head"].count() == 3 * 3 * CHUNK**2
 
@@ -62,7 +64,7 @@ def test_a_desert_needs_a_seal_but_a_sea_does_not(tmp_path):
     "k", [{"chunks": (3, 12, 12)}, {"chunks": (1, 6, 6), "shards": (3, 12, 12)}], ids=["chunks", "shards"]
 )
 def test_any_damage_to_a_sealed_store_is_refused(tmp_path, k, damage, complaint):
-    store = write(plain(24), tmp_path / "m.zarr", encoding=CHUNKS | {"k": k})
+    store = write(plain(24), tmp_path / "m.zarr", encoding=CHUNKS | {"k": k}, write_empty_chunks=False)
     layered.seal(store)
     layered.seal(store, check=True)
     damage(store)

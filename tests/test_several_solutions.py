@@ -332,7 +332,7 @@ def coast(store, night, seed=9202, rows=range(128), columns=range(8864, 9184)):
     }
     places = {"y": 100.0 * np.arange(len(window.rows)), "x": 100.0 * np.arange(len(window.columns))}
     places["layer"] = np.arange(LAYERS)
-    xr.Dataset(variables, places).to_zarr(store, consolidated=False)
+    xr.Dataset(variables, places).to_zarr(store, consolidated=False, write_empty_chunks=True)
     return store
 
 

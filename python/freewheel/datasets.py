@@ -38,8 +38,8 @@ def opened(model: xr.Dataset | str | os.PathLike[str], scratch: Path) -> Iterato
     if isinstance(model, xr.Dataset):
         # The solver doubts whole times, which in a file may stand for durations. These do not.
         is_whole = "time" in model.indexes and model["time"].dtype.kind == "i"
-        store = _saved(model.assign_coords(time=model["time"].astype(float)) if is_whole else model, scratch)
-        yield _along_y_and_x(model), store
+        floats = {"time": model["time"].variable.copy(data=model["time"].values.astype(float))} if is_whole else {}
+        yield _along_y_and_x(model), _saved(_with_local_start(model.assign_coords(floats)), scratch)
         return
     with contextlib.ExitStack() as afterwards:
         is_zarr = Path(model).is_dir() or Path(model).suffix == ".zip"
@@ -60,6 +60,26 @@ def opened(model: xr.Dataset | str | os.PathLike[str], scratch: Path) -> Iterato
 
 def _along_y_and_x(model: xr.Dataset) -> xr.Dataset:
     return model.rename({alias: axis for alias, axis in ALIASES.items() if alias in model.dims and axis not in model})
+
+
+def _with_local_start(model: xr.Dataset) -> xr.Dataset:
+    """The solver gets dates in UTC, so it is told the start of those that are whole months or days apart in their zone."""
+    dates = model.indexes.get("time")
+    if "start_time" in model or not isinstance(dates, pd.DatetimeIndex) or dates.tz is None or len(dates) < 2:
+        return model
+    local = dates.tz_localize(None)
+    if local.hasnans or not local[0] < local[1]:
+        return model
+    months = 12 * (local[1].year - local[0].year) + local[1].month - local[0].month
+    for step in (
+        pd.offsets.MonthEnd(months),
+        pd.DateOffset(months=months),
+        pd.Timedelta(days=(local[1] - local[0]).days),
+    ):
+        if (local[:-1] + step).equals(local[1:]) and local[1] - step == local[0]:
+            start = (local[0] - step).tz_localize(dates.tz, ambiguous=True, nonexistent="shift_forward")
+            return model.assign_coords(start_time=start.tz_convert(None))
+    return model
 
 
 @contextlib.contextmanager
@@ -117,7 +137,8 @@ def _plain(name: Hashable, variable: xr.Variable, *, is_netcdf: bool) -> xr.Vari
     if NAMES.fullmatch(str(name)) and values.dtype.kind not in "biuf":
         names = [it.decode(errors="replace") if isinstance(it, bytes) else str(it) for it in values.flat]
         return xr.Variable(variable.dims, np.array(names, dtype=object).reshape(values.shape))
-    if name in ("time", "start_time") and all(isinstance(it, date | str) for it in values.flat):
+    forms = date | str if name in ("time", "start_time") else date
+    if values.size and all(isinstance(it, forms) for it in values.flat):
         # Such as dates with a time zone, or as text. If they are none, the solver says so.
         with contextlib.suppress(ValueError):
             dates = pd.to_datetime(list(map(str, values.flat)), utc=True, format="ISO8601")
@@ -177,7 +198,9 @@ def _numbered_times(time: xr.Variable) -> xr.Variable:
         )
     numbers = time.values / pd.Timedelta(1, unit).to_timedelta64()
     is_whole = kind.kind == "i" and not (numbers % 1).any()
-    attributes = _plain_attributes(time.attrs) | {"units": unit}
+    attributes = _plain_attributes(time.attrs) | {
+        it: time.encoding[it] for it in {"units", "bounds"} & set(time.encoding)
+    }
     return xr.Variable(time.dims, numbers.astype(int) if is_whole else numbers, attributes)
 
 

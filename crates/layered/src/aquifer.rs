@@ -7,7 +7,7 @@ use std::{
 };
 
 use freewheel_model::{
-    Census, Cutting, Error, Grid, Hash, Layout, Legend, Origin, Result, Slab, StatedUnits, Tile,
+    Census, Cutting, Error, Grid, Hash, Layout, Legend, Origin, Result, StatedUnits, Tile,
     groundwater::Formulation,
     has_lenses,
     kind::{Kind, Nonlinear, groundwater::Groundwater},
@@ -19,8 +19,9 @@ use crate::{
     axis::{between, coordinate},
     boundaries::KINDS,
     fitting,
-    globe::Globe,
+    globe::{Globe, WGS_84},
     invalid, memory,
+    plan::{self, Plan},
     store::{Chunk, Field, Store, Variable, wide},
     times::Times,
     units,
@@ -83,14 +84,15 @@ impl Aquifer {
 
     /// The store of the model with this origin. If that was sealed, this must be a true copy of it.
     pub fn reopen(origin: &Origin) -> Result<Self> {
-        let mut aquifer = Self::of(Self::store_of(origin)?)?;
+        let mut aquifer = Self::of(Self::store_of(origin)?)?.on_globe_of(origin)?;
         aquifer.check_origin(origin)?;
         aquifer.multiply(&origin.multipliers).map(|()| aquifer)
     }
 
     /// The same, of which only the coordinates must be as they were.
     pub fn reopen_grid(origin: &Origin) -> Result<Self> {
-        let aquifer = Some(Self::of(Self::store_of(origin)?)?).filter(|aquifer| aquifer.has_grid_of(origin));
+        let aquifer =
+            Some(Self::of(Self::store_of(origin)?)?.on_globe_of(origin)?).filter(|aquifer| aquifer.has_grid_of(origin));
         aquifer.ok_or_else(|| invalid!("the model's grid has changed since it was loaded"))
     }
 
@@ -98,11 +100,25 @@ impl Aquifer {
         Store::open(&origin.store, Some(origin.variables.keys().cloned().collect()))
     }
 
+    /// Up to format 8, a model lay on WGS 84 unless one variable of its own gave another ellipsoid.
+    fn on_globe_of(mut self, origin: &Origin) -> Result<Self> {
+        if self.is_geographic() && !self.has_grid_of(origin) {
+            self.globe = Some(Globe::on(WGS_84, &self.store, &self.y, &StatedUnits::default())?);
+        }
+        Ok(self)
+    }
+
     fn of(store: Store) -> Result<Self> {
+        Self::on(store, None)
+    }
+
+    /// With no `plan`, it is on the store's own.
+    fn on(store: Store, plan: Option<Plan>) -> Result<Self> {
         check_variables(&store, false)?;
         check_mask(&store)?;
         ["top", "bottom"].into_iter().try_for_each(|name| store.require(name).map(drop))?;
-        let (y, x, layers) = (Axis::read(&store, "y")?, Axis::read(&store, "x")?, coordinate(&store, "layer")?);
+        let Plan { y, x, globe } = plan.map_or_else(|| Plan::read(&store, &StatedUnits::default()), Ok)?;
+        let layers = coordinate(&store, "layer")?;
         let has = |name| store.get(name).is_some();
         let times = if store.get("time").is_some_and(|time| !time.dimensions.is_empty()) {
             if !has("specific_storage") || !has("initial_head") {
@@ -127,7 +143,6 @@ impl Aquifer {
         // Off by default: see `Formulation::Newton` in crates/groundwater/src/ground.rs.
         let is_newton = is_set("upstream_weighting")?;
         let formulation = if is_newton { Formulation::Newton } else { Formulation::Standard };
-        let globe = Globe::of(&store, [&y, &x], &StatedUnits::default())?;
         let (strata, has_read_strata, well_names, loaded_wells) = Default::default();
         Ok(Self { store, y, x, layers, globe, times, strata, has_read_strata, well_names, loaded_wells, formulation })
     }
@@ -144,9 +159,12 @@ impl Aquifer {
         }
         let numbers_its_layers = store.get("layer").is_some_and(|layer| layer.length("layer").is_some());
         let layers = if numbers_its_layers { coordinate(&store, "layer")? } else { origin.layers.clone() };
-        let (y, x) = (Axis::read(&store, "y")?, Axis::read(&store, "x")?);
-        let (globe, (times, strata, has_read_strata, well_names, loaded_wells, formulation)) =
-            (Globe::of(&store, [&y, &x], units)?, Default::default());
+        let of_model = || Self::reopen_grid(origin).ok().map(|Self { y, x, globe, .. }| Plan { y, x, globe });
+        let Plan { y, x, globe } = match Plan::read(&store, units) {
+            Ok(own) if plan::hash(&own.y, &own.x, own.globe.as_ref()) == origin.plan => own,
+            own => of_model().filter(|plan| plan.agrees_with(&store, units)).map_or(own, Ok)?,
+        };
+        let (times, strata, has_read_strata, well_names, loaded_wells, formulation) = Default::default();
         let stresses =
             Self { store, y, x, layers, globe, times, strata, has_read_strata, well_names, loaded_wells, formulation };
         let has_other_depth = stresses.store.length("layer").is_some_and(|count| count != origin.layers.len() as u64);
@@ -163,6 +181,7 @@ impl Aquifer {
     pub(crate) fn over(self, origin: &Origin, replaced: &[String], keeps_sources: bool) -> Result<Self> {
         let is_whole = origin.variables.keys().all(|name| !is_of_the_aquifer(name) || self.has(name));
         let (night, path) = (self.store, &origin.store);
+        let plan = is_whole.then_some(Plan { y: self.y, x: self.x, globe: self.globe });
         let store = if is_whole {
             night
         } else {
@@ -180,7 +199,8 @@ impl Aquifer {
             let names = sources.chain(replaced).cloned().chain(systems.map(String::from)).collect();
             own.under(night, names)
         };
-        let mut aquifer = Some(Self::of(store)?).filter(|aquifer| aquifer.has_grid_of(origin));
+        let mut aquifer =
+            Some(Self::on(store, plan)?.on_globe_of(origin)?).filter(|aquifer| aquifer.has_grid_of(origin));
         aquifer.iter_mut().try_for_each(|aquifer| aquifer.multiply(&origin.multipliers))?;
         aquifer.ok_or_else(|| invalid!("the model's grid has changed since it was loaded"))
     }
@@ -249,7 +269,7 @@ impl Aquifer {
         let switches =
             ["river_stage", "drain_elevation", "evapotranspiration_rate"].into_iter().any(|name| self.has(name));
         let mut gaps = Vec::new();
-        for name in self.store.data() {
+        for name in self.store.data().filter(|name| self.store.get(name).is_some_and(Variable::may_lack_chunks)) {
             gaps.extend(self.store.require(name)?.gaps(&[])?.next().map(|_| name.to_owned()));
         }
         let (store, is_sealed) = (self.store.folder.location.name.clone(), !self.store.folder.seals.is_empty());
@@ -312,9 +332,7 @@ impl Aquifer {
 
     /// The hash of the cells' centres and widths.
     fn plan(&self) -> Hash {
-        let lists = [&self.y.centres[..], &self.y.widths, &self.x.centres, &self.x.widths];
-        let lists = lists.into_iter().chain(self.globe.iter().map(|globe| &globe.ellipsoid[..]));
-        Hash::of_list(&Vec::from_iter(lists.map(|list| Hash::of(Slab::from(list.to_vec()).bytes()))))
+        plan::hash(&self.y, &self.x, self.globe.as_ref())
     }
 
     /// The rows, columns and layers whose coordinates lie between these ends, which may come in either order.
@@ -352,10 +370,6 @@ impl Aquifer {
     }
 
     /// Refuses a gap in the recharge of an unsealed store, if it lies over a column that takes part.
-    ///
-    /// Recharge is a smooth field, so a chunk of nothing but fill is far likelier to have been lost than left out.
-    /// Gaps in masks and boundaries are the rule, and can only be warned of. One in a conductivity reads as NaN,
-    /// which is refused.
     pub(crate) fn check_recharge(&self, tile: &Tile, step: u32, takes_part: impl Fn(u32, u32) -> bool) -> Result<()> {
         let Some(recharge) = self.store.get("recharge") else { return Ok(()) };
         for gap in

@@ -57,21 +57,25 @@ impl Calendar {
 
     /// The seconds from day 0 to a time such as `2020-1-31`, `2020-01-31T06:00:00.5Z` or `2020-01-31 06:00 +01:00`.
     pub fn parse(self, text: &str) -> Option<f64> {
-        let (date, time) = text.trim().split_once(['T', ' ']).unwrap_or((text.trim(), ""));
-        let date: Date = date
-            .split('-')
-            .map(|it| it.parse::<u16>().ok().map(i64::from))
-            .collect::<Option<Vec<_>>>()?
-            .try_into()
-            .ok()?;
-        let time = time.trim_end_matches("UTC").trim_end_matches('Z');
-        let (time, zone) = time.split_at(time.find(['+', '-']).unwrap_or(time.len()));
-        let seconds = |clock: &str| -> Option<f64> {
-            let parts = clock.trim().split_terminator(':').zip([3600.0, 60.0, 1.0]);
-            parts.map(|(part, size)| Some(size * part.parse::<f64>().ok().filter(|it| (0.0..61.0).contains(it))?)).sum()
+        self.parse_local(text).map(|[local, ahead]| local - ahead)
+    }
+
+    /// The same by the clock of its own zone, and how far that is ahead. As in xarray, a date may lack its day or its month,
+    /// and any part may be written without separators.
+    pub fn parse_local(self, text: &str) -> Option<[f64; 2]> {
+        let text = text.trim().to_uppercase().replace("UTC", "").replace("GMT", "");
+        let text = text.trim_end_matches('Z');
+        let (era, text) = text.strip_prefix('-').map_or((1, text), |rest| (-1, rest));
+        let (date, time) = text.split_at(text.find(['T', ' ', '_', '+']).unwrap_or(text.len()));
+        let [year, month, day] = fields(date, &['-', '/', '.'], 4, 1_u16)?.map(i64::from);
+        let (date, time) = ([era * year, month, day], time.trim_start_matches(['T', ' ', '_']));
+        let (time, zone) = time.split_at(time.find(['+', '-', ' ']).unwrap_or(time.len()));
+        let seconds = |clock: &str| {
+            let parts = fields(clock, &[':'], 2, 0.0).filter(|all| all.iter().all(|it| (0.0..61.0).contains(it)));
+            parts.map(|[hours, minutes, seconds]: [f64; 3]| 3600.0 * hours + 60.0 * minutes + seconds)
         };
-        let ahead = if zone.starts_with('-') { -1.0 } else { 1.0 } * seconds(zone.get(1..).unwrap_or_default())?;
-        (self.date(self.day(date)) == date).then_some(self.day(date) as f64 * DAY + seconds(time)? - ahead)
+        let ahead = if zone.contains('-') { -1.0 } else { 1.0 } * seconds(zone.trim_matches([' ', '+', '-']))?;
+        (self.date(self.day(date)) == date).then_some([self.day(date) as f64 * DAY + seconds(time)?, ahead])
     }
 
     /// As ISO 8601 has it, to the millisecond.
@@ -82,6 +86,19 @@ impl Calendar {
         let part = if rest % 1000 == 0 { String::new() } else { format!(".{:03}", rest % 1000) };
         format!("{year:04}-{month:02}-{day:02}T{hour:02}:{minute:02}:{second:02}{part}")
     }
+}
+
+/// Up to three numbers, with `usual` for the rest. With no separators the first has `width` digits, and the second two.
+fn fields<T: std::str::FromStr + Copy>(text: &str, separators: &[char], width: usize, usual: T) -> Option<[T; 3]> {
+    let (mut parts, mut all) = (Vec::from_iter(text.split_terminator(separators)), [usual; 3]);
+    if parts.len() == 1 && text.bytes().take_while(u8::is_ascii_digit).count() >= width + 2 {
+        parts = vec![&text[..width], &text[width..width + 2], &text[width + 2..]];
+        parts.retain(|part| !part.is_empty());
+    }
+    for (at, part) in parts.into_iter().enumerate() {
+        *all.get_mut(at)? = part.parse().ok()?;
+    }
+    Some(all)
 }
 
 #[cfg(test)]
@@ -111,6 +128,6 @@ mod tests {
         let read = |text| Calendar::Standard.parse(text).map(|it| Calendar::Standard.format(it));
         assert_eq!(read("2020-03-01 00:30 +01:00").unwrap(), "2020-02-29T23:30:00");
         assert_eq!(read("2020-03-01T06:00:00.5Z").unwrap(), "2020-03-01T06:00:00.500");
-        assert_eq!(["2021-02-29", "1582-10-10", "the start", "2020-01"].map(read), [const { None }; 4]);
+        assert_eq!(["2021-02-29", "1582-10-10", "the start", "2020-13"].map(read), [const { None }; 4]);
     }
 }

@@ -20,7 +20,10 @@ const MARKERS: [&str; 6] = ["fillvalue", "missingvalue", "nodata", "nodatavalue"
 const MAY_BE_NONE: [&str; 6] =
     ["fixed_head", "river_stage", "drain_elevation", "general_head", "barrier_x", "barrier_y"];
 
-/// For these it is no error either, and acts as 0 does.
+/// In these a 0 is a number, even if it is the fill value of a store of version 2.
+const ZERO_IS_USUAL: [&str; 6] = ["layer", "y", "x", "recharge", "convertible", "transient"];
+
+/// For these a missing value acts as 0 does, or is refused with the advice to give 0.
 const RATES: [&str; 2] = ["recharge", "evapotranspiration_rate"];
 const FLAGS: [&str; 3] = ["active", "convertible", "upstream_weighting"];
 
@@ -103,7 +106,7 @@ impl Decoding {
         };
         let mut loses_zeros = false;
         match fill {
-            Fill::OfVersion2(Some(0.0)) if markers.contains(&0.0) || ["layer", "y", "x"].contains(&name) => {}
+            Fill::OfVersion2(Some(0.0)) if markers.contains(&0.0) || ZERO_IS_USUAL.contains(&name) => {}
             Fill::OfVersion2(Some(0.0))
                 if MAY_BE_NONE.contains(&name) || name.starts_with("well_") || name.starts_with("observation_") =>
             {

@@ -1,4 +1,5 @@
-//! Those filters of Python's `numcodecs` that `zarrs` lacks, or does not read for every type.
+//! Those filters of Python's `numcodecs` that `zarrs` lacks, or does not read for every type, and all checksums, which
+//! `zarrs` passes over when it reads a part of a chunk.
 //!
 //! Each is undone on a chunk's bytes, as `numcodecs` does it.
 
@@ -7,8 +8,18 @@ use serde_json::{Map, Value};
 use crate::element::Element;
 
 /// By their names in version 2 of Zarr. Version 3 puts `numcodecs.` before each.
-pub(crate) const NAMES: [&str; 7] =
-    ["astype", "bitround", "crc32", "delta", "fixedscaleoffset", "packbits", "quantize"];
+pub(crate) const NAMES: [&str; 10] = [
+    "adler32",
+    "astype",
+    "bitround",
+    "crc32",
+    "crc32c",
+    "delta",
+    "fixedscaleoffset",
+    "fletcher32",
+    "packbits",
+    "quantize",
+];
 
 /// From here on a double cannot hold every integer.
 const INEXACT: f64 = (1_u64 << 53) as f64;
@@ -27,7 +38,8 @@ pub(crate) enum Filter {
     },
     /// Eight flags to a byte, after one that says how many bits are spare.
     Bits,
-    Crc32 {
+    Checksum {
+        of: fn(&[u8]) -> u32,
         is_at_end: bool,
     },
 }
@@ -39,10 +51,15 @@ impl Filter {
             let kind = keys.into_iter().find_map(text).unwrap_or_default();
             Element::of_numpy(kind).ok_or_else(|| format!("the filter {name} is not supported for the type {kind:?}"))
         };
+        let checksum =
+            |of: fn(&[u8]) -> u32, usual| Self::Checksum { of, is_at_end: text("location").unwrap_or(usual) == "end" };
         Ok(match name {
             "bitround" => Self::Rounding,
             "packbits" => Self::Bits,
-            "crc32" => Self::Crc32 { is_at_end: text("location") == Some("end") },
+            "adler32" => checksum(adler2::adler32_slice, "start"),
+            "crc32" => checksum(crc32, "start"),
+            "crc32c" => checksum(crc32c::crc32c, "end"),
+            "fletcher32" => checksum(fletcher32, "end"),
             _ => Self::Recast {
                 own: element(["decode_dtype", "dtype", "encode_dtype"])?,
                 stored: element(["encode_dtype", "astype", "dtype"])?,
@@ -59,7 +76,7 @@ impl Filter {
             Self::Rounding => length,
             Self::Recast { own, stored, .. } => (length / own.size() as u64).saturating_mul(stored.size() as u64),
             Self::Bits => 1 + length.div_ceil(8),
-            Self::Crc32 { .. } => length.saturating_add(4),
+            Self::Checksum { .. } => length.saturating_add(4),
         }
     }
 
@@ -84,13 +101,11 @@ impl Filter {
                 let flags = bytes.iter().flat_map(|byte| (0..8).rev().map(move |bit| byte >> bit & 1));
                 Ok(flags.take((8 * bytes.len()).saturating_sub(spare.into())).collect())
             }
-            Self::Crc32 { is_at_end } => {
+            Self::Checksum { of, is_at_end } => {
                 let at_start = || bytes.split_first_chunk().map(|(sum, rest)| (rest, sum));
                 let (rest, &sum) =
                     if is_at_end { bytes.split_last_chunk() } else { at_start() }.ok_or("a chunk is too short")?;
-                let mut found = flate2::Crc::new();
-                found.update(rest);
-                if found.sum() == u32::from_le_bytes(sum) {
+                if of(rest) == u32::from_le_bytes(sum) {
                     Ok(rest.into())
                 } else {
                     Err("a chunk's checksum is wrong; it is damaged")
@@ -98,6 +113,22 @@ impl Filter {
             }
         }
     }
+}
+
+fn crc32(bytes: &[u8]) -> u32 {
+    let mut crc = flate2::Crc::new();
+    crc.update(bytes);
+    crc.sum()
+}
+
+/// As HDF5 has it: of big-endian words, with an odd byte padded, and with 65535 for any other multiple of that than 0.
+fn fletcher32(bytes: &[u8]) -> u32 {
+    let add = |one: u32, other: u32| ((one + other) & 0xffff) + ((one + other) >> 16);
+    let (low, high) = bytes.chunks(2).fold((0, 0), |(low, high), word| {
+        let low = add(low, u16::from_be_bytes([word[0], word.get(1).copied().unwrap_or(0)]).into());
+        (low, add(high, low))
+    });
+    high << 16 | low
 }
 
 /// Refuses an array's description if a filter that changes the numbers would be undone out of turn. `zarrs` undoes
@@ -115,7 +146,8 @@ pub(crate) fn check_order(description: &Value) -> Result<(), String> {
             "sharding_indexed" => place > at,
             _ => codec["configuration"]["endian"] == "big",
         };
-        let changes_numbers = NAMES.contains(&filter) && !["bitround", "crc32"].contains(&filter);
+        let changes_numbers =
+            NAMES.contains(&filter) && !["adler32", "bitround", "crc32", "crc32c", "fletcher32"].contains(&filter);
         if let Some((_, other)) = codecs.iter().enumerate().find(is_in_the_way).filter(|_| changes_numbers) {
             return Err(format!(
                 "the filter {filter} is not supported together with this {}; write it without one",

@@ -49,6 +49,9 @@ impl Folder {
         if is_listed {
             Seal::check_variables(&seals, &variables)?;
         }
+        if is_listed && seals.is_empty() {
+            check_consolidated(&location, &variables)?;
+        }
         Ok(Self { location, variables, seals, read: Mutex::default(), parts: Mutex::default() })
     }
 
@@ -66,6 +69,11 @@ impl Folder {
             files.entry(variable).or_default().insert(file, hash);
         }
         Ok(files)
+    }
+
+    /// Whether a file that no seal covers was asked for, and was not there.
+    pub fn was_absent(&self, variable: &str, file: &str) -> bool {
+        self.read.lock().expect("no holder panics").get(&(variable.into(), file.into())) == Some(&None)
     }
 
     fn note_whole(&self, variable: &str, file: &str, hash: Option<Hash>) -> Result<()> {
@@ -95,6 +103,23 @@ pub(crate) fn variables_at(location: &Location) -> Result<BTreeSet<String>> {
         variables.extend(is_array?.then_some(name));
     }
     Ok(variables)
+}
+
+/// By default xarray lists a store's variables in its description, which so tells of one that was lost whole.
+fn check_consolidated(location: &Location, variables: &BTreeSet<String>) -> Result<()> {
+    for (file, list) in [("zarr.json", "/consolidated_metadata/metadata"), (".zmetadata", "/metadata")] {
+        let Some(text) = location.read(file)? else { continue };
+        let root: serde_json::Value = serde_json::from_slice(&description::as_json(&text)).unwrap_or_default();
+        let paths = root.pointer(list).and_then(|it| it.as_object()).into_iter().flat_map(|it| it.keys());
+        let mut names = paths.filter_map(|path| path.split('/').next());
+        return names.find(|name| is_known(name) && !variables.contains(*name)).map_or(Ok(()), |lost| {
+            Err(invalid!(
+                "it lists the variable {lost}, but has lost it; copy the store again or, if that is meant, run \
+                 `freewheel seal` on it"
+            ))
+        });
+    }
+    Ok(())
 }
 
 fn changed(variable: &str, file: &str) -> Error {

@@ -3,10 +3,15 @@
 use freewheel_model::{Result, StatedUnits};
 use serde_json::Value;
 
-use crate::{Axis, invalid, store::Store, units};
+use crate::{
+    Axis, invalid,
+    projection::{Projection, number_in},
+    store::Store,
+    units,
+};
 
 /// Its semi-major axis in metres, and its flattening.
-const WGS_84: [f64; 2] = [6_378_137.0, 1.0 / 298.257_223_563];
+pub(crate) const WGS_84: [f64; 2] = [6_378_137.0, 1.0 / 298.257_223_563];
 
 pub(crate) struct Globe {
     /// The semi-major axis, in the model's unit of length, and the flattening.
@@ -30,7 +35,11 @@ impl Globe {
                  more than once round the earth; if they are lengths, correct their attribute units"
             ));
         }
-        let ([axis, flattening], unit) = (ellipsoid(store)?, units::stated(store, of_model)?.length);
+        Self::on(ellipsoid(store)?.unwrap_or(WGS_84), store, y, of_model).map(Some)
+    }
+
+    pub fn on([axis, flattening]: [f64; 2], store: &Store, y: &Axis, of_model: &StatedUnits) -> Result<Self> {
+        let unit = units::stated(store, of_model)?.length;
         let (axis, eccentricity_squared) = (axis / unit.map_or(1.0, |unit| unit.size), flattening * (2.0 - flattening));
         let degrees = |latitude: &f64| {
             // Neighbouring blocks must get the same bits, on any machine.
@@ -39,24 +48,26 @@ impl Globe {
             let across = axis / shrinking.sqrt();
             [across * (1.0 - eccentricity_squared) / shrinking, across * cosine].map(f64::to_radians)
         };
-        Ok(Some(Self { ellipsoid: [axis, flattening], degrees: y.centres.iter().map(degrees).collect() }))
+        Ok(Self { ellipsoid: [axis, flattening], degrees: y.centres.iter().map(degrees).collect() })
     }
 }
 
-/// By CF's attributes of the map projection, or else by its well-known text.
-fn ellipsoid(store: &Store) -> Result<[f64; 2]> {
-    let Some(map) = store.projection() else { return Ok(WGS_84) };
-    let number = |key| map.get(key).and_then(Value::as_f64);
-    let text = ["crs_wkt", "spatial_ref"].into_iter().find_map(|key| map.get(key)?.as_str()).unwrap_or_default();
-    let in_text = |at: usize| {
-        let (_, figure) = text.split_once("SPHEROID[").or_else(|| text.split_once("ELLIPSOID["))?;
-        figure.split('"').nth(2)?.split([',', ']']).nth(at)?.trim().parse::<f64>().ok()
-    };
-    let Some(axis) = number("semi_major_axis").or(number("earth_radius")).or(in_text(1)) else { return Ok(WGS_84) };
+/// By CF's attributes of the map projection, or else by its well-known text, or else by any other that the store states.
+pub(crate) fn ellipsoid(store: &Store) -> Result<Option<[f64; 2]>> {
+    let map = store.projection();
+    let number = |key| map?.get(key).and_then(Value::as_f64);
+    let own = ["crs_wkt", "spatial_ref"].into_iter().find_map(|key| map?.get(key)?.as_str()).map(str::to_lowercase);
+    let radius = number("semi_major_axis").or(number("earth_radius"));
+    let others = Projection::all(store).filter(|_| radius.is_none()).map(|it| it.definition);
+    let figure = own.into_iter().chain(others).find_map(|text| {
+        text.split_once("spheroid[").or_else(|| text.split_once("ellipsoid[")).map(|(_, figure)| figure.to_owned())
+    });
+    let in_text = |place| number_in(figure.as_ref()?, place);
+    let Some(axis) = radius.or(in_text(1)) else { return Ok(None) };
     let inverse = number("inverse_flattening").or(in_text(2)).filter(|&it| it != 0.0);
     let flattening = inverse.map(f64::recip).or(number("semi_minor_axis").map(|it| 1.0 - it / axis)).unwrap_or(0.0);
     if (1e5..1e8).contains(&axis) && (0.0..0.1).contains(&flattening) {
-        return Ok([axis, flattening]);
+        return Ok(Some([axis, flattening]));
     }
     Err(invalid!(
         "the map projection gives the earth a radius of {axis} m and a flattening of {flattening}; correct it"

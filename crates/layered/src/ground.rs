@@ -95,6 +95,8 @@ impl tile::Ground for Ground<'_> {
         if convertible < 0.0 {
             // MODFLOW's ICELLTYPE of -1 means either, by an option that a store does not have.
             return Err("has a negative convertible; give 1 for a water table, or else 0".into());
+        } else if convertible.is_nan() && fields.convertible.is_some() {
+            return Err("has no value for convertible; give 1 for a water table, or else 0".into());
         } else if at(&fields.barrier_x) < 0.0 || at(&fields.barrier_y) < 0.0 {
             return Err("has a negative barrier".into());
         }

@@ -203,9 +203,12 @@ impl Intake {
                 for (column, (roles, &point)) in columns.clone().zip(places) {
                     let depth =
                         depths.at([(row - stored.rows.start) as usize, (column - stored.columns.start) as usize, 0, 0]);
-                    if let Some(layer) =
-                        roles.iter().position(|&role| role != Role::Inactive).filter(|_| !depth.is_nan())
-                    {
+                    if let Some(layer) = roles.iter().position(|&role| role != Role::Inactive) {
+                        if depth.is_nan() && roles[layer] != Role::Fixed {
+                            let claim = "has no value for its recharge; give 0 where there is none, as by \
+                                         `.fillna(0)`, once you have checked that its y and x are the model's";
+                            return Err(store.refuse([row, column, layer as u32], claim));
+                        }
                         let rate = depth * store.area([row, column]);
                         supply([row, column, layer as u32], roles[layer], point, Exchange::Recharge, rate)?;
                     }

@@ -18,15 +18,16 @@ use zarrs::{
 };
 
 use crate::{
+    aquifer::perhaps_lost,
     changes::Adjustment,
     chunks::RecentChunks,
     decoding::{Decoding, Fill},
     element::Element,
     filters,
     folder::Folder,
-    formula, invalid, memory, names,
+    formula, invalid, memory, names, projection,
     unpacking::register_codecs,
-    variables::{LABELS, is_known},
+    variables::{LABELS, is_known, is_needed_where_used},
 };
 
 /// The limit for one chunk, even if it is a shard of which only a part is read.
@@ -193,14 +194,16 @@ impl Store {
         self.variables().map(|variable| variable.array.attributes()).chain([&self.attributes])
     }
 
-    /// The attributes of its map projection. Of several, only one that a variable points to counts.
+    /// The attributes of its map projection. Of several, only those that variables point to count, if any do, and they must agree.
     pub fn projection(&self) -> Option<&Map<String, Value>> {
         let mut all =
             Vec::from_iter(self.variables().filter(|it| self.labels.contains(&it.name) && is_projection(&it.array)));
-        if all.len() > 1 {
-            all.retain(|map| self.variables().any(|it| it.text("grid_mapping") == map.name));
+        let is_pointed_to = |map: &&Variable| self.variables().any(|it| it.text("grid_mapping") == map.name);
+        if all.iter().any(is_pointed_to) {
+            all.retain(is_pointed_to);
         }
-        all.first().filter(|_| all.len() == 1).map(|map| map.array.attributes())
+        let first = all.first()?.array.attributes();
+        all.iter().all(|other| projection::are_same(first, other.array.attributes())).then_some(first)
     }
 
     /// To be added to the refusal of a cell, which may lack a value only for this reason.
@@ -281,7 +284,27 @@ impl Variable {
             return Err(invalid!("{} has too many values to read at once; use smaller chunks", self.name));
         }
         let values = self.numbers(&ArraySubset::new_with_ranges(&ranges))?;
+        let folder = self.array.storage();
+        if folder.seals.is_empty()
+            && !values.is_empty()
+            && !self.may_lack_chunks()
+            && let Some(gap) = self.chunks(&axes)?.find(|chunk| folder.was_absent(&self.name, &chunk.file))
+        {
+            return Err(perhaps_lost(&self.name, &gap));
+        }
         Adjustment::make_all(&self.adjustments, &self.name, Field { values, strides }, &axes)
+    }
+
+    /// Whether an absent chunk is read as the fill value, though no seal says that its writer left it out.
+    ///
+    /// So it is for a constant such as `bottom=0`, of which xarray writes no chunk; for a coordinate, which must rise or fall;
+    /// and where it reads as a NaN that any cell which needs a value refuses.
+    pub fn may_lack_chunks(&self) -> bool {
+        let is_constant = self.dimensions.iter().all(|it| it == "layer" || self.length(it) == Some(1));
+        let fill = Element::of_zarr(self.array.data_type()).map(|it| it.number(self.array.fill_value().as_ne_bytes()));
+        is_constant
+            || self.dimensions == [self.name.as_str()]
+            || is_needed_where_used(&self.name) && fill.is_some_and(f64::is_nan)
     }
 
     /// All of a variable that varies along one dimension at most.

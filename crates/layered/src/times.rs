@@ -50,6 +50,8 @@ struct Clock {
     calendar: Calendar,
     epoch: f64,
     tick: f64,
+    /// How far the epoch's time zone is ahead of UTC.
+    ahead: f64,
 }
 
 impl Dates {
@@ -59,8 +61,15 @@ impl Dates {
     }
 
     fn clock(&self) -> Option<Clock> {
-        let ((unit, epoch), calendar) = (self.units.split_once(" since ")?, Calendar::named(&self.calendar)?);
-        Some(Clock { calendar, epoch: calendar.parse(epoch)?, tick: units::seconds_in(unit).filter(|&it| it <= DAY)? })
+        let (units, calendar) = (self.units.to_lowercase(), Calendar::named(&self.calendar)?);
+        let (unit, epoch) = units.split_once("since")?;
+        let is_even = |&tick: &f64| match calendar {
+            Calendar::Even(360) => tick <= 30.0 * DAY,
+            Calendar::Even(365) if unit.contains("common_year") => true,
+            _ => tick <= 7.0 * DAY,
+        };
+        let [local, ahead] = calendar.parse_local(epoch)?;
+        Some(Clock { calendar, epoch: local - ahead, tick: units::seconds_in(unit).filter(is_even)?, ahead })
     }
 }
 
@@ -98,7 +107,10 @@ impl Clock {
             (months > 0 && day <= 28 && fits).then(|| self.ticks(at(-1)))
         };
         let is_even = ticks.windows(2).all(|pair| ((pair[1] - pair[0]) / (second - first) - 1.0).abs() < 1e-6);
-        by_months(DAY).or_else(|| by_months(0.0)).or(is_even.then_some(first - (second - first)))
+        [self.ahead + DAY, self.ahead, DAY, 0.0]
+            .into_iter()
+            .find_map(by_months)
+            .or(is_even.then_some(first - (second - first)))
     }
 }
 
@@ -112,23 +124,36 @@ pub(crate) fn as_text(dates: &Variable, count: u64) -> Result<Vec<String>> {
     Ok(dates.list("time", count)?.into_iter().map(text).collect())
 }
 
-/// Between two of the units, each of which is a whole number of any smaller one.
+/// Between two units. It is exact where one is a whole number of the other.
 fn convert(time: f64, from: f64, to: f64) -> f64 {
-    if from >= to { time * (from / to).round() } else { time / (to / from).round() }
+    let whole = |ratio: f64| if (ratio.round() / ratio - 1.0).abs() < 1e-12 { ratio.round() } else { ratio };
+    if from >= to { time * whole(from / to) } else { time / whole(to / from) }
 }
 
 impl Times {
     pub fn read(store: &Store) -> Result<Self> {
         let times = Self::of_coordinate(store)?;
         let flags = store.get("transient").map_or(Ok(Vec::new()), |it| it.list("time", times.ends.len() as u64))?;
+        if flags.iter().any(|flag| flag.is_nan()) {
+            return Err(invalid!("transient lacks a value for some step; give true or false for each"));
+        }
         Ok(Self { is_transient: flags.into_iter().map(|flag| flag > 0.0).collect(), ..times })
     }
 
     fn of_coordinate(store: &Store) -> Result<Self> {
-        let (ends, time) = (coordinate(store, "time")?, store.require("time")?);
+        let (mut ends, time) = (coordinate(store, "time")?, store.require("time")?);
         if units::is_dated(time) {
             return Self::of_dates(store, time, ends);
-        } else if time.text("dtype").starts_with("timedelta") || ends[0] <= 0.0 || !ends.is_sorted_by(|a, b| a < b) {
+        }
+        if let Some(bounds) = bounds_of(store, time)? {
+            let [own, usual] = [bounds, time].map(|it| units::seconds_in(it.text("units")));
+            if units::is_dated(bounds) || own.is_some() && own != usual {
+                return Err(invalid!("{} must be in the units of time", bounds.name));
+            }
+            let edges = edges(bounds, ends.len())?;
+            ends = edges[1..].iter().map(|end| end - edges[0]).collect();
+        }
+        if time.text("dtype").starts_with("timedelta") || ends[0] <= 0.0 || !ends.is_sorted_by(|a, b| a < b) {
             return Err(invalid!(
                 "time must be rising numbers above 0: the end of each step, in the unit that k is in. Or give dates"
             ));
@@ -145,16 +170,11 @@ impl Times {
             )
         })?;
         let (clock, mut start) = (Clock::of(time)?, None);
-        if let Some(bounds) = store.get(time.text("bounds")) {
-            let sides = bounds.dimensions.iter().find(|it| *it != "time").map_or("", String::as_str);
-            let field = bounds.read([("time", 0..ends.len() as u64), (sides, 0..2)])?;
+        if let Some(bounds) = bounds_of(store, time)? {
             // By CF they are in the units of time, unless they have their own.
             let own = if units::is_dated(bounds) { Clock::of(bounds)? } else { clock };
-            let at = |step, side| clock.ticks(own.seconds(field.at([step, side])));
-            if !(1..ends.len()).all(|step| at(step, 0) == at(step - 1, 1)) {
-                return Err(invalid!("in {}, each step must begin where the one before it ends", bounds.name));
-            }
-            (start, ends) = (Some(at(0, 0)), (0..ends.len()).map(|step| at(step, 1)).collect());
+            ends = edges(bounds, ends.len())?.into_iter().map(|edge| clock.ticks(own.seconds(edge))).collect();
+            start = Some(ends.remove(0));
         } else if let Some(given) = store.get("start_time") {
             let own = Clock::of(given)?;
             let seconds = Some(own.seconds(given.list("", 1)?[0])).filter(|it| (0.0..LAST_DAY * DAY).contains(it));
@@ -181,6 +201,29 @@ impl Times {
             dates: Some(Dates { units, calendar }),
         })
     }
+}
+
+fn bounds_of<'a>(store: &'a Store, time: &Variable) -> Result<Option<&'a Variable>> {
+    match time.text("bounds") {
+        "" => Ok(None),
+        name => store.get(name).map(Some).ok_or_else(|| {
+            invalid!(
+                "time has its bounds in {name:?}, which the model lacks; add that variable or, if each time is the end \
+                 of its step, drop bounds from the attributes and the encoding of time"
+            )
+        }),
+    }
+}
+
+/// Where the first of so many steps begins, and where each ends.
+fn edges(bounds: &Variable, count: usize) -> Result<Vec<f64>> {
+    let sides = bounds.dimensions.iter().find(|it| *it != "time").map_or("", String::as_str);
+    let field = bounds.read([("time", 0..count as u64), (sides, 0..2)])?;
+    let edges = Vec::from_iter([field.at([0, 0])].into_iter().chain((0..count).map(|step| field.at([step, 1]))));
+    if !(0..count).all(|step| field.at([step, 0]) == edges[step]) || !edges.iter().all(|edge| edge.is_finite()) {
+        return Err(invalid!("in {}, each step must begin where the one before it ends", bounds.name));
+    }
+    Ok(edges)
 }
 
 fn steps(start: f64, ends: &[f64]) -> impl Iterator<Item = f64> {

@@ -149,6 +149,12 @@ impl BytesToBytesCodecTraits for Bounded {
     }
 
     fn encoded_representation(&self, unpacked: &BytesRepresentation) -> BytesRepresentation {
+        // A shard's index is found by its size.
+        if let (Self::Filter(filter @ Filter::Checksum { .. }), BytesRepresentation::FixedSize(length)) =
+            (self, unpacked)
+        {
+            return BytesRepresentation::FixedSize(filter.stored_length(*length));
+        }
         unpacked.size().map_or(BytesRepresentation::UnboundedSize, |length| {
             BytesRepresentation::BoundedSize(match self {
                 Self::Filter(filter) => filter.stored_length(length),

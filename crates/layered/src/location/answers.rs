@@ -90,6 +90,14 @@ async fn vet(answer: HttpResponse, is_listing: bool) -> Result<HttpResponse, Htt
             head.status = reqwest::StatusCode::SERVICE_UNAVAILABLE;
         }
         Ok(HttpResponse::from_parts(head, kept.into()))
+    } else if text.contains("<IsTruncated>true<")
+        && text.split_once("<NextContinuationToken>").is_none_or(|(_, token)| token.starts_with('<'))
+    {
+        // `object_store` would take this page for the last.
+        let why = std::io::Error::other(
+            "the server cut its listing short, with no token for the rest; it must support ListObjectsV2",
+        );
+        Err(HttpError::new(HttpErrorKind::Decode, why))
     } else if text.contains("<ListBucketResult") {
         Ok(HttpResponse::from_parts(head, body.into()))
     } else {
