@@ -196,6 +196,10 @@ def test_a_model_that_is_sent_gives_a_window_of_its_flows_as_one_that_is_solved_
     part = layered.solve(
         model, flows=True, zones=zones, rtol=1e-10, cluster=connected, files=tmp_path / "w.grb", **window
     )
+    cells = layered.at_wells(whole, x=model.well_x, y=model.well_y, layer=model.layer[0])
+    is_inside = np.isin(cells.x, part.x) & np.isin(cells.y, part.y)
+    whole["flow_by_well"] = whole.flow_by_well.where(is_inside)
+    assert 0 < is_inside.sum() < is_inside.size and set(part) == set(whole)
     xr.testing.assert_allclose(part, whole[list(part)].sel(x=part.x, y=part.y), atol=1e-4)
     assert MfGrdFile(tmp_path / "w.grb").shape == part.flow_x.shape[1:] == (model.sizes["layer"], 15, 8)
 

@@ -203,7 +203,7 @@ def test_a_well_is_found_in_an_uneven_grid_whose_widths_are_a_variable(valley):
     result = layered.solve(valley.assign_coords(x=dx.cumsum() - dx / 2).assign(dx=("x", dx)))
     found = layered.at_wells(result, x=[290.0, 490, 510, 590], y=125.0, layer=2)
     assert list(found.x) == [150, 400, 525, 575]
-    with pytest.raises(BadInput, match="needs its cells' widths, dx"):
+    with pytest.raises(BadInput, match="the cells' widths as a coordinate dx"):
         layered.at_wells(result.drop_vars("dx"), x=290.0, y=125.0, layer=2)
 
 

@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: the independent review of groundwater at `9350df9`.
 
-Tests: `tests/test_layered.py::test_a_mask_that_is_a_coordinate_is_obeyed_whatever_its_attributes_and_type`, `tests/test_layered.py::test_a_mask_that_is_a_coordinate_is_refused_if_it_cannot_be_read_or_has_another_name`, `tests/test_layered.py::test_a_lost_chunk_of_a_mask_that_is_a_coordinate_is_warned_of`, `tests/test_layered.py::test_a_coordinate_that_is_part_of_the_model_is_refused_if_it_holds_no_plain_numbers`
+Tests: `tests/test_layered.py::test_a_mask_that_is_a_coordinate_is_obeyed_whatever_its_attributes_and_type`, `tests/test_layered.py::test_a_mask_that_is_a_coordinate_is_refused_if_it_cannot_be_read_or_has_another_name`, `tests/test_layered.py::test_a_lost_chunk_of_a_mask_that_is_a_coordinate_is_refused`, `tests/test_layered.py::test_a_coordinate_that_is_part_of_the_model_is_refused_if_it_holds_no_plain_numbers`
 
 **How it showed.** With a NaN among its attributes, or packed bits, a coordinate `active` was dropped and every cell was solved. A lost chunk of it gave no warning. A coordinate `idomain` was dropped too.
 

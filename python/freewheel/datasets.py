@@ -39,7 +39,7 @@ def opened(model: xr.Dataset | str | os.PathLike[str], scratch: Path) -> Iterato
         # The solver doubts whole times, which in a file may stand for durations. These do not.
         is_whole = "time" in model.indexes and model["time"].dtype.kind == "i"
         floats = {"time": model["time"].variable.copy(data=model["time"].values.astype(float))} if is_whole else {}
-        yield _along_y_and_x(model), _saved(_with_local_start(model.assign_coords(floats)), scratch)
+        yield along_y_and_x(model), _saved(_with_local_start(model.assign_coords(floats)), scratch)
         return
     with contextlib.ExitStack() as afterwards:
         is_zarr = Path(model).is_dir() or Path(model).suffix == ".zip"
@@ -55,10 +55,11 @@ def opened(model: xr.Dataset | str | os.PathLike[str], scratch: Path) -> Iterato
         # A classic file has text as arrays of letters.
         names = {name: it for name, it in labelled.variables.items() if NAMES.fullmatch(str(name))}
         store = os.fspath(model) if is_zarr else _saved(raw.assign(names).set_coords(list(labelled.coords)), scratch)
-        yield _along_y_and_x(labelled), store
+        yield along_y_and_x(labelled), store
 
 
-def _along_y_and_x(model: xr.Dataset) -> xr.Dataset:
+def along_y_and_x(model: xr.Dataset) -> xr.Dataset:
+    """The same, with `lat` and `lon` by the names that results have."""
     return model.rename({alias: axis for alias, axis in ALIASES.items() if alias in model.dims and axis not in model})
 
 

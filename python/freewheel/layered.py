@@ -110,10 +110,12 @@ def solve(
             result = xr.concat(results, dataset["time"], join="outer", fill_value=0.0)
         for axis, span in _spans(y=y, x=x).items():
             ends = list(map(float, span.split(":")))
-            result = result.isel({axis: (result[axis].values >= min(ends)) & (result[axis].values <= max(ends))})
+            (cells,) = _cells(result, **{axis: {"ends": np.nan_to_num([min(ends), max(ends)])}})
+            result = result.isel({axis: cells})
         for found in map(xr.load_dataset, maps):
             if "well" in found.dims and found.sizes["well"] < dataset.sizes.get("well", 1):
-                found = found.drop_dims("well")
+                places = found["well_number"].values if "well_number" in found else range(found.sizes["well"])
+                found = found.assign_coords(well=places).reindex(well=range(dataset.sizes["well"]))
             elif "well" in found.dims and "well" not in dataset.dims:
                 found = found.squeeze("well")
             result = result.assign({name: _unlabelled(it, result) for name, it in found.items() if name != "head"})
@@ -135,7 +137,7 @@ def at_wells(
 ) -> xr.DataArray:
     """From the result of `solve`, the head in the cell that holds each well. For a window, use `result.head.sel`."""
     y, x, layer = np.broadcast_arrays(*map(np.atleast_1d, (y, x, layer)))
-    indices = [_holding(result, "y", y), _holding(result, "x", x), result.indexes["layer"].get_indexer(layer)]
+    indices = [*_cells(result, y={"places": y}, x={"places": x}), result.indexes["layer"].get_indexer(layer)]
     for well in np.flatnonzero(np.min(indices, axis=0) < 0):
         raise BadInput(f"the well at layer {layer[well]}, y {y[well]}, x {x[well]} is outside the grid")
     found = result["head"].isel({axis: xr.DataArray(at, dims="well") for axis, at in zip(AXES, indices, strict=True)})
@@ -420,20 +422,16 @@ def _unlabelled(found: xr.DataArray, result: xr.Dataset) -> xr.Variable:
     return xr.Variable(found.dims, found.values, attributes)
 
 
-def _holding(result: xr.Dataset, axis: str, places: Any) -> Any:
-    """The index of the cell that holds each place, or -1."""
-    centres = result[axis].values.astype(float)
-    widths = abs(result[f"d{axis}"].values if f"d{axis}" in result.variables else np.diff(centres))
-    if f"d{axis}" not in result.variables:
-        is_single = (centres.astype(np.float32) == centres).all()
-        rounding = 2 * float(np.spacing(np.float32(abs(centres).max()))) if is_single else 0.0
-        if not widths.size or not np.allclose(widths, widths.mean(), rtol=1e-6, atol=rounding):
-            raise BadInput(f"{axis} is not evenly spaced, so the result needs its cells' widths, d{axis}")
-        widths = widths.mean()
-    order = np.argsort(centres)
-    begins = (centres - widths / 2)[order]
-    index = order[np.searchsorted(begins, places, side="right") - 1]
-    return np.where((places >= begins[0]) & (places <= (centres + widths / 2).max()), index, -1)
+def _cells(result: xr.Dataset, **questions: dict[str, Any]) -> list[Any]:
+    """Along each axis, the solver's cell for each of some `places`, or -1, or its cells between two `ends`."""
+
+    def described(axis: str) -> dict[str, Any]:
+        widths = result[f"d{axis}"].broadcast_like(result[axis]).values if f"d{axis}" in result.variables else None
+        return {"axis": axis, "centres": result[axis].values.astype(float), "widths": widths}
+
+    with temporary_files() as files:
+        asked = files.json("wells", [described(axis) | question for axis, question in questions.items()])
+        return [np.array(cells, dtype=int) for cells in command.run("cells", asked)]
 
 
 def _spans(**axes: Ends) -> dict[str, Any]:

@@ -90,8 +90,9 @@ def for_pest(rows: xr.Dataset, model: xr.Dataset, zones: Mapping[str, xr.DataArr
         zones: For each variable that is adjusted, the name or number of each cell's zone, or NaN where it is not
             adjusted. With `None`, each active cell is a zone. Columns are called like `k_3`, or `k_0_12_40`.
     """
-    columns = []
-    for name, labels in zones.items():
+    columns, model = [], datasets.along_y_and_x(model)
+    for name, zoning in zones.items():
+        labels = None if zoning is None else datasets.along_y_and_x(xr.Dataset({"zone": zoning}))["zone"]
         if name not in rows or name not in model:
             raise BadInput(f"{name} must be a variable of both the Jacobian and the model")
         try:
@@ -144,6 +145,9 @@ def _records(kind: str, table: Table | None) -> list[dict[str, Any]]:
         empty = {key for key, value in record.items() if not isinstance(value, list) and pd.isna(value)}
         if lacking := empty & {"observed", "weight"}:
             raise BadInput(f"{min(lacking)} is missing in row {len(records)} of the {kind}; drop that row")
+        if kind == "flows" and (lacking := empty & {"system", "x", "y", "layer"}):
+            advice = "fill it in, or to take all, give the flows as a list of records and leave it out of that one"
+            raise BadInput(f"{min(lacking)} is missing in row {len(records)} of the flows; {advice}")
         texts = {key: str(record[key]).removesuffix(".0") for key in record.keys() & {"name", "system"}}
         numbered = {key: text for key, text in texts.items() if not isinstance(record[key], str)}
         records.append({key: value for key, value in (record | numbered).items() if key not in empty})

@@ -9,12 +9,20 @@ use crate::{invalid, store::Store};
 pub struct Axis {
     pub centres: Vec<f64>,
     pub(crate) widths: Vec<f64>,
+    /// How far single precision may have moved an edge.
+    slack: f64,
 }
 
 impl Axis {
     pub(crate) fn read(store: &Store, name: &str) -> Result<Self> {
         let centres = coordinate(store, name)?;
-        if !centres.is_sorted_by(|a, b| a < b) && !centres.is_sorted_by(|a, b| a > b) {
+        let widths = store.get(&format!("d{name}")).map(|widths| widths.list(name, centres.len() as u64));
+        Self::new(name, centres, widths.transpose()?)
+    }
+
+    /// Without `widths` the cells must be even.
+    pub fn new(name: &str, centres: Vec<f64>, widths: Option<Vec<f64>>) -> Result<Self> {
+        if centres.is_empty() || !centres.is_sorted_by(|a, b| a < b) && !centres.is_sorted_by(|a, b| a > b) {
             return Err(invalid!("{name} must rise or fall all the way"));
         }
         let (count, steps) = (centres.len(), centres.windows(2).map(|pair| (pair[1] - pair[0]).abs()));
@@ -29,17 +37,20 @@ impl Axis {
             || is_single
                 && rounding <= mean * (1e-3 * (count - 1) as f64).min(0.25)
                 && centres.iter().enumerate().all(is_on_line);
-        let widths = match store.get(&format!("d{name}")) {
-            Some(widths) => widths.list(name, count as u64)?.iter().map(|width| width.abs()).collect(),
+        let widths = match widths {
+            Some(widths) => widths.iter().map(|width| width.abs()).collect(),
             None if count > 1 && is_even => vec![mean; count],
             None => {
                 return Err(invalid!("{name} is not evenly spaced, so give the cells' widths as a coordinate d{name}"));
             }
         };
-        if !widths.iter().all(|width| width.is_normal()) {
+        if widths.len() != count || !widths.iter().all(|width| width.is_normal()) {
             return Err(invalid!("every d{name} must be a width"));
         }
-        let axis = Self { centres, widths };
+        // Whole metres are held exactly, and then the centres and the widths agree.
+        let misfits = steps.zip(widths.windows(2)).map(|(step, widths)| (step - (widths[0] + widths[1]) / 2.0).abs());
+        let is_rounded = is_single && misfits.fold(0.0, f64::max) > 0.0;
+        let axis = Self { centres, widths, slack: if is_rounded { rounding } else { 0.0 } };
         axis.check_touching(name).map(|()| axis)
     }
 
@@ -71,14 +82,25 @@ impl Axis {
     pub fn holding(&self, place: f64) -> Option<u32> {
         let (count, rises) = (self.centres.len(), self.centres[0] <= self.centres[self.centres.len() - 1]);
         let after = self.centres.partition_point(|&centre| (centre < place) == rises);
-        let holds = |&cell: &usize| (place - self.centres[cell]).abs() <= self.widths[cell] * (0.5 + 1e-9);
-        let near = (after.saturating_sub(1)..count.min(after + 1)).filter(holds);
-        near.max_by(|&a, &b| self.centres[a].total_cmp(&self.centres[b])).map(|cell| cell as u32)
+        let beyond = |cell: usize| (place - self.centres[cell]).abs() - self.widths[cell] * (0.5 + 1e-9);
+        let near = after.saturating_sub(1)..count.min(after + 1);
+        let holders = near.clone().filter(|&cell| beyond(cell) <= self.slack.min(0.01 * self.widths[cell]));
+        let higher = holders.max_by(|&a, &b| self.centres[a].total_cmp(&self.centres[b]));
+        // Centres that were rounded leave gaps between cells that touch.
+        let nearer = || near.clone().min_by(|&a, &b| beyond(a).total_cmp(&beyond(b))).filter(|_| near.len() == 2);
+        higher.or_else(nearer).map(|cell| cell as u32)
     }
 }
 
-pub(crate) fn between(coordinates: &[f64], [one, other]: [f64; 2]) -> Range<u32> {
-    let is_within = |coordinate: &f64| (one.min(other)..=one.max(other)).contains(coordinate);
+/// Both ends are included, and so is a coordinate that only rounding has taken past one.
+pub fn between(coordinates: &[f64], [one, other]: [f64; 2]) -> Range<u32> {
+    let stands_for = |coordinate: f64, end: f64| {
+        // Whole metres are held exactly, and stand for nothing else.
+        let is_rounded = || (end as f32).to_string() != coordinate.to_string();
+        (coordinate - end).abs() <= 1e-12 * coordinate.abs() || f64::from(end as f32) == coordinate && is_rounded()
+    };
+    let is_within =
+        |&it: &f64| (one.min(other)..=one.max(other)).contains(&it) || stands_for(it, one) || stands_for(it, other);
     let ends = coordinates.iter().position(is_within).zip(coordinates.iter().rposition(is_within));
     ends.map_or(0..0, |(first, last)| first as u32..last as u32 + 1)
 }

@@ -42,9 +42,9 @@ pub struct Change {
     layer: Option<Span>,
     #[serde(default, deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
     step: Option<Span>,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
     system: Option<Name>,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
     well: Option<Name>,
     #[serde(skip_serializing_if = "Option::is_none")]
     set: Option<Amount>,

@@ -60,7 +60,7 @@ mod wells;
 mod window;
 
 pub use aquifer::{Aquifer, Summary};
-pub use axis::Axis;
+pub use axis::{Axis, between};
 pub use boreholes::{Borehole, Opening};
 pub use budget::{Account, Vectors};
 pub use changes::{Change, Name};

@@ -46,7 +46,7 @@ mod units;
 
 pub use draft::{Draft, FileSet, create_folder, sync_name};
 pub use edit::{
-    Bounds, Capacity, Change, Changes, Edit, Editor, InactiveWells, Reach, Span, Supply, TimeStep, Zone, limit,
+    Bounds, Capacity, Change, Changes, Edit, Editor, InactiveWells, Reach, Span, Supply, TimeStep, Zone, limit, no_gap,
     whole_number,
 };
 pub use error::{Error, Result};

@@ -30,6 +30,15 @@ pub enum Source {
 }
 
 impl Source {
+    /// That of a matrix is only guessed.
+    pub fn stated_grid(&self) -> Option<freewheel_model::Grid> {
+        match self {
+            Self::Gallery(gallery) => gallery.layout(&Cutting::default().sites, Some(1)).ok()?.grid,
+            Self::System(_) => None,
+            Self::Layered(model) => Some(model.summary.grid),
+        }
+    }
+
     /// The length of a whole vector, which counts a grid's inactive cells too.
     pub fn unknowns(&self) -> u64 {
         match self {

@@ -110,6 +110,11 @@ impl Model {
         layout.grid.is_some() && layout.origin.is_none() && !self.is_of_gallery()
     }
 
+    /// Its grid, unless that is only guessed.
+    pub fn stated_grid(&self, layout: &Layout) -> Option<freewheel_model::Grid> {
+        layout.grid.filter(|_| !self.has_guessed_axes(layout))
+    }
+
     /// Refuses rows, columns and layers where they are only guessed.
     pub(crate) fn check_axes(&self, layout: &Layout, zones: impl IntoIterator<Item = Zone>) -> crate::Result<()> {
         if self.has_guessed_axes(layout) && zones.into_iter().any(|zone| zone.names_cells()) {

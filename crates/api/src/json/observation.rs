@@ -41,7 +41,7 @@ enum TableName {
 #[serde(deny_unknown_fields)]
 pub struct Flow {
     pub flow: Exchange,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
     system: Option<Name>,
     #[serde(default, deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
     row: Option<Span>,
@@ -50,7 +50,7 @@ pub struct Flow {
     #[serde(default, deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
     layer: Option<Span>,
     /// The path of a Zarr store.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
     pub zones: Option<String>,
     #[serde(default, deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
     zone: Option<Span>,
@@ -92,7 +92,7 @@ impl<'de> Deserialize<'de> for Observation {
             Some("table") => Table::deserialize(given).map(Self::Table),
             Some("cells") => Cells::deserialize(given).map(Self::Cells),
             Some(_) => Well::deserialize(given).map(Self::Well),
-            None => Zone::deserialize(given).map(Self::Zone),
+            None => serde_json::from_value(given).map(Self::Zone),
         };
         parsed.map_err(D::Error::custom)
     }

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use freewheel_certificate::{Norm, Tolerance};
 use freewheel_iteration::Method;
 use freewheel_layered::{Change, results::Timetable};
-use freewheel_model::{Edit, Forcing, Gallery, Hash, InactiveWells, Layout, Span, TimeStep, limit, whole_number};
+use freewheel_model::{
+    Edit, Forcing, Gallery, Hash, InactiveWells, Layout, Span, TimeStep, limit, no_gap, whole_number,
+};
 use freewheel_protocol::{Derivation, JobKind, JobSpec, Membership, Priority};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -177,7 +179,7 @@ pub struct Conductivity {
     pub column: Option<Span>,
     #[serde(default, deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
     pub layer: Option<Span>,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "no_gap", skip_serializing_if = "Option::is_none")]
     pub factor: Option<f64>,
     /// A Zarr store whose variable `multiplier` has a further factor for each cell.
     pub field: Option<String>,

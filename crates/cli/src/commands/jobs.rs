@@ -118,8 +118,9 @@ impl Submit {
             Submission { key, night, gallery, stresses, edits, changes, keep_last, audit, ..job.submission(&model)? };
         let mut vectors = Vectors::default();
         if rhs.is_some() || job.x0.is_some() {
-            let unknowns = client.model(&model).await?.unknowns;
-            let x0 = open_vector(job.x0, unknowns).await?;
+            let stored = client.model(&model).await?;
+            let (unknowns, grid) = (stored.unknowns, stored.stated_grid(&*client.layout(stored.id).await?));
+            let x0 = open_vector(job.x0, unknowns, grid).await?;
             if let Some(columns) = columns_of(rhs.as_deref(), unknowns)? {
                 let first = submission.key.as_deref().map(|key| key_of_column(key, 0));
                 let from_job = FromJob::settle(from_job, &client, &model, first.as_deref()).await?;
@@ -127,7 +128,7 @@ impl Submit {
                     .submit(from_job, wait, output)
                     .await;
             }
-            vectors = Vectors { rhs: open_vector(rhs, unknowns).await?, x0 };
+            vectors = Vectors { rhs: open_vector(rhs, unknowns, grid).await?, x0 };
         }
         if !wait {
             let job =

@@ -2,6 +2,7 @@
 
 mod backup;
 mod batches;
+mod cells;
 mod cluster;
 mod columns;
 mod doctor;
@@ -91,6 +92,8 @@ pub enum Command {
     Address(Connection),
     #[command(hide = true)]
     Floors(floors::Floors),
+    #[command(hide = true)]
+    Cells(cells::Cells),
     /// Print a script that completes these commands in a shell
     #[command(after_help = "Examples:\n  source <(freewheel completions bash)")]
     Completions {
@@ -146,6 +149,7 @@ impl Command {
             Self::Rebalance(command) => command.run(output).await,
             Self::Doctor(command) => command.run(output).await,
             Self::Page(command) => command.run(output).await,
+            Self::Cells(command) => command.run(output),
             Self::Floors(command) => command.run().await,
             Self::Address(connection) => {
                 output.line_of_json(&connection.address()?);

@@ -64,7 +64,7 @@ impl Solve {
         if let Some((source, columns)) = self.input.open_with_columns().await? {
             check_grid(&writing, &source)?;
             let (client, cut) = (embedded(&source, self.input.cut(), self.threads)?, self.input.cut());
-            let x0 = open_vector(self.job.x0, columns.rows).await?;
+            let x0 = open_vector(self.job.x0, columns.rows, None).await?;
             client.load(MODEL, source, cut, &steps.begin("cutting")).await?;
             drop(steps);
             let jobs = ColumnJobs { client: &client, columns, usual: submission, x0, started };
@@ -74,7 +74,11 @@ impl Solve {
         check_grid(&writing, &source)?;
         let (unknowns, cut) = (source.unknowns(), self.input.cut());
         let rhs = self.input.rhs.filter(|_| matches!(source, Source::Gallery(_)));
-        let vectors = Vectors { rhs: open_vector(rhs, unknowns).await?, x0: open_vector(self.job.x0, unknowns).await? };
+        let grid = rhs.as_ref().or(self.job.x0.as_ref()).and_then(|_| source.stated_grid());
+        let vectors = Vectors {
+            rhs: open_vector(rhs, unknowns, grid).await?,
+            x0: open_vector(self.job.x0, unknowns, grid).await?,
+        };
         let read_s = started.elapsed().as_secs_f64();
 
         let client = embedded(&source, cut, self.threads)?;

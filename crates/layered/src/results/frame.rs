@@ -215,7 +215,7 @@ impl Frame {
         let letter = ["Y", "X"][axis];
         let [name, units] = [["latitude", "degrees_north"], ["longitude", "degrees_east"]][axis];
         let projected = format!("projection_{}_coordinate", letter.to_lowercase());
-        attributes(match self.projection {
+        attributes(match self.widths {
             _ if self.is_geographic => json!({ "axis": letter, "standard_name": name, "units": units }),
             Some(_) => json!({ "axis": letter, "standard_name": projected }),
             None => Value::Null,
@@ -238,6 +238,13 @@ impl Label {
         }
         let dimensions = dimension.map(|dimension| (dimension, values.len())).into_iter().collect();
         Self { name, dimensions, values: values.into_given(), attributes }
+    }
+
+    /// Each well's place in the model's table, if some before it are left out.
+    pub fn places_of(wells: &WellFlows) -> Option<Self> {
+        let places = Vec::from_iter(wells.rates.keys().map(|&well| well as i64));
+        let has_gaps = places.last().is_some_and(|&last| last >= places.len() as i64);
+        has_gaps.then(|| Self::new("well_number", Some("well"), Values::Integers(places), Map::new()))
     }
 
     /// What each of some wells gives in each state in turn.

@@ -5,6 +5,7 @@ use std::ops::Range;
 use freewheel_model::{
     Layout, Result, Tile,
     groundwater::{Exchange, tile::Gain},
+    limit, no_gap,
 };
 use serde::{Deserialize, Serialize};
 
@@ -32,9 +33,9 @@ pub struct Head {
     pub screen_bottom: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "no_gap", skip_serializing_if = "Option::is_none")]
     pub weight: Option<f64>,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "no_gap", skip_serializing_if = "Option::is_none")]
     pub observed: Option<f64>,
 }
 
@@ -43,12 +44,18 @@ pub struct Head {
 #[serde(deny_unknown_fields)]
 pub struct Flow {
     pub boundary: Exchange,
+    #[serde(default, deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
     pub system: Option<String>,
+    #[serde(default, deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
     pub x: Option<Ends>,
+    #[serde(default, deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
     pub y: Option<Ends>,
+    #[serde(default, deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
     pub layer: Option<Ends>,
     pub name: Option<String>,
+    #[serde(default, deserialize_with = "no_gap", skip_serializing_if = "Option::is_none")]
     pub weight: Option<f64>,
+    #[serde(default, deserialize_with = "no_gap", skip_serializing_if = "Option::is_none")]
     pub observed: Option<f64>,
 }
 

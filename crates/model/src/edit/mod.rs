@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use step::{Capacity, TimeStep};
 pub use supply::Supply;
 pub use wells::InactiveWells;
-pub use written::{limit, whole_number};
+pub use written::{limit, no_gap, whole_number};
 pub use zone::{Bounds, Span, Zone};
 
 use crate::{

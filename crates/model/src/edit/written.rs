@@ -15,6 +15,28 @@ pub fn limit<'de, D: Deserializer<'de>, T: Deserialize<'de>>(given: D) -> Result
     Option::deserialize(given)?.ok_or_else(blank).map(Some)
 }
 
+/// For a number that has a default. A gap in a table must not stand for that.
+pub fn no_gap<'de, D: Deserializer<'de>>(given: D) -> Result<Option<f64>, D::Error> {
+    let gap = || D::Error::custom("a number is null, as pandas writes a gap in a table; fill it in, or drop that row");
+    Option::deserialize(given)?.ok_or_else(gap).map(Some)
+}
+
+/// Takes a structure only by the names of its fields. Serde would also take a list, in an order that no user knows.
+pub(super) struct ByName<D>(pub D);
+
+impl<'de, D: Deserializer<'de>> Deserializer<'de> for ByName<D> {
+    type Error = D::Error;
+
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
+        self.0.deserialize_map(visitor)
+    }
+
+    serde::forward_to_deserialize_any! {
+        bool i8 i16 i32 i64 i128 u8 u16 u32 u64 u128 f32 f64 char str string bytes byte_buf option unit unit_struct
+        newtype_struct seq tuple tuple_struct map struct enum identifier ignored_any
+    }
+}
+
 /// For a field that may have a whole number, however that is written.
 pub fn whole_number<'de, D: Deserializer<'de>>(given: D) -> Result<Option<u32>, D::Error> {
     let unfit = |number| D::Error::invalid_value(Unexpected::Float(number), &"a whole number from 0");

@@ -4,7 +4,7 @@ use std::{ops::Range, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use super::written::limit;
+use super::written::{ByName, limit};
 use crate::{
     Error, Grid, Layout, Result, Tile,
     error::{ensure, invalid},
@@ -20,7 +20,7 @@ pub enum Span {
 
 /// The unknowns that meet every limit that is given. Only a grid has rows, columns and layers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields, default)]
+#[serde(deny_unknown_fields, default, remote = "Self", expecting = "a zone by name: its row, column, layer or unknown")]
 pub struct Zone {
     #[serde(deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
     pub row: Option<Span>,
@@ -30,6 +30,18 @@ pub struct Zone {
     pub layer: Option<Span>,
     #[serde(deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
     pub unknown: Option<Span>,
+}
+
+impl<'de> Deserialize<'de> for Zone {
+    fn deserialize<D: serde::Deserializer<'de>>(given: D) -> Result<Self, D::Error> {
+        Self::deserialize(ByName(given))
+    }
+}
+
+impl Serialize for Zone {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
 }
 
 /// A zone that is known to lie within a system.

@@ -22,8 +22,9 @@ const HEADINGS: [[&str; 2]; 5] =
 
 /// The links' ends, and whether all the sources come before all the targets.
 pub(crate) fn read(bytes: Bytes, threads: usize) -> Result<(Numbers, bool)> {
-    let bytes = super::unpacked(bytes)?;
+    let (is_marked, bytes) = (super::has_mark(&bytes), super::unpacked(bytes)?);
     if !bytes.starts_with(npy::MAGIC) {
+        check_first_line(&bytes, is_marked)?;
         return Ok((parse(&bytes, threads)?, false));
     }
     let array = Npy::parse(bytes)?;
@@ -66,6 +67,17 @@ fn parse(text: &[u8], threads: usize) -> Result<Numbers> {
         Ok(())
     })?;
     Ok(ends.freeze().into())
+}
+
+/// pandas calls columns that have no names `0` and `1`. A spreadsheet, which is known by its byte-order mark, adds no such line.
+fn check_first_line(text: &[u8], is_marked: bool) -> Result<()> {
+    let is_in_order = || filled_lines(text).map(|(_, line)| pair(line)).is_sorted_by(|one, next| one < next);
+    ensure!(
+        !matches!(text, [b'0', b',' | b';' | b'\t', b'1', b'\r' | b'\n', ..]) || is_marked && is_in_order(),
+        "line 1 may be a link from page 0 to page 1, or the heading that pandas gives columns with no names; if it is a \
+         link, put the line `from,to` above it, and if not, put that in its place"
+    );
+    Ok(())
 }
 
 /// A spreadsheet leaves its separators on an empty row.

@@ -80,12 +80,11 @@ fn unpacked(mut bytes: Bytes) -> Result<Bytes> {
     if bytes.starts_with(b"\x1f\x8b") {
         bytes = spooled("gzip", flate2::bufread::MultiGzDecoder::new(&bytes[..]))?;
     }
-    match bytes[..] {
-        [0xef, 0xbb, 0xbf, ..] | [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => {
-            spooled("text", encoding_rs_io::DecodeReaderBytes::new(&bytes[..]))
-        }
-        _ => Ok(bytes),
-    }
+    if has_mark(&bytes) { spooled("text", encoding_rs_io::DecodeReaderBytes::new(&bytes[..])) } else { Ok(bytes) }
+}
+
+fn has_mark(text: &[u8]) -> bool {
+    matches!(text, [0xef, 0xbb, 0xbf, ..] | [0xff, 0xfe, ..] | [0xfe, 0xff, ..])
 }
 
 /// All that a decoder gives, in a temporary file.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::{npy::Npy, numbers::Numbers};
 use crate::{
-    Result, Slab,
+    Grid, Result, Slab,
     error::{ensure, invalid},
     parallel::{self, CHUNK},
     storage::{Array, read_file},
@@ -43,6 +43,24 @@ impl Vector {
     pub fn open_for(path: impl AsRef<Path>, unknowns: u64) -> Result<Self> {
         let path = path.as_ref();
         Self::read_for(read_file(path)?, unknowns, parallel::all_cores()).map_err(|error| error.within(path.display()))
+    }
+
+    /// The same for the cells of a grid. An array that has axes must have them in the order in which those are numbered.
+    pub fn open_on(path: &Path, grid: Grid) -> Result<Self> {
+        let read = |bytes| {
+            let bytes = super::unpacked(bytes)?;
+            let shape = Npy::parse(bytes.clone()).map(|array| array.shape).unwrap_or_default();
+            let vector = Self::read_for(bytes, grid.cells(), parallel::all_cores())?;
+            let long = |lengths: &[u64]| Vec::from_iter(lengths.iter().copied().filter(|&length| length > 1));
+            let wanted = [grid.rows, grid.columns, grid.layers].map(u64::from);
+            ensure!(
+                long(&shape).len() <= 1 || long(&shape) == long(&wanted),
+                "the array has the shape {shape:?}, but the cells go by row, column and then layer, which is {wanted:?}; \
+                 for one by layer, row and column, save `array.transpose(1, 2, 0).ravel()`"
+            );
+            Ok(vector)
+        };
+        read(read_file(path)?).map_err(|error: crate::Error| error.within(path.display()))
     }
 
     /// Reads the contents of a file.

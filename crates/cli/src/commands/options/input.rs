@@ -6,7 +6,7 @@ use std::{
 };
 
 use freewheel_api::{Client, Cut, Layered, ReadBy, Source};
-use freewheel_model::{Columns, Gallery, Links, System, Vector, Web, is_present};
+use freewheel_model::{Columns, Gallery, Grid, Links, System, Vector, Web, is_present};
 use serde::de::DeserializeOwned;
 
 use crate::{
@@ -191,9 +191,12 @@ pub fn web_named(path: &Path) -> Result<Option<Web>> {
     Ok((name.split(':').next() == Some(Web::NAME) && !is_present(path)?).then(|| name.parse()).transpose()?)
 }
 
-pub async fn open_vector(path: Option<PathBuf>, unknowns: u64) -> Result<Option<Vector>> {
+pub async fn open_vector(path: Option<PathBuf>, unknowns: u64, grid: Option<Grid>) -> Result<Option<Vector>> {
     let Some(path) = path else { return Ok(None) };
-    blocking(move || Ok(Some(Vector::open_for(path, unknowns)?))).await
+    blocking(move || {
+        Ok(Some(grid.map_or_else(|| Vector::open_for(&path, unknowns), |grid| Vector::open_on(&path, grid))?))
+    })
+    .await
 }
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {

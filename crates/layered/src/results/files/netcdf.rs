@@ -23,7 +23,8 @@ pub(super) fn write(sheet: &Sheet, variables: &[Variable], file: BufWriter<File>
     let (Sheet { frame, when, .. }, mut states) = (sheet, states.peekable());
     let Some(first) = states.peek() else { return Ok(()) };
     let (wells, mut header) = (WellFlows::of(first.inside(&sheet.window)), Header(DataSet::new()));
-    let labels = frame.labels(variables, when, &wells);
+    let mut labels = frame.labels(variables, when, &wells);
+    labels.extend(Label::places_of(&wells));
     labels.iter().try_for_each(|label| header.add_label(label))?;
     match when.dimension() {
         Some(time) => PROVENANCE.into_iter().try_for_each(|name| {
