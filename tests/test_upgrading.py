@@ -196,3 +196,17 @@ def test_a_result_that_was_never_held_to_its_equilibrated_residual_verifies_and_
     cluster.up().json()
     found = cluster.run("verify", job["id"]).json()
     assert found["verified"] and found["residual"]["equilibrated_residual"] > 0.8
+
+
+def test_a_folder_with_no_room_for_a_new_label_is_served_and_gets_one_later(cluster):
+    said = put_back(cluster, FORMAT_8)
+    labels = [cluster.data(name) / "cluster.json" for name in cluster.workers]
+    for label in labels:
+        label.with_suffix(".part").symlink_to("/dev/full")
+    cluster.up().json()
+    assert cluster.run("verify", said["jobs"][0]["id"]).json()["verified"]
+    for label in labels:
+        assert json.loads(label.read_text())["format"] == 8
+        label.with_suffix(".part").unlink()
+    assert cluster.run("submit", "basin", "--wait").json()["certified"]
+    wait_until(lambda: all(json.loads(label.read_text())["format"] > 8 for label in labels), "the new labels")

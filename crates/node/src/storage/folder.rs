@@ -9,7 +9,10 @@ use std::{
     io::{self, Write},
     os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
-    sync::Mutex,
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use freewheel_model::Hash;
@@ -38,6 +41,8 @@ pub struct Folder {
     authority: Hash,
     site: String,
     label: Option<Label>,
+    /// The disk was too full for `label`, and still has an earlier one.
+    is_label_due: AtomicBool,
     id: Hash,
     spare: Mutex<Option<Spare>>,
     _lock: Lock,
@@ -99,6 +104,7 @@ impl Folder {
             authority,
             site: site.into(),
             label,
+            is_label_due: false.into(),
             id,
             spare: Mutex::default(),
             _lock: Lock(lock),
@@ -182,7 +188,19 @@ impl Folder {
     pub fn adopt(self, store: Hash) -> Result<Self> {
         let label = self.label_for(store);
         if !self.has_current_label() {
-            write_label(&self.path, &label).trying_to(format_args!("write to {}", self.path.display()))?;
+            // Only a worker that runs can make room. An earlier label will do until then, if it says whose folder this is.
+            let can_wait =
+                self.has_lasting_id() && self.is_labelled_with_its_site() && self.store_identity() == Some(store);
+            match write_label(&self.path, &label) {
+                Err(error)
+                    if can_wait
+                        && matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) =>
+                {
+                    tracing::warn!("{} keeps its earlier label until there is room: {error}", self.path.display());
+                    self.is_label_due.store(true, Ordering::Relaxed);
+                }
+                written => written.trying_to(format_args!("write to {}", self.path.display()))?,
+            }
         }
         let spare = match self.path.join(LINEAGE).exists() {
             true => self.spare_lineage()?.and_then(|(half, _)| Spare::reopen(&self.path.join(SPARE), half).ok()),
@@ -222,6 +240,9 @@ impl Folder {
     }
 
     pub fn remember(&self, lineage: &Lineage) -> Result<()> {
+        if let Some(label) = self.label.as_ref().filter(|_| self.is_label_due.swap(false, Ordering::Relaxed)) {
+            self.is_label_due.store(write_label(&self.path, label).is_err(), Ordering::Relaxed);
+        }
         let path = self.path.join(LINEAGE);
         let since = self.remembers_since().unwrap_or(lineage.confirmations());
         let record = Record { lineage: SealedLineage::of(lineage), since: Some((since, seal_of(&since))) };
