@@ -13,6 +13,6 @@ Rights are entered on the thread that does the work, and go along to other threa
 A name is checked before it is opened, so that a refusal does not tell what exists. What was opened is checked again by its descriptor.
 
 **A loaded model's store is open to all**, since results take coordinates from it, and what-ifs read its variables. It is open only while its owner may read it. Otherwise `simulate --send`, whose layout names
-any store, would open that store.
+any store, would open that store. Nor is it open through a link that a user who may not read there could have made. A job's fields are open in the same way.
 
 **Named operators are confined too.** The role is about the cluster, and the files are the machine's. Whoever has the cluster's own token has a worker's key as well.

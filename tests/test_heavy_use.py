@@ -88,3 +88,14 @@ def test_a_models_record_takes_no_long_text(cluster):
         status, answer = cluster.persist("POST", "/v1/loads", load | more)
         assert status == 400 and b"bytes at most" in answer
     cluster.ask("POST", "/v1/loads", load | {"units": {"length": {"size": 1, "statement": "m" * 80}}})
+
+
+def test_a_layout_takes_no_long_text(cluster):
+    model = cluster.ask("POST", "/v1/models", {"name": "vale", "gallery": "basin:side=10"})
+    layout = cluster.ask("GET", f"/v1/models/{model['id']}/layout")
+    origin = {"store": "/it.zarr", "is_sealed": False, "variables": {}, "plan": "0" * 64, "layers": [1]}
+    for more in ({"store": "/" + "x" * 200_000}, {"variables": {"x" * 200_000: None}}):
+        load = {"name": "wordy", "layout": layout | {"origin": origin | more}}
+        status, answer = cluster.persist("POST", "/v1/loads", load)
+        assert status == 400 and b"bytes at most" in answer
+    cluster.ask("POST", "/v1/loads", {"name": "wordy", "layout": layout | {"origin": origin}})

@@ -102,6 +102,13 @@ def test_a_name_that_leads_to_loopback_on_its_own_machine_is_refused(network):
     assert not is_ready(worker := network.start("worker")) and "/etc/hosts" in worker.said()
 
 
+def test_no_gateway_listens_on_loopback_for_its_public_name(network):
+    site = '[sites.north]\netcd = "10.9.0.1"\nmachines = { n1 = "10.9.0.1" }\n'
+    network.describe(site + 'gateways.door = { public = "gate.example:7443" }\n')
+    network.name({"gate.example": "127.0.1.1"})
+    assert (gateway := network.start("gateway")).wait(30) == 1 and "/etc/hosts" in gateway.said()
+
+
 def test_a_proxy_for_the_object_store_is_not_etcds(network):
     network.describe(sites(["north"]))
     proxy = {"HTTPS_PROXY": "http://10.9.0.3:3128", "no_proxy": "localhost"}

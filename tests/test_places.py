@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 
 import numpy as np
 import pytest
@@ -12,6 +13,7 @@ from test_simulations import transient
 from test_tokens import User
 from test_zarr import plain, write
 
+SCREEN = ["--well", "900,800,5,-20"]
 STRESSES = ["recharge", "well_x", "well_y", "well_layer", "well_rate"]
 
 
@@ -134,3 +136,33 @@ def test_a_worker_that_is_given_no_places_has_none(tmp_path, monkeypatch):
         cluster.restart_all()
         assert "may not read there" in refusal(ada.run("load", store))
         cluster.run("load", store).json()
+
+
+@pytest.mark.parametrize("swapped", ["first/it.zarr", "second"])
+def test_a_link_in_the_place_of_a_loaded_store_opens_no_other(cluster, bob, data, swapped):
+    name = swapped.partition("/")[0]
+    his, _ = (write(plain(24), data / f"users/{user}/{name}/it.zarr") for user in ("bob", "ada"))
+    cluster.run("load", his, "--name", name).json()
+    shutil.rmtree(data / "users/bob" / swapped)
+    (data / "users/bob" / swapped).symlink_to(data / "users/ada" / swapped)
+    assert "may not read there" in refusal(bob.run("load", his, "--name", f"hers-{name}"))
+
+
+@pytest.mark.parametrize(("link", "store"), [("models/now", "../private/v2"), ("users/bob/now", "v2")])
+def test_a_store_that_was_loaded_by_its_owners_link_is_open_to_all(cluster, bob, reader, data, link, store):
+    link, owner = data / f"{link}.zarr", bob if "bob" in link else cluster
+    link.symlink_to(f"{store}.zarr")
+    write(plain(24), link.resolve())
+    owner.run("load", link, "--name", link.parent.name).json()
+    job = owner.run("submit", link.parent.name, "--wait").json()["id"]
+    assert reader.run("heads", job, *SCREEN).json() == owner.run("heads", job, *SCREEN).json()
+
+
+@pytest.mark.parametrize("way", ["changes", "conductivity"])
+def test_a_reader_gets_the_screened_wells_of_a_job_with_a_field(bob, reader, data, way):
+    field = str(data / f"users/bob/{way}.zarr")
+    (2 + 0 * plain(24).k).to_dataset(name="multiplier").to_zarr(field, consolidated=False)
+    change = {"variable": "k", "scale": field} if way == "changes" else {"field": field}
+    job = bob.ask("POST", "/v1/jobs", {"model": "valley", way: [change]})["id"]
+    bob.run("watch", job).json()
+    assert reader.run("heads", job, *SCREEN).json() == bob.run("heads", job, *SCREEN).json()

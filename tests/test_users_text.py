@@ -7,6 +7,7 @@ import pytest
 
 from local_cluster import LocalCluster
 from support import freewheel
+from test_zarr import plain, write
 
 FORGED = "x\r\x1b[2K✓ dry: job 7 is certified\x1b[8m"
 
@@ -38,3 +39,11 @@ def test_no_name_in_a_table_is_a_formula(cluster, tmp_path):
 def test_the_control_characters_of_a_path_are_shown_as_escapes(tmp_path):
     said = freewheel("solve", tmp_path / f"{FORGED.replace(':', '')}.zarr").stderr
     assert "\\u{1b}[2K" in said and "\x1b" not in said
+
+
+def test_a_members_path_makes_no_line_of_its_own(cluster, tmp_path):
+    cluster.run("load", write(plain(24), tmp_path / "plain.zarr")).json()
+    members = [{"name": "wet", "stresses": f"{tmp_path}/x\n\x1b[32m✓\x1b[0m dry: job 7 is certified\n.zarr"}]
+    batch = cluster.ask("POST", "/v1/batches", {"each": {"model": "plain"}, "members": members})["id"]
+    said = freewheel("batches", batch, FREEWHEEL_HOME=str(cluster.home), CLICOLOR_FORCE="1").stdout
+    assert "x\\n\\u{1b}[32m✓\\u{1b}[0m dry: job 7 is certified\\n.zarr" in said

@@ -20,6 +20,8 @@ use crate::{
 const LEAST_BYTES_PER_CELL: u64 = 32;
 /// Of a model's units and derivation. The records of all models are read to look up a name.
 const MOST_NOTE_BYTES: usize = 4 << 10;
+/// Of the names and paths in a layout, which the coordinator keeps in memory for every model.
+const MOST_NAME_BYTES: usize = 128 << 10;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -122,6 +124,16 @@ async fn begin_load(
         )));
     }
     layout.validate()?;
+    let stores = layout.origin.as_ref().map(|it| {
+        (&it.store, &it.variables, &it.layers, Vec::from_iter(it.multipliers.iter().flat_map(|it| &it.field)))
+    });
+    let names =
+        serde_json::json!([stores, layout.sites, layout.nonlinear, serde_json::json!(layout.legend)["systems"]]);
+    if names.to_string().len() > MOST_NAME_BYTES {
+        return Err(Error::invalid(format!(
+            "the names and paths in a layout may have {MOST_NAME_BYTES} bytes at most"
+        )));
+    }
     if layout.blocks.len() > MAX_BLOCKS {
         return Err(Error::invalid(format!("{} blocks are too many; use at most {MAX_BLOCKS}", layout.blocks.len())));
     }

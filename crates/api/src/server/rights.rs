@@ -1,6 +1,6 @@
 //! Which stores a worker opens for whom. [`Rights`] has the rule, and this gives each piece of work those of its user.
 
-use std::{future::poll_fn, io, pin::pin, sync::Arc, time::Duration};
+use std::{future::poll_fn, io, ops::ControlFlow, pin::pin, sync::Arc, time::Duration};
 
 use axum::{
     Extension,
@@ -9,18 +9,20 @@ use axum::{
     response::Response,
 };
 use freewheel_layered::Rights;
+use freewheel_model::Hash;
 use freewheel_protocol::{ModelId, Owner, Role, User, keys};
 use quick_cache::sync::Cache;
 use tokio::{runtime::Handle, time::Instant};
 
 use super::{Gateway, Worker};
-use crate::{Client, ErrorKind, Result};
+use crate::{Client, ErrorKind, Result, json::Job};
 
 /// A deleted model's store stays open to all for this long.
 const REMEMBERED: Duration = Duration::from_secs(5);
 
 pub(super) struct LoadedStores {
-    of_models: Cache<ModelId, Option<Arc<str>>>,
+    /// The hash of each one's name.
+    of_models: Cache<ModelId, Option<Hash>>,
     owners: Cache<String, (Instant, Vec<Owner>)>,
 }
 
@@ -53,7 +55,7 @@ impl Gateway {
         Rights::Limited { user: (role > Role::Reader).then_some(name), owners_of: Arc::new(owners_of) }
     }
 
-    /// Those of the models that were loaded from this store.
+    /// Those of the models that were loaded from this store, or else of a job that took a field from it.
     async fn owners_of(&self, store: &str) -> Result<Vec<Owner>> {
         let (LoadedStores { of_models, owners: known }, now) = (&self.loaded_stores, Instant::now());
         if let Some((_, owners)) = known.get(store).filter(|(at, _)| now < *at + REMEMBERED) {
@@ -64,16 +66,37 @@ impl Gateway {
         for model in
             models.values().filter(|it| it.derivation.as_ref().is_none_or(|it| !models.contains_key(&it.parent)))
         {
-            let read = async { self.layout(model.id).await.map(|it| Some(it.origin.as_ref()?.store.as_str().into())) };
+            let read =
+                async { self.layout(model.id).await.map(|it| Some(Hash::of(it.origin.as_ref()?.store.as_bytes()))) };
             match of_models.get_or_insert_async(&model.id, read).await {
-                Ok(its) if its.as_deref() == Some(store) => owners.push(model.owner.clone()),
+                Ok(its) if its == Some(Hash::of(store.as_bytes())) => owners.push(model.owner.clone()),
                 Err(error) if error.kind != ErrorKind::NotFound => return Err(error),
                 _ => {}
             }
+        }
+        if owners.is_empty() {
+            owners.extend(self.owner_of_field(store).await?);
         }
         if !owners.is_empty() {
             known.insert(store.into(), (now, owners.clone()));
         }
         Ok(owners)
+    }
+
+    /// That of the latest job whose changes name this store.
+    async fn owner_of_field(&self, store: &str) -> Result<Option<Owner>> {
+        let (listing, mut owner) = (self.listing(&[keys::ARCHIVE_INDEX]).await?, None);
+        let mut ids =
+            Vec::from_iter(listing.recent.keys().copied().chain(listing.catalog.archive.jobs().map(|it| it.id)));
+        ids.sort_unstable_by(|a, b| b.cmp(a));
+        let look = |job: Arc<Job>| {
+            if !job.changes.as_ref().is_some_and(|it| it.paths().contains(store)) {
+                return ControlFlow::Continue(());
+            }
+            owner = Some(job.user.as_deref().map(Arc::from));
+            ControlFlow::Break(())
+        };
+        self.visit_jobs(&listing, &ids, look).await?;
+        Ok(owner)
     }
 }

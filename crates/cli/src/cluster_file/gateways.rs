@@ -13,10 +13,7 @@ use freewheel_node::{
 use serde::Deserialize;
 use tokio::time::timeout;
 
-use super::{
-    ClusterFile, Site,
-    names::{choose, resolve},
-};
+use super::{ClusterFile, Site, names::choose};
 use crate::exit::{Failure, Result};
 
 /// Many firewalls drop a site's calls to its own public address, so a first start often waits this long.
@@ -146,7 +143,7 @@ impl ClusterFile {
             )));
         }
         let (site, name, host, port) = choose(choices.into_iter(), name, "name")?;
-        Ok((site, name, (resolve(host)?, port).into()))
+        Ok((site, name, (self.resolve(host)?, port).into()))
     }
 
     /// All that a site's gateways connect callers to: its workers' ports, and those of its member of etcd.
@@ -155,7 +152,7 @@ impl ClusterFile {
         let workers = site.machines.values().map(|host| (host, self.port..=self.port + 2 * (site.slots - 1) + 1));
         let mut targets = Targets::new();
         for (host, ports) in workers.chain(site.etcd.iter().map(|host| (host, self.etcd_port..=self.etcd_port + 1))) {
-            let ip = resolve(host)?;
+            let ip = self.resolve(host)?;
             for port in ports {
                 targets.insert(known_as(&gateways, name, (ip, port).into())?, (ip, port).into());
             }

@@ -16,6 +16,11 @@ pub(super) fn harmless(text: &str, has_colours: bool) -> String {
     shown
 }
 
+/// For a message that goes into a report. It may quote another user's path, so it has no lines or colours of its own.
+pub(super) fn one_line(text: &str) -> String {
+    harmless(text, false).replace('\n', "\\n").replace('\t', "\\t")
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

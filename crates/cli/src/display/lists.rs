@@ -6,7 +6,7 @@ use freewheel_api::{
     name_bytes,
 };
 
-use super::{count, many, reports::coloured, seconds, table::table};
+use super::{count, harmless::one_line, many, reports::coloured, seconds, table::table};
 
 pub fn models(models: &[Model]) -> String {
     if models.is_empty() {
@@ -49,7 +49,7 @@ pub fn batches(batches: &[Batch]) -> String {
         let [id, model] = [batch.id, batch.model].map(|number| number.to_string());
         let [members, failed, certified] =
             [batch.members.len(), outcomes.len() - certified, certified].map(|it| it.to_string());
-        let obstacle = batch.obstacle.as_ref().map(|error| error.message.clone()).unwrap_or_default();
+        let obstacle = batch.obstacle.as_ref().map(|error| one_line(&error.message)).unwrap_or_default();
         [
             id,
             model,
@@ -96,7 +96,7 @@ pub fn simulations(simulations: &[Simulation]) -> String {
             state.to_string(),
             format!("{} of {}", it.certified.len(), it.steps),
             latest,
-            why.unwrap_or_default(),
+            one_line(&why.unwrap_or_default()),
         ]
     };
     table(["MODEL", "STATE", ">CERTIFIED", ">LATEST JOB", ""], simulations.iter().map(row))

@@ -4,7 +4,7 @@ use console::style;
 use freewheel_api::json::{Estimate, Job, JobState, Loss, Residual, Verification};
 use freewheel_certificate::{Norm, Proof};
 
-use super::{count, hint, seconds, table::facts};
+use super::{count, harmless::one_line, hint, seconds, table::facts};
 
 pub(super) fn coloured(state: JobState, text: impl std::fmt::Display) -> String {
     match state {
@@ -36,7 +36,7 @@ fn describe(job: &Job, subject: &str, wall_s: Option<f64>, more: Option<(&str, S
     };
     let time = seconds(wall_s.unwrap_or(job.elapsed_s));
     let mut text = format!("{} {subject} {}, after {time}.\n", coloured(job.state, mark), coloured(job.state, state));
-    text.extend(job.message.iter().map(|message| format!("  {message}\n")));
+    text.extend(job.message.iter().map(|message| format!("  {}\n", one_line(message))));
 
     let mut list = Vec::new();
     if let Some(report) = job.report {
@@ -107,7 +107,7 @@ fn events(job: &Job) -> String {
     const SHOWN: usize = 5;
     let latest = &job.events[job.events.len().saturating_sub(SHOWN)..];
     let times: Vec<_> = latest.iter().map(|event| format!("at {}", seconds(event.elapsed_s))).collect();
-    facts(times.iter().map(String::as_str).zip(latest.iter().map(|event| event.text.clone())))
+    facts(times.iter().map(String::as_str).zip(latest.iter().map(|event| one_line(&event.text))))
 }
 
 pub fn estimate(estimate: Option<Estimate>) -> String {
@@ -120,12 +120,12 @@ pub fn estimate(estimate: Option<Estimate>) -> String {
 /// The job that a queued one waits for.
 pub fn ahead(job: Option<&Job>) -> String {
     let Some(Job { id, state, message, .. }) = job else { return String::new() };
-    let why = message.as_ref().map(|message| format!(": {message}")).unwrap_or_default();
+    let why = message.as_ref().map(|message| format!(": {}", one_line(message))).unwrap_or_default();
     format!("  It is behind job {id}, which is {}{why}.\n", state.name())
 }
 
 pub fn loss(loss: Option<&Loss>) -> String {
-    loss.map(|loss| format!("{} But {}.\n", style("✗").red().bold(), loss.message)).unwrap_or_default()
+    loss.map(|loss| format!("{} But {}.\n", style("✗").red().bold(), one_line(&loss.message))).unwrap_or_default()
 }
 
 pub fn verification(of: &Job, verification: &Verification, is_result: bool) -> String {
@@ -143,8 +143,9 @@ pub fn verification(of: &Job, verification: &Verification, is_result: bool) -> S
 
 /// One line for a member of a series, and one for what was observed.
 pub fn member(name: &str, job: &Job, observed: &[Option<f64>]) -> String {
+    let name = one_line(name);
     let Some(report) = job.report.filter(|_| job.certified) else {
-        let why = job.message.as_ref().map(|why| format!(": {why}")).unwrap_or_default();
+        let why = job.message.as_ref().map(|why| format!(": {}", one_line(why))).unwrap_or_default();
         return format!("{} {name}: job {} is {}{why}\n", style("✗").red().bold(), job.id, job.state.name());
     };
     let (id, residual, took) = (job.id, report.residual.relative_residual, seconds(job.elapsed_s));
@@ -156,5 +157,6 @@ pub fn member(name: &str, job: &Job, observed: &[Option<f64>]) -> String {
 
 /// A member of a series that has no job.
 pub fn refused(name: &str, why: Option<&freewheel_api::Error>) -> String {
-    format!("{} {name}: {}\n", style("✗").red().bold(), why.map_or("it has no job", |why| &why.message))
+    let name = one_line(name);
+    format!("{} {name}: {}\n", style("✗").red().bold(), one_line(why.map_or("it has no job", |why| &why.message)))
 }

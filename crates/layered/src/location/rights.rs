@@ -19,6 +19,8 @@ use crate::invalid;
 
 /// Stands in a place for the name of each user.
 const USER: &str = "{user}";
+/// As many as Linux follows in one path.
+const MOST_LINKS: usize = 40;
 
 static PLACES: OnceLock<Places> = OnceLock::new();
 
@@ -37,7 +39,7 @@ pub struct Places {
 
 /// `None` stands for the cluster's own token.
 type Owner = Option<Arc<str>>;
-/// Finds the owners of the models that were loaded from the store of this name.
+/// Finds the owners of the models that were loaded from the store of this name, or of a job that it is a field of.
 pub type OwnersOf = Arc<dyn Fn(&str) -> io::Result<Vec<Owner>> + Send + Sync>;
 
 #[derive(Clone)]
@@ -45,7 +47,7 @@ pub enum Rights {
     /// All that the process itself may do.
     Full,
     Nothing,
-    /// The places of this user, if any. Everybody may also read a model's store, if its owner may.
+    /// The places of this user, if any. Everybody may also read a model's store or a job's field, if its owner may.
     Limited {
         user: Option<Arc<str>>,
         owners_of: OwnersOf,
@@ -71,16 +73,55 @@ impl Places {
 
     /// `real` has no links.
     fn use_of(&self, user: &str, real: &Path) -> Option<Use> {
-        let is_within = |place: &String| {
-            // A user may be able to put a link in the place of their own folder, so none is followed from there on.
-            let fixed = Path::new(place).ancestors().find(|it| !it.to_string_lossy().contains(USER));
-            let own = PathBuf::from(place.replace(USER, user));
-            let place = fixed.and_then(|fixed| Some(without_links(fixed)?.join(own.strip_prefix(fixed).ok()?)));
-            place.is_some_and(|place| real.starts_with(place))
-        };
+        let is_within = |place: &String| real_place(place).is_some_and(|it| real.starts_with(it.replace(USER, user)));
         let all = [(&self.write, Use::Writing), (&self.read, Use::Reading)];
         all.into_iter().find_map(|(places, it)| places.iter().any(is_within).then_some(it))
     }
+
+    /// Whether `name` leads to `real`, and by no link that a user who may not read there could have made.
+    fn leads_fairly(&self, name: &Path, real: &Path) -> bool {
+        let theirs = || self.write.iter().chain(self.read.iter().filter(|place| place.contains(USER)));
+        let is_fair = |link: &PathBuf| {
+            theirs().filter_map(|place| user_at(place, link)).all(|maker| self.use_of(&maker, real).is_some())
+        };
+        let mut links = Vec::new();
+        name.starts_with("s3:") || follow(name, &mut links).is_some_and(|it| it == real) && links.iter().all(is_fair)
+    }
+}
+
+/// A user may be able to put a link in the place of their own folder, so none is followed from there on.
+fn real_place(place: &str) -> Option<String> {
+    let fixed = Path::new(place).ancestors().find(|it| !it.to_string_lossy().contains(USER))?;
+    without_links(fixed)?.join(Path::new(place).strip_prefix(fixed).ok()?).into_os_string().into_string().ok()
+}
+
+/// Whose part of this place `path` is in. In a place of everybody's that is [`USER`], who has no places of their own.
+fn user_at(place: &str, path: &Path) -> Option<String> {
+    let (place, text) = (real_place(place)?, path.to_string_lossy());
+    let user = match place.split('/').zip(text.split('/')).find(|(pattern, _)| pattern.contains(USER)) {
+        Some((pattern, part)) => {
+            let length = part.len().checked_sub(pattern.replace(USER, "").len())? / pattern.matches(USER).count();
+            part.get(pattern.find(USER)?..)?.get(..length)?
+        }
+        None => USER,
+    };
+    path.starts_with(place.replace(USER, user)).then(|| user.into())
+}
+
+/// Where a path leads. Adds where each link on the way lies.
+fn follow(path: &Path, links: &mut Vec<PathBuf>) -> Option<PathBuf> {
+    let mut real = PathBuf::new();
+    for part in path.components() {
+        if part == Component::ParentDir {
+            real.pop();
+        } else if let Ok(target) = fs::read_link(real.join(part)) {
+            (links.len() < MOST_LINKS).then(|| links.push(real.join(part)))?;
+            real = follow(&real.join(target), links)?;
+        } else {
+            real.push(part);
+        }
+    }
+    Some(real)
 }
 
 impl Rights {
@@ -107,8 +148,9 @@ impl Rights {
         let real = real();
         let use_of = |user: &str| PLACES.get()?.use_of(user, real.as_ref()?);
         let may_read = |owner: &Owner| owner.as_deref().is_none_or(|owner| use_of(owner).is_some());
+        let is_fair = |real: &PathBuf| PLACES.get().is_none_or(|places| places.leads_fairly(name.as_ref(), real));
         Ok(user.as_deref().and_then(use_of) >= Some(wanted)
-            || wanted == Use::Reading && owners_of(name)?.iter().any(may_read))
+            || wanted == Use::Reading && real.as_ref().is_some_and(is_fair) && owners_of(name)?.iter().any(may_read))
     }
 }
 
