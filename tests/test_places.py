@@ -117,7 +117,8 @@ def test_a_reader_gets_a_models_coordinates_and_names_no_path(cluster, reader, d
     (1 + 0 * plain(24).k).to_dataset(name="zone").to_zarr(data / "models/zone.zarr", consolidated=False)
     by_zone = [{"flow": "wells", "zones": f"{data}/models/zone.zarr", "zone": 1}]
     assert cluster.ask("POST", f"/v1/jobs/{cluster.job}/observations", by_zone) == pytest.approx([-250])
-    assert reader.status("POST", f"/v1/jobs/{cluster.job}/observations", by_zone) == 403
+    status, answer = cluster.persist("POST", f"/v1/jobs/{cluster.job}/observations", by_zone, token=reader.token)
+    assert status == 400 and b"may not read there" in answer
 
 
 def test_a_model_that_was_sent_opens_no_store_that_its_owner_may_not_read(bob, data):

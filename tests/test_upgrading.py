@@ -6,6 +6,7 @@ import re
 
 import numpy as np
 import pytest
+from blake3 import blake3
 
 from lab import wait_until
 from lab.build import ROOT
@@ -199,12 +200,17 @@ def test_a_result_that_was_never_held_to_its_equilibrated_residual_verifies_and_
 
 
 def test_a_folder_with_no_room_for_a_new_label_is_served_and_gets_one_later(cluster):
-    said = put_back(cluster, FORMAT_8)
+    cluster.run("load", "basin:side=8").json()
+    job = cluster.run("submit", "basin", "--wait").json()["id"]
+    cluster.stop(*cluster.workers)
     labels = [cluster.data(name) / "cluster.json" for name in cluster.workers]
     for label in labels:
+        now = json.loads(label.read_text())
+        sealed = blake3((8).to_bytes(4, "little")).digest() + bytes.fromhex(now["authority"] + now["store"])
+        label.write_text(json.dumps(now | {"format": 8, "seal": blake3(sealed).hexdigest()}))
         label.with_suffix(".part").symlink_to("/dev/full")
     cluster.up().json()
-    assert cluster.run("verify", said["jobs"][0]["id"]).json()["verified"]
+    assert cluster.run("verify", job).json()["verified"]
     for label in labels:
         assert json.loads(label.read_text())["format"] == 8
         label.with_suffix(".part").unlink()
