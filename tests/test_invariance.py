@@ -9,7 +9,20 @@ import pytest
 import freewheel
 from freewheel import NotCertified, layered, series
 from open_bugs import Breach, promised
-from small_aquifers import SIDE, STEADY, TRANSIENT, WITHOUT_AN_ANSWER, Frame, in_steps, plain
+from small_aquifers import (
+    SIDE,
+    STEADY,
+    TRANSIENT,
+    WIDE_AND_THIN,
+    WITHOUT_AN_ANSWER,
+    Frame,
+    in_steps,
+    island,
+    plain,
+    pocket,
+    wells,
+    where,
+)
 from support import NOT_CERTIFIED
 from support import freewheel as command
 from test_zarr import write
@@ -123,3 +136,60 @@ def test_a_member_with_a_reduction_keeps_its_change_to_the_initial_heads(connect
         for it in ({}, {"reduction": 1e-3})
     )
     assert usual.max() > 1501.9 and abs(reduced - usual).max() < 1e-3
+
+
+@pytest.mark.parametrize("convertible", [False, True])
+@pytest.mark.parametrize("datum", [0.0, 30.0, 1500.0])
+@pytest.mark.parametrize("send", [False, True])
+def test_steps_at_rest_have_nothing_to_reduce(connected, tmp_path, send, datum, convertible):
+    model = Frame(datum).of(in_steps(plain(convertible=convertible), [0, 0, 1e-3], 30))
+    store = write(model, tmp_path / f"{tmp_path.name}.zarr")
+    dry, still_dry, wet = (it.job.certificate for it in layered.simulate(store, connected, reduction=1e-6, send=send))
+    assert 0 < dry.atol < 1e-5 and 0 < still_dry.atol < 1e-5
+    assert wet.atol == 0 and wet.starting_residual == pytest.approx(10 * SIDE)
+
+
+@pytest.mark.parametrize("send", [False, True])
+def test_initial_heads_that_are_not_used_do_not_loosen_a_reduction(connected, tmp_path, send):
+    model = in_steps(island(), [1e-4], 30).rename(general_head="fixed_head").drop_vars("general_head_conductance")
+    model = Frame(1500.0).of(model)
+    model = model.assign(initial_head=model.initial_head.where(model.fixed_head.isnull() & model.active, -9999.0))
+    store = write(model, tmp_path / f"{tmp_path.name}.zarr")
+    [first] = (it.job for it in layered.simulate(store, connected, reduction=1e-3, send=send))
+    assert first.certificate.starting_residual == pytest.approx(np.sqrt(SIDE * (SIDE - 2)), rel=1e-6)
+
+
+@pytest.mark.parametrize("rain, rates", [(3e-4, [-3.0]), (0, [0.1, 0.2, -0.3]), (0, [1000.1, -1000.0, -0.1])])
+def test_an_island_whose_sources_cancel_within_a_cell_is_at_rest(tmp_path, rain, rates):
+    model = wells(island(initial_head=3.0), *((5, 18, 1, rate) for rate in rates))
+    model = model.assign(recharge=model.recharge + where(model, rain, 5, 18, otherwise=0))
+    assert heads(model, tmp_path)[:, 13:] == pytest.approx(3, abs=1e-3)
+    with pytest.raises(NotCertified, match="more water than can reach it"):
+        heads(model.assign(well_rate=model.well_rate - 1e-4), tmp_path)
+
+
+def test_so_is_one_in_tables(tmp_path):
+    cells = [[1, 10, 0, 1, 1, 1, 1, 0, fixed, 5] for fixed in (np.nan, np.nan, 5)]
+    tables = dict(faces=[[0, 1, 0, 1, 0.5, 0.5, 0]], wells=[[1, 0.1], [1, 0.2], [1, -0.3]])
+    np.savez(tmp_path / "aquifer.npz", cells=cells, **{name: np.array(it, float) for name, it in tables.items()})
+    assert freewheel.solve(tmp_path).x == pytest.approx(5)
+
+
+@pytest.mark.xfail(raises=Breach, strict=True, reason="N571: a part that dry cells cut off has no budget of its own")
+def test_a_pumped_confined_pocket_among_dry_cells_is_not_certified(tmp_path):
+    model = wells(pocket(confined=True), (10, 12, 1, -1e-8))
+    with promised(pytest.fail.Exception), pytest.raises(NotCertified):
+        heads(model, tmp_path, Frame(1500.0), blocks=1)
+
+
+@pytest.mark.xfail(raises=Breach, strict=True, reason="N572: a part with a general head has no budget of its own")
+def test_the_datum_does_not_move_a_part_that_is_weakly_held(tmp_path):
+    model = island(**WIDE_AND_THIN)
+    elsewhere = where(model, 1, 20, 20, 0).isnull()
+    model = model.assign(
+        general_head=model.general_head.where(elsewhere, 0.0),
+        general_head_conductance=model.general_head_conductance.where(elsewhere, 0.01),
+    )
+    level = heads(model, tmp_path, Frame(1500.0), blocks=1)[20, 20, 0]
+    with promised():
+        assert abs(level) < 0.01

@@ -29,6 +29,7 @@ pub struct Tolerance {
     // Off by default: see `Submission::max_error` in crates/api/src/json/submission.rs.
     pub max_error: Option<f64>,
     /// The relative tolerance is the usual one, which the user did not name, and so [gives way to rounding](Self::settled_by).
+    /// So does the reduction [of a time step](Self::of_a_time_step).
     pub is_default: bool,
 }
 
@@ -49,6 +50,11 @@ impl Tolerance {
         let relative = relative.unwrap_or(if reduction.or(max_error).is_some() { 0.0 } else { USUAL });
         let (absolute, reduction) = (absolute.unwrap_or(0.0), reduction.unwrap_or(0.0));
         Self { relative, absolute, reduction, norm: norm.unwrap_or_default(), max_error, is_default }
+    }
+
+    /// The heads before a time step may solve it already, which leaves nothing to reduce.
+    pub fn of_a_time_step(self) -> Self {
+        Self { is_default: self.is_default || self.reduction > 0.0, ..self }
     }
 
     pub fn validate(self) -> Result<Self, String> {
@@ -72,18 +78,19 @@ impl Tolerance {
         self.relative > 0.0 || self.absolute > 0.0 || self.reduction > 0.0
     }
 
-    /// What it comes to for a vector with this residual.
+    /// What it comes to for a vector with this residual, given the starting one.
     ///
     /// An aquifer at rest has no flows to be relative to, and one that lies high above its datum may have too few. So
     /// where none was named, an absolute tolerance at float64's floor is added, which the certificate then shows.
     /// The floor includes what trickles through sealed cells, which on an island has nowhere to go.
     /// A vector that may have run away has a floor as high as you like, so there it is at most `relative · ‖b‖`. For heads that are in
     /// place no such limit is fair, since the datum may make `b` as small as you like.
-    pub fn settled_by(self, residual: &Residual) -> Self {
+    pub fn settled_by(self, residual: &Residual, start: f64) -> Self {
         let least = residual.floor(self.norm) + residual.trickle(self.norm);
         let most = if residual.is_in_place() { f64::MAX } else { self.relative * residual.rhs_size(self.norm) };
         let floor = (FLOOR * least).min(most);
-        let gives_way = self.is_default && floor > self.relative * residual.scale(self.norm);
+        let gives_way =
+            self.is_default && floor > self.relative * residual.scale(self.norm) && floor > self.reduction * start;
         Self { absolute: if gives_way { floor.max(self.absolute) } else { self.absolute }, is_default: false, ..self }
     }
 

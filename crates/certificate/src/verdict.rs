@@ -57,12 +57,12 @@ impl From<Tolerance> for Criterion {
 impl Criterion {
     pub fn certify(self, residual: Residual) -> Option<Certificate> {
         let passes = self.tolerance.validate().is_ok() && self.demands(&residual).all(|demand| residual.meets(demand));
-        let criterion = Self { tolerance: self.tolerance.settled_by(&residual), ..self };
+        let criterion = Self { tolerance: self.settled_by(&residual), ..self };
         passes.then_some(Certificate { residual, criterion })
     }
 
     pub fn demands(&self, residual: &Residual) -> impl Iterator<Item = Demand> + use<> {
-        let tolerance @ Tolerance { norm, max_error, .. } = self.tolerance.settled_by(residual);
+        let tolerance @ Tolerance { norm, max_error, .. } = self.settled_by(residual);
         let limit = tolerance.limit(residual.scale(norm), self.start.unwrap_or(0.0));
         let on_residual = Demand { on: Quantity::Residual(norm), size: residual.size(norm), limit };
         let on_error = max_error.map(|limit| Demand { on: Quantity::Error, size: self.error(residual), limit });
@@ -81,9 +81,13 @@ impl Criterion {
             .chain(on_error)
     }
 
+    fn settled_by(&self, residual: &Residual) -> Tolerance {
+        self.tolerance.settled_by(residual, self.start.unwrap_or(0.0))
+    }
+
     /// What is relative is asked of the equilibrated system too. An absolute tolerance is in the rows' own units, and is enough.
     fn on_equilibrated(&self, residual: &Residual) -> Option<Demand> {
-        let Tolerance { relative, absolute, reduction, norm, .. } = self.tolerance.settled_by(residual);
+        let Tolerance { relative, absolute, reduction, norm, .. } = self.settled_by(residual);
         // A reduction leaves no more than it would from a guess of zero, unless the guess was worse than that.
         let start = (self.start.unwrap_or(0.0) / residual.scale(norm)).max(1.0);
         let relative = relative.max(reduction * start);

@@ -3,10 +3,12 @@
 //! A right-hand side is a sum that has forgotten its parts. A block's tile says what each cell is, what it can store, and what its
 //! right-hand side would be with no recharge, no wells and no stored water. Formats 2 to 5 kept that in an annex to their rows.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use freewheel_model::{
     BlockId, Error, Layout, Patch, Pump, Result, StoredRhs, Tile, Variation,
-    groundwater::{Budget, Exchange, Flow, Outlets, Reservoirs, tile},
+    groundwater::{Balance, Budget, Exchange, Flow, Outlets, Reservoirs, tile},
 };
 use serde::Deserialize;
 
@@ -177,6 +179,7 @@ impl Intake {
         let wells = store.wells_of(wells, layout, block, &stored, |cell| self.role(cell) != Role::Inactive)?;
 
         let (mut rhs, mut pumps, mut given) = (vec![0.0_f64; self.stored_rows], Vec::new(), [None::<Flow>; 2]);
+        let mut sizes = BTreeMap::<u32, f64>::new();
         let mut supply = |cell: Cell, role: Role, point: u32, exchange: Exchange, rate: f64| {
             let b = &mut rhs[point as usize];
             if role == Role::Fixed {
@@ -188,6 +191,9 @@ impl Intake {
             } else if role == Role::Convertible && rate < 0.0 {
                 pumps.push((point, exchange, -rate));
                 return Ok(());
+            }
+            if exchange == Exchange::Wells {
+                *sizes.entry(point).or_insert(b.abs()) += rate.abs();
             }
             *b += rate;
             if (point as usize) < self.own_rows {
@@ -236,6 +242,9 @@ impl Intake {
                     });
                 }
             }
+        }
+        for (point, sizes) in sizes {
+            rhs[point as usize] = Balance::net(rhs[point as usize], sizes);
         }
         for &(point, rest) in &self.rest {
             *rhs.get_mut(point as usize).ok_or_else(misfit)? += rest;

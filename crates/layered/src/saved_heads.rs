@@ -54,11 +54,14 @@ impl SavedHeads {
         };
         let (head, is_initial) = (self.store.require(self.variable)?, self.variable == INITIAL);
         let field = read(head, head.length("time").unwrap_or(1).max(1) - 1)?;
-        let fixed = self.store.get(FIXED).filter(|_| is_initial).map(|it| read(it, 0)).transpose()?;
-        // A cell that stores no water needs no initial head.
-        let at = &|cell| match field.at(cell) {
-            head if head.is_finite() || !is_initial => head,
-            _ => fixed.as_ref().map(|it| it.at(cell)).filter(|head| head.is_finite()).unwrap_or(0.0),
+        let of_model = |name| self.store.get(name).filter(|_| is_initial).map(|it| read(it, 0)).transpose();
+        let (fixed, active) = (of_model(FIXED)?, of_model("active")?);
+        // A cell that stores no water needs no initial head, and whatever stands under a fixed head means nothing.
+        let at = &|cell| match (fixed.as_ref().map(|it| it.at(cell)), field.at(cell)) {
+            _ if active.as_ref().is_some_and(|it| it.at(cell) == 0.0) => 0.0,
+            (Some(fixed), _) if fixed.is_finite() => fixed,
+            (_, head) if head.is_finite() || !is_initial => head,
+            _ => 0.0,
         };
         let places = (0..tile.rows.len()).flat_map(|row| (0..tile.columns.len()).map(move |column| (row, column)));
         Ok(places.flat_map(|(row, column)| (0..self.layers).map(move |layer| at([row, column, layer, 0]))).collect())

@@ -227,7 +227,8 @@ impl Submission {
     }
 
     pub fn tolerance(&self) -> Result<Tolerance, String> {
-        Tolerance::of(self.rtol, self.atol, self.reduction, self.norm, self.max_error).validate()
+        let tolerance = Tolerance::of(self.rtol, self.atol, self.reduction, self.norm, self.max_error).validate()?;
+        Ok(if self.time_step.is_some() { tolerance.of_a_time_step() } else { tolerance })
     }
 
     /// What it is to take from Zarr, if anything.

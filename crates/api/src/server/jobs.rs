@@ -271,10 +271,10 @@ async fn submit_night(gateway: &Arc<Gateway>, client: &Client, submission: Submi
 async fn spec(gateway: &Gateway, mut submission: Submission, model: &ModelRecord) -> Result<JobSpec> {
     let layout = gateway.layout(model.id).await?;
     Model::from(model).check_time(&layout, submission.time_step)?;
+    let tolerance = submission.tolerance().map_err(Error::invalid)?;
     if submission.is_stored_step_of(&layout) {
         submission.time_step = None;
     }
-    let tolerance = submission.tolerance().map_err(Error::invalid)?;
     let gallery = submission.take_gallery(&model.into())?;
     let forcing = submission.forcing()?;
     let Submission { key, rhs, from_job, x0, time_limit_s, method, audit, member, inactive_wells, .. } = submission;

@@ -10,7 +10,7 @@ use super::{Change, Editor};
 use crate::{
     BlockId, Error, Patch, Result,
     error::invalid,
-    groundwater::{Exchange, FixedHeads},
+    groundwater::{Balance, Exchange, FixedHeads},
     kind::groundwater::Term,
 };
 
@@ -71,7 +71,7 @@ impl Supply {
             self.made_good.extend((*exchange != Exchange::Edits).then_some((*exchange, lessened)));
             self.withdrawals.pop_if(|(_, withdrawn)| *withdrawn == 0.0);
         }
-        self.given += rate;
+        self.given = Balance::net(self.given + rate, self.given.abs() + rate.abs());
         if self.has_water_table && self.given < 0.0 {
             let lacking = -std::mem::take(&mut self.given);
             self.withdraw(lacking);

@@ -11,6 +11,8 @@ use crate::kind::{
 
 /// The floor of a boundary that never switches off.
 const NO_FLOOR: f64 = f64::NEG_INFINITY;
+/// Of their sizes. Each is rounded as it is written, converted, multiplied by an area and added.
+const ROUNDING_OF_SOURCES: f64 = 16.0 * f64::EPSILON;
 
 /// A cell's equation while it is being made. One serves for cell after cell, which saves allocating.
 ///
@@ -150,6 +152,13 @@ impl Balance {
         }
     }
 
+    /// What a cell's sources come to, from their sum and the sum of their sizes. If they cancel but for rounding, that is nothing:
+    /// a right-hand side forgets its parts, so an island's budget would take the remainder for a well.
+    #[inline]
+    pub fn net(sum: f64, sizes: f64) -> f64 {
+        if sizes.is_finite() && sum.abs() <= ROUNDING_OF_SOURCES * sizes { 0.0 } else { sum }
+    }
+
     /// Appends the row's terms, unless it is linear, and returns its right-hand side.
     #[inline]
     pub fn write(&self, numbers: &mut Vec<f64>) -> f64 {
@@ -157,7 +166,8 @@ impl Balance {
             return self.diagonal * head;
         }
         // From +0, since a plain sum of nothing is −0, which takes room when it is stored.
-        let sources = self.sources.iter().fold(0.0, |sum, (_, rate)| sum + rate);
+        let sum = self.sources.iter().fold(0.0, |sum, (_, rate)| sum + rate);
+        let sources = Self::net(sum, self.sources.iter().map(|(_, rate)| rate.abs()).sum());
         if let Some(inflow) = self.folded() {
             return sources + inflow;
         }

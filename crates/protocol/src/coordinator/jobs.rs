@@ -104,10 +104,13 @@ impl Coordinator {
         };
         // They change no equation, but are a part of the answer. A record of format 4 does not list them.
         let same_wells = inactive_wells.as_ref().zip(job.inactive_wells.as_ref()).is_none_or(|(new, its)| new == its);
+        // A step's reduction gives way to rounding, which a record of format 8 does not say.
+        let [asked, recorded] =
+            [*options, job.options].map(|it| crate::JobOptions { tolerance: it.tolerance.of_a_time_step(), ..it });
         same_rhs
             && same_guess
             && same_wells
-            && (*options, *member) == (job.options, job.member)
+            && (asked, *member) == (recorded, job.member)
             && rhs.is_of_a_time_step() == job.is_time_step()
             && (job.model == model.id || self.stands_for(model.id, job.model))
     }
