@@ -17,7 +17,8 @@ pub struct TimeStep {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Capacity {
-    #[serde(flatten)]
+    // The derived reader, which takes its fields from among these. The trait's would leave them behind, to be refused as unknown.
+    #[serde(flatten, deserialize_with = "Zone::deserialize")]
     pub zone: Zone,
     pub capacity: f64,
 }
