@@ -54,11 +54,13 @@ impl Coordinator {
             if is_whole && job.is_some() && result.is_none_or(is_readable) {
                 return;
             }
-            // Nobody asks for the blocks of a forgotten site if no result depends on them.
-            let is_given_up = || *is_forgotten && job.is_none() && is_everybody_here;
-            let is_nowhere = !(self.copies_off_site && has_other_sites)
-                || reckoning.has_a_gap(datasets)
-                || is_given_up() && reckoning.are_whole(model, datasets).is_some();
+            // Nobody asks for the blocks of a forgotten site if no result depends on them, or if no copies cross.
+            let is_given_up = *is_forgotten && (job.is_none() || !self.copies_off_site) && is_everybody_here;
+            // A site that may not ship refuses even what it has, so then the counts must bear a gap out.
+            let has_a_gap = has_other_sites && reckoning.has_a_gap(datasets);
+            let is_nowhere = !has_other_sites
+                || has_a_gap && self.copies_off_site
+                || (has_a_gap || is_given_up) && reckoning.are_whole(model, datasets).is_some();
             let is_for_good =
                 have_all_answered && is_nowhere && !is_whole && (*is_forgotten || sites.has_lost(layout, datasets));
             named += blocks.len();

@@ -43,7 +43,8 @@ impl Lead {
         if !own.all(|block| versions(block) == 1 || is_told_apart && versions(block) > 1) {
             return false;
         }
-        let has_spares_here = orders.copies_off_site && care.rank < Rank::Input;
+        // Even if none cross now, some may have before.
+        let has_spares_here = care.rank < Rank::Input;
         !has_spares_here || self.is_whole_with_others(dataset, care, |block| versions(block) > 0, since, orders, post)
     }
 

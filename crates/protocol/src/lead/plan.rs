@@ -75,7 +75,9 @@ impl Plan {
         let asked_at = self.earlier_requests.get(&key).copied();
         let waited = self.now - asked_at.unwrap_or(self.now);
         let turn = (1 + waited.as_millis() / expected.as_millis()).ilog2() as usize;
-        let (from, to) = (holders[turn % holders.len()], takers[turn % takers.len()]);
+        // The takers skip one whenever both lists begin again at once, or some pairs would never have a turn.
+        let skips = (1..=turn).filter(|it| it % holders.len() == 0 && it % takers.len() == 0).count();
+        let (from, to) = (holders[turn % holders.len()], takers[(turn + skips) % takers.len()]);
         let count = self.counts.entry((from, turn > 0, at_once)).or_default();
         let has_room = *count < at_once;
         *count += 1;

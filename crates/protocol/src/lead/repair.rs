@@ -90,13 +90,15 @@ impl Lead {
             for (name, place, since) in short {
                 let is_late = late_after.is_some_and(|patience| now >= since + patience);
                 let is_discounted = self.census.holders(name).any(|it| self.members.keeper_profile(it).is_none());
-                let lacks_only_a_rack = self.members.have_machines(self.copies, self.census.holders(name));
+                let lacks_only_a_rack = self.lacks_only_a_rack(name);
                 let none_is_coming =
                     is_discounted || lacks_only_a_rack || place.mirror.is_none() || order.pinned && is_everybody_here;
                 if is_late || none_is_coming || now >= since + GRACE || order.pinned && order.awaited {
                     let mut takers = self.takers_of(name, place, &takers);
                     // The first is the worker that is late.
-                    let turn = usize::from(is_late).min(takers.len());
+                    let helps = |&id| !lacks_only_a_rack || self.are_enough(self.census.holders(name).chain([id]));
+                    let turn =
+                        usize::from(is_late && !self.may_need_a_way_round(name) && takers.get(1).is_some_and(helps));
                     takers.rotate_left(turn);
                     plan.copy(name, &self.sources(name), &takers, if is_late { URGENT_COPY } else { ROUTINE_COPY });
                 }
@@ -147,6 +149,9 @@ impl Lead {
         if holders.iter().any(|holder| !self.members.hung.contains(holder)) {
             holders.retain(|holder| !self.members.hung.contains(holder));
         }
+        if self.may_need_a_way_round(name) {
+            holders.sort_by_key(|&holder| self.has_a_cut_path(holder));
+        }
         holders.sort_by_key(|holder| self.members.aside.contains_key(holder));
         holders.extend(self.caches.holders(name));
         holders
@@ -176,17 +181,44 @@ impl Lead {
             let apart = able.clone().filter(|(id, it)| it.rack != rack && !self.members.aside.contains_key(id));
             takers.extend(apart.filter(|(_, it)| machines.insert(&*it.machine)).map(|(id, _)| id).take(TAKERS - 1));
         }
-        // One more in the same rack is still a second copy, and may have a path to the others that the first lacks.
+        machines.extend(self.members.machines(holders.clone()));
+        let mut lacking = able.filter(|(_, it)| machines.insert(&it.machine)).map(|(id, _)| id);
+        // One more in the same rack is still a second copy.
         if takers.is_empty() || !self.members.have_machines(self.copies, holders.clone()) {
-            machines.extend(self.members.machines(holders));
-            let lacking = able.filter(|(_, it)| machines.insert(&it.machine));
-            takers.extend(lacking.map(|(id, _)| id).take(TAKERS - takers.len()));
+            takers.extend(lacking.by_ref().take(TAKERS - takers.len()));
         }
         // A copy on a leaver's own machine does nothing to release it.
         let leavers = self.census.holders(name).filter(|holder| self.leaving.contains_key(holder));
         let is_elsewhere =
             |&id: &WorkerId| leavers.clone().all(|it| self.members.machine_of(it) != self.members.machine_of(id));
-        if takers.iter().any(is_elsewhere) { takers.into_iter().filter(is_elsewhere).collect() } else { takers }
+        if takers.iter().any(is_elsewhere) {
+            takers.retain(is_elsewhere);
+        }
+        // Any other machine may have a path to the other racks that the holders lack. It comes last, unless a cut is known.
+        if self.may_need_a_way_round(name) && holders.clone().all(|id| self.has_a_cut_path(id)) {
+            takers.extend(lacking.filter(is_elsewhere));
+            takers.sort_by_key(|&id| self.has_a_cut_path(id));
+            takers.truncate(TAKERS);
+        } else if self.lacks_only_a_rack(name) {
+            takers.extend(lacking.filter(is_elsewhere).take(TAKERS - takers.len()));
+        }
+        takers
+    }
+
+    fn may_need_a_way_round(&self, name: BlobName) -> bool {
+        let mut holders = self.census.holders(name);
+        self.only_rack(holders.clone()).is_some() && holders.any(|id| self.has_a_cut_path(id))
+    }
+
+    /// Within the site. It knows only of the paths that it has tried.
+    fn has_a_cut_path(&self, id: WorkerId) -> bool {
+        let alive = &self.members.alive;
+        alive.get(&id).is_some_and(|it| it.profile.detours.iter().any(|peer| alive.contains_key(peer)))
+    }
+
+    fn lacks_only_a_rack(&self, name: BlobName) -> bool {
+        let holders = self.census.holders(name);
+        self.members.have_machines(self.copies, holders.clone()) && self.only_rack(holders).is_some()
     }
 }
 

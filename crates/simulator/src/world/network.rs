@@ -20,6 +20,8 @@ pub(crate) struct Network {
     pub mishaps: f64,
     /// The backlog between sites does not shrink, though frames get through.
     pub holds_shipments_up: bool,
+    /// Workers that start now are set to send no copies to other sites.
+    pub is_closed_to_spares: bool,
     pub frames: u64,
     pub frame_bytes: u64,
     pub fingerprint: u64,
@@ -34,6 +36,7 @@ impl Network {
             cuts: Vec::new(),
             mishaps: fleet.mishaps,
             holds_shipments_up: false,
+            is_closed_to_spares: false,
             frames: 0,
             frame_bytes: 0,
             fingerprint: 0,

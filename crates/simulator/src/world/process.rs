@@ -72,7 +72,7 @@ impl World {
             machine: format!("machine-{}", self[node].machine),
             rack: self.rack_of(node).map(|rack| format!("rack-{rack}")).unwrap_or_default(),
             makes_third_copies: true,
-            off_site_bytes_per_s: Config::OFF_SITE_BYTES_PER_S,
+            off_site_bytes_per_s: if self.network.is_closed_to_spares { 0.0 } else { Config::OFF_SITE_BYTES_PER_S },
             api: String::new(),
             guest_of: self
                 .nodes()

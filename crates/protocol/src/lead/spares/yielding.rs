@@ -145,7 +145,8 @@ impl Spares {
                     continue;
                 };
                 let ward = wards.binary_search_by_key(&name.block, |ward| ward.block).ok();
-                let wanted = ward.map(|at| scene.lead.complement(care, wards[at].lot.is_first)).unwrap_or_default();
+                // A site that is no longer a keeper may still have the only copy away from the block's own.
+                let wanted = scene.lead.complement(care, ward.is_some_and(|at| wards[at].lot.is_first));
                 let rest = scene.disks.spread(others);
                 let racks = scene.disks.spread(scene.lead.census.holders(name)).racks.len().min(wanted.racks);
                 let (lacks_a_machine, lacks_a_rack) = (rest.machines.len() < wanted.machines, rest.racks.len() < racks);

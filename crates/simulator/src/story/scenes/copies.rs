@@ -93,9 +93,7 @@ fn third_copies_do_not_wait_for_a_backlog_between_sites() {
 fn spares_go_round_a_link_that_is_cut() {
     play(0..4, &[2, 2, 2], async |simulation, client, _| {
         client.load(&problem(simulation, "cube:side=4,seed=1", 12)).await?;
-        let (one, other) = (vec![Node(0), Node(1)], vec![Node(2), Node(3)]);
-        simulation.world().network.cuts.extend([(one.clone(), other.clone()), (other, one)]);
-        simulation.world().note_fault(4 * A_WHILE);
+        cut(simulation, vec![Node(0), Node(1)], vec![Node(2), Node(3)]);
         let job = certify(simulation, client, "round about", 12).await?;
         simulation.sleep(3 * A_WHILE).await;
         simulation.auditor().judge_spares(job.id, &simulation.world())
@@ -257,6 +255,95 @@ fn a_right_hand_side_that_has_rotted_everywhere_is_called_lost() {
         assert_eq!(client.cluster().await?.sites[0].short_of_copies, 1);
         Ok(())
     });
+}
+
+#[test]
+fn a_copy_reaches_the_other_rack_through_the_one_machine_that_has_a_path() {
+    play_in_racks(0..8, &[6], 2, async |simulation, client, _| {
+        certify(simulation, client, "before", 20).await?;
+        let job = certify_across_a_cut(simulation, client, lead(simulation)).await?;
+        simulation.auditor().judge_racks(job, &simulation.world())
+    });
+}
+
+#[test] // N579
+#[should_panic(expected = "the job has not ended")]
+fn any_worker_can_be_the_way_round_a_cut() {
+    play(0..4, &[6], async |simulation, client, _| {
+        certify(simulation, client, "before", 20).await?;
+        certify_across_a_cut(simulation, client, Node(4)).await.map(drop)
+    });
+}
+
+/// Of every other machine, only the `bridge` keeps its paths to the rest.
+async fn certify_across_a_cut(simulation: &Simulation, client: &Client, bridge: Node) -> Result<JobId, Breach> {
+    let (hall, annex) = (0..6).map(Node).filter(|&it| it != bridge).partition(|it| it.0 % 2 == bridge.0 % 2);
+    cut(simulation, hall, annex);
+    let job = submit(client, &order("cut", &problem(simulation, "cube:side=4,seed=1", 20))).await?;
+    simulation.sleep(2 * A_WHILE).await;
+    assert!(simulation.auditor().catalog.jobs[&job.id].result.is_some(), "the job has not ended");
+    Ok(job.id)
+}
+
+#[test]
+fn short_disks_keep_the_spares_that_a_new_site_has_no_room_for() {
+    play(0..3, &[3, 2, 2], async |simulation, client, _| {
+        let (name, sites) = ("cube:side=4,seed=1", simulation.world().fleet.shares());
+        let cube = crate::Problem::from_gallery(name, name.parse().expect("it is in the gallery"), 8, &sites[..1]);
+        [5, 6].into_iter().for_each(|node| simulation.world().crash(Node(node), Death::Killed));
+        simulation.sleep(A_WHILE).await;
+        let job = see_certified(client, submit(client, &order("crossed", &Rc::new(cube))).await?).await?;
+        simulation.sleep(A_WHILE).await;
+        simulation.auditor().judge_spares(job.id, &simulation.world())?;
+        simulation.world().network.holds_shipments_up = true;
+        [5, 6].into_iter().for_each(|node| simulation.world().start(Node(node)));
+        simulation.sleep(A_WHILE).await;
+        (3..7).for_each(|node| run_short(simulation, Node(node)));
+        simulation.sleep(A_WHILE).await;
+        simulation.auditor().judge_spares(job.id, &simulation.world())
+    });
+}
+
+#[test]
+fn spares_that_have_crossed_still_count_once_no_more_may() {
+    play(0..4, &[5, 2], async |simulation, client, _| {
+        let job = certify(simulation, client, "crossed", 6).await?;
+        simulation.sleep(A_WHILE).await;
+        simulation.world().network.is_closed_to_spares = true;
+        (0..7).for_each(|node| simulation.world().crash(Node(node), Death::Killed));
+        (0..7).for_each(|node| simulation.world().start(Node(node)));
+        simulation.sleep(A_WHILE).await;
+        let (_, keeper) = a_spare_at(simulation, &job, 0);
+        simulation.world().crash(keeper, Death::Killed);
+        [5, 6].into_iter().for_each(|node| drop(start_on_another_disk(simulation, Node(node))));
+        simulation.sleep(A_WHILE).await;
+        assert_eq!(verdict(client, job.id).await?, Some(false));
+        start_on_another_disk(simulation, keeper);
+        assert!(!is_drained(simulation, keeper).await);
+        Ok(())
+    });
+}
+
+#[test] // N561
+#[should_panic(expected = "is only on")]
+fn spares_cross_a_link_that_is_cut_but_for_its_leads() {
+    play(0..4, &[2, 2, 2], async |simulation, client, _| {
+        client.load(&problem(simulation, "cube:side=4,seed=1", 24)).await?;
+        let leads = simulation.world().seated("lead/");
+        for pair in [[0, 2], [0, 3], [1, 2], [1, 3]].map(|pair| pair.map(Node)) {
+            if !pair.iter().all(|node| leads.contains(node)) {
+                cut(simulation, vec![pair[0]], vec![pair[1]]);
+            }
+        }
+        let job = certify(simulation, client, "round about", 24).await?;
+        simulation.sleep(3 * A_WHILE).await;
+        simulation.auditor().judge_spares(job.id, &simulation.world())
+    });
+}
+
+fn cut(simulation: &Simulation, one: Vec<Node>, other: Vec<Node>) {
+    simulation.world().network.cuts.extend([(one.clone(), other.clone()), (other, one)]);
+    simulation.world().note_fault(4 * A_WHILE);
 }
 
 async fn certify(simulation: &Simulation, client: &Client, key: &str, blocks: usize) -> Result<JobRecord, Breach> {
