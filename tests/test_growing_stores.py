@@ -1,9 +1,12 @@
 """A finished store of heads goes on opening whatever later run fails on it, and no other simulation writes over it."""
 
+import json
+
 import numpy as np
 import pytest
 import xarray as xr
 
+from lab import wait_until
 from operated_cluster import contents
 from support import BAD_INPUT, freewheel
 from test_tidying import cluster, name  # noqa: F401
@@ -80,3 +83,76 @@ def test_a_simulation_that_was_solved_anew_does_not_write_over_the_first(cluster
     before = contents(tmp_path / "heads.zarr")
     assert "from another run" in refusal(simulate(WHOLE, 5).json(BAD_INPUT))
     assert contents(tmp_path / "heads.zarr") == before
+
+
+def solved(cluster, name, tmp_path, steps):
+    """The jobs of so many steps, of which no more are written or discarded."""
+    store = write(WHOLE.isel(time=slice(steps)), tmp_path / "days.zarr")
+    cluster.run("simulate", store, "--name", name, "--detach").json()
+    wait_until(lambda: cluster.ask("GET", f"/v1/simulations/{name}")["state"] == "finished", "its end")
+    return cluster.ask("GET", f"/v1/simulations/{name}")["certified"]
+
+
+def are_stored(cluster, jobs):
+    return all(cluster.persist("GET", f"/v1/jobs/{job}")[0] == 200 for job in jobs)
+
+
+def test_nothing_is_discarded_into_a_new_store_that_lacks_the_first_steps(cluster, name, simulate, tmp_path):
+    simulate(WHOLE, 4).json()
+    jobs = solved(cluster, name, tmp_path, 12)
+    command = "simulate", tmp_path / "days.zarr", "--name", name, "--out", tmp_path / "other.zarr", "--discard"
+    assert "deleted unwritten" in refusal(cluster.run(*command).json(BAD_INPUT))
+    assert are_stored(cluster, jobs[4:]) and not contents(tmp_path / "other.zarr")
+    simulate(WHOLE, 12).json()
+    assert_has(tmp_path / "heads.zarr", range(12))
+
+
+def test_nothing_is_discarded_into_a_store_that_will_lack_a_later_step(cluster, name, simulate, tmp_path):
+    jobs = solved(cluster, name, tmp_path, 9)
+    cluster.run("delete", "--job", jobs.pop(5)).json()
+    assert "deleted unwritten" in refusal(simulate(WHOLE, 9).json(BAD_INPUT))
+    assert are_stored(cluster, jobs)
+
+
+HOLE = pytest.param("hole", marks=pytest.mark.xfail(strict=True, reason="N568: only the first step reads the heads"))
+
+
+@pytest.mark.parametrize("slip", ["grid", "option", "place", HOLE])
+def test_a_refused_simulation_does_not_take_the_place_of_the_daily_one(cluster, name, simulate, tmp_path, slip):
+    simulate(WHOLE, 3).json()
+    before = cluster.ask("GET", f"/v1/simulations/{name}")
+    heads = (20 + 0 * WHOLE.y * WHOLE.x * WHOLE.layer).to_dataset(name="head")
+    (credentials := tmp_path / "credentials").mkdir()
+    (credentials / "worker.key").touch()
+    words, *options = {
+        "grid": ("coordinate x", "--from-heads", write(heads.assign_coords(x=heads.x + 1), tmp_path / "grid.zarr")),
+        "hole": ("no head at", "--from-heads", write(heads.where(heads.y != 650), tmp_path / "hole.zarr")),
+        "option": ("status share", "--status-share", 5),
+        "place": ("no store may lie", "--keep-last", "--out", credentials / "heads.zarr"),
+    }[slip]
+    assert words in refusal(cluster.run("simulate", tmp_path / "days.zarr", "--name", name, *options).json(BAD_INPUT))
+    assert cluster.ask("GET", f"/v1/simulations/{name}") == before
+    simulate(WHOLE, 5).json()
+    assert_has(tmp_path / "heads.zarr", range(5))
+
+
+def as_of_format_8(out):
+    records = json.loads((file := out / "time/freewheel-states").read_text())
+    del records["wanted_times"]
+    file.write_text(json.dumps(records))
+
+
+def test_a_store_of_format_8_refuses_other_kept_steps_and_then_grows(simulate, tmp_path):
+    simulate(WHOLE, 4, "--keep-every", 2).json()
+    as_of_format_8(out := tmp_path / "heads.zarr")
+    simulate(WHOLE, 11, "--keep-every", 3).json(BAD_INPUT)
+    simulate(WHOLE, 11, "--keep-every", 2).json()
+    assert_has(out, [1, 3, 5, 7, 9, 10])
+
+
+@pytest.mark.xfail(strict=True, reason="N567: such a store does not say whether its last time was asked for")
+def test_a_store_of_format_8_keeps_a_last_time_that_was_asked_for(simulate, tmp_path):
+    simulate(WHOLE, 4, "--keep-every", 4).json()
+    as_of_format_8(out := tmp_path / "heads.zarr")
+    simulate(WHOLE, 11, "--keep-every", 5)
+    assert_has(out, [3])

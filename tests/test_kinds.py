@@ -1,14 +1,16 @@
 """Only nights are followed by a forecast, and silence the alert for a missed night."""
 
+import json
 import re
 
 import pytest
 
+from operated_cluster import OperatedCluster
 from test_origins import LAST, night, what_if
 from test_retention import saved
 from test_tidying import MONTH, basin, cluster, killed_after, name, steps_file  # noqa: F401
 from test_tokens import User
-from valley import refusal
+from valley import STRESSES, refusal, valley, write
 
 # ruff: noqa: F811 (the fixtures)
 WELL = {"row": 5, "column": 7, "layer": 3, "add": -5000}
@@ -60,3 +62,20 @@ def test_a_detached_forecast_follows_the_nights_after_one_was_interrupted(cluste
     newest = night(cluster, basin, "--edits", saved(tmp_path / "well.json", [WELL]))
     again = cluster.run(*forecast, "--detach")
     assert again.json()["id"] == batch and f"--from-job {newest}" in again.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="N566: a record of format 8 does not say that its job had edits")
+def test_a_what_if_of_format_8_does_not_pass_for_a_night(tmp_path):
+    with OperatedCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
+        cluster.run("load", write(valley(), tmp_path / "v.zarr")).json()
+        stresses = "--stresses", write(valley(rate=-500.0)[STRESSES], tmp_path / "night.zarr")
+        only = night(cluster, "v", *stresses)
+        edits = saved(tmp_path / "well.json", [{"row": 5, "column": 5, "add": -50}])
+        key = f"catalog/job/{night(cluster, 'v', *stresses, '--edits', edits):020}"
+        cluster.stop(*cluster.workers)
+        record = json.loads(cluster.records()[key])
+        del record["kind"]
+        cluster.put(key, json.dumps(record).encode())
+        cluster.up().json()
+        steps = saved(tmp_path / "steps.json", {"storage": [{"capacity": 500}], "steps": [{"duration": 1}]})
+        assert cluster.run("series", "v", steps, *LAST).json()["from_job"] == only

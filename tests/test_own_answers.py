@@ -42,9 +42,11 @@ def test_a_store_that_is_put_back_does_not_get_its_revisions_heads(cluster, name
     assert ids(cluster.run(*command)) == mended
 
 
-def test_an_ensemble_is_solved_again_once_its_store_is_mended(cluster, name, tmp_path):
+@pytest.mark.parametrize("attempts", [[[]], [[], ["--send"]]], ids=["read", "also sent"])
+def test_an_ensemble_is_solved_again_once_its_store_is_mended(cluster, name, tmp_path, attempts):
     command = "simulate", write(misdelivered(), store := tmp_path / "days.zarr"), "--name", name
-    assert cluster.run(*command).status == BAD_INPUT
+    for options in attempts:
+        assert cluster.run(*command, *options).status == BAD_INPUT
     members = [{"changes": [{"variable": "well_rate", "set": -500}]}]
     assert all(line["certified"] for line in scenarios(cluster, name, members))
     write(good := with_rates([-800] * 4), store)

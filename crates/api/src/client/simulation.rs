@@ -169,6 +169,18 @@ impl Client {
         }
     }
 
+    /// Of those that are to be kept.
+    async fn last_deleted_step(&self, simulation: &Simulation) -> Result<Option<usize>> {
+        let (mut follower, mut last) = (self.follower(simulation.id, simulation.attempt, Bookmark::default()), None);
+        for step in 0..simulation.certified.len() {
+            let Some(member) = follower.next().await? else { break };
+            if member.is_deleted && simulation.plan.keeps(step, simulation.steps as usize) {
+                last = Some(step);
+            }
+        }
+        Ok(last)
+    }
+
     async fn follow_simulation<E: From<Error>>(
         &self,
         first: &Model,
@@ -179,6 +191,8 @@ impl Client {
         mut hear: impl AsyncFnMut(usize, &Job) -> Result<Saved, E>,
     ) -> Result<(), E> {
         let (Simulation { name, plan, .. }, steps) = (simulation, simulation.steps as usize);
+        // A store that lacks a deleted step is never finished, which shows only once that step has been passed.
+        let last_gap = if discards { self.last_deleted_step(simulation).await? } else { None };
         let mut follower = self.follower(simulation.id, simulation.attempt, bookmark);
         let (mut jobs, mut saved, mut unsaved, mut missed) = (Vec::new(), None, Vec::new(), Vec::new());
         for step in 0..steps {
@@ -226,8 +240,8 @@ impl Client {
                 follower.await_end().await?;
             }
             match hear(step, &job?).await? {
-                Saved::Already => saved = Some((step as u32, id)),
-                Saved::WithTheLast => unsaved.push((step as u32, id)),
+                Saved::Already if Some(step) > last_gap => saved = Some((step as u32, id)),
+                _ => unsaved.push((step as u32, id)),
             }
             follower.bookmark.move_to(unsaved.first().map_or(step as u32 + 1, |&(first, _)| first));
         }

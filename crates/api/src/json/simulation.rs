@@ -109,7 +109,7 @@ impl Plan {
     const MOST_STEPS: usize = SeriesSpec::MOST_MEMBERS as usize;
 
     pub(crate) fn check(&self, steps: usize) -> Result<()> {
-        self.each.tolerance().map_err(Error::invalid)?;
+        self.each.check_options()?;
         let is_wrong = |keep: &Vec<u32>| keep.len() > steps || keep.iter().any(|&step| step as usize >= steps);
         if json!(self.each) != json!(Submission { from_job: self.each.from_job, ..self.each.options_only() }) {
             Err(Error::invalid(

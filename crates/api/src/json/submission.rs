@@ -231,6 +231,17 @@ impl Submission {
         Ok(if self.time_step.is_some() { tolerance.of_a_time_step() } else { tolerance })
     }
 
+    /// Refuses options that no job could have, and returns the tolerance.
+    pub(crate) fn check_options(&self) -> crate::Result<Tolerance> {
+        if let Some(limit) = self.time_limit_s.filter(|limit| !(*limit > 0.0 && *limit < 1e9)) {
+            return Err(Error::invalid(format!("the time limit is {limit}, but must be a positive number of seconds")));
+        }
+        if let Some(share) = self.status_share.filter(|share| !(0.0..=1.0).contains(share)) {
+            return Err(Error::invalid(format!("the status share is {share}, but must be from 0 to 1")));
+        }
+        self.tolerance().map_err(Error::invalid)
+    }
+
     /// What it is to take from Zarr, if anything.
     pub(crate) fn forcing(&self) -> crate::Result<Option<Forcing>> {
         match (&self.stresses, self.time_step) {

@@ -56,9 +56,13 @@ async fn start_batch(
     let others = || catalog.series.values().filter(|series| series.spec.model == model.id);
     // The model's simulation knows how its store has grown, or been mended.
     let simulated = simulations_of_twins(&catalog, &model).into_iter().filter(|it| Some(it.spec.length) == plan.steps);
-    let simulated = simulated.max_by_key(|it| (it.spec.model == model.id, it.id));
-    let revised = simulated.and_then(|it| Inputs::of(it)).filter(|it| !it.has_files_of(layout.origin.as_ref()));
-    plan.revision = revised.map(|inputs| inputs.hash_of_steps());
+    let revision = |it: &SeriesRecord| Inputs::of(it).filter(|it| !it.has_files_of(layout.origin.as_ref()));
+    // Some may have been abandoned before the mend. One that is taken up again keeps its number, so that tells least.
+    let simulated = simulated.max_by_key(|it| {
+        let certified = it.certified().count();
+        (it.spec.model == model.id, certified == it.spec.length as usize, revision(it).is_some(), certified, it.id)
+    });
+    plan.revision = simulated.and_then(|it| revision(it)).map(|inputs| inputs.hash_of_steps());
     // A batch that was begun from the last job is also found by that job's number.
     if from_job.is_some() && !plan.from_last && !plan.has_steps() {
         let names = [plan.series_name(), BatchPlan { from_last: true, ..plan.clone() }.series_name()];

@@ -271,16 +271,13 @@ async fn submit_night(gateway: &Arc<Gateway>, client: &Client, submission: Submi
 async fn spec(gateway: &Gateway, mut submission: Submission, model: &ModelRecord) -> Result<JobSpec> {
     let layout = gateway.layout(model.id).await?;
     Model::from(model).check_time(&layout, submission.time_step)?;
-    let tolerance = submission.tolerance().map_err(Error::invalid)?;
+    let tolerance = submission.check_options()?;
     if submission.is_stored_step_of(&layout) {
         submission.time_step = None;
     }
     let gallery = submission.take_gallery(&model.into())?;
     let forcing = submission.forcing()?;
     let Submission { key, rhs, from_job, x0, time_limit_s, method, audit, member, inactive_wells, .. } = submission;
-    if let Some(limit) = time_limit_s.filter(|limit| !(*limit > 0.0 && *limit < 1e9)) {
-        return Err(Error::invalid(format!("the time limit is {limit}, but must be a positive number of seconds")));
-    }
     let rhs = match (rhs, forcing) {
         (Some(upload), Some(forcing)) => Rhs::Forced(upload.into(), forcing),
         (Some(upload), None) => Rhs::Uploaded(upload.into()),

@@ -8,6 +8,7 @@ use axum::{
     Extension, Json,
     extract::{Path, Query, State},
 };
+use freewheel_layered::{Inventory, SavedHeads};
 use freewheel_model::{Hash, Layout};
 use freewheel_protocol::{
     Catalog, JobId, ModelId, ModelRecord, SeriesRecord, SeriesRequest, SeriesSpec, SeriesState, keys,
@@ -16,7 +17,7 @@ use utoipa_axum::routes;
 
 use super::{Gateway, Routes, Worker};
 use crate::{
-    Client, Error, ErrorKind, Result,
+    Client, Error, ErrorKind, Result, blocking,
     client::count_steps,
     json::{Follows, Inputs, Plan, SeriesPlan, Simulation, Survey},
 };
@@ -67,6 +68,9 @@ async fn start(
 
     let earlier = old.and_then(|old| Some((old, Simulation::of(old, &model).ok()?.plan)));
     let same = earlier.filter(|(old, its)| old.spec.length as usize <= steps && plan.continues(its, old.spec.length));
+    if let Some(heads) = plan.from_heads.clone().filter(|_| old.is_some() && same.is_none()) {
+        check_heads(heads, &layout).await.map_err(|error| gateway.locate(error))?;
+    }
     let (same, plan) = (same.map(|(old, _)| old), SeriesPlan::Simulation(plan));
     if old.is_some_and(|old| same.is_none() && old.state == SeriesState::Running && !old.spec.needs_its_client()) {
         return Err(Error::conflict(format!(
@@ -85,6 +89,18 @@ async fn start(
     // It may have joined an attempt that another request has just begun, on a revision of the store.
     survey.map(|survey| checked_inputs(&survey, &model, &layout, Some(&begun), Vec::new())).transpose()?;
     Simulation::of(&begun, &model).map(Json)
+}
+
+/// The first step would refuse them too, but only after the earlier simulation had given way. This site may have no copy.
+async fn check_heads(path: String, layout: &Layout) -> Result<()> {
+    let Some(origin) = layout.origin.clone() else { return Ok(()) };
+    blocking(move || {
+        if !Inventory::is_absent(&path)? && !Inventory::is_absent(&origin.store)? {
+            SavedHeads::open(&path, &origin)?;
+        }
+        Ok(())
+    })
+    .await
 }
 
 /// Those of a model and of its twins, the newest first.

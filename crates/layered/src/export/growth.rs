@@ -164,6 +164,18 @@ impl Export {
 
 impl Finished {
     fn read(location: &Location) -> Result<Option<Self>> {
-        Ok(location.read(&format!("time/{RECORDS}"))?.and_then(|it| serde_json::from_slice(&it).ok()))
+        let records = location.read(&format!("time/{RECORDS}"))?;
+        let Some(mut finished) = records.and_then(|it| serde_json::from_slice::<Self>(&it).ok()) else {
+            return Ok(None);
+        };
+        // Every time but the last was asked for, whether or not that is recorded.
+        if finished.wanted_times.len() + 1 < finished.states.len() {
+            let bytes = location.read("time/c/0")?.unwrap_or_default();
+            let mut times = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(f64::from_le_bytes));
+            if times.len() == finished.states.len() && times.pop() == Some(finished.last_time) {
+                finished.wanted_times = times;
+            }
+        }
+        Ok(Some(finished))
     }
 }

@@ -31,7 +31,7 @@ pub use state::Record;
 
 use crate::{
     invalid,
-    location::side_by_side,
+    location::{Location, side_by_side},
     memory,
     results::{Content, Frame, Label, Piece, Timetable, Variable, WellFlows, When},
     seal::{SEAL_FILE, Seal, files_of},
@@ -99,6 +99,7 @@ impl Export {
 
     /// Refuses a place at which it could not begin. Changes nothing.
     pub fn check_place(&self) -> Result<()> {
+        Location::check_may_create(&self.store)?;
         let ((is_finished, _), forerunners) = (self.survey()?, self.forerunners()?);
         let inheritance = |place: &_| self.inheritance(place, &forerunners);
         if !is_finished
@@ -146,12 +147,31 @@ impl Export {
         has_written_the_rest: bool,
     ) -> Result<Opened> {
         let claim = self.claim(nonce)?;
+        self.check_has_no_gap(&claim, state)?;
         if self.lineage.is_some()
             && self.disinherit(&claim, (state, vector), previous, has_written_the_rest)? == Opened::Last
         {
             return Ok(Opened::Last);
         }
         Ok(if claim.open_state(state, vector)? { Opened::Now } else { Opened::Never })
+    }
+
+    /// A simulation's states are written in order, and each may then be discarded. So none is added after one that is missing.
+    fn check_has_no_gap(&self, claim: &Claim, state: usize) -> Result<()> {
+        let Some(before) = state.checked_sub(1).filter(|_| self.lineage.is_some()) else { return Ok(()) };
+        // The states' files also go when the claim ends.
+        if claim.state(before)?.is_some() || claim.is_finished()? || !claim.stands()? {
+            return Ok(());
+        }
+        // A claim that has added nothing would only stand in the way of the right one.
+        if (0..self.states()).all(|state| claim.state(state).is_ok_and(|it| it.is_none())) {
+            claim.release()?;
+        }
+        Err(self.lacks(before))
+    }
+
+    fn lacks(&self, state: usize) -> freewheel_model::Error {
+        invalid!("{} cannot be finished: its state {state} was deleted unwritten", self.store)
     }
 
     pub fn writer(&self, nonce: u64, state: usize, vector: Hash) -> Result<Writer> {
@@ -197,7 +217,7 @@ impl Export {
         let read = |state| match claim.state(state)?.and_then(|state| Some((state.vector, state.record?))) {
             Some(record) => Ok(record),
             None if !claim.stands()? => Err(claim.lost()),
-            None => Err(invalid!("{} cannot be finished: its state {state} was deleted unwritten", self.store)),
+            None => Err(self.lacks(state)),
         };
         let (vectors, records): (Vec<Hash>, Vec<Record>) = (0..self.states()).map(read).collect::<Result<_>>()?;
         if let Some(state) = records.iter().zip(expected).position(|(record, expected)| !record.has(expected)) {

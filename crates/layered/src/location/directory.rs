@@ -37,6 +37,15 @@ impl Directory {
 
     /// Makes the folder if there is none, and any above it.
     pub fn create(path: &Path) -> io::Result<Self> {
+        let (folder, rest) = Self::nearest(path)?;
+        let path = std::path::absolute(path)?;
+        let Some(rest) = rest else { return Self::of(&path, folder) };
+        create_folder(&folder, &rest)?;
+        Self::of(&path, folder.open_dir(&rest)?)
+    }
+
+    /// The nearest folder that is there, and what is to be made in it, unless that is forbidden.
+    pub fn nearest(path: &Path) -> io::Result<(Dir, Option<Box<Path>>)> {
         let path = std::path::absolute(path)?;
         for above in path.ancestors() {
             let Some(folder) = if_present(Dir::open_ambient_dir(above, ambient_authority()))? else { continue };
@@ -44,12 +53,11 @@ impl Directory {
             if rest.components().any(|part| part == Component::ParentDir) {
                 return Err(io::Error::other("`..` follows a folder that does not exist; give the path without it"));
             } else if above == path {
-                return Self::of(&path, folder);
+                return Ok((folder, None));
             }
             private::check_outside(&folder)?;
             rights::check_opened(&path, &folder, rest, Use::Writing)?;
-            create_folder(&folder, rest)?;
-            return Self::of(&path, folder.open_dir(rest)?);
+            return Ok((folder, Some(rest.into())));
         }
         Err(ErrorKind::NotFound.into())
     }

@@ -89,6 +89,18 @@ impl Location {
         Self::of(name, Use::Writing)
     }
 
+    /// Refuses a place at which it is forbidden to write. Changes nothing.
+    pub fn check_may_create(name: &str) -> Result<()> {
+        let failed = |cause| failed(name.into(), cause);
+        // First, since a name with a secret in it must not be repeated.
+        name.strip_prefix(S3_SCHEME).map(Bucket::parse).transpose()?;
+        rights::check_name(name, Use::Writing).map_err(failed)?;
+        match Self::if_present(name)? {
+            Some(location) => location.check_is_writable(),
+            None => Directory::nearest(name.as_ref()).map(drop).map_err(failed),
+        }
+    }
+
     /// `None` if there is no such folder. At an object store every place is there.
     pub fn if_present(name: &str) -> Result<Option<Self>> {
         match Self::open(name) {
