@@ -84,7 +84,8 @@ def test_a_transient_model_takes_no_job_that_would_answer_for_one_step_alone(clu
 def test_what_a_series_would_ignore_is_refused(cluster, saved):
     for plan, reason in [
         ({"scenarios": [{}], "storage": [{"capacity": 1}]}, "`storage` is for `steps`"),
-        ({"scenarios": [{"conductivity": [{"layer": 0, "factor": None}]}]}, "needs a `factor`"),
+        ({"scenarios": [{"conductivity": [{"layer": 0, "factor": None}]}]}, "factor: a number is null"),
+        ({"scenarios": [{"conductivity": [{"layer": 0}]}]}, "needs a `factor`"),
         ({"steps": [{"duration": 1}], "storage": [{"rows": 1, "capacity": 1}]}, "rows"),
     ]:
         assert reason in refusal(cluster.run("series", "valley", saved(plan)).json(BAD_INPUT))
