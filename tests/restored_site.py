@@ -45,12 +45,14 @@ class RestoredSite(contextlib.ExitStack):
         """Those that are not running."""
         for name in names:
             if name not in self.processes or self.processes[name].poll() is not None:
-                slot = ["--slot", name[1:]] if name[1:] else []
-                words = ["etcd"] if name == "etcd" else ["worker", "--threads=1", "--machine", name[0], *slot]
                 with (self.folder / f"{name}.log").open("w") as log:
-                    command = [program("freewheel"), *words, "--cluster", self.file]
+                    command = [program("freewheel"), *self.words(name), "--cluster", self.file]
                     self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
                 self.callback(stop, self.processes[name])
+
+    def words(self, name):
+        slot = ["--slot", name[1:]] if name[1:] else []
+        return name.split() if name.startswith("etcd") else ["worker", "--threads=1", "--machine", name[0], *slot]
 
     def stop(self, *names):
         stop(*(self.processes[name] for name in names))

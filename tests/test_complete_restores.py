@@ -32,6 +32,38 @@ def test_a_majority_that_was_down_does_not_pass_for_all_that_was_confirmed(site)
     assert site.restore("abcde").json()["complete"] and site.jobs() == [kept]
 
 
+def test_a_refusal_does_not_open_an_old_snapshot_to_the_workers_that_wait(site, tmp_path):
+    site.open("abcde")
+    kept, deleted = site.solve(), site.solve()
+    site.stop(*"abc")
+    site.stop("etcd"), shutil.copytree(site.etcd_folder, tmp_path / "snapshot"), site.start("etcd")
+    site.run("delete", "--job", deleted).json()
+    site.lose_etcd(), site.stop("etcd")
+    shutil.rmtree(site.etcd_folder, ignore_errors=True), (tmp_path / "snapshot").rename(site.etcd_folder)
+    site.start("etcd")
+    assert "no disk came from d, e" in site.refusal("abc")
+    assert site.run("status", deleted, "--patience", 5).status
+
+    # Nor does a later one, to which nobody comes.
+    site.stop(*"abc"), site.refusal(""), site.start(*"abc")
+    assert site.run("status", deleted, "--patience", 5).status
+    assert site.restore("abcde").json()["complete"] and site.jobs() == [kept]
+
+
+@pytest.mark.xfail(strict=True, reason="N577: the roster is known only by its totals")
+def test_the_folder_of_a_drained_slot_does_not_count_for_a_missing_disk(site):
+    def has_shrunk():
+        site.run("backup", backup := site.folder / "backup").json()
+        return b'"workers":4,"doubts"' in backup.read_bytes()
+
+    site.open("abc", ["a0", "a1", "b0", "b1", "c0"])
+    site.processes["a1"].terminate()
+    site.processes["a1"].wait(60)
+    wait_until(has_shrunk, "the catalog to count four workers")
+    site.solve(), site.lose_etcd()
+    assert "the disks of 1 worker did not come" in site.refusal(["a", "b1", "c0"])
+
+
 def test_nor_does_all_of_an_old_roster_and_what_the_late_know_can_be_brought_back(site):
     site.open("abc")
     old = site.solve()

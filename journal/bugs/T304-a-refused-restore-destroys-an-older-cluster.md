@@ -15,4 +15,4 @@ A catalog from before there were replicas is never restored onto itself. `backup
 
 **Why it still closes first.** Workers offer their disks only to an etcd that is closed, and those of earlier builds must go on doing so. A cluster that an earlier build has already left closed is not mended.
 
-**Cost.** None. An empty etcd stays closed if a worker of some cluster has come, since that could not start on it anyway.
+**Cost.** None. An empty etcd stays closed if a worker of some cluster has come, since that could not start on it anyway. So does [one that may be out of date](N574-a-refusal-opens-an-old-snapshot.md).

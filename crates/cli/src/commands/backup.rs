@@ -213,7 +213,7 @@ fn explain(obstacle: Obstacle) -> Failure {
         Obstacle::MayLose(survey) => Failure::failed(format!(
             "{}. So nothing was restored. Start any that are missing, with their disks mounted, and run this again. If \
              there are no more, add --accept-loss, which forgets them with all that only they hold, and revokes every \
-             named token",
+             named token. The workers that have come wait until then",
             risk(&survey)
         )),
         Obstacle::BackupHasForked => Failure::failed(

@@ -10,7 +10,7 @@ use std::{
 
 use freewheel_node::{
     Credentials,
-    etcd::{Member, check_newcomer, check_version, make_room, replace_member},
+    etcd::{Member, check_newcomer, check_returner, check_version, make_room, replace_member},
     gateways::{Forwarder, inside},
 };
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
@@ -79,6 +79,8 @@ impl Etcd {
             members = replace_member(&credentials, &members, &member, &[]).await?;
         } else if is_new {
             check_newcomer(&credentials, &members, &member).await?;
+        } else {
+            check_returner(&credentials, &members, &member).await?;
         }
         let arguments = member.arguments(&members, &folder, &credentials, self.replace);
         let mut etcd = process::Command::new(&program);

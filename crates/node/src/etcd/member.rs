@@ -95,6 +95,22 @@ pub async fn check_newcomer(credentials: &Credentials, members: &[Member], newco
     )))
 }
 
+/// Refuses to let a member start on its old folder if the others no longer have it. etcd itself knows a removed member only
+/// by its id, and one that was emptied has never heard the id of a member that had been replaced.
+pub async fn check_returner(credentials: &Credentials, members: &[Member], returner: &Member) -> Result<()> {
+    let others = Vec::from_iter(members.iter().filter(|&member| member != returner).map(|member| member.client));
+    let answers = roll_call::call(credentials, &others).await;
+    let knows_it = |list: &MemberList| list.has(returner) || list.members.iter().any(|it| it.name == returner.name);
+    if answers.is_empty() || answers.values().any(knows_it) {
+        return Ok(());
+    }
+    Err(Error::Invalid(format!(
+        "{} is no longer a member of etcd, as after a `freewheel restore` that it missed, and its old folder could undo \
+         that; move the folder away, and start it once with --replace",
+        returner.name
+    )))
+}
+
 /// Removes a member that has lost its disk and adds it anew. Then start it with an empty folder, as `joining` the
 /// members that are returned.
 ///

@@ -38,7 +38,7 @@ use gateway::{Gateway, Repeat};
 use identity::Identity;
 pub(crate) use joining::JOIN_GAP;
 use leadership::Leadership;
-pub use member::{Member, check_newcomer, replace_member};
+pub use member::{Member, check_newcomer, check_returner, replace_member};
 use messages::{Operation, Txn, TxnResponse};
 pub use restoring::{Contents, Records, RestoreOptions, read_backup};
 use space::Upkeep;

@@ -33,7 +33,7 @@ pub struct Restore<'a, S> {
     pub progress: &'a dyn Fn(usize, Option<usize>),
 }
 
-/// Why a restore has not been made. The store is as it was, unless it was `Superseded`, or some run had begun to fill it.
+/// Why a restore has not been made. The catalog is as it was, unless it was `Superseded`, or some run had begun to fill it.
 #[derive(Debug)]
 pub enum Obstacle {
     /// The backup is not of the cluster whose models the store has, or of that of any worker.
@@ -64,18 +64,25 @@ impl<S: RestoredStore> Restore<'_, S> {
             Stage::Uploading(..) => true,
             Stage::Done => false,
         });
-        let mut plan = Plan { token, cluster, stage: Stage::Gathering, has_written };
+        let is_in_doubt = former.is_some_and(|plan| plan.is_in_doubt && plan.stage != Stage::Done);
+        let mut plan = Plan { token, cluster, stage: Stage::Gathering, has_written, is_in_doubt };
         self.replace(former.map(|plan| plan.token), plan, self.closing.clone()).await?;
+        // Missing sites are started while it waits, or after it has refused.
+        self.store.shut_out_absentees().await;
         loop {
             self.amend(plan, deletions(&[keys::OFFERS])).await?;
-            let survey = match self.gather(plan, wanted).await.and_then(|survey| self.approve(survey)) {
+            let survey = match self.gather(plan, wanted).await {
                 Ok(survey) => survey,
                 Err(Obstacle::NoCopy) if occupant.is_some() && !plan.has_written => {
-                    return self.withdraw(plan).await.and(Err(Obstacle::NothingNewer));
+                    return self.withdraw(Plan { is_in_doubt: false, ..plan }).await.and(Err(Obstacle::NothingNewer));
                 }
                 Err(obstacle) => return self.withdraw(plan).await.and(Err(obstacle)),
             };
-            self.store.shut_out_absentees().await;
+            let refused = Plan { is_in_doubt: is_in_doubt || survey.casts_doubt_on_the_store(), ..plan };
+            let survey = match self.approve(survey) {
+                Ok(survey) => survey,
+                Err(obstacle) => return self.withdraw(refused).await.and(Err(obstacle)),
+            };
             (plan.cluster, plan.has_written) = (Some(survey.cluster), true);
             if self.fill(plan, &survey).await? {
                 return self.finish(plan, &survey).await.map(|()| survey);
@@ -94,8 +101,11 @@ impl<S: RestoredStore> Restore<'_, S> {
     }
 
     /// Opens the store as it was. An empty one stays closed once a cluster's worker has come, since that would only stop,
-    /// and workers with empty folders could begin another cluster.
+    /// and workers with empty folders could begin another cluster. So does one that is in doubt, which they would serve.
     async fn withdraw(&self, plan: Plan) -> Result<(), Obstacle> {
+        if plan.is_in_doubt && plan.cluster.is_some() && !plan.has_written && self.reopening.is_some() {
+            return self.amend(plan, Writes::new()).await.map(drop);
+        }
         let offers = offers_among(&read(self.store, &[keys::OFFERS]).await);
         let is_awaited = plan.cluster.is_none() && offers.iter().any(|offer| offer.cluster.is_some());
         let Some(reopening) = self.reopening.clone().filter(|_| !plan.has_written && !is_awaited) else {

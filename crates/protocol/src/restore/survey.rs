@@ -154,6 +154,13 @@ impl Survey {
         !self.lacks_changes() && self.has_every_disk()
     }
 
+    /// Whether workers have come, and have not shown that the store has all that any worker knows.
+    pub(super) fn casts_doubt_on_the_store(&self) -> bool {
+        let is_latest =
+            self.source == Source::Store && self.offers.iter().all(|offer| self.best.lineage.has(offer.heard));
+        self.offers.iter().any(Offer::has_its_disk) && !(is_latest && self.has_every_disk())
+    }
+
     fn are_all_there(&self, counts: fn(&Offer) -> bool) -> bool {
         self.disks(counts) >= self.expected().unwrap_or(1)
             && self.machines(counts).values().all(|(offered, enrolled)| offered >= enrolled)
