@@ -36,7 +36,7 @@ pub struct Mark {
     token: u64,
 }
 
-/// What the lineage [after a restore](Lineage::after_a_restore) has forgotten: which of the histories before it was kept.
+/// What the lineage after a restore has forgotten: which of the histories before it was kept.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leap {
     pub from: Lineage,

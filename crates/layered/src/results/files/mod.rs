@@ -40,7 +40,7 @@ pub struct State {
     pub attributes: Map<String, Value>,
 }
 
-/// Some files that are being written, each by a thread. None appears until all are [finished](Self::finish).
+/// Some files that are being written, each by a thread. None appears until all are [full](Self::fill).
 pub struct Files {
     content: Content,
     writers: Vec<(SyncSender<Arc<State>>, Thread)>,
