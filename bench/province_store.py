@@ -67,7 +67,8 @@ def write(province, path, months=0, only_stresses=False, as_formula=False, only_
             if only_land and name != "active":
                 is_used = active if name in ("k", "k_vertical") else active.any(axis=-1, keepdims=values.ndim == 3)
                 values = np.where(is_used, values, np.nan)
-            zarr.open_array(path, path=name)[window.within(province.basin.whole)] = values
+            array = zarr.open_array(path, path=name).with_config({"write_empty_chunks": True})
+            array[window.within(province.basin.whole)] = values
         pumping = province.stresses(window)[1]
         rows, columns = np.nonzero(pumping)
         return np.stack([rows + window.rows.start, columns + window.columns.start, -pumping[rows, columns]])
@@ -98,4 +99,4 @@ def write(province, path, months=0, only_stresses=False, as_formula=False, only_
         rest["convertible"] = (rest.layer == 0) & (province.physics == "table")
     if months:
         rest = rest.assign_coords(time=times).assign(specific_storage=SPECIFIC_STORAGE, specific_yield=SPECIFIC_YIELD)
-    rest.to_zarr(path, mode="a", consolidated=False)
+    rest.to_zarr(path, mode="a", consolidated=False, write_empty_chunks=True)

@@ -4,7 +4,7 @@ Independent reviews of `9350df9` and `c3f1440b` looked for ways to lose data, gi
 Each bug that they found has a page [in this folder](.), named `ID-some-words.md`. It says whether the bug is fixed or open, who found it, which tests show it, how it showed,
 its cause, the fix and what that cost, and any attempt that failed.
 
-An open bug has a test that is expected to fail, with its ID in the reason, and a line in [the known issues](../../docs/known-issues.md).
+An open bug has a test that is expected to fail, with its ID in the reason, and a line in [the known issues](../../README.md#known-issues).
 A bug with any part left is open.
 
 The line `Found by:` names the review, check or test that found the bug, or says that this is not recorded.
@@ -22,6 +22,16 @@ The letter of an ID says which review reported it. The list of promises has IDs 
 | M | MODFLOW | L | Heavy, ordinary use |
 | F | A real fleet | Q | The roots of the wrong heads |
 | U | Other people's files and programs | V | A regional model, tried as a new user would |
+
+## What the fixes since `c0bd6c09` cost
+
+`bench/nightly --model province --physics table --warm --workers 6 --threads 4 --seed 27010901`, on a quiet machine of 32 cores, in turns. Every answer was checked.
+The store was sealed first, untimed, since `966bbbd4` refuses it as the benchmark then wrote it (J50). The figures are seconds.
+
+| | `c0bd6c09` | `966bbbd4` |
+| --- | --- | --- |
+| Job | 3.97, 3.71, 3.99, 3.81, 3.73 | 4.10, 4.06, 3.86, 3.55, 3.87 |
+| Load | 3.13, 3.38, 2.91, 3.20, 3.30 | 3.58, 3.37, 3.28, 2.96, 3.65 |
 
 ## What the fixes cost the main job
 
