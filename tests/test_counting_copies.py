@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import signal
 
 import numpy as np
 import pytest
@@ -56,14 +57,19 @@ def test_a_result_is_not_called_lost_while_its_spare_is_switched_off(tmp_path, o
         cluster.run("load", "basin:side=30", "--blocks", 1).json()
         job = cluster.run("submit", "basin", "--wait").json()
         cluster.await_spares([job])
-        before, [holders] = cluster.fetched(job), cluster.holders(job["snapshot"])
+        before = cluster.fetched(job)
         layout = cluster.ask("GET", f"/v1/models/{job['model']}/layout")
         home = cluster.at(int(layout["sites"][layout["blocks"][0]["site"]].removeprefix("site")))
+        # Or another spare could be made between the look at the disks and the last kill.
+        for name in cluster.workers:
+            cluster.kill(name, signal.SIGSTOP)
+        [holders] = cluster.holders(job["snapshot"])
         keepers = holders - {*home}
-        cluster.stop(
-            *(keepers if off == "machine" else {it for one in keepers for it in cluster.at(cluster.site_of(one))})
-        )
+        away = keepers if off == "machine" else {it for one in keepers for it in cluster.at(cluster.site_of(one))}
+        cluster.stop(*away)
         cluster.destroy(home)
+        for name in {*cluster.workers} - away - {*home}:
+            cluster.kill(name, signal.SIGCONT)
         for name in home:
             cluster.start(name)
 
