@@ -53,7 +53,7 @@ class GalleryJob(BasinJob):
 
 
 class ProvinceJob:
-    """It is written to Zarr off the clock, unsealed, and the workers read it as they would any user's model.
+    """It is written to Zarr and sealed off the clock, and the workers read it as they would any user's model.
 
     An older build is driven as well as it can be. If it cannot take a night's stresses from a store, it loads the night as
     another model, on the clock. If its `rtol` is of the right-hand side, it is given an `atol` of 1e-8 of the outer flows
@@ -110,13 +110,13 @@ class ProvinceJob:
         return self._folder / "-".join(map(str, [kind, *astuple(replace(self._province, night=night))]))
 
     def _store(self, night, only_stresses=False):
-        from province_store import write
+        from province_store import write_sealed
 
         store = self._path("stresses" if only_stresses else "province", night).with_suffix(".zarr")
         if not store.exists():
             # Under another name until it is whole, since it may be found by a later run.
             unfinished = store.with_suffix(f".{os.getpid()}")
-            write(replace(self._province, night=night), unfinished, only_stresses=only_stresses)
+            write_sealed(replace(self._province, night=night), unfinished, only_stresses=only_stresses)
             unfinished.rename(store)
         return store
 

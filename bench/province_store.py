@@ -1,6 +1,8 @@
 """The province in Zarr, in the very form that xarray gives it by default, but a chunk at a time on all cores."""
 
 import math
+import subprocess
+from pathlib import Path
 
 import numpy as np
 import xarray as xr
@@ -8,6 +10,7 @@ import zarr
 
 from basin import CELL_AREA, LAYERS, RIVER_BED_CONDUCTANCE, Window
 from cores import on_all_cores
+from lab.build import program
 from province import (
     ANISOTROPY,
     DRAIN_CONDUCTANCE,
@@ -16,6 +19,7 @@ from province import (
     PUMPED_LAYER,
     SPECIFIC_STORAGE,
     SPECIFIC_YIELD,
+    Province,
     season,
 )
 
@@ -32,8 +36,8 @@ def write(province, path, months=0, only_stresses=False, as_formula=False, only_
     """With `months`, it is a transient model with a seasonal recharge. `only_stresses` leaves out all but the night's.
 
     `as_formula` writes no chunks, but names the formula by which the solver's own copy of the province makes them.
-    Such a store is small at any size. It must be sealed, or its absent chunks are taken for lost.
-    So must one with `only_land`, which has NaN under the open sea, and takes far less room for that.
+    Such a store is small at any size. `only_land` has NaN under the open sea, and takes far less room for that.
+    As xarray does, this leaves out empty chunks, which are taken for lost until the store is sealed.
     """
     side, times = province.basin.side, MONTH * np.arange(1, months + 1)
     attributes = {}
@@ -67,8 +71,7 @@ def write(province, path, months=0, only_stresses=False, as_formula=False, only_
             if only_land and name != "active":
                 is_used = active if name in ("k", "k_vertical") else active.any(axis=-1, keepdims=values.ndim == 3)
                 values = np.where(is_used, values, np.nan)
-            array = zarr.open_array(path, path=name).with_config({"write_empty_chunks": True})
-            array[window.within(province.basin.whole)] = values
+            zarr.open_array(path, path=name)[window.within(province.basin.whole)] = values
         pumping = province.stresses(window)[1]
         rows, columns = np.nonzero(pumping)
         return np.stack([rows + window.rows.start, columns + window.columns.start, -pumping[rows, columns]])
@@ -99,4 +102,11 @@ def write(province, path, months=0, only_stresses=False, as_formula=False, only_
         rest["convertible"] = (rest.layer == 0) & (province.physics == "table")
     if months:
         rest = rest.assign_coords(time=times).assign(specific_storage=SPECIFIC_STORAGE, specific_yield=SPECIFIC_YIELD)
-    rest.to_zarr(path, mode="a", consolidated=False, write_empty_chunks=True)
+    rest.to_zarr(path, mode="a", consolidated=False)
+
+
+def write_sealed(province: Province, path: Path, months: int = 0, only_stresses: bool = False) -> None:
+    """Writes the store as a modeller is told to: sealed at once, unless it is a night, which has every chunk."""
+    write(province, path, months, only_stresses)
+    if not only_stresses:
+        subprocess.run([program("freewheel"), "seal", path], check=True, capture_output=True)

@@ -14,7 +14,7 @@ from promises import checker
 from promises.history import History
 from promises.systems import least_error_bound, residual, save_pipe_network
 from province import Province
-from province_store import write as write_province
+from province_store import write_sealed as write_province
 from support import freewheel
 
 JUNCTIONS = 200

@@ -102,6 +102,7 @@ def test_a_simulation_outlives_its_client_a_cancellation_its_coordinator_and_a_w
     # A smaller one would lie at one site, and the worker that is killed last would hold nothing.
     province, months = Province(180, seed=4), 12
     write_province(province, store := tmp_path / "year.zarr", months)
+    layered.seal(store)
     with Lab(Fleet(workers=9, slow_quarter=False), keep=tmp_path / "logs") as lab:
         cluster = Cluster(lab)
 

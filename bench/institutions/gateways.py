@@ -75,7 +75,7 @@ def use(trial: Trial, sites: Consortium) -> None:
     sites.must("verify", job)
 
     store, export, heads = (sites.lab.folder / name for name in ("province.zarr", "heads.zarr", "heads.npy"))
-    province_store.write(Province(60), store)
+    province_store.write_sealed(Province(60), store)
     sites.must("load", store, "--blocks", 6, site=1)
     job = sites.must("submit", "province", "--wait", site=2)["id"]
     sites.must("fetch", job, "--out", export, "--chunk", 16)

@@ -6,7 +6,7 @@ import time
 import uuid
 
 from province import PHYSICS, Province
-from province_store import write
+from province_store import write_sealed
 
 MONTHS = 8
 LEAST_SIDE = 180
@@ -34,7 +34,7 @@ class Hydrologist:
         side = max(LEAST_SIDE, self._random.randint(largest_side // 2, largest_side))
         self._province = {"side": side, "seed": self._random.randrange(10**6), "physics": self._random.choice(PHYSICS)}
         self._store = f"sent/{uuid.uuid4().hex[:8]}.zarr"
-        write(Province(**self._province), seat.record.folder / self._store, MONTHS)
+        write_sealed(Province(**self._province), seat.record.folder / self._store, MONTHS)
 
     def work(self):
         while not self._leaving():
