@@ -5,6 +5,7 @@ import re
 
 import pytest
 
+from lab import wait_until
 from operated_cluster import OperatedCluster
 from test_origins import LAST, night, what_if
 from test_retention import saved
@@ -64,18 +65,31 @@ def test_a_detached_forecast_follows_the_nights_after_one_was_interrupted(cluste
     assert again.json()["id"] == batch and f"--from-job {newest}" in again.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="N566: a record of format 8 does not say that its job had edits")
 def test_a_what_if_of_format_8_does_not_pass_for_a_night(tmp_path):
     with OperatedCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
         cluster.run("load", write(valley(), tmp_path / "v.zarr")).json()
-        stresses = "--stresses", write(valley(rate=-500.0)[STRESSES], tmp_path / "night.zarr")
-        only = night(cluster, "v", *stresses)
+        stresses = "--stresses", write(valley(rate=-500.0)[STRESSES], tmp_path / "night.zarr"), "--keep-last", 2
+        first = night(cluster, "v", *stresses)
         edits = saved(tmp_path / "well.json", [{"row": 5, "column": 5, "add": -50}])
-        key = f"catalog/job/{night(cluster, 'v', *stresses, '--edits', edits):020}"
+        edited = night(cluster, "v", *stresses, "--edits", edits)
         cluster.stop(*cluster.workers)
-        record = json.loads(cluster.records()[key])
-        del record["kind"]
-        cluster.put(key, json.dumps(record).encode())
+        for key in (f"catalog/job/{job:020}" for job in (first, edited)):
+            record = json.loads(cluster.records()[key])
+            del record["kind"]
+            cluster.put(key, json.dumps(record).encode())
         cluster.up().json()
         steps = saved(tmp_path / "steps.json", {"storage": [{"capacity": 500}], "steps": [{"duration": 1}]})
-        assert cluster.run("series", "v", steps, *LAST).json()["from_job"] == only
+        assert f"--from-job {edited}" in refusal(cluster.run("series", "v", steps, *LAST).lines[-1])
+        assert cluster.run("series", "v", steps, "--from-job", first).json()["from_job"] == first
+
+        def jobs():
+            return {job["id"] for job in cluster.ask("GET", "/v1/jobs")}
+
+        second = night(cluster, "v", *stresses)
+        # Once a later rule has been applied, the night's has been too.
+        replaced, *_ = (night(cluster, "v", *stresses, "--edits", edits) for _ in range(3))
+        wait_until(lambda: replaced not in jobs(), "a what-if to be replaced")
+        assert first in jobs()
+        third = night(cluster, "v", *stresses)
+        wait_until(lambda: not {first, edited} & jobs(), "two known nights to replace the old jobs")
+        assert {second, third} <= jobs()

@@ -160,6 +160,7 @@ impl Cluster {
                 };
                 Request::Submit(JobSpec {
                     replaces: None, original: None, is_by_name: false, inactive_wells: None, departure: None,
+ follows: None,
                     key: "job".into(),
                     model: model.id,
                     rhs: Rhs::Model,

@@ -57,6 +57,7 @@ pub fn forecast(scenario: &Scenario, mut report: impl FnMut(Value)) -> Result<()
             options,
             member: None,
             replaces: None,
+            follows: None,
             original: None,
             is_by_name: false,
             kind: Default::default(),

@@ -21,6 +21,7 @@ pub const MAX_BLOCKS: usize = 12_000;
 pub const MAX_BLOB_BYTES: usize = 1 << 30;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "few are held at once, and most are submissions")]
 pub enum Request {
     /// Opens a model for loading: [`Reply::Loading`]. The workers generate a gallery model; for any other, the client
     /// sends each block to its [`Location::home`]. Loading the same data under the same name restores lost blocks.
@@ -204,6 +205,8 @@ pub struct JobSpec {
     pub member: Option<Membership>,
     /// The [deleted job](crate::Catalog::deleted_job) that its key had when it was first tried.
     pub replaces: Option<JobId>,
+    /// The catalog's version by then.
+    pub follows: Option<u64>,
     pub inactive_wells: Option<Arc<InactiveWells>>,
     pub departure: Option<Arc<Departure>>,
     /// The user's own request, if it is short and brought no vector. The protocol never reads it, but [has it repeated](crate::ChoreWork::Resubmit).

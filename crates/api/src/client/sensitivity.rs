@@ -81,7 +81,8 @@ impl Client {
         let is_new = !must_be_made;
         let (tombstone, parent) = (Call::get("/v1/tombstone").query([("key", &key)]), forward.model.to_string());
         let (tombstone, parent) = tokio::try_join!(self.ask::<Tombstone>(tombstone), self.model(&parent))?;
-        let submission = Submission { key: Some(key), replaces: tombstone.deleted_job, ..options };
+        let submission =
+            Submission { key: Some(key), replaces: tombstone.deleted_job, follows: Some(tombstone.version), ..options };
         let label = Label::derived(self, &parent, &submission, Difference::Adjoint, &of);
         let layout = Arc::new(adjoint_layout(&forward.layout));
         let [rows, rhs] =

@@ -83,11 +83,9 @@ impl Client {
         mut send: impl AsyncFnMut(&Submission) -> Result<Job>,
     ) -> Result<Job> {
         // Read once, before the first try, so that no later try can bring back a job that has been deleted since.
-        if let Some(key) = &submission.key {
-            submission.replaces =
-                self.ask::<Tombstone>(Call::get("/v1/tombstone").query([("key", key)])).await?.deleted_job;
-        }
         let key = submission.key.get_or_insert_with(fresh_key).clone();
+        let Tombstone { deleted_job, version } = self.ask(Call::get("/v1/tombstone").query([("key", &key)])).await?;
+        (submission.replaces, submission.follows) = (deleted_job, Some(version));
         let (mut restarts, mut may_resend) = (None, vectors.rhs.is_some() || vectors.x0.is_some());
         loop {
             let outcome = match self.attach(&mut submission, &key, vectors).await {

@@ -29,6 +29,9 @@ pub struct Submission {
     /// To use a key again within hours of its job's deletion: that job. Otherwise this is refused as a late repeat.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaces: Option<u64>,
+    /// The catalog's version before the first try. With it, no repeat brings back a deleted job, however late it comes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub follows: Option<u64>,
     /// For a gallery model: take this night's right-hand side.
     #[serde(default, deserialize_with = "whole_number")]
     pub night: Option<u32>,
@@ -167,6 +170,8 @@ pub struct Submission {
 pub struct Tombstone {
     /// Its last job, if that was deleted lately. A submission that `replaces` that job may use the key again.
     pub deleted_job: Option<u64>,
+    /// The catalog's, for a submission's `follows`.
+    pub version: u64,
 }
 
 /// A factor on the conductivities of a zone, which by default is the whole model.
@@ -199,7 +204,7 @@ impl Submission {
             stresses_hash, grown, past, stores, original, inactive_wells, changed, matrix, timetable, is_from_initial_heads,
             member: _, model: _, key: _, replaces: _, night: _, gallery: _, stresses: _, time_step: _, rhs: _, edits: _,
             conductivity: _, changes: _, step: _, from_job: _, x0: _, rtol: _, atol: _, reduction: _, norm: _, max_error: _,
-            time_limit_s: _, status_share: _, method: _, audit: _, priority: _, kind: _, keep_last: _,
+            time_limit_s: _, status_share: _, method: _, audit: _, priority: _, kind: _, keep_last: _, follows: _,
         } = self;
         let fields = [
             ("stresses_hash", stresses_hash.is_some()),
@@ -221,7 +226,8 @@ impl Submission {
         let is_short = self.edits.len() < JobSpec::MOST_ORIGINAL_BYTES / 8;
         if is_short && self.original.is_none() && self.rhs.is_none() && self.x0.is_none() && self.member.is_none() {
             let mut fields = serde_json::json!(self);
-            fields.as_object_mut().into_iter().for_each(|fields| fields.retain(|_, value| !value.is_null()));
+            let is_lasting = |name: &String, value: &mut serde_json::Value| !value.is_null() && name != "follows";
+            fields.as_object_mut().into_iter().for_each(|fields| fields.retain(is_lasting));
             self.original = Some(fields.to_string()).filter(|text| text.len() <= JobSpec::MOST_ORIGINAL_BYTES);
         }
     }

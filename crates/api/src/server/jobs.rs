@@ -152,9 +152,10 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
     }
     // The coordinator would refuse it too, but only after a model may have been made for it.
     let (is_member, replaces) = (submission.member.is_some(), submission.replaces.map(JobId));
+    let follows = submission.follows;
     let is_not_late = async {
         if !is_member {
-            gateway.tombstone(&key).await?.check_not_late(&key, replaces)?;
+            gateway.tombstone(&key).await?.check_not_late(&key, replaces, follows)?;
         }
         Ok(())
     };
@@ -311,6 +312,7 @@ async fn spec(gateway: &Gateway, mut submission: Submission, model: &ModelRecord
         options,
         member,
         replaces,
+        follows: submission.follows,
         inactive_wells,
     })
 }
@@ -377,12 +379,14 @@ async fn tombstone(
     Query(Keyed { key }): Query<Keyed>,
 ) -> Result<Json<Tombstone>> {
     let key = job_key::recorded(&key.unwrap_or_default(), client.user_name());
-    Ok(Json(Tombstone { deleted_job: gateway.tombstone(&key).await?.deleted_job(&key).map(|job| job.0) }))
+    let catalog = gateway.tombstone(&key).await?;
+    Ok(Json(Tombstone { deleted_job: catalog.deleted_job(&key).map(|job| job.0), version: catalog.version() }))
 }
 
 impl Gateway {
     async fn tombstone(&self, key: &str) -> Result<Catalog> {
-        self.read(keys::tombstone(KeyDigest::of(key))).await
+        self.read_together([KeyDigest::of(key), protocol::Change::ForgottenJob.digest()].map(keys::tombstone).into())
+            .await
     }
 }
 

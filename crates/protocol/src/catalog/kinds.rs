@@ -34,7 +34,7 @@ pub struct JobLine<'a> {
     pub model: ModelId,
     pub owner: &'a Owner,
     pub state: JobState,
-    /// `None` if an earlier format archived it, so that only its record can tell.
+    /// `None` if an earlier format stored it, and only its record can tell, if anything.
     pub kind: Option<JobKind>,
     /// See [`ArchivedJob::is_expendable`].
     pub is_expendable: bool,
@@ -83,6 +83,13 @@ impl Catalog {
         })
     }
 
+    /// The same, unless it is a night only for all that an earlier format recorded. Edits to a right-hand side left no trace.
+    pub(crate) fn known_kind(&self, job: &JobRecord) -> Option<JobKind> {
+        let is_plain =
+            job.rhs_gallery.is_some() || self.models.get(&job.model).is_some_and(|it| it.rhs.hash == job.rhs.hash);
+        Some(self.kind_of(job)).filter(|&kind| kind != JobKind::Night || job.kind.is_some() || is_plain)
+    }
+
     /// What any job on this model is, at the least.
     pub(crate) fn kind_on(&self, model: ModelId) -> JobKind {
         let derivation = self.models.get(&model).and_then(|model| model.derivation.as_ref());
@@ -100,14 +107,7 @@ impl Catalog {
         });
         archived.chain(self.jobs.values().map(|job| {
             let JobRecord { id, model, ref owner, state, options, .. } = **job;
-            JobLine {
-                id,
-                model,
-                owner,
-                state,
-                kind: Some(self.kind_of(job)),
-                is_expendable: options.keep_last.is_some(),
-            }
+            JobLine { id, model, owner, state, kind: self.known_kind(job), is_expendable: options.keep_last.is_some() }
         }))
     }
 
@@ -156,6 +156,7 @@ impl Catalog {
             let kind = match job.kind {
                 _ if is_own && among != Among::Pasts => return Ok(Some(job.id)),
                 Some(kind) => kind,
+                None if self.jobs.contains_key(&job.id) => self.kind_of(&self.jobs[&job.id]),
                 None if reads.next().is_none() => continue,
                 None => self.kind_of(recalled.get(&job.id).ok_or(job.id)?),
             };

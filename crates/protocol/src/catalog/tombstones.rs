@@ -17,8 +17,10 @@ pub struct KeyDigest(pub(super) u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(untagged)]
 pub enum Tombstone {
-    /// The deleted job that a key had, or what a name [meant](crate::Request::HoldName) to an earlier request.
+    /// What a name [meant](crate::Request::HoldName) to an earlier request or, up to format 8, a key's deleted job.
     Number(u64),
+    /// The deleted job that a key had, and the first version of the catalog that lacks it.
+    Job { job: JobId, version: u64 },
     /// The first version of the catalog that has some [`Change`].
     Change { version: u64 },
 }
@@ -37,6 +39,8 @@ pub enum Change<'a> {
     TokenChanged(&'a str),
     /// The latest of those whose tombstones have been dropped. Its own stays.
     Forgotten,
+    /// The same, of the deletions of jobs.
+    ForgottenJob,
 }
 
 impl Change<'_> {
@@ -49,6 +53,7 @@ impl Change<'_> {
             Self::SeriesBegun(spec) => format!("begun\n{}", spec.name),
             Self::TokenChanged(name) => format!("token\n{name}"),
             Self::Forgotten => "forgotten\n".into(),
+            Self::ForgottenJob => "forgotten\njob".into(),
         })
     }
 
@@ -63,7 +68,9 @@ impl Change<'_> {
             }
             Self::SeriesBegun(spec) => format!("{} has been begun again", series(spec)),
             Self::TokenChanged(name) => format!("the token of {name} has been revoked or replaced"),
-            Self::Forgotten => "the changes since the version that it follows have been forgotten".into(),
+            Self::Forgotten | Self::ForgottenJob => {
+                "the changes since the version that it follows have been forgotten".into()
+            }
         }
     }
 }
@@ -82,8 +89,10 @@ impl From<Hash> for KeyDigest {
 
 impl Catalog {
     pub fn deleted_job(&self, key: &str) -> Option<JobId> {
-        let Tombstone::Number(job) = **self.tombstones.get(&KeyDigest::of(key))? else { return None };
-        Some(JobId(job))
+        match **self.tombstones.get(&KeyDigest::of(key))? {
+            Tombstone::Number(job) | Tombstone::Job { job: JobId(job), .. } => Some(JobId(job)),
+            Tombstone::Change { .. } => None,
+        }
     }
 
     /// Rises with every change.
@@ -96,10 +105,7 @@ impl Catalog {
         if let Some(follows) = follows.filter(|&follows| follows > self.version()) {
             return Err(Refusal::Invalid(format!("there has been no version {follows}; read it from /v1/catalog")));
         }
-        let is_unseen = |change: &Change| {
-            let tombstone = self.tombstones.get(&change.digest()).map(|it| **it);
-            matches!(tombstone, Some(Tombstone::Change { version }) if Some(version) > follows)
-        };
+        let is_unseen = |&change: &Change| self.is_after(change, follows);
         [change].into_iter().chain(follows.map(|_| Change::Forgotten)).find(is_unseen).map_or(Ok(()), |change| {
             Err(Refusal::Stale(format!(
                 "{}, and this request may be from before that. If it is meant, run the command again, or give the API \
@@ -109,8 +115,19 @@ impl Catalog {
         })
     }
 
+    fn is_after(&self, change: Change, follows: Option<u64>) -> bool {
+        let tombstone = self.tombstones.get(&change.digest()).map(|it| **it);
+        matches!(tombstone, Some(Tombstone::Change { version }) if Some(version) > follows)
+    }
+
     /// Refuses a submission that may have been sent before its key's job was deleted.
-    pub fn check_not_late(&self, key: &str, replaces: Option<JobId>) -> Result<(), Refusal> {
+    pub fn check_not_late(&self, key: &str, replaces: Option<JobId>, follows: Option<u64>) -> Result<(), Refusal> {
+        if follows.is_some() && self.is_after(Change::ForgottenJob, follows) {
+            return Err(Refusal::Conflict(format!(
+                "the key {key} may have had a job that was deleted long ago, and this may be a late repeat of its \
+                 submission. To have a new job, run the command again, or give the API a newer `follows`"
+            )));
+        }
         self.deleted_job(key).filter(|&job| Some(job) != replaces).map_or(Ok(()), |job| {
             Err(Refusal::Conflict(format!(
                 "the key {key} had job {job}, which has been deleted, and this may be a late repeat of its submission. \

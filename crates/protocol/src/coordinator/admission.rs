@@ -24,7 +24,7 @@ impl Coordinator {
         let model = self.model(spec.model)?;
         check_options(spec.options)?;
         // Nobody will come for what a late repeat has uploaded.
-        (self.ledger.wanted.check_not_late(&spec.key, spec.replaces))
+        (self.ledger.wanted.check_not_late(&spec.key, spec.replaces, spec.follows))
             .inspect_err(|_| _ = self.drafts.uploads.remove(&spec.key))?;
         self.check_membership(spec)?;
         // The first step of a simulation may start from a copy.

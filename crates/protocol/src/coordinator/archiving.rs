@@ -89,7 +89,7 @@ impl Coordinator {
             datasets: Vec::from_iter(datasets),
             result: job.result.map(|result| result.id),
             owner: job.owner.clone(),
-            kind: Some(self.ledger.wanted.kind_of(job)),
+            kind: self.ledger.wanted.known_kind(job),
             is_expendable: job.options.keep_last.is_some(),
         }
     }

@@ -39,6 +39,11 @@ pub(super) struct Expiry {
     pub outstaying: BTreeSet<JobId>,
 }
 
+/// One of unknown kind may be a what-if among the nights.
+fn can_replace(job: &JobLine) -> bool {
+    job.state == JobState::Converged && job.kind.is_some()
+}
+
 impl Coordinator {
     pub(super) fn expire_results(&mut self, now: Time, sites: &Sites) {
         if !std::mem::replace(&mut self.expiry.has_taken_over, true) {
@@ -104,7 +109,7 @@ impl Coordinator {
             _ => (None, now),
         };
         let mut jobs = self.like_jobs_up_to(id).into_iter();
-        jobs.by_ref().filter(|job| job.state == JobState::Converged).nth(kept - 1);
+        jobs.by_ref().filter(can_replace).nth(kept - 1);
         let replaced = jobs.filter(|job| job.state.has_ended() && !spared.contains(&job.id) && Some(job.id) != start);
         for job in Vec::from_iter(replaced.map(|job| job.id)) {
             self.expiry.replaced.entry(job).or_insert((kept, due)).0 = kept;
@@ -134,7 +139,7 @@ impl Coordinator {
                         continue;
                     }
                 }
-                newer.extend(has_result.then_some(job.id));
+                newer.extend(can_replace(&job).then_some(job.id));
             }
         }
         (self.expiry.replaced, self.expiry.outstaying) = (left, outstaying);

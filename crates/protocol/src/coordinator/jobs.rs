@@ -84,6 +84,7 @@ impl Coordinator {
             member,
             kind: _,
             replaces: _,
+            follows: _,
             departure: _,
             original: _,
             is_by_name: _,

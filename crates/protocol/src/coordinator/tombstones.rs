@@ -23,7 +23,8 @@ impl Coordinator {
         let archived = || catalog.archive.jobs().find(|job| job.id == id).map(|job| job.key.into());
         let at_hand = self.job(id).map(|job| KeyDigest::of(&job_key::recorded(&job.key, job.owner.as_deref())));
         if let Some(key) = at_hand.or_else(archived) {
-            self.ledger.edit().tombstones.insert(key, Arc::new(Tombstone::Number(id.0)));
+            let version = self.ledger.wanted.version() + 1;
+            self.ledger.edit().tombstones.insert(key, Arc::new(Tombstone::Job { job: id, version }));
         }
     }
 
@@ -48,8 +49,9 @@ impl Coordinator {
         if now < *next_sweep && tombstones.len() <= MOST_KEPT {
             return;
         }
-        let forgotten = Change::Forgotten.digest();
-        let passing = tombstones.iter().map(|(&key, tombstone)| (**tombstone, key)).filter(|it| it.1 != forgotten);
+        let lasting @ [of_changes, of_jobs] = [Change::Forgotten, Change::ForgottenJob].map(Change::digest);
+        let passing =
+            tombstones.iter().map(|(&key, tombstone)| (**tombstone, key)).filter(|it| !lasting.contains(&it.1));
         let dated = passing.map(|it| (dates.get(&it).copied().unwrap_or(now), it));
         let mut oldest_first = Vec::from_iter(dated);
         oldest_first.sort();
@@ -63,10 +65,13 @@ impl Coordinator {
             }
             let tombstones = &mut self.ledger.edit().tombstones;
             tombstones.remove(&key);
-            if matches!(tombstone, Tombstone::Change { .. })
-                && tombstones.get(&forgotten).is_none_or(|it| **it < tombstone)
-            {
-                tombstones.insert(forgotten, Arc::new(tombstone));
+            let (forgotten, latest) = match tombstone {
+                Tombstone::Number(_) => continue,
+                Tombstone::Job { version, .. } => (of_jobs, Tombstone::Change { version }),
+                Tombstone::Change { .. } => (of_changes, tombstone),
+            };
+            if tombstones.get(&forgotten).is_none_or(|it| **it < latest) {
+                tombstones.insert(forgotten, Arc::new(latest));
             }
         }
         self.burials.next_sweep = now + Duration::from_secs(10);

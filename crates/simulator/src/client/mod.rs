@@ -66,6 +66,7 @@ impl Order {
             options,
             member,
             replaces: None,
+            follows: None,
             original: member.is_none().then(|| self.key.as_str().into()),
             is_by_name: false,
             kind: Default::default(),

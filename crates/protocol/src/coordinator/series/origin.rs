@@ -66,7 +66,13 @@ impl Coordinator {
         match job {
             Some(job) if !self.ledger.has_at_hand(job) => return Ok(Search::Pending),
             Some(job) => {
-                self.job(job).ok_or_else(|| no_such_job(job))?;
+                let record = self.job(job).ok_or_else(|| no_such_job(job))?;
+                if request.from_last && spec.is_chain && self.ledger.wanted.known_kind(record).is_none() {
+                    return Err(Refusal::Conflict(format!(
+                        "job {job} is the last, but an earlier release stored it without saying whether it had edits. \
+                         Give `--from-job {job}` if it is a night, or first solve another"
+                    )));
+                }
                 self.result_of(job, &self.ledger.wanted.layouts[&spec.model])?;
             }
             None if spec.is_chain && spec.is_batch() => {

@@ -43,6 +43,7 @@ fn submission(model: ModelId, order: &Order) -> Request {
         options,
         member: None,
         replaces: None,
+        follows: None,
         original: None,
         is_by_name: false,
         kind: Default::default(),

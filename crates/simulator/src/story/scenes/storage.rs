@@ -166,6 +166,7 @@ fn a_dead_dataset_is_not_made_again_on_the_orders_of_an_earlier_term() {
             options: order("dropped", &basin).options,
             member: None,
             replaces: None,
+            follows: None,
             original: None,
             is_by_name: false,
             kind: Default::default(),
