@@ -57,6 +57,27 @@ def test_a_result_that_would_outlive_a_site_stays_until_a_newer_one_would(tmp_pa
         wait_until(lambda: {job["id"] for job in cluster.ask("GET", "/v1/jobs")} == left, "the older to go", 120)
 
 
+def test_a_result_is_not_replaced_while_the_machine_with_its_spares_reboots(tmp_path, monkeypatch):
+    with OperatedCluster(tmp_path, "--sites=2", "--workers=6") as cluster:
+        cluster.run("load", "basin:side=48", "--blocks", 64).json()
+
+        def night(day):
+            return cluster.run("submit", "basin", "--night", day, "--keep-last", 1, "--wait").json()["id"]
+
+        crossed = night(1)
+        wait_until(lambda: survives(cluster, crossed)["site_with_equations"], "it to cross", 120)
+        monkeypatch.setenv("FREEWHEEL_OFF_SITE_MBIT", "0")
+        cluster.restart_all()
+        cluster.kill(cluster.workers[-1])
+        wait_until(lambda: survives(cluster, crossed)["site"] is False, "its spares to be missed")
+        # That machine can have nothing of these, so they replace one another.
+        second, _ = night(2), night(3)
+        wait_until(lambda: not is_there(cluster, second), "the second night to go")
+        assert is_there(cluster, crossed)
+        cluster.up().json()
+        wait_until(lambda: survives(cluster, crossed)["site"], "its spares to count again")
+
+
 @pytest.mark.parametrize("how", ["changes", "edits", "rhs", "columns"])
 def test_no_what_if_pushes_out_a_night(cluster, name, tmp_path, how):
     unknowns = cluster.run("load", write(valley(), tmp_path / "valley.zarr"), "--name", name).json()["unknowns"]

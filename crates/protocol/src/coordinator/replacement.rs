@@ -35,7 +35,7 @@ impl Coordinator {
         let mut reckoning = Reckoning::new(self, sites);
         let standing = |result: Certified| {
             let now = reckoning.survival(&result)?;
-            let may_have_crossed = self.copies_off_site && self.may_be_out_of_reach(&result, sites);
+            let may_have_crossed = sites.0.len() > 1 && self.may_be_out_of_reach(&result, sites);
             let [site, site_with_equations] = [now.site, now.site_with_equations].map(|it| it || may_have_crossed);
             Some((result.job, [now, Survival { is_readable: true, site, site_with_equations, ..now }]))
         };
@@ -43,10 +43,17 @@ impl Coordinator {
         Standings { counted: wanted.filter_map(standing).collect(), has_one_machine: self.copies == 1 }
     }
 
-    /// Whether a site that does not answer may have copies of it, which are not counted.
+    /// Whether a site or a machine that does not answer may have copies of it, which are not counted. They may have crossed
+    /// before the setting forbade that.
     fn may_be_out_of_reach(&self, result: &Certified, sites: &Sites) -> bool {
-        sites.0.iter().filter(|(_, site)| !site.reachable).any(|(name, site)| {
-            site.covers.as_ref().is_some_and(|covers| covers.datasets.contains_key(&result.result))
+        sites.0.iter().any(|(name, site)| {
+            let cover = |dataset| site.covers.as_ref().and_then(|covers| covers.datasets.get(dataset));
+            if site.reachable {
+                return result.datasets.iter().filter_map(cover).flatten().any(|(_, held)| held.may_be_more);
+            }
+            // What the site told an earlier coordinator is not known.
+            result.result.0 < self.ledger.numbering.first
+                || cover(&result.result).is_some()
                 || self.ledger.agreed.layouts[&result.model].sites.contains(name)
         })
     }

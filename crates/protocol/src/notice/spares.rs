@@ -88,15 +88,20 @@ pub(crate) struct Held {
     pub lacking_bytes: u64,
     /// Every disk of all the [sites](Covers::sites) has answered, and none has one of those.
     pub has_a_gap: bool,
+    /// A disk of this site that does not answer may have one of those.
+    pub may_be_more: bool,
 }
 
 impl Held {
-    pub const NO_BLOCKS: Self = Self { machines: u8::MAX, racks: u8::MAX, lacking_bytes: 0, has_a_gap: false };
-    pub const OUT_OF_REACH: Self = Self { machines: 0, racks: 0, lacking_bytes: 1, has_a_gap: false };
+    pub const NO_BLOCKS: Self =
+        Self { machines: u8::MAX, racks: u8::MAX, lacking_bytes: 0, has_a_gap: false, may_be_more: false };
+    pub const OUT_OF_REACH: Self =
+        Self { machines: 0, racks: 0, lacking_bytes: 1, has_a_gap: false, may_be_more: false };
 
     pub fn include(&mut self, other: Self) {
         (self.machines, self.racks) = (self.machines.min(other.machines), self.racks.min(other.racks));
         self.has_a_gap |= other.has_a_gap;
+        self.may_be_more |= other.may_be_more;
         self.lacking_bytes = self.lacking_bytes.saturating_add(other.lacking_bytes);
     }
 }

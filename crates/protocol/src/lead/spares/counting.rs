@@ -48,7 +48,8 @@ impl Spares {
                 }
                 let wards = self.wards.entry(account.care.model).or_insert_with(|| scene.wards(layout));
                 let before = account.cover.take();
-                needs.insert(dataset, scene.count(dataset, account, wards));
+                let may_be_more = self.has_silent_disks && Some(dataset) <= self.newest_at_a_loss;
+                needs.insert(dataset, scene.count(dataset, account, wards, may_be_more));
                 account.blobs = blobs;
                 self.open.insert(dataset);
                 self.has_news |= account.cover != before;
@@ -123,7 +124,7 @@ impl<'a> Scene<'a> {
         names.map(|copies| copies[0].0).filter(|name| pinned.is_none_or(|hash| name.hash == *hash)).collect()
     }
 
-    fn count(&self, dataset: DatasetId, account: &mut Account, wards: &[Ward]) -> Needs {
+    fn count(&self, dataset: DatasetId, account: &mut Account, wards: &[Ward], may_be_more: bool) -> Needs {
         let (care, least, most) = (account.care, self.lead.copies, self.lead.most_copies);
         // The first copies of its own blocks are for repair to make.
         let is_repaired = |name| self.lead.are_enough(self.lead.census.holders(name));
@@ -136,6 +137,7 @@ impl<'a> Scene<'a> {
             let mut held = Held::NO_BLOCKS;
             if names.is_empty() {
                 (held.lacking_bytes, held.has_a_gap) = (bytes, account.gaps.contains(&block));
+                held.may_be_more = may_be_more;
                 needs.lacking.push(block);
                 if is_listed {
                     names = self.versions(dataset, RowList::block_for(block));

@@ -67,6 +67,9 @@ pub(super) struct Spares {
     wards: BTreeMap<ModelId, Vec<Ward>>,
     /// How many machines and racks a block can be spread over.
     breadth: (usize, usize),
+    /// The newest dataset when a disk last went, or when this lead began. No silent disk has a later one.
+    newest_at_a_loss: Option<DatasetId>,
+    has_silent_disks: bool,
     /// The disks with room, and the other leads in reach.
     means: (Vec<WorkerId>, BTreeMap<String, Holder>),
     /// Every disk of every site that keeps blocks has answered, so what they all lack is a gap.
@@ -213,6 +216,7 @@ impl Spares {
     }
 
     fn forget_counts(&mut self) {
+        self.newest_at_a_loss = self.accounts.keys().next_back().copied();
         self.accounts.values_mut().for_each(|account| (account.cover, account.is_complete) = (None, false));
         self.open.extend(self.accounts.keys());
         (self.has_news, self.tells_at) = (true, Time::ZERO);
@@ -272,7 +276,10 @@ impl Spares {
             (self.sites, self.wards) = (scene.orders.sites.clone(), BTreeMap::new());
             self.forget_counts();
         }
-        if breadth != self.breadth {
+        let has_silent_disks = !scene.lead.have_all_disks_answered();
+        if std::mem::replace(&mut self.has_silent_disks, has_silent_disks) != has_silent_disks
+            || breadth != self.breadth
+        {
             self.accounts.values_mut().for_each(|account| account.is_complete = false);
             self.open.extend(self.accounts.keys());
         }
