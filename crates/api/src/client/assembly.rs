@@ -17,7 +17,7 @@ use crate::{Error, Result, blocking, json::LoosePieces};
 
 pub(crate) struct Assembly {
     aquifer: Aquifer,
-    layout: Arc<Layout>,
+    pub layout: Arc<Layout>,
     /// If the right-hand side is to start from a job's heads: those, and the stresses of its time step.
     past: Option<(Reader, Stresses)>,
     marks: Vec<IslandMark>,

@@ -191,7 +191,8 @@ impl Client {
                 spared_pins,
             })
         } else {
-            (!marks.is_empty()).then(|| Recipe::Layered(reservation.layout.clone(), marks))
+            let source = if let Recipe::Layered(source, _) = recipe { source } else { &reservation.layout };
+            (!marks.is_empty()).then(|| Recipe::Layered(source.clone(), marks))
         };
         if let Some(recipe) = &marked {
             commission.hold_to(sources).await?;

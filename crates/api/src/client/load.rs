@@ -144,7 +144,19 @@ impl Client {
                 {
                     return Ok(model);
                 }
-                self.store_layered(&label, layout, read_by, progress).await
+                let outcome = self.store_layered(&label, layout.clone(), read_by, progress).await;
+                // The store may only have grown. It is then another, but its first step still gives the model's very blocks.
+                if seals == Seals::Checked
+                    && outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Conflict)
+                    && self.model(name).await?.has_flows
+                {
+                    let as_stored = Layout { origin: stored, ..layout.clone() };
+                    match self.store_read(&label, as_stored, layout.into(), read_by, progress).await {
+                        Ok(_) | Err(Error { kind: ErrorKind::Conflict, .. }) => {}
+                        Err(error) => return Err(error),
+                    }
+                }
+                outcome
             }
         }
     }
@@ -175,15 +187,26 @@ impl Client {
         read_by: ReadBy,
         progress: &Progress,
     ) -> Result<Model> {
+        self.store_read(label, layout.clone(), layout.into(), read_by, progress).await
+    }
+
+    /// The blocks are read from the store that `source` names.
+    async fn store_read(
+        &self,
+        label: &Label,
+        layout: Layout,
+        source: Arc<Layout>,
+        read_by: ReadBy,
+        progress: &Progress,
+    ) -> Result<Model> {
         layout.validate()?;
-        let shared = Arc::new(layout.clone());
         match read_by {
             ReadBy::Workers => {
-                let sources = Sources::of_model(&layout);
-                self.store_made(label, layout, &Recipe::Layered(shared, Vec::new()), &sources, progress).await
+                let sources = Sources::of_model(&source);
+                self.store_made(label, layout, &Recipe::Layered(source, Vec::new()), &sources, progress).await
             }
             ReadBy::Client => {
-                let assembly = Assembly::open(self, shared, Vec::new()).await?;
+                let assembly = Assembly::open(self, source, Vec::new()).await?;
                 self.store(label.begin(layout), Some(Sent::Layered(assembly)), progress).await
             }
         }
@@ -225,7 +248,7 @@ impl Client {
             warning = warn_of_islands(&begin.layout, &islands);
             let (marks, marked_blocks) = marking(&begin.layout, &islands);
             if !marks.is_empty() {
-                sent = Sent::Layered(Assembly::open(self, reservation.layout.clone(), marks).await?);
+                sent = Sent::Layered(Assembly::open(self, assembly.layout.clone(), marks).await?);
                 rows = rows_of(sent.clone()).after(rows, &marked_blocks);
                 pinned = rows.deliver(progress).await?;
             }
@@ -238,8 +261,13 @@ impl Client {
         let finish = finish(&FinishLoad { rows: Some(pinned), rhs: Some(rhs.deliver(&Progress::default()).await?) });
 
         if let Sent::Layered(assembly) = sent {
-            self.hold(&assembly.readings().await?, &Sources::of_model(&begin.layout), &begin.layout, ReadBy::Client)
-                .await?;
+            self.hold(
+                &assembly.clone().readings().await?,
+                &Sources::of_model(&assembly.layout),
+                &assembly.layout,
+                ReadBy::Client,
+            )
+            .await?;
         }
 
         let mut patience = Patience::new(allowance);

@@ -1,0 +1,37 @@
+"""A simulation whose store has grown is mended by running it again, as any other is."""
+
+import pytest
+
+from lab import wait_until
+from operated_cluster import OperatedCluster
+from valley import through, valley, write
+
+
+def simulate(cluster, folder, times, *options):
+    return cluster.run("simulate", write(through(range(1, times + 1), valley()), folder / "days.zarr"), *options).json()
+
+
+@pytest.mark.parametrize("options", [[], ["--send"]], ids=["read", "sent"])
+def test_it_gets_a_lost_block_of_its_model_back(tmp_path, options):
+    with OperatedCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
+        simulate(cluster, tmp_path, 2, *options)
+        simulate(cluster, tmp_path, 3, *options)
+        copies = f"*/data/blobs/{cluster.ask('GET', '/v1/models/days/rows')['dataset']}-0-*"
+        cluster.stop(*cluster.workers)
+        assert [copy.unlink() for copy in cluster.folder.glob(copies)]
+        cluster.up().json()
+        last = simulate(cluster, tmp_path, 4, *options)
+        assert list(cluster.folder.glob(copies))
+        assert cluster.run("verify", last["id"]).status == 0
+
+
+def test_it_begins_anew_without_its_site(tmp_path):
+    with OperatedCluster(tmp_path, "--sites=3", "--workers=6") as cluster:
+        first = simulate(cluster, tmp_path, 2)
+        [site] = cluster.ask("GET", f"/v1/models/{first['model']}/layout")["sites"]
+        workers = zip(cluster.workers, cluster.plan["workers"], strict=True)
+        for name in [name for name, worker in workers if f"site{worker['site']}" == site]:
+            cluster.kill(name)
+        wait_until(lambda: cluster.run("jobs").status == 0, "the others to answer")
+        last = simulate(cluster, tmp_path, 3)
+        assert last["certified"] and last["model"] != first["model"]
