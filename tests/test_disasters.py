@@ -1,8 +1,11 @@
 """A slice of `bench/disasters`, and that its judge can find fault."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from disaster import judge, play
+from disaster.guests import has_left_for_a_restore
 
 
 @pytest.mark.parametrize("scenario", ["etcd-with-old-backup", "hung-disks", "lost-site"])
@@ -47,3 +50,23 @@ def test_the_judge_finds_each_kind_of_breach(line, listed, breach):
     lines = [*SOUND, line, {"kind": "audit", "jobs": listed, "models": []}, {"kind": "verified", "id": 1}]
     found = judge([line | {"at": at} for at, line in enumerate(lines)]).breaches
     assert (found and all(breach in it for it in found)) if breach else not found
+
+
+RESTORED = "error: etcd has been restored, or is being, since this worker started\n"
+
+
+@pytest.mark.parametrize(
+    "status, log, restores, is_excused",
+    [
+        (1, RESTORED, [9], True),
+        (1, RESTORED, [], False),
+        (1, RESTORED, [2], False),
+        (-6, RESTORED, [9], False),
+        (1, RESTORED + "error: something else\n", [9], False),
+    ],
+)
+def test_a_guest_may_end_by_itself_only_for_a_restore(tmp_path, status, log, restores, is_excused):
+    (tmp_path / "log").write_text(log)
+    process = SimpleNamespace(returncode=status, poll=lambda: status)
+    guest = SimpleNamespace(process=process, log=tmp_path / "log", started_at=5)
+    assert has_left_for_a_restore(guest, restores) == is_excused

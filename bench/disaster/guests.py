@@ -1,5 +1,6 @@
 """A scheduler lends nodes and takes them back without notice, while the workers fail too."""
 
+import math
 import random
 import shutil
 import time
@@ -13,6 +14,15 @@ from .stage import Stage
 from .storm import weather
 
 
+def has_left_for_a_restore(guest: Machine, restores_over_at: list[float]) -> bool:
+    """As docs/guests.md says: it ran before a restore was over, exited with 1, and gave that as its reason."""
+    process, last_words = guest.process, guest.log.read_text(errors="replace").strip().rpartition("\n")[2]
+    if process is None or process.poll() is None:
+        return True  # It has just been taken back, and was judged then.
+    is_older = any(guest.started_at < it for it in restores_over_at)
+    return is_older and process.returncode == 1 and "etcd has been restored" in last_words
+
+
 def in_a_storm(stage: Stage) -> None:
     """the same with guests that come and go; then all of them go, with a worker at each site"""
     cluster = stage.cluster
@@ -22,8 +32,23 @@ def in_a_storm(stage: Stage) -> None:
     cluster.wait_for_workers()
     guests = [cluster.lab.add_machine(f"guest{number}", number % SITES) for number in range(2 * SITES)]
 
-    def lend(guest: Machine) -> None:
+    losses: list[float] = []
+
+    def note_loss(line: dict[str, object]) -> None:
+        if line["kind"] == "fault" and line["victim"] == "etcd":
+            losses.append(math.inf)
+        elif line["kind"] == "fault" and math.inf in losses:  # It comes once every worker has been restored.
+            losses[-1] = time.monotonic()
+
+    stage.record.listeners.append(note_loss)
+    cluster.was_to_end = lambda it: it in guests and has_left_for_a_restore(it, losses)
+
+    def take_back(guest: Machine) -> None:
+        stage.require(not guest.crashed or cluster.was_to_end(guest), f"{guest.name} ended by itself")
         guest.kill()
+
+    def lend(guest: Machine) -> None:
+        take_back(guest)
         shutil.rmtree(guest.data, ignore_errors=True)
         workers = ",".join(f"{it.address}:{WORKER_PORT}" for it in cluster.workers if it.site == guest.site)
         options = "--credentials", cluster.credentials, "--scratch", guest.data, "--machine", guest.name
@@ -45,7 +70,7 @@ def in_a_storm(stage: Stage) -> None:
     modeller = Modeller(stage)
     weather(stage, [modeller.solve_a_night, modeller.add_a_day, modeller.try_an_ensemble, take_some_back])
     for guest in guests:
-        guest.kill()
+        take_back(guest)
     for site in range(SITES):
         stage.dice.choice([worker for worker in cluster.workers if worker.site == site]).wipe()
     stage.audit(has_other_jobs=True)

@@ -28,6 +28,8 @@ class Cluster:
         seats = [lab.add_machine(f"client{site}", site) for site in range(SITES)]
         self.clients = [Client(seat, self.workers, self.credentials) for seat in seats]
         self.client = self.clients[0]
+        self.was_to_end = lambda machine: False
+        """Whether the documents say that a service ends as this one has."""
 
         hosts = [f"--host={member.address}" for member in self.etcd.members]
         subprocess.run([program("freewheel"), "authority", self.credentials, *hosts], check=True, capture_output=True)
@@ -83,6 +85,6 @@ class Cluster:
     def check_for_crashes(self):
         """Raises if a service has ended that nobody killed."""
         for machine in self.lab.machines:
-            if machine.crashed:
+            if machine.crashed and not self.was_to_end(machine):
                 ending = machine.log.read_text(errors="replace")[-2000:]
                 raise RuntimeError(f"{machine} ended by itself with status {machine.process.returncode}:\n{ending}")
