@@ -1,0 +1,46 @@
+# The check of the promises, in the project
+
+**The problem.** An independent check judged 135 promises, and `bench/faults` a quarter of those. Only the second was in the project, so nothing kept the first working. On `9483ac90` it broke T11, US3, US4, RL4 and Y6.
+
+**One command, two judges.** `bench/audit` is that check, and runs the trials of `bench/faults` too, whose breaches it reports under the same IDs. Making one judge of the two was weighed and not done.
+They share no code, which is worth keeping. And only `bench/faults` can record a cluster of real machines, or drop unsynced writes on real file systems.
+
+## Where the product was wrong
+
+| Promise | Bug |
+| --- | --- |
+| RL4, US4 | N582: `--keep-last` on a twin deleted the old model's results |
+| T11, and Y6 in `growing` | N583: a killed reader held discarded members |
+| T11 | N584: a member that could not be observed stayed |
+
+## Where the check was changed
+
+| Promise | What was wrong | What it does now |
+| --- | --- | --- |
+| US3, and then G1, G18, G23, NI3, US4 and more | It sent another user's key and expected 403. Since J85 that makes a job of one's own, which the judge took for the first and held to the wrong equations | It knows a job by key and user. The borrowed key must give the borrower's own job, which is recomputed too. A key that the cluster made up must still be refused |
+| Y6 in `lost-racks` and `lost-sites` | It counted the plan of a command that was killed before it saved a step | Such a plan leaves the steps that were not saved. All earlier ones must still go |
+| CP3 in `lost-sites` | Its user deleted a model's store and wrote it anew, while `heads` needed its coordinates. This is from reading: the record was not kept | The user writes beside the store, and renames |
+| G15 in `stall` | Its Krylov job reached the floor of rounding before the pause was over. Seed 52090003 was clean when run again, on a busier machine | The grid's side is 900, where it was 600 |
+| S11, Y6 | A result now stays until its successor has crossed, which the last census did not wait for | It waits up to 30 s while `status` says so, and then judges as before |
+| S11 in `known-bugs`, now `replacement` | Its second night had edits, so it is now a what-if and replaces no night | It has another right-hand side |
+| RL1 in `twins` 4013 | The same user's next night, with `--keep-last 1`, rightly replaced the probe's before it was fetched | The probe has a user of its own |
+
+**Keys.** Refusing another's key only on the same model would pass both J85's case and the old probe. But the probe expects even a model's owner to be refused, so anybody could stop that owner's next night by taking its date. One user's keys must never decide another's answer, so the probe gave way.
+
+## The forgeries that were missed
+
+Their records were not kept, so these causes are those that could be found. Each forgery had left a record that was still true.
+
+- **RL3** moved one head by 1e-4. Of 72 results in a run of `relocation`, four passed that: one had a loose `reduction`, and three were steps whose past was gone. It now takes a job with a tight tolerance that can be recomputed.
+- **Y7** could take a simulation that a namesake on a twin had replaced, or one whose store was spoilt. The judge reads neither.
+- **T8**, missed in a new run, could take a batch that had moved, which the judge counts as another.
+- **S3 and O4** had no record because `stall` had ended early.
+
+## Guests in `bench/disasters`
+
+Seed 680474 failed because a guest exits with 1 after a restore, as documented, and the harness took that for a crash. An exit is now excused only with status 1, with the restore as its last words, and if the guest began before that restore was over.
+A guest that had crashed used to be lent again unseen. That is now a breach.
+
+## What is still held only by tests
+
+Dates and shortfalls of a job; MODFLOW, PETSc and object stores; projections and checksums; upgrades; short disks and rot in the catalog's replicas; a gap in a batch's table; floods by one user; names that stop resolving.
