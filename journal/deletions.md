@@ -18,8 +18,9 @@ A site that does not answer may have copies, so an older result that may lie the
 **Released, and deleted later.** Refusing a discard would make the command wait for the link between sites. So the record says that a member is released, and any later coordinator deletes it.
 What `--keep-last` has replaced is not recorded, since it follows from the rule. A new coordinator applies that again after ten minutes, or at the next job.
 
-**Readers are recorded, and their places are not.** A write for each member read would double a batch's writes. A new coordinator takes each reader to need everything, until it speaks again within five seconds.
+**Readers are recorded, and their places are not.** A write for each member read would double a batch's writes. A new coordinator takes each reader to need everything, until it speaks again within a second.
 A reader's number is held by a name that the kernel frees with its process. So a command that is run again takes the place of the one that was killed, and need not wait out its ten minutes.
+On any machine, [a worker sees it die](bugs/N583-a-killed-reader-held-discarded-members-for-ten-minutes.md).
 Only those who may discard a series can hold it, or anybody could fill the owner's disks.
 
 **Kinds are inferred.** A flag for what-ifs would be forgotten. An uploaded right-hand side is the one doubtful case: on a plain matrix it is how a night comes, and on a model from Zarr it is not.

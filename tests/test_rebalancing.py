@@ -143,3 +143,24 @@ def test_a_simulation_grows_on_after_a_rebalance(tmp_path):
         assert jobs[:2] == first and xr.open_zarr(out).sizes["time"] == 3
         assert cluster.ask("GET", "/v1/simulations/days")["certified"] == jobs
         assert [line["certified"] for line in scenarios(cluster, "days", [{}])] == [True] * 3
+
+
+def test_keep_last_on_a_twin_leaves_the_results_of_the_model_before_it(tmp_path):
+    with LocalCluster(tmp_path, "--sites=3", "--workers=6") as cluster:
+
+        def night(number):
+            return cluster.run("submit", "basin", "--night", number, "--keep-last", 1, "--wait").json()
+
+        def listed():
+            return {job["id"] for job in cluster.ask("GET", "/v1/jobs")}
+
+        switch_off_a_site(cluster)
+        wait_until(lambda: any(site["absent"] for site in cluster.ask("GET", "/v1/cluster")["sites"]), "its absence")
+        cluster.run("load", "basin:side=48", "--blocks", 6).json()
+        old = night(1)
+        cluster.run("cluster", "up").json()
+        cluster.run("rebalance", "basin").json()
+        newer = [night(number) for number in (2, 3, 4)]
+        assert newer[0]["model"] != old["model"]
+        wait_until(lambda: listed().isdisjoint(job["id"] for job in newer[:2]), "the twin's older nights to go", 120)
+        assert listed() == {old["id"], newer[2]["id"]}

@@ -1,6 +1,8 @@
 """A result goes only when nobody needs it and what replaces it is as safe, and retention counts like with like."""
 
 import json
+import os
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -10,6 +12,7 @@ import xarray as xr
 from lab import wait_until
 from operated_cluster import OperatedCluster
 from support import BAD_INPUT
+from test_series_without_a_site import ENDLESS
 from test_space_in_etcd import SMALL, add_ballast
 from test_tidying import basin, cluster, held_up, ids, killed_after, name, stored  # noqa: F401
 from valley import STRESSES, WELL, refusal, through, true_heads, valley, write
@@ -197,3 +200,55 @@ def test_a_simulation_that_is_refused_leaves_the_one_whose_place_it_would_take(t
         wait_until(is_full, "etcd to be found short of space")
         assert "quota" in refusal(cluster.run(*command, 4).lines[-1])
         assert cluster.ask("GET", running)["state"] == "running"
+
+
+@pytest.fixture
+def operated(tmp_path):
+    with OperatedCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
+        yield cluster
+
+
+def test_a_reader_that_was_killed_holds_nothing_and_one_that_is_paused_holds_all_it_needs(operated, tmp_path):
+    cluster, basin = operated, operated.run("load", "basin:side=16").json()["name"]
+    command = "series", basin, saved(tmp_path / "plan.json", {"scenarios": [{"night": at} for at in range(1, 21)]})
+    with held_up(cluster, *command, "--out", tmp_path / "paused") as paused:
+        paused.stdout.readline()
+        paused.send_signal(signal.SIGSTOP)
+        # The next command takes the place of only one of them, as if the other had run on another machine.
+        with held_up(cluster, *command) as killed:
+            killed.stdout.readline()
+            killed_after(1, cluster, *command)
+        jobs = ids(cluster.run(*command, "--discard"))
+        series = int(cluster.ask("GET", f"/v1/jobs/{jobs[-1]}")["key"].split("-")[1])
+
+        def readers():
+            return json.loads(cluster.records()[f"catalog/series/{series:020}"])["readers"]
+
+        wait_until(lambda: len(readers()) <= 1, "the dead readers to be dropped")
+        assert len(readers()) == 1 and is_there(cluster, jobs[-1])
+        paused.send_signal(signal.SIGCONT)
+        paused.communicate(timeout=120)
+        assert paused.returncode == 0 and len(list((tmp_path / "paused").glob("*.npy"))) == 20
+    wait_until(lambda: stored(cluster, basin)[0].isdisjoint(jobs), "the members to go")
+
+
+def test_a_member_that_the_cluster_could_not_observe_goes_once_its_reader_has(cluster, name, tmp_path):
+    cluster.run("load", store := write(valley(), tmp_path / "valley.zarr"), "--name", name).json()
+    start = cluster.run("submit", name, "--wait").json()["id"]
+    ahead = [cluster.ask("POST", "/v1/jobs", {"model": name} | ENDLESS)["id"] for _ in range(6)]
+    plan = {"scenarios": [{}], "observe": [{"x": 850, "y": 650, "layer": 1}], "keep_only_observed": True}
+    command = "series", name, saved(tmp_path / "plan.json", plan), "--priority", "low", "--from-job", start
+    path = f"/v1/batches/{cluster.run(*command, '--detach').json()['id']}"
+    wait_until(lambda: cluster.ask("GET", path)["members"][0], "its member to be queued")
+    # The member is passed over, as it is if its site is away.
+    os.rename(store, tmp_path / "hidden")
+    for job in ahead:
+        cluster.run("cancel", job).json()
+    wait_until(lambda: cluster.ask("GET", path)["state"] == "finished", "the batch to finish")
+    [member] = cluster.ask("GET", path)["members"]
+    assert member["outcome"] == "converged" and not member["has_extract"]
+    os.rename(tmp_path / "hidden", store)
+    observed = cluster.run(*command).json()["observed"]
+    wait_until(lambda: not is_there(cluster, member["job"]), "the member to go")
+    again = cluster.run(*command).json()
+    assert (again["id"], again["observed"]) == (member["job"], observed)

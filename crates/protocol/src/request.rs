@@ -103,6 +103,12 @@ pub enum Request {
         reader: u64,
         from: Option<u32>,
     },
+    /// Says that a reader's connection has been closed: [`Reply::Done`], once it has left. While this is asked, a few
+    /// seconds of silence count as leaving.
+    HungUp {
+        series: SeriesId,
+        reader: u64,
+    },
     /// [Releases](crate::Member::is_released) a member, and keeps what its reader saw: [`Reply::Done`].
     DiscardMember {
         member: Membership,

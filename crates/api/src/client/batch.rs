@@ -170,7 +170,12 @@ impl Client {
                 // A step is needed until the next has been solved.
                 let is_needed = plan.has_steps() || !(index + 1).is_multiple_of(plan.steps_per_member());
                 let is_read = !gaps.take_new();
-                let job = extract.job.as_ref().map(|job| job.id).filter(|_| plan.discards && is_stored && is_read);
+                // The cluster passes over a member whose site is away, and does not come back to it.
+                let is_left_over = !plan.keep_only.is_empty()
+                    && member.is_some_and(|it| !it.has_extract)
+                    && follower.bookmark.reader_past(index).is_some();
+                let is_to_go = (plan.discards || is_left_over) && is_stored && is_read;
+                let job = extract.job.as_ref().map(|job| job.id).filter(|_| is_to_go);
                 let own = job.map(|job| (index, job, extract));
                 let mut done = std::mem::take(&mut read_steps);
                 if is_needed { &mut read_steps } else { &mut done }.extend(own);

@@ -22,7 +22,7 @@ use crate::{
     json::{Collecting, Members, MembersWanted},
 };
 
-const REPEAT_EVERY: Duration = Duration::from_secs(5);
+const REPEAT_EVERY: Duration = Duration::from_secs(1);
 /// A command that has failed may have lost its cluster.
 const TIME_TO_LEAVE: Duration = Duration::from_secs(2);
 /// The cluster deletes by itself whatever is left after this, as when a step has yet to cross to another site.
@@ -71,25 +71,31 @@ impl Client {
         discards: bool,
         work: impl AsyncFnOnce(Bookmark) -> Result<T, E>,
     ) -> Result<T, E> {
+        // Nobody else can reach an embedded worker.
+        if self.is_embedded() {
+            return work(Bookmark::default()).await;
+        }
         let (reader, _name) = match take_number(series) {
             Ok((reader, name)) => (reader, Some(name)),
             Err(_) => (getrandom::u64().expect("the system has random numbers"), None),
         };
-        // Nobody else can reach an embedded worker.
-        let joined = if self.is_embedded() { None } else { Some(self.say_collecting(series, reader, Some(0)).await) };
-        match joined {
-            // Anybody may read a series, but nobody else may make its owner keep it.
-            None | Some(Err(Error { kind: ErrorKind::Forbidden, .. })) => return work(Bookmark::default()).await,
-            Some(joined) => joined?,
-        }
         let bookmark = Bookmark { reader: Some(reader), ..Bookmark::default() };
         let (client, place) = (self.clone(), bookmark.unread.clone());
-        let mut repeating = JoinSet::from_iter([async move {
+        let mut repeating = JoinSet::from_iter([client.clone().linger(series, reader, place.clone())]);
+        match self.say_collecting(series, reader, Some(0)).await {
+            // Anybody may read a series, but nobody else may make its owner keep it.
+            Err(Error { kind: ErrorKind::Forbidden, .. }) => {
+                drop(repeating);
+                return work(Bookmark::default()).await;
+            }
+            joined => joined?,
+        }
+        repeating.spawn(async move {
             loop {
                 tokio::time::sleep(REPEAT_EVERY).await;
                 _ = client.say_collecting(series, reader, Some(place.load(Ordering::Relaxed))).await;
             }
-        }]);
+        });
         let outcome = work(bookmark).await;
         repeating.shutdown().await;
         let leave = async {
@@ -105,8 +111,19 @@ impl Client {
         outcome
     }
 
+    /// Keeps a request open at a worker, which then sees at once if this process dies. So it never gives one up.
+    async fn linger(self, series: u64, reader: u64, place: Arc<AtomicU32>) {
+        loop {
+            let collecting = Collecting { reader, from: Some(place.load(Ordering::Relaxed)), lingers: true };
+            let call = Call::post(format!("/v1/series/{series}/collecting"), &collecting);
+            if self.wait_out(&call).await.is_err() {
+                tokio::time::sleep(4 * PAUSE).await;
+            }
+        }
+    }
+
     async fn say_collecting(&self, series: u64, reader: u64, from: Option<u32>) -> Result<()> {
-        let collecting = Collecting { reader, from };
+        let collecting = Collecting { reader, from, lingers: false };
         self.ask(Call::post(format!("/v1/series/{series}/collecting"), &collecting)).await
     }
 }

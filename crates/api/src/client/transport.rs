@@ -106,6 +106,12 @@ impl Client {
         self.while_alive(&way, call.probe_limit, read_all(&way.api, body)).await
     }
 
+    /// One try at the endpoint in use, even if that stops answering.
+    pub(super) async fn wait_out(&self, call: &Call) -> Result<Bytes> {
+        let way = Way::direct(self.endpoint().api);
+        read_all(&way.api, self.send(&way, call).await?).await
+    }
+
     /// A relay's part in another client's call.
     pub(crate) async fn pass_on(&self, onward: Onward, request: http::Request<Body>) -> Result<http::Response<Body>> {
         let way = self.way_to(&onward.to, onward.most_relays.min(MOST_RELAYS - 1));

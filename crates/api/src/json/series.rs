@@ -63,6 +63,9 @@ pub struct Collecting {
     pub reader: u64,
     /// The place of the first member that it has yet to read, or `null` if it has done.
     pub from: Option<u32>,
+    /// Holds the answer back for some seconds. A reader that closes the connection meanwhile, and is silent for five more, has left.
+    #[serde(default)]
+    pub lingers: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]

@@ -10,6 +10,10 @@ use freewheel_protocol::{
     JobId, Membership, Refusal, Reply, Request, SeriesId, SeriesRecord, SeriesRequest, SeriesSpec, keys,
 };
 use serde_json::json;
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
 use utoipa_axum::routes;
 
 use super::{Gateway, Routes, Worker, gateway::ask};
@@ -20,6 +24,10 @@ use crate::{
 
 /// How long a reader is kept waiting for news, before it is told that there is none.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
+/// Shorter than anything waits for a client that is only paused or cut off, so that its connection stays open throughout.
+const LINGERING: Duration = Duration::from_secs(4);
+/// Long enough for another coordinator to take over.
+const TIME_TO_SEE_OFF: Duration = Duration::from_secs(60);
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -52,9 +60,32 @@ async fn collecting(
     State(gateway): Worker,
     Extension(client): Extension<Client>,
     Path(series): Path<u64>,
-    Json(Collecting { reader, from }): Json<Collecting>,
+    Json(Collecting { reader, from, lingers }): Json<Collecting>,
 ) -> Result<Json<()>> {
-    ask!(gateway for client, Request::Collect { series: SeriesId(series), reader, from }, Reply::Done => Json(()))
+    let (series, (answered, is_answered)) = (SeriesId(series), oneshot::channel());
+    if lingers {
+        let (gateway, client) = (gateway.clone(), client.clone());
+        tokio::spawn(async move {
+            // A request is dropped when its connection is closed, as the kernel does for a process that has died.
+            if is_answered.await.is_err() {
+                _ = timeout(TIME_TO_SEE_OFF, see_off(&gateway, &client, series, reader)).await;
+            }
+        });
+    }
+    let answer = gateway.change(&client, Request::Collect { series, reader, from }).await;
+    if lingers {
+        sleep(LINGERING).await;
+    }
+    _ = answered.send(());
+    Ok(answer.map(|_| Json(()))?)
+}
+
+async fn see_off(gateway: &Gateway, client: &Client, series: SeriesId, reader: u64) {
+    while let Err(Refusal::Unavailable | Refusal::Unwitnessed) =
+        gateway.change(client, Request::HungUp { series, reader }).await
+    {
+        sleep(Duration::from_millis(100)).await;
+    }
 }
 
 /// Has a member's job deleted, with any model that only it needed, once nobody needs it. A time step stays until a later one is as safe.

@@ -56,10 +56,16 @@ pub enum Among {
 impl Catalog {
     /// The name that a model shares with its twins. Jobs on any of them are jobs on one model to their user.
     pub fn family(&self, model: ModelId) -> Option<&str> {
-        let model = self.models.get(&model)?;
-        let parent = model.derivation.as_ref().and_then(|it| Some((self.models.get(&it.stands_in_for()?), it)));
-        // The model that it was made from may have been deleted in favour of a twin.
-        Some(parent.map_or(&model.name, |(parent, derivation)| parent.map_or(&derivation.source, |it| &it.name)))
+        match self.models.get(&self.twin_of_family(model)) {
+            Some(twin) => Some(&twin.name),
+            // The model that it was made from may have been deleted in favour of another twin.
+            None => Some(&self.models.get(&model)?.derivation.as_ref()?.source),
+        }
+    }
+
+    /// Which of its family's twins a model is, or stands in for. One that has passed on its name keeps its results.
+    pub(crate) fn twin_of_family(&self, model: ModelId) -> ModelId {
+        self.models.get(&model).and_then(|it| it.derivation.as_ref()?.stands_in_for()).unwrap_or(model)
     }
 
     /// The recorded kind, or else what the rest of the record shows.

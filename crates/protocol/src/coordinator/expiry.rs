@@ -1,7 +1,7 @@
 //! Deleting the results that later ones have replaced. Only jobs that were submitted with `keep_last` are ever deleted unasked.
 //!
 //! The rule counts results and not days, so a model whose jobs have stopped coming keeps its last heads for good. It
-//! counts like with like: the jobs of one owner, one kind and one family of models. A result that it has replaced stays
+//! counts like with like: the jobs of one owner and one kind, on one twin of a family of models. A result that it has replaced stays
 //! until as many newer ones as it keeps are [as safe](super::replacement).
 //!
 //! A job that is *overtaken* ends after a later one whose rule would have replaced it, or an older result because of it.
@@ -23,7 +23,7 @@ const TIME_TO_HEAR: Duration = Duration::from_secs(5);
 pub(super) const PAUSE: Duration = Duration::from_millis(100);
 
 /// What the jobs have in common that are counted together.
-type Likeness<'a> = (Option<&'a str>, &'a Owner, JobKind);
+type Likeness<'a> = (ModelId, &'a Owner, JobKind);
 
 #[derive(Default)]
 pub(super) struct Expiry {
@@ -160,7 +160,7 @@ impl Coordinator {
         let (catalog, mut groups) = (&self.ledger.agreed, BTreeMap::<_, Vec<_>>::new());
         for job in catalog.job_lines().filter(|job| job.is_expendable) {
             let kind = job.kind.unwrap_or_else(|| catalog.kind_on(job.model));
-            groups.entry((catalog.family(job.model), job.owner, kind)).or_default().push(job);
+            groups.entry((catalog.twin_of_family(job.model), job.owner, kind)).or_default().push(job);
         }
         groups.values_mut().for_each(|jobs| jobs.sort_by_key(|job| Reverse(job.id)));
         groups

@@ -86,6 +86,7 @@ impl Coordinator {
             }
             Request::DiscardMember { member: Membership { series: id, .. }, .. }
             | Request::Collect { series: id, .. }
+            | Request::HungUp { series: id, .. }
             | Request::Collected { series: id, .. }
             | Request::CancelSeries { series: id, .. }
             | Request::DeleteBatch(id) => series(*id),

@@ -164,6 +164,7 @@ impl Coordinator {
             Request::WatchSeries { series, attempt, from } => self.watch_series(*series, *attempt, *from),
             Request::EndChore { series, chore, outcome } => self.hear_of_chore(now, *series, *chore, outcome),
             Request::Collect { series, reader, from } => self.collect(now, *series, *reader, *from),
+            Request::HungUp { series, reader } => self.see_off(now, *series, *reader),
             Request::DiscardMember { member, job, extract, reader } => {
                 reader.iter().for_each(|&reader| self.note_progress(now, *member, reader));
                 self.discard_member(*member, *job, extract.as_deref())

@@ -13,6 +13,8 @@ use crate::{
 
 /// A reader that is silent for this long has been killed, and not just paused or cut off.
 const LONGEST_SILENCE: Duration = Duration::from_secs(600);
+/// The same once its connection has been closed. Something in between may have done that, and then it speaks again.
+const SILENCE_AFTER_HANGING_UP: Duration = Duration::from_secs(5);
 /// Of one series. Beyond that, the one that has been silent for longest is dropped.
 const MOST_READERS: usize = 64;
 
@@ -46,6 +48,15 @@ impl Coordinator {
         self.set_readers(id, readers);
         let agreed = self.ledger.agreed.series.get(&id);
         Ok(agreed.is_some_and(|it| it.readers.contains(&reader) == from.is_some()).then_some(Reply::Done))
+    }
+
+    pub(in crate::coordinator) fn see_off(&mut self, now: Time, id: SeriesId, reader: u64) -> Answer {
+        let heard_at = self.conductor.readers.get(&(id, reader)).map_or(now, |&(_, heard_at)| heard_at);
+        let is_reading = self.series(id).is_ok_and(|it| it.readers.contains(&reader));
+        if is_reading && now < heard_at + SILENCE_AFTER_HANGING_UP {
+            return Ok(None);
+        }
+        self.collect(now, id, reader, None)
     }
 
     pub(in crate::coordinator) fn note_progress(&mut self, now: Time, read: Membership, reader: u64) {

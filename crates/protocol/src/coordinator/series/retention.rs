@@ -35,6 +35,9 @@ impl Coordinator {
             let extract = extract.filter(|it| has_room && it.len() <= SeriesSpec::MOST_EXTRACT_BYTES);
             if let Some(extract) = extract.filter(|_| member.is_certified() && !member.has_extract) {
                 self.keep_extract(place, member, extract);
+            } else if !member.has_extract && self.series(place.series)?.spec.keeps_extracts() {
+                // Nothing else has what was to be kept of it.
+                return Ok(Some(Reply::Done));
             }
             self.release(place);
         }
