@@ -22,7 +22,7 @@ They share no code, which is worth keeping. And only `bench/faults` can record a
 | CP3 in `lost-sites` | Its user deleted a model's store and wrote it anew, while `heads` needed its coordinates. This is from reading: the record was not kept | The user writes beside the store, and renames |
 | G15 in `stall` | Its Krylov job reached the floor of rounding before the pause was over. Seed 52090003 was clean when run again, on a busier machine | The grid's side is 900, where it was 600 |
 | S11, Y6 | A result now stays until its successor has crossed, which the last census did not wait for | It waits up to 30 s while `status` says so, and then judges as before |
-| S11 in `known-bugs`, now `replacement` | Its second night had edits, so it is now a what-if and replaces no night | It has another right-hand side |
+| S11 in `known-bugs`, now `replacement` | Its second night had edits, so it is now a what-if and replaces no night. And once that night was lost with its site, the judge still wanted the older one gone | It has another right-hand side. A result that was lost replaces nothing |
 | RL1 in `twins` 4013 | The same user's next night, with `--keep-last 1`, rightly replaced the probe's before it was fetched | The probe has a user of its own |
 
 **Keys.** Refusing another's key only on the same model would pass both J85's case and the old probe. But the probe expects even a model's owner to be refused, so anybody could stop that owner's next night by taking its date. One user's keys must never decide another's answer, so the probe gave way.

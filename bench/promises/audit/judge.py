@@ -481,6 +481,8 @@ class Judge:
             # A site's loss makes another model.
             loaded_at = max(it["t1"] for it in h.of("load", "rebalance") if it["model"] == model)
             results = [id for id in ids if h.last[id]["certified"] and h.asked[id]["t0"] > loaded_at]
+            # One that was lost with its site has replaced nothing.
+            results = [id for id in results if h.when("delete", job=id, is_lost=True) == math.inf]
             on_each = [
                 [id for id in results if h.last[id]["model"] == it] for it in {h.last[id]["model"] for id in results}
             ]
