@@ -3,7 +3,8 @@
 import json
 import os
 import signal
-from concurrent.futures import ThreadPoolExecutor
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
 import pytest
@@ -252,3 +253,17 @@ def test_a_member_that_the_cluster_could_not_observe_goes_once_its_reader_has(cl
     wait_until(lambda: not is_there(cluster, member["job"]), "the member to go")
     again = cluster.run(*command).json()
     assert (again["id"], again["observed"]) == (member["job"], observed)
+
+
+def test_a_job_that_ends_before_a_slow_etcd_has_its_first_record_replaces_the_last_night(operated, tmp_path):
+    operated.run("load", write(valley(), tmp_path / "valley.zarr")).json()
+    night = "submit", "valley", "--stresses", write(valley()[STRESSES], tmp_path / "night.zarr"), "--keep-last", 1
+    before = operated.run(*night, "--wait").json()["id"]
+    with ThreadPoolExecutor() as pool:
+        for _ in range(12):
+            tonight = pool.submit(operated.run, *night, "--wait")
+            while not wait([tonight], timeout=0.002).done:
+                with operated.paused("etcd0"):
+                    time.sleep(0.1)
+            wait_until(lambda: not is_there(operated, before), "the night before to go")
+            before = tonight.result().json()["id"]

@@ -71,8 +71,9 @@ impl Coordinator {
         }
     }
 
+    /// A short job may end before even its first record is committed.
     fn end_is_committed(&self, id: JobId) -> bool {
-        self.ledger.agreed.jobs.get(&id).is_none_or(|job| job.state.has_ended())
+        self.ledger.agreed.jobs.get(&id).map_or(!self.ledger.wanted.jobs.contains_key(&id), |job| job.state.has_ended())
     }
 
     /// The coordinator before it may have been waiting to apply the latest rule of any model.
