@@ -65,6 +65,20 @@ def test_a_detached_forecast_follows_the_nights_after_one_was_interrupted(cluste
     assert again.json()["id"] == batch and f"--from-job {newest}" in again.stderr
 
 
+def test_a_forecast_follows_the_nights_after_one_was_cancelled(cluster, basin, tmp_path):
+    night(cluster, basin)
+    forecast = "series", basin, steps_file(tmp_path / "steps.json", [MONTH] * 500), *LAST, "--detach"
+
+    def origin():
+        batch = cluster.run(*forecast).json()["id"]
+        wait_until(lambda: cluster.ask("GET", f"/v1/batches/{batch}")["members"][0], "the first step")
+        first = cluster.ask(*cluster.following("POST", f"/v1/batches/{batch}/cancel"))["members"][0]["job"]
+        return cluster.ask("GET", f"/v1/jobs/{first}")["from_job"]
+
+    origin()
+    assert night(cluster, basin, "--night", 2) == origin()
+
+
 def test_a_what_if_of_format_8_does_not_pass_for_a_night(tmp_path):
     with OperatedCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
         cluster.run("load", write(valley(), tmp_path / "v.zarr")).json()

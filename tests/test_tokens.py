@@ -195,13 +195,13 @@ def test_a_model_and_its_name_and_its_blocks_are_its_owners_alone(cluster, ada, 
     assert bob.status("POST", "/v1/loads", {"name": "unfinished", "layout": layout}) == 403
     assert bob.status("POST", f"/v1/loads/{loading['model']}/finish", {}) == 403
     upload = ada.ask("POST", "/v1/uploads", {"model": "hers", "key": "unsent"})
-    assert bob.ask("POST", "/v1/uploads", {"model": "hers", "key": "unsent"})["x0"] != upload["x0"]
     rows = upload["rows"]
     query = f"extent=own&rows={rows['dataset']}&rows_hash={rows['blocks'][0]}"
     values = bytes(8 * layout["blocks"][0]["rows"])
     for dataset in (upload["x0"], loading["rhs"], rows["dataset"]):
         assert bob.status("PUT", f"/v1/datasets/{dataset}/blocks/0/values?{query}", values) == 403
-    assert bob.status("PUT", f"/v1/datasets/{upload['x0'] + 1000}/blocks/0/values?{query}", values) in (403, 410)
+    assert bob.status("PUT", f"/v1/datasets/{upload['x0'] + 1}/blocks/0/values?{query}", values) in (403, 410)
+    assert bob.ask("POST", "/v1/uploads", {"model": "hers", "key": "unsent"})["x0"] != upload["x0"]
     assert ada.status("PUT", f"/v1/datasets/{upload['x0']}/blocks/0/values?{query}", values) == 200
 
 

@@ -22,6 +22,7 @@ impl Coordinator {
     ) -> Search<bool> {
         let has_run_its_course = |it: &&SeriesRecord| {
             it.state == SeriesState::Finished && !(it.is_awaited && request.is_awaited)
+                || it.is_over() && it.state != SeriesState::Finished
                 || it.is_over() && it.members.iter().flatten().any(|it| it.outcome == Some(JobState::NotCertified))
         };
         let Some(steps) = same.filter(|it| request.from_last && it.spec.is_chain).filter(has_run_its_course) else {

@@ -29,13 +29,12 @@ async fn keep_one(
 /// What the workers tell each other for one change to the orders.
 async fn bytes_of_a_change(simulation: &Simulation, client: &Client, model: ModelId, key: &str) -> Result<u64, Breach> {
     let mut bytes = [0; 3];
-    simulation.sleep(Duration::from_secs(30)).await;
     for (at, bytes) in bytes.iter_mut().enumerate() {
+        simulation.sleep(Duration::from_secs(30)).await;
         let before = simulation.world().network.frame_bytes;
         client.ask(Request::BeginUpload { key: key.repeat(at + 1), model }).await?.expect("the model is there");
         simulation.sleep(Duration::from_millis(300)).await;
         *bytes = simulation.world().network.frame_bytes - before;
-        simulation.sleep(Duration::from_secs(2)).await;
     }
     // The median, since something else may be said at the same time.
     bytes.sort();
