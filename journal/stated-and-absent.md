@@ -23,7 +23,7 @@ So an unsealed store is refused where it is read, with the step that settles it.
 
 - NaN in a variable that any cell which needs it refuses. No wrong number can follow.
 - A dimension's coordinate. xarray writes no chunk for a first date, which is 0 days since itself, and an axis must still rise or fall.
-- A variable with one value, or one for each layer. xarray writes no chunk for `bottom=0`, `convertible=False` or any `start_time`, so refusing these would refuse ordinary small stores.
+- A single flag or date. xarray writes no chunk for `convertible=False` or any `start_time`, so refusing these would refuse ordinary small stores.
   **This is a choice with a cost:** an unsealed store that loses the one chunk of `convertible=True` is solved as confined, with a warning. Only a seal shows that loss.
 
 A lost variable leaves a trace only in consolidated metadata, which xarray writes by default. With neither that nor a seal, nothing can tell.

@@ -114,17 +114,16 @@ def test_nothing_is_discarded_into_a_store_that_will_lack_a_later_step(cluster, 
     assert are_stored(cluster, jobs)
 
 
-HOLE = pytest.param("hole", marks=pytest.mark.xfail(strict=True, reason="N568: only the first step reads the heads"))
-
-
-@pytest.mark.parametrize("slip", ["grid", "option", "place", HOLE])
+@pytest.mark.parametrize("slip", ["grid", "option", "place", "hole", "job"])
 def test_a_refused_simulation_does_not_take_the_place_of_the_daily_one(cluster, name, simulate, tmp_path, slip):
     simulate(WHOLE, 3).json()
     before = cluster.ask("GET", f"/v1/simulations/{name}")
     heads = (20 + 0 * WHOLE.y * WHOLE.x * WHOLE.layer).to_dataset(name="head")
     (credentials := tmp_path / "credentials").mkdir()
     (credentials / "worker.key").touch()
+    holed = write(valley().assign(active=(WHOLE.y != 50) | (WHOLE.x != 650)), tmp_path / "holed.zarr")
     words, *options = {
+        "job": ("no head at", "--from-job", cluster.run("simulate", holed, "--name", f"{name}-holed").json()["id"]),
         "grid": ("coordinate x", "--from-heads", write(heads.assign_coords(x=heads.x + 1), tmp_path / "grid.zarr")),
         "hole": ("no head at", "--from-heads", write(heads.where(heads.y != 650), tmp_path / "hole.zarr")),
         "option": ("status share", "--status-share", 5),
@@ -150,9 +149,21 @@ def test_a_store_of_format_8_refuses_other_kept_steps_and_then_grows(simulate, t
     assert_has(out, [1, 3, 5, 7, 9, 10])
 
 
-@pytest.mark.xfail(strict=True, reason="N567: such a store does not say whether its last time was asked for")
 def test_a_store_of_format_8_keeps_a_last_time_that_was_asked_for(simulate, tmp_path):
     simulate(WHOLE, 4, "--keep-every", 4).json()
     as_of_format_8(out := tmp_path / "heads.zarr")
-    simulate(WHOLE, 11, "--keep-every", 5)
+    assert "nothing is ever written over" in refusal(simulate(WHOLE, 11, "--keep-every", 5).json(BAD_INPUT))
+    assert_has(out, [3])
+    simulate(WHOLE, 6, "--keep-every", 4).json()
+    as_of_format_8(out)
+    simulate(WHOLE, 11, "--keep-every", 4).json()
+    assert_has(out, [3, 7, 10])
+
+
+def test_so_it_does_once_the_simulation_has_other_kept_steps(cluster, name, simulate, tmp_path):
+    simulate(WHOLE, 4, "--keep-every", 4).json()
+    as_of_format_8(out := tmp_path / "heads.zarr")
+    longer = write(WHOLE.isel(time=slice(11)), tmp_path / "days.zarr")
+    cluster.run("simulate", longer, "--name", name, "--keep-every", 5).json()
+    simulate(WHOLE, 11, "--keep-every", 5).json(BAD_INPUT)
     assert_has(out, [3])

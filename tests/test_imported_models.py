@@ -91,6 +91,7 @@ def test_a_store_that_is_fitted_to_modflows_heads_takes_no_other_values(connecte
         lambda: layered.solve(model.assign(recharge=1e-3)),
         lambda: layered.solve(model.assign(fixed_head=model.fixed_head + 1)),
         lambda: connected.submit(name, edits=[{"row": 0, "column": 1, "layer": 0, "add": 5}]),
+        lambda: connected.submit(name, np.ones(heads.size)),
         lambda: connected._run("submit", name, stresses=night),
         lambda: connected._run("submit", name, changes=changes),
     ):
@@ -105,6 +106,9 @@ def test_nor_does_such_a_mesh(connected, tmp_path):
     connected._run("load", mesh, name="mesh")
     with pytest.raises(BadInput, match="fitted.*--own-equations"):
         connected.submit("mesh", edits=[{"unknown": 1, "add": 50}])
+    for door in lambda b: connected.submit("mesh", b), lambda b: solve(mesh, b), lambda b: connected.load("b", mesh, b):
+        with pytest.raises(BadInput, match="fitted.*--own-equations"):
+            door(np.ones(3))
     tables = dict(np.load(mesh / "aquifer.npz"))
     np.savez(mesh / "aquifer.npz", **tables)
     assert solve(mesh).x == pytest.approx(by_modflow(tmp_path).ravel().clip(0), abs=1e-5)

@@ -57,9 +57,9 @@ def test_a_night_of_stages_alone_keeps_all_else(connected, tmp_path):
     for wrong, why in [
         (flood.sel(layer=1), "of one layer"),
         (flood.sel(river_system="main"), "of one river_system"),
-        (flood.isel(river_system=[2, 1, 0]), "other systems of rivers"),
+        (flood.assign_coords(river_system=["ditches", "Rijn", "main"]), "other systems of rivers"),
         (flood.assign(river_stage=model.river_stage - 2), "bottom not above the stage"),
-        (flood.expand_dims(time=[1.0]), "varies along time"),
+        (flood.expand_dims(time=[1.0, 2.0]), "varies along time"),
     ]:
         with pytest.raises(BadInput, match=why):
             layered.night(name, write(wrong[["river_stage"]], tmp_path / "night.zarr"), connected)

@@ -111,6 +111,29 @@ def test_a_lost_chunk_of_a_river_is_refused_in_a_model_and_in_a_night(connected,
             door(store)
 
 
+def without_the_chunk_of(name, value, path, **options):
+    valley().assign({name: value}).to_zarr(path, **options)
+    (chunk,) = (it for it in (path / name).rglob("*") if it.is_file() and it.name in "c0")
+    chunk.unlink()
+    return path
+
+
+SMALL = {"bottom": -20, "fixed_head": ("layer", [20.0]), "convertible": ("layer", [True]), "barrier_x": 1e-3}
+
+
+@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize("name", SMALL)
+def test_a_lost_chunk_of_one_value_or_of_one_for_each_layer_is_refused(tmp_path, name, version):
+    with pytest.raises(BadInput, match=f"{name} lacks its chunk .* `freewheel seal`"):
+        layered.solve(without_the_chunk_of(name, SMALL[name], tmp_path / "m.zarr", zarr_format=version))
+
+
+@pytest.mark.xfail(strict=True, reason="N586: the files are those that xarray writes for convertible=False")
+def test_a_lost_chunk_of_a_single_flag_is_refused(tmp_path):
+    with pytest.raises(BadInput, match="convertible lacks its chunk"):
+        layered.solve(without_the_chunk_of("convertible", True, tmp_path / "m.zarr"))
+
+
 @pytest.mark.parametrize("version", [2, 3])
 def test_a_lost_variable_is_missed_by_the_list_that_xarray_writes(tmp_path, version):
     valley().to_zarr(store := tmp_path / "m.zarr", zarr_format=version)

@@ -12,5 +12,4 @@ Tests: `tests/test_places_and_gaps.py::test_a_first_line_that_may_be_pandas_head
 
 **Fix.** The bytes cannot tell which is meant, so a table that begins so is refused, with the one line that settles it. That holds for commas, semicolons and tabs.
 
-**What cannot be told.** Two kinds of file are still read as links, since they are the ordinary output of other programs, and pandas writes them only when asked: one with spaces,
-and a sorted one with a byte-order mark, which U14 requires. The very same bytes come from pandas with `sep=" "` or `encoding="utf-8-sig"`.
+For spaces and byte-order marks, see [N587](N587-pandas-heading-with-spaces-or-a-mark.md).

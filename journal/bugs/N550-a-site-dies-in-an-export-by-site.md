@@ -12,4 +12,4 @@ Tests: `tests/test_exports_by_site.py::test_a_site_that_dies_during_an_export_is
 
 **Fix.** An order names the site at which its place was claimed. A worker elsewhere carries it out only if it sees the same claim. Otherwise it says that the site does not answer, which the client waits out.
 
-**Cost.** One listing for each order that a stand-in takes. If a state is begun while a site is away, the others write its chunks, as before, and any part that it had begun stays unfinished.
+**Cost.** One listing for each order that a stand-in takes. For a state that is begun while a site is away, see [N589](N589-a-rerun-without-a-site-left-its-part-unfinished.md).

@@ -10,6 +10,6 @@ Tests: `tests/test_growing_stores.py::test_a_refused_simulation_does_not_take_th
 
 **Cause.** Each was checked only at the first step, after the earlier simulation had given way.
 
-**Fix.** All three are checked before the simulation is begun. What is left is [N568](N568-heads-with-a-hole-replace-the-simulation.md).
+**Fix.** All three are checked before the simulation is begun. For the heads' values, see [N568](N568-heads-with-a-hole-replace-the-simulation.md).
 
 **Cost.** The coordinates of the heads are read once more.

@@ -135,6 +135,8 @@ def _plain(name: Hashable, variable: xr.Variable, *, is_netcdf: bool) -> xr.Vari
     values, stored = np.asarray(variable.values), variable.encoding
     if name == "time" and variable.dims and values.dtype.kind == "m":
         return _numbered_times(variable)
+    if "time" in variable.dims and values.dtype.kind == "m":
+        return _durations(variable)
     if NAMES.fullmatch(str(name)) and values.dtype.kind not in "biuf":
         names = [it.decode(errors="replace") if isinstance(it, bytes) else str(it) for it in values.flat]
         return xr.Variable(variable.dims, np.array(names, dtype=object).reshape(values.shape))
@@ -193,16 +195,20 @@ def _numbered_times(time: xr.Variable) -> xr.Variable:
     # Later ones mark true durations in the file, where they are int64, and take the mark off as they read it.
     may_be_marked = kind == "int64" and tuple(map(int, xr.__version__.split(".")[:2])) >= (2025, 6)
     if not unit or may_be_marked:
-        raise BadInput(
-            "time must be rising numbers above 0, in the unit that k is in, and durations do not say which that is; "
-            'divide them by it, as by `np.timedelta64(1, "D")`, or open the file with `decode_timedelta=False`'
-        )
+        return _durations(time)
     numbers = time.values / pd.Timedelta(1, unit).to_timedelta64()
     is_whole = kind.kind == "i" and not (numbers % 1).any()
     attributes = _plain_attributes(time.attrs) | {
         it: time.encoding[it] for it in {"units", "bounds"} & set(time.encoding)
     }
     return xr.Variable(time.dims, numbers.astype(int) if is_whole else numbers, attributes)
+
+
+def _durations(time: xr.Variable) -> xr.Variable:
+    """As later versions of xarray save them."""
+    bounds = {it: time.encoding[it] for it in {"bounds"} & set(time.encoding)}
+    attributes = _plain_attributes(time.attrs) | bounds | {"units": "seconds", "dtype": "timedelta64[ns]"}
+    return xr.Variable(time.dims, time.values / np.timedelta64(1, "s"), attributes)
 
 
 def _plain_attributes(attributes: Mapping[Any, Any]) -> dict[Any, Any]:

@@ -7,7 +7,7 @@ use std::{
 };
 
 use freewheel_model::{
-    Census, Cutting, Error, Grid, Hash, Layout, Legend, Origin, Result, StatedUnits, Tile,
+    BlockId, Census, Cutting, Error, Grid, Hash, Layout, Legend, Origin, Result, StatedUnits, Tile,
     groundwater::Formulation,
     has_lenses,
     kind::{Kind, Nonlinear, groundwater::Groundwater},
@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Axis, Dates, Reading,
+    alignment::align,
     axis::{between, coordinate},
     boundaries::KINDS,
     fitting,
@@ -29,6 +30,8 @@ use crate::{
     wells::Well,
     window::Cell,
 };
+
+const ROWS_AT_ONCE: u32 = 256;
 
 pub struct Aquifer {
     pub(crate) store: Store,
@@ -120,7 +123,7 @@ impl Aquifer {
         let Plan { y, x, globe } = plan.map_or_else(|| Plan::read(&store, &StatedUnits::default()), Ok)?;
         let layers = coordinate(&store, "layer")?;
         let has = |name| store.get(name).is_some();
-        let times = if store.get("time").is_some_and(|time| !time.dimensions.is_empty()) {
+        let times = if store.get("time").is_some_and(|time| !time.is_scalar()) {
             if !has("specific_storage") || !has("initial_head") {
                 return Err(invalid!("a model with a time needs a specific_storage and an initial_head"));
             }
@@ -148,8 +151,9 @@ impl Aquifer {
     }
 
     /// A store of which only the stresses will be read, for the model with this origin.
-    pub(crate) fn open_stresses(path: &str, origin: &Origin, units: &StatedUnits) -> Result<Self> {
-        let store = Store::open(path, None)?;
+    pub(crate) fn open_stresses(path: &str, layout: &Layout, origin: &Origin, units: &StatedUnits) -> Result<Self> {
+        let mut store = Store::open(path, None)?;
+        store.squeeze();
         check_variables(&store, true)?;
         units::check(&store, units)?;
         if let Some(variable) =
@@ -157,13 +161,10 @@ impl Aquifer {
         {
             return Err(invalid!("{} varies along time, but must be that of one night", variable.name));
         }
+        let of_model = || Self::reopen_grid(origin).ok().map(|Self { y, x, globe, .. }| Plan { y, x, globe });
+        let Plan { y, x, globe } = align(&mut store, (layout, origin), units, of_model)?;
         let numbers_its_layers = store.get("layer").is_some_and(|layer| layer.length("layer").is_some());
         let layers = if numbers_its_layers { coordinate(&store, "layer")? } else { origin.layers.clone() };
-        let of_model = || Self::reopen_grid(origin).ok().map(|Self { y, x, globe, .. }| Plan { y, x, globe });
-        let Plan { y, x, globe } = match Plan::read(&store, units) {
-            Ok(own) if plan::hash(&own.y, &own.x, own.globe.as_ref()) == origin.plan => own,
-            own => of_model().filter(|plan| plan.agrees_with(&store, units)).map_or(own, Ok)?,
-        };
         let (times, strata, has_read_strata, well_names, loaded_wells, formulation) = Default::default();
         let stresses =
             Self { store, y, x, layers, globe, times, strata, has_read_strata, well_names, loaded_wells, formulation };
@@ -177,16 +178,20 @@ impl Aquifer {
     }
 
     /// Of a night's store: the model with this origin, with the night's `replaced` boundaries, and with its recharge and wells unless
-    /// the model `keeps_sources`.
+    /// the model `keeps_sources`. Any others of `replaced` are [to be compared](Self::check_repeats) with the model's.
     pub(crate) fn over(self, origin: &Origin, replaced: &[String], keeps_sources: bool) -> Result<Self> {
-        let is_whole = origin.variables.keys().all(|name| !is_of_the_aquifer(name) || self.has(name));
+        let (replaced, doubted): (Vec<_>, Vec<_>) = replaced.iter().partition(|name| is_boundary(name));
+        let is_whole =
+            doubted.is_empty() && origin.variables.keys().all(|name| !is_of_the_aquifer(name) || self.has(name));
         let (night, path) = (self.store, &origin.store);
         let plan = is_whole.then_some(Plan { y: self.y, x: self.x, globe: self.globe });
         let store = if is_whole {
             night
         } else {
-            let lacking =
-                |why| invalid!("this night needs the rest of its model from {path}, or in its own store, but: {why}");
+            let lacking = |why| match doubted.first() {
+                Some(name) => not_the_loaded(name),
+                None => invalid!("this night needs the rest of its model from {path}, or in its own store, but: {why}"),
+            };
             let own = Self::store_of(origin).map_err(lacking)?;
             replaced.iter().try_for_each(|name| check_is_no_slice(&night, &own, name))?;
             let all = night.folder.variables.iter().chain(origin.variables.keys());
@@ -203,6 +208,24 @@ impl Aquifer {
             Some(Self::on(store, plan)?.on_globe_of(origin)?).filter(|aquifer| aquifer.has_grid_of(origin));
         aquifer.iter_mut().try_for_each(|aquifer| aquifer.multiply(&origin.multipliers))?;
         aquifer.ok_or_else(|| invalid!("the model's grid has changed since it was loaded"))
+    }
+
+    /// Refuses a night that has other values of a property than its model, in a block's part of the grid.
+    pub(crate) fn check_repeats(&self, name: &str, layout: &Layout, block: BlockId) -> Result<()> {
+        let (Some((night, _)), Some((grid, tile))) = (&self.store.overlay, layout.tile(block)) else {
+            return Err(not_the_loaded(name));
+        };
+        // The tiles need not cover cells that were inactive.
+        let Tile { rows, columns } = if name == "active" && block.index() == 0 { grid.whole() } else { tile.clone() };
+        let (own, given) = self.store.get(name).zip(night.get(name)).ok_or_else(|| not_the_loaded(name))?;
+        for first in rows.clone().step_by(ROWS_AT_ONCE as usize) {
+            let strip = [first..rows.end.min(first + ROWS_AT_ONCE), columns.clone(), 0..grid.layers];
+            let axes = [0, 1, 2].map(|axis| (OF_CELLS[axis], wide(&strip[axis])));
+            if !own.read_unchanged(&axes)?.is_same(&given.read_unchanged(&axes)?, strip.map(|it| it.len())) {
+                return Err(not_the_loaded(name));
+            }
+        }
+        Ok(())
     }
 
     /// What has been read so far, of its own store and of any other.
@@ -375,8 +398,8 @@ impl Aquifer {
         for gap in
             recharge.gaps(&[("y", wide(&tile.rows)), ("x", wide(&tile.columns)), ("time", wide(&(step..step + 1)))])?
         {
-            let [rows, columns] = ["y", "x"].map(|axis| recharge.extent(&gap, axis));
-            if tile.places().any(|(y, x)| rows.contains(&y.into()) && columns.contains(&x.into()) && takes_part(y, x)) {
+            let [has_row, has_column] = ["y", "x"].map(|axis| recharge.holding(&gap, axis));
+            if tile.places().any(|(y, x)| has_row(y) && has_column(x) && takes_part(y, x)) {
                 return Err(perhaps_lost("recharge", &gap));
             }
         }
@@ -442,6 +465,13 @@ fn check_is_no_slice(night: &Store, model: &Store, name: &str) -> Result<()> {
     axes_of(name).iter().find(is_cut).map_or(Ok(()), |axis| {
         Err(invalid!("the night's {name} is of one {axis}; give it every {axis} of the model, or drop that coordinate if it is meant for all"))
     })
+}
+
+pub(crate) fn not_the_loaded(name: &str) -> Error {
+    invalid!(
+        "the {name} beside these stresses is not known to be the one that was loaded, and a night changes only stresses; \
+         leave it out of the store, or load the store as a new model"
+    )
 }
 
 pub(crate) fn perhaps_lost(variable: &str, gap: &Chunk) -> Error {

@@ -60,22 +60,22 @@ impl Calendar {
         self.parse_local(text).map(|[local, ahead]| local - ahead)
     }
 
-    /// The same by the clock of its own zone, and how far that is ahead. As in xarray, a date may lack its day or its month,
-    /// and any part may be written without separators.
+    /// The same by the clock of its own zone, and how far that is ahead.
     pub fn parse_local(self, text: &str) -> Option<[f64; 2]> {
-        let text = text.trim().to_uppercase().replace("UTC", "").replace("GMT", "");
-        let text = text.trim_end_matches('Z');
-        let (era, text) = text.strip_prefix('-').map_or((1, text), |rest| (-1, rest));
-        let (date, time) = text.split_at(text.find(['T', ' ', '_', '+']).unwrap_or(text.len()));
-        let [year, month, day] = fields(date, &['-', '/', '.'], 4, 1_u16)?.map(i64::from);
-        let (date, time) = ([era * year, month, day], time.trim_start_matches(['T', ' ', '_']));
+        let text = text.trim().to_uppercase().replace("UTC", "").replace("GMT", "").replace(['(', ')'], "");
+        let (date, time) = leading_date(text.trim_end().trim_end_matches('Z'))?;
+        let half = ["AM", "PM"].into_iter().position(|half| time.contains(half));
+        let time = time.replace("AM", "").replace("PM", "");
+        let time = time.strip_prefix('-').unwrap_or(&time).trim_start_matches(['T', ' ', '_', ',']);
         let (time, zone) = time.split_at(time.find(['+', '-', ' ']).unwrap_or(time.len()));
         let seconds = |clock: &str| {
-            let parts = fields(clock, &[':'], 2, 0.0).filter(|all| all.iter().all(|it| (0.0..61.0).contains(it)));
+            let parts = fields(clock).filter(|all| all.iter().all(|it| (0.0..61.0).contains(it)));
             parts.map(|[hours, minutes, seconds]: [f64; 3]| 3600.0 * hours + 60.0 * minutes + seconds)
         };
         let ahead = if zone.contains('-') { -1.0 } else { 1.0 } * seconds(zone.trim_matches([' ', '+', '-']))?;
-        (self.date(self.day(date)) == date).then_some([self.day(date) as f64 * DAY + seconds(time)?, ahead])
+        let time = seconds(&time.replace(['H', 'M', 'S'], ":").replace(',', "."))?;
+        let time = half.map_or(time, |half| time % (DAY / 2.0) + half as f64 * DAY / 2.0);
+        (self.date(self.day(date)) == date).then_some([self.day(date) as f64 * DAY + time, ahead])
     }
 
     /// As ISO 8601 has it, to the millisecond.
@@ -88,11 +88,57 @@ impl Calendar {
     }
 }
 
-/// Up to three numbers, with `usual` for the rest. With no separators the first has `width` digits, and the second two.
-fn fields<T: std::str::FromStr + Copy>(text: &str, separators: &[char], width: usize, usual: T) -> Option<[T; 3]> {
-    let (mut parts, mut all) = (Vec::from_iter(text.split_terminator(separators)), [usual; 3]);
-    if parts.len() == 1 && text.bytes().take_while(u8::is_ascii_digit).count() >= width + 2 {
-        parts = vec![&text[..width], &text[width..width + 2], &text[width + 2..]];
+/// The date that a text in capitals begins with, and the rest. As in xarray, it may lack its day, its month or its separators, have
+/// the name of its month, or end with its year. But `01/02/2020` may be meant either way, and is none.
+fn leading_date(text: &str) -> Option<(Date, &str)> {
+    const MONTHS: [&str; 12] = ["JAN", "FEB", "MAR", "APR", "MAY", "JUN", "JUL", "AUG", "SEP", "OCT", "NOV", "DEC"];
+    const WEEKDAYS: [&str; 7] = ["MON", "TUE", "WED", "THU", "FRI", "SAT", "SUN"];
+    let (era, mut rest) = text.strip_prefix('-').map_or((1, text), |rest| (-1, rest));
+    if WEEKDAYS.iter().any(|day| rest.starts_with(day)) {
+        rest = rest.trim_start_matches(char::is_alphabetic);
+    }
+    let (mut numbers, mut month) = (Vec::new(), None);
+    while numbers.len() + usize::from(month.is_some()) < 3 {
+        let next = rest.trim_start_matches(['-', '/', '.', ',', ' ']);
+        let digits = next.bytes().take_while(u8::is_ascii_digit).count();
+        if let Some(named) = MONTHS.iter().position(|name| next.starts_with(name)).filter(|_| month.is_none()) {
+            (month, rest) = (Some(named as i64 + 1), next.trim_start_matches(char::is_alphabetic));
+        } else if digits == 0 || next[digits..].starts_with(':') {
+            break;
+        } else {
+            let is_joined = !numbers.is_empty() && month.is_none() && next.len() == rest.len();
+            let width = if is_joined {
+                digits.min(2)
+            } else if digits > 5 {
+                4
+            } else {
+                digits
+            };
+            numbers.push((i64::from(next[..width].parse::<u16>().ok()?), width));
+            rest = &next[width..];
+            rest = ["ST", "ND", "RD", "TH"].iter().find_map(|ending| rest.strip_prefix(ending)).unwrap_or(rest);
+        }
+    }
+    let [year, month, day] = match (&numbers[..], month) {
+        (&[(year, _)], None) => [year, 1, 1],
+        (&[(year, 4)], Some(month)) | (&[(month, ..=2), (year, 4)] | &[(year, _), (month, _)], None) => {
+            [year, month, 1]
+        }
+        (&[(year, 4), (day, _)] | &[(day, _), (year, 4)], Some(month)) => [year, month, day],
+        (&[(one, ..=2), (other, _), (year, 4)], None) if one == other || one.max(other) > 12 => {
+            [year, one.min(other), one.max(other)]
+        }
+        (&[(year, _), (month, _), (day, ..=2)], None) => [year, month, day],
+        _ => return None,
+    };
+    Some(([era * year, month, day], rest))
+}
+
+/// Hours, minutes and seconds, as far as they are given. With no colons the first two have two digits each.
+fn fields(text: &str) -> Option<[f64; 3]> {
+    let (mut parts, mut all) = (Vec::from_iter(text.split_terminator(':')), [0.0; 3]);
+    if parts.len() == 1 && text.bytes().take_while(u8::is_ascii_digit).count() >= 4 {
+        parts = vec![&text[..2], &text[2..4], &text[4..]];
         parts.retain(|part| !part.is_empty());
     }
     for (at, part) in parts.into_iter().enumerate() {

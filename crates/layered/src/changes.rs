@@ -274,7 +274,7 @@ impl Aquifer {
 
 /// What a coordinate calls each place along an axis. The numbers that dates are saved as mean nothing in another store.
 fn labels(store: &Store, naming: &str, axis: &str, count: u64) -> Result<Vec<String>> {
-    match store.get(naming).filter(|it| units::is_dated(it)) {
+    match store.get(naming).filter(|it| units::is_dated(it) || units::is_duration(it)) {
         Some(dates) => times::as_text(dates, count),
         None => store.names(naming, axis, count),
     }

@@ -71,6 +71,12 @@ impl Folder {
         Ok(files)
     }
 
+    /// One of the files that describe a variable, unless it is absent or damaged.
+    pub fn description(&self, variable: &str, file: &str) -> Option<serde_json::Value> {
+        let text = self.get(&StoreKey::new(format!("{variable}/{file}")).ok()?).ok()??;
+        serde_json::from_slice(&text).ok().filter(serde_json::Value::is_object)
+    }
+
     /// Whether a file that no seal covers was asked for, and was not there.
     pub fn was_absent(&self, variable: &str, file: &str) -> bool {
         self.read.lock().expect("no holder panics").get(&(variable.into(), file.into())) == Some(&None)

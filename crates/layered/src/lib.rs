@@ -13,6 +13,7 @@
 //! A store lies in a folder or at an object store. So does an [`Export`], to which many processes write the heads.
 
 mod active;
+mod alignment;
 mod aquifer;
 mod axis;
 mod boreholes;
@@ -40,6 +41,7 @@ mod location;
 mod measure;
 mod memory;
 mod names;
+mod numpy_times;
 mod partial;
 mod plan;
 mod projection;

@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use freewheel_model::Result;
-use serde_json::{Value, json};
+use serde_json::json;
 use zarrs::{
     array::{Array, ArrayBytes},
     plugin::ExtensionName,
-    storage::{ReadableStorageTraits, StoreKey},
 };
 
 use crate::{
@@ -27,10 +26,7 @@ pub(crate) fn open(folder: &Arc<Folder>, name: &str) -> Option<Array<Folder>> {
     if !is_of_a_table && !KINDS.iter().any(|kind| kind.dimension == name) {
         return None;
     }
-    let read = |file| {
-        let text = folder.get(&StoreKey::new(format!("{name}/{file}")).ok()?).ok()??;
-        serde_json::from_slice(&text).ok().filter(Value::is_object)
-    };
+    let read = |file| folder.description(name, file);
     let mut array = read("zarr.json").or_else(|| read(".zarray"))?;
     if let Some(kind) = array["dtype"].as_str().map(|kind| kind.replace("|S", "|V")) {
         array["fill_value"] = match kind.strip_prefix("|V") {
@@ -52,7 +48,12 @@ impl Store {
         memory::check_one(format_args!("the names in {variable}"), count.saturating_mul(BYTES_PER_NAME))?;
         let fits = |it: &&Variable| it.check_axes(&[dimension]).is_ok() && it.length(dimension).unwrap_or(1) == count;
         match self.get(variable).filter(fits) {
-            Some(names) => names.names(count as usize).map_err(|why| invalid!("cannot read {variable}: {why}")),
+            Some(names) => {
+                let order = names.order(dimension);
+                let mut stored =
+                    names.names(count as usize).map_err(|why| invalid!("cannot read {variable}: {why}"))?;
+                Ok((0..stored.len() as u64).map(|at| std::mem::take(&mut stored[order.place(at) as usize])).collect())
+            }
             None => Ok((0..count).map(|at| at.to_string()).collect()),
         }
     }

@@ -36,7 +36,13 @@ impl Plan {
             };
             let widths = night.get(&format!("d{name}")).map(|it| it.list(name, axis.widths.len() as u64));
             let are_own = |widths: Vec<f64>| are_near(widths.into_iter().map(f64::abs).collect(), &axis.widths);
-            coordinate(night, name).is_ok_and(|centres| are_near(centres, &axis.centres))
+            // As in xarray, an axis with no labels goes by position.
+            let is_bare = night.get(name).is_none()
+                && night.length(name).is_none_or(|length| {
+                    length == axis.centres.len() as u64
+                        && !night.all_attributes().any(|it| it.contains_key("GeoTransform"))
+                });
+            (is_bare || coordinate(night, name).is_ok_and(|centres| are_near(centres, &axis.centres)))
                 && widths.is_none_or(|widths| widths.is_ok_and(are_own))
         };
         let has_figure = match &self.globe {

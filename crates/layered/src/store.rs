@@ -18,6 +18,7 @@ use zarrs::{
 };
 
 use crate::{
+    alignment::Order,
     aquifer::perhaps_lost,
     changes::Adjustment,
     chunks::RecentChunks,
@@ -25,9 +26,9 @@ use crate::{
     element::Element,
     filters,
     folder::Folder,
-    formula, invalid, memory, names, projection,
+    formula, invalid, memory, names, numpy_times, projection,
     unpacking::register_codecs,
-    variables::{LABELS, is_known, is_needed_where_used},
+    variables::{LABELS, axes_of, is_known, is_needed_where_used},
 };
 
 /// The limit for one chunk, even if it is a shard of which only a part is read.
@@ -38,6 +39,9 @@ const MOST_CHUNKS: u64 = 1 << 26;
 
 /// Other names for the dimensions, in a store that has no `y` and no `x`.
 const ALIASES: [(&str, &str); 4] = [("lat", "y"), ("latitude", "y"), ("lon", "x"), ("longitude", "x")];
+
+/// Stands for the name of a dimension that has one place, and is passed over.
+const SQUEEZED: &str = "\0";
 
 pub(crate) struct Store {
     pub folder: Arc<Folder>,
@@ -53,6 +57,8 @@ pub(crate) struct Variable {
     pub name: String,
     pub dimensions: Vec<String>,
     pub array: Arc<Array<Folder>>,
+    /// Of each dimension.
+    orders: Vec<Order>,
     recent: Arc<RecentChunks>,
     /// A job's changes to it.
     adjustments: Vec<Arc<Adjustment>>,
@@ -91,8 +97,13 @@ impl Store {
         let (mut variables, mut labels) = (BTreeMap::new(), BTreeSet::from_iter(listed_labels(group.attributes())));
         let mut unopened = Vec::new();
         let open = |name: &str| {
-            let array = Array::open(folder.clone(), &format!("/{name}"))
-                .or_else(|why| names::open(&folder, name).ok_or(why.to_string()))?;
+            let array = match Array::open(folder.clone(), &format!("/{name}")) {
+                Ok(array) if numpy_times::are_in(&array) => numpy_times::open(&folder, name).unwrap_or(array),
+                Ok(array) => array,
+                Err(why) => {
+                    names::open(&folder, name).or_else(|| numpy_times::open(&folder, name)).ok_or(why.to_string())?
+                }
+            };
             filters::check_order(&serde_json::to_value(array.metadata()).unwrap_or_default()).map(|()| array)
         };
         for (name, opened) in folder.location.for_each(&folder.variables, open) {
@@ -118,8 +129,16 @@ impl Store {
                 dimensions.iter_mut().filter(|it| *it == alias).for_each(|it| *it = axis.into());
             }
             let (recent, has_lost_zeros, adjustments) = Default::default();
-            let variable =
-                Variable { name: name.clone(), dimensions, array: array.into(), recent, has_lost_zeros, adjustments };
+            let orders = vec![Order::default(); dimensions.len()];
+            let variable = Variable {
+                name: name.clone(),
+                dimensions,
+                orders,
+                array: array.into(),
+                recent,
+                has_lost_zeros,
+                adjustments,
+            };
             formula::check_has_no_chunks(&variable, &folder)?;
             variables.insert(name, variable);
         }
@@ -152,6 +171,24 @@ impl Store {
         names.filter_map(|name| self.get(name)?.length(dimension)).max()
     }
 
+    /// Passes over each dimension with one place along which a night's variable may not vary, such as `time` or a raster's `band`.
+    pub fn squeeze(&mut self) {
+        for Variable { name, dimensions, array, .. } in self.variables.values_mut() {
+            let is_spare = |it: &str| it == "time" || !axes_of(name).is_empty() && !axes_of(name).contains(&it);
+            let spare = dimensions.iter_mut().zip(array.shape()).filter(|(it, length)| **length == 1 && is_spare(it));
+            spare.for_each(|(it, _)| *it = SQUEEZED.into());
+        }
+    }
+
+    /// Has all that is as long as an axis's coordinate read in this order.
+    pub fn reorder(&mut self, axis: &str, order: Order) {
+        let length = self.get(axis).and_then(|coordinate| coordinate.length(axis));
+        for Variable { dimensions, array, orders, .. } in self.variables.values_mut() {
+            let along = (0..orders.len()).filter(|&at| dimensions[at] == axis && Some(array.shape()[at]) == length);
+            along.for_each(|at| orders[at] = order.clone());
+        }
+    }
+
     pub fn under(self, night: Self, names: BTreeSet<String>) -> Self {
         Self { overlay: Some((night.into(), names)), ..self }
     }
@@ -165,13 +202,14 @@ impl Store {
 
     /// Gives one of its variables a second name, under which it can be changed by itself.
     pub fn copy(&mut self, from: &str, to: &str) -> Result<()> {
-        let Variable { name, dimensions, array, recent, adjustments, .. } = self.require(from)?;
+        let Variable { name, dimensions, array, orders, recent, adjustments, .. } = self.require(from)?;
         let (name, dimensions, array, recent) = (name.clone(), dimensions.clone(), array.clone(), recent.clone());
         let copy = Variable {
             name,
             dimensions,
             array,
             recent,
+            orders: orders.clone(),
             adjustments: adjustments.clone(),
             has_lost_zeros: false.into(),
         };
@@ -248,6 +286,18 @@ impl Variable {
         Some(self.array.shape()[self.dimensions.iter().position(|name| name == dimension)?])
     }
 
+    pub fn is_scalar(&self) -> bool {
+        self.check_axes(&[]).is_ok()
+    }
+
+    pub fn is_reordered(&self) -> bool {
+        self.orders.iter().any(Order::is_other)
+    }
+
+    pub fn order(&self, axis: &str) -> Order {
+        self.dimensions.iter().position(|name| name == axis).map(|at| self.orders[at].clone()).unwrap_or_default()
+    }
+
     pub fn holds_integers(&self) -> bool {
         self.decoding().is_ok_and(|decoding| !decoding.element.is_float())
     }
@@ -262,21 +312,31 @@ impl Variable {
     }
 
     pub fn check_axes(&self, axes: &[&str]) -> Result<()> {
-        let Some(other) = self.dimensions.iter().find(|name| !axes.contains(&name.as_str())) else { return Ok(()) };
+        let Some(other) = self.dimensions.iter().find(|name| *name != SQUEEZED && !axes.contains(&name.as_str()))
+        else {
+            return Ok(());
+        };
         Err(invalid!("{} may vary along {}, but not along {other}", self.name, axes.join(", ")))
     }
 
     /// Reads only the chunks that these ranges meet.
     pub fn read<const N: usize>(&self, axes: [(&str, Range<u64>); N]) -> Result<Field<N>> {
+        Adjustment::make_all(&self.adjustments, &self.name, self.read_unchanged(&axes)?, &axes)
+    }
+
+    /// The same, without a job's changes.
+    pub fn read_unchanged<const N: usize>(&self, axes: &[(&str, Range<u64>); N]) -> Result<Field<N>> {
         self.check_axes(&axes.each_ref().map(|(name, _)| *name))?;
         let (mut ranges, mut strides, mut stride) = (Vec::new(), [0; N], 1_usize);
-        for (dimension, &length) in self.dimensions.iter().zip(self.array.shape()).rev() {
-            let axis = axes.iter().position(|(name, _)| name == dimension).expect("the axes were checked");
-            let range = axes[axis].1.clone();
+        for ((dimension, &length), order) in self.dimensions.iter().zip(self.array.shape()).zip(&self.orders).rev() {
+            let axis = axes.iter().position(|(name, _)| name == dimension);
+            let range = axis.map_or(0..1, |axis| axes[axis].1.clone());
             if range.end > length {
                 return Err(invalid!("{} is shorter along {dimension} than the model", self.name));
             }
-            (strides[axis], stride) = (stride, stride.saturating_mul((range.end - range.start) as usize));
+            let range = order.hull(range);
+            axis.into_iter().for_each(|axis| strides[axis] = stride);
+            stride = stride.saturating_mul((range.end - range.start) as usize);
             ranges.insert(0, range);
         }
         memory::check_one(format_args!("reading {}", self.name), (stride as u64).saturating_mul(8))?;
@@ -288,21 +348,30 @@ impl Variable {
         if folder.seals.is_empty()
             && !values.is_empty()
             && !self.may_lack_chunks()
-            && let Some(gap) = self.chunks(&axes)?.find(|chunk| folder.was_absent(&self.name, &chunk.file))
+            && let Some(gap) = self.chunks(axes)?.find(|chunk| folder.was_absent(&self.name, &chunk.file))
         {
             return Err(perhaps_lost(&self.name, &gap));
         }
-        Adjustment::make_all(&self.adjustments, &self.name, Field { values, strides }, &axes)
+        let mut field = Field { values, strides };
+        for (axis, (name, range)) in axes.iter().enumerate() {
+            let order = self.order(name);
+            if order.is_other() && !field.values.is_empty() {
+                let Range { start, end } = order.hull(range.clone());
+                let places = Vec::from_iter(range.clone().map(|at| (order.place(at) - start) as usize));
+                field = field.pick(axis, (end - start) as usize, &places);
+            }
+        }
+        Ok(field)
     }
 
     /// Whether an absent chunk is read as the fill value, though no seal says that its writer left it out.
     ///
-    /// So it is for a constant such as `bottom=0`, of which xarray writes no chunk; for a coordinate, which must rise or fall;
-    /// and where it reads as a NaN that any cell which needs a value refuses.
+    /// So it is for a single flag or date, since xarray writes no chunk for `convertible=False` or any `start_time`; for a
+    /// coordinate, which must rise or fall; and where it reads as a NaN that any cell which needs a value refuses.
     pub fn may_lack_chunks(&self) -> bool {
-        let is_constant = self.dimensions.iter().all(|it| it == "layer" || self.length(it) == Some(1));
+        let is_a_flag = ["convertible", "upstream_weighting", "dry_cells_seal"].contains(&self.name.as_str());
         let fill = Element::of_zarr(self.array.data_type()).map(|it| it.number(self.array.fill_value().as_ne_bytes()));
-        is_constant
+        self.is_scalar() && (is_a_flag && fill == Some(0.0) || !is_known(&self.name) && self.name != "multiplier")
             || self.dimensions == [self.name.as_str()]
             || is_needed_where_used(&self.name) && fill.is_some_and(f64::is_nan)
     }
@@ -316,7 +385,7 @@ impl Variable {
     /// The chunks that these ranges meet, all along any other axis.
     pub fn chunks(&self, axes: &[(&str, Range<u64>)]) -> Result<impl Iterator<Item = Chunk> + use<'_>> {
         let within = |(dimension, &length): (&String, &u64)| match axes.iter().find(|(name, _)| name == dimension) {
-            Some((_, range)) => range.start.min(length)..range.end.min(length),
+            Some((_, range)) => self.order(dimension).hull(range.start.min(length)..range.end.min(length)),
             None => 0..length,
         };
         let ranges = Vec::from_iter(self.dimensions.iter().zip(self.array.shape()).map(within));
@@ -347,11 +416,13 @@ impl Variable {
         Ok(chunks.into_iter().flatten().filter(move |chunk| !present.contains(&chunk.file)))
     }
 
-    /// The places that a chunk holds along an axis: all of them, if the variable is constant along it.
-    pub fn extent(&self, chunk: &Chunk, axis: &str) -> Range<u64> {
-        let axis = self.dimensions.iter().position(|name| name == axis);
-        axis.zip(self.array.chunk_subset(&chunk.indices).ok())
-            .map_or(0..u64::MAX, |(axis, all)| all.to_ranges()[axis].clone())
+    /// Tells whether a chunk holds a place along an axis. It holds all, if the variable is constant along it.
+    pub fn holding(&self, chunk: &Chunk, axis: &str) -> impl Fn(u32) -> bool + use<> {
+        let (order, axis) = (self.order(axis), self.dimensions.iter().position(|name| name == axis));
+        let extent = axis
+            .zip(self.array.chunk_subset(&chunk.indices).ok())
+            .map_or(0..u64::MAX, |(axis, all)| all.to_ranges()[axis].clone());
+        move |at| extent.contains(&order.place(at.into()))
     }
 
     pub fn chunk_values(&self) -> usize {
@@ -393,6 +464,16 @@ impl<const N: usize> Field<N> {
         Self { values: vec![value], strides: [0; N] }
     }
 
+    /// Only these places along an axis, which has so many.
+    fn pick(self, axis: usize, length: usize, places: &[usize]) -> Self {
+        let run = self.strides[axis];
+        let mut values = Vec::with_capacity(self.values.len() / length * places.len());
+        for slab in self.values.chunks(run * length) {
+            places.iter().for_each(|place| values.extend_from_slice(&slab[place * run..][..run]));
+        }
+        Self { values, strides: self.strides.map(|it| if it > run { it / length * places.len() } else { it }) }
+    }
+
     /// Joins each value in a part of a shape with another field's there. It first comes to vary along each axis where it then must.
     pub fn combine(
         &mut self,
@@ -432,6 +513,14 @@ impl<const N: usize> Field<N> {
                 (0..length).for_each(|at| own[at * step] = join(own[at * step], theirs[at * other_step]));
             }
         }
+    }
+
+    pub fn is_same(&self, other: &Self, shape: [usize; N]) -> bool {
+        let mut is_same = true;
+        for (one, other) in [(self, other), (other, self)] {
+            one.for_each_given(shape, |index, value| is_same &= other.at(index) == value);
+        }
+        is_same
     }
 
     /// Visits each index within a shape whose value is not NaN.

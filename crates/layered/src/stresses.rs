@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Aquifer, Change, Intake, Night, Reading, Window,
+    aquifer::not_the_loaded,
     boundaries::KINDS,
     fitting, invalid,
     results::Timetable,
@@ -25,7 +26,7 @@ const SWITCHING: [&str; 3] = ["river_stage", "drain_elevation", "evapotranspirat
 pub struct Departure {
     /// With none, it is of the night or the time step that the model was stored with.
     pub forcing: Option<Forcing>,
-    /// The variables of a night's boundaries that are [others](Stresses::replaced) than were loaded.
+    /// The variables of a night's aquifer whose files are [others](Stresses::replaced) than were loaded.
     pub replaced: Vec<String>,
     pub multipliers: Vec<Multiplier>,
     pub changes: Vec<Change>,
@@ -38,6 +39,8 @@ pub struct Stresses {
     /// Whether more than the recharge, the wells and the length of the step may differ from the model's.
     is_assembled: bool,
     is_own_step: bool,
+    /// The properties that a night has in other files or another order than its model. Their values must be the same.
+    doubted: Vec<String>,
     /// How many times shorter its step is than the model's.
     pace: f64,
 }
@@ -58,9 +61,17 @@ impl Stresses {
         let mut is_assembled = !(replaced.is_empty() && multipliers.is_empty())
             || changes.iter().any(|change| !is_stress(&change.variable))
             || forcing.is_none() && origin.step.is_some();
+        let mut doubted = Vec::new();
         let (store, step) = match forcing {
             Some(Forcing::Stresses(path, _)) => {
-                (Self::of_night(layout, origin, path, replaced, is_assembled, units)?, None)
+                let night = Aquifer::open_stresses(path, layout, origin, units)?;
+                // The very same files mean something else along an axis in another order.
+                let turned = night.store.variables().filter(|it| it.is_reordered()).map(|it| &it.name);
+                let turned = turned.filter(|name| is_of_the_aquifer(name) && !replaced.contains(name));
+                let replaced = Vec::from_iter(replaced.iter().chain(turned).cloned());
+                doubted.extend(replaced.iter().filter(|name| !is_boundary(name)).cloned());
+                is_assembled |= !replaced.is_empty();
+                (Self::of_night(night, layout, origin, path, &replaced, is_assembled)?, None)
             }
             &Some(Forcing::TimeStep(step)) => (Aquifer::reopen(origin)?, Some(step)),
             None => (Aquifer::reopen(origin)?, origin.step),
@@ -74,19 +85,18 @@ impl Stresses {
         is_assembled |= store.is_transient(step) != store.is_transient(origin.step);
         let store = store.changed(layout, multipliers, changes, units)?;
         let (step, pace) = (step.unwrap_or(0), durations.map_or(1.0, |(stored, own)| stored / own));
-        Ok(Self { wells: store.wells(step)?, store, step, is_assembled, is_own_step: forcing.is_none(), pace })
+        Ok(Self { wells: store.wells(step)?, store, step, is_assembled, is_own_step: forcing.is_none(), doubted, pace })
     }
 
     /// The night's store if that has all that will be read, and otherwise the model's with the night's variables.
     fn of_night(
+        night: Aquifer,
         layout: &Layout,
         origin: &Origin,
         path: &str,
         replaced: &[String],
         is_assembled: bool,
-        units: &StatedUnits,
     ) -> Result<Aquifer> {
-        let night = Aquifer::open_stresses(path, origin, units)?;
         if origin.is_fitted() && !night.has(Origin::FITTED) {
             return Err(Origin::misfit());
         }
@@ -112,16 +122,17 @@ impl Stresses {
         let differs = |it: &_| systems.get(it).map_or(&[][..], Vec::as_slice) != layout.legend.systems(*it);
         match KINDS.iter().map(|kind| kind.exchange).find(differs) {
             Some(exchange) => {
-                Err(invalid!("{path} has other systems of {exchange} than the model, or has them in another order"))
+                Err(invalid!("{path} has other systems of {exchange} than the model"))
             }
             None => Ok(aquifer),
         }
     }
 
-    /// The variables of boundaries in a night's store, given here by their hashes, that are not those which were loaded.
+    /// The variables of the aquifer in the night's store at a path, given here by their hashes, whose files are not those which were loaded.
     ///
-    /// Nothing may be ignored. So whatever else the store has must be what was loaded, and one that is a whole model must lack nothing that was.
-    pub fn replaced(origin: &Origin, found: &BTreeMap<String, Hash>) -> Result<Vec<String>> {
+    /// Nothing may be ignored. So all but boundaries must turn out to have the values that were loaded, and a store that is a whole model
+    /// must lack nothing that was.
+    pub fn replaced(origin: &Origin, path: &str, found: &BTreeMap<String, Hash>) -> Result<Vec<String>> {
         let is_whole = ["top", "bottom", "k"].into_iter().all(|name| found.contains_key(name));
         let is_dropped = |name: &&String| {
             is_of_the_aquifer(name) && !UNUSED_IF_STEADY.contains(&name.as_str()) && !found.contains_key(*name)
@@ -134,12 +145,8 @@ impl Stresses {
         }
         let differs = |(name, hash): &(&String, &Hash)| origin.variables.get(*name) != Some(&Some(**hash));
         let replaced = |(name, _): (&String, _)| {
-            is_boundary(name).then(|| name.clone()).ok_or_else(|| {
-                invalid!(
-                    "the {name} beside these stresses is not known to be the one that was loaded, and a night changes only \
-                     stresses; leave it out of the store, or load the store as a new model"
-                )
-            })
+            let can_compare = path != origin.store && matches!(origin.variables.get(name), Some(Some(_)));
+            (is_boundary(name) || can_compare).then(|| name.clone()).ok_or_else(|| not_the_loaded(name))
         };
         found.iter().filter(|(name, _)| is_of_the_aquifer(name)).filter(differs).map(replaced).collect()
     }
@@ -182,6 +189,7 @@ impl Stresses {
     ) -> Result<(Intake, Night, Vec<LoosePiece>)> {
         let (block, step): (BlockId, _) =
             (stored.block, layout.origin.as_ref().and_then(|it| it.step).map(|_| self.step));
+        self.doubted.iter().try_for_each(|name| self.store.check_repeats(name, layout, block))?;
         let window = (self.is_assembled || stored.stored_tile().is_none())
             .then(|| Window::of_step(&self.store, layout, block, step));
         let window = window.transpose()?;

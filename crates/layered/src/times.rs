@@ -21,6 +21,8 @@ const UNITS: [(&str, f64); 7] = [
     ("microseconds", 1e-6),
     ("nanoseconds", 1e-9),
 ];
+/// No longer unit has one length.
+const WEEK: f64 = 7.0 * DAY;
 /// A date's year has sixteen bits.
 const LAST_DAY: f64 = 65_000.0 * 360.0;
 
@@ -66,7 +68,7 @@ impl Dates {
         let is_even = |&tick: &f64| match calendar {
             Calendar::Even(360) => tick <= 30.0 * DAY,
             Calendar::Even(365) if unit.contains("common_year") => true,
-            _ => tick <= 7.0 * DAY,
+            _ => tick <= WEEK,
         };
         let [local, ahead] = calendar.parse_local(epoch)?;
         Some(Clock { calendar, epoch: local - ahead, tick: units::seconds_in(unit).filter(is_even)?, ahead })
@@ -114,8 +116,19 @@ impl Clock {
     }
 }
 
-/// So many dates of a variable along `time`, as ISO 8601 has them.
+/// The seconds in the unit that durations are saved in.
+fn tick_of(durations: &Variable) -> Result<f64> {
+    let (name, unit) = (&durations.name, durations.text("units"));
+    let tick = units::seconds_in(unit).filter(|&tick| tick <= WEEK);
+    tick.ok_or_else(|| invalid!("{name} has durations in {unit:?}; save them in days or a shorter unit"))
+}
+
+/// So many dates of a variable along `time`, as ISO 8601 has them, or durations in seconds.
 pub(crate) fn as_text(dates: &Variable, count: u64) -> Result<Vec<String>> {
+    if units::is_duration(dates) {
+        let tick = tick_of(dates)?;
+        return Ok(dates.list("time", count)?.into_iter().map(|it| format!("{} s", convert(it, tick, 1.0))).collect());
+    }
     let clock = Clock::of(dates)?;
     let text = |ticks| match clock.seconds(ticks) {
         seconds if (0.0..LAST_DAY * DAY).contains(&seconds) => clock.calendar.format(seconds),
@@ -145,20 +158,35 @@ impl Times {
         if units::is_dated(time) {
             return Self::of_dates(store, time, ends);
         }
+        let mut source = time;
         if let Some(bounds) = bounds_of(store, time)? {
             let [own, usual] = [bounds, time].map(|it| units::seconds_in(it.text("units")));
-            if units::is_dated(bounds) || own.is_some() && own != usual {
+            if units::is_duration(bounds) && own.is_some() {
+                source = bounds;
+            } else if units::is_dated(bounds) || own.is_some() && own != usual {
                 return Err(invalid!("{} must be in the units of time", bounds.name));
             }
             let edges = edges(bounds, ends.len())?;
             ends = edges[1..].iter().map(|end| end - edges[0]).collect();
         }
-        if time.text("dtype").starts_with("timedelta") || ends[0] <= 0.0 || !ends.is_sorted_by(|a, b| a < b) {
+        if ends[0] <= 0.0 || !ends.is_sorted_by(|a, b| a < b) {
             return Err(invalid!(
                 "time must be rising numbers above 0: the end of each step, in the unit that k is in. Or give dates"
             ));
         }
-        Ok(Self { durations: steps(0.0, &ends).collect(), ends, ..Self::default() })
+        let mut durations = Vec::from_iter(steps(0.0, &ends));
+        if units::is_duration(source) {
+            let stated = units::stated(store, &Default::default())?.time.map(|unit| unit.size);
+            let unit = stated.filter(|&size| size <= WEEK).ok_or_else(|| {
+                invalid!(
+                    "time must be in the unit that k is in, and durations do not say which that is; give k an attribute \
+                     units, such as \"m/d\", with a time from seconds to weeks, or give time as numbers"
+                )
+            })?;
+            let tick = tick_of(source)?;
+            ends.iter_mut().chain(&mut durations).for_each(|time| *time = convert(*time, tick, unit));
+        }
+        Ok(Self { durations, ends, ..Self::default() })
     }
 
     fn of_dates(store: &Store, time: &Variable, mut ends: Vec<f64>) -> Result<Self> {

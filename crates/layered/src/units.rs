@@ -67,10 +67,10 @@ fn is_read(it: &&Variable) -> bool {
     is_known(&it.name) || ["y", "x", "time"].iter().any(|axis| it.dimensions == [*axis] && it.name == *axis)
 }
 
-/// What a variable measures, with an example of a unit. Flags, counts, fractions and dates have none.
+/// What a variable measures, with an example of a unit. Flags, counts, fractions, dates and durations have none.
 fn quantity(variable: &Variable) -> Option<(Powers, &'static str)> {
     Some(match variable.name.as_str() {
-        "time" if is_dated(variable) => return None,
+        "time" if is_dated(variable) || is_duration(variable) => return None,
         "active" | "convertible" | "upstream_weighting" | "dry_cells_seal" | "transient" => return None,
         "specific_yield" | "well_layer" | "observation_layer" => return None,
         "time" => (TIME, "days"),
@@ -146,6 +146,11 @@ fn check_projections(store: &Store) -> Result<()> {
 /// The unit in which dates are saved says nothing of the model's.
 pub(crate) fn is_dated(variable: &Variable) -> bool {
     says(variable, "units", &["since"])
+}
+
+/// Nor does that of durations, which xarray marks as such.
+pub(crate) fn is_duration(variable: &Variable) -> bool {
+    variable.text("dtype").starts_with("timedelta")
 }
 
 pub(crate) fn seconds_in(unit: &str) -> Option<f64> {

@@ -170,6 +170,11 @@ pub enum Forcing {
 }
 
 impl Layout {
+    /// Whether it is of a [fitted](Origin::FITTED) aquifer, layered or not.
+    pub fn takes_no_other_values(&self) -> bool {
+        self.is_fitted || self.origin.as_ref().is_some_and(Origin::is_fitted)
+    }
+
     pub const MAX_OVERLAP: u32 = 64;
     pub const MAX_BLOCKS: u32 = 1 << 20;
     pub const MAX_UNKNOWNS: u64 = 1 << 48;

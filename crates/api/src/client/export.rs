@@ -143,7 +143,8 @@ impl Destination {
             _ => Hash::of(json!([token, content]).to_string().as_bytes()),
         };
         let when = times.map_or_else(|| reader.map_or(When::Steady, Reader::when), When::Along);
-        Export { store, token, lineage, wants_last_time, grid, chunk, when, own_times, content, is_by_site }
+        let sites = Vec::new();
+        Export { store, token, lineage, wants_last_time, grid, chunk, when, own_times, content, is_by_site, sites }
     }
 }
 
@@ -182,20 +183,23 @@ impl Reader {
         let earlier = slot.iter().flat_map(|slot| slot.earlier.iter().copied());
         let known = Vec::from_iter(earlier.chain([KnownAs::Vector(self.hash())]));
         let state = slot.as_ref().map_or(0, |slot| slot.index);
-        let export = to.export(self.grid_for(&to.content).await?, slot, Some(self));
+        let mut export = to.export(self.grid_for(&to.content).await?, slot, Some(self));
+        let unclaimed = self.places(&export).await?;
+        export.sites.extend(unclaimed.iter().filter_map(|place| place.site.clone()));
         let is_last = state + 1 == export.states();
-        let places = match self.left_to_finish(&export).await? {
+        let places = match self.left_to_finish(&export, &unclaimed).await? {
             Some(places) => places,
             None => {
                 let previous = known.iter().rev().nth(1).map(|it| it.attributes()).unwrap_or_default();
-                let Some(places) = self.write_everywhere(&export, (state, previous.clone()), is_last, progress).await?
+                let Some(places) =
+                    self.write_everywhere(&export, &unclaimed, (state, previous.clone()), is_last, progress).await?
                 else {
                     *postponed = Some(Postponed { job: self.job.id, state, previous });
                     return Ok(Saved::WithTheLast);
                 };
                 if let Some(Postponed { job, state, previous }) = postponed.take_if(|_| is_last) {
                     let reader = self.values.client.reader(job, Which::default()).await?;
-                    reader.write_everywhere(&export, (state, previous), true, progress).await?;
+                    reader.write_everywhere(&export, &unclaimed, (state, previous), true, progress).await?;
                 }
                 places
             }
@@ -208,29 +212,41 @@ impl Reader {
         Ok(Saved::Already)
     }
 
-    /// A block for the one place, or for each site's.
-    async fn blocks_at_places(&self, export: &Export) -> Result<Vec<BlockId>> {
+    /// The one place, or each site's. A store that has been begun keeps its sites, and a new one gets those that answer now.
+    async fn places(&self, export: &Export) -> Result<Vec<Place>> {
         let mut firsts = BTreeMap::new();
         for (site, block) in self.rows.serving_sites().await?.into_iter().zip(self.layout.block_ids()) {
             firsts.entry(site).or_insert(block);
         }
-        Ok(firsts.into_values().take(if export.is_by_site { usize::MAX } else { 1 }).collect())
+        if !export.is_by_site {
+            return Ok(firsts.into_values().take(1).map(Place::near).collect());
+        }
+        let survey = |&block| self.order(Place::near(block), export, ExportPart::Survey).map_ok(|it| it.sites);
+        let recorded = try_join_all(Vec::from_iter(firsts.values().map(survey))).await?;
+        // They differ only if the store was begun anew without a site.
+        let sites = recorded.into_iter().filter(|it| !it.is_empty()).min_by_key(Vec::len).unwrap_or_default();
+        let place = |site: &String| {
+            let block = firsts.get(site).copied().or_else(|| self.layout.blocks_at(site).next())?;
+            Some(Place { block, nonce: 0, site: Some(site.clone()) })
+        };
+        let places = Vec::from_iter(sites.iter().filter_map(place));
+        Ok(if places.is_empty() { firsts.keys().filter_map(place).collect() } else { places })
     }
 
     /// If an earlier attempt had finished the first site's place and not every other's, those that it still holds.
     /// All their states are written, since the first is finished only then.
-    async fn left_to_finish(&self, export: &Export) -> Result<Option<Vec<Place>>> {
-        let (blocks, mut places) = (self.blocks_at_places(export).await?, Vec::new());
-        if blocks.len() == 1 {
+    async fn left_to_finish(&self, export: &Export, unclaimed: &[Place]) -> Result<Option<Vec<Place>>> {
+        let mut places = Vec::new();
+        if unclaimed.len() == 1 {
             return Ok(None);
         }
-        for (at, block) in blocks.into_iter().enumerate() {
-            let Written { has_state: is_finished, nonce, site, .. } =
-                self.order(Place::near(block), export, ExportPart::Survey).await?;
+        for (at, place) in unclaimed.iter().enumerate() {
+            let Written { has_state: is_finished, nonce, .. } =
+                self.order(place.clone(), export, ExportPart::Survey).await?;
             if !is_finished && (at == 0 || nonce == 0) {
                 return Ok(None);
             }
-            places.extend((nonce != 0).then_some(Place { block, nonce, site }));
+            places.extend((nonce != 0).then(|| Place { nonce, ..place.clone() }));
         }
         Ok(Some(places).filter(|places| !places.is_empty()))
     }
@@ -239,14 +255,15 @@ impl Reader {
     async fn write_everywhere(
         &self,
         export: &Export,
+        unclaimed: &[Place],
         (state, previous): (usize, Map<String, Value>),
         has_written_the_rest: bool,
         progress: &Progress,
     ) -> Result<Option<Vec<Place>>> {
         let (mut places, vector) = (Vec::new(), export.source(self.hash()));
-        for block in self.blocks_at_places(export).await? {
-            let Written { nonce, site, .. } = self.order(Place::near(block), export, ExportPart::Begin).await?;
-            places.push(Place { block, nonce, site });
+        for place in unclaimed {
+            let Written { nonce, .. } = self.order(place.clone(), export, ExportPart::Begin).await?;
+            places.push(Place { nonce, ..place.clone() });
         }
         let part = ExportPart::Open { state, vector, previous, has_written_the_rest };
         let open = |place: &Place| self.order(place.clone(), export, part.clone());
@@ -303,8 +320,9 @@ impl Reader {
         let order = |&(_, batch): &(usize, &[(BlockId, Vec<Tile>)])| {
             let groups = batch.iter().map(|(_, chunks)| chunks.clone()).collect();
             let block = batch[0].0;
-            let of_site = places.iter().find(|place| place.site.as_ref() == Some(&sites[block.index()]));
-            let place = Place { block, ..of_site.unwrap_or(&places[0]).clone() };
+            // The first site writes for any that has no part.
+            let of_site = places.iter().find(|place| place.site.iter().all(|site| *site == sites[block.index()]));
+            let place = of_site.map_or_else(|| places[0].clone(), |place| Place { block, ..place.clone() });
             let nonce = place.nonce;
             self.order_all(place, export, state, groups).map_ok(move |written| (nonce, written))
         };

@@ -56,7 +56,7 @@ impl Client {
                 Approval { sources: Sources::of_model(&layout).and_fields(&changed), ..Approval::default() };
             if let Some(Forcing::Stresses(store, _)) = &forcing {
                 let found = self.contents_for(&submission, &layout, store).await?;
-                approval.replaced = Stresses::replaced(origin, &found.as_known_to(origin))?;
+                approval.replaced = Stresses::replaced(origin, store, &found.as_known_to(origin))?;
                 approval.stresses_hash = Some(Stresses::hash(&found.variables, &approval.replaced));
                 approval.sources = approval.sources.and_store(store, &found);
             } else {

@@ -5,18 +5,20 @@ use std::sync::Arc;
 use freewheel_layered::{Aquifer, History, Reading, Seals};
 use freewheel_model::{BlockId, Layout, Origin, Tile};
 use futures::{StreamExt, TryStreamExt, stream};
+use serde_json::json;
 
 use super::{
     Call, Client, Layered, Progress, ReadBy,
     assembly::origin,
     commission::Commission,
     copies::{self, quick},
+    fresh_key,
     pinning::Sources,
     upload::Reservation,
 };
 use crate::{
     Error, Result, blocking,
-    json::{Past, Pinned, Recipe, Submission, Survey, Uploading},
+    json::{BeginUpload, Past, Pinned, Recipe, Submission, Survey, Uploading},
 };
 
 const MOST_WINDOWS_AT_ONCE: usize = 128;
@@ -67,6 +69,18 @@ impl Client {
             readings.extend(read);
         }
         Ok((history, readings))
+    }
+
+    /// Refuses heads from elsewhere that a step could not start from. Their copy lapses, as any upload does that no job takes.
+    pub(crate) async fn rehearse_past(&self, step: &Submission, layout: &Arc<Layout>) -> Result<()> {
+        let Some(Past::Job(_) | Past::Store(_)) = step.past else { return Ok(()) };
+        let call = &Call::post("/v1/uploads", &BeginUpload { model: step.model.clone(), key: fresh_key() });
+        let copy = || async move {
+            let uploading: Uploading = self.ask(call.clone()).await?;
+            let (client, layout, call) = (self.clone(), layout.clone(), call.clone());
+            self.copy_past(step, &Reservation { client, layout, call, answer: json!(uploading) }, &uploading).await
+        };
+        self.until_uploaded(copy).await.map(drop)
     }
 
     /// Has the workers store a time step's past in the place of its guess.

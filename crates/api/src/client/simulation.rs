@@ -64,7 +64,7 @@ impl Client {
 
     async fn begin_simulation(&self, first: &Model, mut plan: Plan) -> Result<Simulation> {
         plan.each.model = first.id.to_string();
-        self.ask(Call::post("/v1/simulations", &plan).query(self.follows().await?)).await
+        self.ask(Call::post("/v1/simulations", &plan).query(self.follows().await?).slow()).await
     }
 
     /// Finds the steady state, or the state at each time. `hear` is told of each step that is kept, with its number, and

@@ -27,7 +27,7 @@ pub struct ExportOrder {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ExportPart {
-    /// Asks whether the store is finished, as `has_state`, and for the nonce of a claim that still stands.
+    /// Asks whether the store is finished, as `has_state`, for the nonce of a claim that still stands, and for its sites.
     Survey,
     /// Asks whether it could begin.
     Check,
@@ -73,6 +73,8 @@ pub struct Written {
     pub nonce: u64,
     /// That of the worker which saw the claim there, if each site has its own place.
     pub site: Option<String>,
+    /// The sites that have a part of the store, as the one at this place has them.
+    pub sites: Vec<String>,
     /// Whether the store has all of the state already, from an earlier solve.
     pub has_state: bool,
     /// Whether the state is to be opened again once the rest are written.

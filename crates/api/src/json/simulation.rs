@@ -138,13 +138,14 @@ impl Plan {
     }
 
     /// Whether it asks the same of so many first steps as the other, which had no more.
-    pub(crate) fn continues(&self, other: &Self, steps: u32) -> bool {
+    pub(crate) fn continues(&self, other: &Self, steps: u32, has_grown: bool) -> bool {
         let first_steps = |plan: &Self| {
             let keep = plan.keep.as_ref().map(|all| all.iter().copied().filter(|step| step + 1 < steps).collect());
             let each = Submission { atol: plan.each.atol.filter(|&atol| atol != 0.0), ..plan.each.clone() };
             json!(Self { each, keep, sent: None, ..plan.clone() })
         };
-        first_steps(self) == first_steps(other)
+        let wants_last = |plan: &Self| plan.keep.as_ref().is_none_or(|all| all.iter().any(|step| step + 1 == steps));
+        first_steps(self) == first_steps(other) && (wants_last(self) || !wants_last(other) || !has_grown)
     }
 
     /// What its first step's past is copied from, if the series has no start of its own.

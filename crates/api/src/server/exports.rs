@@ -65,7 +65,7 @@ async fn carry_out(gateway: Arc<Gateway>, client: Client, order: ExportOrder) ->
     // A worker that holds a spare can stand in for another site only if the two share their place.
     if let Some(site) = site.filter(|site| site != here) {
         let seen = export.clone();
-        if blocking(move || Ok(seen.survey()?)).await?.1 != nonce {
+        if nonce == 0 || blocking(move || Ok(seen.survey()?)).await?.1 != nonce {
             return Err(Error::unavailable(format!(
                 "no worker at {site} answers, to write its part of {}",
                 export.store
@@ -75,8 +75,9 @@ async fn carry_out(gateway: Arc<Gateway>, client: Client, order: ExportOrder) ->
     let nothing = Written { site: export.is_by_site.then(|| here.clone()), ..Written::default() };
     match part {
         ExportPart::Survey => {
-            let (has_state, nonce) = blocking(move || Ok(export.survey()?)).await?;
-            Ok(Written { has_state, nonce, ..nothing })
+            let ((has_state, nonce), sites) =
+                blocking(move || Ok((export.survey()?, export.recorded_sites()?))).await?;
+            Ok(Written { has_state, nonce, sites, ..nothing })
         }
         ExportPart::Begin => {
             let begin = move || {
@@ -85,7 +86,16 @@ async fn carry_out(gateway: Arc<Gateway>, client: Client, order: ExportOrder) ->
             };
             blocking(begin).await
         }
-        ExportPart::Check => blocking(move || Ok(export.check_place().map(|()| nothing)?)).await,
+        ExportPart::Check => {
+            let store = export.store.clone();
+            match blocking(move || Ok(export.check_place().and_then(|()| export.job_in_doubt())?)).await? {
+                Some(job) if !gateway.is_an_unwanted_step(model, job).await? => Err(Error::invalid(format!(
+                    "the last time of {store} may have been asked for, and nothing is ever written over; keep the same \
+                     steps as before, or give another store"
+                ))),
+                _ => Ok(nothing),
+            }
+        }
         ExportPart::Open { state, vector, previous, has_written_the_rest } => {
             let opened =
                 blocking(move || Ok(export.open(nonce, (state, vector), &previous, has_written_the_rest)?)).await?;

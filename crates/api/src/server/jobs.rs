@@ -8,7 +8,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use freewheel_layered::Departure;
-use freewheel_model::Hash;
+use freewheel_model::{Hash, Origin};
 use freewheel_protocol::{
     self as protocol, Catalog, Guess, JobId, JobKind, JobOptions, JobSpec, JobState, KeyDigest, Making, ModelRecord,
     Refusal, Reply, Request, Rhs, Role, job_key, keys,
@@ -229,6 +229,10 @@ async fn check_only_asks(gateway: &Gateway, submission: &Submission) -> Result<(
         && gateway.series(member.series, &[]).await?.spec.making() != Making::Sent
     {
         refusal("member")
+    } else if submission.rhs.is_some()
+        && gateway.layout(gateway.model(&submission.model).await?.id).await?.takes_no_other_values()
+    {
+        Err(Origin::misfit().into())
     } else {
         Ok(())
     }

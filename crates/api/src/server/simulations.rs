@@ -8,7 +8,6 @@ use axum::{
     Extension, Json,
     extract::{Path, Query, State},
 };
-use freewheel_layered::{Inventory, SavedHeads};
 use freewheel_model::{Hash, Layout};
 use freewheel_protocol::{
     Catalog, JobId, ModelId, ModelRecord, SeriesRecord, SeriesRequest, SeriesSpec, SeriesState, keys,
@@ -17,7 +16,7 @@ use utoipa_axum::routes;
 
 use super::{Gateway, Routes, Worker};
 use crate::{
-    Client, Error, ErrorKind, Result, blocking,
+    Client, Error, ErrorKind, Result,
     client::count_steps,
     json::{Follows, Inputs, Plan, SeriesPlan, Simulation, Survey},
 };
@@ -67,16 +66,19 @@ async fn start(
     let from_job = gateway.start_in_own_blocks(&plan, &layout, old).await?;
 
     let earlier = old.and_then(|old| Some((old, Simulation::of(old, &model).ok()?.plan)));
-    let same = earlier.filter(|(old, its)| old.spec.length as usize <= steps && plan.continues(its, old.spec.length));
-    if let Some(heads) = plan.from_heads.clone().filter(|_| old.is_some() && same.is_none()) {
-        check_heads(heads, &layout).await.map_err(|error| gateway.locate(error))?;
-    }
+    let same = earlier.filter(|(old, its)| {
+        old.spec.length as usize <= steps && plan.continues(its, old.spec.length, old.spec.length as usize != steps)
+    });
     let (same, plan) = (same.map(|(old, _)| old), SeriesPlan::Simulation(plan));
     if old.is_some_and(|old| same.is_none() && old.state == SeriesState::Running && !old.spec.needs_its_client()) {
         return Err(Error::conflict(format!(
             "{} is being simulated with other options; cancel that first",
             model.name
         )));
+    }
+    // The first step would refuse such heads too, but only after the earlier simulation had given way.
+    if old.is_some_and(|old| same.is_none() && !old.spec.needs_its_client()) {
+        Box::pin(client.rehearse_past(&plan.member(0, from_job), &layout)).await?;
     }
     // An earlier format wrote the same plan in other words.
     let text =
@@ -89,18 +91,6 @@ async fn start(
     // It may have joined an attempt that another request has just begun, on a revision of the store.
     survey.map(|survey| checked_inputs(&survey, &model, &layout, Some(&begun), Vec::new())).transpose()?;
     Simulation::of(&begun, &model).map(Json)
-}
-
-/// The first step would refuse them too, but only after the earlier simulation had given way. This site may have no copy.
-async fn check_heads(path: String, layout: &Layout) -> Result<()> {
-    let Some(origin) = layout.origin.clone() else { return Ok(()) };
-    blocking(move || {
-        if !Inventory::is_absent(&path)? && !Inventory::is_absent(&origin.store)? {
-            SavedHeads::open(&path, &origin)?;
-        }
-        Ok(())
-    })
-    .await
 }
 
 /// Those of a model and of its twins, the newest first.
@@ -209,6 +199,17 @@ impl Gateway {
         } else {
             Ok(has_same_cells.then_some(job.id))
         }
+    }
+
+    /// Whether a job is a step of a model's simulation that was kept, if at all, just for being the last.
+    pub(super) async fn is_an_unwanted_step(&self, model: u64, job: u64) -> Result<bool> {
+        let (model, series) = match self.simulation(&model.to_string()).await {
+            Err(Error { kind: ErrorKind::NotFound, .. }) => return Ok(false),
+            found => found?,
+        };
+        let Simulation { certified, plan, .. } = Simulation::of(&series, &model)?;
+        let step = certified.iter().position(|&it| it == job);
+        Ok(step.zip(plan.keep).is_some_and(|(step, keep)| !keep.contains(&(step as u32))))
     }
 
     /// A name also stands for the twins that have had it.

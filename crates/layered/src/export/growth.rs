@@ -30,7 +30,10 @@ struct Finished {
     last_time: f64,
     /// The times that were asked for, and so must stay. Up to format 8 they were not recorded.
     #[serde(default)]
-    wanted_times: Vec<f64>,
+    wanted_times: Option<Vec<f64>>,
+    /// If they were not: those before the last, all of which were asked for.
+    #[serde(skip)]
+    earlier_times: Vec<f64>,
     states: Vec<State>,
 }
 
@@ -45,8 +48,16 @@ impl Export {
             |(&vector, record): (_, &Record)| State { vector, record: Some(record.clone()), is_inherited: true };
         let states = vectors.iter().zip(records).map(state).collect();
         let (&last_time, others) = self.times().split_last()?;
-        let wanted_times = if self.wants_last_time { self.times() } else { others }.into();
-        Some(json!(Finished { lineage: self.lineage?, last_time, wanted_times, states }))
+        let wanted_times = Some(if self.wants_last_time { self.times() } else { others }.into());
+        Some(json!(Finished { lineage: self.lineage?, last_time, wanted_times, earlier_times: Vec::new(), states }))
+    }
+
+    /// The job of a last state that this export would replace, if the store does not say whether that was asked for.
+    pub fn job_in_doubt(&self) -> Result<Option<u64>> {
+        let Some(location) = Location::if_present(&self.store)? else { return Ok(None) };
+        let is_in_doubt = |it: &Finished| it.wanted_times.is_none() && !self.times().contains(&it.last_time);
+        let last = Finished::read(&location)?.filter(is_in_doubt).and_then(|mut it| it.states.pop()?.record);
+        Ok(last.and_then(|it| it.attributes.get("job")?.as_u64()))
     }
 
     /// Their markers.
@@ -113,7 +124,7 @@ impl Export {
             Some(it.lineage) == self.lineage
                 && Some(&it.last_time) < self.times().last()
                 && Some(&it.last_time) <= self.times().get(it.states.len().saturating_sub(1))
-                && self.times().starts_with(&it.wanted_times)
+                && self.times().starts_with(it.wanted_times.as_ref().unwrap_or(&it.earlier_times))
         };
         Ok(Finished::read(location)?.filter(is_ours).map(|it| it.states))
     }
@@ -168,12 +179,11 @@ impl Finished {
         let Some(mut finished) = records.and_then(|it| serde_json::from_slice::<Self>(&it).ok()) else {
             return Ok(None);
         };
-        // Every time but the last was asked for, whether or not that is recorded.
-        if finished.wanted_times.len() + 1 < finished.states.len() {
+        if finished.wanted_times.is_none() {
             let bytes = location.read("time/c/0")?.unwrap_or_default();
             let mut times = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(f64::from_le_bytes));
             if times.len() == finished.states.len() && times.pop() == Some(finished.last_time) {
-                finished.wanted_times = times;
+                finished.earlier_times = times;
             }
         }
         Ok(Some(finished))

@@ -15,6 +15,7 @@ mod claim;
 mod earlier;
 mod growth;
 mod model;
+mod sites;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -65,6 +66,9 @@ pub struct Export {
     /// Whether each site writes to a place of its own, which then has only that site's chunks.
     // Off by default: see `ZarrOutput::by_site` in crates/cli/src/commands/options/zarr_output.rs.
     pub is_by_site: bool,
+    /// If so, those that write a part.
+    #[serde(default)]
+    pub sites: Vec<String>,
 }
 
 /// When a state is to be written.
@@ -121,6 +125,7 @@ impl Export {
         let inheritance = |place: &_| self.inheritance(place, &forerunners);
         // So that a model's store which has lost its coordinates fails now, and not after all the work.
         let claim = Claim::stake(&self.store, self.token, &forerunners, inheritance, || self.frame(layout).map(drop))?;
+        self.record_sites(&claim)?;
         self.succeed(&claim, &forerunners)?;
         Ok(claim.nonce)
     }
@@ -276,6 +281,8 @@ impl Export {
             let warning =
                 "Each site wrote only its own chunks. `freewheel seal --check` says whether this copy has all.";
             attributes.insert("freewheel_by_site".into(), warning.into());
+            // As text, since a list is taken to have an entry for each time.
+            attributes.insert(sites::ATTRIBUTE.into(), json!(self.sites).to_string().into());
         }
         let consolidated = json!({ "kind": "inline", "must_understand": false, "metadata": descriptions });
         let root = json!({

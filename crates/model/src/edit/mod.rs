@@ -123,7 +123,7 @@ impl<'a> Editor<'a> {
             layout.nonlinear.is_none() || (step.is_none() && !edits.iter().any(Edit::changes_matrix)),
             "only the right-hand side of a nonlinear model can be edited; load another for other coefficients or a step"
         );
-        if !edits.is_empty() && (layout.is_fitted || layout.origin.as_ref().is_some_and(crate::Origin::is_fitted)) {
+        if !edits.is_empty() && layout.takes_no_other_values() {
             return Err(crate::Origin::misfit());
         }
         let fit = |&Edit { zone, change }: &Edit| {

@@ -24,8 +24,8 @@ const HEADINGS: [[&str; 2]; 5] =
 pub(crate) fn read(bytes: Bytes, threads: usize) -> Result<(Numbers, bool)> {
     let (is_marked, bytes) = (super::has_mark(&bytes), super::unpacked(bytes)?);
     if !bytes.starts_with(npy::MAGIC) {
-        check_first_line(&bytes, is_marked)?;
-        return Ok((parse(&bytes, threads)?, false));
+        let links = parse(&bytes, threads)?;
+        return check_first_line(&bytes, is_marked).map(|()| (links, false));
     }
     let array = Npy::parse(bytes)?;
     ensure!(
@@ -69,11 +69,16 @@ fn parse(text: &[u8], threads: usize) -> Result<Numbers> {
     Ok(ends.freeze().into())
 }
 
-/// pandas calls columns that have no names `0` and `1`. A spreadsheet, which is known by its byte-order mark, adds no such line.
+/// pandas calls columns that have no names `0` and `1`. Only if asked does it write spaces or a spreadsheet's byte-order mark. With
+/// those the line is a link if the rest, in order, leave its very gap: they lead to page 0 but not on, and from page 1 but not to it.
 fn check_first_line(text: &[u8], is_marked: bool) -> Result<()> {
-    let is_in_order = || filled_lines(text).map(|(_, line)| pair(line)).is_sorted_by(|one, next| one < next);
+    let first = filled_lines(text).next().filter(|&(start, line)| start == 0 && two_words(line) == Some([b"0", b"1"]));
+    let Some((_, first)) = first else { return Ok(()) };
+    let rest = || filled_lines(text).skip(1).filter_map(|(_, line)| pair(line));
+    let ends_at = |page| [0, 1].map(|end| rest().any(|link| link[end] == page));
+    let fills_a_gap = || rest().is_sorted() && [0, 1].map(ends_at) == [[false, true], [true, false]];
     ensure!(
-        !matches!(text, [b'0', b',' | b';' | b'\t', b'1', b'\r' | b'\n', ..]) || is_marked && is_in_order(),
+        (is_marked || first.contains(&b' ')) && fills_a_gap(),
         "line 1 may be a link from page 0 to page 1, or the heading that pandas gives columns with no names; if it is a \
          link, put the line `from,to` above it, and if not, put that in its place"
     );

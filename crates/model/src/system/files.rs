@@ -54,6 +54,9 @@ impl System {
     pub fn open(path: impl AsRef<Path>, rhs: Option<&Path>, threads: usize) -> Result<Self> {
         let path = path.as_ref();
         if let Some(system) = Self::assemble(path, threads)? {
+            if system.is_fitted && rhs.is_some() {
+                return Err(crate::Origin::misfit());
+            }
             let rhs = rhs.map(|rhs| Vector::open_for(rhs, system.unknowns())).transpose()?;
             return Ok(Self { rhs: rhs.unwrap_or(system.rhs), ..system });
         }

@@ -1,0 +1,93 @@
+//! Lining a night's store up with its model by the labels of their axes, as xarray would. It is then read in the model's order.
+
+use std::{ops::Range, sync::Arc};
+
+use freewheel_model::{Layout, Origin, Result, StatedUnits};
+
+use crate::{
+    axis::coordinate,
+    boundaries::KINDS,
+    plan::{self, Plan},
+    store::Store,
+};
+
+/// For each of the model's places along an axis, where a store has it. `None` if that is the same.
+#[derive(Clone, Default)]
+pub(crate) struct Order(Option<Arc<[u64]>>);
+
+impl Order {
+    fn new(places: Vec<u64>) -> Self {
+        Self((!places.is_sorted()).then(|| places.into()))
+    }
+
+    fn sorting(centres: &[f64], rises: bool) -> Self {
+        let mut places = Vec::from_iter(0..centres.len() as u64);
+        places.sort_by(|&a, &b| centres[a as usize].total_cmp(&centres[b as usize]));
+        if !rises {
+            places.reverse();
+        }
+        Self::new(places)
+    }
+
+    /// Labels that are not the wanted ones in any order stay as they are.
+    fn matching<T: PartialEq>(labels: &[T], wanted: &[T]) -> Self {
+        let mut places = Vec::new();
+        for label in wanted.iter().filter(|_| labels.len() == wanted.len() && labels != wanted) {
+            places.extend((0..labels.len() as u64).find(|at| labels[*at as usize] == *label && !places.contains(at)));
+        }
+        if places.len() == labels.len() { Self::new(places) } else { Self::default() }
+    }
+
+    pub fn is_other(&self) -> bool {
+        self.0.is_some()
+    }
+
+    pub fn place(&self, at: u64) -> u64 {
+        self.0.as_ref().map_or(at, |places| places[at as usize])
+    }
+
+    /// The least range of the store that has all these.
+    pub fn hull(&self, range: Range<u64>) -> Range<u64> {
+        let Some(places) = &self.0 else { return range };
+        let places = &places[range.start as usize..range.end as usize];
+        places.iter().min().zip(places.iter().max()).map_or(0..0, |(&first, &last)| first..last + 1)
+    }
+}
+
+/// Returns the night's plan, which is the model's if it can be. `of_model` reads that, and is called only if the night's own will not do.
+pub(crate) fn align(
+    night: &mut Store,
+    (layout, origin): (&Layout, &Origin),
+    units: &StatedUnits,
+    of_model: impl FnOnce() -> Option<Plan>,
+) -> Result<Plan> {
+    if let Ok(layers) = coordinate(night, "layer") {
+        night.reorder("layer", Order::matching(&layers, &origin.layers));
+    }
+    for kind in &KINDS {
+        let (axis, wanted) = (kind.dimension, layout.legend.systems(kind.exchange));
+        if night.get(axis).and_then(|names| names.length(axis)) == Some(wanted.len() as u64) {
+            night.reorder(axis, Order::matching(&night.names(axis, axis, wanted.len() as u64)?, wanted));
+        }
+    }
+    let stored = ["y", "x"].map(|axis| (axis, coordinate(night, axis).unwrap_or_default()));
+    let rises = |centres: &[f64]| centres.first() <= centres.last();
+    let turn = |night: &mut Store, ways: [bool; 2]| {
+        stored.iter().zip(ways).for_each(|((axis, centres), way)| night.reorder(axis, Order::sorting(centres, way)));
+    };
+    let [y, x] = stored.each_ref().map(|(_, centres)| rises(centres));
+    for ways in [[y, x], [!y, x], [y, !x], [!y, !x]] {
+        turn(night, ways);
+        match Plan::read(night, units) {
+            Ok(own) if plan::hash(&own.y, &own.x, own.globe.as_ref()) == origin.plan => return Ok(own),
+            _ => {}
+        }
+    }
+    if let Some(plan) = of_model() {
+        turn(night, [&plan.y, &plan.x].map(|axis| rises(&axis.centres)));
+        if plan.agrees_with(night, units) {
+            return Ok(plan);
+        }
+    }
+    Plan::read(night, units)
+}

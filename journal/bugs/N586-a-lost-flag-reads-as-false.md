@@ -1,0 +1,13 @@
+# N586 A single flag that has lost its chunk reads as false
+
+Status: open
+
+Found by: a review of the fix of J50.
+
+Tests: `tests/test_stated.py::test_a_lost_chunk_of_a_single_flag_is_refused`
+
+**How it shows.** An unsealed store loses the one chunk of `convertible=True`, and is solved as confined, with a warning. So it is for `upstream_weighting`. A lost `start_time` reads as the epoch of its units, which by xarray's default is the date itself.
+
+**Cause.** What is left is, byte for byte, what xarray writes by default for `convertible=False`.
+
+**Tried.** No reader can tell the two apart. To refuse both is one line in `Variable::may_lack_chunks`, but refuses the commonest way to write a confined model. A seal shows the loss.

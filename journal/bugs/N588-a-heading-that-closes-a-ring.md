@@ -1,0 +1,13 @@
+# N588 pandas' heading is taken for a link where the other links leave just that gap
+
+Status: open
+
+Found by: a review of the fix of J56.
+
+Tests: `tests/test_places_and_gaps.py::test_nor_is_it_with_spaces_or_a_mark`
+
+**How it shows.** pandas saves the links `1 2` and `2 0` with spaces or a byte-order mark, under its heading `0 1`. They are solved as a ring of three.
+
+**Cause.** A spreadsheet saves that ring as the very same bytes, and U14 requires that to be read.
+
+**Tried.** No reader can serve both. The line is now a link only if the rest are sorted, lead to page 0 but not on from it, and lead from page 1 but not to it.
