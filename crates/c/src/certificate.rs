@@ -80,7 +80,7 @@ impl From<Shortfall> for freewheel_certificate {
     fn from(Shortfall { reason, residual, route, steps }: Shortfall) -> Self {
         let verdict = match reason {
             Reason::Rounding => FREEWHEEL_ROUNDING,
-            Reason::Stalled => FREEWHEEL_STALLED,
+            Reason::Stalled | Reason::NoMemory => FREEWHEEL_STALLED,
             Reason::Stopped => FREEWHEEL_STOPPED,
             Reason::NoErrorBound => FREEWHEEL_NO_ERROR_BOUND,
         };

@@ -2,7 +2,7 @@
 
 use std::slice;
 
-use ::freewheel_solver::{Aim, Csr, Error, Solver};
+use ::freewheel_solver::{Aim, Csr, Error, Solver, check_room_for_a_copy};
 
 use crate::{
     certificate::freewheel_certificate,
@@ -32,7 +32,9 @@ pub unsafe extern "C" fn freewheel_new(
             let solver = solver.as_mut().ok_or_else(|| null("solver"))?;
             *solver = std::ptr::null_mut();
             let width = usize::try_from(rows).map_err(|_| Error::BadInput(format!("A: it has {rows} rows")))?;
-            let starts = from_zero("starts", array("starts", starts, width + 1)?, base)?;
+            let starts = array("starts", starts, width + 1)?;
+            check_room_for_a_copy(width, starts[width].max(0) as usize)?;
+            let starts = from_zero("starts", starts, base)?;
             let entries = starts[width] as usize;
             let columns = from_zero("columns", array("columns", columns, entries)?, base)?;
             (solver, Csr { width, starts, columns, values: array("values", values, entries)?.to_vec() })

@@ -43,6 +43,8 @@ pub enum Reason {
     Stopped,
     /// A bound on the error was asked for, and none can be proved of this matrix.
     NoErrorBound,
+    /// The process could not get the memory to go on.
+    NoMemory,
 }
 
 impl fmt::Display for Shortfall {
@@ -62,6 +64,7 @@ impl fmt::Display for Shortfall {
                  singular, or both too large to factorise and too far from diagonal dominance for multigrid"
             ),
             Reason::Stopped => write!(f, "it was stopped after {steps} steps, at a relative residual of {reached:.1e}"),
+            Reason::NoMemory => write!(f, "this process has too little memory left to go on, after {steps} steps"),
             Reason::NoErrorBound => {
                 write!(f, "the matrix was not found to be an H-matrix, so no bound on the error can be proved")
             }

@@ -7,7 +7,7 @@
 use freewheel_direct::Factors;
 use freewheel_numerics::{CsrView, algebraic::Multigrid};
 
-use crate::{Route, prices::Price, search::Guide};
+use crate::{Route, prices::Price, room::SET_UP, search::Guide};
 
 pub(crate) enum Inverse {
     Factors(Factors),
@@ -50,12 +50,12 @@ impl Preconditioner {
     }
 
     /// Coarse levels add rows together, so rows in different units are first divided by their diagonals.
-    pub fn by_equilibrated_multigrid(a: CsrView, diagonal: &[f64]) -> Self {
+    pub fn by_equilibrated_multigrid(a: CsrView, diagonal: &[f64]) -> Option<Self> {
         let values = Vec::from_iter((0..a.width).flat_map(|i| a.row(i).1.iter().map(move |value| value / diagonal[i])));
-        let multigrid = Multigrid::new(CsrView { values: &values, ..a });
+        let multigrid = Multigrid::if_allowed(CsrView { values: &values, ..a }, |it| SET_UP.fits(it))?;
         let mut fresh = Self::new(Inverse::Multigrid(multigrid), Price::of_multigrid(a), &vec![1.0; a.width]);
         fresh.scale_rows_from(diagonal);
-        fresh
+        Some(fresh)
     }
 
     pub fn route(&self) -> Route {

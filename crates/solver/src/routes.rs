@@ -1,7 +1,7 @@
 //! Which route a solve takes first, and what it tries when that stalls.
 
 use freewheel_certificate::Certificate;
-use freewheel_direct::{Analysis, Matrix};
+use freewheel_direct::{Analysis, Factors, Matrix};
 use freewheel_model::mix;
 use freewheel_numerics::{CsrView, algebraic::Multigrid};
 
@@ -10,6 +10,7 @@ use crate::{
     closed::entry,
     preconditioner::{Inverse, Preconditioner},
     prices::{Ledger, Price},
+    room::SET_UP,
     search::Search,
 };
 
@@ -19,13 +20,18 @@ const SMALL: usize = 1000;
 const SKEW: f64 = 1e-12;
 /// An entry that is this many times its column's diagonal shows that two rows are in different units.
 const OTHER_UNITS: f64 = 10.0;
+/// For each entry of the fill.
+const CHOLESKY_BYTES: f64 = 12.0;
+const LU_BYTES: f64 = 24.0;
 
 pub(crate) struct Routes {
     /// The route that last succeeded, or that has become the cheaper.
     first: Route,
     kept: Option<Preconditioner>,
-    /// Made when it is first needed. The inner `None` says that there was not the memory.
-    analysis: Option<Option<Analysis>>,
+    /// Made when it is first needed.
+    analysis: Option<Analysis>,
+    /// Whether a route was closed to this solve for want of memory.
+    lacks_memory: bool,
     diagonal: Vec<f64>,
     /// As it was at the last set-up.
     is_symmetric: bool,
@@ -37,7 +43,16 @@ impl Routes {
     pub fn new(a: CsrView) -> Self {
         let first = if a.width <= SMALL { Route::Direct } else { Route::Multigrid };
         let (diagonal, ledger) = (diagonal(a).collect(), Ledger::default());
-        Self { first, kept: None, analysis: None, diagonal, is_symmetric: false, has_new_values: true, ledger }
+        Self {
+            first,
+            kept: None,
+            analysis: None,
+            lacks_memory: false,
+            diagonal,
+            is_symmetric: false,
+            has_new_values: true,
+            ledger,
+        }
     }
 
     pub fn handle_new_values(&mut self, a: CsrView) {
@@ -60,6 +75,7 @@ impl Routes {
         if only.is_none() && self.first == Route::Multigrid && self.factors_would_pay(a) {
             self.first = Route::Direct;
         }
+        self.lacks_memory = false;
         let mut routes = [Route::Direct, Route::Multigrid];
         routes.sort_by_key(|&route| route != self.first);
         let mut ended = (Err(Reason::Stalled), None);
@@ -74,6 +90,9 @@ impl Routes {
             }
         }
         self.has_new_values = false;
+        if self.lacks_memory && ended.0 == Err(Reason::Stalled) {
+            ended.0 = Err(Reason::NoMemory);
+        }
         ended
     }
 
@@ -88,6 +107,7 @@ impl Routes {
         if needs_set_up {
             // The old one goes first, so that the two are never in memory together.
             self.kept.take_if(|kept| kept.route() == route);
+            self.noting_lack(SET_UP.fits(a).then_some(()))?;
             let pinned = search.closed.pinned(a);
             let fresh = self.set_up(route, CsrView { values: pinned.as_deref().unwrap_or(a.values), ..a })?;
             drop(pinned);
@@ -108,21 +128,44 @@ impl Routes {
         let (inverse, price) = match route {
             Route::Multigrid if self.diagonal.contains(&0.0) => return None,
             Route::Multigrid if !self.is_symmetric && self.has_rows_in_mixed_units(a) => {
-                return Some(Preconditioner::by_equilibrated_multigrid(a, &self.diagonal));
+                return self.noting_lack(Preconditioner::by_equilibrated_multigrid(a, &self.diagonal));
             }
-            Route::Multigrid => (Inverse::Multigrid(Multigrid::new(a)), Price::of_multigrid(a)),
+            Route::Multigrid => {
+                let multigrid = self.noting_lack(Multigrid::if_allowed(a, |it| SET_UP.fits(it)))?;
+                (Inverse::Multigrid(multigrid), Price::of_multigrid(a))
+            }
             Route::Direct => {
-                let analysis = self.analysis.get_or_insert_with(|| Analysis::of(plain(a))).as_mut()?;
-                let by_cholesky = Price::of_factors(a, analysis, true).filter(|_| self.is_symmetric);
-                let by_cholesky =
-                    by_cholesky.and_then(|price| Some((analysis.cholesky(plain(a), &self.diagonal)?, price)));
-                let by_lu =
-                    || Price::of_factors(a, analysis, false).and_then(|price| Some((analysis.lu(plain(a))?, price)));
-                let (factors, price) = by_cholesky.or_else(by_lu)?;
+                let (factors, price) = self
+                    .is_symmetric
+                    .then(|| self.factorise(a, true))
+                    .flatten()
+                    .or_else(|| self.factorise(a, false))?;
                 (Inverse::Factors(factors), price)
             }
         };
         Some(Preconditioner::new(inverse, price, &self.diagonal))
+    }
+
+    fn factorise(&mut self, a: CsrView, is_cholesky: bool) -> Option<(Factors, Price)> {
+        let analysis = self.analysis(a)?;
+        let price = Price::of_factors(a, analysis, is_cholesky)?;
+        let bytes =
+            if is_cholesky { CHOLESKY_BYTES * analysis.fill } else { LU_BYTES * analysis.pivoted_fill()?.entries };
+        self.noting_lack(SET_UP.fits_beside(a, bytes as usize).then_some(()))?;
+        let analysis = self.analysis.as_mut()?;
+        Some((if is_cholesky { analysis.cholesky(plain(a), &self.diagonal) } else { analysis.lu(plain(a)) }?, price))
+    }
+
+    fn analysis(&mut self, a: CsrView) -> Option<&mut Analysis> {
+        if self.analysis.is_none() {
+            self.analysis = self.noting_lack(SET_UP.fits(a).then(|| Analysis::of(plain(a))).flatten());
+        }
+        self.analysis.as_mut()
+    }
+
+    fn noting_lack<T>(&mut self, if_there_was_memory: Option<T>) -> Option<T> {
+        self.lacks_memory |= if_there_was_memory.is_none();
+        if_there_was_memory
     }
 
     /// A row that only fixes a value has no part in the coarse levels, whatever its size.
@@ -139,8 +182,8 @@ impl Routes {
         if !self.ledger.pays_for_analysis(a) {
             return false;
         }
-        let analysis = self.analysis.get_or_insert_with(|| Analysis::of(plain(a))).as_mut();
-        let price = analysis.and_then(|analysis| Price::of_factors(a, analysis, self.is_symmetric));
+        let is_symmetric = self.is_symmetric;
+        let price = self.analysis(a).and_then(|analysis| Price::of_factors(a, analysis, is_symmetric));
         price.is_some_and(|price| self.ledger.pays_for(a, price))
     }
 }

@@ -9,7 +9,7 @@ use std::ops::ControlFlow;
 use freewheel_certificate::{Certificate, Criterion, Residual, Size, WholeMatrix};
 use freewheel_numerics::{ConjugateResiduals, dot};
 
-use crate::{Aim, Progress, Reason, closed::ClosedParts};
+use crate::{Aim, Progress, Reason, closed::ClosedParts, room::STEP};
 
 /// A pass aims this far below the tolerance, so that it seldom falls just short.
 const MARGIN: f64 = 0.5;
@@ -45,6 +45,8 @@ impl<F: FnMut(&[f64], &mut [f64])> Guide for F {
 #[derive(Default)]
 pub(crate) struct Workspace {
     krylov: ConjugateResiduals,
+    /// How many directions that has had at once, and so has the memory for.
+    most_directions: usize,
     r: Vec<f64>,
     trial: Vec<f64>,
     /// What a pass multiplies each row by, so that it minimises both residuals that are certified. Empty if all are 1.
@@ -158,7 +160,11 @@ impl<'a, 'm> Search<'a, 'm> {
         self.workspace.trial.fill(0.0);
         let (mut size, mut size_at_restart, mut directions) = (1.0, 1.0, 0);
         let ended = loop {
-            let Workspace { krylov, r, trial, weights, unweighted } = &mut *self.workspace;
+            let Workspace { krylov, r, trial, weights, unweighted, most_directions } = &mut *self.workspace;
+            if (directions == 0 || directions == *most_directions) && !STEP.fits(self.matrix.rows()) {
+                break Err(Reason::NoMemory);
+            }
+            *most_directions = (directions + 1).max(*most_directions);
             let correct = |r: &[f64], z: &mut [f64]| {
                 unweighted.clear();
                 unweighted.extend(r.iter().zip(&*weights).map(|(r, weight)| r / weight));

@@ -9,6 +9,7 @@ use freewheel_numerics::{Csr, CsrView};
 use crate::{
     Aim, Error, Reason, Route, Shortfall, Solved, checks,
     closed::{ClosedParts, Unbalanced, rounding},
+    room::{SET_UP, VECTORS},
     routes::Routes,
     search::{Search, Workspace},
 };
@@ -43,6 +44,7 @@ impl Solver {
     pub fn set_values(&mut self, values: &[f64]) -> Result<(), Error> {
         if values != self.matrix().values {
             checks::values(CsrView { values, ..self.matrix() })?;
+            VECTORS.check(self.matrix().width, 0)?;
             self.matrix.set_values(values);
             self.closed = ClosedParts::of(self.matrix.rows());
             self.routes.handle_new_values(self.matrix.rows());
@@ -115,6 +117,8 @@ impl Solver {
         checks::vector("b", b, self.matrix().width)?;
         checks::vector("x0", x, self.matrix().width)?;
         let wants_bound = aim.tolerance.validate().map_err(Error::BadInput)?.max_error.is_some();
+        let need = if wants_bound && self.amplification.is_none() { SET_UP } else { VECTORS };
+        need.check(x.len(), self.matrix().nonzeros())?;
         // Such a tolerance allows no residual at all, and a search from a guess would approach 0 for ever.
         let Tolerance { relative, absolute, reduction, .. } = aim.tolerance;
         let needs_zero = relative > 0.0 && absolute == 0.0 && reduction == 0.0 && b.iter().all(|&value| value == 0.0);
@@ -122,12 +126,16 @@ impl Solver {
             x.fill(0.0);
         }
         let mut search = Search::new(&self.matrix, &mut self.closed, b, x, aim, &mut self.workspace);
+        let mut hindrance = Reason::Stopped;
         if wants_bound && self.amplification.is_none() {
-            self.amplification = seek_amplification(&self.matrix, &mut search).continue_value();
+            match seek_amplification(&self.matrix, &mut search) {
+                Ok(found) => self.amplification = Some(found),
+                Err(reason) => hindrance = reason,
+            }
         }
         search.criterion.amplification = self.amplification.flatten().filter(|_| wants_bound);
         let (verdict, route) = match search.verdict() {
-            _ if wants_bound && self.amplification.is_none() => (Err(Reason::Stopped), None),
+            _ if wants_bound && self.amplification.is_none() => (Err(hindrance), None),
             _ if wants_bound && search.criterion.amplification.is_none() => (Err(Reason::NoErrorBound), None),
             Some(verdict) => (verdict, None),
             None => lead(&mut search, &mut self.routes, self.matrix.rows()),
@@ -139,8 +147,8 @@ impl Solver {
 }
 
 /// Solves for a witness. Its steps count as those of `search`, whose caller may stop them, and then nothing is known.
-fn seek_amplification(matrix: &WholeMatrix, search: &mut Search) -> ControlFlow<(), Option<Amplification>> {
-    let mut answer = ControlFlow::Continue(());
+fn seek_amplification(matrix: &WholeMatrix, search: &mut Search) -> Result<Option<Amplification>, Reason> {
+    let (mut answer, mut lacks_memory) = (ControlFlow::Continue(()), false);
     let amplification = matrix.amplification(|comparison, diagonal| {
         let CsrView { width, starts, columns, values } = comparison;
         let rows = Csr { width, starts: starts.to_vec(), columns: columns.to_vec(), values: values.to_vec() };
@@ -151,8 +159,15 @@ fn seek_amplification(matrix: &WholeMatrix, search: &mut Search) -> ControlFlow<
         let aim = Aim { max_change: Some(0.05), monitor: Some(&mut monitor), ..Tolerance::relative(0.1).into() };
         let mut witness = vec![0.0; width];
         // However this solve ends, the certificate's code judges what it found.
-        _ = Solver::new(rows).and_then(|mut solver| solver.solve(diagonal, &mut witness, aim));
+        lacks_memory = Solver::new(rows).is_ok_and(|mut solver| match solver.solve(diagonal, &mut witness, aim) {
+            Err(Error::NotCertified(shortfall)) => shortfall.reason == Reason::NoMemory,
+            outcome => outcome.is_err() && !VECTORS.fits(comparison),
+        });
         witness
     });
-    answer.map_continue(|()| amplification)
+    match answer {
+        ControlFlow::Break(()) => Err(Reason::Stopped),
+        _ if lacks_memory => Err(Reason::NoMemory),
+        _ => Ok(amplification),
+    }
 }

@@ -35,6 +35,15 @@ impl Multigrid {
     }
 
     pub fn knowing(a: CsrView, is_symmetric: bool) -> Self {
+        Self::build(a, is_symmetric, |_| true).expect("every level is allowed")
+    }
+
+    /// Gives up unless each level's matrix `may_descend`.
+    pub fn if_allowed(a: CsrView, may_descend: impl Fn(CsrView) -> bool) -> Option<Self> {
+        may_descend(a).then(|| Self::build(a, is_nearly_symmetric(a), may_descend))?
+    }
+
+    fn build(a: CsrView, is_symmetric: bool, may_descend: impl Fn(CsrView) -> bool) -> Option<Self> {
         let sign = |i| if a.entries(i).any(|(j, value)| j == i && value < 0.0) { -1.0 } else { 1.0 };
         let signs: Vec<f32> = (0..a.height()).map(sign).collect();
         let is_ready = a.width == a.height() && signs.iter().all(|&sign| sign > 0.0);
@@ -46,8 +55,9 @@ impl Multigrid {
             if height <= DENSE_ROWS {
                 let bottom_residual = vec![0.0; Interpolation::padded(height)];
                 let (bottom, bottom_matrix) = (Dense::new(a, &[]), square_and_signed(a, &vec![1.0; height]));
-                return Self { signs, levels, bottom_matrix, stiffened: None, bottom, bottom_residual };
+                return Some(Self { signs, levels, bottom_matrix, stiffened: None, bottom, bottom_residual });
             }
+            may_descend(a).then_some(())?;
             let (transfer, coarse) = descend(a, is_symmetric).unwrap_or_else(|| (Transfer::none(height), Csr::new(0)));
             let sweeps = SWEEPS[levels.len().min(SWEEPS.len() - 1)];
             levels.push(Level::new(a, transfer, sweeps));
