@@ -98,4 +98,12 @@ def test_a_layout_takes_no_long_text(cluster):
         load = {"name": "wordy", "layout": layout | {"origin": origin | more}}
         status, answer = cluster.persist("POST", "/v1/loads", load)
         assert status == 400 and b"bytes at most" in answer
+    factor = {"tile": layout["blocks"][0]["tile"], "layers": {"start": 0, "end": 1}, "factor": 2}
+    for more in (
+        {"origin": origin | {"multipliers": [factor] * 10_000}},
+        {"legend": layout["legend"] | {"centres": [[{"first": 0, "step": 1, "count": 1}] * 10_000, []]}},
+        {"cut": [len(layout["blocks"])] + [0] * 500_000},
+    ):
+        status, answer = cluster.persist("POST", "/v1/loads", {"name": "wordy", "layout": layout | more})
+        assert status == 400 and b"lists are too long" in answer
     cluster.ask("POST", "/v1/loads", {"name": "wordy", "layout": layout | {"origin": origin}})

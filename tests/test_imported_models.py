@@ -89,6 +89,7 @@ def test_a_store_that_is_fitted_to_modflows_heads_takes_no_other_values(connecte
     (changes := tmp_path / "changes.json").write_text(json.dumps([{"variable": "k", "scale": 2}]))
     for attempt in (
         lambda: layered.solve(model.assign(recharge=1e-3)),
+        lambda: layered.solve(model.assign_coords(x=2 * model.x.values, dx=("x", 2 * model.dx.values))),
         lambda: layered.solve(model.assign(fixed_head=model.fixed_head + 1)),
         lambda: connected.submit(name, edits=[{"row": 0, "column": 1, "layer": 0, "add": 5}]),
         lambda: connected.submit(name, np.ones(heads.size)),
@@ -98,6 +99,29 @@ def test_a_store_that_is_fitted_to_modflows_heads_takes_no_other_values(connecte
         with pytest.raises(BadInput, match="fitted.*--own-equations"):
             attempt()
     assert layered.solve(model.assign(recharge=1e-3).drop_vars("fitted_to_modflow"))["head"].sum() > np.nansum(heads)
+
+
+def test_nor_does_it_take_other_times_or_another_start(connected, tmp_path):
+    simulation = mf6.MFSimulation(sim_ws=tmp_path, verbosity_level=0)
+    mf6.ModflowTdis(simulation, perioddata=[(30.0, 1, 1.0)])
+    mf6.ModflowIms(simulation)
+    flow = mf6.ModflowGwf(simulation)
+    mf6.ModflowGwfdis(flow, nlay=2, nrow=1, ncol=6, delr=100.0, delc=100.0, top=50.0, botm=[20.0, 0.0])
+    mf6.ModflowGwfnpf(flow, k=5.0, icelltype=1)
+    mf6.ModflowGwfic(flow, strt=15.0)
+    mf6.ModflowGwfsto(flow, iconvert=1, ss=0.0, sy=0.2, transient={0: True})
+    mf6.ModflowGwfchd(flow, stress_period_data=[((1, 0, 0), 16.0)])
+    simulation.write_simulation(silent=True)
+    modflow.to_zarr(tmp_path, store := tmp_path / "store.zarr")
+    model = xr.open_zarr(store, consolidated=False).load().drop_encoding()
+    assert layered.solve(model)["head"].max() == pytest.approx(16)
+    xr.full_like(model.initial_head, 40.0).to_dataset(name="head").to_zarr(start := tmp_path / "start.zarr")
+    for attempt in (
+        lambda: layered.solve(model.assign_coords(time=[3000.0])),
+        lambda: connected._run("simulate", store, name=tmp_path.name, from_heads=start),
+    ):
+        with pytest.raises(BadInput, match="fitted.*--own-equations"):
+            attempt()
 
 
 def test_nor_does_such_a_mesh(connected, tmp_path):

@@ -9,6 +9,7 @@ import pandas as pd
 import pytest
 import xarray as xr
 
+from freewheel import Unavailable, connect, series
 from lab import wait_until
 from support import BAD_INPUT
 from test_tidying import cluster, held_up, ids, name  # noqa: F401
@@ -191,3 +192,18 @@ def test_a_member_that_is_lost_hides_no_other(cluster, name, tmp_path, observe):
         np.testing.assert_allclose(table.value_0, [true_head(valley(), added=it) for it in (-1, np.nan, -3)], 1e-6)
     cluster.run("delete", "--job", lost).json()
     assert cluster.run("series", name, plan, "--out", tmp_path / "out").status == 0
+
+
+def test_nor_does_it_in_python(cluster, name, tmp_path):
+    cluster.run("load", write(valley(), tmp_path / "m.zarr"), "--name", name).json()
+    edits = {f"m{more}": [WELL | {"add": -more}] for more in (1, 2, 3)}
+    lost = series.scenarios(name, edits, cluster=connect(cluster.apis, cluster.authority.parent))["m2"].job.id
+    dataset = cluster.ask("GET", f"/v1/jobs/{lost}/vector")["values"]["dataset"]
+    cluster.run("cluster", "down").json()
+    for blob in cluster.folder.glob(f"worker*/data/blobs/{dataset}-*"):
+        blob.unlink()
+    cluster.run("cluster", "up").json()
+    with pytest.raises(Unavailable, match="member 'm2'") as raised:
+        series.scenarios(name, edits, cluster=connect(cluster.apis, cluster.authority.parent), fetch=True)
+    heads = {member: it.x[6 * 12 + 8] for member, it in raised.value.outcomes.items()}
+    assert heads == pytest.approx({f"m{more}": true_head(valley(), added=-more) for more in (1, 3)})

@@ -11,3 +11,4 @@ Tests: `tests/test_places_and_gaps.py::test_nor_is_it_with_spaces_or_a_mark`
 **Cause.** A spreadsheet saves that ring as the very same bytes, and U14 requires that to be read.
 
 **Tried.** No reader can serve both. The line is now a link only if the rest are sorted, lead to page 0 but not on from it, and lead from page 1 but not to it.
+The heading of columns that were picked from a wider table, such as `1,2`, cannot be told from a link at all.

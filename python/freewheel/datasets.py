@@ -135,7 +135,7 @@ def _plain(name: Hashable, variable: xr.Variable, *, is_netcdf: bool) -> xr.Vari
     values, stored = np.asarray(variable.values), variable.encoding
     if name == "time" and variable.dims and values.dtype.kind == "m":
         return _numbered_times(variable)
-    if "time" in variable.dims and values.dtype.kind == "m":
+    if ("time" in variable.dims or name == "start_time") and values.dtype.kind == "m":
         return _durations(variable)
     if NAMES.fullmatch(str(name)) and values.dtype.kind not in "biuf":
         names = [it.decode(errors="replace") if isinstance(it, bytes) else str(it) for it in values.flat]

@@ -5,11 +5,17 @@ from __future__ import annotations
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
+    from collections.abc import Mapping
+
     from .records import Job, Vector
+    from .series import Outcome
 
 
 class Error(Exception):
     """The base of every error that this package raises."""
+
+    outcomes: Mapping[str, Outcome] | None = None
+    """If it is of a member of a series, those that were certified, by name."""
 
 
 class Unavailable(Error):

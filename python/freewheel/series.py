@@ -16,7 +16,7 @@ import numpy as np
 
 from . import command
 from .cluster import Cluster
-from .errors import BadInput, Unavailable
+from .errors import BadInput, Error, Unavailable
 from .files import Matrix, Values, temporary_files
 from .options import JobOptions, job_flags
 from .progress import Count
@@ -106,9 +106,12 @@ class Options(JobOptions, total=False):
 def scenarios(
     model: Model | Matrix, edits: Mapping[str, Sequence[Edit] | Member], **options: Unpack[Options]
 ) -> dict[str, Outcome]:
-    """Solves the model under each list of edits or `Member`. Raises `NotCertified` unless all are certified."""
+    """Solves the model under each list of edits or `Member`. Raises `NotCertified` unless all are certified.
+
+    A member that fails or is lost hides no other: the error has the rest as its `outcomes`.
+    """
     members = [{"name": name, **(it if isinstance(it, Mapping) else {"edits": list(it)})} for name, it in edits.items()]
-    return {line["name"]: _outcome(line) for line in _run(model, {"scenarios": members}, options)}
+    return _outcomes(_run(model, {"scenarios": members}, options))
 
 
 # `observe` keeps only those zones: see `BatchPlan::keep_only` in crates/api/src/json/batch.rs.
@@ -186,7 +189,7 @@ def steps(
         raise BadInput(f"there are {len(durations)} durations, but edits for {len(edits)} steps")
     members = [{"duration": span, "edits": list(edits[at]) if edits else []} for at, span in enumerate(durations)]
     zones: Sequence[Capacity] = storage if isinstance(storage, Sequence) else [{"capacity": storage}]
-    return list(map(_outcome, _run(model, {"steps": members, "storage": list(zones)}, options)))
+    return list(_outcomes(_run(model, {"steps": members, "storage": list(zones)}, options)).values())
 
 
 def _run(model: Model | Matrix, series: dict[str, Any], options: Options, detach: bool = False) -> list[Any]:
@@ -217,6 +220,20 @@ def _run(model: Model | Matrix, series: dict[str, Any], options: Options, detach
             **form,
         )
         return [line | {"x": np.load(line["out"]) if line.get("out") else None} for line in lines]
+
+
+def _outcomes(lines: list[Any]) -> dict[str, Outcome]:
+    outcomes, errors = {}, {}
+    for line in lines:
+        try:
+            outcomes[line["name"]] = _outcome(line)
+        except Error as error:
+            errors[line["name"]] = error
+    if first := next(iter(errors.values()), None):
+        first.outcomes = outcomes
+        first.add_note(f"No answer for: {', '.join(map(repr, errors))}. This error's `outcomes` has any others.")
+        raise first
+    return outcomes
 
 
 def _outcome(line: dict[str, Any]) -> Outcome:

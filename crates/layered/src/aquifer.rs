@@ -76,7 +76,7 @@ pub struct Summary {
 impl Aquifer {
     pub fn open(path: &str) -> Result<Self> {
         let store = Store::open(path, None)?;
-        units::check(&store, &StatedUnits::default())?;
+        units::check(&store, &StatedUnits::default(), false)?;
         let aquifer = Self::of(store)?;
         fitting::check(&aquifer.store)?;
         for it in aquifer.observations()? {
@@ -155,14 +155,15 @@ impl Aquifer {
         let mut store = Store::open(path, None)?;
         store.squeeze();
         check_variables(&store, true)?;
-        units::check(&store, units)?;
         if let Some(variable) =
             store.variables().find(|it| (is_stress(&it.name) || is_boundary(&it.name)) && it.length("time").is_some())
         {
             return Err(invalid!("{} varies along time, but must be that of one night", variable.name));
         }
         let of_model = || Self::reopen_grid(origin).ok().map(|Self { y, x, globe, .. }| Plan { y, x, globe });
-        let Plan { y, x, globe } = align(&mut store, (layout, origin), units, of_model)?;
+        let plan = align(&mut store, (layout, origin), units, of_model);
+        units::check(&store, units, plan.as_ref().is_ok_and(|it| it.globe.is_some()))?;
+        let Plan { y, x, globe } = plan?;
         let numbers_its_layers = store.get("layer").is_some_and(|layer| layer.length("layer").is_some());
         let layers = if numbers_its_layers { coordinate(&store, "layer")? } else { origin.layers.clone() };
         let (times, strata, has_read_strata, well_names, loaded_wells, formulation) = Default::default();

@@ -212,7 +212,7 @@ impl Aquifer {
         adjustment.field =
             change.field().map(|path| self.open_field(path, &change.variable, &adjustment)).transpose()?;
         if let Some((store, _)) = adjustment.field.as_ref().filter(|_| adjustment.operation != Operation::Scale) {
-            units::check(store, units)?;
+            units::check(store, units, self.is_geographic())?;
         }
         self.store.adjustments_of(name).map(|all| all.push(adjustment.into()))
     }
@@ -223,6 +223,9 @@ impl Aquifer {
             (Store::open(path, None)?, if adjustment.operation == Operation::Scale { "multiplier" } else { changed });
         let variable = store.get(name).ok_or_else(|| invalid!("{path} needs a variable {name}"))?;
         variable.check_axes(axes_of(changed))?;
+        if adjustment.operation == Operation::Scale {
+            units::check_is_a_factor(variable)?;
+        }
         let other = |axis| Err(invalid!("{path} has another coordinate {axis} than the model"));
         for (axis, centres) in [("y", &self.y.centres), ("x", &self.x.centres), ("layer", &self.layers)] {
             if variable.length(axis).is_some() {

@@ -5,7 +5,7 @@ use serde_json::Value;
 
 use crate::{
     Axis, invalid,
-    projection::{Projection, number_in},
+    projection::{Projection, figure_in},
     store::Store,
     units,
 };
@@ -52,19 +52,24 @@ impl Globe {
     }
 }
 
+/// Whether two ellipsoids are within a millimetre of each other.
+pub(crate) fn are_alike(one: [f64; 2], other: [f64; 2]) -> bool {
+    (one[0] / other[0] - 1.0).abs() < 1e-10 && (one[1] - other[1]).abs() < 1e-10
+}
+
 /// By CF's attributes of the map projection, or else by its well-known text, or else by any other that the store states.
 pub(crate) fn ellipsoid(store: &Store) -> Result<Option<[f64; 2]>> {
     let map = store.projection();
     let number = |key| map?.get(key).and_then(Value::as_f64);
     let own = ["crs_wkt", "spatial_ref"].into_iter().find_map(|key| map?.get(key)?.as_str()).map(str::to_lowercase);
     let radius = number("semi_major_axis").or(number("earth_radius"));
-    let others = Projection::all(store).filter(|_| radius.is_none()).map(|it| it.definition);
-    let figure = own.into_iter().chain(others).find_map(|text| {
-        text.split_once("spheroid[").or_else(|| text.split_once("ellipsoid[")).map(|(_, figure)| figure.to_owned())
-    });
-    let in_text = |place| number_in(figure.as_ref()?, place);
-    let Some(axis) = radius.or(in_text(1)) else { return Ok(None) };
-    let inverse = number("inverse_flattening").or(in_text(2)).filter(|&it| it != 0.0);
+    // Up to format 8 the others were not read. GRS 80 is WGS 84 to a tenth of a millimetre, so such a model stays the same.
+    let other = || Projection::all(store).filter(|_| radius.is_none()).find_map(|it| it.figure());
+    let other = || other().filter(|&[axis, inverse]| !are_alike([axis, inverse.recip()], WGS_84));
+    let figure = own.and_then(|text| figure_in(&text)).or_else(other);
+    let in_text = |place: usize| figure.map(|it| it[place]);
+    let Some(axis) = radius.or(in_text(0)) else { return Ok(None) };
+    let inverse = number("inverse_flattening").or(in_text(1)).filter(|&it| it != 0.0);
     let flattening = inverse.map(f64::recip).or(number("semi_minor_axis").map(|it| 1.0 - it / axis)).unwrap_or(0.0);
     if (1e5..1e8).contains(&axis) && (0.0..0.1).contains(&flattening) {
         return Ok(Some([axis, flattening]));

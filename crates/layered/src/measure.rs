@@ -48,6 +48,11 @@ const DATUMS: [&str; 10] = ["asl", "amsl", "msl", "aod", "od", "ahd", "nap", "ta
 /// These say that the unit is the model's, whichever that is. Only their letters are given: `L3/T` is `lt`.
 const PLACEHOLDERS: [&str; 9] =
     ["lt", "t", "length", "time", "lengthtime", "none", "unknown", "undefined", "dimensionless"];
+/// All that may follow the unit of a quantity which has no datum.
+const IDLE_WORDS: &str = "mean average horizontal vertical of water";
+/// A datum may have any name, but these make it a depth, a rate, a multiple or a logarithm.
+const NO_DATUMS: &str = "below beneath under depth ground bgl bgs bls mv annual annually annum yearly monthly weekly daily hourly pa \
+                         total x times log ln";
 const LONGEST_TEXT: usize = 200;
 
 /// The unit of length and that of time, as far as they are stated. A volume counts as the side of its cube.
@@ -64,7 +69,12 @@ pub(crate) fn sizes(text: &str, powers: Powers) -> Option<Sizes> {
     }
     let plain = |it| "⁻−¹²³".chars().zip("--123".chars()).find(|(raised, _)| *raised == it).map_or(it, |pair| pair.1);
     let text = String::from_iter(text.chars().take(LONGEST_TEXT).map(plain)).to_lowercase();
-    let text = text.replace(" ** ", "").replace("**", "").replace(['^', '{', '}'], "").replace(" a ", "/");
+    let text = text
+        .replace(" ** ", "")
+        .replace("**", "")
+        .replace(['^', '{', '}'], "")
+        .replace(" a ", "/")
+        .replace(" p.a.", "/a");
     // A rate in plain `m` leaves its time unstated.
     let is_bare = !text.contains('/') && !text.contains("per") && !text.contains("-1");
     product(&text, powers, false)
@@ -102,7 +112,7 @@ fn product(text: &str, wanted: Powers, needs_every_term: bool) -> Option<Sizes> 
                         }
                         factor = 1.0;
                     }
-                    found = (powers == wanted).then_some(sizes).or(found.filter(|_| !needs_every_term));
+                    found = (powers == wanted).then_some((sizes, rest)).or(found.filter(|_| !needs_every_term));
                     power = 1;
                 }
             }
@@ -120,12 +130,23 @@ fn product(text: &str, wanted: Powers, needs_every_term: bool) -> Option<Sizes> 
             return None;
         }
     }
-    let found = found.filter(|sizes| sizes.iter().all(|size| size.is_normal()))?;
+    let (found, _) =
+        found.filter(|(sizes, rest)| sizes.iter().all(|size| size.is_normal()) && is_a_remark(rest, wanted))?;
     Some([0, 1].map(|kind| {
         let size = (wanted[kind] != 0).then(|| libm::pow(found[kind], 1.0 / f64::from(wanted[kind])))?;
         // Roots round, and a known unit must have the same bits however it is written.
         Some(UNITS.iter().map(|unit| unit.0[kind]).find(|known| (size / known - 1.0).abs() < 1e-12).unwrap_or(size))
     }))
+}
+
+/// Whether what follows a unit leaves its meaning as it is.
+fn is_a_remark(text: &str, powers: Powers) -> bool {
+    let is_among = |list: &str, word| list.split(' ').any(|it| it == word);
+    if [LENGTH, TIME].contains(&powers) {
+        !text.split(|it: char| !it.is_alphabetic()).any(|word| is_among(NO_DATUMS, word))
+    } else {
+        text.split(|it: char| !it.is_alphanumeric()).all(|word| word.is_empty() || is_among(IDLE_WORDS, word))
+    }
 }
 
 /// Takes the longest number off the start of a text.

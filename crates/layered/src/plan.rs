@@ -5,7 +5,7 @@ use freewheel_model::{Hash, Result, Slab, StatedUnits};
 use crate::{
     Axis,
     axis::coordinate,
-    globe::{Globe, ellipsoid},
+    globe::{Globe, are_alike, ellipsoid},
     store::Store,
     units,
 };
@@ -48,7 +48,8 @@ impl Plan {
         let has_figure = match &self.globe {
             None => !units::is_angle(night, "y"),
             Some(own) => {
-                let is_own = |it| Globe::on(it, night, &self.y, of_model).is_ok_and(|it| it.ellipsoid == own.ellipsoid);
+                let is_own =
+                    |it| Globe::on(it, night, &self.y, of_model).is_ok_and(|it| are_alike(it.ellipsoid, own.ellipsoid));
                 !units::is_in_lengths(night) && ellipsoid(night).is_ok_and(|stated| stated.is_none_or(is_own))
             }
         };

@@ -37,6 +37,9 @@ const MOST_VALUES: usize = 1 << 30;
 /// The limit for the chunks of one variable that are listed at once.
 const MOST_CHUNKS: u64 = 1 << 26;
 
+/// The limit for the labels that are looked for, though they are no variables.
+const MOST_UNOPENED: usize = 16;
+
 /// Other names for the dimensions, in a store that has no `y` and no `x`.
 const ALIASES: [(&str, &str); 4] = [("lat", "y"), ("latitude", "y"), ("lon", "x"), ("longitude", "x")];
 
@@ -49,6 +52,8 @@ pub(crate) struct Store {
     /// Variables that only label the others, such as a map's projection.
     labels: BTreeSet<String>,
     pub attributes: Map<String, Value>,
+    /// Those of the labels that cannot be opened, such as the single letter to which GDAL attaches a projection.
+    of_unopened_labels: Vec<Map<String, Value>>,
     /// A night's store, and the names that are looked up there instead.
     pub overlay: Option<(Box<Store>, BTreeSet<String>)>,
 }
@@ -144,11 +149,26 @@ impl Store {
         }
         // To xarray a mask is often a coordinate, but it is no less a part of the model.
         labels.retain(|name| !is_known(name));
+        // They are no part of a model's origin, and so are looked for whether or not they are `known`.
+        let is_unopened = |name: &&String| variables.values().all(|it| it.name != **name && it.length(name).is_none());
+        let attributes_of = |name: &String| {
+            let of_version_3 = folder.description(name, "zarr.json").map(|mut it| it["attributes"].take());
+            of_version_3.or_else(|| folder.description(name, ".zattrs"))?.as_object().cloned()
+        };
+        let of_unopened_labels =
+            labels.iter().filter(is_unopened).take(MOST_UNOPENED).filter_map(attributes_of).collect();
         labels.extend(LABELS.map(String::from));
         // A label may be of a type that only Python reads.
         match unopened.iter().find(|(name, _)| !labels.contains(name) || name == "time") {
             Some((name, why)) => Err(unreadable(&format!("{name}: {why}"))),
-            None => Ok(Self { folder, variables, labels, attributes: group.attributes().clone(), overlay: None }),
+            None => Ok(Self {
+                folder,
+                variables,
+                labels,
+                attributes: group.attributes().clone(),
+                of_unopened_labels,
+                overlay: None,
+            }),
         }
     }
 
@@ -229,7 +249,10 @@ impl Store {
 
     /// Its own, and those of each variable.
     pub fn all_attributes(&self) -> impl Iterator<Item = &Map<String, Value>> {
-        self.variables().map(|variable| variable.array.attributes()).chain([&self.attributes])
+        self.variables()
+            .map(|variable| variable.array.attributes())
+            .chain(&self.of_unopened_labels)
+            .chain([&self.attributes])
     }
 
     /// The attributes of its map projection. Of several, only those that variables point to count, if any do, and they must agree.
@@ -298,6 +321,10 @@ impl Variable {
         self.dimensions.iter().position(|name| name == axis).map(|at| self.orders[at].clone()).unwrap_or_default()
     }
 
+    pub fn holds_numbers(&self) -> bool {
+        Element::of_zarr(self.array.data_type()).is_some()
+    }
+
     pub fn holds_integers(&self) -> bool {
         self.decoding().is_ok_and(|decoding| !decoding.element.is_float())
     }
@@ -306,9 +333,9 @@ impl Variable {
         self.array.attributes().get(name)
     }
 
-    /// Empty if it has no such attribute.
+    /// Empty if it has no such attribute. Some writers put a text in a list.
     pub fn text(&self, attribute: &str) -> &str {
-        self.attribute(attribute).and_then(Value::as_str).unwrap_or_default()
+        self.attribute(attribute).and_then(|it| it.get(0).unwrap_or(it).as_str()).unwrap_or_default()
     }
 
     pub fn check_axes(&self, axes: &[&str]) -> Result<()> {

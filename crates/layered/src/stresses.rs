@@ -121,9 +121,7 @@ impl Stresses {
         let systems = aquifer.systems()?;
         let differs = |it: &_| systems.get(it).map_or(&[][..], Vec::as_slice) != layout.legend.systems(*it);
         match KINDS.iter().map(|kind| kind.exchange).find(differs) {
-            Some(exchange) => {
-                Err(invalid!("{path} has other systems of {exchange} than the model"))
-            }
+            Some(exchange) => Err(invalid!("{path} has other systems of {exchange} than the model")),
             None => Ok(aquifer),
         }
     }

@@ -23,6 +23,8 @@ const UNITS: [(&str, f64); 7] = [
 ];
 /// No longer unit has one length.
 const WEEK: f64 = 7.0 * DAY;
+/// The part of a step by which its bounds may miss its neighbour's.
+const ROUNDING: f64 = 1e-4;
 /// A date's year has sixteen bits.
 const LAST_DAY: f64 = 65_000.0 * 360.0;
 
@@ -168,8 +170,16 @@ impl Times {
             }
             let edges = edges(bounds, ends.len())?;
             ends = edges[1..].iter().map(|end| end - edges[0]).collect();
+        } else if let Some(start) = store.get("start_time").filter(|it| !units::is_dated(it) && it.holds_numbers()) {
+            let [own, usual] = [start, time].map(|it| units::seconds_in(it.text("units")));
+            let start = match (start.list("", 1)?[0], own, usual) {
+                (ticks, Some(own), Some(usual)) if units::is_duration(start) => convert(ticks, own, usual),
+                (ticks, ..) if own.is_none() || own == usual => ticks,
+                _ => return Err(invalid!("start_time must be in the units of time")),
+            };
+            ends.iter_mut().for_each(|end| *end -= start);
         }
-        if ends[0] <= 0.0 || !ends.is_sorted_by(|a, b| a < b) {
+        if !ends[0].is_finite() || ends[0] <= 0.0 || !ends.is_sorted_by(|a, b| a < b) {
             return Err(invalid!(
                 "time must be rising numbers above 0: the end of each step, in the unit that k is in. Or give dates"
             ));
@@ -248,7 +258,9 @@ fn edges(bounds: &Variable, count: usize) -> Result<Vec<f64>> {
     let sides = bounds.dimensions.iter().find(|it| *it != "time").map_or("", String::as_str);
     let field = bounds.read([("time", 0..count as u64), (sides, 0..2)])?;
     let edges = Vec::from_iter([field.at([0, 0])].into_iter().chain((0..count).map(|step| field.at([step, 1]))));
-    if !(0..count).all(|step| field.at([step, 0]) == edges[step]) || !edges.iter().all(|edge| edge.is_finite()) {
+    let is_joined =
+        |step: usize| (field.at([step, 0]) - edges[step]).abs() <= ROUNDING * (edges[step + 1] - edges[step]).abs();
+    if !(0..count).all(is_joined) || !edges.iter().all(|edge| edge.is_finite()) {
         return Err(invalid!("in {}, each step must begin where the one before it ends", bounds.name));
     }
     Ok(edges)

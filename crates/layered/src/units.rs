@@ -18,9 +18,9 @@ use crate::{
 /// What the units of an axis in angles mention.
 const ANGLES: [&str; 4] = ["deg", "°", "radian", "arc"];
 
-/// `of_model` are the units of the stored model, if this store is a night for one.
-pub(crate) fn check(store: &Store, of_model: &StatedUnits) -> Result<()> {
-    store.variables().filter(is_read).try_for_each(|variable| check_is_understood(variable, store))?;
+/// `of_model` are the units of the stored model, if this store is a night for one, which may be `in_degrees` though the night does not say so.
+pub(crate) fn check(store: &Store, of_model: &StatedUnits, in_degrees: bool) -> Result<()> {
+    store.variables().filter(is_read).try_for_each(|variable| check_is_understood(variable, store, in_degrees))?;
     check_projections(store)?;
     for [axis, other] in [["y", "x"], ["x", "y"]].into_iter().filter(|[axis, _]| is_angle(store, axis)) {
         let units = store.require(axis)?.text("units").to_lowercase();
@@ -59,8 +59,16 @@ pub(crate) fn stated(store: &Store, of_model: &StatedUnits) -> Result<StatedUnit
 /// Of one variable from outside a model's store.
 pub(crate) fn check_length(variable: &Variable, model: &Store) -> Result<()> {
     let own = stated(model, &StatedUnits::default())?.length;
-    check_is_understood(variable, model)?;
+    check_is_understood(variable, model, false)?;
     agreed(own.as_ref(), length_of(variable).into_iter(), "length").map(drop)
+}
+
+/// Other units on a factor are those of whatever gave it its shape.
+pub(crate) fn check_is_a_factor(variable: &Variable) -> Result<()> {
+    if says(variable, "units", &["%", "‰", "percent", "per cent", "pct", "log"]) {
+        return Err(invalid!("{}; give plain factors, and drop the attribute units", statement(variable)));
+    }
+    Ok(())
 }
 
 fn is_read(it: &&Variable) -> bool {
@@ -100,9 +108,10 @@ fn statement(variable: &Variable) -> String {
     format!("{} is in {:?}", variable.name, String::from_iter(variable.text("units").chars().take(80)))
 }
 
-fn check_is_understood(variable: &Variable, store: &Store) -> Result<()> {
+fn check_is_understood(variable: &Variable, store: &Store, in_degrees: bool) -> Result<()> {
     // Places and widths are in degrees too, and whatever is computed from a coordinate inherits its attributes.
-    let is_of_the_grid = || says(variable, "units", &ANGLES) && ["y", "x"].iter().any(|axis| is_angle(store, axis));
+    let is_of_the_grid =
+        || says(variable, "units", &ANGLES) && (in_degrees || ["y", "x"].iter().any(|axis| is_angle(store, axis)));
     let example = match quantity(variable) {
         Some((_, example)) if sizes(variable).is_none() && !is_of_the_grid() => example,
         None if variable.name == "specific_yield" && says(variable, "units", &["%", "cent"]) => "1",
@@ -130,7 +139,11 @@ fn length_of_map(store: &Store) -> Option<StatedUnit> {
 }
 
 fn check_projections(store: &Store) -> Result<()> {
-    let is_in_doubt = |axis: &&str| is_left_to_the_map(store, axis) && could_be_degrees(store, axis);
+    // A night or a field has the cells of its model, whatever their unit.
+    let is_a_model = store.get("top").is_some();
+    let has_a_length = store.variables().filter(is_read).any(|it| length_of(it).is_some());
+    let is_in_doubt =
+        |axis: &&str| is_left_to_the_map(store, axis) && (is_a_model && has_a_length || could_be_degrees(store, axis));
     let is_settled = Projection::all(store).any(|map| map.axes() != Axes::Unknown) || is_angle(store, "y");
     let is_unfit = |map: &Projection| map.axes() == Axes::OtherAngles || !is_settled;
     match Projection::all(store).find(is_unfit).filter(|_| ["y", "x"].iter().all(is_in_doubt)) {

@@ -43,6 +43,11 @@ impl Legend {
         Self { systems, centres: [y, x].map(runs), times: None, bulk: Bulk::default() }
     }
 
+    /// As all are that [`Self::new`] makes.
+    pub fn is_short(&self) -> bool {
+        self.centres.iter().all(|runs| runs.len() <= MOST_RUNS)
+    }
+
     /// The names of the systems of rivers, drains or general heads. It is empty if the model has no such dimension.
     pub fn systems(&self, exchange: Exchange) -> &[String] {
         self.systems.get(&exchange).map_or(&[], Vec::as_slice)

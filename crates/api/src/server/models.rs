@@ -22,6 +22,8 @@ const LEAST_BYTES_PER_CELL: u64 = 32;
 const MOST_NOTE_BYTES: usize = 4 << 10;
 /// Of the names and paths in a layout, which the coordinator keeps in memory for every model.
 const MOST_NAME_BYTES: usize = 128 << 10;
+/// For the same reason.
+const MOST_MULTIPLIERS: usize = 4096;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -132,6 +134,12 @@ async fn begin_load(
     if names.to_string().len() > MOST_NAME_BYTES {
         return Err(Error::invalid(format!(
             "the names and paths in a layout may have {MOST_NAME_BYTES} bytes at most"
+        )));
+    }
+    let multipliers = layout.origin.as_ref().map_or(0, |it| it.multipliers.len());
+    if multipliers > MOST_MULTIPLIERS || layout.cut.len() > MAX_BLOCKS || !layout.legend.is_short() {
+        return Err(Error::invalid(format!(
+            "a layout's lists are too long; it may have {MOST_MULTIPLIERS} factors on the conductivity at most"
         )));
     }
     if layout.blocks.len() > MAX_BLOCKS {

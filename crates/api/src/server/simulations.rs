@@ -8,7 +8,7 @@ use axum::{
     Extension, Json,
     extract::{Path, Query, State},
 };
-use freewheel_model::{Hash, Layout};
+use freewheel_model::{Hash, Layout, Origin};
 use freewheel_protocol::{
     Catalog, JobId, ModelId, ModelRecord, SeriesRecord, SeriesRequest, SeriesSpec, SeriesState, keys,
 };
@@ -62,6 +62,9 @@ async fn start(
         (None, None) => count_steps(&layout).await?,
     };
     plan.check(steps)?;
+    if plan.past().is_some() && layout.takes_no_other_values() {
+        return Err(Origin::misfit().into());
+    }
     client.pin_heads(&mut plan, &layout).await?;
     let from_job = gateway.start_in_own_blocks(&plan, &layout, old).await?;
 

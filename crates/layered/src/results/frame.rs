@@ -5,7 +5,14 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
 use super::{Timetable, Variable, WellFlows};
-use crate::{Aquifer, axis::between, boundaries::KINDS, invalid};
+use crate::{
+    Aquifer,
+    axis::between,
+    boundaries::KINDS,
+    globe::ellipsoid,
+    invalid,
+    projection::{Axes, Projection, are_same},
+};
 
 /// By rioxarray's name.
 const PROJECTION: &str = "spatial_ref";
@@ -68,11 +75,28 @@ impl When {
 impl Aquifer {
     /// The attributes of the projection that its results get.
     pub fn projection(&self) -> Option<Map<String, Value>> {
-        let usual = || attributes(json!({ "grid_mapping_name": "latitude_longitude", "crs_wkt": WGS_84 }));
-        let mut projection = self.store.projection().cloned().or_else(|| self.is_geographic().then(usual))?;
+        let mut projection = self.store.projection().cloned().or_else(|| self.projection_by_attributes())?;
         // A transform would misplace a window, or a map that was cut after it was read.
         projection.retain(|key, _| !key.starts_with('_') && key != "GeoTransform");
         Some(projection)
+    }
+
+    /// Attributes outlive a conversion by hand, so they count only if they agree, and suit the axes.
+    fn projection_by_attributes(&self) -> Option<Map<String, Value>> {
+        let name = self.is_geographic().then_some(("grid_mapping_name", "latitude_longitude".to_owned()));
+        let with = |wkt| {
+            Map::from_iter(name.clone().into_iter().chain([("crs_wkt", wkt)]).map(|(key, it)| (key.into(), it.into())))
+        };
+        let suited = Projection::all(&self.store).filter(|it| (it.axes() == Axes::Degrees) == self.is_geographic());
+        let mut stated = suited.filter_map(|it| it.wkt).map(with);
+        stated.next().filter(|first| stated.all(|other| are_same(first, &other))).or_else(|| {
+            let on_no_datum = |[axis, flattening]: [f64; 2]| {
+                let inverse = if flattening > 0.0 { flattening.recip() } else { 0.0 };
+                let datum = format!(r#"DATUM["unknown",SPHEROID["unknown",{axis},{inverse}]]"#);
+                format!(r#"GEOGCS["unknown",{datum},PRIMEM["Greenwich",0],UNIT["degree",0.0174532925199433]]"#)
+            };
+            self.is_geographic().then(|| with(ellipsoid(&self.store).ok().flatten().map_or(WGS_84.into(), on_no_datum)))
+        })
     }
 }
 
