@@ -32,6 +32,9 @@ def sites(tmp_path, monkeypatch, request):
             for variable, value in store.environment.items():
                 monkeypatch.setenv(variable, value)
             cluster.start(name)
+        # For the workers that are started again.
+        for variable, value in far.environment.items():
+            monkeypatch.setenv(variable, value)
         wait_until(lambda: all("is ready at" in cluster.log(name) for name in cluster.workers), "the workers to start")
         cluster.up().json()
         cluster.run("load", write(plain(60), tmp_path / "plain.zarr"), "--blocks", 2 * count).json()

@@ -212,10 +212,12 @@ def _durations(time: xr.Variable) -> xr.Variable:
 
 
 def _plain_attributes(attributes: Mapping[Any, Any]) -> dict[Any, Any]:
-    """Numbers and lists of them stay so, and all else becomes text, which JSON can hold."""
+    """Numbers, lists and mappings stay so, and all else becomes text, which JSON can hold."""
 
     def plain(value: Any) -> Any:
         value = value.tolist() if isinstance(value, np.ndarray | np.generic) else value
+        if isinstance(value, Mapping):
+            return {str(key): plain(it) for key, it in value.items()}
         if isinstance(value, list | tuple):
             return list(map(plain, value))
         return value if isinstance(value, int | float | None) else str(value)
