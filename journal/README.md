@@ -88,6 +88,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [keeping-data.md](keeping-data.md) | The scrub, and an etcd restored from a backup |
 | [deleting-on-record.md](deleting-on-record.md) | Deleting only on a record, and numbers that outlast a restore |
 | [complete-restores.md](complete-restores.md) | Why a complete restore needs every disk, and what becomes of one that turns up later |
+| [founding-etcd.md](founding-etcd.md) | How empty members agree on a new etcd, into which no old member gets |
 | [restoring-etcd.md](restoring-etcd.md) | Replicas of the catalog on the workers, restoring from them, and passing over a site whose disks hang |
 | [waiting-upgrades.md](waiting-upgrades.md) | Why a newer worker waits, and how the last one knows that it is the last |
 | [packages-and-alerts.md](packages-and-alerts.md) | The `.deb`, telling a missed night without a clock, and a scrape of 3,000 machines |

@@ -23,10 +23,13 @@ class RestoredSite(contextlib.ExitStack):
         self.folder, self.file, self.processes = folder, folder / "cluster.toml", {}
         self.etcd_folder = folder / "data/etcd-hall"
 
-    def open(self, machines, workers=None):
+    def prepare(self, machines):
         self.port = self.enter_context(ports_of_a_cluster())
         self.describe(machines)
         self.run("authority").json()
+
+    def open(self, machines, workers=None):
+        self.prepare(machines)
         self.start("etcd", *(workers or machines))
         self.await_workers(len(workers or machines))
         self.run("load", "basin:side=20").json()

@@ -1,6 +1,7 @@
-"""A member of etcd that has missed a restore does not come back with its old folder."""
+"""A member of etcd that has missed a restore does not come back with its old folder, and an empty one catches up."""
 
 import shutil
+import signal
 
 import pytest
 
@@ -31,6 +32,12 @@ class ThreeSites(RestoredSite):
     def lose_etcd_while_c_is_off(self):
         self.stop(*self.processes), self.empty("ab"), self.start(A, B)
 
+    def rely_on_c(self):
+        """Returns a job for which c has voted."""
+        wait_until((self.folder / "data/etcd-c/member/wal").exists, "the new member", 60)
+        self.stop(A)
+        return self.solve()
+
     def turns_the_old_member_away(self):
         self.start(C)
         return self.processes[C].wait(30) != 0 and "--replace" in self.log(C)
@@ -56,9 +63,7 @@ def test_it_is_shut_out_before_a_refusal_advises_starting_its_site(sites):
 def test_so_is_one_that_had_been_replaced_and_it_can_be_replaced_again(sites):
     def replace_c():
         sites.stop(C), sites.empty("c"), sites.start(NEW_C)
-        wait_until((sites.folder / "data/etcd-c/member/wal").exists, "the new member", 60)
-        sites.stop(A)
-        return sites.solve()
+        return sites.rely_on_c()
 
     first = replace_c()
     sites.lose_etcd_while_c_is_off()
@@ -68,8 +73,86 @@ def test_so_is_one_that_had_been_replaced_and_it_can_be_replaced_again(sites):
     assert sites.jobs() == [first, second]
 
 
-@pytest.mark.xfail(strict=True, reason="N578: an emptied etcd has the ids of the one before it")
 def test_so_is_one_that_returns_before_the_restore_has_begun(sites, tmp_path):
     sites.lose_etcd_while_c_is_off()
     assert "no catalog" in sites.run("backup", tmp_path / "backup").stdout
     assert sites.turns_the_old_member_away()
+
+
+def test_one_that_was_never_stopped_neither_undoes_the_restore_nor_stops_its_sites_workers(sites):
+    deleted = sites.solve()
+    sites.processes[C].send_signal(signal.SIGSTOP)
+    sites.stop(*set(sites.processes) - {C}), sites.empty("ab"), sites.start(A, B)
+    sites.restore("abcdef", "--accept-loss").json()
+    sites.run("delete", "--job", deleted).json()
+    sites.await_workers(6)
+    sites.processes[C].send_signal(signal.SIGCONT)
+    jobs = []
+    for member in (A, B):
+        sites.stop(member), sites.start(member)
+        jobs.append(sites.run("submit", "basin", "--wait", "--near", "c").json()["id"])
+    assert sites.jobs() == jobs and all(sites.processes[name].poll() is None for name in "abcdef")
+
+
+def test_a_refused_restore_removes_no_member(sites):
+    sites.lose_etcd_while_c_is_off()
+    sites.refusal("abde")
+    sites.empty("c"), sites.start(C)
+    sites.restore("abcdef", "--accept-loss").json()
+    sites.rely_on_c()
+
+
+def test_one_that_has_lost_its_disk_waits_for_the_others_and_then_catches_up_unaided(sites):
+    first = sites.solve()
+    sites.stop(B, C), sites.empty("c"), sites.start(C)
+    wait_until(lambda: "once b answers" in sites.log(C), "it to wait")
+    sites.start(B)
+    assert [first, sites.rely_on_c()] == sites.jobs()
+
+
+def test_an_empty_one_does_not_elect_one_that_is_behind(sites):
+    sites.stop(B)
+    job = sites.solve()
+    sites.stop(A, C), sites.empty("c"), sites.start(C)
+    wait_until(lambda: sites.log(C), "it to start, or to wait")
+    sites.start(B)
+    assert sites.run("status", job, "--patience", 8).status
+    sites.start(A)
+    assert [job, sites.rely_on_c()] == sites.jobs()
+
+
+@pytest.mark.parametrize("returns_after_a_refusal", [False, True])
+def test_one_that_misses_a_restore_onto_copies_of_the_others_folders_is_shut_out(sites, returns_after_a_refusal):
+    sites.stop(A, B, C)
+    for site in "ab":
+        shutil.copytree(sites.folder / f"data/etcd-{site}", sites.folder / site)
+    sites.start("etcd")
+    jobs = [sites.solve() for _ in range(8)]
+    sites.stop(*sites.processes), sites.empty("ab")
+    for site in "ab":
+        (sites.folder / site).rename(sites.folder / f"data/etcd-{site}")
+    sites.start(A, B)
+    if returns_after_a_refusal:
+        sites.refusal("abde"), sites.start(C)
+    warning = sites.restore("abcdef", "--accept-loss").json()["warning"] or ""
+    # It may have been brought into line, if the others' term happened to be later than its own.
+    if "member c" in warning or not returns_after_a_refusal:
+        sites.stop(C)
+        assert sites.turns_the_old_member_away()
+        sites.empty("c"), sites.start(NEW_C)
+    assert [*jobs, sites.rely_on_c()] == [job["id"] for job in sites.run("jobs", "--near", "c").json()]
+
+
+def test_a_restore_does_not_wait_for_a_site_that_was_forgotten(tmp_path):
+    def counts_four_workers():
+        sites.run("backup", backup := tmp_path / "backup").json()
+        return b'"workers":4,"doubts"' in backup.read_bytes()
+
+    with ThreeSites(tmp_path) as sites:
+        sites.open("abcdef", "abde")
+        sites.start(*"cf"), sites.await_workers(6)
+        wait_until(lambda: not counts_four_workers(), "the catalog to count the new site")
+        sites.stop(*"cf")
+        for name in "fc":
+            wait_until(lambda name=name: not sites.run("forget", name).status, "it to be forgotten")
+        wait_until(counts_four_workers, "the catalog to count the others alone")

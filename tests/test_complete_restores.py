@@ -1,7 +1,9 @@
 """A restore proves that it is complete, passes nothing over in silence, and changes nothing if it is refused."""
 
 import json
+import re
 import shutil
+import ssl
 import subprocess
 from pathlib import Path
 
@@ -50,7 +52,19 @@ def test_a_refusal_does_not_open_an_old_snapshot_to_the_workers_that_wait(site, 
     assert site.restore("abcde").json()["complete"] and site.jobs() == [kept]
 
 
-@pytest.mark.xfail(strict=True, reason="N577: the roster is known only by its totals")
+def test_a_needless_restore_that_is_refused_can_be_cancelled_and_then_has_cost_nothing(site):
+    site.open("abc")
+    job = site.solve()
+    site.run("token", "add", "bob", "--role", "reader").json()
+    site.stop(*"abc")
+    assert "--cancel" in site.refusal("ab")
+    site.run("restore", "--cancel").json()
+    assert site.jobs() == [job] and len(site.run("token", "list").json()) == 1
+    site.start("c"), site.await_workers(3)
+    site.run("restore", "--cancel").json()
+    assert site.run("verify", job).json()["verified"]
+
+
 def test_the_folder_of_a_drained_slot_does_not_count_for_a_missing_disk(site):
     def has_shrunk():
         site.run("backup", backup := site.folder / "backup").json()
@@ -62,6 +76,7 @@ def test_the_folder_of_a_drained_slot_does_not_count_for_a_missing_disk(site):
     wait_until(has_shrunk, "the catalog to count four workers")
     site.solve(), site.lose_etcd()
     assert "the disks of 1 worker did not come" in site.refusal(["a", "b1", "c0"])
+    assert site.restore(["a", "b0", "b1", "c0"]).json()["complete"]
 
 
 def test_nor_does_all_of_an_old_roster_and_what_the_late_know_can_be_brought_back(site):
@@ -168,7 +183,32 @@ def test_empty_workers_on_an_empty_etcd_begin_no_cluster_where_there_has_been_on
     assert site.jobs() == []
 
 
-@pytest.mark.xfail(strict=True, reason="J54: nothing tells it from a cluster's first worker")
+def test_with_credentials_of_an_earlier_day_and_no_note_a_cluster_begins_only_with_every_machine(site):
+    def two_days_earlier(found):
+        return b"hour-%d" % (int(found[1]) - 48)
+
+    site.prepare("abc")
+    authority = site.folder / "keys/authority.pem"
+    aged = re.sub(rb"hour-(\d+)", two_days_earlier, ssl.PEM_cert_to_DER_cert(authority.read_text()))
+    authority.write_text(ssl.DER_cert_to_PEM_cert(aged))
+    site.start("etcd", *"ab")
+    wait_until(lambda: "waiting for c" in site.log("a") + site.log("b"), "them to wait", 60)
+    site.start("c"), site.await_workers(3)
+    site.run("load", "basin:side=20").json()
+    job = site.solve()
+
+    site.lose_etcd()
+    shutil.rmtree(site.folder / "data/a"), (site.folder / "keys/founded").unlink()
+    site.start("a")
+    wait_until(lambda: "waiting for b" in site.log("a"), "it to wait", 60)
+    site.restore("abc", "--accept-loss").json()
+    site.await_workers(3)
+    assert site.jobs() == [job]
+
+
+@pytest.mark.xfail(
+    strict=True, reason="J54: on the day that they were made, nothing tells it from a cluster's first worker"
+)
 def test_nor_does_one_whose_credentials_have_never_been_used(site):
     site.open("abc")
     site.lose_etcd()
@@ -243,6 +283,7 @@ def test_a_member_of_etcd_that_missed_the_restore_cannot_come_back_with_its_old_
         command = Path(f"/proc/{cluster.pid('etcd2')}/cmdline").read_text().split("\0")[:-1]
         cluster.run("cluster", "down").json()
         shutil.rmtree(cluster.data("etcd0")), shutil.rmtree(cluster.data("etcd1"))
+        assert "away too" in cluster.run("restore", "--accept-loss").json(1)["error"]["message"]
         # It cannot start on a file, as if its machine were off.
         old = cluster.data("etcd2").rename(tmp_path / "old")
         cluster.data("etcd2").touch()
@@ -252,7 +293,7 @@ def test_a_member_of_etcd_that_missed_the_restore_cannot_come_back_with_its_old_
 
         cluster.spawn("etcd2", command)
         cluster.up()
-        wait_until(lambda: "permanently removed" in cluster.log("etcd2"), "the old member to be turned away")
+        wait_until(lambda: "cluster ID mismatch" in cluster.log("etcd2"), "the old member to be turned away")
         cluster.stop("etcd2"), shutil.rmtree(cluster.data("etcd2"))
         cluster.up().json()
         assert cluster.run("submit", "basin", "--wait").json()["certified"]

@@ -3,11 +3,13 @@
 import json
 import shutil
 import signal
+import time
 
 import pytest
 
 from lab import wait_until
 from operated_cluster import OperatedCluster
+from restored_site import LAST_CHANGE_IS_REPLICATED_S
 from support import BAD_INPUT
 
 
@@ -32,6 +34,7 @@ def files(cluster):
 
 def lose_etcd(cluster):
     cluster.stop("etcd0")
+    time.sleep(LAST_CHANGE_IS_REPLICATED_S)
     shutil.rmtree(cluster.data("etcd0"))
 
 
@@ -59,7 +62,8 @@ def test_a_restore_needs_no_backup_and_refuses_what_would_do_harm(cluster, tmp_p
     # One machine goes with it the second time.
     lose_etcd(cluster), cluster.stop("worker0"), shutil.rmtree(cluster.data("worker0"))
     assert "no disk came from worker0" in refusal(cluster.run("restore", backup), 1)
-    assert "replica" in cluster.run("restore", backup, "--accept-loss").json()["source"]
+    restored = cluster.run("restore", backup, "--accept-loss").json()
+    assert "replica" in restored["source"] and restored["lost_changes"] == 0
     assert jobs(cluster) == [kept, later]
     for job in (kept, later):
         cluster.run("verify", job).json()
@@ -94,7 +98,8 @@ def test_a_worker_that_slept_through_a_restore_stops_and_then_joins(cluster):
     try:
         lose_etcd(cluster)
         assert "may know of later changes" in refusal(cluster.run("restore", "--wait", 3), 1)
-        assert "did not start" in cluster.run("restore", "--wait", 3, "--accept-loss").json()["warning"]
+        restored = cluster.run("restore", "--wait", 3, "--accept-loss").json()
+        assert "did not start" in restored["warning"] and restored["lost_changes"] == 0
         cluster.run("delete", "--job", job).json()
     finally:
         plan.write_text(whole)

@@ -12,4 +12,6 @@ Tests: `tests/test_complete_restores.py::test_a_member_of_etcd_that_missed_the_r
 
 **Fix.** Before it fills etcd, `restore` removes each member that has not started in it within ten seconds, and says so. etcd turns a removed member away for good.
 
-**Cost.** That member must be brought back with `etcd --replace`. Members that are put back from their own old folders, and not emptied, are not covered: etcd's records then show all as started.
+**Cost.** That member must be brought back with `etcd --replace`. Members that are put back from their own old folders, and not emptied, are [N611](N611-a-restore-onto-copied-folders-lets-a-member-back.md).
+
+[N578](N578-an-emptied-etcd-has-the-old-ids.md) has since mended the cause. A refused `restore` removes no member, and `freewheel etcd` goes by the ids in the folder.

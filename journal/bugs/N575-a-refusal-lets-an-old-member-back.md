@@ -13,3 +13,5 @@ Tests: `tests/test_absent_members.py::test_it_is_shut_out_before_a_refusal_advis
 **Fix.** Members that have not started are removed before the workers are waited for. One that returns sooner still is [N578](N578-an-emptied-etcd-has-the-old-ids.md).
 
 **Cost.** A restore that is refused has removed them too. Each is brought back with `etcd --replace`, and says so when it is started.
+
+[N578](N578-an-emptied-etcd-has-the-old-ids.md) has since mended the cause. A refused `restore` removes no member, and `freewheel etcd` goes by the ids in the folder.

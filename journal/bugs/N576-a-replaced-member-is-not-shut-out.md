@@ -13,3 +13,5 @@ Tests: `tests/test_absent_members.py::test_so_is_one_that_had_been_replaced_and_
 **Fix.** Before `freewheel etcd` starts on an old folder, it asks the other members. If those that answer know it neither by name nor by address, it refuses. One that hears from none is [N578](N578-an-emptied-etcd-has-the-old-ids.md).
 
 **Cost.** A member starts up to 1.5 s later while another is silent.
+
+[N578](N578-an-emptied-etcd-has-the-old-ids.md) has since mended the cause. A refused `restore` removes no member, and `freewheel etcd` goes by the ids in the folder.

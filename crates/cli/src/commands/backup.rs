@@ -121,10 +121,18 @@ pub struct Restore {
     // See journal/complete-restores.md.
     #[arg(long, requires_all = ["backup", "accept_loss"])]
     prefer_backup: bool,
+    /// Restore nothing, but open etcd as it was before a restore that was refused. Only if etcd was never lost or put back
+    // Off by default: it gains the way back from a needless restore while a disk is missing. On an etcd that is out of
+    // date, the workers that wait would give stale answers. See journal/complete-restores.md.
+    #[arg(long, conflicts_with_all = ["backup", "accept_loss", "wait"])]
+    cancel: bool,
 }
 
 impl Restore {
     pub async fn run(self, output: Output) -> Result {
+        if self.cancel {
+            return cancel(self.place.find()?, output).await;
+        }
         let backup = self.backup.as_deref().map(read_backup).transpose()?;
         let Found { records, members, address, machines, local } = self.place.find()?;
         check_is_silent(&address).await?;
@@ -157,8 +165,8 @@ impl Restore {
         };
         let removed = records.missing_among(&members).await.into_iter().map(|name| {
             format!(
-                "etcd's member {name} did not start, and is no longer one; to bring it back, move its folder away and \
-                 run `freewheel etcd --replace` there"
+                "etcd's member {name} did not start, or has another history; to bring it back, move its folder away \
+                 and run `freewheel etcd --replace` there"
             )
         });
         let warning = display::joined((!survey.is_whole()).then(loss).into_iter().chain(forgotten).chain(removed));
@@ -174,6 +182,21 @@ impl Restore {
         });
         Ok(Exit::Done)
     }
+}
+
+async fn cancel(Found { records, local, .. }: Found, output: Output) -> Result {
+    let is_open = tokio::sync::Notify::new();
+    let cancel = async {
+        let too_late =
+            "a restore has begun to fill etcd, and cannot be cancelled; run `freewheel restore` to finish it";
+        records.cancel_restore().await?.then(|| is_open.notify_one()).ok_or_else(|| Failure::failed(too_late))
+    };
+    match &local {
+        Some(local) => local.start_around(cancel, &is_open, &Steps::new("starting")).await?,
+        None => cancel.await?,
+    }
+    output.result(&json!({ "cancelled": true }), || display::done("No restore is under way, and etcd is open."));
+    Ok(Exit::Done)
 }
 
 /// A restore stops every worker.
@@ -213,7 +236,8 @@ fn explain(obstacle: Obstacle) -> Failure {
         Obstacle::MayLose(survey) => Failure::failed(format!(
             "{}. So nothing was restored. Start any that are missing, with their disks mounted, and run this again. If \
              there are no more, add --accept-loss, which forgets them with all that only they hold, and revokes every \
-             named token. The workers that have come wait until then",
+             named token. The workers that have come wait until then. If etcd was never lost or put back, \
+             `freewheel restore --cancel` lets them go on instead",
             risk(&survey)
         )),
         Obstacle::BackupHasForked => Failure::failed(

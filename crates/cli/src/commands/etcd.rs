@@ -10,7 +10,7 @@ use std::{
 
 use freewheel_node::{
     Credentials,
-    etcd::{Member, check_newcomer, check_returner, check_version, make_room, replace_member},
+    etcd::{Entrance, Member, admit_newcomer, check_returner, check_version, has_run_in, make_room, replace_member},
     gateways::{Forwarder, inside},
 };
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
@@ -28,9 +28,10 @@ use crate::{
 #[command(after_help = "\
 Examples:
   freewheel etcd --cluster /etc/freewheel/cluster.toml
-  freewheel etcd --cluster /etc/freewheel/cluster.toml --replace     After its disk was lost
+  freewheel etcd --cluster /etc/freewheel/cluster.toml --replace     If it says so
   freewheel etcd --cluster /etc/freewheel/cluster.toml --make-room   If `doctor` says that it is full
 
+On an empty folder it joins the etcd that is running, and catches up, or founds one with other empty members.
 The process becomes etcd, which must be installed. In a cluster with gateways it stays beside etcd,
 and takes its calls to the other members through them.")]
 pub struct Etcd {
@@ -63,26 +64,27 @@ impl Etcd {
         let (member, folder) = file.member(self.site.or(gateways.home).as_deref())?;
         let gateways = file.gateways(Some(&member.name))?;
         let (program, credentials) = (find_etcd()?, Credentials::load(&file.credentials)?.through(&gateways));
-        let is_new = !folder.join("member").exists();
+        let is_new = !has_run_in(&folder);
         // One that has run before has its peers in its folder.
-        let mut members = if is_new { file.members()? } else { file.known_members()?.0 };
+        let members = if is_new { file.members()? } else { file.known_members()?.0 };
         if is_new {
             check_is_ours(member.client, &gateways, &credentials).await?;
         }
-        if self.replace {
+        let (entrance, members) = if self.replace {
             if fs::read_dir(&folder).is_ok_and(|mut entries| entries.next().is_some()) {
                 let folder = folder.display();
                 return Err(Failure::bad_input(format!(
                     "{folder} is not empty; stop that member and move it away first"
                 )));
             }
-            members = replace_member(&credentials, &members, &member, &[]).await?;
+            (Entrance::Joining, replace_member(&credentials, &members, &member, &[]).await?)
         } else if is_new {
-            check_newcomer(&credentials, &members, &member).await?;
+            admit_newcomer(&credentials, &members, &member, |why| display::warn(why)).await?
         } else {
-            check_returner(&credentials, &members, &member).await?;
-        }
-        let arguments = member.arguments(&members, &folder, &credentials, self.replace);
+            check_returner(&credentials, &members, &member, &folder).await?;
+            (Entrance::Joining, members)
+        };
+        let arguments = member.arguments(&members, &folder, &credentials, entrance);
         let mut etcd = process::Command::new(&program);
         // A proxy for the object store is no way to its peers, nor to its own port.
         etcd.args(arguments).env("NO_PROXY", "*");

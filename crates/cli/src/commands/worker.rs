@@ -179,6 +179,7 @@ impl Worker {
         Ok(Whereabouts {
             site: site.clone(),
             machine: self.machine.clone().map_or_else(host_name, Ok)?.trim().into(),
+            all_machines: Vec::new(),
             rack: None,
             off_site_mbit: None,
             data: data.clone(),
@@ -199,6 +200,7 @@ impl Worker {
         let Whereabouts {
             site,
             machine,
+            all_machines,
             rack,
             off_site_mbit,
             data,
@@ -245,6 +247,7 @@ impl Worker {
             advertise,
             site,
             machine,
+            all_machines,
             rack: self.rack.or(rack).unwrap_or_default(),
             api: format!("https://{api}"),
             folder: data,

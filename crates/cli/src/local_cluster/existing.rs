@@ -73,7 +73,7 @@ impl LocalCluster {
         self.stop().await?;
         check_is_the_only_one(&self.folder, &self.plan).await?;
         let (credentials, mut newcomers) = (folder::credentials(&address.credentials)?, Newcomers(Vec::new()));
-        start_etcd(&self.folder, self.members(), &credentials, &mut newcomers).await?;
+        start_etcd(&self.folder, &self.plan, &credentials, &mut newcomers).await?;
         let workers = async {
             has_begun.notified().await;
             start_workers(&self.folder, &self.plan, &address, &mut newcomers).await

@@ -90,7 +90,7 @@ impl Up {
 
         let steps = Steps::new("starting");
         let mut newcomers = Newcomers(Vec::new());
-        start_etcd(&folder, &plan.members, &credentials, &mut newcomers).await?;
+        start_etcd(&folder, &plan, &credentials, &mut newcomers).await?;
         start_workers(&folder, &plan, &address, &mut newcomers).await?;
         let room = async { Ok(etcd::make_room(&credentials, &members).await?) };
         tokio::try_join!(wait_for_workers(&address, &plan, &newcomers.0, &steps), room)?;
@@ -108,10 +108,13 @@ impl Up {
 }
 
 fn has_no_data(folder: &Path, plan: &Plan) -> bool {
-    let data = |name: &String| Process::new(folder, name).data();
-    let has_no_blobs = |data: PathBuf| !data.join("blobs").exists() || is_seen_to_be_empty(&data);
-    plan.members.iter().all(|member| !data(&member.name).join("member").exists())
-        && plan.workers.iter().all(|worker| has_no_blobs(data(&worker.machine)))
+    !plan.members.iter().any(|member| etcd::has_run_in(&Process::new(folder, &member.name).data()))
+        && has_no_blobs(folder, plan)
+}
+
+fn has_no_blobs(folder: &Path, plan: &Plan) -> bool {
+    let mut folders = plan.workers.iter().map(|worker| Process::new(folder, &worker.machine).data());
+    folders.all(|data| !data.join("blobs").exists() || is_seen_to_be_empty(&data))
 }
 
 /// Whatever answers at the cluster's ports must be a process of this very folder, and not of one that it is a copy of.
@@ -139,26 +142,36 @@ async fn check_is_the_only_one(folder: &Path, plan: &Plan) -> Result<()> {
     Ok(())
 }
 
-async fn start_etcd(
-    folder: &Path,
-    members: &[etcd::Member],
-    credentials: &Credentials,
-    newcomers: &mut Newcomers,
-) -> Result<()> {
+async fn start_etcd(folder: &Path, plan: &Plan, credentials: &Credentials, newcomers: &mut Newcomers) -> Result<()> {
     let (program, process) = (find_etcd()?, |member: &etcd::Member| Process::new(folder, &member.name));
-    let (intact, empty): (Vec<_>, Vec<_>) =
-        members.iter().partition(|member| process(member).data().join("member").exists());
+    let (intact, empty): (Vec<_>, Vec<_>) = plan.members.iter().partition(|it| etcd::has_run_in(&process(it).data()));
     // An empty member beside a majority that is not has lost its disk, and with it the memory of its votes.
     let replacing = intact.len() > empty.len();
-    for (at, &member) in intact.iter().chain(&empty).enumerate() {
-        let (process, mut peers) = (process(member), members.to_vec());
-        let joining = at.checked_sub(intact.len()).filter(|_| replacing);
-        if let Some(turn) = joining {
-            process.kill();
-            peers = etcd::replace_member(credentials, members, member, &empty[turn + 1..]).await?;
+    for remnant in intact.iter().filter(|_| !replacing).map(|member| process(member)) {
+        if !has_no_blobs(folder, plan) {
+            return Err(Failure::failed(format!(
+                "etcd has lost too many of its members' folders to go on; put them back, or move {} away too, and run \
+                 `freewheel restore`",
+                remnant.data().display()
+            )));
         }
-        let arguments = member.arguments(&peers, &process.data(), credentials, joining.is_some());
-        newcomers.start(&process, &program, arguments).await?;
+        // As after a first start that was interrupted.
+        remnant.kill();
+        remnant.ended().await?;
+        let aside = remnant.data().with_extension(std::process::id().to_string());
+        std::fs::rename(remnant.data(), aside).trying_to(format_args!("move {} away", remnant.data().display()))?;
+    }
+    let entrance = if replacing { etcd::Entrance::Joining } else { etcd::Entrance::of_a_new_etcd() };
+    for (at, &member) in intact.iter().chain(&empty).enumerate() {
+        let (process, mut peers) = (process(member), plan.members.clone());
+        if let Some(turn) = at.checked_sub(intact.len()) {
+            process.kill();
+            process.ended().await?;
+            if replacing {
+                peers = etcd::replace_member(credentials, &plan.members, member, &empty[turn + 1..]).await?;
+            }
+        }
+        newcomers.start(&process, &program, member.arguments(&peers, &process.data(), credentials, entrance)).await?;
     }
     Ok(())
 }

@@ -1,25 +1,26 @@
 //! Running etcd's members: how to start one, and how to replace one that has lost its disk.
 
 use std::{
+    fs::{self, File},
+    io::Read,
     net::SocketAddr,
-    path::Path,
+    path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
+use freewheel_model::Hash;
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use serde_json::json;
 
 use super::{
     gateway::{Failure, Gateway, Repeat},
-    messages::MemberList,
+    messages::{Listed, MemberList},
     roll_call,
 };
 use crate::{Credentials, Error, Result, error::Context, gateways::inside};
 
 /// etcd refuses to change its membership until the others have been connected for five seconds.
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(30);
-/// For a member that was started just after the others.
-const TIME_TO_START: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Member {
@@ -28,14 +29,29 @@ pub struct Member {
     pub peer: SocketAddr,
 }
 
+/// How a member comes to be part of its etcd.
+#[derive(Clone, Copy)]
+pub enum Entrance {
+    /// With this token, which all the founders share, and which no earlier etcd has had.
+    Founding(Hash),
+    /// It has run before, or the others are running and expect it.
+    Joining,
+}
+
+impl Entrance {
+    pub fn of_a_new_etcd() -> Self {
+        Self::Founding(crate::credentials::random())
+    }
+}
+
 impl Member {
-    /// etcd's command line. A member is `joining` if its folder is empty and the others are already running.
+    /// etcd's command line.
     pub fn arguments(
         &self,
         members: &[Member],
         folder: &Path,
         credentials: &Credentials,
-        joining: bool,
+        entrance: Entrance,
     ) -> Vec<String> {
         let cluster: Vec<_> = members.iter().map(|member| format!("{}={}", member.name, url(member.peer))).collect();
         let mut arguments = vec![
@@ -46,8 +62,10 @@ impl Member {
             format!("--listen-peer-urls={}", url(inside(self.peer))),
             format!("--initial-advertise-peer-urls={}", url(self.peer)),
             format!("--initial-cluster={}", cluster.join(",")),
-            format!("--initial-cluster-state={}", if joining { "existing" } else { "new" }),
-            format!("--initial-cluster-token=freewheel-{:.16}", credentials.authority()),
+            match entrance {
+                Entrance::Founding(token) => format!("--initial-cluster-token=freewheel-{token:.16}"),
+                Entrance::Joining => "--initial-cluster-state=existing".into(),
+            },
         ];
         for side in ["", "peer-"] {
             let files = [("cert", "etcd.pem"), ("key", "etcd.key"), ("trusted-ca", "authority.pem")];
@@ -79,39 +97,53 @@ fn url(address: SocketAddr) -> String {
     format!("https://{address}")
 }
 
-/// Refuses to let an empty member start beside an etcd that is running without it, since it could found a second one.
-pub async fn check_newcomer(credentials: &Credentials, members: &[Member], newcomer: &Member) -> Result<()> {
-    let others = Vec::from_iter(members.iter().filter(|&member| member != newcomer).map(|member| member.client));
-    let Some((other, _)) =
-        roll_call::call(credentials, &others).await.into_iter().find(|(_, list)| !list.has(newcomer))
-    else {
-        return Ok(());
-    };
-    Err(Error::Invalid(format!(
-        "the etcd at {other} is running, and has no member at {}, so this one could found a second cluster beside it; \
-         take the `etcd` line of site {} out of the cluster file. Its workers will use the members that there are. If \
-         `freewheel restore` has removed this member, start it once with --replace instead",
-        newcomer.peer, newcomer.name
-    )))
+/// Whether a member has run in this folder.
+pub fn has_run_in(folder: &Path) -> bool {
+    files_in(folder, "wal").next().is_some()
 }
 
-/// Refuses to let a member start on its old folder if the others no longer have it. etcd itself knows a removed member only
-/// by its id, and one that was emptied has never heard the id of a member that had been replaced.
-pub async fn check_returner(credentials: &Credentials, members: &[Member], returner: &Member) -> Result<()> {
-    let others = Vec::from_iter(members.iter().filter(|&member| member != returner).map(|member| member.client));
+fn files_in(folder: &Path, kind: &'static str) -> impl Iterator<Item = PathBuf> {
+    let files = fs::read_dir(folder.join("member").join(kind)).into_iter().flatten().flatten().map(|file| file.path());
+    files.filter(move |file| file.extension().is_some_and(|it| it == kind))
+}
+
+/// Refuses to let a member start on its old folder if the others do not have it, by the ids in that folder. They would
+/// turn it away, but etcd would then run on alone for ever.
+pub async fn check_returner(
+    credentials: &Credentials,
+    members: &[Member],
+    returner: &Member,
+    folder: &Path,
+) -> Result<()> {
+    const HEAD_BYTES: u64 = 16 << 10;
+    let mut heads = Vec::new();
+    for path in files_in(folder, "wal").chain(files_in(folder, "snap")) {
+        let read = File::open(&path).and_then(|file| file.take(HEAD_BYTES).read_to_end(&mut heads));
+        read.trying_to(format_args!("read {}", path.display()))?;
+    }
+    let has = |sought: &[u8]| heads.windows(sought.len()).any(|bytes| bytes == sought);
+    // Each file of etcd's log begins with a Protobuf message of the member's id and the cluster's.
+    let is_of = |member: u64, cluster: u64| {
+        has(&postcard::to_stdvec(&(0x08_u8, member, 0x10_u8, cluster)).expect("numbers have a binary form"))
+    };
+    let knows_it = |list: &MemberList| list.members.iter().any(|it| is_of(it.id, list.header.cluster_id));
+    // Its first entries name its peers, as each snapshot does. Any others were added to the file, and have no say.
+    let peers = members.iter().filter(|&member| member != returner && has(url(member.peer).as_bytes()));
+    let others = Vec::from_iter(peers.map(|member| member.client));
     let answers = roll_call::call(credentials, &others).await;
-    let knows_it = |list: &MemberList| list.has(returner) || list.members.iter().any(|it| it.name == returner.name);
-    if answers.is_empty() || answers.values().any(knows_it) {
+    // Fewer may be the ones that were left behind.
+    if answers.len() <= members.len() / 2 || answers.values().any(knows_it) {
         return Ok(());
     }
     Err(Error::Invalid(format!(
-        "{} is no longer a member of etcd, as after a `freewheel restore` that it missed, and its old folder could undo \
-         that; move the folder away, and start it once with --replace",
-        returner.name
+        "{} is not of the etcd that the other members have, as after a loss of etcd that it missed; move that folder \
+         away, and start this member once with --replace. If it is the others whose disks \
+         are not mounted, mend that instead",
+        folder.display()
     )))
 }
 
-/// Removes a member that has lost its disk and adds it anew. Then start it with an empty folder, as `joining` the
+/// Removes a member that has lost its disk and adds it anew. Then start it with an empty folder, as joining the
 /// members that are returned.
 ///
 /// It must not simply be restarted: it has forgotten what it voted for and acknowledged, and Raft relies on both.
@@ -125,7 +157,8 @@ pub async fn replace_member(
 ) -> Result<Vec<Member>> {
     let others = Vec::from_iter(members.iter().filter(|&member| member != lost));
     if others.len() < 2 {
-        let advice = "with fewer than three members, etcd cannot outlive the loss of one; restore it from a snapshot";
+        let advice = "with fewer than three members, etcd cannot outlive the loss of one; stop them, move their folders \
+                      away, start them empty, and run `freewheel restore`";
         return Err(Error::Invalid(advice.into()));
     }
     // A member that is added but cannot start still counts, and may cost etcd its majority for good. A few may be
@@ -142,7 +175,7 @@ pub async fn replace_member(
     let (gateway, started) = (Gateway::new(credentials, &addresses), Instant::now());
     let failure = loop {
         match remove_and_add(&gateway, lost, also_lost).await {
-            Ok(list) => return Ok(members.iter().filter(|member| list.has(member)).cloned().collect()),
+            Ok(list) => return Ok(list.described_by(members)),
             Err(failure) if started.elapsed() >= REPLACEMENT_TIMEOUT => break failure,
             Err(_) => tokio::time::sleep(Duration::from_millis(250)).await,
         }
@@ -154,29 +187,11 @@ pub async fn replace_member(
     Err(failure).trying_to(format_args!("replace etcd's member {}{advice}", lost.name))
 }
 
-/// Removes those that have never started in this etcd. One that was emptied has the ids of the etcd before it, so such a
-/// member could return with its old folder and its higher term, win an election, and put the old records back.
-pub(super) async fn remove_unstarted(gateway: &Gateway) {
-    let started = Instant::now();
-    let attempt = async || {
-        let list: MemberList = gateway.call("cluster/member/list", &json!({}), Repeat::Harmless).await?;
-        let Some(absent) = list.members.iter().find(|member| member.client_urls.is_empty()) else { return Ok(true) };
-        if started.elapsed() >= TIME_TO_START {
-            let removal = json!({ "ID": absent.id.to_string() });
-            gateway.call::<IgnoredAny>("cluster/member/remove", &removal, Repeat::Never).await?;
-        }
-        Ok::<_, Failure>(false)
-    };
-    while !attempt().await.inspect_err(|error| tracing::warn!("no answer from etcd: {error}")).unwrap_or(false) {
-        tokio::time::sleep(Duration::from_secs(1)).await;
-    }
-}
-
 impl super::Records {
-    /// The names of those that etcd is known to lack.
+    /// The names of those that etcd is known to lack, or that have never started in it.
     pub async fn missing_among<'a>(&self, members: &'a [Member]) -> Vec<&'a str> {
         let list = self.gateway.call::<MemberList>("cluster/member/list", &json!({}), Repeat::Harmless).await;
-        let is_missing = |member: &&Member| list.as_ref().is_ok_and(|list| !list.has(member));
+        let is_missing = |member: &&Member| list.as_ref().is_ok_and(|list| !list.has_started(member));
         members.iter().filter(is_missing).map(|member| member.name.as_str()).collect()
     }
 }
@@ -194,7 +209,28 @@ async fn remove_and_add(gateway: &Gateway, lost: &Member, also_lost: &[&Member])
 }
 
 impl MemberList {
-    fn has(&self, member: &Member) -> bool {
-        self.members.iter().any(|it| it.peer_urls.contains(&url(member.peer)))
+    pub(super) fn has(&self, member: &Member) -> bool {
+        self.members.iter().any(|it| it.is(member))
+    }
+
+    pub(super) fn has_started(&self, member: &Member) -> bool {
+        self.members.iter().any(|it| it.is(member) && !it.client_urls.is_empty())
+    }
+
+    /// One that joins must name them all, even those that were taken out of the cluster file.
+    pub(super) fn described_by(&self, members: &[Member]) -> Vec<Member> {
+        let undescribed = |listed: &Listed| {
+            let peer = listed.peer_urls.first()?.strip_prefix("https://")?.parse().ok()?;
+            Some(Member { name: listed.id.to_string(), client: peer, peer })
+        };
+        let describe =
+            |listed: &Listed| members.iter().find(|it| listed.is(it)).cloned().or_else(|| undescribed(listed));
+        self.members.iter().filter_map(describe).collect()
+    }
+}
+
+impl Listed {
+    fn is(&self, member: &Member) -> bool {
+        self.peer_urls.contains(&url(member.peer))
     }
 }

@@ -199,8 +199,6 @@ pub struct Listed {
     /// Empty until it has started in this etcd.
     #[serde(default, rename = "clientURLs")]
     pub client_urls: Vec<String>,
-    #[serde(default)]
-    pub name: String,
 }
 
 fn number<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {

@@ -12,10 +12,12 @@ mod joining;
 mod leadership;
 mod member;
 pub(crate) mod messages;
+mod newcomer;
 mod paging;
 mod restoring;
 mod roll_call;
 mod space;
+mod strays;
 #[cfg(test)]
 mod tests;
 mod translation;
@@ -32,14 +34,16 @@ use std::{
 
 pub use fitness::{check_version, holds_a_cluster};
 pub use founded::Founded;
+pub(crate) use founded::await_every_machine;
 use freewheel_model::Hash;
 use freewheel_protocol::{Outcome, Transaction, keys};
 use gateway::{Gateway, Repeat};
 use identity::Identity;
 pub(crate) use joining::JOIN_GAP;
 use leadership::Leadership;
-pub use member::{Member, check_newcomer, check_returner, replace_member};
+pub use member::{Entrance, Member, check_returner, has_run_in, replace_member};
 use messages::{Operation, Txn, TxnResponse};
+pub use newcomer::admit_newcomer;
 pub use restoring::{Contents, Records, RestoreOptions, read_backup};
 use space::Upkeep;
 pub(crate) use space::is_half_full;
@@ -112,6 +116,14 @@ impl Etcd {
 
     /// `None` if the outcome is unknown.
     pub async fn transact(&self, transaction: &Transaction) -> Result<Option<Outcome>> {
+        match self.attempt(transaction).await {
+            // A member of an earlier etcd may have been left running. It answers only what needs no majority.
+            Err(_) if transaction.may_lag => self.attempt(&Transaction { may_lag: false, ..transaction.clone() }).await,
+            outcome => outcome,
+        }
+    }
+
+    async fn attempt(&self, transaction: &Transaction) -> Result<Option<Outcome>> {
         let known = self.revision.load(Relaxed);
         let writes = !transaction.writes.is_empty();
         let (repeat, _steady) =

@@ -11,10 +11,11 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use freewheel_model::Draft;
 use freewheel_protocol::{
-    Backup, Catalog, Obstacle, Offer, Outcome, Registration, Restore, RestoredStore, Summary, Survey, Transaction,
-    WorkerId, Writes, keys, take_part,
+    Backup, Catalog, FolderTag, Obstacle, Offer, Outcome, Registration, Restore, RestoredStore, Summary, Survey,
+    Transaction, WorkerId, Writes, cancel_restore, keys, take_part,
 };
 
 use super::{
@@ -72,8 +73,8 @@ impl RestoredStore for Records {
         tokio::time::sleep(duration).await;
     }
 
-    async fn shut_out_absentees(&self) {
-        super::member::remove_unstarted(&self.gateway).await;
+    async fn shut_out_strays(&self, key: &str) {
+        super::strays::remove(&self.gateway, &self.prefix, key).await;
     }
 
     async fn compact(&self, revision: u64) {
@@ -136,16 +137,10 @@ impl Records {
         options: &RestoreOptions,
         progress: &dyn Fn(usize, Option<usize>),
     ) -> Result<Result<Survey, Obstacle>> {
-        let entries = self.read(&[identity::KEY, FORMER_IDENTITY]).await?.entries;
-        let value = |key| entries.iter().find(|entry| entry.key == key).map(|entry| entry.value.clone());
-        let former = match value(identity::KEY).unwrap_or_default() {
-            closed if closed == identity::RESTORING => value(FORMER_IDENTITY),
-            open => Some(open),
-        };
+        let former = self.identity_before_a_restore().await?;
         let found = former.as_deref().and_then(Identity::parse);
         found.iter().try_for_each(|found| format::check(found.format, "etcd"))?;
         let (epoch, cluster) = (random(), found.map(|found| found.cluster));
-        let identities = |now, former| Writes::from([(identity::KEY.into(), now), (FORMER_IDENTITY.into(), former)]);
         let (backup, of_backup) = options.backup.as_ref().map(|(backup, format)| (backup, *format)).unzip();
         // A restore is no upgrade, whichever build's command makes it.
         let opening = &|survey: &Survey| {
@@ -166,10 +161,26 @@ impl Records {
             accepts_loss: options.accepts_loss,
             closing: identities(Some(identity::RESTORING.into()), former.clone()),
             opening,
-            reopening: former.map(|former| identities(Some(former).filter(|it| !it.is_empty()), None)),
+            reopening: former.map(reopening),
             progress,
         };
         Ok(restore.run().await)
+    }
+
+    /// Opens etcd as it was before a restore that has not ended. Returns false if that has begun to fill it.
+    pub async fn cancel_restore(&self) -> Result<bool> {
+        let Some(former) = self.identity_before_a_restore().await? else { return Ok(false) };
+        Ok(cancel_restore(self, reopening(former)).await)
+    }
+
+    /// Empty if it had none. `None` if the restore, being an earlier build's, did not note it.
+    async fn identity_before_a_restore(&self) -> Result<Option<Bytes>> {
+        let entries = self.read(&[identity::KEY, FORMER_IDENTITY]).await?.entries;
+        let value = |key| entries.iter().find(|entry| entry.key == key).map(|entry| entry.value.clone());
+        Ok(match value(identity::KEY).unwrap_or_default() {
+            closed if closed == identity::RESTORING => value(FORMER_IDENTITY),
+            open => Some(open),
+        })
     }
 
     /// Offers what a worker's folder knows to the restore that is under way, and returns once that is over. It speaks for
@@ -189,6 +200,7 @@ impl Records {
             off_thread(move || catalog_file::read(&path, is_wanted).ok().flatten())
         };
         let (mut cluster, mut formats, mut marks, mut replicas) = (None, Vec::new(), Vec::new(), Vec::new());
+        let mut folders = Vec::new();
         for folder in [folder].into_iter().chain(others) {
             let replica = read(folder, |key| Summary::KEYS.contains(&key)).await;
             let its_cluster = folder.store_identity().or(replica.as_ref().map(|replica| replica.cluster));
@@ -198,7 +210,11 @@ impl Records {
             }
             let replica = replica.filter(|replica| Some(replica.cluster) == cluster);
             replicas.extend(replica.and_then(|replica| Some((folder, replica.summary()?))));
-            marks.extend(Some(folder.lineage()?.mark()).filter(|mark| mark.version > 0));
+            let mark = folder.lineage()?.mark();
+            if mark.version > 0 {
+                marks.push(mark);
+                folders.extend(folder.has_lasting_id().then(|| FolderTag::from(folder.id())));
+            }
             formats.extend(folder.format());
         }
         let (best, replica) = replicas.into_iter().max_by_key(|(_, replica)| replica.lineage.confirmations()).unzip();
@@ -210,6 +226,7 @@ impl Records {
             more_disks: marks.len().saturating_sub(1),
             heard: marks.into_iter().max_by_key(|mark| mark.version).unwrap_or_default(),
             replica,
+            folders,
         };
         let store = Self::new(&options.credentials, &options.etcd, &options.prefix);
         take_part(&store, &offer, || read(best.unwrap_or(folder), |_| true)).await;
@@ -234,6 +251,14 @@ impl Records {
         let (held, revision) = (response.succeeded, response.header.revision);
         Ok(Outcome { held, revision, entries: response.entries(&self.prefix).collect(), space: None })
     }
+}
+
+fn identities(now: Option<Bytes>, former: Option<Bytes>) -> Writes {
+    Writes::from([(identity::KEY.into(), now), (FORMER_IDENTITY.into(), former)])
+}
+
+fn reopening(former: Bytes) -> Writes {
+    identities(Some(former).filter(|it| !it.is_empty()), None)
 }
 
 /// Reads a backup, and checks every record in it. It comes with its format.

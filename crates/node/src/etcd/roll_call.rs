@@ -31,9 +31,12 @@ pub async fn call(credentials: &Credentials, members: &[SocketAddr]) -> BTreeMap
 /// Those that do not answer, unless two that do are of different etcds.
 pub async fn absentees(credentials: &Credentials, members: &[SocketAddr]) -> Result<Vec<SocketAddr>> {
     let lists = call(credentials, members).await;
+    check_are_one(&lists)?;
+    Ok(members.iter().copied().filter(|member| !lists.contains_key(member)).collect())
+}
+
+pub fn check_are_one(lists: &BTreeMap<SocketAddr, MemberList>) -> Result<()> {
     let answers = Vec::from_iter(lists.iter().map(|(&member, list)| (member, list.header.cluster_id)));
-    match answers.windows(2).find(|pair| pair[0].1 != pair[1].1) {
-        Some(pair) => Err(Error::TwoStores(pair[0].0, pair[1].0)),
-        None => Ok(members.iter().copied().filter(|member| !lists.contains_key(member)).collect()),
-    }
+    let strangers = answers.windows(2).find(|pair| pair[0].1 != pair[1].1);
+    strangers.map_or(Ok(()), |pair| Err(Error::TwoStores(pair[0].0, pair[1].0)))
 }

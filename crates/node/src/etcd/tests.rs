@@ -42,13 +42,14 @@ impl Cluster {
         let credentials = Credentials::create(&folder.path().join("credentials"), &[host]).unwrap();
         let (members, processes) = ((0..size).map(member).collect(), (0..size).map(|_| None).collect());
         let mut cluster = Self { folder, credentials, members, processes };
-        (0..size).for_each(|at| cluster.run(at, false));
+        let entrance = Entrance::of_a_new_etcd();
+        (0..size).for_each(|at| cluster.run(at, entrance));
         cluster
     }
 
-    fn run(&mut self, at: usize, joining: bool) {
+    fn run(&mut self, at: usize, entrance: Entrance) {
         let (member, credentials) = (&self.members[at], &self.credentials);
-        let arguments = member.arguments(&self.members, &self.folder.path().join(&member.name), credentials, joining);
+        let arguments = member.arguments(&self.members, &self.folder.path().join(&member.name), credentials, entrance);
         let process = Command::new("etcd").args(arguments).stdout(Stdio::null()).stderr(Stdio::null()).spawn();
         self.processes[at] = Some(process.expect("these tests need etcd: `make test` installs it"));
     }
@@ -176,7 +177,7 @@ async fn an_emptied_etcd_is_refused_by_running_and_by_restarted_workers() {
     let etcd = cluster.join(&[0], "", None).await.unwrap();
     assert_eq!(cluster.join(&[0], "", None).await.unwrap().identity(), etcd.identity());
     cluster.wipe(0);
-    cluster.run(0, false);
+    cluster.run(0, Entrance::of_a_new_etcd());
 
     assert!(matches!(cluster.join(&[0], "", Some(etcd.identity())).await, Err(Error::StoreReplaced)));
     assert!(matches!(insist(&etcd, get("catalog/")).await, Err(Error::StoreReplaced)));
@@ -197,7 +198,7 @@ async fn a_member_that_lost_its_disk_is_replaced_and_counts_again() {
     insist(&etcd, put("k/during", "")).await.unwrap();
 
     replace_member(&cluster.credentials, &cluster.members, &cluster.members[0], &[]).await.unwrap();
-    cluster.run(0, true);
+    cluster.run(0, Entrance::Joining);
     let through_new_member = cluster.join(&[0], "", Some(etcd.identity())).await.unwrap();
     cluster.kill(1);
     insist(&etcd, put("k/after", "")).await.unwrap();

@@ -22,7 +22,7 @@ use crate::{
     containment::{Recalled, recall_crashes},
     credentials::random,
     error::Context,
-    etcd::{Etcd, Records},
+    etcd::{Etcd, Records, await_every_machine},
     storage::{Folder, Shelf, off_thread},
     transport::{self, Carriers, Transport},
 };
@@ -38,6 +38,8 @@ pub struct NodeOptions {
     pub advertise: Option<SocketAddr>,
     pub site: String,
     pub machine: String,
+    /// Those of the cluster file, if there is one.
+    pub all_machines: Vec<String>,
     /// Empty if it has no name.
     pub rack: String,
     pub api: String,
@@ -170,6 +172,9 @@ async fn open_services(options: NodeOptions, carriers: Carriers) -> Result<Opene
     let id = WorkerId::at(advertise.unwrap_or(socket.local_addr().trying_to("find the worker's own address")?));
 
     let etcd = loop {
+        if folder.store_identity().is_none() {
+            await_every_machine(&options).await;
+        }
         match Etcd::join(&credentials, &etcd, &prefix, folder.store_identity()).await {
             Err(Error::StoreRestored) => {
                 Records::take_part(&options, id, &folder, &Inheritance::folders_in_reach(&options)).await?

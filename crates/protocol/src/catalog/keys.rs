@@ -20,13 +20,15 @@ pub const TOMBSTONES: &str = "catalog/tombstone/";
 /// The pages of the [`Deletions`](crate::Deletions).
 pub const DELETIONS: &str = "catalog/deleted/";
 pub const NUMBERS: &str = "catalog/numbers";
+/// The [`FolderTag`](crate::FolderTag) of each worker on the roster, for a restore to wait for.
+pub const FOLDERS: &str = "catalog/folders";
 pub const TOKENS: &str = "catalog/tokens";
 pub const LINEAGE: &str = "catalog/lineage";
 /// The [`Leap`](crate::Leap) of each restore. No coordinator reads it.
 pub const LEAPS: &str = "catalog/leaps";
 
 /// The entries that can each be decoded alone. The rest are text.
-pub const RECORDS: [&str; 12] = [
+pub const RECORDS: [&str; 13] = [
     LINEAGE,
     MODELS,
     LAYOUTS,
@@ -39,12 +41,13 @@ pub const RECORDS: [&str; 12] = [
     DELETIONS,
     NUMBERS,
     TOKENS,
+    FOLDERS,
 ];
 
 /// What a new coordinator reads with its claim. It must be little, since a rival deposes one that is slow to take office.
 pub(crate) const CLAIMED: [&str; 4] = [JOBS, MODELS, LINEAGE, NUMBERS];
 /// What it reads once it is in office, however long that takes.
-pub(crate) const BULK: [&str; 7] = [SERIES, LAYOUTS, MANIFESTS, ARCHIVE_INDEX, TOMBSTONES, DELETIONS, TOKENS];
+pub(crate) const BULK: [&str; 8] = [SERIES, LAYOUTS, MANIFESTS, ARCHIVE_INDEX, TOMBSTONES, DELETIONS, TOKENS, FOLDERS];
 
 pub(crate) const SEATS: &str = "seat/";
 pub const COORDINATOR_SEAT: &str = "seat/coordinator";

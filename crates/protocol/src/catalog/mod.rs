@@ -37,7 +37,7 @@ pub(crate) use joining::alone_until;
 pub use joining::{Enrolment, Joining};
 pub use kinds::{Among, JobKind, JobLine};
 pub use lineage::{Leap, Lineage, Mark};
-pub use numbers::{Doubt, Numbers, SiteRecord};
+pub use numbers::{Doubt, FolderTag, Numbers, SiteRecord};
 pub use records::{
     Checkpoint, Dataset, Enclosing, Event, FolderRecord, FormerModel, JobRecord, JobState, Manifest, Milestone,
     ModelRecord, OwnMatrix, Registration, Report,
@@ -73,6 +73,7 @@ pub struct Catalog {
     pub numbers: Option<Arc<Numbers>>,
     pub deletions: Arc<Deletions>,
     pub tokens: Arc<Tokens>,
+    pub folders: Arc<BTreeSet<FolderTag>>,
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -100,6 +101,9 @@ impl Catalog {
         }
         if key == keys::NUMBERS {
             return serde_json::from_slice(value).ok().map(|numbers| self.numbers = Some(numbers));
+        }
+        if key == keys::FOLDERS {
+            return serde_json::from_slice(value).ok().map(|folders| self.folders = folders);
         }
         if key == keys::TOKENS {
             return serde_json::from_slice(value).ok().map(|tokens| self.tokens = tokens);
@@ -164,6 +168,7 @@ impl Catalog {
         writes.extend(changes(&before.jobs, &self.jobs, keys::job, json));
         writes.extend(changes(&before.tombstones, &self.tombstones, keys::tombstone, json));
         writes.extend((self.tokens != before.tokens).then(|| (keys::TOKENS.into(), Some(json(&self.tokens)))));
+        writes.extend((self.folders != before.folders).then(|| (keys::FOLDERS.into(), Some(json(&self.folders)))));
         writes.extend(self.series_changes_since(before));
         writes.extend(changes(&before.archive.pages, &self.archive.pages, keys::archive_page, index::encode_page));
         // A job is archived only once its end is committed, so `before` has its last record.

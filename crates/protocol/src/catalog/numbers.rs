@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
+use freewheel_model::Hash;
 use serde::{Deserialize, Serialize};
 
 use super::Catalog;
@@ -27,6 +28,16 @@ pub struct SiteRecord {
     pub lead: WorkerId,
     /// How many are on the roster.
     pub machines: u32,
+}
+
+/// Enough of a data folder's id to tell it from the few that could be taken for it. A list of them all stays short.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FolderTag(u32);
+
+impl From<Hash> for FolderTag {
+    fn from(id: Hash) -> Self {
+        Self(u32::from_le_bytes(id.0.as_chunks().0[0]))
+    }
 }
 
 /// The numbers that a coordinator left open. Their data was abandoned, unless this store is a backup, and that

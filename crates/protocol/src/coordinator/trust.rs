@@ -58,9 +58,20 @@ impl Coordinator {
     fn note_roster(&mut self, directory: &Directory, post: &Post) {
         let rosters = witnesses(directory, post).filter_map(|site| site.roster.as_ref());
         let Some(roster) = rosters.max_by_key(|roster| roster.revision) else { return };
+        if self.ledger.wanted.folders != roster.folders {
+            self.ledger.wanted.folders = roster.folders.clone();
+            self.ledger.outdate_backups();
+        }
         let numbering = &mut self.ledger.numbering;
+        // A lead also counts those that have joined since it read the roster. A silent one counts those forgotten since.
+        let enrolled = |(name, lead): (&String, &Holder)| {
+            let site = post.heard(lead.worker)?.site_witnessed.as_ref()?;
+            let [then, now] = [site.roster.as_ref(), Some(roster)]
+                .map(|roster| roster.and_then(|it| it.workers_by_site.get(name)).copied().unwrap_or(0));
+            Some(site.workers.saturating_sub(then.saturating_sub(now)))
+        };
         let has_other_workers =
-            numbering.note_roster(roster.workers.max(witnesses(directory, post).map(|site| site.workers).sum()));
+            numbering.note_roster(roster.workers.max(directory.leads.iter().filter_map(enrolled).sum()));
         let record = |(name, lead): (&String, &Holder)| {
             (name.clone(), SiteRecord { lead: lead.worker, machines: roster.machines.get(name).copied().unwrap_or(0) })
         };

@@ -31,8 +31,10 @@ impl Growth {
         }
         let mut machines_joined_at = Vec::from_iter(machines.values().copied());
         machines_joined_at.sort_unstable();
-        let folders = BTreeSet::from_iter(roster.iter().map(|it| (&it.machine, it.folder.id.ok_or(it.id))));
+        let folders = BTreeSet::from_iter(roster.iter().map(|it| (&it.site, &it.machine, it.folder.id.ok_or(it.id))));
         let mut count = RosterCount { revision: read.revision, workers: folders.len() as u32, ..Default::default() };
+        folders.iter().for_each(|&(site, ..)| *count.workers_by_site.entry(site.clone()).or_default() += 1);
+        count.folders = BTreeSet::from_iter(roster.iter().filter_map(|it| it.folder.id).map(Into::into)).into();
         for (site, _) in BTreeSet::from_iter(roster.iter().map(|it| (&it.site, &it.machine))) {
             *count.machines.entry(site.clone()).or_default() += 1;
         }

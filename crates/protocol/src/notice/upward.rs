@@ -106,6 +106,8 @@ pub(crate) struct RosterCount {
     pub workers: u32,
     /// At each site.
     pub machines: BTreeMap<String, u32>,
+    pub workers_by_site: BTreeMap<String, u32>,
+    pub folders: std::sync::Arc<BTreeSet<crate::FolderTag>>,
 }
 
 /// How many confirmations a site has on its disks.

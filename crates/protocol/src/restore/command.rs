@@ -59,16 +59,10 @@ impl<S: RestoredStore> Restore<'_, S> {
         if occupant.is_some() && occupant != wanted {
             return Err(Obstacle::OtherCluster);
         }
-        let has_written = former.is_some_and(|plan| match plan.stage {
-            Stage::Gathering => plan.has_written,
-            Stage::Uploading(..) => true,
-            Stage::Done => false,
-        });
+        let has_written = former.is_some_and(Plan::has_begun_to_fill);
         let is_in_doubt = former.is_some_and(|plan| plan.is_in_doubt && plan.stage != Stage::Done);
         let mut plan = Plan { token, cluster, stage: Stage::Gathering, has_written, is_in_doubt };
         self.replace(former.map(|plan| plan.token), plan, self.closing.clone()).await?;
-        // Missing sites are started while it waits, or after it has refused.
-        self.store.shut_out_absentees().await;
         loop {
             self.amend(plan, deletions(&[keys::OFFERS])).await?;
             let survey = match self.gather(plan, wanted).await {
@@ -83,6 +77,7 @@ impl<S: RestoredStore> Restore<'_, S> {
                 Ok(survey) => survey,
                 Err(obstacle) => return self.withdraw(refused).await.and(Err(obstacle)),
             };
+            self.store.shut_out_strays(keys::RESTORE_PLAN).await;
             (plan.cluster, plan.has_written) = (Some(survey.cluster), true);
             if self.fill(plan, &survey).await? {
                 return self.finish(plan, &survey).await.map(|()| survey);
@@ -236,6 +231,23 @@ impl<S: RestoredStore> Restore<'_, S> {
                 _ => self.store.sleep(PAUSE).await,
             }
         }
+    }
+}
+
+/// Opens the store as it was before a restore that was refused or interrupted, on the operator's word that it needed none.
+/// Returns false if it is too late for that.
+pub async fn cancel_restore(store: &impl RestoredStore, reopening: Writes) -> bool {
+    loop {
+        let found = Plan::among(&read(store, &[keys::RESTORE_PLAN]).await);
+        let Some((plan, revision)) = found.filter(|(plan, _)| plan.stage != Stage::Done) else { return true };
+        if plan.has_begun_to_fill() {
+            return false;
+        }
+        // By its token, a run that is still waiting knows that it has been superseded.
+        let ended = (keys::RESTORE_PLAN.into(), Some(json(&Plan { token: !plan.token, stage: Stage::Done, ..plan })));
+        let writes = [reopening.clone(), deletions(&[keys::OFFERS]), vec![ended]].concat();
+        let guard = Some((keys::RESTORE_PLAN.into(), revision));
+        super::insist(store, &Transaction { guard, writes, ..Transaction::default() }).await;
     }
 }
 

@@ -5,7 +5,7 @@
 //! 1. The command writes a [`Plan`]. No worker registers while that stands. Each [offers](take_part) what its disk knows.
 //! 2. The command [surveys](Survey) the offers. Unless told to accept a loss, it goes on only if they show that no client
 //!    was told of a later version than the best that it can have. If it does not go on, it opens the store as it was,
-//!    unless the workers that wait would then serve a catalog that may be out of date.
+//!    unless the workers that wait would then serve a catalog that may be out of date. Only the operator can say that it is not.
 //! 3. It empties the catalog, and has that version written.
 //! 4. It gives the catalog a [lineage](crate::Lineage::after_a_restore) that every worker accepts, and ends the plan.
 //!
@@ -18,7 +18,7 @@ mod survey;
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-pub use command::{Obstacle, Restore};
+pub use command::{Obstacle, Restore, cancel_restore};
 use freewheel_model::Hash;
 pub use offering::{Offer, take_part};
 use serde::{Deserialize, Serialize};
@@ -37,8 +37,8 @@ pub trait RestoredStore {
     /// `None` if the outcome is unknown.
     fn transact(&self, transaction: &Transaction) -> impl Future<Output = Option<Outcome>>;
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()>;
-    /// Keeps out any part of the store that has yet to start, since it may come back with what the lost store had.
-    fn shut_out_absentees(&self) -> impl Future<Output = ()>;
+    /// Shuts out any part of the store that may have another history of it, since it does not have this key as the rest do.
+    fn shut_out_strays(&self, key: &str) -> impl Future<Output = ()>;
     /// Frees the room of all that was deleted or written over, up to this revision.
     fn compact(&self, revision: u64) -> impl Future<Output = ()>;
 }
@@ -104,6 +104,14 @@ enum Stage {
 }
 
 impl Plan {
+    fn has_begun_to_fill(self) -> bool {
+        match self.stage {
+            Stage::Gathering => self.has_written,
+            Stage::Uploading(..) => true,
+            Stage::Done => false,
+        }
+    }
+
     /// With its revision.
     fn among(entries: &[Entry]) -> Option<(Self, u64)> {
         let entry = entries.iter().find(|entry| entry.key == keys::RESTORE_PLAN)?;

@@ -4,7 +4,7 @@ use freewheel_model::Hash;
 use serde::{Deserialize, Serialize};
 
 use super::{Backup, PAUSE, Plan, RestoredStore, Stage, Summary, read};
-use crate::{Mark, Registration, Transaction, catalog::json, keys};
+use crate::{FolderTag, Mark, Registration, Transaction, catalog::json, keys};
 
 /// What one worker's disk knows of the catalog.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -21,6 +21,9 @@ pub struct Offer {
     /// For how many more workers' folders it speaks, since it is to take them over.
     #[serde(default)]
     pub more_disks: usize,
+    /// Those of all its disks whose labels say which they are. Workers before format 9 name none.
+    #[serde(default)]
+    pub folders: Vec<FolderTag>,
 }
 
 impl Offer {

@@ -13,7 +13,7 @@ use freewheel_model::Hash;
 use serde::{Deserialize, Serialize};
 
 use super::Offer;
-use crate::{Catalog, Leap, Lineage, Mark, Numbers, Registration, keys};
+use crate::{Catalog, FolderTag, Leap, Lineage, Mark, Numbers, Registration, keys};
 
 /// As much of a copy of the catalog as it takes to choose among them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,14 +22,16 @@ pub struct Summary {
     pub numbers: Arc<Numbers>,
     #[serde(default)]
     pub leaps: Vec<Leap>,
+    #[serde(default)]
+    pub folders: Arc<BTreeSet<FolderTag>>,
 }
 
 impl Summary {
-    pub const KEYS: [&str; 3] = [keys::LINEAGE, keys::NUMBERS, keys::LEAPS];
+    pub const KEYS: [&str; 4] = [keys::LINEAGE, keys::NUMBERS, keys::LEAPS, keys::FOLDERS];
 
     pub fn of(catalog: Catalog) -> Option<Self> {
-        let Catalog { lineage, numbers, leaps, .. } = catalog;
-        (lineage.confirmations() > 0).then_some(Self { lineage, numbers: numbers?, leaps })
+        let Catalog { lineage, numbers, leaps, folders, .. } = catalog;
+        (lineage.confirmations() > 0).then_some(Self { lineage, numbers: numbers?, leaps, folders })
     }
 
     /// Whether this copy has all the changes up to that version. Its lineage also accepts those that a restore left out.
@@ -172,11 +174,17 @@ impl Survey {
         self.named.iter().filter(|machine| !came.contains(machine)).map(String::as_str).collect()
     }
 
-    /// A folder that has been offered from two addresses counts once.
+    /// A folder that has been offered from two addresses counts once. One that is not on the roster, as after a drain, can
+    /// count only for a worker whose folder the copy does not name.
     fn disks(&self, counts: fn(&Offer) -> bool) -> usize {
-        let offers = self.offers.iter().filter(|offer| counts(offer));
-        let disks = offers.map(|it| ((&it.worker.machine, it.worker.folder.id.ok_or(it.worker.id)), 1 + it.more_disks));
-        BTreeMap::from_iter(disks).values().sum()
+        let offers = || self.offers.iter().filter(|offer| counts(offer));
+        let nameless = |it: &Offer| (1 + it.more_disks).saturating_sub(it.folders.len());
+        let nameless = offers().map(|it| ((&it.worker.machine, it.worker.folder.id.ok_or(it.worker.id)), nameless(it)));
+        let named = offers().flat_map(|it| it.folders.iter().map(|&folder| (&it.worker.machine, folder)));
+        let (named, roster) = (BTreeSet::from_iter(named), &self.best.folders);
+        let enrolled = BTreeSet::from_iter(named.iter().map(|it| it.1)).intersection(roster).count();
+        let vacancies = self.expected().unwrap_or(usize::MAX).saturating_sub(roster.len());
+        enrolled + (named.len() - enrolled).min(vacancies) + BTreeMap::from_iter(nameless).values().sum::<usize>()
     }
 
     fn machines(&self, counts: impl Fn(&Offer) -> bool) -> BTreeMap<&str, (usize, usize)> {

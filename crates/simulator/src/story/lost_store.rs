@@ -286,6 +286,7 @@ async fn offer(store: &Link<'_>, node: Node, mut dice: Dice) {
                 heard,
                 replica: replica.summary(),
                 more_disks: 0,
+                folders: Vec::from_iter(slot.folder.id.map(Into::into)),
             },
             replica,
         )
@@ -327,7 +328,7 @@ impl RestoredStore for Link<'_> {
     }
 
     /// This store has no parts.
-    async fn shut_out_absentees(&self) {}
+    async fn shut_out_strays(&self, _: &str) {}
 
     /// This store keeps no old versions.
     async fn compact(&self, _: u64) {}

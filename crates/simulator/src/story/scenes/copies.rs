@@ -341,6 +341,34 @@ fn spares_cross_a_link_that_is_cut_but_for_its_leads() {
     });
 }
 
+#[test]
+fn spares_at_a_silent_site_keep_their_result_from_being_replaced_once_no_more_may_cross() {
+    play(0..4, &[3, 3], async |simulation, client, _| {
+        let cube = problem(simulation, "cube:side=4,seed=1", 1);
+        let night = async |key| {
+            let mut order = order(key, &cube);
+            order.options.keep_last = std::num::NonZeroU32::new(1);
+            see_certified(client, submit(client, &order).await?).await
+        };
+        let crossed = night("monday").await?.id;
+        simulation.sleep(A_WHILE).await;
+        simulation.world().network.is_closed_to_spares = true;
+        (0..6).for_each(|node| simulation.world().crash(Node(node), Death::Killed));
+        for site in [0..3, 3..6] {
+            site.for_each(|node| simulation.world().start(Node(node)));
+            simulation.sleep(A_WHILE).await;
+        }
+        (3..6).for_each(|node| simulation.world().crash(Node(node), Death::Killed));
+        simulation.sleep(A_WHILE).await;
+        night("tuesday").await?;
+        simulation.world().note_fault(30 * A_WHILE);
+        simulation.sleep(30 * A_WHILE).await;
+        assert!(simulation.auditor().catalog.jobs.contains_key(&crossed));
+        (3..6).for_each(|node| simulation.world().start(Node(node)));
+        Ok(())
+    });
+}
+
 fn cut(simulation: &Simulation, one: Vec<Node>, other: Vec<Node>) {
     simulation.world().network.cuts.extend([(one.clone(), other.clone()), (other, one)]);
     simulation.world().note_fault(4 * A_WHILE);
