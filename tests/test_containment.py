@@ -459,9 +459,20 @@ def test_a_member_that_has_workers_killed_for_its_memory_fails_after_a_few_death
             refusal = cluster.insist("GET", f"/v1/batches/{batch['id']}/extracts/0")[1]["refusal"]
             assert refusal["kind"] == "defect" and "does not fit in memory" in refusal["message"]
             assert cluster.end_of(model="plain", key="beside")["certified"]
-        if 4 * WORKERS < cluster.deaths:
-            pytest.xfail(reason="N581: the kills are counted under two names, so up to twice as many are needed")
         assert 2 <= cluster.deaths <= 4 * WORKERS
+
+
+def test_a_members_kills_count_together_whichever_worker_coordinates(tmp_path):
+    """Its coordinator submits it to itself. Every worker has a block and is killed, so several have that seat in turn."""
+    store = claim(night(tmp_path / "night.zarr"), "recharge", [16, 16], [8192, 8192])
+    (store / "recharge/c/0").mkdir(parents=True)
+    (store / "recharge/c/0/0").write_bytes(numcodecs.Zstd().encode(bytes(64 << 20)) * 8)
+    with WatchedCluster(tmp_path, "--data=1500000000") as cluster:
+        cluster.run("load", write(plain(16), tmp_path / "plain.zarr"), "--blocks", WORKERS).json()
+        with killing_over(cluster, 150):
+            cluster.end_of_batch("plain", {"stresses": str(store)})
+        crashes = np.concatenate([np.fromfile(file, "<u8").reshape(-1, 6) for file in tmp_path.rglob("crashes")])
+        assert len({suspect for kind, suspect, *_ in crashes if kind == 2}) == 1
 
 
 def test_two_kills_while_a_large_chunk_is_unpacked_only_delay_its_member(tmp_path):

@@ -30,7 +30,8 @@ pub(super) async fn contain_failures(request: Request, next: Next) -> Result<Res
         // A file that Windows saved may be posted as it is.
         body = Body::from(text.slice_ref(text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text)));
     }
-    let line = format!("{} {} {length:?}", head.method, head.uri);
+    // A worker's calls to itself have its address in their URI, and their repeats may be served by any other.
+    let line = format!("{} {:?} {length:?}", head.method, head.uri.path_and_query());
     let suspect = Suspect::request(&[line.as_bytes(), &text]);
     Ok(while_advancing(contain_future(suspect, next.run(Request::from_parts(head, body)))).await??)
 }
