@@ -81,6 +81,9 @@ pub struct Layout {
     /// Whether it is an aquifer on any grid that is [fitted](Origin::FITTED). A layered model's origin says that.
     #[serde(default, deserialize_with = "if_stored")]
     pub is_fitted: bool,
+    /// What tells a kind that is not built in from another of its name.
+    #[serde(default, deserialize_with = "if_stored")]
+    pub specimens: crate::kind::Specimens,
 }
 
 /// A layout of formats 2 to 6 ends after its blocks, or a byte later.

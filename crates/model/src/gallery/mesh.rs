@@ -198,6 +198,7 @@ impl Source for Mesh {
         let layout = Layout {
             is_adjoint: false,
             is_fitted: false,
+            specimens: Default::default(),
             cut: Vec::new(),
             legend: Default::default(),
             unknowns,

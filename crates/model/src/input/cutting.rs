@@ -76,6 +76,7 @@ impl System {
             has_dense_rows: 4 * survey.longest_row >= self.unknowns(),
             is_aquifer: self.is_aquifer,
             is_fitted: self.is_fitted,
+            specimens: self.specimens(),
             nonlinear,
             ..layout
         };

@@ -9,6 +9,7 @@
 
 pub mod decision;
 mod folded;
+mod specimens;
 mod terms;
 
 use std::{any::TypeId, sync::RwLock};
@@ -19,6 +20,7 @@ pub use freewheel_groundwater::terms as groundwater;
 pub(crate) use freewheel_numerics::kind::index_below;
 pub use freewheel_numerics::kind::{Kind, Rounded, Row};
 use serde::{Deserialize, Serialize};
+pub use specimens::Specimens;
 pub use terms::{Listed, Terms};
 pub(crate) use terms::{Numbers, TermsCursor};
 

@@ -11,6 +11,7 @@ impl Patch {
         let block = self.block;
         let known = |block: crate::BlockId| block.index() < layout.blocks.len();
         ensure!(known(block), "there is no block {block} among the layout's {}", layout.blocks.len());
+        self.terms.iter().try_for_each(|terms| layout.specimens.check(terms.kind))?;
         let (info, own) = (layout.block(block), self.own_rows());
         let is_placed = || match &self.entries {
             Entries::Tile(rows) => {

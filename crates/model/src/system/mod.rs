@@ -8,7 +8,7 @@ use crate::{
     Result, Vector,
     embedding::Embedding,
     error::ensure,
-    kind::{Nonlinear, Row, Terms},
+    kind::{Nonlinear, Row, Specimens, Terms},
     matrix::{Matrix, Survey},
     parallel::{self, CHUNK},
     remedy::Levels,
@@ -87,6 +87,14 @@ impl System {
         let margin = found.iter().fold(1.0, |least, &(margin, _)| margin.min(least)).max(0.0);
         let nonlinear = Nonlinear { kind: terms.kind.name().into(), margin };
         Ok(Self { terms: Some(Box::new((terms, nonlinear))), ..self })
+    }
+
+    pub(crate) fn specimens(&self) -> Specimens {
+        let row_of = |id: usize| {
+            let own = self.matrix.row(id as u32).take_while(|&(column, _)| (column as usize) < id).count();
+            (self.matrix.row(id as u32).map(|(_, entry)| entry).collect(), own)
+        };
+        self.terms().map(|terms| Specimens::of(terms, self.matrix.rows(), row_of)).unwrap_or_default()
     }
 
     /// Says that the rows are cells of a layered grid, in any order. `cell_of` gives a row's [layer, row, column].
