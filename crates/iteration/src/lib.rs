@@ -24,6 +24,7 @@ mod turns;
 mod unit;
 
 pub use deferred::{Deferred, Lacking};
+pub use freewheel_numerics::headroom;
 pub use levels::{Round, Survey};
 pub use method::{Method, Role};
 pub use rounding::Rounding;

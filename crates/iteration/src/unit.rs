@@ -4,6 +4,7 @@ use std::{fmt, sync::Arc};
 
 use bytes::Bytes;
 use freewheel_model::{BlockId, Patch, Slab, groundwater::Holding};
+use freewheel_numerics::headroom;
 use serde::{Deserialize, Serialize};
 
 use crate::Survey;
@@ -74,7 +75,12 @@ impl Payload {
     }
 
     pub(crate) fn encoded(message: &impl Serialize) -> Bytes {
-        postcard::to_stdvec(message).expect("a message can be written to memory").into()
+        let length = postcard::experimental::serialized_size(message).expect("a message has a binary form");
+        // A link makes a copy of its own, and cannot be given up.
+        headroom::expect(2 * length);
+        let mut bytes = vec![0; length];
+        postcard::to_slice(message, &mut bytes).expect("it has just been measured");
+        bytes.into()
     }
 }
 

@@ -54,12 +54,15 @@ impl<T: Real> Csr<T> {
 }
 
 impl<T: Copy> Csr<T> {
+    pub const ENTRY_BYTES: usize = size_of::<u32>() + size_of::<T>();
+
     /// A matrix with no rows yet: see [`Csr::push`] and [`Csr::end_row`].
     pub fn new(width: usize) -> Self {
         Self::with_capacity(width, 0, 0)
     }
 
     pub fn with_capacity(width: usize, rows: usize, entries: usize) -> Self {
+        headroom::expect_capacity(entries * Self::ENTRY_BYTES);
         let mut starts = Vec::with_capacity(rows + 1);
         starts.push(0);
         Self { width, starts, columns: Vec::with_capacity(entries), values: Vec::with_capacity(entries) }
@@ -68,8 +71,23 @@ impl<T: Copy> Csr<T> {
     /// Adds an entry to the row being built.
     #[inline]
     pub fn push(&mut self, column: u32, value: T) {
+        self.reserve(1);
         self.columns.push(column);
         self.values.push(value);
+    }
+
+    #[inline(always)]
+    fn reserve(&mut self, needed: usize) {
+        if self.columns.capacity() - self.columns.len() < needed {
+            self.grow(needed.max(self.columns.len()).max(4));
+        }
+    }
+
+    #[cold]
+    fn grow(&mut self, more: usize) {
+        headroom::expect_capacity(more * Self::ENTRY_BYTES);
+        self.columns.reserve_exact(more);
+        self.values.reserve_exact(more);
     }
 
     /// Makes room for `needed` more entries, and if that takes an allocation, for all that are likely to follow, given
@@ -79,9 +97,7 @@ impl<T: Copy> Csr<T> {
         let length = self.columns.len();
         if self.columns.capacity() < length + needed {
             let likely = (length as f64 * (1.1 * all as f64 / done.max(1) as f64 - 1.0)) as usize;
-            let more = needed + likely.min(32 * length);
-            self.columns.reserve_exact(more);
-            self.values.reserve_exact(more);
+            self.grow(needed + likely.min(32 * length));
         }
     }
 
@@ -89,7 +105,7 @@ impl<T: Copy> Csr<T> {
     /// written and then kept or not, since a branch on that would often be mispredicted.
     #[inline(always)]
     pub fn push_wanted(&mut self, bound: usize, entries: impl Iterator<Item = (u32, T, bool)>) {
-        self.columns.reserve(bound);
+        self.reserve(bound);
         self.values.reserve(bound);
         let (columns, values) =
             (&mut self.columns.spare_capacity_mut()[..bound], &mut self.values.spare_capacity_mut()[..bound]);
@@ -170,7 +186,7 @@ impl<'a, T: Copy> CsrView<'a, T> {
     where
         T: Default,
     {
-        headroom::expect(self.nonzeros() * (size_of::<u32>() + size_of::<T>()));
+        headroom::expect(self.nonzeros() * Csr::<T>::ENTRY_BYTES);
         let mut starts = vec![0; self.width + 2];
         let entries = self.starts[0] as usize..self.starts[self.height()] as usize;
         self.columns[entries].iter().for_each(|&j| starts[j as usize + 2] += 1);

@@ -6,10 +6,25 @@
 use std::{
     cell::Cell,
     panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
+    sync::OnceLock,
 };
 
-/// Whether so many more bytes may be taken.
-pub type HasRoom = fn(u64) -> bool;
+/// Whether so much more may be taken.
+pub type HasRoom = fn(Need) -> bool;
+
+/// In bytes.
+#[derive(Clone, Copy)]
+pub enum Need {
+    Filled(u64),
+    /// Capacity that may never be touched. Only the limits of `ulimit` count it.
+    Reserved(u64),
+}
+
+/// Anything smaller is within the margin that every limit is given.
+const BULKY_BYTES: usize = 512 << 10;
+
+/// What [`admits`] asks, if the process has a limit.
+pub static ADMISSION: OnceLock<HasRoom> = OnceLock::new();
 
 thread_local! {
     static HAS_ROOM: Cell<Option<HasRoom>> = const { Cell::new(None) };
@@ -27,9 +42,25 @@ pub fn within<T>(has_room: HasRoom, work: impl FnOnce() -> T) -> Option<T> {
 
 /// Says that about so many bytes are to be filled next, or 0 if that is not known. It takes microseconds [`within`] a
 /// limit, and does nothing elsewhere.
-#[inline(never)]
 pub fn expect(bytes: usize) {
-    if HAS_ROOM.get().is_some_and(|has_room| !has_room(bytes as u64)) {
+    require(Need::Filled(bytes as u64));
+}
+
+/// The same for capacity, which is looked at again as it is filled.
+pub fn expect_capacity(bytes: usize) {
+    if bytes >= BULKY_BYTES {
+        require(Need::Reserved(bytes as u64));
+    }
+}
+
+/// Whether so many bytes may be taken by what cannot be given up halfway, but can be turned away, such as a letter.
+pub fn admits(bytes: usize) -> bool {
+    bytes < BULKY_BYTES || ADMISSION.get().is_none_or(|has_room| has_room(Need::Filled(bytes as u64)))
+}
+
+#[inline(never)]
+fn require(need: Need) {
+    if HAS_ROOM.get().is_some_and(|has_room| !has_room(need)) {
         // Unlike a panic this prints no backtrace, which would itself take memory.
         resume_unwind(Box::new(Outgrown));
     }

@@ -10,6 +10,7 @@
 pub mod aggregated;
 pub mod algebraic;
 mod descent;
+mod entries;
 pub mod layered;
 pub mod network;
 mod numbering;
@@ -76,6 +77,7 @@ pub struct CoarsePart {
     pub points: Vec<CoarsePoint>,
     /// In that numbering. Summed over all blocks they are `PᵀA P`, or something near it for which the blocks'
     /// shares make up. Any split will do, such as whole rows or `P[own]ᵀ A[own] P`.
+    #[serde(deserialize_with = "entries::deserialize")]
     pub entries: Entries,
 }
 

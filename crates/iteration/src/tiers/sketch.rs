@@ -5,7 +5,7 @@
 //! diagonal takes up its row's rounding, since the smoothest errors feel little else than the sums of rows.
 
 use freewheel_model::BlockId;
-use freewheel_numerics::Csr;
+use freewheel_numerics::{Csr, headroom};
 use serde::{Deserialize, Serialize};
 
 use crate::hierarchy::{CoarsePart, CoarsePoint, Entries};
@@ -54,6 +54,7 @@ impl Sketch {
 
 impl SketchedMatrix {
     pub fn new(a: &Csr, is_symmetric: bool) -> Self {
+        headroom::expect(a.values.len() * size_of::<(i32, f32)>());
         let mut diagonals: Vec<f64> = (0..a.height()).map(|i| a.entries(i).map(|(_, value)| value).sum()).collect();
         let mut rows = Vec::with_capacity(a.height());
         for i in 0..a.height() {
@@ -77,7 +78,10 @@ impl SketchedMatrix {
 
     /// They may lie outside the matrix if it is malformed.
     pub fn entries(&self) -> Entries {
-        let mut entries = Vec::new();
+        let sent = self.rows.iter().map(|row| row.entries.len()).sum::<usize>();
+        let count = self.rows.len() + if self.is_symmetric { 2 * sent } else { sent };
+        headroom::expect(count * size_of::<(u32, u32, f64)>());
+        let mut entries = Vec::with_capacity(count);
         for (i, row) in (0_u32..).zip(&self.rows) {
             entries.push((i, i, row.diagonal));
             let (scale, mut j) = (power_of_two(row.exponent), i);

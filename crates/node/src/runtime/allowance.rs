@@ -1,7 +1,8 @@
 //! Keeping a worker within the limits on its memory, whatever its work was estimated to take.
 //!
-//! Its size is held against them as a unit's task [grows](freewheel_numerics::headroom), between tasks, and before a
-//! request takes a large array. Near a limit it first gives back what it has freed. If that is too little, it sheds its work.
+//! Its size is held against them as a unit's task [grows](freewheel_numerics::headroom), between tasks, as a long
+//! letter arrives, and before a request takes a large array. Near a limit it first gives back what it has freed. If that is
+//! too little, it sheds its work. An allocation that the system refuses all the same waits for that, and is tried again.
 //!
 //! When memory that it shares runs short, it does so only if it has far more than was planned for it. So the work that was
 //! underestimated gives way, and none is dropped for what its neighbours took.
@@ -19,6 +20,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use freewheel_numerics::headroom::{self, Need};
 use freewheel_protocol::{Input, Worker};
 use rustix::process::{Resource, getrlimit};
 
@@ -39,6 +41,8 @@ const PARTS_IN_BULK: u64 = 128;
 const BULK_LINGERS: Duration = Duration::from_secs(1);
 /// Several idle beats, since only those wake an idle worker.
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
+/// The protocol's own thread may be the one that waits so.
+const LONGEST_RETRY: Duration = Duration::from_secs(2);
 
 /// Memory belongs to a process, so this is the first worker's, should it have several.
 static ALLOWANCE: OnceLock<Allowance> = OnceLock::new();
@@ -46,6 +50,10 @@ static ALLOWANCE: OnceLock<Allowance> = OnceLock::new();
 static LOAD_BYTES: AtomicU64 = AtomicU64::new(0);
 /// What requests are waiting for.
 static WANTED_BYTES: AtomicU64 = AtomicU64::new(0);
+/// What the system has refused to threads that are trying again.
+static DENIED_BYTES: AtomicU64 = AtomicU64::new(0);
+/// Its sender would repeat it for ever, unless the work is shed.
+static HAS_REFUSED_A_LETTER: AtomicBool = AtomicBool::new(false);
 /// The size at which there last was no room. A task that is given up has freed its part before anybody is told.
 static FULL_AT_BYTES: AtomicU64 = AtomicU64::new(0);
 /// In milliseconds from the start.
@@ -74,6 +82,7 @@ pub fn keep_within(given: Option<u64>, threads: usize) {
     }
     if let Ok(statm) = File::open("/proc/self/statm") {
         _ = ALLOWANCE.set(Allowance { started: Instant::now(), statm, limits, commons: limits::commons() });
+        _ = headroom::ADMISSION.set(admits_a_letter);
     }
 }
 
@@ -106,8 +115,15 @@ impl Allowance {
     }
 
     /// The greatest share of any limit that it would have with so much more.
-    fn fullness(&self, more_bytes: u64) -> f64 {
-        let sizes = self.sizes().unwrap_or_default().map(|size| size.saturating_add(more_bytes));
+    fn fullness(&self, need: Need) -> f64 {
+        let (more_bytes, mapped_bytes) = match need {
+            Need::Filled(bytes) => (bytes, bytes),
+            Need::Reserved(bytes) => (0, bytes),
+        };
+        let [resident, data, mapped] = self.sizes().unwrap_or_default();
+        let mapped_bytes = mapped_bytes.saturating_add(DENIED_BYTES.load(Relaxed));
+        let sizes = [(resident, more_bytes), (data, mapped_bytes), (mapped, mapped_bytes)];
+        let sizes = sizes.map(|(size, more)| size.saturating_add(more));
         let is_short = |it: &Commons| {
             let needed = reserve(it.limit_bytes).min(sizes[0].saturating_mul(PLENTY));
             it.left_bytes().is_some_and(|left| left.saturating_sub(more_bytes) < needed)
@@ -124,22 +140,53 @@ impl Allowance {
 
 /// Whether the process may take so much more.
 pub fn has_room(bytes: u64) -> bool {
+    can_meet(Need::Filled(bytes))
+}
+
+pub fn can_meet(need @ (Need::Filled(bytes) | Need::Reserved(bytes)): Need) -> bool {
     let Some(allowance) = ALLOWANCE.get() else { return true };
-    let fullness = allowance.fullness(bytes);
-    if fullness > 0.5 && allowance.fullness(bytes.saturating_add(AMPLE_BYTES)) > 1.0 {
+    let fullness = allowance.fullness(need);
+    if fullness > 0.5 && allowance.fullness(Need::Filled(bytes.saturating_add(AMPLE_BYTES))) > 1.0 {
         memory::be_thrifty();
     }
     fullness <= 1.0 || {
         memory::give_back();
         allowance.sizes().into_iter().for_each(|[resident, ..]| FULL_AT_BYTES.store(resident, Relaxed));
-        allowance.fullness(bytes) <= 1.0
+        allowance.fullness(need) <= 1.0
     }
+}
+
+/// With nothing to shed, no refusal would ever make room, so the reserve must do.
+fn admits_a_letter(need: Need) -> bool {
+    let is_admitted = can_meet(need) || !HAS_SOMETHING_TO_SHED.load(Relaxed);
+    HAS_REFUSED_A_LETTER.fetch_or(!is_admitted, Relaxed);
+    is_admitted
+}
+
+/// To be called by the allocator when the system has refused so many bytes. Several threads may each have seen room for
+/// theirs, so the tasks are given up and the work is shed while this one tries again.
+#[cold]
+pub fn retry(bytes: usize, allocate: impl Fn() -> *mut u8) -> *mut u8 {
+    let (bytes, mut block) = (bytes as u64, std::ptr::null_mut::<u8>());
+    if ALLOWANCE.get().is_some_and(|it| it.limits.iter().all(|&limit| bytes < most(limit, 0))) {
+        let deadline = Instant::now() + LONGEST_RETRY;
+        DENIED_BYTES.fetch_add(bytes, Relaxed);
+        while block.is_null() && Instant::now() < deadline {
+            thread::sleep(5 * LOOK_INTERVAL);
+            memory::give_back();
+            block = allocate();
+        }
+        DENIED_BYTES.fetch_sub(bytes, Relaxed);
+    }
+    block
 }
 
 /// Whether it could take so much more, and still be far from its own limits and from any that it shares.
 pub fn has_room_to_spare(bytes: u64) -> bool {
     let is_ample = |it: &Commons| it.left_bytes().is_some_and(|left| left.saturating_sub(bytes) > AMPLE_BYTES);
-    ALLOWANCE.get().is_some_and(|it| it.fullness(bytes + AMPLE_BYTES) <= 1.0 && it.commons.iter().all(is_ample))
+    ALLOWANCE
+        .get()
+        .is_some_and(|it| it.fullness(Need::Filled(bytes + AMPLE_BYTES)) <= 1.0 && it.commons.iter().all(is_ample))
 }
 
 /// To be called by the allocator before anything large. A request cannot be given up halfway, so the jobs make way for it.
@@ -187,7 +234,8 @@ impl Lookout {
         self.looked_at = Instant::now();
         let can_help = worker.has_something_to_shed();
         HAS_SOMETHING_TO_SHED.store(can_help, Relaxed);
-        (can_help && !has_room(WANTED_BYTES.load(Relaxed))).then(outgrown)
+        let has_refused = HAS_REFUSED_A_LETTER.swap(false, Relaxed);
+        (can_help && (has_refused || !has_room(WANTED_BYTES.load(Relaxed)))).then(outgrown)
     }
 }
 

@@ -181,7 +181,7 @@ fn run(task: Task) -> Finished {
         priming::call_off();
     }
     // Only a unit's task can be given up, since only a set-up can be ordered anew.
-    let has_room: HasRoom = if ticket.unit.is_some() { allowance::has_room } else { |_| true };
+    let has_room: HasRoom = if ticket.unit.is_some() { allowance::can_meet } else { |_| true };
     match contain(Suspect::Task(ticket.suspect), || headroom::within(has_room, || task.run())) {
         Ok(Some(computed)) => Finished::Task(computed, None),
         Ok(None) => Finished::Task(Computed::abandoned(ticket), Some(allowance::outgrown().into())),

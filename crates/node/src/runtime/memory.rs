@@ -22,7 +22,7 @@ use libmimalloc_sys::{
 use mimalloc::MiMalloc;
 use rustix::process::{Resource, getrlimit};
 
-use super::allowance::make_room_for;
+use super::allowance::{make_room_for, retry};
 
 /// Up to this size a block is taken without a look at the limits.
 const SMALL_BYTES: usize = 512 << 10;
@@ -79,7 +79,8 @@ fn prepare_for(size: usize) {
 }
 
 /// If the process dies of this, its next start should know whose doing that was.
-fn noted(block: *mut u8, size: usize) -> *mut u8 {
+fn noted(size: usize, allocate: impl Fn() -> *mut u8) -> *mut u8 {
+    let block = Some(allocate()).filter(|block| !block.is_null()).unwrap_or_else(|| retry(size, allocate));
     if block.is_null() {
         crate::containment::note_failed_allocation(size);
     } else if !is_small(size) {
@@ -94,20 +95,18 @@ unsafe impl GlobalAlloc for BySize {
         let size = layout.size();
         prepare_for(size);
         // SAFETY: the caller's promises are passed on.
-        noted(
-            unsafe { if goes_to_system(size) { System.alloc(in_grains(layout)) } else { MiMalloc.alloc(layout) } },
-            size,
-        )
+        noted(size, || unsafe {
+            if goes_to_system(size) { System.alloc(in_grains(layout)) } else { MiMalloc.alloc(layout) }
+        })
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         let size = layout.size();
         prepare_for(size);
         // SAFETY: as above.
-        let block = unsafe {
+        noted(size, || unsafe {
             if goes_to_system(size) { System.alloc_zeroed(in_grains(layout)) } else { MiMalloc.alloc_zeroed(layout) }
-        };
-        noted(block, size)
+        })
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
@@ -133,9 +132,9 @@ unsafe impl GlobalAlloc for BySize {
             let new = Layout::from_size_align_unchecked(size, layout.align());
             match (is_the_systems(block), goes_to_system(size)) {
                 (true, true) if !is_long_copy => {
-                    noted(System.realloc(block, in_grains(layout), in_grains(new).size()), size)
+                    noted(size, || System.realloc(block, in_grains(layout), in_grains(new).size()))
                 }
-                (false, false) => noted(MiMalloc.realloc(block, layout, size), size),
+                (false, false) => noted(size, || MiMalloc.realloc(block, layout, size)),
                 _ => {
                     let moved = self.alloc(new);
                     if !moved.is_null() {

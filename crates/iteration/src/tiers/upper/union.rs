@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freewheel_numerics::Csr;
+use freewheel_numerics::{Csr, headroom};
 
 use crate::hierarchy::{CoarsePart, CoarsePoint};
 
@@ -107,6 +107,7 @@ pub(super) fn summed(size: usize, entries: impl Iterator<Item = (u32, u32, f64)>
     let mut ends = vec![0_u32; size + 1];
     entries.clone().for_each(|(i, _, _)| ends[i as usize + 1] += 1);
     (0..size).for_each(|i| ends[i + 1] += ends[i]);
+    headroom::expect(ends[size] as usize * <Csr>::ENTRY_BYTES);
     let mut a = Csr { width: size, starts: vec![0], columns: vec![0; ends[size] as usize], values: Vec::new() };
     a.values = vec![0.0; a.columns.len()];
     entries.for_each(|(i, j, value)| {

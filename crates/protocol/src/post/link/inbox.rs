@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use freewheel_iteration::headroom;
+
 use super::{difference::Bases, frame::Piece};
 use crate::{
     notice::Topic,
@@ -20,7 +22,7 @@ pub(super) struct Inbox {
     bases: Bases,
 }
 
-/// The piece is out of order or makes no sense, and its message must be sent again.
+/// The piece is out of order, makes no sense or finds no room, and its message must be sent again.
 pub(super) struct Unusable;
 
 impl Inbox {
@@ -34,6 +36,12 @@ impl Inbox {
             *partial = (transfer, Vec::new());
         }
         if (transfer, offset) != (partial.0, partial.1.len()) || offset + bytes.len() > MAX_MESSAGE_BYTES {
+            return Err(Unusable);
+        }
+        // It takes as much again whenever its buffer doubles, and when it is decoded.
+        let doubles = offset + bytes.len() > partial.1.capacity();
+        if !headroom::admits(offset * (usize::from(doubles) + usize::from(last))) {
+            partial.1 = Vec::new();
             return Err(Unusable);
         }
         partial.1.extend_from_slice(&bytes);
