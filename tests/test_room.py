@@ -74,7 +74,7 @@ def test_a_batch_waits_for_a_machine_that_reboots_if_it_needs_its_memory(tmp_pat
         limit_memory(math.ceil(float(re.search(r"needs about ([\d.]+) MB", refused)[1]) / 2.1))
         cluster.kill("worker2", signal.SIGTERM)
         wait_until(lambda: not cluster.is_running("worker2"), "the worker to be drained")
-        wait_until(lambda: b"too-large" in cluster.call("POST", "/v1/jobs", {"model": "basin"})[1], "it to be missed")
+        wait_until(lambda: b"rebooting" in cluster.call("POST", "/v1/jobs", {"model": "basin"})[1], "it to be missed")
 
         batch = cluster.ask(*cluster.following("POST", "/v1/batches", plan))["id"]
         # What its coordinator is asking too.

@@ -5,6 +5,7 @@ import uuid
 from collections import defaultdict
 
 import numpy as np
+import pytest
 import xarray as xr
 
 import freewheel
@@ -161,6 +162,33 @@ def test_a_result_that_had_not_crossed_is_called_lost_with_its_site(tmp_path):
         )
         assert not cluster.survives(job)["readable"]
         assert "is lost" in cluster.run("fetch", job["id"], "--out", tmp_path / "x.npy").json(1)["error"]["message"]
+
+
+@pytest.mark.parametrize("is_archived", [False, True], ids=["before-archiving", "on-a-disk-that-returns"])
+def test_a_result_outlasts_its_manifest_however_many_blocks_had_other_versions(tmp_path, is_archived):
+    with Sites(tmp_path, "--sites=1", "--workers=3") as cluster:
+
+        def files(job, block="*"):
+            return [*cluster.folder.glob(f"*/data/blobs/{job['snapshot']}-{block}-*")]
+
+        def solve(nights):
+            return [cluster.run("submit", "basin", "--night", night, "--wait").json() for night in nights]
+
+        cluster.run("load", "basin:side=60", "--blocks", 24).json()
+        job, other, *_ = solve(range(8 if is_archived else 2))
+        wait_until(lambda: not is_archived or files(other, MANIFEST), "the first jobs to be archived")
+        before = cluster.fetched(job)
+        cluster.stop(*cluster.workers)
+        strays = {path: path.with_name(f"{job['snapshot']}-{path.name.split('-', 1)[1]}") for path in files(other)}
+        strays = [shutil.copy(path, stray) for path, stray in strays.items() if f"-{MANIFEST}-" not in path.name]
+        cluster.up().json()
+        solve(range(8, 8 if is_archived else 14))
+        wait_until(lambda: not any(path.exists() for path in strays), "the other versions to go")
+        cluster.stop(*cluster.workers)
+        for path in files(job, MANIFEST):
+            path.unlink()
+        cluster.up().json()
+        assert cluster.fetched(job) == before
 
 
 def test_another_version_of_a_block_does_not_hide_its_loss(tmp_path):

@@ -10,12 +10,10 @@ import pytest
 
 from lab import wait_until
 from local_cluster import LocalCluster
-from open_bugs import Breach, promised
 from operated_cluster import OperatedCluster
 from test_room import PROGRAM_MB
 
 
-@pytest.mark.xfail(strict=True, raises=Breach, reason="J90: a drained worker is not expected back")
 def test_a_job_is_not_too_large_while_a_machine_reboots(tmp_path, monkeypatch):
     with LocalCluster(tmp_path, "--sites=1", "--workers=3") as cluster:
 
@@ -35,8 +33,15 @@ def test_a_job_is_not_too_large_while_a_machine_reboots(tmp_path, monkeypatch):
         wait_until(lambda: not cluster.is_running("worker2"), "the worker to be drained")
         await_memory(2 * each)
         error = cluster.run("submit", "basin", "--patience", 30).lines[-1]["error"]
-        with promised():
-            assert error["kind"] != "too-large"
+        assert error["kind"] != "too-large" and "may be rebooting" in error["message"]
+        with ThreadPoolExecutor() as pool:
+            job = pool.submit(cluster.run, "submit", "basin", "--wait")
+            cluster.run("cluster", "up").json()
+            assert job.result().json()["certified"]
+
+        # One that is retired by name is not waited for, and nor is the one that has come back.
+        cluster.run("drain", "worker1").json()
+        wait_until(lambda: b"too-large" in cluster.call("POST", "/v1/jobs", {"model": "basin"})[1], "a final refusal")
 
 
 class LimitedCluster(OperatedCluster):
@@ -44,7 +49,6 @@ class LimitedCluster(OperatedCluster):
         return super().spawn(name, ["prlimit", "--data=200000000", "--core=0", *command])
 
 
-@pytest.mark.xfail(strict=False, reason="J58: an allocation may fail, at any step, and its worker then aborts")
 def test_no_worker_dies_of_a_job_with_a_load_beside_it(tmp_path):
     with LimitedCluster(tmp_path, "--sites=1", "--workers=3") as cluster, ThreadPoolExecutor() as pool:
         cluster.restart_all()

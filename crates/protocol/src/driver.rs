@@ -74,6 +74,7 @@ impl Config {
         let key = keys::worker(id);
         let mut writes = vec![(key.clone(), Some(serde_json::to_vec(&entry).expect("it has a JSON form").into()))];
         writes.extend(joining.map(|it| (keys::site(&self.site), Some(it.alone_until.to_string().into()))));
+        writes.push((keys::returning(id), None));
         Transaction {
             guard: Some((key.clone(), revision)),
             writes,
@@ -92,6 +93,8 @@ pub enum Input {
         from: WorkerId,
         frame: Bytes,
     },
+    /// A [shipment](Output::Ship) could not even be offered to this worker. That tells a cut from a backlog.
+    Unreached(WorkerId),
     /// The connection to a peer broke or was refused. Only a hint, which saves waiting for a timeout.
     Disconnected(WorkerId),
     Computed(Computed),
@@ -266,6 +269,13 @@ impl Transaction {
     pub fn forgetting(workers: impl IntoIterator<Item = WorkerId>) -> Self {
         let entries = workers.into_iter().map(|worker| (keys::worker(worker), None));
         Self { writes: entries.chain([(keys::DEPARTURE.into(), Some(Bytes::new()))]).collect(), ..Self::default() }
+    }
+
+    /// Takes a worker of this site off the roster, and has its lead expect it back.
+    pub fn leaving_for_now(worker: WorkerId, site: &str) -> Self {
+        let mut leaving = Self::forgetting([worker]);
+        leaving.writes.push((keys::returning(worker), Some(site.to_owned().into())));
+        leaving
     }
 }
 

@@ -90,6 +90,8 @@ pub(crate) struct SiteRoom {
     /// The set-ups that some worker has dropped, and whether each was too large for it by itself.
     pub shed: BTreeMap<SetupId, bool>,
     pub is_everybody_here: bool,
+    /// Some worker has lately drained on SIGTERM, and may only be rebooting.
+    pub expects_returns: bool,
     /// Some worker that is here is given no work at present.
     pub is_anybody_aside: bool,
 }
@@ -105,9 +107,14 @@ pub(crate) struct Taught {
 }
 
 impl SiteRoom {
+    /// Whether no worker is down, or expected back.
+    pub fn is_whole(&self) -> bool {
+        self.is_everybody_here && !self.expects_returns
+    }
+
     /// Whether waiting for its workers would bring no more room.
     pub fn is_at_full_strength(&self) -> bool {
-        self.is_everybody_here && !self.is_anybody_aside
+        self.is_whole() && !self.is_anybody_aside
     }
 
     pub fn workers(&self) -> u32 {
@@ -122,7 +129,7 @@ impl SiteRoom {
 
     /// Whether no other worker is here, or could come back.
     pub fn is_all_of_it(&self, taught: Taught) -> bool {
-        self.is_everybody_here && taught.workers == self.workers()
+        self.is_whole() && taught.workers == self.workers()
     }
 
     pub fn total_memory(&self) -> u64 {

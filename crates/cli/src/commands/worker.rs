@@ -318,7 +318,7 @@ impl Worker {
         tokio::select! {
             biased;
             error = worker.failed() => Err(error.into()),
-            drained = terminated.then(|_| worker.drain()) => Ok(drained.map(|()| Exit::Done)?),
+            drained = terminated.then(|_| worker.drain_for_now()) => Ok(drained.map(|()| Exit::Done)?),
             () = server.serve(listener) => Ok(Exit::Done),
             () = out_of_time => Err(too_late(worker.obstacle_to_draining().await)),
         }

@@ -234,10 +234,19 @@ impl Handle {
     /// Hands over all work and data. Succeeds only once its lead has seen all that it holds on two other machines, and it
     /// is off the roster. Restarts, restores and the verdict of loss would all wait for a disk that is still on that.
     pub async fn drain(&self) -> Result<()> {
+        self.leave(Transaction::forgetting([self.config().id])).await
+    }
+
+    /// The same for a worker whose machine may only be rebooting. Work that needs its room waits a while for it.
+    pub async fn drain_for_now(&self) -> Result<()> {
+        self.leave(Transaction::leaving_for_now(self.config().id, &self.config().site)).await
+    }
+
+    async fn leave(&self, departure: Transaction) -> Result<()> {
         self.0.commands.send(Command::Drain).ok();
         loop {
             self.await_release().await?;
-            if self.forget(self.config().id).await.is_ok() {
+            if self.transact(departure.clone()).await.is_ok() {
                 return Ok(());
             }
             self.0.commands.send(Command::DrainAgain).ok();

@@ -10,7 +10,7 @@ use std::{
 };
 
 use freewheel_model::Packed;
-use freewheel_protocol::{BlobName, RowList, Shipment, WorkerId};
+use freewheel_protocol::{BlobName, Input, RowList, Shipment, WorkerId};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     sync::Semaphore,
@@ -65,7 +65,11 @@ impl Transport {
     async fn send_shipment(&self, shipment: &Shipment) -> io::Result<()> {
         let list = if shipment.is_row_list { Some(self.list(shipment.name).await?) } else { None };
         let (name, lane) = (list.as_ref().map_or(shipment.name, |(name, _)| *name), self.transfers.lane(shipment.to));
-        let (mut stream, wanted) = self.ask(shipment.to, &lane, Ask::Shipment(name, shipment.site.clone())).await?;
+        let answer = self.ask(shipment.to, &lane, Ask::Shipment(name, shipment.site.clone())).await;
+        if answer.is_err() {
+            self.worker.send(Input::Unreached(shipment.to)).await.ok();
+        }
+        let (mut stream, wanted) = answer?;
         if wanted {
             let blob = match list {
                 Some((_, list)) => list,

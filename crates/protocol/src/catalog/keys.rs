@@ -63,8 +63,10 @@ pub(crate) const DEPARTURE: &str = "departure";
 pub(crate) const VISIT: &str = "visit";
 /// For each site, what one of its workers [noted](crate::Joining::alone_until) as it joined. It stays, as the seat does.
 pub(crate) const SITES: &str = "site/";
-/// What tells how the roster has grown, together with the seats.
-pub(crate) const ROSTER: [&str; 2] = [WORKERS, SITES];
+/// The site of each worker that has lately left the roster on SIGTERM, and may only be rebooting.
+pub(crate) const RETURNING: &str = "returning/";
+/// What tells how the roster has grown, together with the seats, and who may come back to it.
+pub(crate) const ROSTER: [&str; 3] = [WORKERS, SITES, RETURNING];
 /// How far a [restore](crate::Restore) has got, what each worker has offered to it, and a sign that an upload goes on.
 pub(crate) const RESTORE_PLAN: &str = "restore/plan";
 pub(crate) const OFFERS: &str = "restore/offer/";
@@ -129,6 +131,10 @@ pub(crate) fn site(name: &str) -> String {
 
 pub(crate) fn offer(id: WorkerId) -> String {
     format!("{OFFERS}{id}")
+}
+
+pub(crate) fn returning(id: WorkerId) -> String {
+    format!("{RETURNING}{id}")
 }
 
 pub fn worker(id: WorkerId) -> String {

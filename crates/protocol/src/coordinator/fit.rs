@@ -79,8 +79,8 @@ impl Sites {
         Ok(())
     }
 
-    /// What is for a series, and whose like `has_fitted`, lacks memory only because a site has shrunk. A machine that
-    /// reboots is drained like one that is retired, so the series waits for it.
+    /// What is for a series, and whose like `has_fitted`, lacks memory only because a site has shrunk. So the series
+    /// waits, however long the machines stay away.
     fn check_room(
         &self,
         what: &str,
@@ -91,7 +91,7 @@ impl Sites {
         on_disk: impl Fn(BlockId) -> u64,
     ) -> Result<(), Refusal> {
         let (mut accounts, mut lacks_memory, mut lacks_disk) = (Vec::new(), false, false);
-        let (mut is_final, mut short_handed) = (false, Vec::new());
+        let (mut is_final, mut short_handed, mut rebooting) = (false, Vec::new(), Vec::new());
         // The upper tiers count too, or a job whose top fits on no worker would wait for ever.
         let roles = method.roles(layout);
         // A site that has too few machines, or has not reported, is waited for or refused on those grounds.
@@ -104,7 +104,8 @@ impl Sites {
             let (of_memory, of_disk) = (!room.can_hold(blocks), disk > room.disk);
             (lacks_memory, lacks_disk) = (lacks_memory || of_memory, lacks_disk || of_disk);
             if of_memory || of_disk {
-                is_final |= room.is_everybody_here;
+                is_final |= room.is_whole();
+                rebooting.extend(room.expects_returns.then_some(site));
                 short_handed.extend((!room.is_everybody_here).then_some(site));
             }
         }
@@ -117,7 +118,7 @@ impl Sites {
             (true, true) => ("in memory or on the disks", "Add machines, or make it smaller"),
         };
         let accounts = accounts.join(". At ");
-        if !is_final {
+        if !is_final && !short_handed.is_empty() {
             return Err(Refusal::OutOfReach(format!(
                 "the {what} does not fit {place} while workers of {} are down. At {accounts}. Start them, or write them \
                  off with `freewheel forget`",
@@ -129,12 +130,19 @@ impl Sites {
                 "the {what} no longer fits {place}. At {accounts}. Start the workers that have left, or add others"
             )));
         }
+        if !is_final {
+            return Err(Refusal::OutOfReach(format!(
+                "the {what} does not fit {place} without the workers that have just left {}, which may be rebooting. At \
+                 {accounts}. Start them, or add others",
+                rebooting.join(" and ")
+            )));
+        }
         Err(Refusal::TooLarge(format!("the {what} does not fit {place}. At {accounts}. {remedy}")))
     }
 
     /// Whether some site lacks the memory for a method although none of its workers is down.
     pub fn can_never_hold(&self, layout: &Layout, method: Method) -> bool {
-        let mut whole = self.states(layout).filter(|(_, state)| state.room.is_everybody_here);
+        let mut whole = self.states(layout).filter(|(_, state)| state.room.is_whole());
         whole.any(|(site, state)| !state.room.can_hold(memory_of_blocks(layout, site, method)))
     }
 
@@ -209,7 +217,7 @@ impl Coordinator {
                 let why = || {
                     format!("the {method} method, which is the next to try, does not fit in memory. At {}", account())
                 };
-                (has_stepped_down && room.is_everybody_here).then(|| (why(), PATIENCE))
+                (has_stepped_down && room.is_whole()).then(|| (why(), PATIENCE))
             }
         });
         let since = &mut self.runs.get_mut(&id)?.starving_since;

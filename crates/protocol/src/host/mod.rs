@@ -215,6 +215,7 @@ impl Host {
                 self.threads = threads;
                 self.troupes.values_mut().for_each(|troupe| troupe.threads = threads);
             }
+            Input::Unreached(taker) => _ = self.dock.unreached.insert(taker, now),
             Input::Room(room) => self.room = room,
             Input::Drain => self.drain = Drain::Asked,
             _ => return,

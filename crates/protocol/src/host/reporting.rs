@@ -44,6 +44,7 @@ impl Host {
             unclaimed: self.shelf.unclaimed(),
             defects: self.defects.clone(),
             detours: post.detours(now),
+            unreached: self.dock.unreached.keys().copied().collect(),
             tracks: self.troupes.iter().map(|(&track, troupe)| (track, troupe.hosting())).collect(),
         }
     }

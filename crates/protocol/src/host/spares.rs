@@ -1,14 +1,19 @@
 //! A host's part in keeping [spares](crate::notice::Care): sending them to other sites, and deleting those that must give way.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use super::{Host, shelf::RETRY};
-use crate::{BlobName, Dataset, Manifest, Output, Shipment, Time, notice::Briefing, worker::Outputs};
+use crate::{BlobName, Dataset, Manifest, Output, Shipment, Time, WorkerId, notice::Briefing, worker::Outputs};
+
+/// So that each of the blobs that follow need not find the cut anew.
+const CUT_IS_REMEMBERED: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Dock {
     /// What the driver was last told, and when.
     shipments: (Vec<Shipment>, Time),
+    /// The workers of other sites to which it has lately failed to offer one, and when.
+    pub unreached: BTreeMap<WorkerId, Time>,
     /// The filed manifests that its lead has asked for.
     pub recalled: BTreeMap<BlobName, Manifest>,
 }
@@ -21,7 +26,8 @@ impl Host {
     /// It comes before the inventory, so that no lead is told of a blob that is to go.
     pub(super) fn tend_spares(&mut self, now: Time, out: &mut Outputs) {
         let Briefing { term, shipments, recalls, surplus, .. } = &*self.briefing;
-        let Dock { shipments: (told, told_at), recalled } = &mut self.dock;
+        let Dock { shipments: (told, told_at), unreached, recalled } = &mut self.dock;
+        unreached.retain(|_, at| now < *at + CUT_IS_REMEMBERED);
         let held = Vec::from_iter(shipments.iter().filter(|it| self.shelf.on_disk().contains(&it.name)).cloned());
         if held != *told || (!held.is_empty() && now >= *told_at + RETRY) {
             out.push(Output::Ship(held.clone()));

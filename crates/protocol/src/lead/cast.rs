@@ -79,6 +79,10 @@ impl Cast {
         self.parts.get(&unit)?.host
     }
 
+    pub fn has_no_room_without(&self, worker: WorkerId) -> bool {
+        self.placement.units.iter().any(|(&unit, place)| place.is_cramped && self.host_of(unit) == Some(worker))
+    }
+
     pub fn site_of(&self, unit: UnitId) -> Option<&str> {
         let roles = &self.placement.roles;
         let role = roles[roles.binary_search_by_key(&unit, |role| role.unit).ok()?];
@@ -96,9 +100,8 @@ impl Cast {
 
     /// The home of each unit that is about to start there, and the memory that it will take.
     pub fn arrivals(&self) -> impl Iterator<Item = (WorkerId, u64)> {
-        let waiting =
-            self.placement.units.iter().filter(|(unit, place)| !place.is_cramped && self.host_of(**unit).is_none());
-        waiting.filter_map(|(_, place)| Some((place.home?, place.bytes)))
+        let waiting = self.placement.units.iter().filter(|(unit, _)| self.host_of(**unit).is_none());
+        waiting.filter_map(|(_, place)| Some((if place.is_cramped { place.refuge } else { place.home }?, place.bytes)))
     }
 
     pub fn assign(&mut self, unit: UnitId, host: WorkerId, late: bool) {

@@ -70,7 +70,12 @@ impl Lead {
             cast.is_in_upheaval && self.members.has_guests() && snapshot.is_none_or(|it| !it.is_pressing);
         let places: Vec<(UnitId, _)> = cast.placement.units.iter().map(|(&unit, &place)| (unit, place)).collect();
         for (unit, place) in places {
-            let Some(home) = (if place.is_cramped { cast.host_of(unit) } else { place.home }) else { continue };
+            // A set-up that is only kept for the next job must not hold up a drain, if there is no room for it elsewhere.
+            if let Some(part) = cast.parts.get_mut(&unit).filter(|_| place.is_cramped && !running) {
+                part.host.take_if(|host| self.members.usable_host(*host).is_none());
+            }
+            let home = if place.is_cramped { cast.host_of(unit).or(place.refuge) } else { place.home };
+            let Some(home) = home else { continue };
             let blob = |dataset: DatasetId| {
                 let block = unit.block().filter(|_| orders.datasets.contains_key(&dataset))?;
                 Some(BlobName { dataset, block, hash: *post.library.manifests.get(&dataset)?.get(block.index())? })

@@ -51,6 +51,7 @@ impl Lead {
         own.respect_memory(
             self.memory_left_for(orders, Some(track), placed),
             &candidates,
+            &self.members.slow_hosts(),
             |it| cast.host_of(it),
             holders,
         );

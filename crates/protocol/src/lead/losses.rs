@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use freewheel_model::{BlockId, Hash};
 
 use super::{Lead, growth::Growth, members::Member};
-use crate::{DatasetId, Outcome, Registration, WorkerId, keys, post::Post};
+use crate::{DatasetId, Outcome, Registration, Time, WorkerId, keys, post::Post};
 
 #[derive(Default)]
 pub(super) struct Losses {
@@ -68,7 +68,7 @@ impl Lead {
     }
 
     /// Takes the roster from what was read of the store, if it is among that.
-    pub fn learn_from_store(&mut self, read: &Outcome, post: &mut Post) {
+    pub fn learn_from_store(&mut self, now: Time, read: &Outcome, post: &mut Post) {
         // That worker may be back already, so that nothing else would show that the roster has been shorter.
         if read.entries.iter().any(|entry| entry.key == keys::DEPARTURE && self.growth.is_older_than(entry.revision)) {
             self.attendance.ask_again();
@@ -87,6 +87,7 @@ impl Lead {
         let roster =
             workers.iter().filter(|worker| worker.site == self.site).map(|it| (it.id, it.machine.clone())).collect();
         self.plan_is_stale |= self.attendance.handle_roster(&roster);
+        self.plan_is_stale |= self.returns.handle_entries(now, &self.site, &read.entries);
         let roster = roster.into_keys().collect();
         let has_shrunk = self.members.forget_departed(&roster, post);
         if self.losses.has_asked && (self.losses.roster.replace(roster) != self.losses.roster || has_shrunk) {

@@ -154,6 +154,11 @@ impl Members {
         self.aside.get(&id).is_some_and(|ailment| !ailment.is_of_the_disk())
     }
 
+    /// Those that are set aside so, and are here to stay.
+    pub fn slow_hosts(&self) -> Vec<WorkerId> {
+        self.aside.keys().copied().filter(|&id| self.is_unfit_to_host(id) && self.usable_host(id).is_some()).collect()
+    }
+
     /// Whether a blob has holders, and all of them are set aside for their disks, so that none may be able to copy it.
     pub fn are_all_on_sick_disks(&self, holders: impl Iterator<Item = WorkerId>) -> bool {
         let is_sick = |id| self.aside.get(&id).is_some_and(|ailment| ailment.is_of_the_disk());

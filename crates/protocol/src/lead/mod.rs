@@ -32,6 +32,7 @@ mod release;
 mod relief;
 mod repair;
 mod replicas;
+mod returns;
 mod room;
 mod spares;
 mod summary;
@@ -66,6 +67,7 @@ pub(crate) use quarantine::Ailment;
 use quarantine::Quarantine;
 use release::{Handover, Leaver};
 use relief::Relief;
+use returns::Returns;
 use spares::Spares;
 use way_out::WayOut;
 pub(crate) use witnesses::have_all_witnessed;
@@ -122,6 +124,7 @@ pub(crate) struct Lead {
     storage: Storage,
     room: SiteRoom,
     attendance: Attendance,
+    returns: Returns,
     growth: Growth,
     /// The members that keep a replica of the catalog.
     replicating: BTreeSet<WorkerId>,
@@ -183,6 +186,7 @@ impl Lead {
             storage: Storage::default(),
             room: SiteRoom::default(),
             attendance: Attendance::default(),
+            returns: Returns::default(),
             growth: Growth::default(),
             replicating: BTreeSet::new(),
             unreplicated: None,

@@ -37,7 +37,7 @@ impl Lead {
         if orders.works().any(|work| work.running && !is_under_way(work)) {
             self.members.guests.let_newcomers_in();
         }
-        let mut placed = Vec::new();
+        let (mut placed, slow) = (Vec::new(), self.members.slow_hosts());
         for (&model, order) in &orders.models {
             let Some(layout) = post.library.layouts.get(&model) else { continue };
             let mut works = Vec::from_iter(orders.works().filter(|it| it.run.model == model && !it.run.is_vacant));
@@ -74,7 +74,13 @@ impl Lead {
             if is_wanted && placement.even_out(&self.lateness.stragglers, is_doubted, &candidates, holders) {
                 placement.settle(&candidates, holders);
             }
-            if placement.respect_memory(rooms, &candidates, |unit| self.casts.get(&first?)?.host_of(unit), holders) {
+            if placement.respect_memory(
+                rooms,
+                &candidates,
+                &slow,
+                |unit| self.casts.get(&first?)?.host_of(unit),
+                holders,
+            ) {
                 placement.settle(&candidates, holders);
             }
             for track in works.iter().map(|work| work.run.track) {
@@ -87,6 +93,7 @@ impl Lead {
                     if own.respect_memory(
                         self.memory_left_for(orders, Some(track), &placed),
                         &candidates,
+                        &slow,
                         |unit| cast.host_of(unit),
                         holders,
                     ) {

@@ -155,6 +155,8 @@ impl Lead {
              workers that are down, or mend what `freewheel doctor` calls lost"
         } else if is_late && !self.can_spare_the_replica_of(worker, post) {
             "too few other machines have a replica of the catalog, and a new one needs etcd and a disk that is well"
+        } else if is_late && self.casts.values().any(|cast| cast.has_no_room_without(worker)) {
+            "a running job needs its memory; wait for that job, cancel it, or add workers"
         } else {
             return None;
         };

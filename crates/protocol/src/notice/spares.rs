@@ -50,6 +50,10 @@ pub(crate) struct Trade {
     pub wants: BTreeMap<(DatasetId, BlockId), WorkerId>,
     /// Those of them that it is to fetch first, from a site that the asker reaches only by a detour.
     pub origins: BTreeMap<(DatasetId, BlockId), String>,
+    /// Those of them that are to take the path of the leads' own frames, since another was found to be cut.
+    pub diverted: BTreeSet<(DatasetId, BlockId)>,
+    /// Those of the other's wants whose sender does not reach their taker.
+    pub blocked: BTreeSet<(DatasetId, BlockId)>,
     /// Those of the other's wants that it has no copy for.
     pub lacks: BTreeSet<(DatasetId, BlockId)>,
     /// No disk of its site has yet to answer, so it will go on lacking those.

@@ -47,6 +47,8 @@ pub(crate) struct Profile {
     pub defects: Defects,
     /// The peers that it reaches only through a third worker.
     pub detours: Vec<WorkerId>,
+    /// The workers of other sites that its shipments have lately failed to reach.
+    pub unreached: Vec<WorkerId>,
     pub tracks: BTreeMap<TrackId, Hosting>,
 }
 

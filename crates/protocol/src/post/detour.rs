@@ -16,6 +16,9 @@ const SEARCH_GAP: Range<Duration> = Duration::from_millis(100)..Duration::from_s
 /// The wait before the direct path is tried again doubles each time that it has failed.
 const RETURN_GAP: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(8);
 const RELAYS_PER_KNOCK: usize = 2;
+/// After so many knocks the best relays have all had a turn, and so many of the other workers are tried with each.
+const TURNS_OF_THE_BEST: usize = 2;
+const OTHERS_PER_KNOCK: usize = 3;
 
 /// How the frames of a link travel, in both directions. Every frame carries it, and either end adopts a later one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -38,20 +41,26 @@ pub(crate) struct Relays {
     pub near: Vec<WorkerId>,
     /// The leads of other sites, which are of use only on the way to a third.
     pub far: Vec<WorkerId>,
+    /// The rest of this site, as far as it is known. The only way round a cut may be through any of them.
+    pub others: Vec<WorkerId>,
+    /// Those of the `others` that are the way to some peer already, and so are the likeliest.
+    pub proven: Vec<WorkerId>,
 }
 
 impl Relays {
     /// Those through which to knock at a peer for the `turn`-th time.
     pub(super) fn choose(&self, me: WorkerId, peer: WorkerId, is_far: bool, turn: usize) -> Vec<WorkerId> {
         let is_third = |relay: &WorkerId| ![me, peer].contains(relay);
-        let take_turns = |relays: &[WorkerId], count: usize| {
+        let take_turns = |relays: &[WorkerId], count: usize, turn: usize| {
             let relays = Vec::from_iter(relays.iter().copied().filter(is_third));
             let first = (turn * count).checked_rem(relays.len()).unwrap_or(0);
             Vec::from_iter(relays.iter().copied().cycle().skip(first).take(count.min(relays.len())))
         };
         // Between sites, either this worker has lost its way out, or its site has.
-        let far = take_turns(&self.far, usize::from(is_far));
-        [take_turns(&self.near, RELAYS_PER_KNOCK - far.len()), far].concat()
+        let far = take_turns(&self.far, usize::from(is_far), turn);
+        let near = take_turns(&self.near, RELAYS_PER_KNOCK - far.len(), turn);
+        let others = turn.checked_sub(TURNS_OF_THE_BEST).map(|turn| take_turns(&self.others, OTHERS_PER_KNOCK, turn));
+        [near, far, take_turns(&self.proven, 1, turn), others.unwrap_or_default()].concat()
     }
 }
 

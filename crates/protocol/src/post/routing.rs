@@ -1,5 +1,7 @@
 //! What the post does with packets: it finds [detours](super::detour), and passes on those of others.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 
 use super::{
@@ -62,6 +64,10 @@ impl Post {
     /// The third worker through which frames go to a peer, if any.
     pub fn relay_to(&self, id: WorkerId) -> Option<WorkerId> {
         self.peers.get(&id)?.link.route().via
+    }
+
+    pub fn relays_within_the_site(&self) -> BTreeSet<WorkerId> {
+        self.peers.values().filter(|peer| !peer.link.far).filter_map(|peer| peer.link.route().via).collect()
     }
 
     /// The peers that answer, but only through a third worker.

@@ -379,7 +379,12 @@ impl Running {
             self.directory.leads.iter().partition(|(site, _)| **site == self.config.site);
         let leads = |leads: Vec<(_, &Holder)>| Vec::from_iter(leads.into_iter().map(|(_, lead)| lead.worker));
         let heirs = self.bulletin.iter().flat_map(|bulletin| bulletin.heirs.iter().copied());
-        Relays { near: heirs.chain(leads(own)).collect(), far: leads(others) }
+        let (near, far) = (Vec::from_iter(heirs.chain(leads(own))), leads(others));
+        let is_another = |worker: &WorkerId| !near.contains(worker) && !far.contains(worker);
+        // Most workers of a large site are not told its members. They learn of a way when their lead finds it.
+        let others = self.bulletin.iter().flat_map(|it| it.members.iter().copied()).filter(is_another).collect();
+        let proven = self.post.relays_within_the_site().into_iter().filter(is_another).collect();
+        Relays { near, far, others, proven }
     }
 
     /// How many workers and guests its site has, as far as it has heard.

@@ -183,7 +183,8 @@ impl Running {
             self.next_seat_check = now + SEAT_CHECK;
             let roster = if wants_the_roster { &keys::ROSTER[..] } else { &[keys::DEPARTURE] };
             let reads = [keys::SEATS, keys::LINEAGE].iter().chain(roster).copied().map(String::from).collect();
-            let check = Transaction { reads, ..Transaction::default() };
+            let writes = self.lead.as_mut().map(|lead| lead.give_up_on_returns(now)).unwrap_or_default();
+            let check = Transaction { writes, reads, ..Transaction::default() };
             self.seat_check = Some((self.out.transact(|_| check), self.host.lineage().clone()));
         }
     }
@@ -205,7 +206,7 @@ impl Running {
             self.note_new_directory();
         }
         if let Some((lead, outcome)) = self.lead.as_mut().zip(outcome.as_ref()) {
-            lead.learn_from_store(outcome, &mut self.post);
+            lead.learn_from_store(now, outcome, &mut self.post);
         }
         let held = outcome.as_ref().filter(|outcome| outcome.held);
         if self.lead_seat.settle(now, id, outcome.is_some()) {

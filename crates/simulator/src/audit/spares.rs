@@ -14,8 +14,12 @@ const TIME_TO_SLOW_DOWN: Duration = Duration::from_secs(10);
 type Spread = [usize; 3];
 
 impl Auditor {
-    /// A blob that is needed has been deleted.
+    /// A blob of a dataset that is needed has been deleted.
     pub(super) fn judge_giving_way(&mut self, node: Node, name: BlobName, world: &World) -> Result<(), Breach> {
+        if self.names(name.dataset).get(name.block.index()).is_some_and(|pinned| *pinned != name) {
+            self.count("other versions deleted");
+            return Ok(());
+        }
         require!(Durable, self.short_disks.contains(&node), "{node} deleted {name:?}, which is needed");
         let left = machines(name, world.nodes(), Duration::MAX, world);
         require!(Durable, left >= 2, "{node} deleted {name:?} for room, and left it on {left} machines");

@@ -12,6 +12,8 @@ const NEAR_DELAY: Duration = Duration::from_micros(200);
 const LONGEST_QUEUE: Duration = Duration::from_secs(1);
 /// For so long after an address has left a site, the workers there may not know, and may send it copies.
 const TIME_TO_MISS: Duration = Duration::from_secs(1);
+/// After this long, a call that gets no answer is given up.
+const TIME_TO_CONNECT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Network {
     /// Nothing gets from the first group to the second. Faults overlap, so the same cut may be here twice.
@@ -87,6 +89,10 @@ impl World {
         }
         let (to, pace) = (Node::of(shipment.to), self.fleet.far_bytes_per_s.min(shipment.bytes_per_s as f64));
         let site = (0..).find(|&site| Fleet::site_name(site) == shipment.site).expect("it is for some site");
+        if self.network.is_cut(from, to) || self.network.is_cut(to, from) {
+            let failure = Happening::Input(Input::Unreached(shipment.to));
+            self.schedule(TIME_TO_CONNECT, from, self.life(from), failure);
+        }
         if let Some(delay) = self.travel(from, to, 0).filter(|_| !self.network.is_cut(to, from)) {
             let delay = 3 * delay + Duration::from_secs_f64(bytes.len() as f64 / pace);
             self.schedule(delay, to, None, Happening::Offered { name, bytes, mirror: None, site });

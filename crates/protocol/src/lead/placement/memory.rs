@@ -11,11 +11,12 @@ use crate::{WorkerId, room::FreeMemory};
 
 impl Placement {
     /// A unit that fits nowhere keeps its home, for its data's sake, but is *cramped* and does not start. Returns whether any
-    /// has a new home.
+    /// has a new home. Rather than wait, it takes refuge on one of the `slow` workers that are no candidates.
     pub fn respect_memory(
         &mut self,
         mut free: FreeMemory,
         candidates: &[Candidate],
+        slow: &[WorkerId],
         host_of: impl Fn(UnitId) -> Option<WorkerId>,
         holders: impl Fn(UnitId) -> Vec<WorkerId>,
     ) -> bool {
@@ -36,6 +37,9 @@ impl Placement {
             let holder = holders(unit).into_iter().filter_map(|holder| loads.find(holder)).find(has_room);
             let other = holder.or_else(|| loads.soonest((0..loads.len()).filter(has_room), place.weight));
             place.is_cramped = other.is_none();
+            let refuges = holders(unit).into_iter().filter(|it| slow.contains(it)).chain(slow.iter().copied());
+            let mut refuges = refuges.filter(|_| place.is_cramped && host_of(unit).is_none());
+            place.refuge = refuges.find(|&refuge| free.claim(refuge, place.bytes));
             if let Some(other) = other {
                 free.charge(loads[other].id, place.bytes);
                 loads[other].add(unit, place.weight);

@@ -43,6 +43,8 @@ pub(super) struct Place {
     /// The memory that it needs, and whether no worker has that much left.
     pub bytes: u64,
     pub is_cramped: bool,
+    /// If so, and it has no host: a worker that has the room, but is set aside as slow.
+    pub refuge: Option<WorkerId>,
     /// How far along the line it lies, from 0 to 1. An upper unit lies amid its children.
     along: f64,
     /// Where it should run. It may still be running elsewhere while its rows are copied.

@@ -52,7 +52,7 @@ impl Site {
     fn respect_memory(&mut self, pool_of: impl Fn(usize) -> Pool) -> bool {
         let (pools, holders) = (Vec::from_iter((0..self.speeds.len()).map(|number| [pool_of(number)])), self.holders());
         let free = FreeMemory::new((0..).map(worker).zip(pools.iter().map(|pools| &pools[..])));
-        self.placement.respect_memory(free, &candidates(&self.machines, &self.speeds), |_| None, holders)
+        self.placement.respect_memory(free, &candidates(&self.machines, &self.speeds), &[], |_| None, holders)
     }
 
     fn units_of(&self, number: usize) -> Vec<UnitId> {

@@ -1,6 +1,7 @@
 //! Asking other sites for blocks. What is asked for at a time is the window of each link.
 //!
 //! A blob takes no detour. So where a link is cut, a third site is asked as well, and fetches a copy of its own to pass on.
+//! Where only some of its paths are, the blob is *diverted*: it crosses between the two workers that the leads' frames do.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -21,6 +22,13 @@ pub(super) struct Asked {
     bytes: u64,
     since: Time,
     turn: usize,
+    is_diverted: bool,
+}
+
+impl Asked {
+    fn new(now: Time, site: &str, to: WorkerId, bytes: u64) -> Self {
+        Self { site: site.into(), to, bytes, since: now, turn: 0, is_diverted: false }
+    }
 }
 
 /// How many times a shipment has been late.
@@ -42,13 +50,21 @@ impl Scene<'_> {
 
     /// The third site through which a blob can come, if the link to its own seems to be cut.
     fn way_round(&self, asked: &Asked) -> Option<&str> {
-        let relay = self.post.relay_to(self.partners.get(&asked.site)?.worker)?;
-        let thirds = self.partners.iter().filter(|(_, lead)| self.post.relay_to(lead.worker).is_none());
+        let relay = self.post.relay_to(self.partners.get(&asked.site)?.worker);
+        let others = self.partners.iter().filter(|(site, _)| **site != asked.site);
+        let thirds = others.filter(|(_, lead)| self.post.relay_to(lead.worker).is_none());
         let (site, _) = match asked.turn {
-            0 => thirds.clone().find(|(_, lead)| lead.worker == relay),
+            0 => thirds.clone().find(|(_, lead)| Some(lead.worker) == relay),
+            _ if relay.is_none() && !asked.is_diverted => None,
             turn => thirds.cycle().nth(turn),
         }?;
         Some(site)
+    }
+
+    /// The worker by which this lead's frames for another site leave this one.
+    pub(super) fn exit_towards(&self, site: &str) -> WorkerId {
+        let relay = self.partners.get(site).and_then(|lead| self.post.relay_to(lead.worker));
+        relay.filter(|relay| self.lead.members.alive.contains_key(relay)).unwrap_or(self.post.me())
     }
 
     fn taker(&self, block: BlockId, turn: usize) -> Option<WorkerId> {
@@ -70,6 +86,11 @@ impl Spares {
             if std::mem::replace(&mut asked.turn, turn) != turn || !scene.disks.has_room(asked.to) {
                 let Some(taker) = scene.taker(block, turn) else { return false };
                 asked.to = taker;
+            }
+            asked.is_diverted |= scene.trade_of(&asked.site).is_some_and(|it| it.blocked.contains(&(dataset, block)));
+            let exit = scene.exit_towards(&asked.site);
+            if asked.is_diverted && scene.disks.has_room(exit) {
+                asked.to = exit;
             }
             scene.partners.contains_key(&asked.site) && scene.versions(dataset, block).is_empty()
         });
@@ -95,7 +116,7 @@ impl Spares {
                 let Some(to) = scene.taker(block, 0) else { return false };
                 let bytes = scene.bytes(account.care, block);
                 (*blobs, *all_bytes) = (*blobs + 1, *all_bytes + bytes);
-                self.asked.insert((dataset, block), Asked { site: site.into(), to, bytes, since: scene.now, turn: 0 });
+                self.asked.insert((dataset, block), Asked::new(scene.now, site, to, bytes));
             }
             can_be_had = true;
         }
@@ -111,13 +132,16 @@ impl Spares {
     ) {
         if let Some(to) = scene.taker(block, 0).filter(|_| scene.partners.contains_key(site)) {
             let bytes = scene.bytes(self.accounts[&dataset].care, block);
-            self.asked.entry(blob).or_insert(Asked { site: site.into(), to, bytes, since: scene.now, turn: 0 });
+            self.asked.entry(blob).or_insert(Asked::new(scene.now, site, to, bytes));
         }
     }
 
     pub(super) fn ask(&mut self, scene: &Scene, trades: &mut BTreeMap<&str, Trade>) {
         for (&blob, asked) in &self.asked {
-            trades.get_mut(&*asked.site).into_iter().for_each(|trade| _ = trade.wants.insert(blob, asked.to));
+            if let Some(trade) = trades.get_mut(&*asked.site) {
+                trade.wants.insert(blob, asked.to);
+                trade.diverted.extend(asked.is_diverted.then_some(blob));
+            }
             if let Some(trade) = scene.way_round(asked).and_then(|site| trades.get_mut(site)) {
                 trade.wants.insert(blob, asked.to);
                 trade.origins.insert(blob, asked.site.clone());

@@ -30,6 +30,8 @@ pub(super) struct Needs {
     pub copies: Vec<(BlobName, Vec<WorkerId>)>,
     /// The blocks that must come from another site, in order.
     pub lacking: Vec<BlockId>,
+    /// Copies of other versions than the pinned one, once it is archived. Without them its blocks' names make its manifest.
+    pub strays: Vec<(BlobName, WorkerId)>,
 }
 
 impl Spares {
@@ -131,9 +133,17 @@ impl<'a> Scene<'a> {
         let travels = care.rank < Rank::Input && self.orders.copies_off_site;
         let is_listed = care.is_rows && self.layout(care).is_some_and(RowList::is_enough_for);
         let (mut needs, mut unlisted, mut cover) = (Needs::default(), Vec::new(), BTreeMap::new());
-        (account.is_complete, account.has_spares) = (true, false);
+        (account.is_complete, account.has_spares, account.has_strays) = (true, false, false);
+        let is_filed = !wards.is_empty() && !self.orders.datasets.contains_key(&dataset);
         for &Ward { block, lot, is_own } in wards {
             let (bytes, mut names) = (self.bytes(care, block), self.versions(dataset, block));
+            if let [pinned] = names[..] {
+                let strays = self.lead.census.versions(dataset, block).iter().filter(|(name, _)| *name != pinned);
+                for &stray in strays.filter(|(_, holder)| self.lead.members.well_profile(*holder).is_some()) {
+                    (account.has_strays, account.is_complete) = (true, account.is_complete && !is_filed);
+                    needs.strays.extend((is_filed && is_repaired(pinned)).then_some(stray));
+                }
+            }
             let mut held = Held::NO_BLOCKS;
             if names.is_empty() {
                 (held.lacking_bytes, held.has_a_gap) = (bytes, account.gaps.contains(&block));
@@ -191,7 +201,6 @@ impl<'a> Scene<'a> {
         if account.lacks_row_lists {
             needs.lacking = unlisted;
         }
-        let is_filed = !wards.is_empty() && !self.orders.datasets.contains_key(&dataset);
         if is_filed && self.lead.census.versions(dataset, Dataset::MANIFEST).is_empty() {
             needs.lacking.push(Dataset::MANIFEST);
         }

@@ -98,6 +98,8 @@ struct Account {
     /// How many blobs it then had, and whether any was spare.
     blobs: usize,
     has_spares: bool,
+    /// Some block has another version beside the pinned one.
+    has_strays: bool,
     is_complete: bool,
     /// At its last count no copy could be made within the site, and nothing has changed since.
     is_done_here: bool,
@@ -253,7 +255,7 @@ impl Spares {
             // Once it is archived, a site that has none of its model's blocks must ask for its manifest.
             let is_filed = !orders.cares.contains_key(&dataset);
             let lacks_manifest = is_filed && lead.placements.get(&care.model).is_none_or(|it| it.blocks() == 0);
-            if std::mem::replace(&mut account.care, care) != care || lacks_manifest {
+            if std::mem::replace(&mut account.care, care) != care || lacks_manifest || is_filed && account.has_strays {
                 account.is_complete = false;
                 account.wake();
             }
@@ -311,10 +313,11 @@ impl Spares {
             // One more count takes in the gaps that are found now.
             self.keep_in_view(now, dataset);
             turns_here -= usize::from(may_copy);
-            let Some(Needs { copies, lacking }) = needs.remove(&dataset) else {
+            let Some(Needs { copies, lacking, strays }) = needs.remove(&dataset) else {
                 turns_on_links -= usize::from(may_ask);
                 continue;
             };
+            strays.into_iter().for_each(|stray| self.yielding.order_deletion(scene, stray));
             for (name, takers) in copies.iter().filter(|_| may_copy) {
                 let mut sources = scene.lead.sources(*name);
                 // While jobs run, a worker sends one spare at a time.
@@ -351,6 +354,7 @@ impl Account {
             cover: None,
             blobs: 0,
             has_spares: false,
+            has_strays: false,
             is_complete: false,
             is_done_here: false,
             lacks_row_lists: false,

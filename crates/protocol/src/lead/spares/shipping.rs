@@ -8,7 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use freewheel_model::BlockId;
 
 use super::{Scene, Spares, asking::turn, pace::Pace};
-use crate::{BlobName, DatasetId, RowList, Shipment, Time, lead::plan::Plan, notice::Trade};
+use crate::{
+    BlobName, DatasetId, RowList, Shipment, Time,
+    lead::plan::{Plan, ROUTINE_COPY},
+    notice::Trade,
+};
 
 #[derive(Default)]
 pub(super) struct Shipping {
@@ -66,8 +70,18 @@ impl Spares {
                 let key = (site.to_owned(), name.dataset, block);
                 let since = *self.shipping.since.entry(key).or_insert_with_key(|key| *earlier.get(key).unwrap_or(&now));
                 let (sources, is_row_list) = (scene.lead.sources(name), name.block != block);
-                let shipment = Shipment { name, is_row_list, to, site: site.into(), bytes_per_s };
-                plan.of(sources[turn(now, since) % sources.len()]).shipments.push(shipment);
+                let (mut sender, exit) = (sources[turn(now, since) % sources.len()], scene.exit_towards(site));
+                if scene.trade_of(site).is_some_and(|trade| trade.diverted.contains(&(name.dataset, block))) {
+                    if sources.contains(&exit) {
+                        sender = exit;
+                    } else if scene.disks.has_room(exit) {
+                        plan.copy(name, &sources, &[exit], ROUTINE_COPY);
+                    }
+                }
+                if scene.lead.members.alive.get(&sender).is_some_and(|it| it.profile.unreached.contains(&to)) {
+                    answer.blocked.insert((name.dataset, block));
+                }
+                plan.of(sender).shipments.push(Shipment { name, is_row_list, to, site: site.into(), bytes_per_s });
             }
         }
     }

@@ -48,6 +48,12 @@ pub(super) struct Yielding {
 }
 
 impl Yielding {
+    /// For a copy that counts for nothing.
+    pub fn order_deletion(&mut self, scene: &Scene, copy @ (_, holder): (BlobName, WorkerId)) {
+        let until = scene.clock_of(holder).map(|clock| clock.saturating_add(VALIDITY));
+        self.ordered.extend(scene.post.incarnation_of(holder).zip(until).map(|order| (copy, order)));
+    }
+
     pub fn is_busy(&self) -> bool {
         !(self.ordered.is_empty() && self.deficits.is_empty())
     }

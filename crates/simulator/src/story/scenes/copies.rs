@@ -266,13 +266,14 @@ fn a_copy_reaches_the_other_rack_through_the_one_machine_that_has_a_path() {
     });
 }
 
-#[test] // N579
-#[should_panic(expected = "the job has not ended")]
+#[test]
 fn any_worker_can_be_the_way_round_a_cut() {
-    play(0..4, &[6], async |simulation, client, _| {
-        certify(simulation, client, "before", 20).await?;
-        certify_across_a_cut(simulation, client, Node(4)).await.map(drop)
-    });
+    for bridge in (0..6).map(Node) {
+        play(0..4, &[6], async move |simulation, client, _| {
+            certify(simulation, client, "before", 20).await?;
+            certify_across_a_cut(simulation, client, bridge).await.map(drop)
+        });
+    }
 }
 
 /// Of every other machine, only the `bridge` keeps its paths to the rest.
@@ -324,13 +325,22 @@ fn spares_that_have_crossed_still_count_once_no_more_may() {
     });
 }
 
-#[test] // N561
-#[should_panic(expected = "is only on")]
+#[test]
 fn spares_cross_a_link_that_is_cut_but_for_its_leads() {
-    play(0..4, &[2, 2, 2], async |simulation, client, _| {
+    cross_between_the_leads(&[2, 2, 2]);
+}
+
+#[test]
+fn they_do_so_with_no_third_site_and_from_a_lead_that_has_no_copy() {
+    cross_between_the_leads(&[6, 6]);
+}
+
+fn cross_between_the_leads(sites: &'static [usize]) {
+    let size = sites[0] as u16;
+    play(0..4, sites, async move |simulation, client, _| {
         client.load(&problem(simulation, "cube:side=4,seed=1", 24)).await?;
         let leads = simulation.world().seated("lead/");
-        for pair in [[0, 2], [0, 3], [1, 2], [1, 3]].map(|pair| pair.map(Node)) {
+        for pair in (0..size).flat_map(|one| (size..2 * size).map(move |other| [one, other].map(Node))) {
             if !pair.iter().all(|node| leads.contains(node)) {
                 cut(simulation, vec![pair[0]], vec![pair[1]]);
             }

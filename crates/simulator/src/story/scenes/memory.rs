@@ -4,11 +4,14 @@ use std::{rc::Rc, time::Duration};
 
 use freewheel_iteration::Method;
 use freewheel_protocol::{
-    Guess, Input, JobSpec, JobState, Lesson, Load, ModelId, Refusal, Request, Rhs, Room, Teacher, Workload,
+    Guess, Input, JobId, JobSpec, JobState, Lesson, Load, ModelId, Pool, Refusal, Reply, Request, Rhs, Room, Teacher,
+    Transaction, WorkerView, Workload,
 };
 
-use super::{order, play, problem, see_certified};
-use crate::{Breach, Client, Node, Order, Simulation, Source, audit::HOPELESS, world::Death};
+use super::{order, play, problem, see_certified, submit};
+use crate::{
+    Breach, Client, Fleet, Node, Order, Simulation, Source, audit::HOPELESS, story::sickness::Sickness, world::Death,
+};
 
 const METHOD: Method = Method::GaussSeidel;
 
@@ -132,6 +135,92 @@ fn set_ups_that_begin_together_do_not_each_claim_the_same_room() {
             most = loads().into_iter().fold(most, u64::max);
         }
         assert!((1..=lesson.most.bytes).contains(&most), "a worker was given {most} bytes, against {lesson:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_worker_that_has_drained_on_sigterm_is_expected_back_by_any_lead_but_not_for_ever() {
+    play(0..2, &[4], async |simulation, client, _| {
+        let (model, order) = load(simulation, client, "cube:side=4,seed=1").await?;
+        let leaver = Node(3);
+        simulation.world().drain(leaver);
+        while !simulation.world()[leaver].retired {
+            simulation.sleep(Duration::from_millis(100)).await;
+        }
+        simulation.world().store.contents.transact(Transaction::leaving_for_now(leaver.id(), &Fleet::site_name(0)));
+        for is_expected in [true, false] {
+            for node in (0..3).map(Node) {
+                simulation.world().crash(node, Death::Killed);
+                simulation.world().start(node);
+                let memory = vec![Pool { name: node.0.into(), bytes: 1 }];
+                simulation.world().tell(node, Input::Room(Room { memory, ..Room::default() }));
+            }
+            simulation.sleep(Duration::from_secs(20)).await;
+            let answer = simulation.world().call(Node(0), submission(model, &order), Duration::from_secs(5));
+            match answer.await {
+                Ok(Err(Refusal::OutOfReach(why))) if is_expected => assert!(why.contains("rebooting"), "{why}"),
+                Ok(Err(Refusal::TooLarge(_))) if !is_expected => break,
+                other => panic!("{other:?}"),
+            }
+            simulation.world().note_fault(Duration::from_secs(900));
+            simulation.sleep(Duration::from_secs(900)).await;
+        }
+        Ok(())
+    });
+}
+
+/// Starts a job that never ends, and leaves each of three workers with room for little more than its part of that.
+async fn fill_up(simulation: &Simulation, client: &Client) -> Result<JobId, Breach> {
+    let mut order = order("large", &problem(simulation, "basin:side=12,seed=1", 6));
+    (order.options.method, order.options.tolerance.relative) = (Some(METHOD), HOPELESS);
+    let job = submit(client, &order).await?;
+    simulation.sleep(Duration::from_secs(2)).await;
+    for node in (0..3).map(Node) {
+        let memory = vec![Pool { name: node.0.into(), bytes: simulation.world().load_bytes(node) + 1 }];
+        assert!(memory[0].bytes > 1, "{node} has no block");
+        simulation.world().tell(node, Input::Room(Room { memory, ..Room::default() }));
+    }
+    simulation.sleep(Duration::from_secs(1)).await;
+    Ok(job.id)
+}
+
+async fn view_of(client: &Client, node: Node) -> Result<Option<WorkerView>, Breach> {
+    Ok(match client.ask(Request::Workers { site: Fleet::site_name(0) }).await? {
+        Ok(Reply::Workers(workers, _)) => workers.into_iter().find(|worker| worker.id == node.id()),
+        _ => None,
+    })
+}
+
+#[test]
+fn a_drain_waits_for_a_job_that_needs_its_memory_and_not_for_the_set_up_that_is_left() {
+    play(0..2, &[3], async |simulation, client, _| {
+        let (job, leaver) = (fill_up(simulation, client).await?, Node(2));
+        simulation.world().drain(leaver);
+        simulation.sleep(Duration::from_secs(4)).await;
+        let trouble = view_of(client, leaver).await?.and_then(|view| view.trouble);
+        client.cancel(job).await?;
+        simulation.sleep(Duration::from_secs(30)).await;
+        assert!(simulation.world()[leaver].retired);
+        assert!(trouble.is_some_and(|why| why.contains("a running job needs its memory")));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_slow_worker_keeps_the_blocks_that_fit_nowhere_else_under_a_new_lead() {
+    play(0..2, &[3], async |simulation, client, dice| {
+        fill_up(simulation, client).await?;
+        let slow = Sickness::CrawlingWorker.strike(simulation, 30.0, dice);
+        while view_of(client, slow).await?.is_none_or(|view| view.aside.is_none()) {
+            simulation.sleep(Duration::from_millis(200)).await;
+        }
+        simulation.sleep(Duration::from_millis(500)).await;
+        let lead = simulation.world().seated("lead/")[0];
+        simulation.world().crash(lead, Death::Killed);
+        simulation.sleep(Duration::from_secs(4)).await;
+        let view = view_of(client, slow).await?.expect("it is listed");
+        assert!(view.aside.is_some() && !view.units.is_empty(), "{view:?}");
         Ok(())
     });
 }
