@@ -1,5 +1,6 @@
 """Drains, the scrub and the verdict of loss know of all that a disk holds: spares, right-hand sides and the catalog."""
 
+import itertools
 import json
 import shutil
 import signal
@@ -200,12 +201,15 @@ def test_a_job_whose_model_has_lost_blocks_moves_to_its_rebalanced_twin(tmp_path
         wait_until(lambda: any(site["absent"] for site in cluster.ask("GET", "/v1/cluster")["sites"]), "its absence")
         model = cluster.run("load", "basin:side=100", "--blocks", 12).json()["id"]
         job = cluster.ask("POST", "/v1/jobs", {"model": "basin"} | ENDLESS)["id"]
+        members = [{}, {"edits": [{"row": 40, "column": 7, "layer": 0, "add": 5}]}]
+        batch = cluster.ask("POST", "/v1/batches", {"each": {"model": "basin"} | ENDLESS, "members": members})["id"]
+        members = wait_until(lambda: all(it := cluster.ask("GET", f"/v1/batches/{batch}")["members"]) and it, "members")
         cluster.stop(*cluster.at(0), *cluster.at(1))
         for path in cluster.folder.glob(f"*/data/blobs/{model + 1}-*"):
             path.unlink()
         cluster.up().json()
 
-        def standing():
+        def standing(job=job):
             return (it := cluster.ask("GET", f"/v1/jobs/{job}"))["state"], it["model"]
 
         wait_until(lambda: standing() == ("paused", model), "it to pause")
@@ -213,6 +217,9 @@ def test_a_job_whose_model_has_lost_blocks_moves_to_its_rebalanced_twin(tmp_path
         twin = cluster.run("rebalance", "basin").json()["id"]
         assert twin != model
         wait_until(lambda: standing() == ("running", twin), "it to go on", 30)
+        for ahead, member in itertools.pairwise([job, *(member["job"] for member in members)]):
+            cluster.run("cancel", ahead).json()
+            wait_until(lambda member=member: standing(member) == ("running", twin), "the batch to go on")
 
 
 def test_a_restore_does_not_write_off_the_late_machines_that_have_a_result(tmp_path):

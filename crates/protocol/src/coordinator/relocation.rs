@@ -163,15 +163,19 @@ impl Coordinator {
         models.keys().rev().copied().find(suits).filter(|_| !sites.missing(layout, &[model.rows.id]).is_empty())
     }
 
-    /// A later twin that has the blocks which a job's model has lost. A load mends only the newest model of a name.
     fn whole_twin(&self, job: &JobRecord, sites: &Sites) -> Option<ModelId> {
+        if job.missing_blocks.is_empty() { None } else { self.whole_twin_of(job.model, sites) }
+    }
+
+    /// A later twin that has the blocks which a model has lost. A load mends only the newest model of a name.
+    pub(super) fn whole_twin_of(&self, model: ModelId, sites: &Sites) -> Option<ModelId> {
         let Catalog { models, layouts, .. } = &self.ledger.wanted;
         let datasets = |model: &ModelId| [models[model].rows.id, models[model].rhs.id];
-        (!job.missing_blocks.is_empty() && sites.has_lost(&layouts[&job.model], &datasets(&job.model))).then_some(())?;
+        sites.has_lost(layouts.get(&model)?, &datasets(&model)).then_some(())?;
         let is_whole =
             |it: &ModelId| sites.away(&layouts[it]).is_none() && sites.missing(&layouts[it], &datasets(it)).is_empty();
-        let mut later = models.keys().rev().copied().take_while(|&it| it > job.model);
-        later.find(|twin| self.are_twins(*twin, job.model) && is_whole(twin))
+        let mut later = models.keys().rev().copied().take_while(|&it| it > model);
+        later.find(|twin| self.are_twins(*twin, model) && is_whole(twin))
     }
 
     fn relocate(&mut self, id: JobId, twin: ModelId) -> &mut JobRecord {

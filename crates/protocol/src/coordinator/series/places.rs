@@ -4,7 +4,8 @@
 //! the one before. All of that goes into the same write as the change to the job that called for it.
 
 use crate::{
-    Guess, JobId, JobRecord, JobSpec, JobState, Member, MemberInput, Membership, Refusal, SeriesRecord, SeriesState,
+    Guess, JobId, JobRecord, JobSpec, JobState, Member, MemberInput, Membership, Refusal, SeriesRecord, SeriesSpec,
+    SeriesState,
     coordinator::{Coordinator, sites::Sites},
 };
 
@@ -13,6 +14,13 @@ impl Coordinator {
     pub(in crate::coordinator) fn relocate_series(&mut self, sites: &Sites) {
         self.conductor.stranded.clear();
         let running = self.ledger.wanted.series.values().filter(|series| series.state == SeriesState::Running);
+        let is_free =
+            |spec: &SeriesSpec| !(spec.is_chain || spec.steps() > 1 || spec.start.is_some_and(|it| it.is_needed));
+        let whole_twins = running.clone().filter(|series| is_free(&series.spec)).filter_map(|series| {
+            let twin = self.whole_twin_of(series.model(), sites)?;
+            self.check_room_on(twin, series.spec.method, sites).ok().map(|()| (series.id, twin))
+        });
+        let whole_twins = Vec::from_iter(whole_twins);
         let absent = |series: &SeriesRecord| sites.away(self.ledger.wanted.layouts.get(&series.model())?);
         for (series, site) in Vec::from_iter(running.filter_map(|it| Some((it.clone(), absent(it)?.to_owned())))) {
             let SeriesRecord { id, spec, .. } = &*series;
@@ -41,6 +49,11 @@ impl Coordinator {
             };
             let advice = format!("site {site} is out of reach, and has part of the model. Bring it back, or {remedy}");
             self.conductor.stranded.insert(*id, advice);
+        }
+        for (series, twin) in whole_twins {
+            if self.ledger.has_room() {
+                self.edit_series(series).moved_to = Some(twin);
+            }
         }
     }
 
