@@ -317,6 +317,8 @@ pub enum Guess {
         manifest: Option<Manifest>,
     },
     Uploaded(Upload),
+    /// Whichever the job with this key has had, which leaves it behind as it moves.
+    Forgone,
     /// The result of the member before it in a chain, for which the job waits if need be.
     Predecessor,
     /// An earlier job's result that lies [at other sites](Refusal::ResultElsewhere), with a copy at this model's. There is none

@@ -90,6 +90,8 @@ pub enum ChoreWork {
     Relocate,
     /// Repeat a job's [own request](crate::JobSpec::original) on the model, which is a twin of that job's.
     Resubmit { submission: std::sync::Arc<str> },
+    /// The same for a job whose request is not kept. Its right-hand side is copied, from its spares where need be.
+    Carry { job: JobId },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -148,20 +148,39 @@ impl Client {
     /// `None` if that fails, and the guess `is_spare`.
     pub(crate) async fn carry(&self, job: u64, model: u64, key: &str, is_spare: bool) -> Result<Option<Pinned>> {
         const PATIENCE_FOR_A_SPARE: Duration = Duration::from_secs(3);
-        let client = if is_spare { self.clone().with_patience(PATIENCE_FOR_A_SPARE) } else { self.clone() };
-        let layout = self.layout(model).await?;
-        let call = Call::post("/v1/uploads", &BeginUpload { model: model.to_string(), key: key.into() });
-        let (uploading, recipe): (Uploading, _) =
-            (self.ask(call.clone()).await?, Recipe::Copy(Copied::Result(job), layout.clone()));
-        let reservation = Reservation { client, layout, call, answer: json!(uploading) };
-        match Commission::new(&reservation, &recipe, [uploading.x0]).fulfil(&Progress::default()).await {
-            Ok([guess]) => Ok(Some(guess)),
+        let (mut reservation, uploading) = self.reserve_vectors(model, key).await?;
+        if is_spare {
+            reservation.client = self.clone().with_patience(PATIENCE_FOR_A_SPARE);
+        }
+        match reservation.copy(Copied::Result(job), uploading.x0).await {
+            Ok(guess) => Ok(Some(guess)),
             Err(error) if is_spare && error.kind != ErrorKind::UploadExpired => {
                 tracing::warn!("the result of job {job} could not be copied, so a job starts without it: {error}");
                 Ok(None)
             }
             Err(error) => Err(error),
         }
+    }
+
+    /// Copies a job's right-hand side likewise, for a repeat of its submission.
+    pub(crate) async fn carry_rhs(&self, job: u64, model: u64, key: &str) -> Result<Pinned> {
+        let (reservation, uploading) = self.reserve_vectors(model, key).await?;
+        reservation.copy(Copied::Rhs(job), uploading.rhs).await
+    }
+
+    async fn reserve_vectors(&self, model: u64, key: &str) -> Result<(Reservation, Uploading)> {
+        let layout = self.layout(model).await?;
+        let call = Call::post("/v1/uploads", &BeginUpload { model: model.to_string(), key: key.into() });
+        let uploading: Uploading = self.ask(call.clone()).await?;
+        Ok((Reservation { client: self.clone(), layout, call, answer: json!(uploading) }, uploading))
+    }
+}
+
+impl Reservation {
+    async fn copy(&self, copied: Copied, dataset: u64) -> Result<Pinned> {
+        let recipe = Recipe::Copy(copied, self.layout.clone());
+        let [copy] = Commission::new(self, &recipe, [dataset]).fulfil(&Progress::default()).await?;
+        Ok(copy)
     }
 }
 

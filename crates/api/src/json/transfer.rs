@@ -206,6 +206,8 @@ pub enum Copied {
     Model(u64),
     /// That of the job with this number.
     Result(u64),
+    /// The right-hand side of the job with this number.
+    Rhs(u64),
 }
 
 /// Where one block of a dataset is, or should go.

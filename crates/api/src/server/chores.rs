@@ -67,7 +67,8 @@ pub(crate) async fn do_chores(gateway: Arc<Gateway>, client: Client) {
 impl Hand {
     async fn see_to(self: Arc<Self>, chore: Chore, turns: Arc<Semaphore>) {
         // A rescue is what the others may be waiting for.
-        let is_a_rescue = matches!(chore.work, ChoreWork::Relocate | ChoreWork::Resubmit { .. });
+        let is_a_rescue =
+            matches!(chore.work, ChoreWork::Relocate | ChoreWork::Resubmit { .. } | ChoreWork::Carry { .. });
         let _turn = if is_a_rescue { None } else { turns.acquire().await.ok() };
         // The same for every coordinator, so that the crashes of one are counted by the next.
         let suspect = Suspect::request(&[format!("{} {} {:?}", chore.series, chore.attempt, chore.work).as_bytes()]);
@@ -85,6 +86,7 @@ impl Hand {
             ChoreWork::Resubmit { submission } => {
                 return Ok(rescues::resubmit(&self.gateway, &self.client, chore.model, submission).await);
             }
+            ChoreWork::Carry { job } => return Ok(rescues::carry(&self.gateway, &self.client, chore.model, *job).await),
             _ => {}
         }
         let read = async {
@@ -106,7 +108,9 @@ impl Hand {
                 within(rights, self.make(client, chore, plan, *index, submission)).await
             }
             ChoreWork::Read { job, .. } => within(rights, self.read(client, chore, plan, *job)).await,
-            ChoreWork::Relocate | ChoreWork::Resubmit { .. } => unreachable!("they need no plan"),
+            ChoreWork::Relocate | ChoreWork::Resubmit { .. } | ChoreWork::Carry { .. } => {
+                unreachable!("they need no plan")
+            }
             ChoreWork::Describe => Ok(ChoreOutcome::Described(plan.conduct(false))),
         }
     }

@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use freewheel_model::{BlockId, Layout};
 use freewheel_protocol::{
-    BlobName, ChoreFailure, ChoreOutcome, Dataset, DatasetId, Gravity, ModelId, Request, Role, User, keys,
+    BlobName, ChoreFailure, ChoreOutcome, Dataset, DatasetId, Gravity, Guess, JobId, JobSpec, ModelId, Request, Rhs,
+    Role, User, keys,
 };
 use futures::future::try_join_all;
 use tokio::time::sleep;
@@ -15,7 +16,7 @@ use crate::{
     Client, Error, Progress, Result,
     caller::Caller,
     hedge,
-    json::{Copied, Pinned, Submission},
+    json::{Copied, Job, Pinned, Submission},
 };
 
 /// A submission may wait for a lost site in many places. This ends the wait with the news that the model will move, so
@@ -56,14 +57,43 @@ pub(super) async fn relocate(gateway: &Arc<Gateway>, client: &Client, model: Mod
 pub(super) async fn resubmit(gateway: &Arc<Gateway>, client: &Client, twin: ModelId, original: &str) -> ChoreOutcome {
     let repeat = async {
         let original: Submission = serde_json::from_str(original).map_err(Error::invalid)?;
-        // In its owner's name, so that any model which is made for it is the owner's too.
         let job = client.jobs_with_key(original.key.as_deref().unwrap_or_default()).await?.pop();
-        let user = job.and_then(|job| job.user).map(|name| User { name: name.into(), role: Role::Operator });
-        let client = client.clone().on_behalf_of(Caller { user, ..Caller::default() });
+        let client = as_its_owner(client, job.and_then(|job| job.user));
         within(gateway.rights_of(&client), client.submit_stored(&Submission { model: twin.to_string(), ..original }))
             .await
     };
     outcome(repeat.await)
+}
+
+pub(super) async fn carry(gateway: &Arc<Gateway>, client: &Client, twin: ModelId, job: JobId) -> ChoreOutcome {
+    let repeat = async {
+        let job = gateway.job(job.0).await?;
+        let client = as_its_owner(client, Job::from(&*job).user);
+        let rhs = Box::pin(client.carry_rhs(job.id.0, twin.0, &job.key)).await?;
+        let spec = JobSpec {
+            key: job.key.clone(),
+            model: twin,
+            rhs: Rhs::Uploaded(rhs.into()),
+            guess: Guess::Forgone,
+            options: job.options,
+            kind: job.kind.unwrap_or_default(),
+            member: None,
+            replaces: None,
+            follows: None,
+            inactive_wells: None,
+            departure: None,
+            original: None,
+            is_by_name: false,
+        };
+        Ok(gateway.change(&client, Request::Submit(spec)).await?)
+    };
+    outcome(repeat.await)
+}
+
+/// So that whatever is made for a job is its owner's too.
+fn as_its_owner(client: &Client, owner: Option<String>) -> Client {
+    let user = owner.map(|name| User { name: name.into(), role: Role::Operator });
+    client.clone().on_behalf_of(Caller { user, ..Caller::default() })
 }
 
 fn outcome<T>(result: Result<T>) -> ChoreOutcome {
@@ -79,6 +109,7 @@ impl Gateway {
             Copied::Model(model) => {
                 self.numbered_model(ModelId(model)).await.map(|it| (it.id, vec![it.rows, it.rhs]))?
             }
+            Copied::Rhs(job) => self.job(job).await.map(|job| (job.model, vec![job.rhs]))?,
             Copied::Result(job) => self.job(job).await.map(|job| (job.model, Vec::from_iter(job.result)))?,
         };
         if datasets.is_empty() || !self.layout(model).await?.has_blocks_like(layout) {

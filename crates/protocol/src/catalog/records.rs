@@ -387,6 +387,12 @@ impl JobRecord {
         self.guess.is_some() && self.options.tolerance.reduction > 0.0 && self.start.is_none()
     }
 
+    /// Whether it could leave a site only with a copy of its right-hand side, since the cluster cannot make that again.
+    pub(crate) fn must_carry_its_rhs(&self, model: &ModelRecord) -> bool {
+        let can_be_made = self.rhs_gallery.is_some() || self.original.is_some() || self.member.is_some();
+        self.rhs.hash != model.rhs.hash && !can_be_made && !self.is_time_step()
+    }
+
     /// Whether it is a time step that cannot run yet, since the step before it has not been certified.
     pub fn awaits_predecessor(&self) -> bool {
         self.is_time_step() && self.guess.is_none()

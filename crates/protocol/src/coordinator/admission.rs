@@ -45,7 +45,7 @@ impl Coordinator {
             || layout.origin.as_ref().is_some_and(|origin| origin.after.is_some());
         let is_spare = !(spec.needs_its_guess() || is_step);
         let (guess, of_result) = match &spec.guess {
-            Guess::Zero | Guess::Predecessor => (None, None),
+            Guess::Zero | Guess::Forgone | Guess::Predecessor => (None, None),
             Guess::Uploaded(upload) => (Some(upload.pinned()), None),
             // Its batch has moved away from that result, or has outlived it. That costs only time.
             Guess::Result { job, .. } if self.can_spare_guess(spec) && !self.lies_with(*job, &layout) => (None, None),

@@ -56,7 +56,9 @@ impl Cares {
                     is_missed: true,
                 };
                 if Some(job.rhs) != of_the_model {
-                    cares.add(job.rhs.id, input(job.rhs_gallery.is_none() && job.forcing.is_none()));
+                    let travels = catalog.models.get(&job.model).is_some_and(|model| job.must_carry_its_rhs(model));
+                    let rank = if travels { Rank::EquationsOfResult } else { Rank::Input };
+                    cares.add(job.rhs.id, Care { rank, ..input(job.rhs_gallery.is_none() && job.forcing.is_none()) });
                 }
                 if let Some(start) = job.guess.filter(|_| job.is_time_step() || job.needs_its_guess()) {
                     cares.add(start.id, input(false));

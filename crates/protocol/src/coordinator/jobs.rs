@@ -100,6 +100,7 @@ impl Coordinator {
         let same_guess = match guess {
             Guess::Zero => its_guess.is_none() && job.from_job.is_none(),
             Guess::Result { job: earlier, .. } | Guess::Carried { job: earlier, .. } => job.from_job == Some(*earlier),
+            Guess::Forgone => !job.needs_its_guess(),
             Guess::Predecessor => job.is_time_step(),
             Guess::Uploaded(upload) => its_guess == Some(upload.pinned().hash),
         };

@@ -2,7 +2,7 @@
 //!
 //! Once a site has been away for [the stated time](crate::Config::relocate_after), each model that some work waits for
 //! is given a [twin](super::relocation) at the other sites. A job that cannot follow by itself then has its submission
-//! repeated. Both take the stores, so they are [chores](Chore). Nothing here is recorded: a new coordinator finds the same
+//! repeated, or its right-hand side copied. Both take the stores, so they are [chores](Chore). Nothing here is recorded: a new coordinator finds the same
 //! work waiting, and counts the time afresh.
 
 use std::{
@@ -135,7 +135,10 @@ impl Coordinator {
         let repeats = jobs().filter(|job| job.original.is_some()).filter_map(|job| {
             self.heir_of(job.model).filter(|&heir| !is_stranded(heir)).map(|heir| Rescued::Job(job.id, heir))
         });
-        models.map(Rescued::Model).chain(repeats).collect()
+        let carriers =
+            jobs().filter(|job| job.must_carry_its_rhs(&catalog.models[&job.model]) && !job.needs_its_guess());
+        let carriers = carriers.filter_map(|job| Some(Rescued::Job(job.id, self.refuge(job.model, sites)?)));
+        models.map(Rescued::Model).chain(repeats).chain(carriers).collect()
     }
 
     /// `None` if it is not due.
@@ -153,8 +156,9 @@ impl Coordinator {
                 (is_due && !is_in_hand).then_some((model, ChoreWork::Relocate))
             }
             Rescued::Job(job, twin) => {
-                let submission = catalog.jobs[&job].original.clone()?;
-                self.ledger.agreed.models.contains_key(&twin).then_some((twin, ChoreWork::Resubmit { submission }))
+                let original = catalog.jobs[&job].original.clone();
+                let work = original.map_or(ChoreWork::Carry { job }, |submission| ChoreWork::Resubmit { submission });
+                self.ledger.agreed.models.contains_key(&twin).then_some((twin, work))
             }
         }
     }

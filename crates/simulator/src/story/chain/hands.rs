@@ -53,7 +53,7 @@ impl Plot {
                 self.simulation.sleep(dice.seconds(0.001, 0.5)).await;
                 ChoreOutcome::Read(job.to_string())
             }
-            ChoreWork::Relocate | ChoreWork::Resubmit { .. } => failed(Gravity::Lasting),
+            ChoreWork::Relocate | ChoreWork::Resubmit { .. } | ChoreWork::Carry { .. } => failed(Gravity::Lasting),
             ChoreWork::Describe => ChoreOutcome::Described(self.conduct.clone()),
         };
         let report = Request::EndChore { series: chore.series, chore: chore.id, outcome };
