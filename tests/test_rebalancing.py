@@ -8,6 +8,7 @@ import xarray as xr
 
 from lab import wait_until
 from local_cluster import LocalCluster
+from open_bugs import Breach, promised
 from support import aquifer, save_system
 from test_exports import transient
 from test_nights import varied, write_stresses
@@ -147,6 +148,21 @@ def test_a_simulation_that_has_grown_begins_anew_on_its_twin(tmp_path):
         last = simulate(whole).json()
         assert last["model"] == twin != job["model"]
         assert heads(cluster, last)[6 * 12 + 8] == pytest.approx(true_head(whole))
+
+
+@pytest.mark.xfail(strict=True, raises=Breach, reason="J91: a simulation is tied to the sites of its first model")
+def test_a_simulation_goes_on_from_the_spares_of_its_last_heads(tmp_path):
+    whole = through([1, 2, 3], valley())
+    with Sites(tmp_path, "--sites=3", "--workers=6") as cluster:
+        job = cluster.run("simulate", write_anew(whole.isel(time=slice(2)), tmp_path / "days.zarr")).json()
+        cluster.await_spares([job])
+        layout = cluster.ask("GET", f"/v1/models/{job['model']}/layout")
+        cluster.destroy(cluster.at(int(layout["sites"][layout["blocks"][0]["site"]].removeprefix("site"))))
+        wait_until(lambda: any(site["absent"] for site in cluster.run("workers").json()["sites"]), "its absence")
+        cluster.run("rebalance", "days").json()
+        last = cluster.run("simulate", write_anew(whole, tmp_path / "days.zarr")).json()
+        with promised():
+            assert last["from_job"] == job["id"]
 
 
 def test_a_simulation_grows_on_after_a_rebalance(tmp_path):
