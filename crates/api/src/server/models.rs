@@ -137,7 +137,11 @@ async fn begin_load(
         )));
     }
     let multipliers = layout.origin.as_ref().map_or(0, |it| it.multipliers.len());
-    if multipliers > MOST_MULTIPLIERS || layout.cut.len() > MAX_BLOCKS || !layout.legend.is_short() {
+    if multipliers > MOST_MULTIPLIERS
+        || layout.cut.len() > MAX_BLOCKS
+        || !layout.legend.is_short()
+        || !layout.specimens.are_few()
+    {
         return Err(Error::invalid(format!(
             "a layout's lists are too long; it may have {MOST_MULTIPLIERS} factors on the conductivity at most"
         )));

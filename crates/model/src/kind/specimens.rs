@@ -65,6 +65,13 @@ impl Specimens {
         Self(nonlinear.step_by(stride).filter_map(specimen).collect())
     }
 
+    /// Whether they are no more than a load would record.
+    pub fn are_few(&self) -> bool {
+        let is_short =
+            |row: &Specimen| row.entries.len() + row.terms.len() <= LONGEST_ROW && row.values.len() <= SPREADS.len();
+        self.0.len() <= MOST_ROWS && self.0.iter().all(is_short)
+    }
+
     pub(crate) fn check(&self, kind: &dyn Kind) -> Result<()> {
         for row in &self.0 {
             ensure!(row.own < row.entries.len() && !row.terms.is_empty(), "its layout has a malformed row");
