@@ -6,8 +6,6 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from lab import wait_until
 from local_cluster import LocalCluster
 from operated_cluster import OperatedCluster
