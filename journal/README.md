@@ -146,6 +146,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [simulator.md](simulator.md) | The simulator, the model check and the deliberate bugs |
 | [wrong-answers-review.md](wrong-answers-review.md) | A hunt for wrong answers on the way in and on the way out: what was mended then, and what later |
 | [datum-and-budgets.md](datum-and-budgets.md) | Budgets of an aquifer's parts, and a floor, that no datum changes |
+| [budgets-of-parts.md](budgets-of-parts.md) | Finding the separate parts of an aquifer at each snapshot, and what is asked of each |
 | [free-levels.md](free-levels.md) | Islands and hollows: a survey of the solution, in place of each method's own rules |
 | [review-of-one-answer.md](review-of-one-answer.md) | An independent review of the proof, the bounds and the changed tests, and ten other families |
 | [review-of-changed-tests.md](review-of-changed-tests.md) | An independent review of every test and auditor that format 7 changed |

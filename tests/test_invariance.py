@@ -8,7 +8,6 @@ import pytest
 
 import freewheel
 from freewheel import NotCertified, layered, series
-from open_bugs import Breach, promised
 from small_aquifers import (
     SIDE,
     STEADY,
@@ -22,6 +21,7 @@ from small_aquifers import (
     pocket,
     wells,
     where,
+    with_a_brook,
 )
 from support import NOT_CERTIFIED
 from support import freewheel as command
@@ -93,14 +93,14 @@ def test_nor_are_tables_in_which_a_well_takes_more_than_its_river_can_give(tmp_p
         solve(1.000001)
 
 
-@pytest.mark.xfail(
-    raises=Breach, strict=True, reason="N538: a part with a river has a budget only if it was loaded overdrawn"
-)
-def test_an_edit_that_takes_more_than_a_brook_can_give_is_not_certified(tmp_path):
-    model = Frame(1500.0).of(WITHOUT_AN_ANSWER["a well that takes more than a brook can give"])
-    store = write(model.assign(well_rate=model.well_rate / 2), tmp_path / "m.zarr")
-    with promised(pytest.fail.Exception), pytest.raises(NotCertified):
-        series.scenarios(store, {"more": [{"row": 5, "column": 18, "layer": 1, "add": -0.55}]})
+@pytest.mark.parametrize("ground, more", [(WIDE_AND_THIN, 0.6), ({}, 0.500001)])
+def test_an_edit_that_takes_more_than_a_brook_can_give_is_not_certified(tmp_path, ground, more):
+    model = Frame(1500.0).of(wells(with_a_brook(island(**ground)), (5, 18, 2, -0.5)))
+    store, well = write(model, tmp_path / "m.zarr"), {"row": 5, "column": 18, "layer": 1}
+    [less] = series.scenarios(store, {"less": [well | {"add": -0.4}]}, fetch=True).values()
+    assert less.x.reshape(SIDE, SIDE, 2)[20, 20, 0] == pytest.approx(1504.1, abs=1e-3)
+    with pytest.raises(NotCertified, match="more water than can reach it"):
+        series.scenarios(store, {"more": [well | {"add": -more}]})
 
 
 @pytest.mark.parametrize("name", ["an island at rest", "an island whose rain evaporates", "a pond", "a pocket"])
@@ -175,21 +175,25 @@ def test_so_is_one_in_tables(tmp_path):
     assert freewheel.solve(tmp_path).x == pytest.approx(5)
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="N571: a part that dry cells cut off has no budget of its own")
-def test_a_pumped_confined_pocket_among_dry_cells_is_not_certified(tmp_path):
-    model = wells(pocket(confined=True), (10, 12, 1, -1e-8))
-    with promised(pytest.fail.Exception), pytest.raises(NotCertified):
-        heads(model, tmp_path, Frame(1500.0), blocks=1)
+@each_seed
+@pytest.mark.parametrize("upstream", [False, True])
+@pytest.mark.parametrize("rate", [1e-3, 1e-8, 1e-12])
+def test_a_pumped_confined_pocket_among_dry_cells_is_not_certified(tmp_path, rate, upstream, seed):
+    frame, options = draw(f"a pumped pocket {rate} {upstream}", seed)
+    with pytest.raises(NotCertified, match="has no solution: the part of the aquifer .* is cut off by dry cells"):
+        heads(wells(pocket(confined=True, upstream=upstream), (10, 12, 1, -rate)), tmp_path, frame, **options)
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="N572: a part with a general head has no budget of its own")
-def test_the_datum_does_not_move_a_part_that_is_weakly_held(tmp_path):
-    model = island(**WIDE_AND_THIN)
+@each_seed
+@pytest.mark.parametrize("convertible", [False, True])
+@pytest.mark.parametrize("rate", [0.0, 0.01])
+def test_the_datum_does_not_move_a_part_that_is_weakly_held(tmp_path, rate, convertible, seed):
+    model = wells(island(convertible=convertible, **WIDE_AND_THIN), (5, 18, 2, -rate))
     elsewhere = where(model, 1, 20, 20, 0).isnull()
     model = model.assign(
+        recharge=model.recharge / 100,
         general_head=model.general_head.where(elsewhere, 0.0),
         general_head_conductance=model.general_head_conductance.where(elsewhere, 0.01),
     )
-    level = heads(model, tmp_path, Frame(1500.0), blocks=1)[20, 20, 0]
-    with promised():
-        assert abs(level) < 0.01
+    frame, options = draw(f"weakly held {rate} {convertible}", seed)
+    assert heads(model, tmp_path, frame, **options)[20, 20, 0] == pytest.approx(-rate / 0.01, abs=2e-3)

@@ -16,9 +16,10 @@ use freewheel_model::{Equation, Patch, kind::Rounded};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Demand, Equations, Levels, Lopsided, Norm, Quantity, Residual, Size, Tolerance,
+    Demand, Equations, Levels, Norm, Quantity, Residual, Size,
     islands::Islands,
     norm::SumOfSquares,
+    parts::Parts,
     sums::{BATCH, raise, reduce},
 };
 
@@ -26,7 +27,7 @@ use crate::{
 const REAL_FLOW: f64 = 1e6;
 /// The bound on a term's rounding charges at least so many roundings of what it subtracts.
 const CHARGES: f64 = 2.0;
-/// Rounding may leave the water budget open by this part of all that enters and leaves.
+/// However large the rounding, it excuses no more than this part of all that enters and leaves.
 pub(crate) const OPEN_BUDGET: f64 = 1e-4;
 /// Or by this part, as far as the last digit of the heads under a stiff boundary explains it.
 const OPEN_BUDGET_AT_STIFF_BOUNDARIES: f64 = 5e-2;
@@ -45,6 +46,8 @@ pub struct OuterFlows {
     setting: Option<Setting>,
     #[serde(skip)]
     pub(crate) islands: Islands,
+    #[serde(skip)]
+    pub(crate) parts: Parts,
     #[serde(skip)]
     pub(crate) levels: Levels,
     #[serde(skip)]
@@ -179,6 +182,7 @@ impl FlowSums {
             largest: self.largest,
             setting: Some(self.setting),
             islands: Islands::default(),
+            parts: Parts::default(),
             levels: Levels::default(),
             trickle: 0.0,
         }
@@ -213,12 +217,9 @@ impl Residual {
         let limit = match self.may_have_run_away() {
             true => relative * turnover,
             false => {
-                let rounding = if is_stirred {
-                    grain.min(OPEN_BUDGET_AT_STIFF_BOUNDARIES * turnover)
-                } else {
-                    self.sum_of_floors()
-                };
-                rounding.max(OPEN_BUDGET * turnover) + self.total_trickle()
+                let most = grain.min(OPEN_BUDGET_AT_STIFF_BOUNDARIES * turnover).max(OPEN_BUDGET * turnover);
+                let rounding = if is_stirred { self.sum_of_floors().min(most) } else { self.sum_of_floors() };
+                rounding.max(relative * turnover) + self.total_trickle()
             }
         };
         let size = Size { computed: self.imbalance.abs(), rounding: 0.0 };
@@ -241,7 +242,7 @@ impl Residual {
         self.size(norm).rounding.max(self.least_floor_of_a_row() * rows.sqrt())
     }
 
-    fn sum_of_floors(&self) -> f64 {
+    pub(crate) fn sum_of_floors(&self) -> f64 {
         self.total.rounding.max(self.least_floor_of_a_row() * self.rows as f64)
     }
 
@@ -254,9 +255,8 @@ impl Residual {
         self.outer_flows?.islands.open.map(|[gap, _]| gap)
     }
 
-    /// Only a fresh tally knows.
-    pub fn island_without_solution(&self, tolerance: Tolerance) -> Option<Lopsided> {
-        self.outer_flows?.islands.without_solution(tolerance)
+    pub(crate) fn furthest_head(&self) -> f64 {
+        self.least_value.abs().max(self.greatest_value.abs()).max(NEAR_DATUM)
     }
 
     /// What a fresh tally saw of the levels that no equation holds.
@@ -270,10 +270,9 @@ impl Residual {
 
     /// Whether it is of an aquifer, some of whose heads are far beyond all of its levels.
     pub fn may_have_run_away(&self) -> bool {
-        let furthest = self.least_value.abs().max(self.greatest_value.abs());
         self.outer_flows
             .and_then(|flows| flows.setting)
-            .is_some_and(|it| furthest > BEYOND_LEVELS * it.level.max(LEAST_LEVEL))
+            .is_some_and(|it| self.furthest_head() > BEYOND_LEVELS * it.level.max(LEAST_LEVEL))
     }
 }
 

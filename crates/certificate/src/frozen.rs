@@ -12,6 +12,7 @@ use crate::{
     islands::IslandBudgets,
     levels::thickest_cell,
     ownership::{Ownership, Territory},
+    parts::PartBudgets,
     rows::Rows,
     tailoring::Tailoring,
 };
@@ -168,6 +169,9 @@ impl Frozen {
         if *is_water_balance {
             tally.sums.levels.thickest_cell = thickest_cell(patch);
             tally.islands = IslandBudgets::of(patch, rhs, &self.values);
+        }
+        if *is_water_balance && fencing.is_none() && tailoring.is_none() {
+            tally.parts = PartBudgets::of(&rows);
         }
         tally.standing = fencing.as_ref().map(|fencing| fencing.standing(&self.equations, &self.values, outside));
         Ok(tally)

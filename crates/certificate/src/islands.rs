@@ -1,8 +1,5 @@
-//! The water budget of each island of an aquifer, by itself.
-//!
-//! A tolerance is a part of all the model's flows, and a small well on an island could hide under that. But no water passes between an
-//! island and the rest, so its outer flows must balance each other, whatever the method did. The flows between its cells are not summed,
-//! so their rounding, which grows with the datum, excuses nothing.
+//! The budget of each island that a load has marked. Nothing but its outlets holds its level, so more is asked of it than of any
+//! [other part](crate::parts), and it may show that the level is free.
 
 use std::collections::BTreeMap;
 
@@ -16,7 +13,7 @@ use freewheel_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Demand, Levels, Quantity, Size, Tolerance, flows::OPEN_BUDGET, tolerance::USUAL};
+use crate::{Demand, Levels, Quantity, Size, Tolerance, flows::OPEN_BUDGET};
 
 /// By the islands' numbers.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -30,11 +27,8 @@ struct Budget {
     is_held: bool,
     /// What it gets and gives at any head.
     sources: Flow,
-    /// What its wells in water tables ask, and the most that those and all its other outlets can take.
+    /// What its wells in water tables ask.
     asked: f64,
-    most_taken: f64,
-    /// By its rivers.
-    most_given: f64,
     /// The sum of its outer flows at these heads, and of their bounds on rounding.
     gain: f64,
     rounding: f64,
@@ -45,19 +39,8 @@ struct Budget {
 /// What the islands' budgets come to.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Islands {
-    /// The one that is furthest from having a solution.
-    lopsided: Option<Lopsided>,
     /// The gain and the allowance of the one whose budget is furthest from closing, if any is open.
     pub open: Option<[f64; 2]>,
-}
-
-/// An island that no heads can balance.
-#[derive(Clone, Copy, Debug)]
-pub struct Lopsided {
-    pub first_row: u64,
-    /// What it gains at best. That is negative if it is overdrawn.
-    pub surplus: f64,
-    turnover: f64,
 }
 
 impl IslandBudgets {
@@ -93,29 +76,18 @@ impl IslandBudgets {
 
     /// The `trickle` through sealed cells may leave any of them open.
     pub fn judge(&self, trickle: f64) -> Islands {
-        let stirred = || self.0.values().filter(|it| !it.is_held && it.turnover() > 0.0);
-        let gaps = stirred().map(|it| [it.gain.abs(), it.allowance() + trickle]);
-        let part = |it: &Lopsided| it.surplus.abs() / it.turnover;
-        Islands {
-            lopsided: stirred().map(Budget::at_best).max_by(|one, other| part(one).total_cmp(&part(other))),
-            open: gaps.filter(|[gap, most]| gap > most).max_by(|[a, b], [c, d]| (a / b).total_cmp(&(c / d))),
-        }
+        let stirred = self.0.values().filter(|it| !it.is_held && it.turnover() > 0.0);
+        let gaps = stirred.map(|it| [it.gain.abs(), it.allowance() + trickle]);
+        Islands { open: gaps.filter(|[gap, most]| gap > most).max_by(|[a, b], [c, d]| (a / b).total_cmp(&(c / d))) }
     }
 }
 
 impl Islands {
-    /// An island's sources must balance to the relative tolerance of their own sizes. No absolute one excuses them.
-    pub fn without_solution(&self, tolerance: Tolerance) -> Option<Lopsided> {
-        let part = tolerance.relative.max(tolerance.reduction).max(USUAL);
-        self.lopsided.filter(|it| it.surplus.abs() > part * it.turnover)
-    }
-
     /// Under the tolerance as the user gave it.
     pub fn unmet_demand(&self, tolerance: Tolerance) -> Option<Demand> {
         let looser = (tolerance.relative.max(tolerance.reduction) / OPEN_BUDGET).max(1.0);
-        let open = self.open.map(|[gap, allowance]| [gap, (looser * allowance).max(tolerance.absolute)]);
-        let [computed, limit] =
-            self.without_solution(tolerance).map(|it| [it.surplus.abs(), USUAL * it.turnover]).or(open)?;
+        let [computed, allowance] = self.open?;
+        let limit = (looser * allowance).max(tolerance.absolute);
         (computed > limit).then_some(Demand { on: Quantity::Imbalance, size: Size { computed, rounding: 0.0 }, limit })
     }
 }
@@ -127,7 +99,7 @@ impl Budget {
         head: f64,
         x: &mut Vec<f64>,
     ) -> Self {
-        let (mut cell, mut gain) = (Self::default(), Rounded::exact(rhs));
+        let (mut cell, mut gain, mut most_given) = (Self::default(), Rounded::exact(rhs), 0.0);
         cell.sources.include(rhs);
         if let Some((_, row)) = nonlinear {
             x.clear();
@@ -142,12 +114,12 @@ impl Budget {
                 if let Term::Well { rate } = term {
                     cell.asked += rate;
                 }
-                cell.most_given += term.most_given();
+                most_given += term.most_given();
                 cell.grip += loss.value().min(most - loss.value()).max(0.0);
-                (gain, cell.most_taken) = (gain - loss, cell.most_taken + most);
+                gain = gain - loss;
             }
         }
-        let has_only_rivers = cell.most_given > 0.0 && cell.most_given.is_finite();
+        let has_only_rivers = most_given > 0.0 && most_given < f64::INFINITY;
         cell.is_held = Ties::of(equation, rhs).is_held && !has_only_rivers;
         Self { gain: gain.value(), rounding: gain.error(), ..cell }
     }
@@ -157,8 +129,6 @@ impl Budget {
         self.is_held |= other.is_held;
         self.sources += other.sources;
         self.asked += other.asked;
-        self.most_taken += other.most_taken;
-        self.most_given += other.most_given;
         self.gain += other.gain;
         self.rounding += other.rounding;
         self.grip += other.grip;
@@ -171,12 +141,6 @@ impl Budget {
     /// How far its gain may be left from 0.
     fn allowance(&self) -> f64 {
         OPEN_BUDGET * self.turnover() + self.rounding
-    }
-
-    fn at_best(&self) -> Lopsided {
-        let Flow { inflow, outflow } = self.sources;
-        let surplus = (inflow - outflow - self.most_taken).max(0.0).min(inflow - outflow + self.most_given);
-        Lopsided { first_row: self.first_row, surplus, turnover: (inflow + outflow).max(f64::MIN_POSITIVE) }
     }
 
     fn may_be_free(&self) -> bool {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Dominance, Equations, Miscut, Residual, Weighed, checksum::Checksum, enclosure::Standing, flows::FlowSums,
-    islands::IslandBudgets, ownership::Ownership, sums::Sums,
+    islands::IslandBudgets, ownership::Ownership, parts::PartBudgets, sums::Sums,
 };
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -21,6 +21,7 @@ pub struct Tally {
     pub(crate) sums: Sums,
     pub(crate) flows: Option<FlowSums>,
     pub(crate) islands: IslandBudgets,
+    pub(crate) parts: PartBudgets,
     pub(crate) dominance: Dominance,
     pub(crate) standing: Option<Standing>,
 }
@@ -69,6 +70,7 @@ impl Tally {
             self.flows.get_or_insert_default().merge(theirs);
         }
         self.islands.merge(&other.islands);
+        self.parts.merge(&other.parts);
         self.dominance.merge(other.dominance);
         if let Some(theirs) = other.standing {
             match &mut self.standing {
@@ -84,12 +86,12 @@ impl Tally {
         self.check(layout, rows, rhs)?;
         let hashes = [Hash::of_list(rows), Hash::of_list(rhs), Hash::of_list(self.frozen.values())];
         let mut residual = Residual::of(self.sums, self.flows.map(FlowSums::norms), hashes);
-        let islands = self.islands.judge(residual.total_trickle());
+        let (islands, parts) = (self.islands.judge(residual.total_trickle()), self.parts.judge(&residual));
         // The islands of a linear aquifer are pinned where they belong.
         let levels =
             if layout.nonlinear.is_some() { self.islands.bearing_on(self.sums.levels) } else { self.sums.levels };
         if let Some(flows) = &mut residual.outer_flows {
-            (flows.islands, flows.levels) = (islands, levels);
+            (flows.islands, flows.parts, flows.levels) = (islands, parts, levels);
         }
         Ok(residual)
     }

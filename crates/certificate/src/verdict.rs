@@ -70,6 +70,8 @@ impl Criterion {
         let on_each_row = (tolerance.absolute > self.tolerance.absolute).then(|| residual.at_its_own_floor());
         let on_budget = on_each_row.and_then(|_| residual.closing_its_budget(tolerance.relative));
         let on_islands = residual.outer_flows.and_then(|flows| flows.islands.unmet_demand(self.tolerance));
+        let named = self.tolerance.limit(0.0, self.start.unwrap_or(0.0));
+        let is_relative = tolerance.limits_residual() && residual.at_most(residual.size(norm)) > named;
         tolerance
             .limits_residual()
             .then_some(on_residual)
@@ -78,6 +80,7 @@ impl Criterion {
             .chain(on_each_row)
             .chain(on_budget)
             .chain(on_islands)
+            .chain(residual.unmet_by_a_part(self.tolerance, is_relative))
             .chain(on_error)
     }
 

@@ -81,6 +81,7 @@ impl Diagnosis {
             best.filter(|best| best.norm <= AT_THE_FLOOR * best.rounding_bound && best.relative_to_rhs() < 1e-2)
         {
             let least = 2.0 * (best.relative() * (1.0 + best.rounding_bound / best.norm.max(f64::MIN_POSITIVE)));
+            let least = least.max(2.0 * best.gap_of_parts());
             return format!(
                 "the likely cause is rounding in float64, which allows a relative residual of about {least:.0e}"
             );

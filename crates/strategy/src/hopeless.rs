@@ -9,6 +9,10 @@ const NEAR_THE_FLOOR: f64 = 10.0;
 const FAR_FROM_THE_FLOOR: f64 = 1e3;
 /// A thousand rounds at the floor often bring a residual that is smaller by this factor than the best of the first few.
 const REACH_OF_LUCK: f64 = 1.25;
+/// The usual relative tolerance.
+const SOLVED: f64 = 1e-8;
+/// Two norms that differ by less than this part are of the same rows.
+const ALL_BUT: f64 = 1e-3;
 /// No head is so far from the datum, in any unit of length that is in use.
 const ABSURD_HEAD: f64 = 1e8;
 
@@ -41,6 +45,23 @@ pub(crate) fn lopsided(Lopsided { first_row, surplus, .. }: Lopsided, layout: &L
         layout.name_of(first_row),
         surplus.abs()
     )
+}
+
+pub(crate) fn cut_off(Lopsided { first_row, surplus, .. }: Lopsided, layout: &Layout) -> String {
+    format!(
+        "the system has no solution: the part of the aquifer that begins at {} is cut off by dry cells, and loses {:.3e} more water \
+         than can reach it; pump less there, or make the cells of its wells convertible, so that they can fail",
+        layout.name_of(first_row),
+        surplus.abs()
+    )
+}
+
+/// Whether the rest of the aquifer is solved, so that no further sweep would wet the cells around a pocket. An anchor that makes up its
+/// lack only leaves them wetter.
+pub(crate) fn stays_cut_off(pocket: Lopsided, residual: &Residual) -> bool {
+    let is_the_lack = |norm: f64| (norm / pocket.surplus.abs() - 1.0).abs() < ALL_BUT;
+    let is_anchored = is_the_lack(residual.norm) && is_the_lack(residual.levels().held_norm);
+    residual.is_finite() && residual.relative() <= SOLVED || has_met_the_floor(residual) || is_anchored
 }
 
 /// `radius` is a bound on the error that has been proved of another vector.

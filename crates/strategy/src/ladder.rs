@@ -1,5 +1,6 @@
 //! What follows from a verdict on a method: the run goes on, goes back, steps down to a safer method, or ends the job.
 
+use freewheel_certificate::Lopsided;
 use freewheel_iteration::Method;
 
 use crate::{
@@ -29,6 +30,8 @@ pub(crate) struct Chances {
     pub inheritance: Inheritance,
     /// A row of the centre whose water nothing holds. No other method would find fences round that.
     pub free_row: Option<u64>,
+    /// One that dry cells cut off from water in the latest vector that was finite.
+    pub pocket: Option<Lopsided>,
     pub has_polished_witness: bool,
     /// The last method may diverge once, since nothing follows it.
     is_reprieved: bool,
@@ -119,8 +122,14 @@ impl<V: Copy + PartialEq> Strategy<V> {
             Verdict::Crawling => self.condemn(|it| it.step_down("converged too slowly")),
             Verdict::Rough => self.refine().unwrap_or_else(|| self.polish()),
             Verdict::Scratched(norm) => self.leave_polishing(norm),
-            Verdict::Hopeless(why) => self.condemn(|it| it.disinherit().unwrap_or_else(|| it.give_up(why))),
+            Verdict::Hopeless(why) => {
+                self.condemn(|it| it.disinherit().unwrap_or_else(|| it.give_up(it.blaming_a_pocket(why))))
+            }
         }
+    }
+
+    fn blaming_a_pocket(&self, otherwise: String) -> String {
+        self.chances.pocket.map_or(otherwise, |it| format!("it seems that {}", hopeless::cut_off(it, &self.layout)))
     }
 
     pub(crate) fn change_method(&mut self, method: Method, set_up_anew: bool) -> Next {
@@ -169,7 +178,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         }
         let method = self.stage.method;
         let Some(&next) = self.methods_left().first() else {
-            let mut advice = self.diagnosis.likely_cause(self.findings.best, &self.layout);
+            let mut advice = self.blaming_a_pocket(self.diagnosis.likely_cause(self.findings.best, &self.layout));
             if let Some(radius) = self.chances.tailoring.radius {
                 advice += &format!("; {}", hopeless::advice_on_error(radius));
             }

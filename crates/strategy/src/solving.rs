@@ -62,9 +62,13 @@ impl<V: Copy + PartialEq> Strategy<V> {
 
     pub(crate) fn judge_solution(&mut self, sighting: &Sighting, stored: impl Fn() -> V) -> Next {
         let (residual, role) = (sighting.residual, self.role_of(sighting));
-        if let Some(island) = residual.island_without_solution(self.tolerance) {
+        let pocket = residual.overdrawn_pocket(self.tolerance);
+        self.chances.pocket = if residual.is_finite() { pocket } else { self.chances.pocket };
+        if let Some(part) = residual.part_without_solution(self.tolerance) {
             // That is so of the equations, so no fault and no method has a part in it.
-            return Next::GiveUp(hopeless::lopsided(island, &self.layout));
+            return Next::GiveUp(hopeless::lopsided(part, &self.layout));
+        } else if let Some(pocket) = pocket.filter(|&pocket| hopeless::stays_cut_off(pocket, &residual)) {
+            return Next::GiveUp(hopeless::cut_off(pocket, &self.layout));
         } else if let Role::Unlevelled(cause) = role {
             return self.survey(cause, stored(), &residual);
         }

@@ -270,7 +270,9 @@ impl<V: Copy + PartialEq> Strategy<V> {
             self.supervisor.hurry(Patience::if_unpromising(self.stage.method));
         }
         self.supervisor.lacks_little = lacks_little;
-        self.supervisor.is_a_long_shot = self.is_a_costly_lottery();
+        let is_draining_a_pocket =
+            self.chances.has_failed && self.chances.pocket.is_some() && residual.may_have_run_away();
+        self.supervisor.is_a_long_shot = self.is_a_costly_lottery() || is_draining_a_pocket;
         self.supervisor.may_rest_astray = self.must_make_headway();
         // A job that has come down the ladder must still end by itself.
         self.supervisor.is_sure_to_converge = self.ladder == [Method::GaussSeidel]

@@ -33,7 +33,7 @@ impl Reader {
         // Each block's sums are the same to the bit, but they may be merged in another order.
         let agrees = (residual.relative() - reported).abs() <= 1e-9 * reported;
         // A result is held to the rule that certified it.
-        let mut judged = residual;
+        let mut judged = residual.excusing_gaps();
         judged.equilibrated.take_if(|_| job.report.is_some_and(|it| it.residual.equilibrated_residual.is_none()));
         let passes = !self.certified || job.criterion().certify(judged).is_some();
         Ok(Verification {

@@ -96,7 +96,7 @@ impl Term {
 
     /// The same of a term that leads to no other unknown.
     #[inline(always)]
-    pub(crate) fn outer_loss(self, own: Extent, head: f64) -> Rounded {
+    pub fn outer_loss(self, own: Extent, head: f64) -> Rounded {
         self.loss(own, head, self.beyond().map_or(0.0, |beyond| beyond.head(&[])))
     }
 
@@ -202,7 +202,7 @@ impl Extent {
     }
 
     #[inline(always)]
-    pub(crate) fn is_sealed(self, head: f64) -> bool {
+    pub fn is_sealed(self, head: f64) -> bool {
         self.holds(head, f64::NEG_INFINITY..SEALED)
     }
 

@@ -11,6 +11,8 @@ pub struct Extent {
 }
 
 impl Extent {
+    pub const CONFINED: Self = Self { bottom: f64::NEG_INFINITY, thickness: 1.0 };
+
     #[inline(always)]
     pub fn new(bottom: f64, thickness: f64) -> Self {
         Self { bottom, thickness }

@@ -16,6 +16,7 @@ mod difference;
 mod elasticity;
 mod flows;
 mod format;
+mod links;
 mod lists;
 mod rows;
 
@@ -26,6 +27,7 @@ pub use assembly::{At, Ground, Presence};
 pub use columns::{Columns, NO_COLUMN};
 pub use flows::Gain;
 use freewheel_numerics::Slab;
+pub use links::Links;
 pub use lists::*;
 pub use rows::{Equation, Rows};
 

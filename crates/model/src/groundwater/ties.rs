@@ -27,11 +27,17 @@ pub struct Ties {
 }
 
 impl Ties {
+    /// The conductance of a linear row's boundaries.
+    pub fn leak(entries: &[f64]) -> f64 {
+        let sum: f64 = entries.iter().sum();
+        if sum.abs() > ROUNDING * entries.iter().map(|it| it.abs()).sum::<f64>() { sum } else { 0.0 }
+    }
+
     pub fn of(Equation { entries, nonlinear, .. }: Equation, rhs: f64) -> Self {
         let (mut source, mut has_boundary, mut stores, mut outlet) = (rhs, false, false, f64::INFINITY);
         let extent = nonlinear.and_then(|(_, row)| Extent::of(row)).unwrap_or(Extent::new(BOTTOMLESS, 1.0));
         if nonlinear.is_none() {
-            has_boundary = entries.iter().sum::<f64>() > ROUNDING * entries.iter().map(|it| it.abs()).sum::<f64>();
+            has_boundary = Self::leak(entries) > 0.0;
         }
         for term in nonlinear.into_iter().flat_map(|(_, row)| Term::all(row)) {
             match term {

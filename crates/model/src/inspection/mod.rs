@@ -11,7 +11,7 @@ use std::collections::HashMap;
 
 pub use block::BlockFindings;
 pub use islands::{Island, Islands, Pieces};
-pub(crate) use parts::Forest;
+pub use parts::Forest;
 pub use parts::LooseParts;
 use serde::{Deserialize, Serialize};
 

@@ -39,7 +39,7 @@ impl LooseParts {
 }
 
 /// Disjoint sets, each named by its least member.
-pub(crate) struct Forest(Vec<usize>);
+pub struct Forest(Vec<usize>);
 
 impl Forest {
     pub fn new(members: usize) -> Self {
@@ -63,6 +63,17 @@ impl Forest {
     pub fn join(&mut self, one: usize, other: usize) {
         let root = self.root(one);
         self.join_root(root, other);
+    }
+
+    /// The number of each member's set, in the order of their first members, and how many there are.
+    pub fn labels(self) -> (Vec<u32>, usize) {
+        let (mut labels, mut count) = (Vec::with_capacity(self.0.len()), 0);
+        // No member comes before its parent.
+        for (member, parent) in self.0.into_iter().enumerate() {
+            labels.push(if parent == member { count as u32 } else { labels[parent] });
+            count += usize::from(parent == member);
+        }
+        (labels, count)
     }
 
     /// Returns the root of the two together.

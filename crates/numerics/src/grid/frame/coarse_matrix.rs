@@ -8,6 +8,10 @@ use crate::grid::{coarsening::Rim, network::Network};
 /// scaled by this.
 const SOFTNESS_A_LEVEL: f32 = 0.95;
 
+/// Every term of a row is a multiple of its *grain*, a power of 2 that is at most this part of its links. The row's diagonal and its sum are
+/// then exact. The tier above would take a rounding of those for ground, which draws water in proportion to the height above the datum.
+const GRAIN: f64 = 16.0 * f64::EPSILON;
+
 /// Two points and the conductance between them.
 type Link = (u32, u32, f32);
 
@@ -18,6 +22,8 @@ pub struct CoarseMatrix {
     ground: Vec<(u32, f32)>,
     /// For each of those, its slot on the coarsest level and its margin.
     sources: Vec<(u32, f32)>,
+    /// By point.
+    grains: Vec<f64>,
     softness: f32,
 }
 
@@ -43,14 +49,26 @@ impl CoarseMatrix {
                 matrix.sources.push(((i * N + layer) as u32, margin));
             }
         }
+        matrix.round_links();
         matrix.follow_ground(whole, on_border);
         matrix
     }
 
+    fn round_links(&mut self) {
+        let ends = self.sideways.iter().chain(&self.upright).map(|&(i, j, _)| i.max(j));
+        let points = ends.chain(self.ground.iter().map(|it| it.0)).max().map_or(0, |last| last as usize + 1);
+        let [sideways, upright] = self.sideways_and_upright(points);
+        let power_of_2 = |size: f64| f64::from_bits(size.max(f64::MIN_POSITIVE).to_bits() & f64::INFINITY.to_bits());
+        self.grains = sideways.iter().zip(upright).map(|(one, other)| power_of_2(GRAIN * (one + other))).collect();
+        for (i, j, conductance) in self.sideways.iter_mut().chain(&mut self.upright) {
+            *conductance = rounded_up(*conductance, self.grains[*i as usize].max(self.grains[*j as usize]));
+        }
+    }
+
     pub(super) fn follow_ground<const N: usize>(&mut self, whole: &Network<N>, on_border: &Rim<N>) {
-        for ((_, ground), &(slot, margin)) in self.ground.iter_mut().zip(&self.sources) {
-            *ground =
-                self.softness * on_border.upright_in_tile(whole, slot as usize / N)[0].0[slot as usize % N] + margin;
+        for ((point, ground), &(slot, margin)) in self.ground.iter_mut().zip(&self.sources) {
+            let given = on_border.upright_in_tile(whole, slot as usize / N)[0].0[slot as usize % N];
+            *ground = rounded_up(self.softness * given + margin, self.grains[*point as usize]);
         }
     }
 
@@ -104,6 +122,11 @@ impl CoarseMatrix {
             y[j as usize] -= flow;
         }
     }
+}
+
+fn rounded_up(conductance: f32, grain: f64) -> f32 {
+    let grains = f64::from(conductance) / grain;
+    if grains.is_finite() { (grains.ceil() * grain) as f32 } else { conductance }
 }
 
 #[inline]

@@ -1,0 +1,113 @@
+//! The water budget of some connected cells. The flows between them cancel, and their rounding with them.
+
+use freewheel_model::kind::groundwater::{Beyond, Extent, NEARLY_DRY, Term};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Budget {
+    /// Absent while it has no cell.
+    pub first_row: Option<u64>,
+    /// At these heads.
+    pub gain: f64,
+    /// What its rows lose to other blocks, which is not in that. Tiles agree on their faces, and leave it at 0.
+    pub exported: f64,
+    /// What it would gain more, for each unit by which all its heads fell.
+    pub grip: f64,
+    /// The sum of what it gets and gives at any head, and the sum of the sizes of that.
+    sources: f64,
+    turnover: f64,
+    /// What its wells in water tables ask, and what its water tables held before the step.
+    at_stake: f64,
+    /// The most that all else could take from it, and give it.
+    most_taken: f64,
+    pub most_given: f64,
+}
+
+/// A part of an aquifer that no heads can balance.
+#[derive(Clone, Copy, Debug)]
+pub struct Lopsided {
+    pub first_row: u64,
+    /// What it gains at best. That is negative if it is overdrawn.
+    pub surplus: f64,
+    pub(super) turnover: f64,
+}
+
+impl Budget {
+    #[inline(always)]
+    pub fn add_source(&mut self, rhs: f64) {
+        (self.gain, self.sources, self.turnover) = (self.gain + rhs, self.sources + rhs, self.turnover + rhs.abs());
+    }
+
+    /// Takes in a boundary that gives and takes without limit, but not its flow.
+    pub fn hold(&mut self, conductance: f64) {
+        (self.grip, self.most_taken, self.most_given) = (self.grip + conductance, f64::INFINITY, f64::INFINITY);
+    }
+
+    /// Takes in all but the flow of a term that leads to no other cell. Where a cell may dry, the grip is that of its last water.
+    #[inline(always)]
+    pub fn add_term(&mut self, term: Term, own: Extent, head: f64) {
+        let when = |is_so: bool, amount: f64| if is_so { amount } else { 0.0 };
+        let endless = |is_so: bool| when(is_so, f64::INFINITY);
+        let [grip, most_taken, most_given, at_stake] = match term {
+            Term::Boundary { conductance, floor, .. } => {
+                [when(head >= floor, conductance), endless(conductance > 0.0), term.most_given(), 0.0]
+            }
+            Term::Evapotranspiration { rate, surface, depth } => {
+                [when((surface - depth..=surface).contains(&head), rate / depth), rate, 0.0, 0.0]
+            }
+            Term::Well { rate } => {
+                let ramp = NEARLY_DRY * own.thickness;
+                [when(head < own.bottom + ramp, rate / ramp), rate, 0.0, rate]
+            }
+            Term::Store { extent, elastic, pores, past } => {
+                let grip = elastic + when(head <= extent.bottom + extent.thickness, pores);
+                [grip, endless(elastic + pores > 0.0), past.max(0.0), past.abs()]
+            }
+            Term::Support { conductance, level } => [when(head <= level, conductance), 0.0, 0.0, 0.0],
+            Term::Face { beyond: Beyond::Fixed(stage), extent, near, far, .. } => {
+                let conductance = 1.0 / (near / own.thickness + far / extent.thickness);
+                [conductance, f64::INFINITY, endless(stage > extent.bottom.max(own.bottom)), 0.0]
+            }
+            Term::Upstream { beyond: Beyond::Fixed(stage), extent, conductance } => {
+                [conductance, f64::INFINITY, endless(stage > extent.bottom), 0.0]
+            }
+            Term::Fall { beyond: Beyond::Fixed(_), fall, .. } => return self.hold(fall.conductance),
+            Term::Cell(_) | Term::Face { .. } | Term::Upstream { .. } | Term::Fall { .. } => return,
+        };
+        self.merge(Self { grip, most_taken, most_given, at_stake, ..Self::default() });
+    }
+
+    #[inline(always)]
+    pub fn merge(&mut self, other: Self) {
+        self.first_row = self.first_row.into_iter().chain(other.first_row).min();
+        self.gain += other.gain;
+        self.exported += other.exported;
+        self.grip += other.grip;
+        self.sources += other.sources;
+        self.turnover += other.turnover;
+        self.at_stake += other.at_stake;
+        self.most_taken += other.most_taken;
+        self.most_given += other.most_given;
+    }
+
+    /// What its gain is relative to, where heads are of this size.
+    pub fn scale(&self, head: f64) -> f64 {
+        (self.turnover + self.at_stake + self.grip * head).max(f64::MIN_POSITIVE)
+    }
+
+    pub fn lopsided(&self) -> Option<Lopsided> {
+        let surplus = (self.sources - self.most_taken).max(0.0).min(self.sources + self.most_given);
+        (surplus != 0.0).then_some(Lopsided { first_row: self.first_row?, surplus, turnover: self.turnover })
+    }
+
+    pub fn overdrawn(&self) -> Option<Lopsided> {
+        self.lopsided().filter(|it| it.surplus < 0.0)
+    }
+}
+
+impl Lopsided {
+    /// The part of its sources that cannot be balanced.
+    pub(super) fn part(&self) -> f64 {
+        self.surplus.abs() / self.turnover
+    }
+}

@@ -1,0 +1,132 @@
+//! The water budget of each separate part of an aquifer, by itself.
+//!
+//! A tolerance is a part of all the model's flows, or its rounding, and a small part could hide under either. But no water passes between
+//! it and the rest, so its outer flows must balance each other, whatever the method did. Parts are found at each snapshot from the job's own
+//! equations, so it does not matter what a load knew of them.
+//!
+//! A *pocket* is a part only at these heads: dry cells cut it off. What they let through, to keep the equations regular, is no water.
+
+mod budget;
+mod pieces;
+mod reading;
+
+use std::collections::BTreeMap;
+
+use budget::Budget;
+pub use budget::Lopsided;
+use freewheel_groundwater::laws::NEAR_DATUM;
+use freewheel_model::{BlockId, inspection::Forest};
+use pieces::{Pieces, summed};
+use reading::Bodies;
+use serde::{Deserialize, Serialize};
+
+use crate::{Demand, Quantity, Residual, Size, Tolerance, rows::Rows, tolerance::USUAL};
+
+/// The rows' rounding excuses no level that is off by more than this part of the heads. That is a millimetre at 1,000 m.
+const FURTHEST_ASTRAY: f64 = 1e-6;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct PartBudgets(BTreeMap<BlockId, OfBlock>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct OfBlock {
+    parts: Pieces,
+    /// Absent if they are the same.
+    pockets: Option<Pieces>,
+    is_tile: bool,
+}
+
+/// What the budgets come to. Each is the worst of its kind.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Parts {
+    lopsided: Option<Lopsided>,
+    overdrawn_pocket: Option<Lopsided>,
+    /// What one gains or lacks at these heads, and the [scale](Budget::scale) of that.
+    gap: Option<[f64; 2]>,
+}
+
+impl PartBudgets {
+    pub fn of(rows @ Rows { patch, own, .. }: &Rows) -> Self {
+        let Bodies { labels, budgets, shores } = Bodies::of(rows);
+        let body = |point: u32| labels[point as usize];
+        let lack = |label: usize| budgets[label].overdrawn().map_or(0.0, |it| it.part());
+        let pockets = (!shores.is_empty()).then(|| Pieces::new(patch, body, &budgets, lack));
+
+        let mut forest = Forest::new(budgets.len());
+        shores.iter().for_each(|&[one, other]| forest.join(one as usize, other as usize));
+        let (part_of, parts) = summed(&budgets, forest);
+        let furthest = own.iter().fold(NEAR_DATUM, |most, head| most.max(head.abs()));
+        let fault = |label: usize| {
+            let part = parts[label];
+            (part.gain.abs() / part.scale(furthest) - USUAL).max(part.lopsided().map_or(0.0, |it| it.part()))
+        };
+        let parts = Pieces::new(patch, |point| part_of[body(point) as usize], &parts, fault);
+        Self([(patch.block, OfBlock { parts, pockets, is_tile: patch.stored_tile().is_some() })].into())
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.0.extend(other.0.clone());
+    }
+
+    /// Once every block is counted. The trickle through sealed cells may leave any part open.
+    pub fn judge(&self, residual: &Residual) -> Parts {
+        let mut parts = Pieces::joined(self.0.iter().map(|(&block, it)| (block, &it.parts)));
+        if !self.0.values().any(|it| it.is_tile) {
+            parts.iter_mut().for_each(|part| part.gain -= part.exported);
+        }
+        let pockets = self.0.iter().map(|(&block, it)| (block, it.pockets.as_ref().unwrap_or(&it.parts)));
+        let (head, trickle) = (residual.furthest_head(), residual.total_trickle());
+        let rounding = |it: &Budget| residual.sum_of_floors().min(FURTHEST_ASTRAY * head * it.grip);
+        let gap = |it: &Budget| [it.gain.abs() - trickle - rounding(it), it.scale(head)];
+        let by_part = |one: &Lopsided, other: &Lopsided| one.part().total_cmp(&other.part());
+        Parts {
+            lopsided: parts.iter().filter_map(Budget::lopsided).max_by(by_part),
+            overdrawn_pocket: Pieces::joined(pockets).iter().filter_map(Budget::overdrawn).max_by(by_part),
+            gap: parts.iter().map(gap).max_by(|[a, b], [c, d]| (a / b).total_cmp(&(c / d))),
+        }
+    }
+}
+
+impl Tolerance {
+    /// The part of its own flows that a budget may miss by.
+    pub(crate) fn of_a_budget(self) -> f64 {
+        self.relative.max(self.reduction).max(USUAL)
+    }
+}
+
+/// Only a fresh tally knows any of this.
+impl Residual {
+    fn parts(&self) -> Parts {
+        self.outer_flows.map(|flows| flows.parts).unwrap_or_default()
+    }
+
+    /// A part's sources must balance to the relative tolerance of their own sizes. No absolute one excuses them.
+    pub fn part_without_solution(&self, tolerance: Tolerance) -> Option<Lopsided> {
+        self.parts().lopsided.filter(|it| it.part() > tolerance.of_a_budget())
+    }
+
+    /// Other heads may wet the cells around it.
+    pub fn overdrawn_pocket(&self, tolerance: Tolerance) -> Option<Lopsided> {
+        self.parts().overdrawn_pocket.filter(|it| it.part() > tolerance.of_a_budget())
+    }
+
+    /// The least relative tolerance under which every part's budget closes.
+    pub fn gap_of_parts(&self) -> f64 {
+        self.parts().gap.map_or(0.0, |[gap, scale]| gap / scale)
+    }
+
+    /// For a result of a release that may not have asked for those budgets to close.
+    pub fn excusing_gaps(mut self) -> Self {
+        self.outer_flows.iter_mut().for_each(|flows| flows.parts.gap = None);
+        self
+    }
+
+    /// Under the tolerance as the user gave it. `is_relative` unless the residual meets some other limit that they named.
+    pub(crate) fn unmet_by_a_part(&self, tolerance: Tolerance, is_relative: bool) -> Option<Demand> {
+        let hopeless = self.part_without_solution(tolerance).or(self.overdrawn_pocket(tolerance));
+        let [computed, scale] =
+            hopeless.map(|it| [it.surplus.abs(), it.turnover]).or(self.parts().gap.filter(|_| is_relative))?;
+        let limit = tolerance.of_a_budget() * scale;
+        (computed > limit).then_some(Demand { on: Quantity::Imbalance, size: Size { computed, rounding: 0.0 }, limit })
+    }
+}

@@ -1,0 +1,139 @@
+//! Reads a block's bodies of water, and their budgets, from its tile or its rows.
+
+use freewheel_groundwater::tile::Links;
+use freewheel_model::{
+    Equation,
+    groundwater::Ties,
+    inspection::Forest,
+    kind::groundwater::{Beyond, Extent, Term},
+};
+
+use super::budget::Budget;
+use crate::rows::Rows;
+
+/// Groups of cells that faces under water join.
+pub(super) struct Bodies {
+    /// For the own points and those next to them: a place among the budgets.
+    pub labels: Vec<u32>,
+    pub budgets: Vec<Budget>,
+    /// The pairs of labels that have any other face between them.
+    pub shores: Vec<[u32; 2]>,
+}
+
+struct Faces<'a> {
+    rows: &'a Rows<'a>,
+    forest: Forest,
+    /// Those that are not under water, each with whether either cell could get any by it.
+    shores: Vec<([u32; 2], [bool; 2])>,
+}
+
+impl Bodies {
+    pub fn of(rows @ &Rows { patch, rhs, own, .. }: &Rows) -> Self {
+        let (own_rows, points) = (patch.within[0], patch.within[1]);
+        let mut faces = Faces { rows, forest: Forest::new(points as usize), shores: Vec::new() };
+        let Some((tile, wells)) = patch.stored_tile() else {
+            let (mut equations, mut room) = (patch.equations(), Vec::new());
+            (0..own_rows).for_each(|row| faces.include_row(row, equations.at(row as usize)));
+            let mut bodies = faces.bodies(rhs);
+            for (row, &head) in own.iter().enumerate() {
+                include_row(bodies.at(row), rows, head, equations.at(row), &mut room);
+            }
+            return bodies;
+        };
+        let links = Links::new(tile);
+        links.for_each_face(points, |pair, extents| faces.include(pair, extents, tile.is_upstream));
+        let mut bodies = faces.bodies(rhs);
+        links.for_each_outer_term(wells, own_rows, |point, extent, term| {
+            let (budget, head) = (bodies.at(point as usize), own[point as usize]);
+            budget.add_term(term, extent, head);
+            budget.gain -= term.outer_loss(extent, head).value();
+        });
+        bodies
+    }
+
+    #[inline(always)]
+    fn at(&mut self, point: usize) -> &mut Budget {
+        &mut self.budgets[self.labels[point] as usize]
+    }
+}
+
+/// Rows need not agree on the faces between them, so those flows are counted too, from differences of heads.
+fn include_row(budget: &mut Budget, rows: &Rows, head: f64, equation: Equation, x: &mut Vec<f64>) {
+    x.clear();
+    x.extend(equation.columns.iter().map(|&column| rows.x(column)));
+    let leak = Ties::leak(equation.entries);
+    match equation.nonlinear {
+        Some((_, row)) => {
+            let own = Extent::of(row).unwrap_or(Extent::CONFINED);
+            Term::all(row).for_each(|term| budget.add_term(term, own, head));
+        }
+        None if leak != 0.0 => budget.hold(leak.abs()),
+        None => {}
+    }
+    let loss = |x: &[f64]| match equation.nonlinear {
+        Some((kind, row)) => kind.value(row, x).value(),
+        None => leak * head + equation.entries.iter().zip(x).map(|(entry, other)| entry * (other - head)).sum::<f64>(),
+    };
+    let (whole, mut is_on_border) = (loss(x), false);
+    for (other, _) in x.iter_mut().zip(equation.columns).filter(|&(_, &column)| column as usize >= rows.own.len()) {
+        (*other, is_on_border) = (head, true);
+    }
+    let within = if is_on_border { loss(x) } else { whole };
+    (budget.gain, budget.exported) = (budget.gain - within, budget.exported + (whole - within));
+}
+
+impl Faces<'_> {
+    fn include_row(&mut self, point: u32, Equation { columns, entries, nonlinear }: Equation) {
+        let mut is_side = Vec::new();
+        if let Some((own, row)) = nonlinear.and_then(|(_, row)| Some((Extent::of(row)?, row))) {
+            is_side.resize(entries.len(), false);
+            for term in Term::all(row) {
+                if let Term::Face { beyond: Beyond::Entry(entry), extent, .. }
+                | Term::Upstream { beyond: Beyond::Entry(entry), extent, .. } = term
+                {
+                    is_side[entry] = true;
+                    self.include([point, columns[entry]], [own, extent], matches!(term, Term::Upstream { .. }));
+                }
+            }
+        }
+        for entry in (0..entries.len()).filter(|&entry| entries[entry] != 0.0 && is_side.get(entry) != Some(&true)) {
+            self.forest.join(point as usize, columns[entry] as usize);
+        }
+    }
+
+    #[inline(always)]
+    fn include(&mut self, pair: [u32; 2], extents: [Extent; 2], is_upstream: bool) {
+        let gets = |to: usize| {
+            let head = self.rows.x(pair[1 - to]);
+            !extents[1 - to].is_sealed(head) && (is_upstream || !extents[to].is_sealed(head))
+        };
+        match [gets(0), gets(1)] {
+            [true, true] => self.forest.join(pair[0] as usize, pair[1] as usize),
+            gets => self.shores.push((pair, gets)),
+        }
+    }
+
+    /// With only their sources in their budgets.
+    fn bodies(self, rhs: &[f64]) -> Bodies {
+        let (labels, count) = self.forest.labels();
+        let (mut budgets, mut seen) = (vec![Budget::default(); count], 0);
+        for (point, &label) in labels.iter().enumerate() {
+            let (budget, is_own) = (&mut budgets[label as usize], point < self.rows.own.len());
+            if label == seen {
+                (budget.first_row, seen) = (is_own.then(|| self.rows.patch.ids.at(point)), seen + 1);
+            }
+            if is_own {
+                budget.add_source(rhs[point]);
+            }
+        }
+        let mut shores = Vec::new();
+        for (pair, gets) in self.shores {
+            let pair @ [one, other] = pair.map(|point| labels[point as usize]);
+            for (label, gets) in pair.into_iter().zip(gets).filter(|_| one != other) {
+                budgets[label as usize].most_given += if gets { f64::INFINITY } else { 0.0 };
+            }
+            shores.extend((one != other).then_some(pair));
+        }
+        Bodies { labels, budgets, shores }
+    }
+}
