@@ -31,10 +31,17 @@ They share no code, which is worth keeping. And only `bench/faults` can record a
 
 Their records were not kept, so these causes are those that could be found. Each forgery had left a record that was still true.
 
-- **RL3** moved one head by 1e-4. Of 72 results in a run of `relocation`, four passed that: one had a loose `reduction`, and three were steps whose past was gone. It now takes a job with a tight tolerance that can be recomputed.
+- **RL3** moved one head by 1e-4, and was missed again in `relocation` 4105. The job was on a basin, whose residual became 3.9e-4 under a limit of 2.2e-3. A loose `reduction` passes that too. It now takes neither.
 - **Y7** could take a simulation that a namesake on a twin had replaced, or one whose store was spoilt. The judge reads neither.
 - **T8**, missed in a new run, could take a batch that had moved, which the judge counts as another.
+- **G36 and B15**, missed in new runs, took records with no result before the drain, and with no night.
 - **S3 and O4** had no record because `stall` had ended early.
+
+## Runs
+
+With the fixes, these were clean: `out-of-reach` 4010, `growing` 4014, `last-replicas` 4020, `custody` 4030, `stall` 4031, and from 4100 `lost-racks`, `lost-sites`, `twins`, `replacement`, `modellers`, `relocation` and `trial-varied`.
+`replacement` 4012 and 4021 and `twins` 4013 met the check's mistakes above. `custody` 4001 and a first `sampler` wanted a model with mixed units to load, which is rightly refused.
+`last-replicas` 4011 gave `restore` a cluster file that listed no workers. It could not see that the cluster answered, so it stopped them all, and then refused. The scenario now lists them.
 
 ## Guests in `bench/disasters`
 

@@ -258,9 +258,11 @@ def a_job_outstays(f):
 
 @forgery("G9", "G33", "G36")
 def a_result_is_lost(f):
-    if f.promise != "G9":
-        f.find("drained", is_released=True) if f.promise == "G36" else f.find("fault", kind="rot")
+    if f.promise == "G33":
+        f.find("fault", kind="rot")
     first = min(f.h.of("fetch"), key=lambda it: (not it.get("is_last"), it["job"]))
+    if f.promise == "G36":
+        f.find("drained", lambda it: f.h.known_at[first["job"]] < it["t1"], is_released=True)
     f.find("fetch", is_last=True, job=first["job"])["outcome"] = "storage"
 
 

@@ -18,7 +18,9 @@ def a_newer_result_is_slightly_wrong(f):
     judge.h = f.h
 
     def suits(job, ask, options):
-        """Under a loose tolerance the result would still be right."""
+        """Under a loose tolerance the result would still be right. So it would in a basin, whose right-hand side is large."""
+        if f.h.recipes[ask["model"]].get("name") == "basin":
+            return False
         is_tight = not {"max_error", "reduction", "atol"} & set(options) and options.get("rtol", 0) <= 1e-8
         return is_tight and judge.ask_of(job["id"]) and judge.newer_kinds(job["id"], ask)[f.promise]
 
@@ -167,7 +169,9 @@ def a_result_that_was_said_to_survive_is_lost(f):
 
 @forgery("B15")
 def no_night_is_left(f):
-    number = f.find("destruction", loss="site")["number"]
+    nights = {id for ids in f.h.expendable.values() for id in ids}
+    had_one = lambda ruin: any(it["site"] and it["job"] in nights for it in ruin["results"])  # noqa: E731
+    number = f.find("destruction", had_one, loss="site")["number"]
     f.entries = [
         it | {"outcome": "storage"} if it["op"] == "fetch" and it["t0"] > f.h.when("destruction", number=number) else it
         for it in f.entries
