@@ -72,6 +72,18 @@ def test_an_island_stands_at_the_mean_of_its_initial_heads(tmp_path, on_disv, ra
     assert heads[3:] == pytest.approx(45 + rate / 250 * np.array([1, 0, -1]), abs=1e-3)
 
 
+@pytest.mark.parametrize("convertible", [0, 1])
+@pytest.mark.parametrize("rate", [0.0, 500.0])
+def test_solve_too_leaves_an_island_at_the_mean_of_its_initial_heads(tmp_path, convertible, rate):
+    stresses = dict(chd=[[(0, 30.0)]], wel=[[(1, -10.0), (3, rate), (5, -rate)]])
+    strip(tmp_path, [30, 30, 30, 49, 37, 49], periods=2, idomain=POND, convertible=convertible, **stresses)
+    with pytest.warns(RuntimeWarning, match="nothing holds the level"):
+        steps = modflow.solve(tmp_path, own_equations=True).steps
+    for step in steps + modflow.solve(tmp_path).steps:
+        heads = step.heads.ravel()[3:]
+        assert [heads.mean(), heads[0] - heads[2]] == pytest.approx([45, rate / (125, 112.5)[convertible]], abs=0.1)
+
+
 def thin(folder):
     return section(folder, [[0] * 3], 40.0, drn=[((0, 0, 2), 1.0, 50.0)])
 

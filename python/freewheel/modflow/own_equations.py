@@ -18,7 +18,7 @@ from ..errors import BadInput
 from ..extras import needing
 from ..groundwater import Aquifer, Flow, Solver, State
 from ..records import ShortWell, Vector
-from . import objects, versions
+from . import islands, objects, versions
 from .drying import DRY_HEAD
 from .grid import Grid
 from .periods import Periods
@@ -124,7 +124,7 @@ def solve(
         period_time = 0.0
         for step, duration in enumerate(durations):
             problem = stresses, heads, duration if is_transient else None
-            state = follower.settle(*problem) if follower else solver.settle(aquifer, *problem)
+            state = follower.settle(*problem) if follower else islands.settle(solver, aquifer, *problem)
             _warn_of_failing_wells(aquifer, state)
             versions.warn_of_confined_cells(aquifer, state)
             heads, period_time, time = state.heads, period_time + duration, time + duration
