@@ -13,7 +13,7 @@ from freewheel.command import _program
 from freewheel.options import JobOptions
 from polder import polder
 from test_replaced_stresses import assert_alike, stored
-from valley import write
+from valley import WELL, through, valley, write
 
 
 def solved(connected, name, **options):
@@ -140,6 +140,15 @@ def test_a_hundred_thousand_observations_are_kept_for_whoever_collects_them(conn
     connected.delete_batch(batch)
     with pytest.raises(BadInput, match="at most 100000 values"):
         series.batch(name, members, observe=[{}] * 19, cluster=connected)
+
+
+def test_a_member_that_starts_from_a_job_cannot_change_the_initial_heads(connected, tmp_path):
+    model = write(through([10, 20], valley()), tmp_path / "restarted.zarr")
+    job = layered.simulate(model, connected)[-1].job.id
+    wetter, fuller = ({it: {"changes": [{"variable": it, "scale": 1.1}]}} for it in ("recharge", "initial_head"))
+    assert series.batch("restarted", wetter, observe=[WELL], cluster=connected, start=job).certified.all()
+    with pytest.raises(BadInput, match="do not read initial_head"):
+        series.batch("restarted", wetter | fuller, observe=[WELL], cluster=connected, start=job)
 
 
 def test_members_of_a_model_with_times_take_every_step(connected, tmp_path):

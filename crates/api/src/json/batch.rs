@@ -253,6 +253,14 @@ impl BatchPlan {
             Err(Error::invalid(
                 "this model has times, so its members start from its initial_head, or from a job that you give by number",
             ))
+        } else if self.steps.is_some()
+            && self.each.from_job.is_some()
+            && self.members.iter().flat_map(|member| &member.changes).any(|change| change.variable == "initial_head")
+        {
+            Err(Error::invalid(
+                "members that start from a job's heads do not read initial_head, so they cannot change it; leave out \
+                 the job or that change",
+            ))
         } else if json!(self.each) != json!(Submission { from_job: self.each.from_job, ..self.each.options_only() }) {
             Err(Error::invalid("all members of a batch share only a model, tolerances, options and `from_job`"))
         } else if let Err(flaw) = self.check_steps(model, layout) {
