@@ -19,6 +19,7 @@ from lab.waiting import wait_until
 from local_cluster import LocalCluster
 from support import BAD_INPUT, freewheel
 from test_exports import opened
+from valley import through, valley
 
 pytestmark = pytest.mark.filterwarnings("ignore::Warning:zarr")
 
@@ -267,3 +268,19 @@ def test_a_numbered_system_does_not_take_anothers_name_in_a_budget_file(tmp_path
     with CellBudgetFile(tmp_path / "flows.cbc", precision="double") as budget:
         found = [it["paknam2"].strip() for it in budget.recordarray if it["text"].strip() == b"RIV"]
     assert found == [b"RIV-2", b"RIV-5", b"RIV-3"]
+
+
+@pytest.mark.parametrize("staying", [950.0, 150.0])
+def test_a_well_that_moves_into_a_window_is_among_its_wells(tmp_path, staying):
+    places = ("time", "well"), [[250.0, staying], [1050.0, staying], [250.0, staying]]
+    model = through([1, 2, 3], valley().drop_dims("well")).assign(well_x=places, well_rate=("well", [-20.0, -7.0]))
+    model = model.assign(convertible=True, specific_yield=0.1).assign_coords(well=["mobile", "fixed"])
+    found = layered.solve(model, flows=True, x=(900, 1100), files=tmp_path / "window.nc")
+    rates = [[it, -7 if staying > 900 else np.nan] for it in (0, -20, 0)]
+    np.testing.assert_allclose(found.flow_by_well, rates)
+    assert xr.load_dataset(tmp_path / "window.nc").flow_by_well.sel(well="mobile").values == pytest.approx([0, -20, 0])
+    whole = layered.solve(model, flows=True).sel(x=found.x)
+    for name in ("head", "well_flow", "dry"):
+        np.testing.assert_allclose(xr.load_dataset(tmp_path / "window.nc")[name], whole[name], atol=1e-5)
+    empty = layered.solve(model, flows=True, x=(500, 700)).flow_by_well
+    assert empty.shape == (3, 2) and empty.isnull().all()

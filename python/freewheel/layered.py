@@ -113,6 +113,9 @@ def solve(
             (cells,) = _cells(result, **{axis: {"ends": np.nan_to_num([min(ends), max(ends)])}})
             result = result.isel({axis: cells})
         for found in map(xr.load_dataset, maps):
+            if "well_flow" in found and "well" not in found.dims:
+                unknown = np.nan * found["well_flow"].sum(["layer", "y", "x"])
+                found = found.assign(flow_by_well=unknown.expand_dims("well", axis=-1))
             if "well" in found.dims and found.sizes["well"] < dataset.sizes.get("well", 1):
                 places = found["well_number"].values if "well_number" in found else range(found.sizes["well"])
                 found = found.assign_coords(well=places).reindex(well=range(dataset.sizes["well"]))

@@ -116,7 +116,8 @@ impl Files {
             Draft::check_unprotected(&path)?;
             let (draft, sheet, (sender, states)) = (Draft::begin(&path)?, sheet.clone(), sync_channel(0));
             let write = move || {
-                let written = draft.file().try_clone().and_then(|file| sheet.write(format, file, &mut states.iter()));
+                let written =
+                    draft.file().try_clone().and_then(|file| sheet.write(format, &path, file, &mut states.iter()));
                 written.and_then(|()| draft.file().sync_all()).map_err(Error::io(&path)).map(|()| draft)
             };
             all.writers.push((sender, std::thread::spawn(write)));
@@ -154,14 +155,14 @@ fn join(thread: Thread) -> Result<Draft> {
 }
 
 impl Sheet {
-    fn write(&self, format: Format, file: File, states: States) -> io::Result<()> {
+    fn write(&self, format: Format, path: &Path, file: File, states: States) -> io::Result<()> {
         let file = io::BufWriter::with_capacity(BUFFER_BYTES, file);
         let Some(first) = states.next() else { return Ok(()) };
         let found = first.pieces.iter().flat_map(Piece::variables).map(|(variable, _)| variable);
         let variables = self.content.variables(self.origin.as_ref(), found);
         let states = &mut [first].into_iter().chain(states);
         match format {
-            Format::NetCdf => netcdf::write(self, &variables, file, states),
+            Format::NetCdf => netcdf::write(self, &variables, path, file, states),
             Format::GeoTiff => geotiff::write(self, &variables, file, states),
             Format::Heads => modflow::heads(self, file, states),
             Format::Budget => modflow::budget(self, file, states),

@@ -6,11 +6,13 @@ use std::{
     cell::Cell,
     fmt::Debug,
     fs::File,
-    io::{self, BufWriter, Seek, SeekFrom, Write},
+    io::{self, BufReader, BufWriter, Seek, SeekFrom, Write},
+    path::Path,
     rc::Rc,
 };
 
-use netcdf3::{DataSet, DataType, FileWriter, Version};
+use freewheel_model::Draft;
+use netcdf3::{DataSet, DataType, FileReader, FileWriter, Version};
 use serde_json::{Map, Value};
 
 use super::{Sheet, States};
@@ -19,18 +21,91 @@ use crate::results::{Label, Values, Variable, WellFlows};
 /// With `time`, these attributes of each state become variables along it.
 const PROVENANCE: [&str; 3] = ["job", "absolute_residual", "relative_residual"];
 
-pub(super) fn write(sheet: &Sheet, variables: &[Variable], file: BufWriter<File>, states: States) -> io::Result<()> {
-    let (Sheet { frame, when, .. }, mut states) = (sheet, states.peekable());
+/// Writes a variable's values in one state.
+type Put<'a> = &'a mut dyn FnMut(&str, usize, Vec<f64>) -> io::Result<()>;
+
+pub(super) fn write(
+    sheet: &Sheet,
+    variables: &[Variable],
+    path: &Path,
+    file: BufWriter<File>,
+    states: States,
+) -> io::Result<()> {
+    let (mut states, mut written) = (states.peekable(), file.get_ref().try_clone()?);
     let Some(first) = states.peek() else { return Ok(()) };
-    let (wells, mut header) = (WellFlows::of(first.inside(&sheet.window)), Header(DataSet::new()));
-    let mut labels = frame.labels(variables, when, &wells);
-    labels.extend(Label::places_of(&wells));
+    let (wells, attributes) = (WellFlows::of(first.inside(&sheet.window)), first.attributes.clone());
+    let provenance = Vec::from_iter(PROVENANCE.into_iter().filter(|_| sheet.when.dimension().is_some()));
+    // By state, the wells that have moved into the window since the first.
+    let mut newcomers = Vec::new();
+    write_with(sheet, variables, &attributes, &wells, file, |put| {
+        for (at, state) in states.enumerate() {
+            for &name in &provenance {
+                put(name, at, vec![state.attributes.get(name).and_then(Value::as_f64).unwrap_or(f64::NAN)])?;
+            }
+            for &variable in variables {
+                let mut planes =
+                    sheet.systems(variable).into_iter().map(|it| sheet.paint(&state, variable, it.map(|it| it.0)));
+                let mut values = planes.next().unwrap_or_default();
+                planes.for_each(|plane| values.extend(plane));
+                put(variable.name(), at, values)?;
+            }
+            let mut own = WellFlows::of(state.inside(&sheet.window));
+            if !wells.rates.is_empty() {
+                put(Label::BY_WELL, at, own.along(&wells))?;
+            }
+            own.rates.retain(|well, _| !wells.rates.contains_key(well));
+            own.names.retain(|well, _| own.rates.contains_key(well));
+            newcomers.push(own);
+        }
+        Ok(())
+    })?;
+    let mut all = wells.clone();
+    newcomers.iter().for_each(|it| all.merge(it.clone()));
+    if all.rates.len() == wells.rates.len() {
+        return Ok(());
+    }
+
+    // The header lists the wells, and the states come only once. So the file is written again, from a copy.
+    let draft = Draft::begin(path).map_err(io::Error::other)?;
+    let mut copy = draft.file().try_clone()?;
+    written.rewind().and_then(|()| io::copy(&mut written, &mut copy))?;
+    written.rewind().and(copy.rewind())?;
+    let mut old = FileReader::open_seek_read("", Box::new(BufReader::new(copy))).map_err(failure)?;
+    let mut read = |name: &str, at| match name == Variable::Dry.name() {
+        true => old.read_record_i8(name, at).map(|flags| flags.into_iter().map(f64::from).collect()).map_err(failure),
+        false => old.read_record_f64(name, at).map_err(failure),
+    };
+    write_with(sheet, variables, &attributes, &all, BufWriter::new(written), |put| {
+        for (at, mut own) in newcomers.into_iter().enumerate() {
+            for name in provenance.iter().copied().chain(variables.iter().map(|it| it.name())) {
+                put(name, at, read(name, at)?)?;
+            }
+            if !wells.rates.is_empty() {
+                own.rates.extend(wells.rates.keys().copied().zip(read(Label::BY_WELL, at)?));
+            }
+            put(Label::BY_WELL, at, own.along(&all))?;
+        }
+        Ok(())
+    })
+}
+
+fn write_with(
+    Sheet { frame, when, .. }: &Sheet,
+    variables: &[Variable],
+    attributes: &Map<String, Value>,
+    wells: &WellFlows,
+    file: BufWriter<File>,
+    records: impl FnOnce(Put) -> io::Result<()>,
+) -> io::Result<()> {
+    let mut header = Header(DataSet::new());
+    let mut labels = frame.labels(variables, when, wells);
+    labels.extend(Label::places_of(wells));
     labels.iter().try_for_each(|label| header.add_label(label))?;
     match when.dimension() {
         Some(time) => PROVENANCE.into_iter().try_for_each(|name| {
             header.add(name, &[time], DataType::F64, &Map::from_iter([("coordinates".into(), name.into())]))
         })?,
-        None => header.describe(None, &first.attributes)?,
+        None => header.describe(None, attributes)?,
     }
     for &variable in variables {
         let (dimensions, mut attributes) = (frame.dimensions(variable, when), frame.attributes(variable));
@@ -44,7 +119,7 @@ pub(super) fn write(sheet: &Sheet, variables: &[Variable], file: BufWriter<File>
         header.add(variable.name(), &dimensions, kind, &attributes)?;
     }
     if !wells.rates.is_empty() {
-        header.add_label(&Label::by_well(when, &wells, Vec::new()))?;
+        header.add_label(&Label::by_well(when, wells, Vec::new()))?;
     }
 
     let flushed = Rc::new(Cell::new(None));
@@ -62,28 +137,13 @@ pub(super) fn write(sheet: &Sheet, variables: &[Variable], file: BufWriter<File>
         }
         .map_err(failure)?;
     }
-    for (at, state) in states.enumerate() {
-        let mut put = |name: &str, values: Vec<f64>| {
-            match name == Variable::Dry.name() {
-                true => writer.write_record_i8(name, at, &Vec::from_iter(values.iter().map(|&it| it as i8))),
-                false => writer.write_record_f64(name, at, &values),
-            }
-            .map_err(failure)
-        };
-        for name in PROVENANCE.into_iter().filter(|_| when.dimension().is_some()) {
-            put(name, vec![state.attributes.get(name).and_then(Value::as_f64).unwrap_or(f64::NAN)])?;
+    records(&mut |name, at, values| {
+        match name == Variable::Dry.name() {
+            true => writer.write_record_i8(name, at, &Vec::from_iter(values.iter().map(|&it| it as i8))),
+            false => writer.write_record_f64(name, at, &values),
         }
-        for &variable in variables {
-            let mut planes =
-                sheet.systems(variable).into_iter().map(|it| sheet.paint(&state, variable, it.map(|it| it.0)));
-            let mut values = planes.next().unwrap_or_default();
-            planes.for_each(|plane| values.extend(plane));
-            put(variable.name(), values)?;
-        }
-        if !wells.rates.is_empty() {
-            put(Label::BY_WELL, WellFlows::of(state.inside(&sheet.window)).along(&wells))?;
-        }
-    }
+        .map_err(failure)
+    })?;
     // Every record is written, so closing it would add nothing.
     drop(writer);
     flushed.take().map_or(Ok(()), Err)
