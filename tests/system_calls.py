@@ -67,6 +67,7 @@ class Call:
     inode: int | None
     """Of the file, if it is there before the call."""
     is_change: bool
+    arguments: tuple = ()
 
 
 class Interposer:
@@ -143,7 +144,8 @@ class Interposer:
         with contextlib.suppress(OSError):
             inode = os.stat(file).st_ino
         is_change = name in WRITES if flags is None else bool(flags & (os.O_WRONLY | os.O_RDWR))
-        return Call(name, Path(path), thread, inode, is_change and not (name.startswith("mkdir") and inode))
+        is_change = is_change and not (name.startswith("mkdir") and inode)
+        return Call(name, Path(path), thread, inode, is_change, tuple(arguments))
 
 
 def is_waiting(process):

@@ -14,6 +14,7 @@ import numpy as np
 import pytest
 from scipy import sparse
 
+from freewheel.drafts import F_OFD_GETLK, F_OFD_SETLK
 from freewheel.nonlinear import DecisionProcess
 from lab import wait_until
 from lab.build import ROOT, program
@@ -182,6 +183,33 @@ def test_of_two_writers_the_second_waits_for_its_turn(disk, writer):
     assert first.returncode == 0 and second.wait(240) == 0
     (calm := disk.folder / "calm").mkdir()
     assert run([*second.args[:-1], calm]) == 0 and seen(place) == seen(calm) and is_tidy(place)
+
+
+@pytest.mark.parametrize("writer", WRITERS)
+def test_where_there_are_no_locks_the_second_writer_is_refused(tmp_path, writer):
+    with Interposer(tmp_path, WRITES | {"fcntl": (0, None)}) as disk:
+        old, new = versions(disk, writer)
+        place, has_come, may_go_on = filled(disk.folder / "place", old), threading.Event(), threading.Event()
+
+        def without_locks(call):
+            # Opening a listing asks for flags by the same call.
+            return -errno.ENOLCK if call.name == "fcntl" and call.arguments[1] in (F_OFD_GETLK, F_OFD_SETLK) else None
+
+        def hold(call):
+            if call.name.startswith("rename") and call.path == place / "A.npz" and not has_come.is_set():
+                has_come.set()
+                may_go_on.wait()
+            return without_locks(call)
+
+        disk.fault, other = hold, WRITERS["gallery" if writer == "python" else "python"]
+        with subprocess.Popen([*disk.prefix, *WRITERS[writer](1), place]) as first:
+            try:
+                assert has_come.wait(240)
+                second = subprocess.run([*disk.prefix, *other(0), place], capture_output=True, text=True, timeout=240)
+            finally:
+                may_go_on.set()
+    assert second.returncode != 0 and "another writer is at work" in second.stderr
+    assert first.returncode == 0 and contents(place) == new and is_tidy(place)
 
 
 def save_process(n, folder):

@@ -117,16 +117,29 @@ def _turn_at(folder: Path) -> Iterator[bool]:
     """Waits for any other writer, and clears up after one that died. Says whether we may read the folder, as a switch needs."""
     with contextlib.ExitStack() as stack:
         lock = None
-        # Some file systems have no locks.
         with contextlib.suppress(OSError):
             lock = stack.enter_context(_opened(folder))
-            _wait_for_turn(lock)
+        if lock is not None:
+            try:
+                _wait_for_turn(lock)
+            except OSError:
+                stack.callback(_mark(folder).rmdir)
         if os.path.lexists(switch := folder / SWITCH):
             # Its links say which files are moved.
             if not stat.S_ISDIR((found := switch.lstat()).st_mode) or found.st_uid != os.geteuid():
                 raise PermissionError(errno.EACCES, "another user left this; have them write there again", str(switch))
             _settle(folder)
         yield lock is not None
+
+
+def _mark(folder: Path) -> Path:
+    """Stands for the lock on a file system that has none."""
+    try:
+        (mark := folder / ".freewheel-turn").mkdir()
+    except FileExistsError:
+        why = "another writer is at work there; if none is, remove this"
+        raise FileExistsError(errno.EEXIST, why, str(mark)) from None
+    return mark
 
 
 def _wait_for_turn(folder: int) -> None:

@@ -15,7 +15,12 @@ use std::{
 
 use rustix::io::Errno;
 
-use super::{Draft, folder::sync, folder_of, named, turn::wait_for_turn};
+use super::{
+    Draft,
+    folder::sync,
+    folder_of, named,
+    turn::{Mark, wait_for_turn},
+};
 use crate::{Error, Result, error::ensure};
 
 const SWITCH: &str = ".freewheel-switch";
@@ -29,6 +34,7 @@ pub struct FileSet {
     switch: PathBuf,
     /// A folder that we may not read can have no lock, and no switch.
     lock: Option<File>,
+    _mark: Option<Mark>,
 }
 
 impl FileSet {
@@ -39,8 +45,8 @@ impl FileSet {
             Err(why) if why.kind() == ErrorKind::PermissionDenied => None,
             opened => Some(opened.map_err(Error::io(&folder))?),
         };
-        lock.iter().for_each(wait_for_turn);
-        let set = Self { switch: folder.join(SWITCH), folder, lock };
+        let mark = lock.as_ref().map_or(Ok(None), |lock| wait_for_turn(lock, &folder))?;
+        let set = Self { switch: folder.join(SWITCH), folder, lock, _mark: mark };
         if let Ok(found) = set.switch.symlink_metadata() {
             // Its links say which files are moved.
             let is_ours = found.is_dir() && found.uid() == rustix::process::geteuid().as_raw();
