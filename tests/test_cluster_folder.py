@@ -11,6 +11,7 @@ import pytest
 from lab import wait_until
 from lab.build import program
 from local_cluster import LocalCluster
+from operated_cluster import OperatedCluster
 from support import BAD_INPUT, freewheel
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="it takes root to mount a disk, or to be another user")
@@ -123,3 +124,27 @@ def test_the_logs_in_a_folder_that_is_open_are_closed_to_others(tmp_path):
     with LocalCluster(tmp_path, "--sites", 1) as cluster:
         assert cluster.folder.stat().st_mode & 0o005
         assert {log.parent.stat().st_mode & 0o077 for log in cluster.folder.glob("*/log")} == {0}
+
+
+def test_a_folder_that_is_shared_with_a_group_is_refused(tmp_path):
+    (folder := tmp_path / "cluster").mkdir()
+    os.chown(folder, 0, NOBODY)
+    folder.chmod(0o775)
+    outcome = freewheel("cluster", "up", "--sites", 1, "--dir", folder, FREEWHEEL_HOME=str(tmp_path))
+    freewheel("cluster", "down", "--dir", folder, FREEWHEEL_HOME=str(tmp_path))
+    assert outcome.status == BAD_INPUT and "the users of its group" in outcome.stderr
+    assert folder.stat().st_mode & 0o777 == 0o775
+
+
+def test_one_that_only_the_umask_opened_to_the_users_own_group_is_closed(tmp_path):
+    (tmp_path / "cluster").mkdir()
+    (tmp_path / "cluster").chmod(0o775)
+    with LocalCluster(tmp_path, "--sites", 1) as cluster:
+        assert cluster.folder.stat().st_mode & 0o777 == 0o755
+
+
+def test_a_worker_refuses_another_users_data_folder(tmp_path):
+    with OperatedCluster(tmp_path, "--sites", 1) as cluster:
+        cluster.stop("worker0")
+        os.chown(cluster.data("worker0"), NOBODY, NOBODY)
+        assert "give that folder to the worker's user" in cluster.refusal("worker0")

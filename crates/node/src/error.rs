@@ -27,6 +27,8 @@ pub enum Error {
     ForeignFolder(PathBuf),
     #[error("{} has other files in it, and is no worker's data folder; give a worker an empty folder of its own", .0.display())]
     OccupiedFolder(PathBuf),
+    #[error("another user could remove or replace what a worker keeps in {}; give that folder to the worker's user", .0.display())]
+    SharedFolder(PathBuf),
     #[error(
         "{} holds data of site {home}, but this worker was told that it is at {site}; a site cannot be renamed, so start it \
          at {home}. To move a machine, drain it there and then empty its folders",

@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File, TryLockError},
-    os::unix::fs::{MetadataExt, OpenOptionsExt},
+    os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -55,6 +55,16 @@ fn check_is_ours(folder: &Path) -> Result<()> {
         let advice = "so they could take over the cluster; give a --dir that is yours alone";
         Err(Failure::bad_input(format!("{} {flaw}, {advice}", path.display())))
     };
+    let found = folder.metadata().trying_to(&examining)?;
+    if found.mode() & 0o002 != 0 {
+        return refuse(folder, "may be written by every user");
+    } else if found.mode() & 0o020 != 0 && !is_anothers(folder) {
+        // A usual umask opens every folder to the user's own group. One that is open to another is meant to be shared.
+        let close = || fs::set_permissions(folder, fs::Permissions::from_mode(found.mode() & 0o7757));
+        if found.gid() != rustix::process::getegid().as_raw() || close().is_err() {
+            return refuse(folder, "may be written by the users of its group");
+        }
+    }
     let entries = fs::read_dir(folder).trying_to(&examining)?.map(|entry| entry.map(|entry| entry.path()));
     for path in [Ok(folder.to_owned())].into_iter().chain(entries) {
         let path = path.trying_to(&examining)?;
@@ -62,10 +72,7 @@ fn check_is_ours(folder: &Path) -> Result<()> {
             return refuse(&path, "belongs to another user");
         }
     }
-    match folder.metadata().trying_to(&examining)?.mode() & 0o002 {
-        0 => Ok(()),
-        _ => refuse(folder, "may be written by every user"),
-    }
+    Ok(())
 }
 
 /// Whoever made a cluster's folder chooses which processes are ended by it.

@@ -7,7 +7,7 @@
 use std::{
     fs::{self, File, Permissions, TryLockError},
     io::{self, Write},
-    os::unix::fs::{OpenOptionsExt, PermissionsExt},
+    os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
     sync::{
         Mutex,
@@ -80,8 +80,15 @@ impl Folder {
         if read_label(path, authority, site)?.is_none() && !is_a_workers(path).trying_to(&opening)? {
             return Err(Error::OccupiedFolder(path.into()));
         }
-        // Whoever can enter it can read every model and result, and hold the lock. It may be another user's to change.
+        let found = path.metadata().trying_to(&opening)?;
+        if ![0, rustix::process::geteuid().as_raw()].contains(&found.uid()) {
+            return Err(Error::SharedFolder(path.into()));
+        }
+        // Whoever can enter it can read every model and result, and hold the lock. Root may have lent it to our group.
         if let Err(error) = fs::set_permissions(path, Permissions::from_mode(0o700)) {
+            if found.mode() & 0o002 != 0 {
+                return Err(Error::SharedFolder(path.into()));
+            }
             tracing::warn!("cannot make {} private: {error}; give it to the worker's user", path.display());
         }
         let lock = File::options().write(true).create(true).truncate(false).mode(0o600).open(path.join(LOCK));
@@ -92,7 +99,7 @@ impl Folder {
         }
         // By these two it is known again, whatever else a crash or a bad disk leaves of it.
         fs::create_dir_all(path.join(BLOBS)).and_then(|()| File::open(path)?.sync_all()).trying_to(&opening)?;
-        // The folder's owner can still enter it, and need not be this user.
+        // That group can still enter it.
         fs::set_permissions(path.join(BLOBS), Permissions::from_mode(0o700)).ok();
         let label = read_label(path, authority, site)?;
         if label.is_none() && path.join(LABEL).exists() {
