@@ -18,7 +18,7 @@ The attribute `freewheel_source` carries the old type and packing, and the solve
   So it is refused only where it is met, and only in variables where a mistake would be silent. Where NaN is refused anyway, as in `bottom`, that refusal names the zeros.
 - **NetCDF's defaults for small integers.** GDAL's masks have 255 for *valid*, and packing uses the whole range of a short. So outside NetCDF these are numbers. Within it 255 is refused.
 - **A valid range in floats on packed integers.** A value is taken or blanked if both readings agree, and is otherwise refused.
-- **A valid range that arithmetic has outdated** looks like a true one, and is obeyed.
+- **A valid range that arithmetic has outdated** looks like a true one. It is obeyed only for what looks like a marker, or is packed as its file has it ([J32](bugs/J32-an-outdated-range-took-heads-away.md)).
 
 ## Cost
 

@@ -37,6 +37,26 @@ def test_values_are_not_dropped_for_the_valid_range_of_the_raster_that_they_were
             layered.solve(given)
 
 
+@pytest.mark.parametrize("highest", [99.0, 999.0, 1e4])
+def test_nor_are_heads_that_are_merely_near_a_marker(tmp_path, highest):
+    fixed = valley().fixed_head + valley().y / 1000 + highest - 20.5
+    model = valley().assign(fixed_head=fixed.assign_attrs(valid_range=[0.0, highest]))
+    for given in (model, *files(model, tmp_path)):
+        with pytest.raises(BadInput, match="fixed_head has values outside its valid range"):
+            layered.solve(given)
+
+
+def test_nor_are_packed_heads_that_were_changed_in_place(tmp_path):
+    fixed = (valley().fixed_head + valley().y / 1000).assign_attrs(valid_range=np.int16([0, 21500]))
+    model, packing = valley().assign(fixed_head=fixed), dict(dtype="i2", scale_factor=1e-3, _FillValue=-32768)
+    model.fillna(30.0).to_netcdf(tmp_path / "m.nc", encoding={"fixed_head": packing})
+    loaded = xr.load_dataset(tmp_path / "m.nc")
+    assert head(loaded) == pytest.approx(true_head(model))
+    loaded["fixed_head"] += 1
+    with pytest.raises(BadInput, match="fixed_head has values outside its valid range"):
+        layered.solve(loaded)
+
+
 def test_nor_is_a_nights_rain(connected, tmp_path):
     layered.simulate(write(valley(), tmp_path / "dem.zarr"), connected)
     night = valley()[STRESSES].assign(recharge=valley().recharge.assign_attrs(valid_min=5.0))
@@ -58,8 +78,12 @@ def test_the_gaps_that_nco_packed_as_0_are_not_fixed_heads(tmp_path):
         fixed[:] = [1000] + [0] * 11
         fixed.setncatts({"scale_factor": 1e-3, "add_offset": 19.0, "fill": np.nan})
         fixed.renameAttribute("fill", "_FillValue")
-    with pytest.raises(BadInput, match="fixed_head is packed into integers, which cannot hold its _FillValue of NaN"):
-        layered.solve(file)
+    loaded = xr.load_dataset(file)
+    renamed = valley().assign(general_head=loaded.fixed_head, general_head_conductance=1.0)
+    with xr.open_dataset(file) as lazy:
+        for given in (file, loaded, renamed, lazy):
+            with pytest.raises(BadInput, match="head is packed into integers, which cannot hold its _FillValue of NaN"):
+                layered.solve(given)
 
 
 def test_what_says_how_a_variable_was_quantized_is_a_label(tmp_path):

@@ -11,4 +11,4 @@ xarray reads the file the same way. `ncks --ppc` adds CF's `quantization_info`, 
 
 **Fix.** Such a 0 is refused wherever a missing value would be no error. What `quantization` names is a label.
 
-**A limit.** `xarray.open_dataset` drops that `_FillValue` with a warning, so only the file shows it.
+**A limit.** `xarray.open_dataset` drops that `_FillValue` with a warning, so only the file shows it: see [J63](J63-xarray-hid-the-gaps-that-nco-packed.md).

@@ -30,6 +30,8 @@ GRID = ("y", "x", "layer", "time")
 ALIASES = {"lat": "y", "latitude": "y", "lon": "x", "longitude": "x"}
 NAMES = re.compile(r"(well|observation)(_name)?|(river|drain|general_head)_system")
 PACKING = {"scale_factor": 1.0, "add_offset": 0.0}
+MOST_COMPARED = 50_000_000
+"""No more values than this are read of a file, to see whether a piece of it has been changed."""
 
 
 @contextlib.contextmanager
@@ -107,7 +109,7 @@ def _saved(dataset: xr.Dataset, scratch: Path) -> str:
     variables = {}
     for name, variable in dataset.variables.items():
         if re.fullmatch(r"[A-Za-z]\w*", str(name), re.ASCII):
-            variables[name] = _plain(name, variable, is_netcdf=_is_netcdf(variable, dataset))
+            variables[name] = _plain(name, variable, dataset)
         elif name not in dataset.coords:
             raise BadInput(f"not supported: the variables {name}; drop them, or see docs/python.md for names")
     plain = xr.Dataset(
@@ -130,9 +132,29 @@ def _is_netcdf(variable: xr.Variable, dataset: xr.Dataset) -> bool:
     return False
 
 
-def _plain(name: Hashable, variable: xr.Variable, *, is_netcdf: bool) -> xr.Variable:
+def _packing(attributes: Mapping[Any, Any]) -> list[float]:
+    return [np.asarray(attributes.get(key, usual), float).item() for key, usual in PACKING.items()]
+
+
+def _lost_in_unpacking(variable: xr.Variable, dataset: xr.Dataset) -> dict[str, bool]:
+    """What only its NetCDF file can still tell. It may have been renamed since, so it is known there by its packing."""
+    path = str(variable.encoding.get("source", dataset.encoding.get("source", "")))
+    if not (_is_netcdf(variable, dataset) and os.path.isfile(path)):
+        return {}
+    with xr.open_dataset(path, decode_cf=False) as file:
+        twins = {name: it for name, it in file.variables.items() if _packing(it.attrs) == _packing(variable.encoding)}
+        if any(it.dtype.kind in "iu" and pd.isna(it.attrs.get("_FillValue", 0)) for it in twins.values()):
+            return {"had_nan_for_fill": True}
+        has_range = any(str(key).startswith("valid_") for key in variable.attrs)
+        if not has_range or not 0 < sum(it.size for it in twins.values()) <= max(variable.size, MOST_COMPARED):
+            return {}
+        known = [xr.conventions.decode_cf_variable(name, it).values.ravel() for name, it in twins.items()]
+    return {"is_changed": not (np.isin(variable.values, np.concatenate(known)) | pd.isna(variable.values)).all()}
+
+
+def _plain(name: Hashable, variable: xr.Variable, dataset: xr.Dataset) -> xr.Variable:
     """The same in NumPy's own numbers, with no chunks and no encoding."""
-    values, stored = np.asarray(variable.values), variable.encoding
+    values, stored, is_netcdf = np.asarray(variable.values), variable.encoding, _is_netcdf(variable, dataset)
     if name == "time" and variable.dims and values.dtype.kind == "m":
         return _numbered_times(variable)
     if ("time" in variable.dims or name == "start_time") and values.dtype.kind == "m":
@@ -171,9 +193,8 @@ def _plain(name: Hashable, variable: xr.Variable, *, is_netcdf: bool) -> xr.Vari
         # As pint's arrays have.
         attributes["units"] = variable.data.units
     kind = np.dtype(stored.get("rasterio_dtype", stored.get("dtype", values.dtype)))
-    packing = [np.asarray(stored.get(key, usual), float).item() for key, usual in PACKING.items()]
-    if packing != list(PACKING.values()):
-        source["unpacked_by"] = packing
+    if (packing := _packing(stored)) != list(PACKING.values()):
+        source |= {"unpacked_by": packing, **_lost_in_unpacking(variable, dataset)}
     if "_Unsigned" in stored:
         attributes["_Unsigned"] = stored["_Unsigned"]
     if np.any(stored.get("missing_value")):

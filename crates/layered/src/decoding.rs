@@ -27,9 +27,8 @@ const ZERO_IS_USUAL: [&str; 6] = ["layer", "y", "x", "recharge", "convertible", 
 const RATES: [&str; 2] = ["recharge", "evapotranspiration_rate"];
 const FLAGS: [&str; 3] = ["active", "convertible", "upstream_weighting"];
 
-/// The numbers that do not look like markers, as -99, 999.9 and all from 9999 on do.
-const ORDINARY: [RangeInclusive<f64>; 5] =
-    [-9998.99..=-1000.0, -998.99..=-100.0, -98.99..=98.99, 100.0..=998.99, 1000.0..=9998.99];
+/// The numbers that a head could be, in any unit. All others look like markers.
+const PLAUSIBLE: [RangeInclusive<f64>; 2] = [-9998.99..=-1000.0, -998.99..=999_998.0];
 
 /// What NetCDF writes for a masked float, of either precision, if the variable has no `_FillValue`.
 const DEFAULT_FILL: f64 = 9.969_209_968_386_869e36;
@@ -53,6 +52,10 @@ struct Source {
     dtype: Option<String>,
     /// The scale and the offset that xarray has applied already. Attributes are still of the packed numbers.
     unpacked_by: Option<[f64; 2]>,
+    /// Whether it was so unpacked from integers with a `_FillValue` of NaN, which xarray forgets.
+    had_nan_for_fill: bool,
+    /// Whether it has got other values since it was unpacked.
+    is_changed: bool,
 }
 
 pub(crate) struct Decoding {
@@ -90,7 +93,8 @@ impl Decoding {
         let (mut markers, mut doubtful) = (attributes.markers()?, Vec::new());
         // NCO packs a file from xarray so.
         let has_only_nan = !markers.is_empty() && markers.iter().all(|marker| marker.is_nan());
-        if has_only_nan && packing.is_some() && !stored.is_float() && may_be_missing(name) {
+        if (source.had_nan_for_fill || has_only_nan && packing.is_some() && !stored.is_float()) && may_be_missing(name)
+        {
             let refusal = format!(
                 "{name} is packed into integers, which cannot hold its _FillValue of NaN, so a packed 0 may have been \
                  missing; pack it again with a number for _FillValue, or drop that attribute if nothing was missing"
@@ -156,8 +160,12 @@ impl Decoding {
                 valid.start().min(original.nearest(*valid.start()))..=valid.end().max(original.nearest(*valid.end()));
         }
 
-        let doubtful_if_invalid =
-            if any_packing.is_none() { doubts_outside(&valid, name, original) } else { Vec::new() };
+        let numbers = match any_packing {
+            None => unlike_markers(name, original),
+            Some(_) if source.is_changed && may_be_missing(name) => vec![ALL],
+            Some(_) => Vec::new(),
+        };
+        let doubtful_if_invalid = doubts_outside(&valid, name, &numbers);
 
         // A marker for single precision may have been written in double, or the values widened since.
         let forms = |marker: f64| {
@@ -229,26 +237,37 @@ fn refuse_any(doubts: &[Doubt], values: &[f64]) -> Result<()> {
 
 /// xarray gives a raster's valid range to whatever is computed from it. Where a missing value is no error, ordinary numbers
 /// would then vanish unnoticed.
-fn doubts_outside(valid: &RangeInclusive<f64>, name: &str, element: Element) -> Vec<Doubt> {
-    let without = |ranges: &[RangeInclusive<f64>], gap: &RangeInclusive<f64>| {
-        let sides = ranges.iter().cloned().map(RangeInclusive::into_inner);
-        let sides = sides
-            .flat_map(|(low, high)| [low..=high.min(gap.start().next_down()), low.max(gap.end().next_up())..=high]);
-        Vec::from_iter(sides.filter(|side| !side.is_empty()))
-    };
-    let ordinary = match name {
-        _ if FLAGS.contains(&name) => vec![1.0..=1.0],
-        _ if !may_be_missing(name) => Vec::new(),
-        _ if !element.is_float() => without(&ORDINARY, &(-1.0..=0.0)),
-        _ if RATES.contains(&name) => without(&ORDINARY, &(0.0..=0.0)),
-        _ => ORDINARY.to_vec(),
-    };
+fn doubts_outside(valid: &RangeInclusive<f64>, name: &str, numbers: &[RangeInclusive<f64>]) -> Vec<Doubt> {
     let refusal = format!(
         "{name} has values outside its valid range that look like no marker, and xarray passes a range on to whatever is \
          computed from a variable. If they are numbers, drop the attributes valid_range, valid_min and valid_max; if they \
          are missing, make them NaN or name them in missing_value"
     );
-    without(&ordinary, valid).into_iter().map(|range| (range, refusal.clone())).collect()
+    without(numbers, valid).into_iter().map(|range| (range, refusal.clone())).collect()
+}
+
+/// The values of a variable that is not packed which only a valid range must not make missing.
+fn unlike_markers(name: &str, element: Element) -> Vec<RangeInclusive<f64>> {
+    let nines = [-99.0_f64, 99.0, 999.0, 9999.0, 99_999.0].into_iter();
+    let nines = nines.flat_map(|whole| [0.0, 0.9, 0.99, 0.999, 0.9999].map(|part| whole + part * whole.signum()));
+    let plausible = nines.chain([i16::MAX.into(), u16::MAX.into()]).fold(PLAUSIBLE.to_vec(), |rest, marker| {
+        let slack = marker.abs() * f64::from(f32::EPSILON);
+        without(&rest, &(marker - slack..=marker + slack))
+    });
+    match name {
+        _ if FLAGS.contains(&name) => vec![1.0..=1.0],
+        _ if !may_be_missing(name) => Vec::new(),
+        _ if !element.is_float() => without(&plausible, &(-1.0..=0.0)),
+        _ if RATES.contains(&name) => without(&plausible, &(0.0..=0.0)),
+        _ => plausible,
+    }
+}
+
+fn without(ranges: &[RangeInclusive<f64>], gap: &RangeInclusive<f64>) -> Vec<RangeInclusive<f64>> {
+    let sides = ranges.iter().cloned().map(RangeInclusive::into_inner);
+    let sides =
+        sides.flat_map(|(low, high)| [low..=high.min(gap.start().next_down()), low.max(gap.end().next_up())..=high]);
+    Vec::from_iter(sides.filter(|side| !side.is_empty()))
 }
 
 fn may_be_missing(name: &str) -> bool {
