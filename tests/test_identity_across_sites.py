@@ -253,6 +253,16 @@ def test_a_declaration_excuses_no_later_change(cluster, monkeypatch, seal):
     assert all("recharge has lost its file" in it for it in paved.refusals())
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="J64: such a change alters no file")
+def test_emptying_a_chunk_that_the_copy_leaves_out_is_noticed(cluster, monkeypatch):
+    monkeypatch.chdir(cluster.home)
+    paved = Paved(cluster, "emptied", seal=True)
+    paved.leave_out(paved.away)
+    paved.pave(paved.away)
+    if not all(paved.refusals()):
+        pytest.fail("the other site's old recharge was certified")
+
+
 @pytest.mark.parametrize("seal", [True, False])
 def test_a_site_that_gets_no_blocks_may_have_a_partial_copy_if_it_says_so(cluster, monkeypatch, seal):
     monkeypatch.chdir(cluster.home)
