@@ -46,7 +46,9 @@ impl Lead {
     /// Whether every disk on the roster has said all that it has.
     pub(super) fn have_all_disks_answered(&self) -> bool {
         let is_read = |member: &Member| !member.profile.has_unreadable_blobs;
-        self.attendance.is_full(&self.members) && self.members.alive.values().all(is_read)
+        self.attendance.is_full(&self.members)
+            && self.members.alive.values().all(is_read)
+            && self.members.hung.is_empty()
     }
 
     /// Whether to read the roster now: at once when something goes missing, and then whenever the store `is_read` anyway.

@@ -3,7 +3,10 @@
 //! A copy that is late is asked of another holder, or sent to another worker, and is then given twice as long. So no path
 //! and no disk can keep a blob from a place that it can reach in some other way.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use freewheel_iteration::UnitId;
 
@@ -33,11 +36,20 @@ pub(super) struct Plan {
     earlier_requests: Requests,
     /// How many copies each worker has been asked for, by whether they are late and by their limit.
     counts: BTreeMap<(WorkerId, bool, usize), usize>,
+    /// The pairs that reach each other only through a third worker, which blobs do not.
+    cuts: BTreeSet<(WorkerId, WorkerId)>,
 }
 
 impl Plan {
-    pub fn new(now: Time, earlier_requests: Requests) -> Self {
-        Self { briefings: BTreeMap::new(), requests: Requests::new(), now, earlier_requests, counts: BTreeMap::new() }
+    pub fn new(now: Time, earlier_requests: Requests, cuts: BTreeSet<(WorkerId, WorkerId)>) -> Self {
+        Self {
+            briefings: BTreeMap::new(),
+            requests: Requests::new(),
+            now,
+            earlier_requests,
+            counts: BTreeMap::new(),
+            cuts,
+        }
     }
 
     pub fn of(&mut self, worker: WorkerId) -> &mut Briefing {
@@ -77,7 +89,11 @@ impl Plan {
         let turn = (1 + waited.as_millis() / expected.as_millis()).ilog2() as usize;
         // The takers skip one whenever both lists begin again at once, or some pairs would never have a turn.
         let skips = (1..=turn).filter(|it| it % holders.len() == 0 && it % takers.len() == 0).count();
-        let (from, to) = (holders[turn % holders.len()], takers[(turn + skips) % takers.len()]);
+        let pair = |passed: usize| {
+            (holders[(turn + passed) % holders.len()], takers[(turn + skips + passed / holders.len()) % takers.len()])
+        };
+        let has_a_path = |&(from, to): &_| !self.cuts.contains(&(from, to)) && !self.cuts.contains(&(to, from));
+        let (from, to) = (0..holders.len() * takers.len()).map(pair).find(has_a_path).unwrap_or(pair(0));
         let count = self.counts.entry((from, turn > 0, at_once)).or_default();
         let has_room = *count < at_once;
         *count += 1;

@@ -21,7 +21,9 @@ impl Lead {
         self.caches = Census::take(&self.members.guests.alive, &scope, post, |_| false);
         self.place(&orders, post);
 
-        let mut plan = Plan::new(now, std::mem::take(&mut self.requests));
+        let cuts =
+            self.members.alive.iter().flat_map(|(&id, it)| it.profile.detours.iter().map(move |&peer| (id, peer)));
+        let mut plan = Plan::new(now, std::mem::take(&mut self.requests), cuts.collect());
         self.direct(&orders, post, &mut plan);
         self.lately_lost = None;
         if orders.works().any(|work| work.running) {

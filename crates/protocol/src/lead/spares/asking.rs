@@ -92,7 +92,7 @@ impl Spares {
             if asked.is_diverted && scene.disks.has_room(exit) {
                 asked.to = exit;
             }
-            scene.partners.contains_key(&asked.site) && scene.versions(dataset, block).is_empty()
+            scene.partners.contains_key(&asked.site) && scene.readable_versions(dataset, block).is_empty()
         });
     }
 

@@ -126,6 +126,15 @@ impl<'a> Scene<'a> {
         names.map(|copies| copies[0].0).filter(|name| pinned.is_none_or(|hash| name.hash == *hash)).collect()
     }
 
+    pub(super) fn readable_versions(&self, dataset: DatasetId, block: BlockId) -> Vec<BlobName> {
+        self.versions(dataset, block).into_iter().filter(|&name| self.is_readable(name)).collect()
+    }
+
+    fn is_readable(&self, name: BlobName) -> bool {
+        let hung = &self.lead.members.hung;
+        hung.is_empty() || self.lead.census.holders(name).any(|it| !hung.contains(&it))
+    }
+
     fn count(&self, dataset: DatasetId, account: &mut Account, wards: &[Ward], may_be_more: bool) -> Needs {
         let (care, least, most) = (account.care, self.lead.copies, self.lead.most_copies);
         // The first copies of its own blocks are for repair to make.
@@ -144,13 +153,14 @@ impl<'a> Scene<'a> {
                     needs.strays.extend((is_filed && is_repaired(pinned)).then_some(stray));
                 }
             }
+            names.retain(|&name| self.is_readable(name));
             let mut held = Held::NO_BLOCKS;
             if names.is_empty() {
                 (held.lacking_bytes, held.has_a_gap) = (bytes, account.gaps.contains(&block));
                 held.may_be_more = may_be_more;
                 needs.lacking.push(block);
                 if is_listed {
-                    names = self.versions(dataset, RowList::block_for(block));
+                    names = self.readable_versions(dataset, RowList::block_for(block));
                     unlisted.extend((names.is_empty() && !is_own).then(|| RowList::block_for(block)));
                 }
             }

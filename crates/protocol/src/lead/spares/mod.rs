@@ -70,6 +70,7 @@ pub(super) struct Spares {
     /// The newest dataset when a disk last went, or when this lead began. No silent disk has a later one.
     newest_at_a_loss: Option<DatasetId>,
     has_silent_disks: bool,
+    hung_disks: usize,
     /// The disks with room, and the other leads in reach.
     means: (Vec<WorkerId>, BTreeMap<String, Holder>),
     /// Every disk of every site that keeps blocks has answered, so what they all lack is a gap.
@@ -276,6 +277,10 @@ impl Spares {
         }
         if self.sites != scene.orders.sites {
             (self.sites, self.wards) = (scene.orders.sites.clone(), BTreeMap::new());
+            self.forget_counts();
+        }
+        let hung_disks = scene.lead.members.hung.len();
+        if std::mem::replace(&mut self.hung_disks, hung_disks) != hung_disks {
             self.forget_counts();
         }
         let has_silent_disks = !scene.lead.have_all_disks_answered();

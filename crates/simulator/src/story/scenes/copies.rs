@@ -237,6 +237,35 @@ fn nothing_is_called_lost_while_the_site_of_its_spare_is_off() {
 }
 
 #[test]
+fn spares_on_a_disk_that_hangs_cross_again() {
+    play(0..4, &[4, 2], async |simulation, client, _| {
+        let job = certify(simulation, client, "crossed", 12).await?;
+        simulation.sleep(A_WHILE).await;
+        let (name, keeper) = a_spare_at(simulation, &job, 0);
+        simulation.world()[keeper].disk.reads_hang = true;
+        simulation.sleep(SCRUB_INTERVAL + 3 * A_WHILE).await;
+        assert!(holders(simulation, name).into_iter().any(|it| it.0 < 4 && it != keeper));
+        simulation.world()[keeper].disk.reads_hang = false;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_cut_path_does_not_hold_up_the_drain_of_another_machine() {
+    play(0..4, &[4], async |simulation, client, _| {
+        for night in 0..12 {
+            certify(simulation, client, &night.to_string(), 24).await?;
+        }
+        let others = Vec::from_iter((0..4).map(Node).filter(|&it| it != lead(simulation)));
+        cut(simulation, vec![others[0]], vec![others[1]]);
+        certify(simulation, client, "cut", 24).await?;
+        simulation.sleep(A_WHILE / 3).await;
+        assert!(is_drained(simulation, others[2]).await);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_right_hand_side_that_has_rotted_everywhere_is_called_lost() {
     play(0..4, &[3], async |simulation, client, _| {
         let cube = problem(simulation, "cube:side=4,seed=1", 3);
