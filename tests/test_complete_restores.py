@@ -1,6 +1,7 @@
 """A restore proves that it is complete, passes nothing over in silence, and changes nothing if it is refused."""
 
 import json
+import os
 import re
 import shutil
 import ssl
@@ -9,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from host_site import stop
 from lab import wait_until
 from lab.build import program
 from operated_cluster import OperatedCluster
@@ -154,6 +156,43 @@ def test_a_worker_offers_the_folders_that_it_is_to_take_over(site):
         replicas[-1].rename(site.folder / f"data/{machine}/1/catalog")
         (site.folder / f"data/{machine}/0/catalog").unlink(missing_ok=True)
     assert site.restore("abc").json()["complete"] and site.run("verify", job).json()["verified"]
+
+
+def test_a_replica_of_a_history_that_its_worker_was_taken_off_is_not_restored(site, tmp_path):
+    data, replica = site.folder / "data", site.folder / "data/c/0/catalog"
+    site.open("abc")
+    site.stop(*site.processes), shutil.copytree(data, tmp_path / "true"), site.start("etcd", *"abc")
+    for _ in range(6):
+        site.solve()
+    site.stop(*site.processes)
+    of_the_other_history = replica.read_bytes()
+    shutil.rmtree(data), (tmp_path / "true").rename(data), site.start("etcd", *"abc")
+    job = site.solve()
+    site.await_workers(3), site.lose_etcd()
+    # As on a machine that has not been asked to keep one since.
+    replica.write_bytes(of_the_other_history)
+    assert site.restore("abc", "--accept-loss").json()["complete"] and site.jobs() == [job]
+
+
+def test_changes_reach_the_replicas_while_every_disk_is_full(site):
+    site.prepare("ab"), site.start("etcd")
+    disks = []
+    for name in "ab":
+        script = 'mkdir -p "$0"; mount -t tmpfs -o size=32m tmpfs "$0"; exec "$@"'
+        alone = ["unshare", *["--map-root-user"] * (os.geteuid() != 0), "--mount", "sh", "-ec", script]
+        folder = site.folder / "data" / name
+        worker = subprocess.Popen([*alone, folder, program("freewheel"), *site.words(name), "--cluster", site.file])
+        site.callback(stop, worker)
+        disks.append(Path(f"/proc/{worker.pid}/root{folder}"))
+    site.await_workers(2)
+    site.run("token", "add", "first", "--role", "reader").json()
+    wait_until(lambda: all((disk / "0/catalog").exists() for disk in disks), "the replicas")
+    for turn in range(20):
+        for disk in disks:
+            with pytest.raises(OSError, match="No space"), (disk / "ballast").open("ab") as ballast:
+                ballast.write(bytes(32 << 20))
+        site.run("token", "add", f"user{turn}", "--role", "reader").json()
+    assert any(b"user19" in (disk / "0/catalog").read_bytes() for disk in disks)
 
 
 def test_every_worker_of_a_machine_is_waited_for(site):

@@ -209,8 +209,11 @@ impl Records {
                 return Err(Error::ForeignFolder(folder.path().into()));
             }
             let replica = replica.filter(|replica| Some(replica.cluster) == cluster);
-            replicas.extend(replica.and_then(|replica| Some((folder, replica.summary()?))));
-            let mark = folder.lineage()?.mark();
+            // One may be left from a history that the worker has since been taken off.
+            let lineage = folder.lineage()?;
+            let summary = replica.and_then(|it| it.summary()).filter(|it| !it.lineage.has_forked_from(&lineage));
+            replicas.extend(summary.map(|summary| (folder, summary)));
+            let mark = lineage.mark();
             if mark.version > 0 {
                 marks.push(mark);
                 folders.extend(folder.has_lasting_id().then(|| FolderTag::from(folder.id())));

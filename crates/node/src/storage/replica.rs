@@ -17,6 +17,8 @@ pub(super) const REPLICA: &str = "catalog";
 pub(super) const DRAFT: &str = "catalog.part";
 /// A file that has grown by less is not worth compacting.
 const SLACK_BYTES: u64 = 1 << 20;
+/// Allotted beyond its end, so that the deletions which give a full disk room again are recorded too.
+const RESERVE_BYTES: u64 = 256 << 10;
 
 pub(super) struct Replica {
     folder: PathBuf,
@@ -127,6 +129,7 @@ impl Replica {
             file.set_len(extent.bytes)?;
         }
         file.write_all(&frame)?;
+        reserve_room(&file);
         file.sync_all()?;
         Ok(*self.extent.insert(Extent { mark, bytes: extent.bytes + frame.len() as u64, ..extent }))
     }
@@ -142,6 +145,7 @@ impl Replica {
 
     fn replace(&mut self, mut draft: File, writes: &Writes, mark: Mark) -> io::Result<()> {
         draft.write_all(&catalog_file::frame(writes, Some(mark)))?;
+        reserve_room(&draft);
         draft.sync_all()?;
         let extent = catalog_file::scan(&self.folder.join(DRAFT), |_| Ok(()))?;
         let extent = extent.ok_or_else(|| io::Error::other("what was written cannot be read back"))?;
@@ -180,6 +184,13 @@ impl Replica {
             if writes.is_empty() { Ok(()) } else { draft.write_all(&catalog_file::frame(&writes, None)) }
         })?;
         self.replace(draft, &Vec::new(), extent.mark)
+    }
+}
+
+/// As far as the disk has it, and its file system can.
+fn reserve_room(file: &File) {
+    if let Ok(length) = file.metadata().map(|it| it.len()) {
+        rustix::fs::fallocate(file, rustix::fs::FallocateFlags::KEEP_SIZE, length, RESERVE_BYTES).ok();
     }
 }
 
