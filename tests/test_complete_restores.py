@@ -130,6 +130,13 @@ def test_a_cluster_that_refuses_the_token_is_not_taken_for_silent(site):
     assert all(process.poll() is None for process in workers.values())
 
 
+def test_nor_is_one_whose_workers_the_cluster_file_does_not_name(site):
+    site.open("abc")
+    site.describe("z")
+    assert "is answering" in site.refusal("", status=BAD_INPUT)
+    site.describe("abc"), site.solve()
+
+
 def test_a_restore_that_may_lack_a_revocation_leaves_no_named_token(site, tmp_path):
     def names():
         return [token["name"] for token in site.run("token", "list").json()]

@@ -136,6 +136,12 @@ impl Restore {
         let backup = self.backup.as_deref().map(read_backup).transpose()?;
         let Found { records, members, address, machines, local } = self.place.find()?;
         check_is_silent(&address).await?;
+        // Workers that are told their places by hand need not be in the cluster file.
+        let mut api = if local.is_none() { records.enrolled_apis().await? } else { Vec::new() };
+        api.retain(|it| !address.api.contains(it));
+        if !api.is_empty() {
+            check_is_silent(&Address { api, ..address }).await?;
+        }
         let (prefers_backup, wait, accepts_loss) = (self.prefer_backup, self.wait, self.accept_loss);
         let options = RestoreOptions { backup, prefers_backup, machines, wait, accepts_loss };
         let steps = Steps::new("waiting for the workers");

@@ -115,6 +115,11 @@ impl Records {
         Upgrade::of(&self.read_notes().await?)
     }
 
+    /// Where the workers on the roster answer clients.
+    pub async fn enrolled_apis(&self) -> Result<Vec<String>> {
+        Ok(roster(&self.read(&[keys::WORKERS]).await?.entries).map(|(_, worker)| worker.api).collect())
+    }
+
     async fn read_notes(&self) -> Result<Vec<Entry>> {
         Ok(self.read(&[identity::KEY, keys::WORKERS, &format!("{NOTES}{FORMAT}/")]).await?.entries)
     }
