@@ -76,6 +76,14 @@ def without_spares(monkeypatch):
     monkeypatch.setenv("FREEWHEEL_OFF_SITE_MBIT", "0")
 
 
+@pytest.fixture(params=[2, 3], ids=["without_spares", "by_default"])
+def copies(request):
+    """How many a result has at its own site, in a test that runs both without spares and with the default settings."""
+    if request.param == 2:
+        request.getfixturevalue("without_spares")
+    return request.param
+
+
 @pytest.fixture
 def libmf6(monkeypatch):
     """A real MODFLOW 6: `mf6` on the path, and its library beside it, where the command looks for it."""

@@ -56,6 +56,21 @@ class Worker:
         return (self.home / "log").read_text(errors="replace")
 
 
+def pause(workers):
+    for worker in workers:
+        worker.process.send_signal(signal.SIGSTOP)
+
+
+def take_away(blobs, losers):
+    """Kills these workers. The first loses its disk, and the others only these blobs, since a model has two copies."""
+    pause(losers)
+    losers[0].wipe()
+    for loser in losers[1:]:
+        loser.kill()
+        for blob in blobs:
+            (loser.data / "blobs" / blob).unlink()
+
+
 class OneSite(LocalCluster):
     """It has a worker for each letter of `machines`, on the machine of that name."""
 
@@ -103,13 +118,15 @@ class OneSite(LocalCluster):
         self.run("load", "basin:side=40", "--blocks", blocks).json()
         return self.run("submit", "basin", "--wait").json()
 
-    def closest_pair(self, job):
-        """The two workers that alone have the most blocks of a result, and those blocks."""
+    def closest_holders(self, job, copies):
+        """The workers that alone have the most blocks of a result, once it has so many copies, and those blocks."""
+        blobs = set().union(*(worker.blobs(job["snapshot"]) for worker in self.workers))
+        wait_until(lambda: self.fewest_copies(blobs) >= copies, "the result to have its copies")
         shared = collections.defaultdict(set)
-        for blob in set().union(*(worker.blobs(job["snapshot"]) for worker in self.workers)):
+        for blob in blobs:
             shared[tuple(worker for worker in self.workers if blob in worker.blobs())].add(blob)
-        pair = max((holders for holders in shared if len(holders) == 2), key=lambda holders: len(shared[holders]))
-        return *pair, shared[pair]
+        closest = max((it for it in shared if len(it) == copies), key=lambda holders: len(shared[holders]))
+        return *closest, shared[closest]
 
     def fewest_copies(self, blobs, without=()):
         """On how many machines, other than those of these workers, the rarest of these blobs is."""

@@ -1,25 +1,23 @@
 """A disk that is not mounted looks like one that was replaced, and may have the last copy of something."""
 
-import signal
-
 from lab import wait_until
-from one_site import OneSite
+from one_site import OneSite, pause, take_away
 
 
-def start_without_its_disk(site, job):
+def start_without_its_disk(site, job, copies):
     """Gives a worker that has made a new folder, the place of its real one, and the blocks that are only there."""
-    keeper, loser, last = site.closest_pair(job)
-    loser.process.send_signal(signal.SIGSTOP)
-    keeper.kill(), loser.wipe()
+    keeper, *losers, last = site.closest_holders(job, copies)
+    pause(losers)
+    keeper.kill(), take_away(last, losers)
     away = keeper.data.rename(keeper.data.with_name("away"))
-    site.start(keeper, loser)
+    site.start(keeper, *losers)
     return keeper, away, last
 
 
-def test_a_worker_stops_when_its_disk_is_mounted_over_the_folder_that_it_has_made(tmp_path, without_spares):
+def test_a_worker_stops_when_its_disk_is_mounted_over_the_folder_that_it_has_made(tmp_path, copies):
     with OneSite(tmp_path, "abc") as site:
         job = site.solve()
-        keeper, away, last = start_without_its_disk(site, job)
+        keeper, away, last = start_without_its_disk(site, job, copies)
         keeper.data.rename(keeper.data.with_name("covered")), away.rename(keeper.data)
         keeper.process.terminate()
         assert keeper.process.wait(90) == 1 and "another folder has taken the place" in keeper.log()
@@ -31,11 +29,9 @@ def test_a_worker_stops_when_its_disk_is_mounted_over_the_folder_that_it_has_mad
         assert keeper.process.wait(60) == 1
 
 
-def test_a_disk_that_is_replaced_under_a_running_worker_is_left_empty_and_is_taken_at_its_next_start(
-    tmp_path, without_spares
-):
+def test_a_disk_that_is_replaced_under_a_running_worker_is_left_empty_and_is_taken_at_its_next_start(tmp_path, copies):
     with OneSite(tmp_path, "abc") as site:
-        worker, *_ = site.closest_pair(site.solve())
+        worker, *_ = site.closest_holders(site.solve(), copies)
         old = worker.data.rename(worker.data.with_name("old"))
         wait_until(lambda: "cannot read" in worker.log(), "it to miss its disk")
         worker.data.mkdir()
@@ -49,10 +45,10 @@ def test_a_disk_that_is_replaced_under_a_running_worker_is_left_empty_and_is_tak
         assert site.verifies(job)
 
 
-def test_a_worker_that_has_started_without_its_disk_is_not_drained_while_that_has_last_copies(tmp_path, without_spares):
+def test_a_worker_that_has_started_without_its_disk_is_not_drained_while_that_has_last_copies(tmp_path, copies):
     with OneSite(tmp_path, "abc") as site:
         job = site.solve()
-        keeper, away, last = start_without_its_disk(site, job)
+        keeper, away, last = start_without_its_disk(site, job, copies)
         assert site.run("drain", keeper.machine, "--patience", 10).status != 0
         assert any("mount that disk" in (it["trouble"] or "") for it in site.view()["workers"] if it["id"] == keeper.id)
 
@@ -69,14 +65,12 @@ def test_a_worker_that_has_started_without_its_disk_is_not_drained_while_that_ha
         assert site.fewest_copies(last, without=[keeper]) == 2 and site.verifies(job)
 
 
-def test_a_worker_with_a_new_disk_is_drained_once_the_archived_result_that_was_lost_is_deleted(
-    tmp_path, without_spares
-):
+def test_a_worker_with_a_new_disk_is_drained_once_the_archived_result_that_was_lost_is_deleted(tmp_path, copies):
     with OneSite(tmp_path, "abcd") as site:
         job = site.solve()
         for night in range(1, 7):
             site.run("submit", "basin", "--night", night, "--wait").json()
-        leaver, *_ = site.closest_pair(job)
+        leaver, *_ = site.closest_holders(job, copies)
         for worker in site.workers:
             worker.kill()
         away = leaver.data.rename(leaver.data.with_name("away"))

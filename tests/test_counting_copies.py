@@ -142,7 +142,7 @@ def rebalanced(cluster, options):
     return twin
 
 
-def test_a_job_with_its_own_matrix_proves_its_witness_again_when_it_moves(tmp_path, without_spares):
+def test_a_job_with_its_own_matrix_proves_its_witness_again_when_it_moves(tmp_path, copies):
     with Sites(tmp_path, "--sites=2", "--workers=4") as cluster:
         cluster.restart(lambda _: {"relocate-after": 11})
         centres = 100.0 * (np.arange(60) + 0.5)

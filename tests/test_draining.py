@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from lab import wait_until
-from one_site import OneSite
+from one_site import OneSite, take_away
 from seeds import seeds
 
 
@@ -30,11 +30,11 @@ def start_and_terminate(site, worker, *options):
             return None
 
 
-def test_a_worker_that_is_terminated_while_it_starts_hands_over_before_it_ends_with_0(tmp_path, without_spares):
+def test_a_worker_that_is_terminated_while_it_starts_hands_over_before_it_ends_with_0(tmp_path, copies):
     with OneSite(tmp_path, "abc") as site:
         job = site.solve()
-        leaver, loser, last = site.closest_pair(job)
-        leaver.kill(), loser.wipe(), site.start(loser)
+        leaver, *losers, last = site.closest_holders(job, copies)
+        leaver.kill(), take_away(last, losers), site.start(*losers)
 
         start_and_terminate(site, leaver, "--drain-limit", 0)
         assert leaver.process.wait(60) == 1 and "keep the data folder" in leaver.log()
@@ -46,9 +46,9 @@ def test_a_worker_that_is_terminated_while_it_starts_hands_over_before_it_ends_w
         assert leaver.process.wait(60) == 0 and site.verifies(job)
 
 
-def test_a_folder_that_goes_away_while_its_worker_starts_is_not_taken_for_empty(tmp_path, without_spares):
+def test_a_folder_that_goes_away_while_its_worker_starts_is_not_taken_for_empty(tmp_path, copies):
     with OneSite(tmp_path, "abc") as site:
-        leaver, *_ = site.closest_pair(site.solve())
+        leaver, *_ = site.closest_holders(site.solve(), copies)
         leaver.kill()
         (leaver.data / "lock").unlink()
         with site.paused("etcd0"):
@@ -59,11 +59,11 @@ def test_a_folder_that_goes_away_while_its_worker_starts_is_not_taken_for_empty(
             assert leaver.process.wait(60) == 1
 
 
-def test_a_machine_is_not_drained_while_one_of_its_workers_is_down(tmp_path, without_spares):
+def test_a_machine_is_not_drained_while_one_of_its_workers_is_down(tmp_path, copies):
     with OneSite(tmp_path, "aabbcc") as site:
         job = site.solve()
-        silent, partner, last = site.closest_pair(job)
-        silent.kill(), partner.wipe(), site.start(partner)
+        silent, *losers, last = site.closest_holders(job, copies)
+        silent.kill(), take_away(last, losers), site.start(*losers)
 
         refusal = site.run("drain", silent.machine, "--patience", 3).json(1)["error"]["message"]
         assert "is not drained" in refusal and silent.id in refusal
@@ -91,7 +91,7 @@ def test_so_is_one_that_is_not_yet_back_on_the_roster(tmp_path):
         assert [worker.process.wait(60) for worker in site.workers[2:]] == [0, 0] and site.verifies(job)
 
 
-def test_a_drain_that_ends_between_two_requests_is_told_to_the_second(tmp_path, without_spares):
+def test_a_drain_that_ends_between_two_requests_is_told_to_the_second(tmp_path, copies):
     def is_enrolled():
         return any(it["id"] == leaver.id for it in site.ask("GET", "/v1/workers", api=f"https://{stayer.api}"))
 
@@ -106,7 +106,7 @@ def test_a_drain_that_ends_between_two_requests_is_told_to_the_second(tmp_path, 
         return last_seen != asked
 
     with OneSite(tmp_path, "abc") as site:
-        leaver, stayer, _ = site.closest_pair(site.solve())
+        leaver, stayer, *_ = site.closest_holders(site.solve(), copies)
         (third,) = set(site.workers) - {leaver, stayer}
         third.kill()
         assert drain() == 503
@@ -119,11 +119,11 @@ def test_a_drain_that_ends_between_two_requests_is_told_to_the_second(tmp_path, 
         assert leaver.process.wait(60) == 0
 
 
-def test_forgetting_a_worker_warns_while_blocks_have_no_copy_in_reach(tmp_path, without_spares):
+def test_forgetting_a_worker_warns_while_blocks_have_no_copy_in_reach(tmp_path, copies):
     with OneSite(tmp_path, "abc") as site:
-        silent, partner, _ = site.closest_pair(site.solve())
-        silent.kill(), partner.wipe(), site.start(partner)
-        wait_until(lambda: site.ask("GET", "/v1/losses", api=f"https://{partner.api}"), "the blocks to be missed")
+        silent, *losers, last = site.closest_holders(site.solve(), copies)
+        silent.kill(), take_away(last, losers), site.start(*losers)
+        wait_until(lambda: site.ask("GET", "/v1/losses", api=f"https://{losers[0].api}"), "the blocks to be missed")
         assert "keep their disks" in site.run("forget", silent.machine).json()["warning"]
 
 

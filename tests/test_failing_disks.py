@@ -1,11 +1,9 @@
 """A copy that cannot be read is known neither to be safe nor to be lost: it does not count, and it is not deleted."""
 
-import signal
-
 import pytest
 
 from lab import wait_until
-from one_site import OneSite
+from one_site import OneSite, pause, take_away
 
 
 def complains(site, worker):
@@ -13,17 +11,17 @@ def complains(site, worker):
 
 
 @pytest.mark.parametrize("when", ["running", "starting", "away"])
-def test_last_copies_outlive_errors_of_reading(tmp_path, when, without_spares):
+def test_last_copies_outlive_errors_of_reading(tmp_path, when, copies):
     with OneSite(tmp_path, "abc") as site:
         job = site.solve()
-        keeper, loser, last = site.closest_pair(job)
+        keeper, *losers, last = site.closest_holders(job, copies)
         away = keeper.data.with_name("away")
-        loser.process.send_signal(signal.SIGSTOP)
+        pause(losers)
         keeper.data.rename(away) if when == "away" else keeper.sicken_disk("unreadable")
-        loser.wipe()
+        take_away(last, losers)
         if when == "starting":
             keeper.kill()
-        site.start(loser, *[keeper] * (when == "starting"))
+        site.start(*losers, *[keeper] * (when == "starting"))
 
         def loss():
             return site.run("status", job["id"], "--live").json().get("loss")
@@ -37,24 +35,24 @@ def test_last_copies_outlive_errors_of_reading(tmp_path, when, without_spares):
 
 
 @pytest.mark.parametrize("ailment", ["dead", "unreadable"])
-def test_all_that_is_on_a_failed_disk_is_copied_again_though_nobody_reads_it(tmp_path, ailment, without_spares):
+def test_all_that_is_on_a_failed_disk_is_copied_again_though_nobody_reads_it(tmp_path, ailment, copies):
     with OneSite(tmp_path, "abc") as site:
         site.solve()
         jobs = [site.run("submit", "basin", "--night", night, "--wait").json() for night in range(1, 7)]
-        sick, *_ = site.closest_pair(jobs[0])
+        sick, *_ = site.closest_holders(jobs[0], copies)
         held = sick.blobs(*(job["snapshot"] for job in jobs))
         sick.sicken_disk(ailment)
         wait_until(lambda: site.fewest_copies(held, without=[sick]) == 2, "the copies to be made again")
         assert held <= sick.blobs()
 
 
-def test_last_copies_are_read_from_a_file_system_that_an_error_has_made_read_only(tmp_path, without_spares):
+def test_last_copies_are_read_from_a_file_system_that_an_error_has_made_read_only(tmp_path, copies):
     with OneSite(tmp_path, "abc") as site:
         job = site.solve()
-        keeper, loser, last = site.closest_pair(job)
-        loser.process.send_signal(signal.SIGSTOP)
+        keeper, *losers, last = site.closest_holders(job, copies)
+        pause(losers)
         keeper.sicken_disk("unreadable")
-        loser.wipe(), site.start(loser)
+        take_away(last, losers), site.start(*losers)
         wait_until(lambda: complains(site, keeper), "the errors")
         wait_until(
             lambda: all(f"block {blob.split('-')[1]} of dataset {job['snapshot']}," in keeper.log() for blob in last),

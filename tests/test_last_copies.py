@@ -1,4 +1,4 @@
-"""Absent disks and drains under the default settings. Other files meet them with spares off, as a new result does."""
+"""Absent disks and drains, where one worker has all that is left of a result."""
 
 import pytest
 

@@ -17,9 +17,10 @@ def test_a_command_finds_the_workers_behind_a_thousand_addresses_that_have_none(
         assert [it["id"] for it in cluster.run("jobs", *apis).json()] == [job["id"]]
 
 
-def test_a_result_is_lost_for_good_once_both_of_its_holders_are_forgotten(tmp_path, without_spares):
-    with OneSite(tmp_path, "abcde") as site:
+def test_a_result_is_lost_for_good_once_both_of_its_holders_are_forgotten(tmp_path, copies):
+    with OneSite(tmp_path, "abcdef"[: copies + 3]) as site:
         job = site.solve(blocks=40)
+        site.closest_holders(job, copies)
         (lead,) = (it["lead"] for it in site.view()["sites"])
         holders = (
             [worker for worker in site.workers if blob in worker.blobs()]
@@ -27,15 +28,15 @@ def test_a_result_is_lost_for_good_once_both_of_its_holders_are_forgotten(tmp_pa
             if int(blob.split("-")[1]) < 40
         )
         # A new lead would never have heard from them.
-        pair = next(it for it in holders if len(it) == 2 and lead not in [worker.id for worker in it])
-        for worker in pair:
+        victims = next(it for it in holders if len(it) == copies and lead not in [worker.id for worker in it])
+        for worker in victims:
             worker.kill()
 
         def loss():
             return site.run("status", job["id"], "--live").json().get("loss")
 
         assert not wait_until(loss, "the loss to be told")["for_good"]
-        for worker in pair:
+        for worker in victims:
             wait_until(lambda: site.run("forget", worker.id).status == 0, "it to be forgotten")
         wait_until(lambda: loss()["for_good"], "the loss to be final", 30)
         assert "is lost" in site.run("fetch", job["id"], "--out", tmp_path / "x.npy").json(1)["error"]["message"]

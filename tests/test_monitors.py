@@ -2,7 +2,6 @@
 
 import json
 import re
-import shutil
 import signal
 import ssl
 import time
@@ -12,6 +11,7 @@ from collections import Counter
 from lab import wait_until
 from local_cluster import LocalCluster
 from support import freewheel
+from test_spares import Sites
 
 
 def solved(cluster, blocks):
@@ -19,16 +19,22 @@ def solved(cluster, blocks):
     return cluster.run("submit", "basin", "--wait").json()
 
 
+def strand(cluster, job, site, copies):
+    """Stops a site that has the only copies of its part of a job's result and model. Gives the job's number."""
+    if copies > 2:
+        cluster.await_spares([job])
+    cluster.stop_without_spares(site, job["model"])
+    return job["id"]
+
+
 def problems(cluster):
     return [problem for finding in cluster.run("doctor").lines[-1] for problem in finding["problems"]]
 
 
-def test_a_result_is_called_lost_once_its_site_is_destroyed_and_forgotten(tmp_path, without_spares):
-    with LocalCluster(tmp_path, "--sites=3", "--workers=6") as cluster:
-        job = solved(cluster, blocks=12)["id"]
-        for worker in ("worker4", "worker5"):
-            cluster.kill(worker)
-            shutil.rmtree(cluster.folder / worker / "data", ignore_errors=True)
+def test_a_result_is_called_lost_once_its_site_is_destroyed_and_forgotten(tmp_path, copies):
+    with Sites(tmp_path, "--sites=3", "--workers=6") as cluster:
+        job = strand(cluster, solved(cluster, blocks=12), 2, copies)
+        cluster.destroy(cluster.at(2))
         wait_until(lambda: cluster.run("forget", "site2").status == 0, "the site to be forgotten", pause=0.5)
         wait_until(lambda: cluster.run("status", job, "--live").json().get("loss"), "the loss to be told", 13)
         assert any(f"job {job} is lost" in problem for problem in problems(cluster))
@@ -37,19 +43,19 @@ def test_a_result_is_called_lost_once_its_site_is_destroyed_and_forgotten(tmp_pa
         assert "is lost" in cluster.run("fetch", job, "--out", tmp_path / "x.npy").lines[-1]["error"]["message"]
 
 
-def test_blocks_at_an_absent_site_are_missing_but_not_lost_while_it_is_on_the_roster(tmp_path, without_spares):
-    with LocalCluster(tmp_path, "--sites=2", "--workers=4") as cluster:
-        job = solved(cluster, blocks=8)["id"]
-        cluster.kill("worker2"), cluster.kill("worker3")
+def test_blocks_at_an_absent_site_are_missing_but_not_lost_while_it_is_on_the_roster(tmp_path, copies):
+    with Sites(tmp_path, "--sites=2", "--workers=4") as cluster:
+        job = strand(cluster, solved(cluster, blocks=8), 1, copies)
         wait_until(lambda: cluster.run("status", job, "--live").json().get("loss"), "the blocks to be missed")
         assert not any(loss["for_good"] for loss in cluster.ask("GET", "/v1/losses"))
         cluster.run("cluster", "up").json()
         wait_until(lambda: not cluster.run("status", job, "--live").json().get("loss"), "them to be found")
 
 
-def test_workers_does_not_say_that_every_copy_is_in_place_while_a_block_has_none(tmp_path, without_spares):
-    with LocalCluster(tmp_path, "--sites=1", "--workers=4") as cluster:
+def test_workers_does_not_say_that_every_copy_is_in_place_while_a_block_has_none(tmp_path, copies):
+    with Sites(tmp_path, "--sites=1", f"--workers={copies + 2}") as cluster:
         result = solved(cluster, blocks=8)["snapshot"]
+        wait_until(lambda: {*map(len, cluster.holders(result))} == {copies}, "the result to have its copies")
         name = next(cluster.folder.glob(f"worker*/data/blobs/{result}-[0-9]-*")).name
         killed = [copy.parts[-4] for copy in cluster.folder.glob(f"worker*/data/blobs/{name}")]
         for worker in killed:
@@ -68,8 +74,8 @@ def test_workers_does_not_say_that_every_copy_is_in_place_while_a_block_has_none
             time.sleep(0.3)
 
 
-def test_every_copy_is_in_place_again_once_all_that_the_doctor_calls_lost_is_mended(tmp_path, without_spares):
-    with LocalCluster(tmp_path, "--sites=2", "--workers=4") as cluster:
+def test_every_copy_is_in_place_again_once_all_that_the_doctor_calls_lost_is_mended(tmp_path, copies):
+    with Sites(tmp_path, "--sites=2", "--workers=4") as cluster:
 
         def load():
             cluster.run("load", "basin:side=24", "--blocks", 8).json()
@@ -81,10 +87,8 @@ def test_every_copy_is_in_place_again_once_all_that_the_doctor_calls_lost_is_men
             return {loss["job"] for loss in cluster.ask("GET", "/v1/losses") if loss["for_good"]}
 
         load()
-        job = cluster.run("submit", "basin", "--wait", "--max-error", 1e-3).json()["id"]
-        cluster.stop("worker2", "worker3")
-        for worker in ("worker2", "worker3"):
-            shutil.rmtree(cluster.folder / worker / "data")
+        job = strand(cluster, cluster.run("submit", "basin", "--wait", "--max-error", 1e-3).json(), 1, copies)
+        cluster.destroy(cluster.at(1))
         cluster.run("cluster", "up").json()
         wait_until(lambda: lost() == {None, job}, "the model and the result to be called lost")
         load()

@@ -59,12 +59,12 @@ def test_a_new_site_gets_its_share_of_every_kind_of_model_and_jobs_go_on_from_th
             assert cluster.run(*plain).json()["relative_residual"] < 1e-4
 
 
-def test_work_moves_by_itself_if_it_can_and_says_why_if_it_cannot(tmp_path, monkeypatch, without_spares):
+def test_work_moves_by_itself_if_it_can_and_says_why_if_it_cannot(tmp_path, monkeypatch, copies):
     def status(job):
         return cluster.ask("GET", f"/v1/jobs/{job['id']}")
 
     monkeypatch.setenv("FREEWHEEL_RELOCATE_AFTER", "11")
-    with LocalCluster(tmp_path, "--sites=3", "--workers=6") as cluster:
+    with Sites(tmp_path, "--sites=3", "--workers=6") as cluster:
         valley = varied("linear")
         for name in ("valley", "gone", "idle"):
             cluster.run("load", write(valley, tmp_path / f"{name}.zarr"), "--blocks", 6).json()
@@ -78,7 +78,7 @@ def test_work_moves_by_itself_if_it_can_and_says_why_if_it_cannot(tmp_path, monk
         ]
         jobs = [cluster.ask("POST", "/v1/jobs", {"model": "valley"} | ENDLESS | kind) for kind in kinds]
         stranded = cluster.ask("POST", "/v1/jobs", {"model": "gone"} | ENDLESS)
-        switch_off_a_site(cluster)
+        cluster.stop_without_spares(2, stranded["model"])
 
         assert cluster.run("submit", "valley", "--stresses", night, "--wait").json()["certified"]
         for job in jobs:

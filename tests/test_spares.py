@@ -1,5 +1,6 @@
 """A certified result gets a third copy and one at another site, and can be read when its own site is destroyed."""
 
+import os
 import shutil
 import uuid
 from collections import defaultdict
@@ -37,6 +38,24 @@ class Sites(OperatedCluster):
         self.stop(*names)
         for name in names:
             shutil.rmtree(self.data(name))
+
+    def stop_without_spares(self, site, model):
+        """Stops a site, and takes away what the others have of its blocks. Every dataset must be cut as this model is."""
+        layout = self.ask("GET", f"/v1/models/{model}/layout")
+        its = {at for at, block in enumerate(layout["blocks"]) if layout["sites"][block["site"]] == f"site{site}"}
+        others = [name for name in self.workers if self.site_of(name) != site]
+        self.stop(*self.at(site))
+        if os.environ.get("FREEWHEEL_OFF_SITE_MBIT") == "0":
+            return
+        self.stop(*others)
+        for name in others:
+            for path in self.data(name).glob("blobs/*-*-*"):
+                if int(path.name.split("-")[1]) % ROW_LISTS in its:
+                    path.unlink()
+        for name in others:
+            self.start(name)
+        wait_until(lambda: all("is ready at" in self.log(name) for name in others), "the other sites to start")
+        wait_until(lambda: any(it["absent"] for it in self.run("workers").json()["sites"]), "them to miss it")
 
     def holders(self, dataset):
         """Of each block, by what is on the disks."""
