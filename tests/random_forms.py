@@ -98,6 +98,9 @@ def edited(given, b, edits):
             a[at, at] = added[at] - after.cumsum()[-1]
         else:
             a[at, at] = np.cumsum([a[at, at], *(before - after)])[-1]
+        # That copies the solver's rule, so it is held to the manual's: only `add_diagonal` changes a row's sum.
+        gained = exactly(a[at]).sum() - exactly(row).sum() - Fraction(added[at])
+        assert abs(gained) <= 2 * len(row) * np.finfo(float).eps * (abs(row) + abs(a[at])).sum()
     return a, b
 
 

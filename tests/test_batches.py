@@ -68,12 +68,18 @@ def test_other_conductivities_give_the_very_equations_of_a_store_that_has_them(c
         leak = {"edits": [{"row": 30, "column": 30, "layer": 2, "add_diagonal": 1}]}
         return series._run(of, {"scenarios": [member | leak]}, {"cluster": connected})[0]["matrix_hash"]
 
+    def least_residual(of, line):
+        """That of a member's heads in a model's own equations, less the bound on its rounding."""
+        job = connected.submit(of, x0=connected.fetch(line["id"]), reduction=0.5, rtol=1e-8)
+        return connected.watch(job).json["starting_residual"]
+
     for line, member, factor in zip(lines, members.values(), [by_zone, 2 * field], strict=True):
         scaled = model.assign({key: model[key] * factor for key in ("k", "k_vertical") if key in model})
         path = write(scaled, tmp_path / f"{line['name']}.zarr")
         (loaded,) = layered.simulate(path, connected, name=f"{name}-{line['name']}", rtol=1e-10)
         assert line["certified"] and line["model"] == first.job.json["model"]
         np.testing.assert_allclose(connected.fetch(line["id"]), connected.fetch(loaded.job), atol=1e-7, rtol=0)
+        assert least_residual(f"{name}-{line['name']}", line) <= line["absolute_residual"] < least_residual(name, line)
         if physics == "linear":
             assert stored_hash(name, member) == stored_hash(f"{name}-{line['name']}", {})
     with pytest.raises(BadInput, match="positive"):

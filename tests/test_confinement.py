@@ -9,6 +9,7 @@ import signal
 import socket
 import threading
 
+import numpy as np
 import pytest
 
 from lab.waiting import wait_until
@@ -189,6 +190,27 @@ def test_a_gateways_404_is_not_an_absent_chunk(tmp_path, verbs):
         assert "barrier_x lacks its chunk c/1/1" in freewheel(*solve, **store.environment).stderr
         store.fault = lambda it: it.verb in verbs and it.key.endswith("barrier_x/c/0/1") and (404, b"page not found")
         outcome = freewheel(*solve, **store.environment)
+        assert outcome.status == BAD_INPUT and "barrier_x/c/0/1" in outcome.stderr and "404" in outcome.stderr
+
+
+@pytest.mark.parametrize("verbs", [["GET"], ["GET", "HEAD"]])
+def test_nor_is_it_in_a_sealed_store_which_is_solved_without_the_chunk_that_was_left_out(tmp_path, verbs):
+    def heads(store, **environment):
+        freewheel("solve", store, "--rtol", 1e-10, "--json", "--out", tmp_path / "heads.npy", **environment).json()
+        return np.load(tmp_path / "heads.npy")
+
+    walled = plain(16).assign(barrier_x=lambda it: 1e-6 + 0 * it.y * it.x)
+    model = walled.assign(barrier_x=walled.barrier_x.where((walled.y > walled.y[8]) | (walled.x < walled.x[8])))
+    expected = pytest.approx(heads(write(model, tmp_path / "whole.zarr")), abs=1e-6, nan_ok=True)
+    assert heads(write(walled, tmp_path / "walled.zarr")) != expected
+    with ObjectStore(tmp_path) as store:
+        options = {"encoding": {"barrier_x": {"chunks": (8, 8)}}, "write_empty_chunks": False}
+        path = write(model, tmp_path / "models/model.zarr", **options)
+        assert not (path / "barrier_x/c/1/1").exists()
+        freewheel("seal", path, "--json").json()
+        assert heads("s3://models/model.zarr", **store.environment) == expected
+        store.fault = lambda it: it.verb in verbs and it.key.endswith("barrier_x/c/0/1") and (404, b"page not found")
+        outcome = freewheel("solve", "s3://models/model.zarr", **store.environment)
         assert outcome.status == BAD_INPUT and "barrier_x/c/0/1" in outcome.stderr and "404" in outcome.stderr
 
 

@@ -372,7 +372,9 @@ def rained_on(folder, wall, recharge, conductance, seed):
 
 def test_a_small_island_that_rain_lifts_to_its_drains_is_soon_certified(tmp_path):
     store = rained_on(tmp_path, wall=6, recharge=1e-5, conductance=5.0, seed=0)
-    heads = freewheel.solve(store, blocks=4, time_limit_s=40).x.reshape(100, 100, 2)
+    job = command("solve", store, "--blocks", 4, "--time-limit", 40, "--out", tmp_path / "x.npy", "--json").json()
+    assert job["method"] == "nonlinear-tiers" and job["sweeps"] < 500
+    heads = np.load(tmp_path / "x.npy").reshape(100, 100, 2)
     assert heads[-5:, -5:] == pytest.approx(40 + 1e-5 * 80 * 50 / 5, abs=1e-3)
 
 

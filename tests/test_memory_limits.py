@@ -139,7 +139,7 @@ def test_small_workers_keep_within_what_they_were_told(lab, tmp_path):
         nights = [["submit", model, "--rtol", 1e-4, "--wait"] for model in 3 * models]
         list(threads.map(lambda night: unless_outgrown(client, *night), nights))
     most = max(it.own_bytes() for it in cluster.workers) / 1e6
-    assert most <= 1.1 * (PROGRAM_MB + told)
+    assert most <= PROGRAM_MB + told
 
 
 def test_a_job_that_fits_is_not_called_too_large_while_a_worker_is_down(tmp_path, monkeypatch):

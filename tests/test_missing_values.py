@@ -165,6 +165,10 @@ def test_a_night_a_field_and_initial_heads_are_read_by_the_same_rules(connected,
     night = model[STRESSES].assign(recharge=model.recharge.where(is_east, 999).assign_attrs(valid_max=1))
     with pytest.raises(BadInput, match=r"x 150\.0 has no value for its recharge"):
         layered.night("rules", write(night, tmp_path / "night.zarr"), connected)
+    # Over fixed heads it may be missing. The rest is packed, and is thrice the model's.
+    packed = marked(model.recharge.where(model.fixed_head.isnull()), "i2", 30, 999, scale_factor=1e-4, valid_max=100)
+    found = layered.night("rules", write(night.assign(recharge=packed), tmp_path / "masked.zarr"), connected)
+    assert found.window()[0, 6, 8] == pytest.approx(true_head(valley(rain=3e-3)))
     holed = field(2.0).assign(multiplier=field(2.0).multiplier.where(is_east, 9999).assign_attrs(nodata=9999))
     assert "positive conductivity" in refusal_of(connected, "rules", {"field": write(holed, tmp_path / "field.zarr")})
     with pytest.raises(BadInput, match="the cell at layer 1"):

@@ -3,6 +3,9 @@
 import json
 import os
 import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -14,7 +17,7 @@ import random_nonlinear
 from aquifer_trials import Ending
 from freewheel import BadInput, DecisionProcess, Nonlinear
 from lab.build import ROOT
-from local_cluster import LocalCluster
+from operated_cluster import OperatedCluster
 from residuals import Saved
 from support import freewheel
 
@@ -56,24 +59,44 @@ def test_in_the_wetland_some_ditches_run_and_some_are_dry_and_the_water_table_is
     assert (heads > bottom).all() and np.mean(heads < bottom + thickness) > 0.9
 
 
+def ration(cluster, workers, over):
+    """Pauses them after each 30 ms of computing, so that no job of theirs can end before its progress is heard of."""
+
+    def ticks():
+        stats = (Path(f"/proc/{cluster.pid(name)}/stat").read_text().rpartition(")")[2].split() for name in workers)
+        return sum(int(stat[11]) + int(stat[12]) for stat in stats)
+
+    paused_at = ticks()
+    while not over.wait(0.002):
+        if ticks() >= paused_at + 3:
+            with cluster.paused(*workers):
+                over.wait(0.1)
+                paused_at = ticks()
+
+
 @pytest.mark.parametrize("model", ["wetland:side=480", "fishery:side=300,horizon=300"])
 def test_a_job_survives_a_killed_worker(tmp_path, model):
-    with LocalCluster(tmp_path, "--workers", 9) as cluster:
+    with OperatedCluster(tmp_path, "--workers", 9) as cluster, ThreadPoolExecutor(1) as threads:
         connected = package.connect(cluster.apis, cluster.authority.parent)
         connected.load("model", model, blocks=12)
-        killed_at = []
+        coordinator = cluster.run("workers").json()["coordinator_machine"]
+        slowed = next(site for site in (cluster.workers[3:6], cluster.workers[6:]) if coordinator not in site)
+        over, killed_at = threading.Event(), []
 
         def kill_once(news):
-            if news.state == "running" and (news.relative_residual or 0) > 1e-7 and not killed_at:
+            if news.state == "running" and news.relative_residual and not killed_at:
                 cluster.kill("worker1")
                 killed_at.append(news.relative_residual)
+                over.set()
 
-        # A job may end before its watcher has heard of any progress, and then no fault was staged.
-        for _ in range(10):
+        rationing = threads.submit(ration, cluster, slowed, over)
+        try:
             job = cluster.run("submit", "model", "--status-share", 0.5, "--time-limit", 120).json()["id"]
-            x = connected.fetch(connected.watch(job, on_change=kill_once))
-            if killed_at:
-                break
+            job = connected.watch(job, on_change=kill_once)
+        finally:
+            over.set()
+        rationing.result()
+        x = connected.fetch(job)
     assert killed_at and killed_at[0] > 1e-7
     assert saved(model, tmp_path / "saved").relative_residual(x) <= 1e-8
 

@@ -11,7 +11,7 @@ from open_bugs import Breach, promised
 from regions import FAMILIES
 from regions.balance import relative_residual
 from regions.store import write
-from regions.trial import attempt, judge
+from regions.trial import attempt, check, judge
 from support import freewheel
 from terrains.trial import run
 
@@ -39,11 +39,15 @@ def test_each_family_is_certified_by_the_first_method_and_its_heads_balance(fami
 def test_the_check_of_those_heads_can_fail(tmp_path):
     region = FAMILIES["delta"].of_size(5000, 1)
     write(region, tmp_path / "model.zarr", processes=1)
-    freewheel("solve", tmp_path / "model.zarr", "--out", tmp_path / "x.npy", "--json").json()
+    job = freewheel("solve", tmp_path / "model.zarr", "--out", tmp_path / "x.npy", "--json").json()
     heads = np.load(tmp_path / "x.npy")
     assert relative_residual(region, heads) <= 1e-8 < relative_residual(replace(region, night=1), heads)
     heads[-1] += 1e-4
     assert relative_residual(region, heads) > 1e-8
+    # Nor can a job excuse a far smaller error by what it says of its rounding.
+    heads[-1] -= 0.999e-4
+    found = check(region, heads)
+    assert found.residual < 1e-4 and judge([job | {"rounding_bound": job["outer_flows"]}], [found]).verdict == "wrong"
 
 
 def smooth(random, length):

@@ -57,4 +57,4 @@ def test_a_high_hillslope_with_only_rain_and_drains_is_certified_by_default(tmp_
 @pytest.mark.parametrize(("seed", "cells", "way"), [(107, 20_000, "cold"), (117, 10_000, "cut")])
 def test_a_hard_stack_of_thin_beds_needs_no_restart(tmp_path, seed, cells, way):
     [outcome] = outcomes(seed, cells, [way], tmp_path)
-    assert outcome["verdict"] == "unaided", outcome
+    assert outcome["verdict"] == "unaided" and outcome["sweeps"] < 500, outcome

@@ -12,12 +12,22 @@ import numpy as np
 from lab.build import program
 
 from .balance import relative_residual
-from .region import Region
+from .region import Array, Region
 from .store import write
 
 RTOL = 1e-8
 STARTS = ("cold", "warm", "steps")
 STEPS = 3
+ROUNDINGS = 32
+"""Of every head, each in the worst direction, that a job which settles for its rounding may be off by."""
+
+
+@dataclass
+class Check:
+    """Both are parts of the outer flows, and owe nothing to what the job reports."""
+
+    residual: float
+    rounding: float
 
 
 @dataclass
@@ -34,19 +44,27 @@ def is_beyond_float64(job: dict[str, Any]) -> bool:
     return bool(job["outer_flows"]) and RTOL < job["rounding_bound"] / job["outer_flows"] < 1e-3
 
 
-def allowed(job: dict[str, Any]) -> float:
-    """The relative residual that docs/accuracy.md allows a certified job, whose tolerance may give way to rounding."""
-    return max(RTOL, min(2 * job["rounding_bound"] / job["outer_flows"], 1e-4))
+def check(region: Region, heads: Array, step: int | None = None, before: Array | None = None) -> Check:
+    """Rounding is measured by moving neighbours apart, a hundred times too far so that the residual is lost in it."""
+    signs = (-1) ** np.indices(heads.reshape(region.side, region.side, -1).shape).sum(axis=0).reshape(heads.shape)
+    moved = heads * (1 + 100 * ROUNDINGS * np.finfo(float).eps * signs)
+    residual, rough = (relative_residual(region, it, step, before, processes=1) for it in (heads, moved))
+    return Check(residual, rough / 100)
 
 
-def judge(jobs: list[dict[str, Any]], residuals: list[float]) -> Outcome:
+def is_allowed(job: dict[str, Any], found: Check) -> bool:
+    """By docs/accuracy.md, a certified job's tolerance may give way to rounding: that which it claims, if it is there."""
+    return found.residual <= max(RTOL, min(2 * float(job["rounding_bound"] / job["outer_flows"]), found.rounding, 1e-4))
+
+
+def judge(jobs: list[dict[str, Any]], residuals: list[Check]) -> Outcome:
     """By the worst of the jobs. Each that was certified has its checked residual."""
     events = [event["text"] for job in jobs for event in job["events"]]
     # Other events tell of a busy machine.
     changes = [it for it in events if any(word in it for word in ("method", "stepped down", "went back"))]
     checked = [job for job in jobs if job["certified"]]
     why = str(jobs[-1].get("message") or jobs[-1]["state"])
-    if not all(residual <= allowed(job) for residual, job in zip(residuals, checked)):
+    if not all(map(is_allowed, checked, residuals)):
         verdict, changes = "wrong", [f"residuals of {residuals}"]
     elif any(is_beyond_float64(job) for job in jobs):
         verdict, changes = "rounding", changes if jobs[-1]["certified"] else [*changes, why]
@@ -75,7 +93,7 @@ def attempt(region: Region, start: str, blocks: int, workers: int, time_limit: f
             jobs, before = run("simulate", folder / "model.zarr", "--here", "--no-budget", "--out", folder / "x"), None
             for step in range(sum(job["certified"] for job in jobs)):
                 heads = np.load(folder / "x" / f"{step}.npy")
-                residuals.append(relative_residual(region, heads, step, before, processes=1))
+                residuals.append(check(region, heads, step, before))
                 before = heads
             return judge(jobs, residuals)
         options: list[object] = ["--blocks", blocks, "--workers", workers]
@@ -83,8 +101,8 @@ def attempt(region: Region, start: str, blocks: int, workers: int, time_limit: f
             region, store, out = replace(region, night=night), folder / f"{night}.zarr", folder / f"{night}.npy"
             write(region, store, processes=1)
             jobs = run("solve", store, "--out", out, *options)
-            residuals = [relative_residual(region, np.load(out), processes=1)] if jobs[-1]["certified"] else []
-            if not (residuals and residuals[0] <= allowed(jobs[-1])):
+            residuals = [check(region, np.load(out))] if jobs[-1]["certified"] else []
+            if not (residuals and is_allowed(jobs[-1], residuals[0])):
                 break
             options += ["--x0", out]
         return judge(jobs, residuals)
