@@ -212,7 +212,7 @@ impl Auditor {
         }
         entries.extend(world.store.contents.read(keys::SERIES));
         let written = Catalog::decode(&entries).map_err(|error| Promise::Durable.broken(error.to_string()))?;
-        self.allow_for_series(&written, world);
+        self.allow_for_series(&written, &removed, world);
         removed.iter().try_for_each(|key| self.judge_removal(key))?;
         self.filed.retain(|dataset| !written.manifests.contains_key(dataset));
         self.catalog.manifests.extend(written.manifests);

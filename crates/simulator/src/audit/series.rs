@@ -52,7 +52,7 @@ impl Auditor {
     }
 
     /// Notes what the series may do unasked in this write, which has all their records.
-    pub(super) fn allow_for_series(&mut self, written: &Catalog, world: &World) {
+    pub(super) fn allow_for_series(&mut self, written: &Catalog, removed: &[String], world: &World) {
         self.deleted
             .extend(self.catalog.models.values().filter(|model| model.series().is_some()).map(|model| model.id.0));
         for (id, old) in &self.catalog.series {
@@ -65,11 +65,15 @@ impl Auditor {
             {
                 let mut chain =
                     answers.iter().filter(|(other, _)| other / old.spec.steps() == index / old.spec.steps());
-                let is_gone = |at: u32, job: JobId| {
-                    self.deleted.contains(&job.0) && old.member(at).is_none_or(|it| !it.has_extract)
+                // Asking is not enough, since that may have been refused.
+                let is_deleted = |job: JobId| {
+                    self.deleted.contains(&job.0)
+                        && (!self.catalog.jobs.contains_key(&job)
+                            || [keys::job(job), keys::archived_job(job)].iter().any(|key| removed.contains(key)))
                 };
+                let is_gone = |at: u32, job: JobId| is_deleted(job) && old.member(at).is_none_or(|it| !it.has_extract);
                 let latest = chain.clone().next_back().filter(|_| old.spec.is_chain);
-                let has_lost_latest = latest.is_some_and(|(_, job)| self.deleted.contains(&job.0));
+                let has_lost_latest = latest.is_some_and(|&(_, job)| is_deleted(job));
                 let is_unfinished = !old.spec.is_chain && chain.clone().count() < old.spec.steps() as usize;
                 if has_lost_latest || is_unfinished || old.spec.is_batch() && chain.any(|&(at, job)| is_gone(at, job)) {
                     self.certified_members.remove(&(*id, index));
