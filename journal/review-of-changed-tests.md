@@ -106,9 +106,36 @@ Somebody else read these.
 | `test_containment`, a submission that kills its worker | A newer model is loaded first, so that the rows are not read before the defect is planted | As strict, by somebody else's reading. The assertions are the same |
 | `test_flows`, loosely solved steps | Some step must have a residual above rounding, and no longer the first. On an overloaded machine that one had swept on | As strict, by somebody else's reading. Every step's balance is checked as before, and one must still be loose |
 
-## Not reviewed
+## All that was still weaker, and some changes of format 9
 
-| Test | Change |
-| --- | --- |
-| `test_nonlinear`, a killed worker | Its job once ended before any progress was heard of, so nothing was killed. It now submits again until the kill is staged. The assertions are the same |
-| The simulator's seed 49910 | **Weaker.** It fails for slowness, which is now allowed it as the open bug [N523](bugs/N523-a-stalled-search-for-a-witness-is-noticed-late.md) |
+An independent check went through these, and its verdicts replace those above. Nobody else has yet read its own changes.
+
+| Test or check | Verdict | Why |
+| --- | --- | --- |
+| `test_nonlinear`, a killed worker | Strict again | It submits once. One site is paused after each 30 ms of computing until the first residual is heard of. The kill comes then, and that residual must be over 1e-7. A first try asked for the status while the site was paused, but the answer waited for that site |
+| The 19 tests that ran only without spares | Stricter | Each also runs with the default settings, where it takes away all copies. The assertions are the same. Taking spares from other sites needs their restart, after which the tests wait until the stopped site is called absent: a loss was final only then |
+| Of those, the witness of a job that moves | **Still tries five times** to stop a site between witness and certificate | It fails if it never does, and no failed assertion is tried again |
+| `bench/regional`'s judge | Stricter | It measures rounding itself, by moving neighbouring heads 32 roundings apart, and allows no more whatever the job claims. On one model of each family, jobs claimed 0.06 to 0.83 of that. A test forges a claim |
+| `test_memory_limits` | Strict again | The tenth over is gone. Workers that were told of 23 MB took 18.3 |
+| `test_batches` | Stricter | A member's heads must also have no larger a residual in the store's own equations, but for rounding. That holds for a water table too. It is still not to the bit |
+| Thin beds, and N63's island | Stricter | Each must end within 500 sweeps, in place of the few seconds that depended on the machine. They take 44 to 66 |
+| `test_confinement`, a gateway's 404 | Strict again | A sealed store that lacks a chunk gives the heads of a whole one, and a 404 is refused there too |
+| `test_missing_values` | Strict again | A packed night that is masked over fixed heads gives NumPy's head. The old one was wrong to take missing recharge for none |
+| `random_forms.edited` | Strict again | It had come to copy the solver's rule. That is now held to the manual's, in exact arithmetic |
+| `--chain` | Strict again | Steps are excused only once the job is really deleted. The seeds of the tests are clean, with 13 refused deletions or more |
+| `test_requests` | As strict | Both refusals are demanded. A step still outlives its model, but is no longer a batch's, since that keeps its model |
+| `test_capped_faces`, `test_terrains`, `test_levels`, seed 49910 | Stricter | Expected failures must now pass. `test_levels` has 180 s for 10, which bounded only the wait for a failure, and now compares heads |
+| A spare that is switched off | As strict | The assertions are the same. The pause only keeps another spare from being made |
+| `test_kinds`, a what-if of format 8 | The old one was wrong | It left the night a kind, which format 8 never wrote. With neither known, `last` must be refused, and no old job may go too soon |
+| `bench/sabotage` | As strict, by reading | Each of the three changed bugs matches one place, and breaks the same rule. They were not planted |
+| The scenes of expiry | Stricter | One was added, and none changed |
+| `--lost-store` | As strict as can be | A version is excused only if the story destroyed its replicas, and the restore then needs `--accept-loss`. More restores now count as not whole, and just those are refused without it |
+| The auditor's leave to delete another version of a block (J80) | The old one was wrong | It compares with its own copy of the manifest. No version that a manifest names is excused, and nor is a blob of which that says nothing |
+| `--disaster`, a filed manifest | **Still weaker**, in part | The blocks need their spares though the manifest is gone, unless one has a rival version. A lost manifest is not filed again, and that is excused |
+| A job that is set up anew | Sound, by reading | It is excused only after a fault of over 10 s, and for 10 s of calm. A run must stand still for 30 s first, so one that stops in peace fails |
+| The simulator's operator | Narrower than was listed | Only the wait of 8 s is left. It forgets retired workers alone, and only while nobody coordinates |
+| The simulator's limits on time; `audit/queue.rs` | Left | Slowness in peace breaks no promise. The coordinator's word is taken only for jobs that the store does not have yet, and only to excuse an order of starts |
+| `krylov` during a pause | Left | Its inner products need every block |
+| `test_untold_limit` | Left | It does not hold N31's fix. The scenes on that page do |
+| The checkers of aquifers | Left | `random_aquifers` has the solver's supports. `terrains/balance.py` has none, and sees any water that they carry |
+| The grid's transfers, `stall` 27108603, and tests that need root | **Not checked again** | |
