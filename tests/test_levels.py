@@ -163,9 +163,16 @@ def test_every_guess_and_cut_gives_a_random_aquifer_the_same_heads(seed):
     assert len({run.method for run in outcome.certified}) > 3 and all(run.method for run, _ in outcome.missed)
 
 
-def test_newtons_steps_settle_on_rainless_slopes_with_several_layers():
-    named, usual = (layered.solve(draw(9), method=it, time_limit_s=180)["head"] for it in ("tiers", None))
-    assert abs(named - usual).max() < 1e-3
+def test_newtons_steps_settle_on_rainless_slopes_with_several_layers(tmp_path):
+    """The work is bounded in runs: at most three polishings, and no other restart."""
+    store, names = tmp_path / "m.zarr", ("named.npy", "usual.npy")
+    draw(9).to_zarr(store, consolidated=False)
+    job = command("solve", store, "--method", "tiers", "--out", tmp_path / names[0], "--json").json()
+    assert job["certified"] and job["method"] == "tiers"
+    assert len(job["events"]) <= 3 and all("began to polish" in event["text"] for event in job["events"])
+    assert command("solve", store, "--out", tmp_path / names[1], "--json").json()["certified"]
+    named, usual = (np.load(tmp_path / name) for name in names)
+    assert named == pytest.approx(usual, abs=1e-3, nan_ok=True)
 
 
 @pytest.mark.parametrize(("seed", "blocks"), [(9, 2), (9014, 5)])

@@ -15,4 +15,4 @@ A layered model is now always cut to suit that method, but an `aquifer.npz` is n
 **Fix.** A nonlinear aquifer in which a grid is found is now cut to suit `nonlinear-tiers`, as a layered model is. Four such aquifers in two and five blocks were certified in 0.1 to 2.6 s, where three of four jobs on the hardest two had run out of 10 s.
 One that is stored keeps its cut. A method that is named has its vector [polished](N116-a-line-of-overdrawn-wells-creeps.md), which took 5 to 15 s on these. [The journal](../free-levels.md#dry-slopes) has what was tried on the steps themselves.
 
-**Cost.** A tiny model may get fewer blocks than were asked for. The test of a named method had 10 s, and was not strict. It now has 180, and compares the heads.
+**Cost.** A tiny model may get fewer blocks than were asked for. The test of a named method had 10 s, and was not strict. It now counts the restarts instead, and compares the heads.

@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: not recorded.
 
-Tests: `crates/strategy/tests/jobs/faults.rs::a_residual_that_is_only_ragged_at_the_borders_has_not_stalled`, `crates/strategy/tests/jobs/faults.rs::nor_has_a_ragged_one_whose_sum_falls_slowly`, `crates/strategy/tests/jobs/faults.rs::gauss_seidel_on_a_dominant_matrix_is_given_up_only_if_it_does_not_move_at_all`
+Tests: `crates/strategy/tests/jobs/faults.rs::a_residual_that_is_only_ragged_at_the_borders_has_not_stalled`, `crates/strategy/tests/jobs/faults.rs::nor_has_a_ragged_one_whose_sum_falls_slowly`, `crates/strategy/tests/jobs/faults.rs::gauss_seidel_on_a_dominant_matrix_is_given_up_soon_only_if_it_does_not_move_at_all`
 
 **How it showed.** An aquifer of 3,600 unknowns in six blocks was solved by `--method gauss-seidel` on four cores of a machine whose load was 190. It was given up as stalled after about a second, in 8 runs of 14 at `6d137ec4` and 2 of 6 at `9350df9`.
 The other runs were certified. Slowness may only delay a job.
@@ -30,4 +30,4 @@ A third review checked the test's changes. Its two first cases are judged as the
 
 **Second fix.** No stretch of snapshots tells a ragged crawl from a stall, but a proof can. A job in trouble already has its matrix looked at. If that is diagonally dominant, with no part that is tied to nothing,
 Gauss-Seidel converges under any delays. A linear job that named the method is then given up only near the floor that rounding sets, or if its residual does not move by 1e-7 of itself.
-So a hopeless crawl runs until its time limit, or until it is cancelled. A job that came down the ladder is judged as before, so that it still ends by itself.
+So a hopeless crawl [ran for ever](N622-a-hopeless-crawl-ran-for-ever.md). A job that came down the ladder is judged as before, so that it still ends by itself.

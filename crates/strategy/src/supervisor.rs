@@ -76,6 +76,9 @@ impl Patience {
     /// For rounds that each cost far more than a sweep.
     const FEW_ROUNDS: Self = Self { rounds: 20, factor: 0.5 };
 
+    /// For a method that is sure to converge. So long a stretch tells a ragged crawl from one that would take for ever.
+    const LONGEST: Self = Self { rounds: 100_000, factor: 0.5 };
+
     /// For a system that most likely has no solution, or none that this method will find.
     pub fn if_unpromising(method: Method) -> Self {
         // A round of the Krylov method is five of its steps.
@@ -100,8 +103,8 @@ pub(crate) struct Supervisor {
     patience: Patience,
     /// The method has few rounds, but only for as long as this holds: a better vector may bring the tolerance within reach.
     pub is_a_long_shot: bool,
-    /// The method is proved to converge on this matrix. No stretch of snapshots tells a ragged crawl from a stall, so it has
-    /// stalled only if its residual does not move at all, or is near the floor.
+    /// The method is proved to converge on this matrix. No short stretch tells a ragged crawl from a stall, so it gets the
+    /// longest patience, unless its residual does not move at all, or is near the floor.
     pub is_sure_to_converge: bool,
     /// The method can come to rest with its blocks at odds, where its live residual shows nothing amiss.
     pub may_rest_astray: bool,
@@ -245,7 +248,7 @@ impl Supervisor {
             self.grown_at.map(|at| if norm > residual.yardstick() { passed } else { rounds.saturating_sub(at) });
         // Where blocks sweep at unequal rates their values do not meet at the borders, so one snapshot's norm may be ten
         // times the next's. In a balance of flows those residuals cancel, and the sum goes on falling as the values do.
-        let factor = self.patience().factor;
+        let Patience { rounds: most_rounds, factor } = if may_crawl { Patience::LONGEST } else { self.patience() };
         let has_norm_fallen = norm < factor * anchor.norm;
         let has_sum_fallen = (TELLING_SUM * norm..factor.min(SUM_MUST_FALL) * self.imbalance).contains(&imbalance);
         if has_norm_fallen || has_sum_fallen {
@@ -253,7 +256,7 @@ impl Supervisor {
             self.imbalance = imbalance;
         } else if grown_for >= Some(ROUNDS_TO_DIVERGE) {
             return Verdict::Diverged;
-        } else if passed >= self.patience().rounds && grown_for.is_none() && !may_crawl {
+        } else if passed >= most_rounds && grown_for.is_none() {
             return if norm > JITTER * anchor.norm { Verdict::Diverged } else { stalled };
         }
         Verdict::CarryOn

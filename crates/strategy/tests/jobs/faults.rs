@@ -175,7 +175,18 @@ fn nor_has_a_ragged_one_whose_sum_falls_slowly() {
 }
 
 #[test]
-fn gauss_seidel_on_a_dominant_matrix_is_given_up_only_if_it_does_not_move_at_all() {
+fn gauss_seidel_that_would_crawl_for_ever_is_given_up() {
+    let is_given_up = |gain: f64| {
+        let (tolerance, method) = (Tolerance::relative(1e-8), Some(Method::GaussSeidel));
+        let mut job = Job::resumed("basin:side=100", tolerance, method, Findings::default());
+        assert_eq!(job.strategy.handle_matrix(dominance(1.0), Vec::new()), Next::CarryOn);
+        matches!(job.runs((0..25_000).map(|snapshot| gain.powi(snapshot))), Next::GiveUp(_))
+    };
+    assert_eq!([0.9999, 0.999999].map(is_given_up), [false, true]);
+}
+
+#[test]
+fn gauss_seidel_on_a_dominant_matrix_is_given_up_soon_only_if_it_does_not_move_at_all() {
     let is_given_up = |gain: f64| {
         let (tolerance, method) = (Tolerance::relative(1e-8), Some(Method::GaussSeidel));
         let mut job = Job::resumed("basin:side=100", tolerance, method, Findings::default());

@@ -45,9 +45,19 @@ fn steps_that_get_nowhere_give_way_to_the_last_method_or_end_the_job() {
     assert_eq!(job.steps_to(0.1), Next::Begin { set_up_anew: false });
     assert!(job.has_said("did not settle"));
     assert_eq!((job.method(), job.strategy.stage().polishes), (Method::GaussSeidel, Some(Method::Tiers)));
-    // It has one more run, from the job's own start.
-    assert_eq!(job.runs([0.1; 200]), Next::Begin { set_up_anew: false });
-    assert!(gives_up(job.runs([0.1; 200]), "may have no solution"));
+    // It has one more run, from the job's own start. Each ends as soon as a standstill can be told.
+    let mut stand_still = || {
+        assert_eq!(job.runs([0.1; 13]), Next::CarryOn);
+        job.runs([0.1])
+    };
+    assert_eq!(stand_still(), Next::Begin { set_up_anew: false });
+    assert!(gives_up(stand_still(), "may have no solution"));
+
+    // Only an aquifer is polished.
+    let mut job =
+        Job::resumed("fishery:side=100", Tolerance::relative(1e-10), Some(Method::Tiers), Findings::default());
+    assert!((0..20).all(|_| job.steps_to(0.1) == NEXT_STEP));
+    assert!(gives_up(job.steps_to(0.1), "did not settle"));
 }
 
 #[test]
