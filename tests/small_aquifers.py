@@ -152,6 +152,13 @@ STEADY = {
         0,
     ),
     "an island that a brook just feeds": (wells(with_a_brook(island()), (5, 18, 2, -0.9)), (20, 20, 0), 4.1),
+    "a well that takes all a brook can give": (wells(with_a_brook(island()), (5, 18, 2, -1.0)), (5, 18, 1), 0),
+    "the same under a water table": (
+        wells(with_a_brook(island(convertible=True, initial_head=-3.0)), (5, 18, 2, -1.0)),
+        (5, 18, 1),
+        -3,
+    ),
+    "the same from too high": (wells(with_a_brook(island(initial_head=7.0)), (5, 18, 2, -1.0)), (20, 20, 0), 4),
     "a pond": (hollow(), (5, 18, 1), -2),
     "a pond whose rain evaporates": (evaporating(hollow(1e-3), 1e-3, *ISLAND), (0, 13, 0), -2),
     "a pond between wells": (wells(hollow(), (5, 18, 2, -1.0), (9, 15, 2, 1.0)), (5, 18, 1), -2),

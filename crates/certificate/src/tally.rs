@@ -6,7 +6,7 @@ use freewheel_model::{BlockId, Hash, Layout};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Dominance, Equations, Miscut, Residual, Weighed, checksum::Checksum, enclosure::Standing, flows::FlowSums,
+    Dominance, Equations, Levels, Miscut, Residual, Weighed, checksum::Checksum, enclosure::Standing, flows::FlowSums,
     islands::IslandBudgets, ownership::Ownership, parts::PartBudgets, sums::Sums,
 };
 
@@ -90,6 +90,7 @@ impl Tally {
         // The islands of a linear aquifer are pinned where they belong.
         let levels =
             if layout.nonlinear.is_some() { self.islands.bearing_on(self.sums.levels) } else { self.sums.levels };
+        let levels = Levels { has_free_island: levels.has_free_island || parts.hangs_under_rivers, ..levels };
         if let Some(flows) = &mut residual.outer_flows {
             (flows.islands, flows.parts, flows.levels) = (islands, parts, levels);
         }

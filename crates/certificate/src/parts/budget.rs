@@ -3,6 +3,8 @@
 use freewheel_model::kind::groundwater::{Beyond, Extent, NEARLY_DRY, Term};
 use serde::{Deserialize, Serialize};
 
+use crate::tolerance::USUAL;
+
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Budget {
     /// Absent while it has no cell.
@@ -21,6 +23,8 @@ pub(super) struct Budget {
     /// The most that all else could take from it, and give it.
     most_taken: f64,
     pub most_given: f64,
+    /// The part of that which is its boundaries'.
+    most_leaked: f64,
 }
 
 /// A part of an aquifer that no heads can balance.
@@ -74,7 +78,8 @@ impl Budget {
             Term::Fall { beyond: Beyond::Fixed(_), fall, .. } => return self.hold(fall.conductance),
             Term::Cell(_) | Term::Face { .. } | Term::Upstream { .. } | Term::Fall { .. } => return,
         };
-        self.merge(Self { grip, most_taken, most_given, at_stake, ..Self::default() });
+        let most_leaked = when(matches!(term, Term::Boundary { .. }), most_given);
+        self.merge(Self { grip, most_taken, most_given, most_leaked, at_stake, ..Self::default() });
     }
 
     #[inline(always)]
@@ -88,6 +93,7 @@ impl Budget {
         self.at_stake += other.at_stake;
         self.most_taken += other.most_taken;
         self.most_given += other.most_given;
+        self.most_leaked += other.most_leaked;
     }
 
     /// What its gain is relative to, where heads are of this size.
@@ -98,6 +104,12 @@ impl Budget {
     pub fn lopsided(&self) -> Option<Lopsided> {
         let surplus = (self.sources - self.most_taken).max(0.0).min(self.sources + self.most_given);
         (surplus != 0.0).then_some(Lopsided { first_row: self.first_row?, surplus, turnover: self.turnover })
+    }
+
+    /// Whether its wells take just what its rivers leak at their limit, so that it balances at any level under those.
+    pub fn hangs_under_rivers(&self) -> bool {
+        self.most_given.is_finite()
+            && (self.sources + self.most_leaked - self.at_stake).abs() < USUAL * self.most_leaked
     }
 
     pub fn overdrawn(&self) -> Option<Lopsided> {

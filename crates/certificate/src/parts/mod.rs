@@ -43,6 +43,7 @@ pub(crate) struct Parts {
     overdrawn_pocket: Option<Lopsided>,
     /// What one gains or lacks at these heads, and the [scale](Budget::scale) of that.
     gap: Option<[f64; 2]>,
+    pub hangs_under_rivers: bool,
 }
 
 impl PartBudgets {
@@ -58,7 +59,8 @@ impl PartBudgets {
         let furthest = own.iter().fold(NEAR_DATUM, |most, head| most.max(head.abs()));
         let fault = |label: usize| {
             let part = parts[label];
-            (part.gain.abs() / part.scale(furthest) - USUAL).max(part.lopsided().map_or(0.0, |it| it.part()))
+            let gap = if part.hangs_under_rivers() { 1.0 } else { part.gain.abs() / part.scale(furthest) - USUAL };
+            gap.max(part.lopsided().map_or(0.0, |it| it.part()))
         };
         let parts = Pieces::new(patch, |point| part_of[body(point) as usize], &parts, fault);
         Self([(patch.block, OfBlock { parts, pockets, is_tile: patch.stored_tile().is_some() })].into())
@@ -82,6 +84,7 @@ impl PartBudgets {
         Parts {
             lopsided: parts.iter().filter_map(Budget::lopsided).max_by(by_part),
             overdrawn_pocket: Pieces::joined(pockets).iter().filter_map(Budget::overdrawn).max_by(by_part),
+            hangs_under_rivers: parts.iter().any(Budget::hangs_under_rivers),
             gap: parts.iter().map(gap).max_by(|[a, b], [c, d]| (a / b).total_cmp(&(c / d))),
         }
     }

@@ -173,9 +173,7 @@ impl Marks {
         x: &mut Vec<f64>,
     ) -> Option<(f64, f64)> {
         let (stride, carried) = match self.survey.round {
-            Round::Move(stride)
-                if self.pumped(point, equation, x) > 0.0 && !Ties::of(equation, self.rhs[point]).is_held =>
-            {
+            Round::Move(stride) if self.pumped(point, equation, x) > 0.0 && !self.is_held(point, equation) => {
                 (stride, self.carried(point, equation, x))
             }
             _ => (0.0, 0.0),
@@ -208,7 +206,10 @@ impl Marks {
     fn own_marks(&self, patch: &Patch, point: usize, equation: Equation, x: &mut Vec<f64>) -> [f64; 3] {
         let (ties, noise) = (Ties::of(equation, self.rhs[point]), self.survey.noise);
         let rest = self.initial_head(patch, point).map_or(UNMARKED, |head| head.max(ties.bottom)).min(ties.outlet);
-        let is_outlet = |term| matches!(term, Term::Boundary { .. } | Term::Support { .. });
+        let is_outlet = |term| match term {
+            Term::Boundary { stage, floor, .. } => floor >= stage || self.heads[point] > stage,
+            _ => matches!(term, Term::Support { .. }),
+        };
         let (drained, pumped) = (self.loss(equation, is_outlet, x).abs(), self.pumped(point, equation, x));
         let (mut asked, mut is_throttled) = (0.0, false);
         for (term, rate) in terms(equation).filter_map(|term| Some((term, full_rate(term)?))) {
@@ -217,7 +218,7 @@ impl Marks {
             (asked, is_throttled) = (asked + rate, is_throttled || taken.min(rate - taken) > noise);
         }
         let was_anchored = pumped > 0.0 || is_pin(patch, point);
-        let body = if ties.is_held || drained > noise || is_throttled {
+        let body = if self.is_held(point, equation) || drained > noise || is_throttled {
             HELD
         } else if was_anchored && self.survey.round == Round::Release && self.carried(point, equation, x) != 0.0 {
             // It cannot stand where it was put, and must be left to find what holds it.
@@ -237,6 +238,10 @@ impl Marks {
             REACHED => [REACHED, rest, HELD],
             filled => [if ties.is_stirred { REACHED } else { filled }, rest, body],
         }
+    }
+
+    fn is_held(&self, point: usize, equation: Equation) -> bool {
+        self.heads[point] > Ties::of(equation, self.rhs[point]).held_above + NEAR * self.survey.metre
     }
 
     /// The first mark of a cell that gets this `flow` from water at this `level`, through a face by which none could go back.

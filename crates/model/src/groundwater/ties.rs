@@ -18,6 +18,8 @@ pub struct Ties {
     pub is_stirred: bool,
     /// Something gives it water as it falls and takes water as it rises, as a general head or storage does.
     pub is_held: bool,
+    /// That is so only above this head, since a river leaks no more once the water is under its bed.
+    pub held_above: f64,
     /// The lowest head above which something takes water from it.
     pub outlet: f64,
     /// It is dry at this head.
@@ -35,6 +37,7 @@ impl Ties {
 
     pub fn of(Equation { entries, nonlinear, .. }: Equation, rhs: f64) -> Self {
         let (mut source, mut has_boundary, mut stores, mut outlet) = (rhs, false, false, f64::INFINITY);
+        let mut lowest_bed = f64::INFINITY;
         let extent = nonlinear.and_then(|(_, row)| Extent::of(row)).unwrap_or(Extent::new(BOTTOMLESS, 1.0));
         if nonlinear.is_none() {
             has_boundary = Self::leak(entries) > 0.0;
@@ -46,6 +49,7 @@ impl Ties {
                 | Term::Evapotranspiration { rate: 0.0, .. }
                 | Term::Store { elastic: 0.0, pores: 0.0, .. } => {}
                 Term::Boundary { stage, floor, .. } if floor >= stage => outlet = outlet.min(stage),
+                Term::Boundary { floor, .. } if floor > BOTTOMLESS => lowest_bed = lowest_bed.min(floor),
                 // Under `PERCHED` a confined cell lifts water at any head, so nothing near it need be level.
                 Term::Boundary { .. } | Term::Fall { fall: Fall { upper: Upper::Confined { .. }, .. }, .. } => {
                     has_boundary = true;
@@ -62,7 +66,10 @@ impl Ties {
                 }
             }
         }
+        let held_above = if has_boundary || stores { BOTTOMLESS } else { lowest_bed };
+        let has_boundary = has_boundary || lowest_bed < f64::INFINITY;
         Self {
+            held_above,
             is_stirred: has_boundary || source != 0.0,
             is_held: has_boundary || stores,
             outlet: if has_boundary || source < 0.0 { BOTTOMLESS } else { outlet },

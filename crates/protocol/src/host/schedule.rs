@@ -133,7 +133,7 @@ impl Host {
             let (rows, rhs) = (fetch(run.rows, duty.rows), fetch(run.rhs, duty.rhs.or(own_rhs)));
             let past = run.past.or(run.sent_past).map(|past| fetch(past, duty.past.map(|name| name.hash)));
             let guess = duty.guess.map(|name| self.shelf.fetch(name, out));
-            let has_centre = run.aim.centre().is_some() || duty.centre.is_some();
+            let has_centre = run.centre().is_some() || duty.centre.is_some();
             let centre = has_centre.then(|| self.shelf.fetch(duty.centre?, out));
             let blobs = || {
                 let (past, guess, centre) = (if_wanted(past)?, if_wanted(guess)?, if_wanted(centre)?);
