@@ -3,11 +3,11 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use freewheel_model::{Hash, Result, Slab, Tile};
+use freewheel_model::{Error, Hash, Result, Slab, Tile};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Aquifer, invalid,
+    Aquifer, invalid, memory,
     store::{Variable, wide},
 };
 
@@ -32,18 +32,20 @@ impl History {
 
 impl Aquifer {
     /// One tile's part. What does not lie along rows or columns belongs to the first tile.
-    pub fn history(&self, tile: &Tile, is_first: bool) -> Result<History> {
-        let mut history = History::default();
+    ///
+    /// From a step that cannot be read on, a variable's digests are 0, and the reason is returned too.
+    pub fn history(&self, tile: &Tile, is_first: bool) -> Result<(History, Option<Error>)> {
+        let (mut history, mut flaw) = (History::default(), None);
         for variable in self.store.variables().filter(|it| it.length("time").is_some()) {
             let is_here = is_first || variable.length("y").or(variable.length("x")).is_some();
             let digests = match variable.name.as_str() {
                 "time" if is_first => self.digests_of_times(),
-                name if is_here && self.store.data().any(|data| data == name) => digests(variable, tile)?,
+                name if is_here && self.store.data().any(|data| data == name) => digests(variable, tile, &mut flaw)?,
                 _ => Vec::new(),
             };
             history.0.insert(variable.name.clone(), digests);
         }
-        Ok(history)
+        Ok((history, flaw))
     }
 
     /// Dates may be saved in other units each time.
@@ -54,7 +56,7 @@ impl Aquifer {
     }
 }
 
-fn digests(variable: &Variable, tile: &Tile) -> Result<Vec<u64>> {
+fn digests(variable: &Variable, tile: &Tile, flaw: &mut Option<Error>) -> Result<Vec<u64>> {
     let mut names = Vec::from_iter(variable.dimensions.iter().map(String::as_str).filter(|&name| name != "time"));
     names.sort_unstable();
     if names.len() > MOST_AXES {
@@ -68,10 +70,22 @@ fn digests(variable: &Variable, tile: &Tile) -> Result<Vec<u64>> {
     let [n0, n1, n2, n3] = axes.each_ref().map(|(_, range)| (range.end - range.start) as usize);
     let (steps, per_step) =
         (variable.length("time").unwrap_or(0), [n0, n1, n2, n3].into_iter().fold(1, usize::saturating_mul));
-    let (mut digests, at_once) = (Vec::new(), (VALUES_AT_ONCE / per_step.max(1) as u64).max(1));
-    for first in (0..steps).step_by(at_once as usize) {
+    let (mut digests, mut at_once) = (Vec::new(), (VALUES_AT_ONCE / per_step.max(1) as u64).max(1));
+    while let Some(first) = Some(digests.len() as u64).filter(|&first| first < steps) {
         let ([a, b, c, d], times) = (axes.clone(), first..steps.min(first + at_once));
-        let field = variable.read([("time", times.clone()), a, b, c, d])?;
+        let field = match variable.read([("time", times.clone()), a, b, c, d]) {
+            Err(Error::Invalid(_)) if at_once > 1 => {
+                at_once = (times.end - first).div_ceil(2);
+                continue;
+            }
+            Err(error @ Error::Invalid(_)) if first > 0 => {
+                memory::check_one("a digest of each step", steps.saturating_mul(8))?;
+                flaw.get_or_insert(error);
+                digests.resize(steps as usize, 0);
+                break;
+            }
+            field => field?,
+        };
         for step in 0..times.count() {
             let mut values = Vec::with_capacity(per_step + 2);
             values.extend([tile.rows.start, tile.columns.start].map(f64::from));

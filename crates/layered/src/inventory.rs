@@ -72,6 +72,10 @@ impl Contents {
         hash == self.hash() || hash == hash_of_variable(&self.aliases)
     }
 
+    pub fn are_those_of(&self, model: &Origin) -> bool {
+        self.as_known_to(model).into_iter().map(|(name, hash)| (name, Some(hash))).eq(model.variables.clone())
+    }
+
     /// The variables' hashes, with each that a model knows by its alias under that.
     pub fn as_known_to(&self, model: &Origin) -> BTreeMap<String, Hash> {
         let known = self.aliases.iter().filter(|&(name, &alias)| model.variables.get(name) == Some(&Some(alias)));

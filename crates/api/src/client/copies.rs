@@ -59,10 +59,7 @@ impl Client {
             )));
         }
         // A store that has only been sealed since it was loaded is still that model's.
-        let is_same = |it: &Origin| {
-            contents.as_known_to(it).into_iter().map(|(name, hash)| (name, Some(hash))).eq(it.variables.clone())
-        };
-        origin.is_sealed &= !stored.is_some_and(|it| !it.is_sealed && is_same(it));
+        origin.is_sealed &= !stored.is_some_and(|it| !it.is_sealed && contents.are_those_of(it));
         let hashes = contents.as_known_to(stored.filter(|_| !origin.is_sealed).unwrap_or(&origin));
         origin.variables = hashes.into_iter().map(|(name, hash)| (name, Some(hash))).collect();
         Ok(Layout { origin: Some(origin), ..layout })

@@ -52,6 +52,8 @@ pub struct TimeSlot {
     pub lineage: Value,
     /// Empty if the model is steady.
     pub times: Vec<f64>,
+    /// The number of the step at each.
+    pub steps: Vec<u32>,
     /// Whether the last of those was asked for, and is not kept just for being the last.
     pub wants_last_time: bool,
     pub dates: Option<Dates>,
@@ -67,6 +69,7 @@ impl TimeSlot {
             simulation: asked,
             lineage: Value::Null,
             times: Vec::new(),
+            steps: Vec::new(),
             wants_last_time: false,
             dates: None,
             index: 0,
@@ -115,13 +118,14 @@ impl Place {
 pub struct Postponed {
     job: u64,
     state: usize,
-    previous: Map<String, Value>,
+    previous: Vec<Map<String, Value>>,
 }
 
 impl Destination {
     /// A slot with no times is for the result of one `reader`.
     fn export(&self, grid: Grid, slot: Option<TimeSlot>, reader: Option<&Reader>) -> Export {
         let lineage = slot.as_ref().filter(|slot| !slot.times.is_empty());
+        let steps = lineage.map(|slot| slot.steps.clone()).unwrap_or_default();
         let own_times = match lineage {
             Some(slot) => Some(Timetable { dates: slot.dates.clone(), ..Timetable::default() }),
             None => reader.and_then(|it| it.job.timetable.as_deref().cloned()),
@@ -144,7 +148,20 @@ impl Destination {
         };
         let when = times.map_or_else(|| reader.map_or(When::Steady, Reader::when), When::Along);
         let sites = Vec::new();
-        Export { store, token, lineage, wants_last_time, grid, chunk, when, own_times, content, is_by_site, sites }
+        Export {
+            store,
+            token,
+            lineage,
+            wants_last_time,
+            steps,
+            grid,
+            chunk,
+            when,
+            own_times,
+            content,
+            is_by_site,
+            sites,
+        }
     }
 }
 
@@ -190,7 +207,10 @@ impl Reader {
         let places = match self.left_to_finish(&export, &unclaimed).await? {
             Some(places) => places,
             None => {
-                let previous = known.iter().rev().nth(1).map(|it| it.attributes()).unwrap_or_default();
+                // Those before the last that this run has written were looked at then.
+                let earlier = &known[..known.len() - 1];
+                let since = earlier.iter().rposition(|it| !matches!(it, KnownAs::Job(_))).unwrap_or(0);
+                let previous = Vec::from_iter(earlier[since..].iter().map(|it| it.attributes()));
                 let Some(places) =
                     self.write_everywhere(&export, &unclaimed, (state, previous.clone()), is_last, progress).await?
                 else {
@@ -256,7 +276,7 @@ impl Reader {
         &self,
         export: &Export,
         unclaimed: &[Place],
-        (state, previous): (usize, Map<String, Value>),
+        (state, previous): (usize, Vec<Map<String, Value>>),
         has_written_the_rest: bool,
         progress: &Progress,
     ) -> Result<Option<Vec<Place>>> {

@@ -23,6 +23,9 @@ use crate::{
 
 const MOST_WINDOWS_AT_ONCE: usize = 128;
 
+/// A history, what was read for it, and why some steps could not be.
+pub(crate) type Chronicle = (History, Vec<Reading>, Option<Error>);
+
 impl Client {
     /// The layout of a stored model, with its store as that is now.
     pub(super) async fn with_present_store(&self, stored: &Layout, model: &Layered) -> Result<Layout> {
@@ -35,20 +38,36 @@ impl Client {
         Ok(Layout { origin: Some(Origin { variables, step: Some(0), ..model.origin.clone() }), ..stored.clone() })
     }
 
-    /// Each block's window is read at its site, and held against the layout's hashes.
-    pub(super) async fn survey(&self, layout: &Layout, read_by: ReadBy) -> Result<Survey> {
+    /// Of several accounts of a model's store, those that it now bears out. It is not read unless they differ.
+    pub(crate) async fn present_among(&self, accounts: &[Origin], layout: &Layout) -> Result<Vec<Origin>> {
+        let mut present = Vec::new();
+        if accounts.iter().all(|it| it.variables == accounts[0].variables) {
+            return Ok(present);
+        }
+        for account in accounts {
+            match self.compare_copies(layout, &account.store, copies::Survey::PLAIN).await {
+                Ok(found) if found.are_those_of(account) => present.push(account.clone()),
+                Err(error) if error.is_passing() => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(present)
+    }
+
+    /// Each block's window is read at its site, and held against the layout's hashes. It is partial if it comes with an error.
+    pub(super) async fn survey(&self, layout: &Layout, read_by: ReadBy) -> Result<(Survey, Option<Error>)> {
         let mut patience = self.patience();
-        let (history, readings) = loop {
+        let (history, readings, flaw) = loop {
             match self.history(layout, read_by).await {
                 Err(error) => patience.endure(error).await?,
                 Ok(read) => break read,
             }
         };
         self.hold(&readings, &Sources::of_model(layout), layout, read_by).await?;
-        Ok(Survey { origin: origin(layout)?.clone(), history })
+        Ok((Survey { origin: origin(layout)?.clone(), history, is_partial: flaw.is_some() }, flaw))
     }
 
-    async fn history(&self, layout: &Layout, read_by: ReadBy) -> Result<(History, Vec<Reading>)> {
+    async fn history(&self, layout: &Layout, read_by: ReadBy) -> Result<Chronicle> {
         let (origin, cluster) = (origin(layout)?, &self.cluster().await?);
         let read = async |block: BlockId| {
             let (site, tile) = (layout.site_of(block), layout.tile(block).expect("it is a grid").1.clone());
@@ -63,12 +82,13 @@ impl Client {
         let at_once =
             if read_by == ReadBy::Client { 4 } else { MOST_WINDOWS_AT_ONCE.min(4 * cluster.workers.len().max(1)) };
         let mut parts = stream::iter(Vec::from_iter(layout.block_ids().map(read))).buffer_unordered(at_once);
-        let (mut history, mut readings) = (History::default(), Vec::new());
-        while let Some((part, read)) = parts.try_next().await? {
+        let (mut history, mut readings, mut flaw) = Chronicle::default();
+        while let Some((part, read, its_flaw)) = parts.try_next().await? {
             history.merge(part);
             readings.extend(read);
+            flaw = flaw.or(its_flaw);
         }
-        Ok((history, readings))
+        Ok((history, readings, flaw))
     }
 
     /// Refuses heads from elsewhere that a step could not start from. Their copy lapses, as any upload does that no job takes.
@@ -105,10 +125,11 @@ impl Client {
     }
 }
 
-pub(crate) async fn read_history(origin: Origin, tile: Tile, is_first: bool) -> Result<(History, Vec<Reading>)> {
+pub(crate) async fn read_history(origin: Origin, tile: Tile, is_first: bool) -> Result<Chronicle> {
     blocking(move || {
         let aquifer = Aquifer::reopen(&origin)?;
-        Ok((aquifer.history(&tile, is_first)?, aquifer.readings()?))
+        let (history, flaw) = aquifer.history(&tile, is_first)?;
+        Ok((history, aquifer.readings()?, flaw.map(Error::from)))
     })
     .await
 }

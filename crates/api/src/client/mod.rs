@@ -70,7 +70,7 @@ pub(crate) use forced::count_steps;
 use freewheel_model::Layout;
 use freewheel_node::Handle;
 use freewheel_protocol::job_key;
-pub(crate) use growth::{grown, read_history};
+pub(crate) use growth::{Chronicle, grown, read_history};
 pub use last::Among;
 pub use layered::{Layered, ReadBy};
 pub use load::Source;
@@ -208,7 +208,7 @@ impl Client {
     }
 
     /// To be read once, before the first try of a change, so that no try can undo what is done after it.
-    async fn follows(&self) -> Result<Follows> {
+    pub(crate) async fn follows(&self) -> Result<Follows> {
         Ok(Follows { follows: Some(self.ask::<CatalogVersion>(Call::get("/v1/catalog")).await?.version) })
     }
 

@@ -134,18 +134,23 @@ impl Client {
             {
                 return Err(error);
             }
-            Some(_) => Some(self.survey(&self.with_present_store(&layout, model).await?, model.read_by).await?.into()),
+            Some(_) => match self.survey(&self.with_present_store(&layout, model).await?, model.read_by).await? {
+                (_, Some(flaw)) => return Err(flaw),
+                (survey, None) => Some(survey.into()),
+            },
             None if self.is_embedded()
                 || model.read_by == ReadBy::Workers && self.has_surveyed(&first, &layout).await? =>
             {
                 None
             }
             None => match self.survey(&layout, model.read_by).await {
-                // The simulation is to go as far as the step that cannot be read.
-                Err(Error { kind: ErrorKind::Invalid | ErrorKind::TooLarge, .. }) => {
-                    layout.origin.clone().map(|origin| Survey { origin, history: Default::default() }.into())
-                }
-                survey => Some(survey?.into()),
+                // The simulation is to go as far as the step that cannot be read. A sealed store is the same once that is put right.
+                Ok((survey, flaw)) if flaw.is_none() || !model.origin.is_sealed => Some(survey.into()),
+                Ok(_) | Err(Error { kind: ErrorKind::Invalid | ErrorKind::TooLarge, .. }) => layout
+                    .origin
+                    .clone()
+                    .map(|origin| Survey { origin, history: Default::default(), is_partial: true }.into()),
+                Err(error) => return Err(error),
             },
         };
         self.pin_heads(&mut plan, &layout).await?;
@@ -161,11 +166,14 @@ impl Client {
         Ok(())
     }
 
-    /// Whether the model's simulation has an account of the store as that was loaded, and not of a revision.
+    /// Whether the model's simulation has an account of the store as that was loaded, and not of a revision. That of one which has
+    /// failed may be partial.
     async fn has_surveyed(&self, model: &Model, layout: &Layout) -> Result<bool> {
         match self.ask::<Simulation>(Call::get(format!("/v1/simulations/{}", model.id))).await {
             Err(Error { kind: ErrorKind::NotFound, .. }) => Ok(false),
-            found => found.map(|it| it.store_hash == layout.origin.as_ref().map(hash_of_files)),
+            found => found.map(|it| {
+                it.state != SimulationState::Failed && it.store_hash == layout.origin.as_ref().map(hash_of_files)
+            }),
         }
     }
 

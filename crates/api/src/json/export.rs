@@ -36,9 +36,9 @@ pub enum ExportPart {
     Open {
         state: usize,
         vector: Hash,
-        /// Attributes that the state before it must have, if a finished store is to be changed.
+        /// Attributes that the last states before it must have, in order.
         #[serde(default)]
-        previous: Map<String, Value>,
+        previous: Vec<Map<String, Value>>,
         #[serde(default)]
         has_written_the_rest: bool,
     },

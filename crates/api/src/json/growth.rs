@@ -19,8 +19,11 @@ const BYTES_PER_STEP: usize = 4;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Survey {
     pub origin: Origin,
-    /// It is empty if some step cannot be read.
+    /// It is empty if nothing is known of the steps.
     pub history: History,
+    /// Whether the digests from some step on stand for values that could not be read.
+    #[serde(default)]
+    pub is_partial: bool,
 }
 
 /// What a simulation's record keeps of its store.
@@ -33,6 +36,8 @@ pub(crate) struct Inputs {
     /// In Base64, a short digest of each step, for a span of which only a part is certified. Up to format 8 it is empty.
     #[serde(default)]
     each_step: String,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_partial: bool,
 }
 
 impl Survey {
@@ -46,7 +51,7 @@ impl Survey {
         let spans = |all: &[u64]| spans(steps).filter_map(|it| all.get(it)).map(span).collect();
         let spans = self.history.0.iter().map(|(name, digests)| (name.clone(), spans(digests))).collect();
         let each_step = BASE64_STANDARD.encode(Vec::from_iter((0..steps).flat_map(|step| self.digest_of(step))));
-        Inputs { origin: self.origin.clone(), steps, spans, each_step }
+        Inputs { origin: self.origin.clone(), steps, spans, each_step, is_partial: self.is_partial }
     }
 
     fn digest_of(&self, step: usize) -> [u8; BYTES_PER_STEP] {
@@ -67,7 +72,7 @@ impl Inputs {
 
     /// Of all that may differ between two simulations of one model. What does not lie along time is the model's own.
     pub fn hash_of_steps(&self) -> Hash {
-        let Self { origin: _, steps, spans, each_step: _ } = self;
+        let Self { origin: _, steps, spans, each_step: _, is_partial: _ } = self;
         Hash::of(json!([steps, spans]).to_string().as_bytes())
     }
 

@@ -56,11 +56,21 @@ async fn start_batch(
     let others = || catalog.series.values().filter(|series| series.spec.model == model.id);
     // The model's simulation knows how its store has grown, or been mended.
     let simulated = simulations_of_twins(&catalog, &model).into_iter().filter(|it| Some(it.spec.length) == plan.steps);
+    let accounts = Vec::from_iter(simulated.clone().filter_map(|it| Some(Inputs::of(it)?.origin)));
+    let present = Box::pin(client.present_among(&accounts, &layout)).await?;
     let revision = |it: &SeriesRecord| Inputs::of(it).filter(|it| !it.has_files_of(layout.origin.as_ref()));
     // Some may have been abandoned before the mend. One that is taken up again keeps its number, so that tells least.
     let simulated = simulated.max_by_key(|it| {
         let certified = it.certified().count();
-        (it.spec.model == model.id, certified == it.spec.length as usize, revision(it).is_some(), certified, it.id)
+        let is_present = Inputs::of(it).is_some_and(|it| present.contains(&it.origin));
+        (
+            is_present,
+            it.spec.model == model.id,
+            certified == it.spec.length as usize,
+            revision(it).is_some(),
+            certified,
+            it.id,
+        )
     });
     plan.revision = simulated.and_then(|it| revision(it)).map(|inputs| inputs.hash_of_steps());
     // A batch that was begun from the last job is also found by that job's number.

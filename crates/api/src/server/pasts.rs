@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::{Json, extract::State};
 use bytes::Bytes;
-use freewheel_layered::{History, Reading, SavedHeads};
+use freewheel_layered::{Reading, SavedHeads};
 use freewheel_model::{BlockId, Layout, Origin, Outline, Slab, Span, Tile, Zone};
 use freewheel_protocol::ModelId;
 use utoipa_axum::routes;
@@ -12,7 +12,7 @@ use utoipa_axum::routes;
 use super::{Gateway, Routes, Worker};
 use crate::{
     Client, Error, Reader, Result, blocking,
-    client::read_history,
+    client::{Chronicle, read_history},
     json::{Past, Pinned, Which},
 };
 
@@ -26,10 +26,7 @@ pub(super) fn routes() -> Routes {
 /// Digests of what one window of a transient Zarr store holds at each time. It is private to a release of Freewheel.
 #[utoipa::path(post, path = "/v1/histories", tag = "transfer",
     request_body(content = Object, content_type = "application/json"), responses((status = 200, body = Object)))]
-async fn history(
-    State(gateway): Worker,
-    Json(asked): Json<(Origin, Tile, bool)>,
-) -> Result<Json<(History, Vec<Reading>)>> {
+async fn history(State(gateway): Worker, Json(asked): Json<(Origin, Tile, bool)>) -> Result<Json<Chronicle>> {
     let _turn = gateway.makings.acquire().await;
     read_history(asked.0, asked.1, asked.2).await.map(Json).map_err(|error| gateway.locate(error))
 }

@@ -52,6 +52,16 @@ async fn start(
     let (again, survey, name) = (std::mem::take(&mut plan.again), plan.survey.take(), plan.series_name(&model));
     let old = catalog.series.values().find(|series| series.spec.name == name);
     let layout = gateway.layout(model.id).await?;
+    // The cluster does not hear of a step that its client could not send. One that it has must not outlive a mend.
+    let stopped = match old.zip(survey.as_deref()) {
+        Some((old, survey)) if is_mended_while_sent(survey, &model, &layout, old) => {
+            gateway.check_same_attempt(old, follows).await?;
+            Some(gateway.cancel_series(&client, old).await?)
+        }
+        _ => None,
+    };
+    let follows = if stopped.is_some() { client.follows().await?.follows } else { follows };
+    let old = stopped.as_ref().or(old);
     let inputs = match &survey {
         Some(survey) => checked_inputs(survey, &model, &layout, old, simulations_of_twins(&catalog, &model))?,
         None => old.and_then(|old| Inputs::of(old)),
@@ -96,6 +106,14 @@ async fn start(
     Simulation::of(&begun, &model).map(Json)
 }
 
+fn is_mended_while_sent(survey: &Survey, model: &ModelRecord, layout: &Layout, series: &Arc<SeriesRecord>) -> bool {
+    let takes_it = |series: &Arc<_>| checked_inputs(survey, model, layout, Some(series), Vec::new()).is_ok();
+    series.state == SeriesState::Running
+        && series.spec.needs_its_client()
+        && !takes_it(series)
+        && takes_it(&SeriesRecord { state: SeriesState::Cancelled, ..SeriesRecord::clone(series) }.into())
+}
+
 /// Those of a model and of its twins, the newest first.
 pub(super) fn simulations_of_twins<'a>(catalog: &'a Catalog, model: &ModelRecord) -> Vec<&'a Arc<SeriesRecord>> {
     let is_a_twin =
@@ -114,9 +132,13 @@ fn checked_inputs(
     others: Vec<&Arc<SeriesRecord>>,
 ) -> Result<Option<Inputs>> {
     let (loaded, is_read) = (layout.origin.as_ref(), survey.steps() > 0);
+    let has_stopped = |it: &SeriesRecord| match it.state {
+        SeriesState::Running => own.is_none() && it.spec.needs_its_client(),
+        state => state != SeriesState::Finished,
+    };
     let change_since = |inputs: &Inputs, series: &SeriesRecord| match own.map_or(series, |own| own) {
-        // The step at which it failed may be mended, unless that is the first, which the model itself has.
-        series if series.state == SeriesState::Failed => inputs.change_in(survey, series.certified().count().max(1)),
+        // The step at which it stopped may be mended, unless that is the first, which the model itself has.
+        series if has_stopped(series) => inputs.change_in(survey, series.certified().count().max(1)),
         _ => inputs.change_in(survey, inputs.steps),
     };
     let mut others = others.into_iter().filter_map(|it| Some((Inputs::of(it)?, it)));
@@ -125,6 +147,7 @@ fn checked_inputs(
     let change = match (own.and_then(|it| Some((Inputs::of(it)?, it))), other) {
         (Some((inputs, _)), _) if !is_read && inputs.has_files_of(Some(&survey.origin)) => return Ok(Some(inputs)),
         (Some(_), _) if !is_read => Some("its steps were solved from another version of this store".into()),
+        (Some((inputs, _)), _) if inputs.has_files_of(Some(&survey.origin)) && inputs.is_partial => None,
         (Some((inputs, series)), _) => change_since(&inputs, series),
         _ if !has_shrunk && loaded.is_some_and(|own| own.variables == survey.origin.variables) => None,
         (None, Some((inputs, series))) => change_since(&inputs, series),

@@ -299,8 +299,8 @@ fn time_slot(
     let lineage = json!([prepared.first.id, origin.variables, plan.each, prepared.plan.stores, plan.keep.is_some()]);
     let earlier = Vec::from_iter(kept.clone().take_while(|&earlier| earlier < step).map(|earlier| known[earlier]));
     let wants_last_time = plan.keep.as_ref().is_none_or(|keep| keep.iter().any(|&it| it as usize + 1 == times.len()));
-    let times = kept.map(|step| times[step]).collect();
-    Some(TimeSlot { simulation, lineage, times, wants_last_time, dates, index: earlier.len(), earlier })
+    let (times, steps) = kept.map(|step| (times[step], step as u32)).collect();
+    Some(TimeSlot { simulation, lineage, times, steps, wants_last_time, dates, index: earlier.len(), earlier })
 }
 
 /// List the transient models that the cluster is solving, or has solved

@@ -24,6 +24,10 @@ pub(super) const RECORDS: &str = "freewheel-states";
 /// With a claim's marker, it names the file that has the export's lineage and times.
 const PEDIGREE: &str = "-lineage";
 
+/// A lineage, its times and their steps. Up to format 8 the steps were not recorded.
+#[derive(Serialize, Deserialize)]
+struct Pedigree(Hash, Vec<f64>, #[serde(default)] Vec<u32>);
+
 #[derive(Serialize, Deserialize)]
 struct Finished {
     lineage: Hash,
@@ -65,9 +69,9 @@ impl Export {
         let (mut markers, times) = (Vec::new(), self.times());
         let Some(lineage) = self.lineage else { return Ok(markers) };
         let Some(location) = Location::if_present(&self.store)? else { return Ok(markers) };
-        let leads_here = |(its, earlier): (Hash, Vec<f64>)| {
-            let fits = |(last, others)| Some(last) <= times.last() && times.starts_with(others);
-            its == lineage && earlier.len() <= times.len() && earlier.split_last().is_some_and(fits)
+        // A mend may move the times of steps that were not certified, and so were not written.
+        let leads_here = |Pedigree(its, its_times, its_steps)| {
+            its == lineage && (leads_to(&its_times, times) || leads_to(&its_steps, &self.steps))
         };
         for file in location.top()?.files.iter().filter(|file| !file.starts_with(&markers_of(self.token))) {
             if let Some(marker) = file.strip_suffix(PEDIGREE)
@@ -95,7 +99,11 @@ impl Export {
         let (Some(lineage), When::Along(times)) = (self.lineage, &self.when) else { return Ok(()) };
         let (location, pedigree) = (&claim.location, claim.marker() + PEDIGREE);
         if location.size(&pedigree)?.is_none()
-            && !location.write_while(&pedigree, json!((lineage, times)).to_string(), || claim.stands())?
+            && !location.write_while(
+                &pedigree,
+                json!(Pedigree(lineage, times.clone(), self.steps.clone())).to_string(),
+                || claim.stands(),
+            )?
         {
             return location.remove(&pedigree);
         }
@@ -171,6 +179,12 @@ impl Export {
         }
         Ok(Opened::Now)
     }
+}
+
+/// Whether the later has all of the earlier, but for a last that may have been kept just for being the last.
+fn leads_to<T: PartialOrd>(earlier: &[T], later: &[T]) -> bool {
+    let fits = |(last, others)| Some(last) <= later.last() && later.starts_with(others);
+    earlier.len() <= later.len() && earlier.split_last().is_some_and(fits)
 }
 
 impl Finished {

@@ -13,6 +13,7 @@
 mod arrays;
 mod claim;
 mod earlier;
+mod gaps;
 mod growth;
 mod model;
 mod sites;
@@ -56,6 +57,9 @@ pub struct Export {
     /// Whether its last time was asked for, and is not kept just for being the last.
     #[serde(default)]
     pub wants_last_time: bool,
+    /// The number of the simulation's step at each of its times.
+    #[serde(default)]
+    pub steps: Vec<u32>,
     pub grid: Grid,
     /// A chunk has so many rows and columns, all layers, one time and a few systems.
     pub chunk: u32,
@@ -143,16 +147,17 @@ impl Export {
         }
     }
 
-    /// Lets a state be written from this vector.
+    /// Lets a state be written from this vector. `previous` are attributes of the last states before it.
     pub fn open(
         &self,
         nonce: u64,
         (state, vector): (usize, Hash),
-        previous: &Map<String, Value>,
+        previous: &[Map<String, Value>],
         has_written_the_rest: bool,
     ) -> Result<Opened> {
         let claim = self.claim(nonce)?;
-        self.check_has_no_gap(&claim, state)?;
+        self.check_has_no_gap(&claim, state, previous)?;
+        let previous = &previous.last().cloned().unwrap_or_default();
         if self.lineage.is_some()
             && self.disinherit(&claim, (state, vector), previous, has_written_the_rest)? == Opened::Last
         {
@@ -161,18 +166,12 @@ impl Export {
         Ok(if claim.open_state(state, vector)? { Opened::Now } else { Opened::Never })
     }
 
-    /// A simulation's states are written in order, and each may then be discarded. So none is added after one that is missing.
-    fn check_has_no_gap(&self, claim: &Claim, state: usize) -> Result<()> {
-        let Some(before) = state.checked_sub(1).filter(|_| self.lineage.is_some()) else { return Ok(()) };
-        // The states' files also go when the claim ends.
-        if claim.state(before)?.is_some() || claim.is_finished()? || !claim.stands()? {
-            return Ok(());
-        }
-        // A claim that has added nothing would only stand in the way of the right one.
-        if (0..self.states()).all(|state| claim.state(state).is_ok_and(|it| it.is_none())) {
-            claim.release()?;
-        }
-        Err(self.lacks(before))
+    fn is_from_another_run(&self, state: usize) -> freewheel_model::Error {
+        invalid!(
+            "{} cannot be finished: its state {state} is from another run of this simulation; \
+             run this one again or, if that step's job has been deleted, give the store that has it, or solve it anew",
+            self.store
+        )
     }
 
     fn lacks(&self, state: usize) -> freewheel_model::Error {
@@ -226,11 +225,7 @@ impl Export {
         };
         let (vectors, records): (Vec<Hash>, Vec<Record>) = (0..self.states()).map(read).collect::<Result<_>>()?;
         if let Some(state) = records.iter().zip(expected).position(|(record, expected)| !record.has(expected)) {
-            return Err(invalid!(
-                "{} cannot be finished: its state {state} is from another run of this simulation; \
-                 run this one again or, if that step's job has been deleted, remove the store and solve it anew",
-                self.store
-            ));
+            return Err(self.is_from_another_run(state));
         }
         let (frame, mut files) = (self.frame(layout)?, BTreeMap::<&str, BTreeMap<String, Hash>>::new());
         for ((name, file), &hash) in records.iter().flat_map(|it| &it.chunks).map(|(path, hash)| (split(path), hash)) {
