@@ -129,3 +129,16 @@ def test_an_export_that_was_begun_without_a_site_is_finished_without_it(sites):
     cluster.run(*fetch).json()
     assert not (far.folder / "results/heads.zarr").exists()
     assert_is_whole(cluster, [near], fetch)
+
+
+def test_heads_that_were_solved_anew_without_a_site_do_not_go_beside_its_part(sites):
+    cluster, (near, _), fetch = sites
+    simulate = "simulate", cluster.home / "plain.zarr", *fetch[2:]
+    near.fault = lambda it: (403, b"") if (it.verb, it.key) == ("PUT", "results/heads.zarr/zarr.json") else None
+    assert cluster.run(*simulate).status != 0
+    near.fault = lambda request: None
+    for name in cluster.workers[2:4]:
+        cluster.kill(name)
+    wait_until(lambda: any(it["absent"] for it in cluster.ask("GET", "/v1/cluster")["sites"]), "its absence", 180)
+    assert "has a part at site1" in refusal(cluster.run(*simulate).lines[-1])
+    assert not (near.folder / "results/heads.zarr/zarr.json").exists()

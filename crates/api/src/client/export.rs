@@ -245,12 +245,15 @@ impl Reader {
         let recorded = try_join_all(Vec::from_iter(firsts.values().map(survey))).await?;
         // They differ only if the store was begun anew without a site.
         let sites = recorded.into_iter().filter(|it| !it.is_empty()).min_by_key(Vec::len).unwrap_or_default();
-        let place = |site: &String| {
-            let block = firsts.get(site).copied().or_else(|| self.layout.blocks_at(site).next())?;
-            Some(Place { block, nonce: 0, site: Some(site.clone()) })
+        let sites = if sites.is_empty() { firsts.keys().cloned().collect() } else { sites };
+        let place = |site: String| match firsts.get(&site).copied().or_else(|| self.layout.blocks_at(&site).next()) {
+            Some(block) => Ok(Place { block, nonce: 0, site: Some(site) }),
+            None => Err(Error::conflict(format!(
+                "{} has a part at {site}, where none of these heads lie; give another store",
+                export.store
+            ))),
         };
-        let places = Vec::from_iter(sites.iter().filter_map(place));
-        Ok(if places.is_empty() { firsts.keys().filter_map(place).collect() } else { places })
+        sites.into_iter().map(place).collect()
     }
 
     /// If an earlier attempt had finished the first site's place and not every other's, those that it still holds.
