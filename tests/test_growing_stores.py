@@ -167,3 +167,12 @@ def test_so_it_does_once_the_simulation_has_other_kept_steps(cluster, name, simu
     cluster.run("simulate", longer, "--name", name, "--keep-every", 5).json()
     simulate(WHOLE, 11, "--keep-every", 5).json(BAD_INPUT)
     assert_has(out, [3])
+
+
+def test_a_simulation_that_asks_for_its_newest_step_each_day_grows(cluster, name, tmp_path):
+    begun = set()
+    for steps in 2, 3, 4:
+        store = write(WHOLE.isel(time=slice(steps)), tmp_path / "days.zarr")
+        cluster.run("simulate", store, "--name", name, "--keep", steps - 1, "--discard").json()
+        begun.add(cluster.ask("GET", f"/v1/simulations/{name}")["id"])
+    assert len(begun) == 1

@@ -38,6 +38,9 @@ pub(crate) struct Inputs {
     each_step: String,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_partial: bool,
+    /// The first step that was asked for while it was the last, and not once the simulation grew. A store of format 8 may have it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_dropped: Option<u32>,
 }
 
 impl Survey {
@@ -51,7 +54,14 @@ impl Survey {
         let spans = |all: &[u64]| spans(steps).filter_map(|it| all.get(it)).map(span).collect();
         let spans = self.history.0.iter().map(|(name, digests)| (name.clone(), spans(digests))).collect();
         let each_step = BASE64_STANDARD.encode(Vec::from_iter((0..steps).flat_map(|step| self.digest_of(step))));
-        Inputs { origin: self.origin.clone(), steps, spans, each_step, is_partial: self.is_partial }
+        Inputs {
+            origin: self.origin.clone(),
+            steps,
+            spans,
+            each_step,
+            is_partial: self.is_partial,
+            first_dropped: None,
+        }
     }
 
     fn digest_of(&self, step: usize) -> [u8; BYTES_PER_STEP] {
@@ -65,6 +75,10 @@ impl Inputs {
         serde_json::from_str(&series.spec.inputs).ok()
     }
 
+    pub fn with_first_dropped(self, first_dropped: Option<u32>) -> Self {
+        Self { first_dropped, ..self }
+    }
+
     /// Whether its store had the very files that this origin names.
     pub fn has_files_of(&self, origin: Option<&Origin>) -> bool {
         origin.is_some_and(|origin| origin.variables == self.origin.variables)
@@ -72,7 +86,7 @@ impl Inputs {
 
     /// Of all that may differ between two simulations of one model. What does not lie along time is the model's own.
     pub fn hash_of_steps(&self) -> Hash {
-        let Self { origin: _, steps, spans, each_step: _, is_partial: _ } = self;
+        let Self { origin: _, steps, spans, each_step: _, is_partial: _, first_dropped: _ } = self;
         Hash::of(json!([steps, spans]).to_string().as_bytes())
     }
 

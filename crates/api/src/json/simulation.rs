@@ -138,14 +138,18 @@ impl Plan {
     }
 
     /// Whether it asks the same of so many first steps as the other, which had no more.
-    pub(crate) fn continues(&self, other: &Self, steps: u32, has_grown: bool) -> bool {
+    pub(crate) fn continues(&self, other: &Self, steps: u32) -> bool {
         let first_steps = |plan: &Self| {
             let keep = plan.keep.as_ref().map(|all| all.iter().copied().filter(|step| step + 1 < steps).collect());
             let each = Submission { atol: plan.each.atol.filter(|&atol| atol != 0.0), ..plan.each.clone() };
             json!(Self { each, keep, sent: None, ..plan.clone() })
         };
-        let wants_last = |plan: &Self| plan.keep.as_ref().is_none_or(|all| all.iter().any(|step| step + 1 == steps));
-        first_steps(self) == first_steps(other) && (wants_last(self) || !wants_last(other) || !has_grown)
+        first_steps(self) == first_steps(other)
+    }
+
+    /// Whether a step is kept even if it is not the last.
+    pub(crate) fn asks_for(&self, step: u32) -> bool {
+        self.keep.as_ref().is_none_or(|keep| keep.contains(&step))
     }
 
     /// What its first step's past is copied from, if the series has no start of its own.
@@ -154,7 +158,7 @@ impl Plan {
     }
 
     pub fn keeps(&self, step: usize, steps: usize) -> bool {
-        step + 1 >= steps || self.keep.as_ref().is_none_or(|keep| keep.contains(&(step as u32)))
+        step + 1 >= steps || self.asks_for(step as u32)
     }
 }
 

@@ -79,9 +79,12 @@ async fn start(
     let from_job = gateway.start_in_own_blocks(&plan, &layout, old).await?;
 
     let earlier = old.and_then(|old| Some((old, Simulation::of(old, &model).ok()?.plan)));
-    let same = earlier.filter(|(old, its)| {
-        old.spec.length as usize <= steps && plan.continues(its, old.spec.length, old.spec.length as usize != steps)
+    let same = earlier.filter(|(old, its)| old.spec.length as usize <= steps && plan.continues(its, old.spec.length));
+    let first_dropped = same.as_ref().and_then(|(old, its)| {
+        let last = Some(old.spec.length - 1).filter(|&last| last as usize + 1 < steps);
+        Inputs::of(old).and_then(|it| it.first_dropped).or(last.filter(|&it| its.asks_for(it) && !plan.asks_for(it)))
     });
+    let inputs = inputs.map(|inputs| inputs.with_first_dropped(first_dropped));
     let (same, plan) = (same.map(|(old, _)| old), SeriesPlan::Simulation(plan));
     if old.is_some_and(|old| same.is_none() && old.state == SeriesState::Running && !old.spec.needs_its_client()) {
         return Err(Error::conflict(format!(
@@ -235,7 +238,8 @@ impl Gateway {
         };
         let Simulation { certified, plan, .. } = Simulation::of(&series, &model)?;
         let step = certified.iter().position(|&it| it == job);
-        Ok(step.zip(plan.keep).is_some_and(|(step, keep)| !keep.contains(&(step as u32))))
+        let dropped = Inputs::of(&series).and_then(|it| it.first_dropped);
+        Ok(step.map(|it| it as u32).is_some_and(|step| !plan.asks_for(step) && Some(step) != dropped))
     }
 
     /// A name also stands for the twins that have had it.
