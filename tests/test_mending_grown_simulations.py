@@ -4,7 +4,8 @@ import pytest
 
 from lab import wait_until
 from operated_cluster import OperatedCluster
-from valley import through, valley, write
+from test_retention import survives
+from valley import refusal, through, valley, write
 
 
 def simulate(cluster, folder, times, *options):
@@ -25,13 +26,18 @@ def test_it_gets_a_lost_block_of_its_model_back(tmp_path, options):
         assert cluster.run("verify", last["id"]).status == 0
 
 
-def test_it_begins_anew_without_its_site(tmp_path):
+def test_it_begins_anew_without_its_site_only_when_asked(tmp_path):
     with OperatedCluster(tmp_path, "--sites=3", "--workers=6") as cluster:
         first = simulate(cluster, tmp_path, 2)
+        wait_until(lambda: survives(cluster, first["id"])["site_with_equations"], "it to cross", 120)
         [site] = cluster.ask("GET", f"/v1/models/{first['model']}/layout")["sites"]
         workers = zip(cluster.workers, cluster.plan["workers"], strict=True)
         for name in [name for name, worker in workers if f"site{worker['site']}" == site]:
             cluster.kill(name)
-        wait_until(lambda: cluster.run("jobs").status == 0, "the others to answer")
+        wait_until(lambda: any(it["absent"] for it in cluster.run("workers").json()["sites"]), "its absence")
+        store = write(through(range(1, 4), valley()), tmp_path / "days.zarr")
+        assert "`freewheel rebalance days`" in refusal(cluster.run("simulate", store).lines[-1])
+        assert [model["id"] for model in cluster.ask("GET", "/v1/models")] == [first["model"]]
+        cluster.run("rebalance", "days").json()
         last = simulate(cluster, tmp_path, 3)
         assert last["certified"] and last["model"] != first["model"]

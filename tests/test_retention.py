@@ -233,6 +233,21 @@ def test_a_reader_that_was_killed_holds_nothing_and_one_that_is_paused_holds_all
     wait_until(lambda: stored(cluster, basin)[0].isdisjoint(jobs), "the members to go")
 
 
+def test_a_killed_readers_hanging_up_does_not_drop_the_one_that_takes_its_place(operated, tmp_path):
+    cluster, basin = operated, operated.run("load", "basin:side=16").json()["name"]
+    command = "series", basin, saved(tmp_path / "plan.json", {"scenarios": [{"night": at} for at in range(1, 21)]})
+    killed_after(1, cluster, *command)
+    with held_up(cluster, *command, "--out", tmp_path / "paused") as paused:
+        paused.stdout.readline()
+        paused.send_signal(signal.SIGSTOP)
+        # Longer than the silence after which a reader that has hung up is dropped.
+        time.sleep(8)
+        assert cluster.run(*command, "--discard").status == 0
+        paused.send_signal(signal.SIGCONT)
+        paused.communicate(timeout=120)
+        assert paused.returncode == 0 and len(list((tmp_path / "paused").glob("*.npy"))) == 20
+
+
 def test_a_member_that_the_cluster_could_not_observe_goes_once_its_reader_has(cluster, name, tmp_path):
     cluster.run("load", store := write(valley(), tmp_path / "valley.zarr"), "--name", name).json()
     start = cluster.run("submit", name, "--wait").json()["id"]

@@ -75,9 +75,11 @@ impl Client {
         if self.is_embedded() {
             return work(Bookmark::default()).await;
         }
+        let own = getrandom::u64().expect("the system has random numbers");
         let (reader, _name) = match take_number(series) {
-            Ok((reader, name)) => (reader, Some(name)),
-            Err(_) => (getrandom::u64().expect("the system has random numbers"), None),
+            // The upper half tells it from a dead reader whose place it takes, and whose hanging up may still be under way.
+            Ok((number, name)) => (own << 32 | u64::from(number as u32), Some(name)),
+            Err(_) => (own, None),
         };
         let bookmark = Bookmark { reader: Some(reader), ..Bookmark::default() };
         let (client, place) = (self.clone(), bookmark.unread.clone());

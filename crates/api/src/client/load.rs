@@ -148,9 +148,16 @@ impl Client {
                 // The store may only have grown. It is then another, but its first step still gives the model's very blocks.
                 if seals == Seals::Checked
                     && outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Conflict)
-                    && self.model(name).await?.has_flows
+                    && let Model { id, has_flows: true, .. } = self.model(name).await?
                 {
-                    let as_stored = Layout { origin: stored, ..layout.clone() };
+                    let (as_stored, its_own) = (Layout { origin: stored, ..layout.clone() }, self.layout(id).await?);
+                    // A twin would solve its whole history again, and could not add to its store of heads.
+                    if as_stored != *its_own && as_stored.is_relocation_of(&its_own) {
+                        return Err(Error::unavailable(format!(
+                            "a site that has part of {name} is away. Run this again once it is back or, to solve every \
+                             step anew at the other sites, once you have run `freewheel rebalance {name}`"
+                        )));
+                    }
                     match self.store_read(&label, as_stored, layout.into(), read_by, progress).await {
                         Ok(_) | Err(Error { kind: ErrorKind::Conflict, .. }) => {}
                         Err(error) => return Err(error),

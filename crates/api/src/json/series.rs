@@ -59,7 +59,7 @@ pub struct Discard {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Collecting {
-    /// Any number that no other reader has.
+    /// Any number that no other reader has. It takes the place of any with the same lower 32 bits.
     pub reader: u64,
     /// The place of the first member that it has yet to read, or `null` if it has done.
     pub from: Option<u32>,

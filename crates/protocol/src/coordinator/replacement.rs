@@ -49,7 +49,7 @@ impl Coordinator {
         sites.0.iter().any(|(name, site)| {
             let cover = |dataset| site.covers.as_ref().and_then(|covers| covers.datasets.get(dataset));
             if site.reachable {
-                return result.datasets.iter().filter_map(cover).flatten().any(|(_, held)| held.may_be_more);
+                return cover(&result.result).into_iter().flatten().any(|(_, held)| held.may_be_more);
             }
             // What the site told an earlier coordinator is not known.
             result.result.0 < self.ledger.numbering.first

@@ -47,6 +47,10 @@ impl Attendance {
         self.roster.as_ref().is_some_and(|roster| BTreeSet::from_iter(roster.values()).len() == 1)
     }
 
+    pub fn listed(&self) -> Option<impl Iterator<Item = WorkerId>> {
+        Some(self.roster.as_ref()?.keys().copied())
+    }
+
     pub fn is_full(&self, members: &Members) -> bool {
         self.roster.as_ref().is_some_and(|roster| roster.keys().all(|id| members.alive.contains_key(id)))
     }

@@ -45,10 +45,12 @@ impl Lead {
 
     /// Whether every disk on the roster has said all that it has.
     pub(super) fn have_all_disks_answered(&self) -> bool {
+        self.attendance.is_full(&self.members) && self.members.alive.keys().all(|&id| self.has_its_disk_answered(id))
+    }
+
+    pub(super) fn has_its_disk_answered(&self, id: WorkerId) -> bool {
         let is_read = |member: &Member| !member.profile.has_unreadable_blobs;
-        self.attendance.is_full(&self.members)
-            && self.members.alive.values().all(is_read)
-            && self.members.hung.is_empty()
+        self.members.alive.get(&id).is_some_and(is_read) && !self.members.hung.contains(&id)
     }
 
     /// Whether to read the roster now: at once when something goes missing, and then whenever the store `is_read` anyway.

@@ -37,6 +37,7 @@ impl Coordinator {
         let Ok(mut readers) = self.series(id).map(|it| it.readers.clone()) else { return Ok(Some(Reply::Done)) };
         readers.remove(&reader);
         if let Some(from) = from {
+            readers.retain(|&forerunner| forerunner as u32 != reader as u32);
             let heard_at = |other: &u64| self.conductor.readers.get(&(id, *other)).map(|&(_, heard_at)| heard_at);
             if let Some(silent) = readers.iter().copied().min_by_key(heard_at).filter(|_| readers.len() >= MOST_READERS)
             {

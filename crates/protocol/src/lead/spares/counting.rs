@@ -50,7 +50,7 @@ impl Spares {
                 }
                 let wards = self.wards.entry(account.care.model).or_insert_with(|| scene.wards(layout));
                 let before = account.cover.take();
-                let may_be_more = self.has_silent_disks && Some(dataset) <= self.newest_at_a_loss;
+                let may_be_more = Some(dataset) <= self.newest_on_a_silent_disk;
                 needs.insert(dataset, scene.count(dataset, account, wards, may_be_more));
                 account.blobs = blobs;
                 self.open.insert(dataset);

@@ -67,9 +67,9 @@ pub(super) struct Spares {
     wards: BTreeMap<ModelId, Vec<Ward>>,
     /// How many machines and racks a block can be spread over.
     breadth: (usize, usize),
-    /// The newest dataset when a disk last went, or when this lead began. No silent disk has a later one.
-    newest_at_a_loss: Option<DatasetId>,
-    has_silent_disks: bool,
+    /// The newest dataset when each was first missed by this lead. It has no later one.
+    silent_disks: BTreeMap<WorkerId, Option<DatasetId>>,
+    newest_on_a_silent_disk: Option<DatasetId>,
     hung_disks: usize,
     /// The disks with room, and the other leads in reach.
     means: (Vec<WorkerId>, BTreeMap<String, Holder>),
@@ -219,7 +219,6 @@ impl Spares {
     }
 
     fn forget_counts(&mut self) {
-        self.newest_at_a_loss = self.accounts.keys().next_back().copied();
         self.accounts.values_mut().for_each(|account| (account.cover, account.is_complete) = (None, false));
         self.open.extend(self.accounts.keys());
         (self.has_news, self.tells_at) = (true, Time::ZERO);
@@ -263,6 +262,15 @@ impl Spares {
         }
     }
 
+    /// Returns the newest dataset that any of them may have.
+    fn note_silent_disks(&mut self, lead: &Lead) -> Option<DatasetId> {
+        let newest = self.accounts.keys().next_back().copied();
+        let Some(listed) = lead.attendance.listed() else { return newest };
+        let silent = listed.filter(|&id| !lead.has_its_disk_answered(id));
+        self.silent_disks = silent.map(|id| (id, self.silent_disks.get(&id).copied().unwrap_or(newest))).collect();
+        self.silent_disks.values().copied().max()?
+    }
+
     fn note_changes(&mut self, scene: &Scene) {
         let means = (scene.disks.with_room().collect(), scene.partners.clone());
         let breadth = (scene.disks.machines.min(scene.lead.most_copies), scene.disks.racks.min(2));
@@ -283,10 +291,8 @@ impl Spares {
         if std::mem::replace(&mut self.hung_disks, hung_disks) != hung_disks {
             self.forget_counts();
         }
-        let has_silent_disks = !scene.lead.have_all_disks_answered();
-        if std::mem::replace(&mut self.has_silent_disks, has_silent_disks) != has_silent_disks
-            || breadth != self.breadth
-        {
+        let newest = self.note_silent_disks(scene.lead);
+        if std::mem::replace(&mut self.newest_on_a_silent_disk, newest) != newest || breadth != self.breadth {
             self.accounts.values_mut().for_each(|account| account.is_complete = false);
             self.open.extend(self.accounts.keys());
         }

@@ -237,6 +237,37 @@ fn nothing_is_called_lost_while_the_site_of_its_spare_is_off() {
 }
 
 #[test]
+fn a_dead_machine_keeps_no_later_result_from_being_replaced() {
+    play(0..3, &[5, 5], async |simulation, client, _| {
+        simulation.world().network.is_closed_to_spares = true;
+        (0..10).for_each(|node| simulation.world().crash(Node(node), Death::Killed));
+        (0..10).for_each(|node| simulation.world().start(Node(node)));
+        let cube = problem(simulation, "cube:side=4,seed=1", 8);
+        client.load(&cube).await?;
+        simulation.sleep(A_WHILE).await;
+        let seated = ["lead/", "coordinator"].map(|seat| simulation.world().seated(seat)).concat();
+        let others = Vec::from_iter((5..10).map(Node).filter(|it| !seated.contains(it)));
+        simulation.world().crash(others[0], Death::Killed);
+        simulation.sleep(A_WHILE).await;
+        for key in ["monday", "tuesday", "wednesday"] {
+            let mut order = order(key, &cube);
+            order.options.keep_last = std::num::NonZeroU32::new(1);
+            let job = see_certified(client, submit(client, &order).await?).await?;
+            if key != "wednesday" {
+                simulation.auditor().expect_deletion(job.id.0);
+            }
+            simulation.world().crash(others[1], Death::Killed);
+            simulation.sleep(A_WHILE).await;
+            simulation.world().start(others[1]);
+            simulation.sleep(A_WHILE).await;
+        }
+        assert_eq!(simulation.auditor().catalog.job_lines().count(), 1);
+        simulation.world().start(others[0]);
+        Ok(())
+    });
+}
+
+#[test]
 fn spares_on_a_disk_that_hangs_cross_again() {
     play(0..4, &[4, 2], async |simulation, client, _| {
         let job = certify(simulation, client, "crossed", 12).await?;
