@@ -139,3 +139,6 @@ An independent check went through these, and its verdicts replace those above. N
 | `test_untold_limit` | Left | It does not hold N31's fix. The scenes on that page do |
 | The checkers of aquifers | Left | `random_aquifers` has the solver's supports. `terrains/balance.py` has none, and sees any water that they carry |
 | The grid's transfers, `stall` 27108603, and tests that need root | **Not checked again** | |
+
+`--chain` 295 and 363 then failed, since a discarded step stayed. We guessed that it was only late, but it was there 40 s later. It is on an uploaded model, with three copies, and the last step on a derived one, with two.
+So it stays by [the rule](deletions.md), and the story now allows just that case. Nobody else has checked this change.

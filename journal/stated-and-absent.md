@@ -27,3 +27,5 @@ So an unsealed store is refused where it is read, with the step that settles it.
   **This is a choice with a cost:** an unsealed store that loses the one chunk of `convertible=True` is solved as confined, with a warning. Only a seal shows that loss.
 
 A lost variable leaves a trace only in consolidated metadata, which xarray writes by default. With neither that nor a seal, nothing can tell.
+
+The province itself leaves out chunks, wherever one has no river or no sea, so its store must be sealed. So must that of [H1](bugs/H1-the-province-stood-still.md)'s reproduction, which lacks one chunk of `river_stage` among present ones, exactly as J50's does: no rule on the bytes opens the first and refuses the second.

@@ -184,7 +184,9 @@ impl Plot {
                 Keep::Steps(kept) => !kept.contains(&index),
                 Keep::Extracts => true,
             };
-            require!(Tidy, member.is_deleted || !is_unwanted, "member {index} was not to be kept: {member:?}");
+            let may_stay =
+                !is_unwanted || self.is_chain && member.is_released && is_the_safest(&client, member.job).await?;
+            require!(Tidy, member.is_deleted || may_stay, "member {index} was not to be kept: {member:?}");
         }
         self.count("series finished");
         if series.spec.is_batch() {
@@ -223,4 +225,13 @@ impl Plot {
             }
         }
     }
+}
+
+/// An uploaded model has three copies and a derived one two, so a step on the first is not replaced by one on the second.
+async fn is_the_safest(client: &Client, step: freewheel_protocol::JobId) -> Result<bool, Breach> {
+    let Ok(Reply::Safety(safety)) = client.ask(Request::Safety(None)).await? else { return Ok(false) };
+    let mut results = safety.results.iter().skip_while(|it| it.job != step);
+    let Some((own, last)) = results.next().zip(results.last()) else { return Ok(false) };
+    Ok(own.model != last.model
+        && own.survival.zip(last.survival).is_some_and(|(own, last)| own.machines > last.machines))
 }
