@@ -130,6 +130,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [sealing.md](sealing.md) | Telling a lost chunk of Zarr from an empty one, and a stale copy from a true one |
 | [stated-and-absent.md](stated-and-absent.md) | Units, projections and absent chunks are understood or refused |
 | [missing-values.md](missing-values.md) | One reader decides what is missing, and refuses what tools disagree on |
+| [suspicions.md](suspicions.md) | Every lead: shown, not there, or not tried |
 | [audit.md](audit.md), [weakened-promises.md](weakened-promises.md) | The check of the promises: where the product was wrong, where its judge was, and its runs |
 | [deletions.md](deletions.md) | When a result may go: references, kinds, safe successors and readers |
 | [sharing.md](sharing.md) | Jobs side by side on tracks, batches, and why scenarios are bound by their sweeps |

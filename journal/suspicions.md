@@ -1,0 +1,80 @@
+# Suspicions, and what came of them
+
+The independent tests of `c0bd6c09` left leads, by area, and suspicions from the journal, the pages and the design. Each was shown, was not there, or has not been tried.
+
+| Source | Suspicion | Outcome |
+| --- | --- | --- |
+| suspected J80 | An archived result is unreadable with every block whole | Shown (J80): 24 blocks with planted second versions, and no manifest |
+| suspected J7 | A result is called safe after it is not | Not a bug (J7): two of four spare holders were stopped, and the claim was held against the disks. It stood under 0.05 s after SIGKILL, and 0.9 and 1.8 s after SIGSTOP. Not tried with late frames |
+| suspected J75 | Workers with other code for one kind certify together | Shown (J75) by reading, with a unit test of opening a block. Not staged with two builds |
+| suspected J91, W10 | Simulations, and jobs with `--rhs` or long edits, never leave a lost site | Shown (J91): fixed for right-hand sides, open for time steps and long edits of the matrix |
+| promises CD10 | The documents disagree on what moves | Shown: operating.md now says that batches with time steps stay |
+| guarantees, rack row | The promise was weakened in this round | Not there: the diff from c0bd6c09 only drops the condition that racks were named before the load |
+| admitted, lead 3 | A worker that gets SIGTERM just after a job does not drain | Shown (N594) |
+| admitted, lead 4 | J90 for a starved job, and for kills in set-up | Not tried by themselves. J90's fix covers those verdicts |
+| copies, lead 1 | A lost site's blocks wait for T205's eight turns | Not there: 30 results, one of three sites destroyed. All were on three machines at two sites again after 15 s |
+| copies, lead 2 | Shipments take no detour | Shown (N553, N561) |
+| copies, lead 3 | `/v1/losses` names whole models for some seconds | Not tried: it passes by itself |
+| copies, lead 4 | A drain counts machines and not racks | Not there now: the scene `a_drain_leaves_a_result_on_as_many_machines_and_racks` |
+| copies, lead 5 | `off_site_mbit = 0` has readable results called lost | Shown (N560) |
+| copies, lead 6 | Renamed racks | Not there: six workers were regrouped under eight results, some archived. Once `rack` was shown, the files agreed, and all were read without one rack |
+| copies, lead 6 | Gateways, short disks at a site of spares alone, large archives | Not tried |
+| sharing, lead 1 | A model is deleted under another's job on an edited copy | Not there now: `test_a_model_is_not_deleted_from_under_anothers_job_on_an_edited_copy` covers it. Not run again |
+| sharing, lead 4 | `POST /v1/frames` takes a path from a reader | Not there: a reader got a loaded store's frame, and was refused one that was not loaded |
+| sharing, lead 6 | Long layouts pass etcd's limit on a write | Shown (N605): one with 700,000 runs of centres deposed the coordinator |
+| sharing, lead 7 | An abandoned load or upload keeps its name | Not there: other data was loaded under that name in 1.2 s, and the key served for another model. Its files were not looked at |
+| sharing, lead 8 | Revocation in a partition | Not there: with etcd paused for 8 s, a sound named token got 503 |
+| sharing, lead 8 | The limit of 1,000 tokens | Not there: of 1,010 added eight at a time, those over the limit were refused. Revoking and solving still worked |
+| sharing, leads 2, 3, 5 | Long queues and many batches are slow | Not tried: speed |
+| journal J32 | An outdated `valid_range` is obeyed | Shown (J32: fixed heads near 99 or above 9999, and packed ones changed in place). `k`, `k_y`, `top`, `bottom`, wells and the surface of evapotranspiration were refused. An `active` of 100 outside its range is still missing, as CF has it |
+| pages J63 | Gaps that NCO packed become fixed heads, if xarray opens the file first | Shown (J63; the file was made by netCDF4 in NCO's form) |
+| pages J64 | A chunk is emptied in a partial copy that leaves it out, and another site's is certified | Shown (J64, open) |
+| pages J70 | A part from `--by-site` passes for a whole store | Not there at Freewheel's own doors (both parts of an export at two sites: `seal --check` and `simulate --from-heads` refused each). xarray opens a part with NaN and its attribute, as the manual says |
+| pages J76 | With no locks, two writers of a set are not kept apart | Shown (J76: files lost in 26 of 100 runs; none of 100 after the fix). Not tried: two machines on NFS, and what a kill leaves for other users |
+| pages J87 | Another user's data folder is used, and a group's cluster folder trusted | Shown (J87) |
+| core README, lead 2 | `--max-error` with a nonlinear island goes down to gauss-seidel | Not there since N537 (a drained island in 4 blocks ends in 0.9 s by nonlinear-tiers; N537's tests pass) |
+| core README, lead 1 | a block may begin a survey's run without its heads | Not there in 24 `--hollows` seeds, but possible by reading, so host/schedule.rs now waits; no test of its own |
+| journal.md J3 | fourteen seeds never end | no hang shown, but not settled: 5 ended clean (one took 416 s), 9 were cut off at 240 s under load. In replays of 2730042635 and 2740013246, 12 jobs reached gauss-seidel and ended. That of `--chain` 2740022264 was still in it after 34 simulated s, when stopped |
+| W23, CD15 | a hopeless gauss-seidel job runs for ever | Shown (N622), by reading and N57's test; no real job was run |
+| W28 | a well that takes just what a river leaks has any level | Shown (N623) |
+| backups, lead 1 | An emptied etcd has the old ids, so an old member may win | Shown (N578) |
+| backups, lead 4 | A drain while etcd is down | Not there (scene `the_last_replicas_stay_while_the_store_is_out_of_reach`; no process run) |
+| backups, lead 5 | A replica of the wrong history is preferred by a later restore | Shown (N625; the leftover file was put in place by the test) |
+| restoring, lead 5 | A refused restore leaves an intact etcd closed, and only `--accept-loss` opens it | Shown (N574's cost; `restore --cancel` now opens it) |
+| restoring, lead 6 | `restore` does not refuse an answering cluster with no model | Not there as a loss (3 workers and a token: it goes ahead, is complete, and keeps the token) |
+| services, lead 2 | etcd refuses reads once its file is larger than its quota | Not there (quota lowered to 16 KiB on 3.4.23: `jobs`, `backup` and `doctor` answer). Side find, not fixed: in 1 of 2 runs the first submit after the quota was raised again was refused on the old quota (`space.rs`, `keep_up`) |
+| pages J83, W30 | An empty member votes, and elects one that is behind | Shown (N578; `test_an_empty_one_does_not_elect_one_that_is_behind` fails on the earlier build). One rolled-back member was not run |
+| pages J82, W17 | With all disks full, changes are in etcd alone | Shown (N624) |
+| pages J54, journal J4 | Empty workers found a new cluster | Shown (J54; narrowed, still open) |
+| an independent test | A passed-over replica goes unnamed once its slot is taken over | Not there (process run: `doctor` names it) |
+| reading | Five empty members split over two tokens; two of five cannot be replaced | Not there (8 foundings in random order and timing; one double replacement) |
+| record, "not tried" | Growing simulations at several sites go wrong under kills and pauses | Not there (67 growths at three sites, with `--keep-*`, `--discard`, `--flows`, killed clients, killed and paused workers; every store matched `--here`. The models were small enough to lie at one site) |
+| record, "not tried" | A grown simulation does not recover from lost disks or a lost site | Shown (N606) |
+| pages J92; series, lead 2 | A bad appended time still locks away discarded steps | Shown (N614, if the mend changes a time; N612, if the chunk was unreadable) |
+| N562 | `--discard` deletes into a store that cannot be finished | Shown (N613) |
+| record, lead 2 | A variable that a user added to a store of heads spoils its growth | No loss or wrong answer (5 variants). The refusal still comes only at the end, after the discards. With `--keep-last` the store then shows no time until the variable is removed; with all steps kept, it was refused again after the folder was removed |
+| design 3 | A second gradient, or another `--rtol`, is mixed into a killed export | Not there (3 killed exports: another objective is refused; another rtol matched a fresh gradient, from a job and from a store) |
+| design 8; series, lead 4 | Gradients with `--discard` delete each other's adjoint | Not there (4 at once, two values of `--by`, one round: all exit 0) |
+| design 9 | A moved batch with `keep_only` finishes without its values | Not there (one run: 21 members of 7 kinds, site paused after 2, `rebalance`; all values matched a calm run) |
+| reading, `carry` and `can_spare_guess` | Steps, ensembles or simulations from a job on the old twin lose their past | Not there (before, during and after a site's absence, and after growth: same heads) |
+| reading, `origin.rs` | A cancelled forecast stays on its old night | Shown (N607) |
+| design S5 | Steps or members through time reuse other equations or a false bound | Not there (15 small random models with varying boundaries, barriers and lengths, grown, with `--max-error` or `--reduction`, and 4 changed members each, against each step solved as a store of its own). A change to `initial_head` is silently void with `--from-job` |
+| reading, `beginning.rs` | Batches that are cancelled, extended, killed or pruned hang or mix answers | Not there (42 histories against SciPy: 24 calm, 10 with kills, pauses and wipes, 8 with double wipes. One more passed its 100 s at a load of 150, with steps still running) |
+| record, lead 4; E2 | A simulation's `--keep-last` or `--discard` deletes a step before the next has crossed | Not there (once for each option: its site was killed four steps into a growth, and the last step that had crossed was still read) |
+| design S5 | Steps or members through time go wrong across blocks | Not there (10 models of 261,000 cells at two sites. The one mismatch was the reference applying `initial_head` under `--from-job`) |
+| reading, `repeat_if_paused` | A step whose forcing is lost waits for ever | Not there (one run each: an ensemble remakes it; a simulation pauses until it is cancelled and run again, as its message says) |
+| series, lead 8 | 199 members with a model each hang after deletions and two wipes | Not there (one run, wipes in turn: it ended in 83 s with the same values) |
+| record, lead 5 | Deleting a moved batch's old model deletes the batch | Not there (refused with 409; all 30 values were still read) |
+| series, lead 3 | `series --detach` does not divide long steps | Still so: 20,001 steps are refused with a reason. No loss, so no page |
+| series, lead 2 | A store cannot be cut back after a bad time | Still so: refused (see N615) |
+| pages J77 | A late `submit` revives a deleted job | Shown (J77) |
+| an independent test | At one site, a gallery model's result survives only one machine | Not a bug, by reading: a model that can be made again has two copies, and the count includes it |
+| journal and pages | J5, J6, J8, J9, J10, J11, J12, J13, J14, J15, J16, J17, J18, J19, J20, J21, J22, J23, J24, J25, J26, J27, J28, J29, J30, J31, J59, J68, J69, J71, J72, J73, J79, J84, J86, J89, J94, J95, J96, J97, J98 | Not tried |
+| pages J61 | Models of earlier formats keep their hollows, dropped faces, perched cells, observations and false amplifications | Not tried |
+| core, connectors, reports, services, backups, restoring | Their other leads | Not tried |
+| an independent test | Flooding in `freewheel modflow` sometimes ends with 0 and every cell dry, where MODFLOW fails | Not tried |
+| an independent test | Gaps in evapotranspiration mean none | Not tried |
+| an independent test | NetCDF windows of one row, and axes in kilometres, open misplaced in GDAL | Not tried |
+| an independent test | One machine that is cut from another site delays crossing by 30 s or more | Not tried |
+| reading | A drain ignores a replica that a restore passed over | Not tried |
+| reading | A twin's simulation cannot add to the old one's store of heads | Not tried since a twin is made only on request |
