@@ -120,6 +120,33 @@ impl Projection {
     }
 }
 
+/// The well-known text of a variable's projection, for axes in units of `size` metres, if its own are in others.
+pub(crate) fn in_unit(attributes: &Map<String, Value>, size: f64) -> Option<String> {
+    let map =
+        ["crs_wkt", "spatial_ref", "epsg_code"].into_iter().find_map(|key| Projection::of(attributes.get(key)?))?;
+    // "ft" may mean any foot.
+    let own = match map.axes() {
+        Axes::Lengths(Some(own)) if (own / size - 1.0).abs() > 1e-4 => own,
+        _ => return None,
+    };
+    let wkt = map.wkt?;
+    if let Some(start) = wkt.find("PROJCRS[") {
+        // In version 2 each parameter has a unit of its own.
+        let (head, _) = wkt[start..].split_once("CS[Cartesian")?;
+        return Some(format!(r#"{head}CS[Cartesian,2],AXIS["x",east],AXIS["y",north],LENGTHUNIT["{size} m",{size}]]"#));
+    }
+    let projected = wkt[wkt.find("PROJCS[")?..].split("VERT_CS[").next()?.split("VERTCS[").next()?;
+    let rescaled = |part: &str| match part.split_once(',').and_then(|(name, rest)| Some((name, rest.split_once(']')?)))
+    {
+        Some((name, (value, rest))) if name.to_lowercase().starts_with("\"false_") => {
+            Some(format!("{name},{}]{rest}", value.trim().parse::<f64>().ok()? * own / size))
+        }
+        _ => Some(part.into()),
+    };
+    let parts: Vec<_> = projected.rsplit_once("UNIT[")?.0.split("PARAMETER[").map(rescaled).collect::<Option<_>>()?;
+    Some(format!(r#"{}UNIT["{size} m",{size}]]"#, parts.join("PARAMETER[")))
+}
+
 /// PROJ's JSON as a code, or else as much of it as matters here in PROJ's words.
 fn in_other_words(json: &Value) -> Option<String> {
     let json = json.get("source_crs").or(json.pointer("/components/0")).unwrap_or(json);

@@ -129,6 +129,11 @@ fn is_left_to_the_map(store: &Store, axis: &str) -> bool {
     store.get(axis).is_some_and(|axis| length_of(axis).is_none() && !says(axis, "units", &ANGLES))
 }
 
+/// In metres, if one of them states it.
+pub(crate) fn length_of_axes(store: &Store) -> Option<f64> {
+    ["y", "x"].into_iter().find_map(|axis| Some(length_of(store.get(axis)?)?.size))
+}
+
 fn length_of_map(store: &Store) -> Option<StatedUnit> {
     let unit = Projection::all(store).find_map(|map| match map.axes() {
         Axes::Lengths(size) => size,

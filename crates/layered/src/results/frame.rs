@@ -11,7 +11,8 @@ use crate::{
     boundaries::KINDS,
     globe::ellipsoid,
     invalid,
-    projection::{Axes, Projection, are_same},
+    projection::{Axes, Projection, are_same, in_unit},
+    units,
 };
 
 /// By rioxarray's name.
@@ -78,7 +79,8 @@ impl Aquifer {
         let mut projection = self.store.projection().cloned().or_else(|| self.projection_by_attributes())?;
         // A transform would misplace a window, or a map that was cut after it was read.
         projection.retain(|key, _| !key.starts_with('_') && key != "GeoTransform");
-        Some(projection)
+        let rescaled = units::length_of_axes(&self.store).and_then(|size| in_unit(&projection, size));
+        Some(rescaled.map_or(projection, |wkt| attributes(json!({ "crs_wkt": wkt }))))
     }
 
     /// Attributes outlive a conversion by hand, so they count only if they agree, and suit the axes.
@@ -217,7 +219,8 @@ impl Frame {
                 attributes(json!(self.timetable().dates)),
             ));
         }
-        if let Some(projection) = self.projection.clone() {
+        if let Some(mut projection) = self.projection.clone() {
+            projection.extend(self.transform_of_a_line().map(|it| ("GeoTransform".into(), it.into())));
             labels.push(Label::new(PROJECTION, None, Values::Integers(vec![0]), projection));
         }
         for (name, names) in variables.iter().filter_map(|&variable| self.systems(variable)) {
@@ -232,6 +235,24 @@ impl Frame {
             labels.push(Label::new("well", Some("well"), Values::Texts(names), Map::new()));
         }
         labels
+    }
+
+    /// GDAL cannot place a single row or column by its centres. It then takes the cells in the order in which they are stored.
+    fn transform_of_a_line(&self) -> Option<String> {
+        let along = |axis: usize| {
+            let (centres, widths) = (&self.centres[axis], self.widths(axis));
+            let falls = centres.get(1).map_or(axis == 0, |&second| second < centres[0]);
+            let step = if falls { -widths[0] } else { widths[0] };
+            self.is_even(axis).then(|| (centres[0] - step / 2.0, step))
+        };
+        self.centres.iter().find(|it| it.len() == 1)?;
+        let ((y, dy), (x, dx)) = (along(0)?, along(1)?);
+        Some(format!("{x} {dx} 0 {y} 0 {dy}"))
+    }
+
+    pub(super) fn is_even(&self, axis: usize) -> bool {
+        let widths = self.widths(axis);
+        widths.iter().all(|width| (width - widths[0]).abs() <= 1e-6 * width)
     }
 
     /// GDAL finds a map's axes by these.

@@ -28,8 +28,7 @@ const USER_DEFINED: u16 = 32767;
 const GDAL_METADATA: Tag = Tag::Unknown(42112);
 
 pub(super) fn check(frame: &Frame) -> Result<()> {
-    let is_even = |widths: Vec<f64>| widths.iter().all(|width| (width - widths[0]).abs() <= 1e-6 * width);
-    if !is_even(frame.widths(0)) || !is_even(frame.widths(1)) {
+    if !frame.is_even(0) || !frame.is_even(1) {
         Err(invalid!(
             "a GeoTIFF's cells are all of one size, and these are not; write NetCDF, or a window where they are"
         ))
