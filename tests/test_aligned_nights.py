@@ -98,6 +98,10 @@ def test_a_night_with_other_cells_is_refused(connected, tmp_path, night):
         own.isel(y=slice(10, None, -1)),
         own.isel(y=[*range(12), 0]).drop_vars("y"),
         own.isel(y=3),
+        own.drop_vars("y"),
+        own.rename_vars(y="northing", x="easting"),
+        own.assign_coords(yc=own.y + 0 * own.x).drop_vars(["y", "x"]),
+        own.drop_vars(["y", "x"]).assign_attrs({"spatial:transform": [100, 0, 0, 0, -100, 1200]}),
         own.drop_vars("y").assign_attrs(GeoTransform="0 100 0 1200 0 -100"),
     ):
         with pytest.raises(BadInput, match=r"coordinates? y|y must rise or fall|y is a single value"):

@@ -118,7 +118,7 @@ def without_the_chunk_of(name, value, path, **options):
     return path
 
 
-SMALL = {"bottom": -20, "fixed_head": ("layer", [20.0]), "convertible": ("layer", [True]), "barrier_x": 1e-3}
+SMALL = {"fixed_head": ("layer", [20.0]), "barrier_x": 1e-3}
 
 
 @pytest.mark.parametrize("version", [2, 3])
@@ -129,9 +129,12 @@ def test_a_lost_chunk_of_one_value_or_of_one_for_each_layer_is_refused(tmp_path,
 
 
 @pytest.mark.xfail(strict=True, reason="N586: the files are those that xarray writes for convertible=False")
-def test_a_lost_chunk_of_a_single_flag_is_refused(tmp_path):
-    with pytest.raises(BadInput, match="convertible lacks its chunk"):
-        layered.solve(without_the_chunk_of("convertible", True, tmp_path / "m.zarr"))
+@pytest.mark.parametrize(
+    ("name", "value"), [("convertible", True), ("convertible", ("layer", [True])), ("bottom", -20)]
+)
+def test_a_lost_chunk_of_a_single_flag_is_refused(tmp_path, name, value):
+    with pytest.raises(BadInput, match=f"{name} lacks its chunk"):
+        layered.solve(without_the_chunk_of(name, value, tmp_path / "m.zarr"))
 
 
 @pytest.mark.parametrize("version", [2, 3])

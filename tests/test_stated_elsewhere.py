@@ -77,6 +77,45 @@ def test_a_start_time_counts_beside_numbers_and_durations(unit):
     assert heads(dated(np.array([3680, 3710]) * unit, start_time=3650 * unit)) == after(30, 60)
 
 
+def test_plain_numbers_beside_durations_are_in_the_unit_of_k(tmp_path):
+    hours = np.timedelta64(1, "h")
+    bounded = dated(
+        xr.Variable("time", [12 * hours, 36 * hours], {"bounds": "edges"}), edges=(("time", "nv"), [[0.0, 1], [1, 2]])
+    )
+    for model in (bounded, dated(np.array([276, 300]) * hours, start_time=10.5)):
+        assert heads(model) == after(1, 2) and heads(write(model, tmp_path / "m.zarr")) == after(1, 2)
+    with pytest.raises(BadInput, match="start_time is 20200101"):
+        layered.solve(dated([1.0, 2.0], start_time=20200101))
+
+
+def test_a_remark_that_changes_nothing_is_taken():
+    units = dict(top="m (ground surface elevation)", fixed_head="m NAP (total head, annual mean)")
+    assert heads(stating(valley(), recharge="m d-1 (daily mean)", **units)) == near(heads(valley()))
+
+
+@pytest.mark.filterwarnings("ignore::Warning")
+@pytest.mark.parametrize("version", [2, 3])
+def test_constants_for_which_xarray_writes_no_chunk_are_read(tmp_path, version):
+    model = valley().assign_coords(layer=[0]).assign(bottom=0, initial_head=0, convertible=("layer", [False]))
+    model.assign(well_layer=("well", [0])).to_zarr(tmp_path / "m.zarr", zarr_format=version)
+    assert heads(tmp_path / "m.zarr") == near(heads(valley()))
+
+
+@pytest.mark.parametrize(
+    "stated", [{"positive": "down"}, *({"units": f"m {it}"} for it in ("b.g.l.", "bsl", "u. GOK"))]
+)
+def test_a_depth_is_no_elevation(stated):
+    with pytest.raises(BadInput, match="bottom is (positive down|in )"):
+        layered.solve(valley().assign(bottom=valley().bottom.assign_attrs(stated)))
+
+
+@pytest.mark.parametrize("year", [2050, "2100"])
+def test_the_year_of_a_climate_projection_is_no_map(tmp_path, year):
+    layered.solve(valley().assign_attrs(crs="EPSG:28992", projection=year), files=tmp_path / "map.tif")
+    with rasterio.open(tmp_path / "map.tif") as raster:
+        assert raster.crs == CRS.from_epsg(28992)
+
+
 def test_bounds_may_miss_each_other_by_rounding():
     ends = 0.1 * np.arange(1, 8)
     model = dated(xr.Variable("time", ends, {"bounds": "edges"}), edges=(("time", "nv"), np.c_[ends - 0.1, ends]))

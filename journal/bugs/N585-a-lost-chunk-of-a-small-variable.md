@@ -10,6 +10,6 @@ Tests: `tests/test_stated.py::test_a_lost_chunk_of_one_value_or_of_one_for_each_
 
 **Cause.** J50 exempted every such variable, since xarray writes no chunk for an integer 0 or for `False`. It does write one for 0.0.
 
-**Fix.** They are refused like the rest. Only single flags and dates are left: [N586](N586-a-lost-flag-reads-as-false.md).
+**Fix.** They are refused like the rest. Only single dates, and constants that read as 0, are left: [N586](N586-a-lost-flag-reads-as-false.md).
 
-**Cost.** A store with the integer `bottom=0` must be sealed, or be given `0.0`.
+**Cost.** At first it refused the integer `bottom=0` too, which was N634.

@@ -6,7 +6,7 @@ Found by: a review of the fix of J50.
 
 Tests: `tests/test_stated.py::test_a_lost_chunk_of_a_single_flag_is_refused`
 
-**How it shows.** An unsealed store loses the one chunk of `convertible=True`, and is solved as confined, with a warning. So it is for `upstream_weighting`, and for a single `well_layer` or `observation_layer` in a model that has a layer 0. A lost `start_time` reads as the epoch of its units, which by xarray's default is the date itself.
+**How it shows.** An unsealed store loses the one chunk of `convertible=True`, and is solved as confined, with a warning. So it is for any flag or whole number with one value or one for each layer, and for the wells' layers. A night gives no warning. A lost `start_time` reads as the epoch of its units, which by xarray's default is the date itself.
 
 **Cause.** What is left is, byte for byte, what xarray writes by default for `convertible=False`.
 

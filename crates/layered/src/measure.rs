@@ -49,10 +49,11 @@ const DATUMS: [&str; 10] = ["asl", "amsl", "msl", "aod", "od", "ahd", "nap", "ta
 const PLACEHOLDERS: [&str; 9] =
     ["lt", "t", "length", "time", "lengthtime", "none", "unknown", "undefined", "dimensionless"];
 /// All that may follow the unit of a quantity which has no datum.
-const IDLE_WORDS: &str = "mean average horizontal vertical of water";
-/// A datum may have any name, but these make it a depth, a rate, a multiple or a logarithm.
-const NO_DATUMS: &str = "below beneath under depth ground bgl bgs bls mv annual annually annum yearly monthly weekly daily hourly pa \
-                         total x times log ln";
+const IDLE_WORDS: &str = "mean average horizontal vertical of water annual yearly monthly weekly daily hourly";
+/// A datum may have any name, but these make it a depth, a multiple or a logarithm.
+const NO_DATUMS: &str = "below beneath under down depth ground agl bgl bgs bls bsl gok mv x times log ln";
+/// These give a time to a rate that is stated as a plain length.
+const PERIODS: &str = "annual annually annum yearly monthly weekly daily hourly pa total";
 const LONGEST_TEXT: usize = 200;
 
 /// The unit of length and that of time, as far as they are stated. A volume counts as the side of its cube.
@@ -76,7 +77,7 @@ pub(crate) fn sizes(text: &str, powers: Powers) -> Option<Sizes> {
         .replace(" a ", "/")
         .replace(" p.a.", "/a");
     // A rate in plain `m` leaves its time unstated.
-    let is_bare = !text.contains('/') && !text.contains("per") && !text.contains("-1");
+    let is_bare = !text.contains('/') && !text.contains("per") && !text.contains("-1") && !mentions(&text, PERIODS);
     product(&text, powers, false)
         .or_else(|| product(text.split_once("in ")?.1, powers, false))
         .or_else(|| product(&text, LENGTH, true).filter(|_| is_bare && powers != TIME))
@@ -141,12 +142,18 @@ fn product(text: &str, wanted: Powers, needs_every_term: bool) -> Option<Sizes> 
 
 /// Whether what follows a unit leaves its meaning as it is.
 fn is_a_remark(text: &str, powers: Powers) -> bool {
-    let is_among = |list: &str, word| list.split(' ').any(|it| it == word);
     if [LENGTH, TIME].contains(&powers) {
-        !text.split(|it: char| !it.is_alphabetic()).any(|word| is_among(NO_DATUMS, word))
+        let is_of_the_ground = mentions(text, "elevation") && !mentions(text, "above from to");
+        let text = if is_of_the_ground { text.replace("ground", "") } else { text.into() };
+        !mentions(&text, NO_DATUMS) && !mentions(&text.replace('.', ""), NO_DATUMS)
     } else {
-        text.split(|it: char| !it.is_alphanumeric()).all(|word| word.is_empty() || is_among(IDLE_WORDS, word))
+        text.split(|it: char| !it.is_alphanumeric())
+            .all(|word| word.is_empty() || IDLE_WORDS.split(' ').any(|it| it == word))
     }
+}
+
+fn mentions(text: &str, words: &str) -> bool {
+    text.split(|it: char| !it.is_alphabetic()).any(|word| words.split(' ').any(|it| it == word))
 }
 
 /// Takes the longest number off the start of a text.

@@ -38,10 +38,9 @@ impl Plan {
             let are_own = |widths: Vec<f64>| are_near(widths.into_iter().map(f64::abs).collect(), &axis.widths);
             // As in xarray, an axis with no labels goes by position.
             let is_bare = night.get(name).is_none()
-                && night.length(name).is_none_or(|length| {
-                    length == axis.centres.len() as u64
-                        && !night.all_attributes().any(|it| it.contains_key("GeoTransform"))
-                });
+                && night
+                    .length(name)
+                    .is_none_or(|length| length == axis.centres.len() as u64 && !is_placed_otherwise(night, name));
             (is_bare || coordinate(night, name).is_ok_and(|centres| are_near(centres, &axis.centres)))
                 && widths.is_none_or(|widths| widths.is_ok_and(are_own))
         };
@@ -55,6 +54,15 @@ impl Plan {
         };
         has_axis("y", &self.y) && has_axis("x", &self.x) && has_figure
     }
+}
+
+/// Whether a store with no coordinate for this axis says where its cells are by a transform or by another label, or has
+/// a coordinate for its other axis, and so may have lost this one.
+fn is_placed_otherwise(store: &Store, axis: &str) -> bool {
+    let is_a_label = |name: &str| !crate::variables::is_known(name) && name != "multiplier";
+    store.all_attributes().flatten().any(|(key, _)| key.to_lowercase().ends_with("transform"))
+        || store.variables().any(|it| it.length(axis).is_some() && is_a_label(&it.name))
+        || ["y", "x"].iter().any(|other| store.get(other).is_some())
 }
 
 pub(crate) fn hash(y: &Axis, x: &Axis, globe: Option<&Globe>) -> Hash {

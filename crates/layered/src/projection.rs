@@ -55,6 +55,8 @@ impl Projection {
     pub fn all(store: &Store) -> impl Iterator<Item = Self> {
         store.all_attributes().flatten().filter_map(|(key, value)| match key.to_lowercase().as_str() {
             key if KEYS.contains(&key) => Self::of(value),
+            // That of a climate is a year.
+            "projection" if value.is_number() || value.as_str().is_some_and(|it| it.parse::<f64>().is_ok()) => None,
             key if LOOSE_KEYS.split(' ').any(|it| it == key) => Self::of(value).filter(|it| it.axes() != Axes::Unknown),
             _ => None,
         })

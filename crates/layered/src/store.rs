@@ -393,13 +393,15 @@ impl Variable {
 
     /// Whether an absent chunk is read as the fill value, though no seal says that its writer left it out.
     ///
-    /// So it is for a single flag, layer or date, since xarray writes no chunk for `convertible=False` or any `start_time`; for a
-    /// coordinate, which must rise or fall; and where it reads as a NaN that any cell which needs a value refuses.
+    /// So it is for a constant that reads as 0, and a single date, since xarray writes no chunk for `bottom=0`,
+    /// `convertible=False` or any `start_time`; for a coordinate, which must rise or fall; and where it reads as a NaN
+    /// that any cell which needs a value refuses.
     pub fn may_lack_chunks(&self) -> bool {
-        let is_often_0 = ["convertible", "upstream_weighting", "dry_cells_seal", "well_layer", "observation_layer"]
-            .contains(&self.name.as_str());
+        let is_constant = self.dimensions.iter().all(|it| it == "layer")
+            || self.name.ends_with("_layer") && self.length("time").is_none();
         let fill = Element::of_zarr(self.array.data_type()).map(|it| it.number(self.array.fill_value().as_ne_bytes()));
-        self.is_scalar() && (is_often_0 && fill == Some(0.0) || !is_known(&self.name) && self.name != "multiplier")
+        is_constant && is_known(&self.name) && fill == Some(0.0)
+            || self.is_scalar() && !is_known(&self.name) && self.name != "multiplier"
             || self.dimensions == [self.name.as_str()]
             || is_needed_where_used(&self.name) && fill.is_some_and(f64::is_nan)
     }

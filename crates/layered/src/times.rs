@@ -125,6 +125,17 @@ fn tick_of(durations: &Variable) -> Result<f64> {
     tick.ok_or_else(|| invalid!("{name} has durations in {unit:?}; save them in days or a shorter unit"))
 }
 
+/// The seconds in the unit to which durations are converted.
+fn unit_of_k(store: &Store) -> Result<f64> {
+    let stated = units::stated(store, &Default::default())?.time.map(|unit| unit.size);
+    stated.filter(|&size| size <= WEEK).ok_or_else(|| {
+        invalid!(
+            "time must be in the unit that k is in, and durations do not say which that is; give k an attribute \
+                     units, such as \"m/d\", with a time from seconds to weeks, or give time as numbers"
+        )
+    })
+}
+
 /// So many dates of a variable along `time`, as ISO 8601 has them, or durations in seconds.
 pub(crate) fn as_text(dates: &Variable, count: u64) -> Result<Vec<String>> {
     if units::is_duration(dates) {
@@ -163,7 +174,9 @@ impl Times {
         let mut source = time;
         if let Some(bounds) = bounds_of(store, time)? {
             let [own, usual] = [bounds, time].map(|it| units::seconds_in(it.text("units")));
-            if units::is_duration(bounds) && own.is_some() {
+            // Durations are saved in a unit of xarray's choice, which says nothing of plain numbers beside them.
+            let are_plain = !units::is_duration(bounds) && !units::is_dated(bounds) && own.is_none();
+            if are_plain || units::is_duration(bounds) && own.is_some() {
                 source = bounds;
             } else if units::is_dated(bounds) || own.is_some() && own != usual {
                 return Err(invalid!("{} must be in the units of time", bounds.name));
@@ -174,9 +187,15 @@ impl Times {
             let [own, usual] = [start, time].map(|it| units::seconds_in(it.text("units")));
             let start = match (start.list("", 1)?[0], own, usual) {
                 (ticks, Some(own), Some(usual)) if units::is_duration(start) => convert(ticks, own, usual),
+                (ticks, None, Some(usual)) if units::is_duration(time) => convert(ticks, unit_of_k(store)?, usual),
                 (ticks, ..) if own.is_none() || own == usual => ticks,
                 _ => return Err(invalid!("start_time must be in the units of time")),
             };
+            if start >= ends[0] {
+                return Err(invalid!(
+                    "start_time is {start}, which is not before the first time; correct it, or drop it"
+                ));
+            }
             ends.iter_mut().for_each(|end| *end -= start);
         }
         if !ends[0].is_finite() || ends[0] <= 0.0 || !ends.is_sorted_by(|a, b| a < b) {
@@ -186,13 +205,7 @@ impl Times {
         }
         let mut durations = Vec::from_iter(steps(0.0, &ends));
         if units::is_duration(source) {
-            let stated = units::stated(store, &Default::default())?.time.map(|unit| unit.size);
-            let unit = stated.filter(|&size| size <= WEEK).ok_or_else(|| {
-                invalid!(
-                    "time must be in the unit that k is in, and durations do not say which that is; give k an attribute \
-                     units, such as \"m/d\", with a time from seconds to weeks, or give time as numbers"
-                )
-            })?;
+            let unit = unit_of_k(store)?;
             let tick = tick_of(source)?;
             ends.iter_mut().chain(&mut durations).for_each(|time| *time = convert(*time, tick, unit));
         }

@@ -109,6 +109,14 @@ fn statement(variable: &Variable) -> String {
 }
 
 fn check_is_understood(variable: &Variable, store: &Store, in_degrees: bool) -> Result<()> {
+    let is_an_elevation =
+        ["top", "bottom", "head", "stage", "elevation", "surface"].iter().any(|end| variable.name.ends_with(end));
+    if is_an_elevation && says(variable, "positive", &["down"]) {
+        return Err(invalid!(
+            "{} is positive down; give it as an elevation, and drop the attribute positive",
+            variable.name
+        ));
+    }
     // Places and widths are in degrees too, and whatever is computed from a coordinate inherits its attributes.
     let is_of_the_grid =
         || says(variable, "units", &ANGLES) && (in_degrees || ["y", "x"].iter().any(|axis| is_angle(store, axis)));
