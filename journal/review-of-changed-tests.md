@@ -142,3 +142,5 @@ An independent check went through these, and its verdicts replace those above. N
 
 `--chain` 295 and 363 then failed, since a discarded step stayed. We guessed that it was only late, but it was there 40 s later. It is on an uploaded model, with three copies, and the last step on a derived one, with two.
 So it stays by [the rule](deletions.md), and the story now allows just that case. Nobody else has checked this change.
+
+Two stagings failed under a load of 150, and were mended with the same assertions. Nobody else has checked these either. A guest that measured an eighth of its speed rightly got no work, so `test_guests` waits for the next measure. Every block of a result had a third copy, so `closest_holders` then takes one away.

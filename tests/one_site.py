@@ -125,6 +125,13 @@ class OneSite(LocalCluster):
         shared = collections.defaultdict(set)
         for blob in blobs:
             shared[tuple(worker for worker in self.workers if blob in worker.blobs())].add(blob)
+        if all(len(holders) > copies for holders in shared):
+            # Every block's copy was late, and so another was made.
+            (*_, extra), (blob, *_) = shared.popitem()
+            extra.kill()
+            (extra.data / "blobs" / blob).unlink()
+            self.start(extra)
+            return self.closest_holders(job, copies)
         closest = max((it for it in shared if len(it) == copies), key=lambda holders: len(shared[holders]))
         return *closest, shared[closest]
 

@@ -28,6 +28,12 @@ def site(tmp_path):
         yield site
 
 
+def are_all_brisk(site):
+    """One that was held up while it measured its speed gets no work, and measures again only at rest."""
+    speeds = [guest["speed"] for guest in site.guests().values()]
+    return min(speeds) >= 0.45 * max(speeds + [worker["speed"] for worker in site.view()["workers"]])
+
+
 def are_all_at_work(site):
     guests = site.guests().values()
     return guests and all(guest["progress"] for guest in guests)
@@ -58,6 +64,7 @@ def test_guests_are_shown_follow_a_new_lead_and_are_no_copies(site):
     assert wiped.wait(30) == 1 and "start the guest again" in site.log("wiped")
 
     leaver, *_ = site.allocate("a", "b", "c")
+    wait_until(lambda: are_all_brisk(site), "the guests to know their speeds", 180)
     job = site.run("submit", "basin", *ENDLESS).json()["id"]
     wait_until(lambda: are_all_at_work(site), "every guest to sweep")
     wait_until(lambda: site.run("status", job, "--live").json().get("guests") == 3, "the status to count them")
