@@ -222,6 +222,35 @@ def test_a_job_whose_model_has_lost_blocks_moves_to_its_rebalanced_twin(tmp_path
             wait_until(lambda member=member: standing(member) == ("running", twin), "the batch to go on")
 
 
+def test_so_do_jobs_with_right_hand_sides_of_their_own(tmp_path):
+    with Sites(tmp_path, "--sites=3", "--workers=6") as cluster:
+        cluster.stop(*cluster.at(2))
+        wait_until(lambda: any(site["absent"] for site in cluster.ask("GET", "/v1/cluster")["sites"]), "its absence")
+        model = cluster.run("load", "basin:side=100", "--blocks", 12).json()
+        np.save(file := tmp_path / "b.npy", np.arange(float(model["unknowns"])))
+        endless = ["--method", "gauss-seidel", "--rtol", 1e-30, "--status-share", 0]
+        edits = [{"row": 40, "column": 7, "layer": 0, "add": 5}]
+        jobs = [
+            cluster.run("submit", "basin", "--rhs", file, *endless).json()["id"],
+            cluster.ask("POST", "/v1/jobs", {"model": "basin", "edits": edits} | ENDLESS)["id"],
+        ]
+        cluster.stop(*cluster.at(0), *cluster.at(1))
+        for path in cluster.folder.glob(f"*/data/blobs/{model['id'] + 1}-*"):
+            path.unlink()
+        cluster.up().json()
+
+        def standing(job):
+            return (it := cluster.ask("GET", f"/v1/jobs/{job}"))["state"], it["model"]
+
+        wait_until(lambda: standing(jobs[0]) == ("paused", model["id"]), "it to pause")
+        wait_until(lambda: all(it["machines"] == 2 for it in cluster.ask("GET", "/v1/cluster")["sites"]), "every site")
+        twin = cluster.run("rebalance", "basin").json()["id"]
+        assert twin != model["id"]
+        for job in jobs:
+            wait_until(lambda job=job: standing(job) == ("running", twin), "it to go on")
+            cluster.run("cancel", job).json()
+
+
 def test_a_restore_does_not_write_off_the_late_machines_that_have_a_result(tmp_path):
     with RestoredSite(tmp_path) as site:
         site.open(machines := "abcdefg")

@@ -1,5 +1,7 @@
 """What users are told, and can do, when every copy of something is gone; and that a key means one set of inputs."""
 
+import os
+
 import numpy as np
 
 from lab import wait_until
@@ -46,6 +48,18 @@ def test_a_result_with_every_copy_rotten_is_reported_as_lost(tmp_path):
         assert loss["for_good"] and 1 in loss["blocks"]
         problems = [problem for finding in cluster.run("doctor").json(1) for problem in finding["problems"]]
         assert any(f"the result of job {job['id']} is lost" in problem for problem in problems)
+
+
+def test_a_read_gives_up_on_disks_that_hang(tmp_path):
+    with OneSite(tmp_path, "ab") as site:
+        job = site.solve(blocks=2)
+        for worker in site.workers:
+            for path in list(worker.data.glob(f"blobs/{job['snapshot']}-1-*")):
+                # Opening a pipe that nobody writes to never returns.
+                os.mkfifo(tmp_path / "pipe")
+                os.replace(tmp_path / "pipe", path)
+        fetch = site.run("fetch", job["id"], "--out", tmp_path / "x.npy", "--patience", 2)
+        assert fetch.status != 0 and "blobs hangs" in fetch.lines[-1]["error"]["message"]
 
 
 def test_a_job_pauses_for_a_site_that_is_gone_and_ends_at_the_others_once_its_data_is_loaded_again(tmp_path):

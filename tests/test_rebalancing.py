@@ -1,6 +1,7 @@
 """A model follows the sites that there are: by one command, or by itself once one has stayed away."""
 
 import shutil
+from collections import defaultdict
 
 import numpy as np
 import pytest
@@ -90,6 +91,7 @@ def test_work_moves_by_itself_if_it_can_and_says_why_if_it_cannot(tmp_path, monk
 
 
 def test_jobs_whose_requests_are_not_kept_move_with_the_spares_of_their_right_hand_sides(tmp_path, monkeypatch):
+    monkeypatch.setenv("FREEWHEEL_ONE_JOB_AT_A_TIME", "true")
     monkeypatch.setenv("FREEWHEEL_RELOCATE_AFTER", "11")
     with Sites(tmp_path, "--sites=3", "--workers=6") as cluster:
 
@@ -99,21 +101,56 @@ def test_jobs_whose_requests_are_not_kept_move_with_the_spares_of_their_right_ha
         def have_crossed():
             datasets = {path.name.split("-")[0] for path in cluster.folder.glob("*/data/blobs/*-0-*")}
             sites = [[{*map(cluster.site_of, names)} for names in cluster.holders(it)] for it in datasets]
-            return sum(len(blocks) == 6 and min(map(len, blocks)) > 1 for blocks in sites) == len(jobs)
+            return sum(len(blocks) == 6 and min(map(len, blocks)) > 1 for blocks in sites) == vectors
 
         model = cluster.run("load", "basin:side=48", "--blocks", 6).json()
         np.save(file := tmp_path / "b.npy", np.arange(float(model["unknowns"])))
         endless = ["--method", "gauss-seidel", "--rtol", 1e-30, "--status-share", 0]
+        np.save(guess := tmp_path / "x.npy", np.ones(model["unknowns"]))
+        ahead = cluster.ask("POST", "/v1/jobs", {"model": "basin"} | ENDLESS | {"priority": "high"})
         wells = [{"row": at // 48, "column": at % 48, "layer": 0, "add": -1} for at in range(1000)]
         jobs = [
             cluster.run("submit", "basin", "--rhs", file, "--x0", file, *endless).json(),
             cluster.ask("POST", "/v1/jobs", {"model": "basin", "edits": wells} | ENDLESS),
+            cluster.run("submit", "basin", "--rhs", file, "--x0", guess, "--reduction", 1e-30, *endless).json(),
+            cluster.run("submit", "basin", "--x0", guess, "--reduction", 1e-30, *endless).json(),
         ]
+        vectors = 1 + 1 + 2 + 1
         wait_until(have_crossed, "their right-hand sides to have spares")
         cluster.destroy(cluster.at(2))
-        for job in jobs:
-            wait_until(lambda: (it := status(job))["model"] != job["model"] and it["state"] == "running", "a move", 120)
+        wait_until(lambda: all(status(job)["model"] != job["model"] for job in jobs), "their moves", 120)
+        cluster.run("cancel", ahead["id"]).json()
+        for _ in jobs:
+            job, *_ = wait_until(lambda: [it for it in jobs if status(it)["state"] == "running"], "the next to run")
             cluster.run("cancel", job["id"]).json()
+
+
+def test_a_long_queue_leaves_a_lost_site_a_few_jobs_at_a_time(tmp_path, monkeypatch):
+    monkeypatch.setenv("FREEWHEEL_RELOCATE_AFTER", "11")
+    with Sites(tmp_path, "--sites=3", "--workers=6") as cluster:
+        model = cluster.run("load", "basin:side=16", "--blocks", 3).json()
+        for _ in range(6):
+            cluster.ask("POST", "/v1/jobs", {"model": "basin"} | ENDLESS | {"priority": "high"})
+        np.save(file := tmp_path / "b.npy", np.random.default_rng(0).random((model["unknowns"], 150)))
+        assert cluster.run("submit", "basin", "--rhs", file).status == 0
+
+        def have_crossed():
+            sites = defaultdict(set)
+            for name in cluster.workers:
+                for path in cluster.data(name).glob("blobs/*-[012]-*"):
+                    sites[path.name].add(cluster.site_of(name))
+            return sum(len(it) > 1 for it in sites.values()) >= 3 * 150
+
+        def have_moved():
+            logs = "".join(map(cluster.log, cluster.at(0) + cluster.at(1)))
+            begun = logs.count("moving work away") - logs.count("work could not move")
+            moved = [job["model"] != model["id"] for job in cluster.ask("GET", "/v1/jobs")]
+            assert begun - sum(moved) <= 48 * max(1, logs.count("coordinating term"))
+            return sum(moved) == 6 + 150
+
+        wait_until(have_crossed, "their right-hand sides to have spares", 180)
+        cluster.destroy(cluster.at(2))
+        wait_until(have_moved, "all to move", 240)
 
 
 def test_last_is_a_job_that_has_moved_even_once_its_first_model_is_deleted(tmp_path, monkeypatch):

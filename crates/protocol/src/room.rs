@@ -90,6 +90,8 @@ pub(crate) struct SiteRoom {
     /// The set-ups that some worker has dropped, and whether each was too large for it by itself.
     pub shed: BTreeMap<SetupId, bool>,
     pub is_everybody_here: bool,
+    /// None is away, hangs, or has a blob that it cannot read.
+    pub have_all_disks_answered: bool,
     /// Some worker has lately drained on SIGTERM, and may only be rebooting.
     pub expects_returns: bool,
     /// Some worker that is here is given no work at present.

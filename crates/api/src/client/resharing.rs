@@ -168,6 +168,12 @@ impl Client {
         reservation.copy(Copied::Rhs(job), uploading.rhs).await
     }
 
+    /// The same for the guess that was uploaded with it.
+    pub(crate) async fn carry_guess(&self, job: u64, model: u64, key: &str) -> Result<Pinned> {
+        let (reservation, uploading) = self.reserve_vectors(model, key).await?;
+        reservation.copy(Copied::Guess(job), uploading.x0).await
+    }
+
     async fn reserve_vectors(&self, model: u64, key: &str) -> Result<(Reservation, Uploading)> {
         let layout = self.layout(model).await?;
         let call = Call::post("/v1/uploads", &BeginUpload { model: model.to_string(), key: key.into() });

@@ -208,6 +208,8 @@ pub enum Copied {
     Result(u64),
     /// The right-hand side of the job with this number.
     Rhs(u64),
+    /// The guess of the job with this number.
+    Guess(u64),
 }
 
 /// Where one block of a dataset is, or should go.

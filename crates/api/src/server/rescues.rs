@@ -69,12 +69,20 @@ pub(super) async fn carry(gateway: &Arc<Gateway>, client: &Client, twin: ModelId
     let repeat = async {
         let job = gateway.job(job.0).await?;
         let client = as_its_owner(client, Job::from(&*job).user);
-        let rhs = Box::pin(client.carry_rhs(job.id.0, twin.0, &job.key)).await?;
+        let rhs = match &job.rhs_gallery {
+            Some(gallery) => Rhs::Gallery(gallery.clone()),
+            None if job.rhs.hash == gateway.numbered_model(job.model).await?.rhs.hash => Rhs::Model,
+            None => Rhs::Uploaded(Box::pin(client.carry_rhs(job.id.0, twin.0, &job.key)).await?.into()),
+        };
+        let guess = match job.must_carry_its_guess() {
+            true => Guess::Uploaded(Box::pin(client.carry_guess(job.id.0, twin.0, &job.key)).await?.into()),
+            false => Guess::Forgone,
+        };
         let spec = JobSpec {
             key: job.key.clone(),
             model: twin,
-            rhs: Rhs::Uploaded(rhs.into()),
-            guess: Guess::Forgone,
+            rhs,
+            guess,
             options: job.options,
             kind: job.kind.unwrap_or_default(),
             member: None,
@@ -110,6 +118,7 @@ impl Gateway {
                 self.numbered_model(ModelId(model)).await.map(|it| (it.id, vec![it.rows, it.rhs]))?
             }
             Copied::Rhs(job) => self.job(job).await.map(|job| (job.model, vec![job.rhs]))?,
+            Copied::Guess(job) => self.job(job).await.map(|job| (job.model, Vec::from_iter(job.guess)))?,
             Copied::Result(job) => self.job(job).await.map(|job| (job.model, Vec::from_iter(job.result)))?,
         };
         if datasets.is_empty() || !self.layout(model).await?.has_blocks_like(layout) {

@@ -215,7 +215,11 @@ impl Handle {
 
     /// A blob of this worker's, checked against its hash.
     pub async fn load(&self, name: BlobName) -> Result<Bytes, Refusal> {
-        self.with_services(|services| async move { services.shelf.load(name).await }).await
+        // The read goes on as a task of its own. It must keep its turn, since it removes a file that it finds rotten.
+        tokio::select! {
+            loaded = self.with_services(|services| async move { services.shelf.load(name).await }) => loaded,
+            refusal = self.0.services.shelf.found_to_hang() => Err(refusal),
+        }
     }
 
     /// The stored rows with this hash, if its host has them in memory.

@@ -47,6 +47,11 @@ use crate::{Error, Result};
 /// How soon a disk that dies or hangs is found out, even if nobody has any use for it.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
+/// A disk hangs once it has kept an operation waiting for this long.
+const HUNG_AFTER: Duration = Duration::from_secs(20);
+/// One that hangs on some operations may still be read, so each read is given this long.
+const GRACE_FOR_A_READ: Duration = Duration::from_secs(10);
+
 /// A worker that wants a new blob asks for it as soon as it hears of it.
 const FRESH_FOR: Duration = Duration::from_millis(50);
 
@@ -207,6 +212,16 @@ impl Shelf {
 
     pub async fn load(&self, name: BlobName) -> Result<Bytes, Refusal> {
         Ok(unpacked(self.load_packed(name).await?).await)
+    }
+
+    /// Returns, with what to tell a reader, only once the disk is found to hang.
+    pub async fn found_to_hang(&self) -> Refusal {
+        loop {
+            tokio::time::sleep(GRACE_FOR_A_READ).await;
+            if let Some(disk) = self.disk.as_ref().filter(|disk| disk.queue.present_wait() >= HUNG_AFTER) {
+                return Refusal::OutOfReach(format!("the disk that holds {} hangs", disk.blobs.display()));
+            }
+        }
     }
 
     pub async fn load_packed(&self, name: BlobName) -> Result<Packed, Refusal> {

@@ -55,6 +55,11 @@ impl Queue {
         waits.under_way.values().map(Operation::wait).fold(ended, Duration::max)
     }
 
+    /// The longest that any operation which is under way has waited.
+    pub fn present_wait(&self) -> Duration {
+        self.waits.lock().unwrap().under_way.values().map(Operation::wait).max().unwrap_or_default()
+    }
+
     /// Says how large the operation on this thread is.
     pub fn allow_for(&self, bytes: u64) {
         let under_way = &mut self.waits.lock().unwrap().under_way;

@@ -393,6 +393,11 @@ impl JobRecord {
         self.rhs.hash != model.rhs.hash && !can_be_made && !self.is_time_step()
     }
 
+    /// The same for a guess that was uploaded.
+    pub fn must_carry_its_guess(&self) -> bool {
+        self.needs_its_guess() && self.from_job.is_none() && self.member.is_none() && !self.is_time_step()
+    }
+
     /// Whether it is a time step that cannot run yet, since the step before it has not been certified.
     pub fn awaits_predecessor(&self) -> bool {
         self.is_time_step() && self.guess.is_none()

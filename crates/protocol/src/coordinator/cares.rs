@@ -61,7 +61,8 @@ impl Cares {
                     cares.add(job.rhs.id, Care { rank, ..input(job.rhs_gallery.is_none() && job.forcing.is_none()) });
                 }
                 if let Some(start) = job.guess.filter(|_| job.is_time_step() || job.needs_its_guess()) {
-                    cares.add(start.id, input(false));
+                    let rank = if job.must_carry_its_guess() { Rank::EquationsOfResult } else { Rank::Input };
+                    cares.add(start.id, Care { rank, ..input(false) });
                 }
             }
         }

@@ -33,7 +33,7 @@ impl Coordinator {
         let have_all_answered =
             enrolled_sites.map_or(sites.0.keys().all(is_in_reach), |all| all.iter().all(is_in_reach));
         let mut states = sites.0.values().filter(|site| site.reachable).flat_map(|site| &site.state);
-        let is_everybody_here = states.all(|state| state.room.is_everybody_here);
+        let is_everybody_here = states.all(|state| state.room.is_everybody_here && state.room.have_all_disks_answered);
         let mut note = |model, of: Option<&Certified>, datasets: &[DatasetId]| {
             let (layout, (away, is_forgotten)) = (&catalog.layouts[&model], &away[&model]);
             let (job, result) = (of.map(|it| it.job), of.filter(|it| datasets == [it.result]));

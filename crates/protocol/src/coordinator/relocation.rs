@@ -61,7 +61,7 @@ impl Coordinator {
     }
 
     /// Those that the cluster cannot make again, and that it may not give up unasked.
-    fn has_own_vectors(&self, job: &JobRecord) -> bool {
+    pub(super) fn has_own_vectors(&self, job: &JobRecord) -> bool {
         let has_own_rhs = job.rhs.hash != self.ledger.wanted.models[&job.model].rhs.hash && job.rhs_gallery.is_none();
         has_own_rhs || job.needs_its_guess()
     }
@@ -163,7 +163,7 @@ impl Coordinator {
         models.keys().rev().copied().find(suits).filter(|_| !sites.missing(layout, &[model.rows.id]).is_empty())
     }
 
-    fn whole_twin(&self, job: &JobRecord, sites: &Sites) -> Option<ModelId> {
+    pub(super) fn whole_twin(&self, job: &JobRecord, sites: &Sites) -> Option<ModelId> {
         if job.missing_blocks.is_empty() { None } else { self.whole_twin_of(job.model, sites) }
     }
 

@@ -2,10 +2,11 @@
 //!
 //! Once a site has been away for [the stated time](crate::Config::relocate_after), each model that some work waits for
 //! is given a [twin](super::relocation) at the other sites. A job that cannot follow by itself then has its submission
-//! repeated, or its right-hand side copied. Both take the stores, so they are [chores](Chore). Nothing here is recorded: a new coordinator finds the same
+//! repeated, or its own vectors copied. Both take the stores, so they are [chores](Chore). Nothing here is recorded: a new coordinator finds the same
 //! work waiting, and counts the time afresh.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
@@ -13,6 +14,7 @@ use std::{
 use super::{
     Coordinator,
     sites::{ADVICE, Sites},
+    survival::Reckoning,
 };
 use crate::{
     Chore, ChoreFailure, ChoreId, ChoreOutcome, ChoreWork, Gravity, JobId, ModelId, Refusal, SeriesState, Time,
@@ -27,6 +29,10 @@ const PROMISED_TRIES: u32 = 3;
 const AFTERMATH: Duration = Duration::from_secs(15);
 /// A user's own load that has been silent for longer is not waited for.
 const LOAD_SILENCE: Duration = Duration::from_secs(600);
+/// Each move reads the store several times, and thousands at once would cost the coordinator its seat.
+const MOVES_AT_ONCE: usize = 48;
+/// So that a twin which is slow to take its jobs keeps no others out.
+const MOVES_TO_ONE_TWIN: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Rescues {
@@ -102,22 +108,74 @@ impl Coordinator {
 
     pub(super) fn rescue(&mut self, now: Time, sites: &Sites) {
         let mut former = std::mem::take(&mut self.rescues.efforts);
-        if !sites.0.values().any(|site| site.is_away) {
-            return self.rescues.asked_for.clear();
+        let mut in_need = self.left_behind(sites);
+        if sites.0.values().any(|site| site.is_away) {
+            in_need.append(&mut self.in_need(sites));
+        } else {
+            self.rescues.asked_for.clear();
         }
-        for rescued in self.in_need(sites) {
+        let mut due = Vec::new();
+        for rescued in in_need {
             let mut effort = former.remove(&rescued).unwrap_or_default();
-            match self.work_for(now, rescued, sites) {
-                None => effort.chore = None,
-                Some((model, work)) if effort.chore.is_none() && now >= effort.next_try => {
-                    tracing::info!(%model, "moving work away from a site");
-                    effort.chore =
-                        Some(Chore { id: self.next_chore(), series: Chore::NO_SERIES, attempt: 0, model, work });
+            if !self.is_due_for_rescue(now, rescued, sites) {
+                effort.chore = None;
+            } else if effort.chore.is_none() && now >= effort.next_try {
+                match rescued {
+                    Rescued::Model(model) => effort.chore = Some(self.rescue_chore(model, ChoreWork::Relocate)),
+                    Rescued::Job(job, twin) => due.push((job, twin)),
                 }
-                Some(_) => {}
             }
             self.rescues.efforts.insert(rescued, effort);
         }
+        self.begin_moves(due, sites);
+    }
+
+    /// Moves as many of these jobs to their twins as there are turns for.
+    fn begin_moves(&mut self, mut due: Vec<(JobId, ModelId)>, sites: &Sites) {
+        let moves = self.rescues.chores().filter(|chore| !matches!(chore.work, ChoreWork::Relocate));
+        let mut busy = Vec::from_iter(moves.map(|chore| chore.model));
+        let has_a_turn = |busy: &[ModelId], twin| {
+            busy.len() < MOVES_AT_ONCE && busy.iter().filter(|&&it| it == twin).count() < MOVES_TO_ONE_TWIN
+        };
+        due.retain(|&(_, twin)| has_a_turn(&busy, twin));
+        if due.is_empty() {
+            return;
+        }
+        let mut reckoning = Reckoning::new(self, sites);
+        due.sort_by_cached_key(|&(id, twin)| {
+            let job = &self.ledger.wanted.jobs[&id];
+            // One whose vectors are out of reach would keep its turn for as long as its patience lasts.
+            let vectors = job.guess.filter(|_| job.must_carry_its_guess()).into_iter().chain([job.rhs]);
+            let vectors = Vec::from_iter(vectors.map(|it| it.id));
+            let may_stall = job.original.is_none() && reckoning.are_whole(job.model, &vectors) != Some(true);
+            (may_stall, self.rescues.efforts[&Rescued::Job(id, twin)].tries, Reverse(job.options.priority), id)
+        });
+        for (job, twin) in due {
+            if has_a_turn(&busy, twin) {
+                busy.push(twin);
+                let original = self.ledger.wanted.jobs[&job].original.clone();
+                let work = original.map_or(ChoreWork::Carry { job }, |submission| ChoreWork::Resubmit { submission });
+                let chore = self.rescue_chore(twin, work);
+                self.rescues.efforts.entry(Rescued::Job(job, twin)).or_default().chore = Some(chore);
+            }
+        }
+    }
+
+    fn rescue_chore(&mut self, model: ModelId, work: ChoreWork) -> Chore {
+        tracing::info!(%model, "moving work away from a site");
+        Chore { id: self.next_chore(), series: Chore::NO_SERIES, attempt: 0, model, work }
+    }
+
+    /// The jobs with vectors of their own whose model has lost blocks, and has a twin that is whole.
+    fn left_behind(&self, sites: &Sites) -> BTreeSet<Rescued> {
+        let catalog = &self.ledger.wanted;
+        let jobs = catalog.jobs.values().filter_map(|job| {
+            let (twin, model) = (self.whole_twin(job, sites)?, &catalog.models[&job.model]);
+            let is_repeated = job.original.is_some() && model.derivation.is_none() && self.has_own_vectors(job);
+            let is_carried = job.must_carry_its_rhs(model) || job.must_carry_its_guess();
+            (self.may_move(job) && (is_repeated || is_carried)).then_some(Rescued::Job(job.id, twin))
+        });
+        jobs.collect()
     }
 
     fn in_need(&self, sites: &Sites) -> BTreeSet<Rescued> {
@@ -136,13 +194,12 @@ impl Coordinator {
             self.heir_of(job.model).filter(|&heir| !is_stranded(heir)).map(|heir| Rescued::Job(job.id, heir))
         });
         let carriers =
-            jobs().filter(|job| job.must_carry_its_rhs(&catalog.models[&job.model]) && !job.needs_its_guess());
+            jobs().filter(|job| job.must_carry_its_rhs(&catalog.models[&job.model]) || job.must_carry_its_guess());
         let carriers = carriers.filter_map(|job| Some(Rescued::Job(job.id, self.refuge(job.model, sites)?)));
         models.map(Rescued::Model).chain(repeats).chain(carriers).collect()
     }
 
-    /// `None` if it is not due.
-    fn work_for(&self, now: Time, rescued: Rescued, sites: &Sites) -> Option<(ModelId, ChoreWork)> {
+    fn is_due_for_rescue(&self, now: Time, rescued: Rescued, sites: &Sites) -> bool {
         let catalog = &self.ledger.wanted;
         match rescued {
             Rescued::Model(model) => {
@@ -152,14 +209,9 @@ impl Coordinator {
                 let is_in_hand = by_hand.any(|load| {
                     load.name == *name && sites.away(&load.layout).is_none() && now < load.wait.asked_at + LOAD_SILENCE
                 });
-                let is_due = sites.time_away(&catalog.layouts[&model]) >= self.relocate_after;
-                (is_due && !is_in_hand).then_some((model, ChoreWork::Relocate))
+                sites.time_away(&catalog.layouts[&model]) >= self.relocate_after && !is_in_hand
             }
-            Rescued::Job(job, twin) => {
-                let original = catalog.jobs[&job].original.clone();
-                let work = original.map_or(ChoreWork::Carry { job }, |submission| ChoreWork::Resubmit { submission });
-                self.ledger.agreed.models.contains_key(&twin).then_some((twin, work))
-            }
+            Rescued::Job(_, twin) => self.ledger.agreed.models.contains_key(&twin),
         }
     }
 

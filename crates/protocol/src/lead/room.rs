@@ -60,6 +60,7 @@ impl Lead {
             is_everybody_here: self.attendance.is_full(&self.members)
                 && !self.members.guests.are_missed()
                 && self.members.alive.values().all(|member| !member.profile.draining),
+            have_all_disks_answered: self.have_all_disks_answered(),
             expects_returns: self.returns.are_expected(),
             is_anybody_aside: self.members.usable_hosts().any(|(id, _)| self.members.aside.contains_key(&id)),
             ..room

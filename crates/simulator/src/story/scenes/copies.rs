@@ -282,6 +282,31 @@ fn spares_on_a_disk_that_hangs_cross_again() {
 }
 
 #[test]
+fn a_model_whose_spares_are_on_a_disk_that_hangs_is_not_called_lost() {
+    play(0..4, &[4, 2], async |simulation, client, _| {
+        let cube = problem(simulation, "cube:side=4,seed=1", 12);
+        let uploaded = Rc::new(crate::Problem { gallery: None, ..crate::Problem::clone(&cube) });
+        let job = see_certified(client, submit(client, &order("crossed", &uploaded)).await?).await?;
+        simulation.sleep(A_WHILE).await;
+        let rows = simulation.auditor().catalog.models[&job.model].rows.id;
+        let names = simulation.auditor().names(rows);
+        let here = |name| Vec::from_iter(holders(simulation, name).into_iter().filter(|it| it.0 < 4));
+        let keeper = names.into_iter().map(here).find(|it| it.len() == 1).expect("the model has crossed")[0];
+        simulation.world()[keeper].disk.reads_hang = true;
+        (4..6).for_each(|node| simulation.world().crash(Node(node), Death::Killed));
+        simulation.sleep(SCRUB_INTERVAL + 3 * A_WHILE).await;
+        let enrolled_sites = Some(vec![crate::Fleet::site_name(0)]);
+        let Ok(Reply::Losses(losses)) = client.ask(Request::Losses { enrolled_sites }).await? else {
+            panic!("no losses were listed")
+        };
+        assert!(losses.iter().any(|it| it.job.is_none()) && losses.iter().all(|it| !it.is_for_good), "{losses:?}");
+        simulation.world()[keeper].disk.reads_hang = false;
+        (4..6).for_each(|node| simulation.world().start(Node(node)));
+        Ok(())
+    });
+}
+
+#[test]
 fn a_cut_path_does_not_hold_up_the_drain_of_another_machine() {
     play(0..4, &[4], async |simulation, client, _| {
         for night in 0..12 {
