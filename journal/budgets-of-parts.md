@@ -21,3 +21,8 @@ one that [dry cells cut off](bugs/N571-a-pumped-pocket-is-certified.md), and one
 | **As the last, plus the bounds on rounding, as far as they move the level by no more than 1e-6 of the heads** | Chosen |
 
 So round factors remain, but only as caps on what measured rounding may excuse. The 1e-4 of the whole model's budget was an allowance, and is now such a cap too.
+
+## What a test then found
+
+A shore was first taken for an endless supply, which hid overdrawn [islands](bugs/N636-a-cliff-hides-an-overdrawn-island.md) and [pockets](bugs/N637-a-damp-ledge-excuses-a-pumped-pocket.md).
+And a level's error was first read from a slope, which [drains at their brink](bugs/N638-idle-drains-excuse-an-open-budget.md) overstate.

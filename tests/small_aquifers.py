@@ -96,6 +96,41 @@ def pocket(confined=False, over_confined=False, start=-5.0, upstream=True):
     )
 
 
+def under_a_ledge(rain, *rates, upstream=False):
+    """Only the rain on a ledge can reach a confined pocket. With two wells, the ledge is the one gap in a wall between them."""
+    model = pocket(confined=True, upstream=upstream)
+    ledge, wall = (where(model, 1, rows, 12, otherwise=0) > 0 for rows in (8, POCKET[0]))
+    model = model.assign(
+        active=model.active & (ledge | ~wall | (len(rates) == 1)),
+        convertible=model.convertible | ledge,
+        bottom=xr.where(ledge & (model.layer == 1), 5.0, model.bottom),
+        recharge=xr.where(ledge, rain / WIDTH**2, model.recharge),
+    )
+    return wells(model, *((10, column, 1, -rate) for column, rate in zip((10, 14), rates)))
+
+
+def with_a_crag(model):
+    """It stands on rock, and 1 a day of rain runs down its sides to the island."""
+    column = where(model, 1, 10, 20, otherwise=0) > 0
+    crag = column & (model.layer == 1)
+    return model.assign(
+        top=xr.where(column, 40.0, model.top),
+        bottom=xr.where(crag, 30.0, model.bottom),
+        convertible=crag,
+        active=model.active & (crag | ~column),
+        recharge=model.recharge + column / WIDTH**2,
+    )
+
+
+def weakly_held(model):
+    """A general head at 0, with a conductance of 0.01, is the island's only boundary."""
+    elsewhere = where(model, 1, 20, 20, 0).isnull()
+    return model.assign(
+        general_head=model.general_head.where(elsewhere, 0.0),
+        general_head_conductance=model.general_head_conductance.where(elsewhere, 0.01),
+    )
+
+
 def hollow(rain=0.0):
     """A dry ridge parts the east from the sea."""
     model = plain(convertible=True, initial_head=-2.0)

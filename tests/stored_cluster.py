@@ -58,6 +58,16 @@ def fill_with_a_swamped_result(cluster, scratch):
     cluster.run("submit", "penalty", "--wait").json()
 
 
+def fill_with_open_islands(cluster, scratch):
+    """Format 8 did not ask an island to close its budget."""
+    from small_aquifers import Frame, island, wells, with_a_brook
+    from test_zarr import write
+
+    for name, model in dict(brook=wells(with_a_brook(island()), (5, 18, 2, -1e-4)), drain=island(1e-10, 8.0)).items():
+        cluster.run("load", write(Frame(1500.0).of(model), scratch / f"{name}.zarr"), "--blocks", 4).json()
+        cluster.run("submit", name, "--reduction", 1e-4, "--wait").json()
+
+
 def fill_with_an_observed_hole(cluster, scratch):
     from test_requests import HOLE, WELL, holed, write
 

@@ -19,6 +19,7 @@ from small_aquifers import (
     island,
     plain,
     pocket,
+    weakly_held,
     wells,
     where,
     with_a_brook,
@@ -189,11 +190,6 @@ def test_a_pumped_confined_pocket_among_dry_cells_is_not_certified(tmp_path, rat
 @pytest.mark.parametrize("rate", [0.0, 0.01])
 def test_the_datum_does_not_move_a_part_that_is_weakly_held(tmp_path, rate, convertible, seed):
     model = wells(island(convertible=convertible, **WIDE_AND_THIN), (5, 18, 2, -rate))
-    elsewhere = where(model, 1, 20, 20, 0).isnull()
-    model = model.assign(
-        recharge=model.recharge / 100,
-        general_head=model.general_head.where(elsewhere, 0.0),
-        general_head_conductance=model.general_head_conductance.where(elsewhere, 0.01),
-    )
+    model = weakly_held(model.assign(recharge=model.recharge / 100))
     frame, options = draw(f"weakly held {rate} {convertible}", seed)
     assert heads(model, tmp_path, frame, **options)[20, 20, 0] == pytest.approx(-rate / 0.01, abs=2e-3)

@@ -199,6 +199,12 @@ def test_a_result_that_was_never_held_to_its_equilibrated_residual_verifies_and_
     assert found["verified"] and found["residual"]["equilibrated_residual"] > 0.8
 
 
+def test_a_result_whose_islands_were_never_held_to_their_budgets_verifies(cluster):
+    jobs = put_back(cluster, FORMAT_8.with_name("format-8-open-islands.zip"))["jobs"]
+    cluster.up().json()
+    assert [cluster.run("verify", job["id"]).json()["verified"] for job in jobs] == [True, True]
+
+
 def test_a_folder_with_no_room_for_a_new_label_is_served_and_gets_one_later(cluster):
     cluster.run("load", "basin:side=8").json()
     job = cluster.run("submit", "basin", "--wait").json()["id"]

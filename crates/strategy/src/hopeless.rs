@@ -57,11 +57,12 @@ pub(crate) fn cut_off(Lopsided { first_row, surplus, .. }: Lopsided, layout: &La
 }
 
 /// Whether the rest of the aquifer is solved, so that no further sweep would wet the cells around a pocket. An anchor that makes up its
-/// lack only leaves them wetter.
+/// lack only leaves them wetter. Rain that is trapped may yet reach it, however faint it is beside the rest.
 pub(crate) fn stays_cut_off(pocket: Lopsided, residual: &Residual) -> bool {
     let is_the_lack = |norm: f64| (norm / pocket.surplus.abs() - 1.0).abs() < ALL_BUT;
     let is_anchored = is_the_lack(residual.norm) && is_the_lack(residual.levels().held_norm);
-    residual.is_finite() && residual.relative() <= SOLVED || has_met_the_floor(residual) || is_anchored
+    let is_solved = residual.is_finite() && residual.relative() <= SOLVED || has_met_the_floor(residual);
+    (is_solved || is_anchored) && residual.trapped_water() < (1.0 - ALL_BUT) * pocket.surplus.abs()
 }
 
 /// `radius` is a bound on the error that has been proved of another vector.

@@ -3,6 +3,7 @@
 use freewheel_model::kind::groundwater::{Beyond, Extent, NEARLY_DRY, Term};
 use serde::{Deserialize, Serialize};
 
+use super::grip::Grip;
 use crate::tolerance::USUAL;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -13,8 +14,9 @@ pub(super) struct Budget {
     pub gain: f64,
     /// What its rows lose to other blocks, which is not in that. Tiles agree on their faces, and leave it at 0.
     pub exported: f64,
-    /// What it would gain more, for each unit by which all its heads fell.
-    pub grip: f64,
+    /// What it would gain more if all its heads fell, and less if they rose.
+    falling: Grip,
+    rising: Grip,
     /// The sum of what it gets and gives at any head, and the sum of the sizes of that.
     sources: f64,
     turnover: f64,
@@ -44,7 +46,15 @@ impl Budget {
 
     /// Takes in a boundary that gives and takes without limit, but not its flow.
     pub fn hold(&mut self, conductance: f64) {
-        (self.grip, self.most_taken, self.most_given) = (self.grip + conductance, f64::INFINITY, f64::INFINITY);
+        self.add_grip(conductance, [f64::INFINITY; 2]);
+        (self.most_taken, self.most_given) = (f64::INFINITY, f64::INFINITY);
+    }
+
+    /// Takes in a slope that lasts so far down, and so far up.
+    #[inline(always)]
+    fn add_grip(&mut self, slope: f64, [down, up]: [f64; 2]) {
+        self.falling.merge(Grip::new(slope, down));
+        self.rising.merge(Grip::new(slope, up));
     }
 
     /// Takes in all but the flow of a term that leads to no other cell. Where a cell may dry, the grip is that of its last water.
@@ -79,7 +89,14 @@ impl Budget {
             Term::Cell(_) | Term::Face { .. } | Term::Upstream { .. } | Term::Fall { .. } => return,
         };
         let most_leaked = when(matches!(term, Term::Boundary { .. }), most_given);
-        self.merge(Self { grip, most_taken, most_given, most_leaked, at_stake, ..Self::default() });
+        let reach = match term {
+            Term::Boundary { floor, .. } => [head - floor, f64::INFINITY],
+            Term::Evapotranspiration { surface, depth, .. } => [head - surface + depth, surface - head],
+            Term::Well { .. } => [head - own.bottom, NEARLY_DRY * own.thickness - (head - own.bottom).max(0.0)],
+            _ => [f64::INFINITY; 2],
+        };
+        self.add_grip(grip, reach);
+        self.merge(Self { most_taken, most_given, most_leaked, at_stake, ..Self::default() });
     }
 
     #[inline(always)]
@@ -87,7 +104,8 @@ impl Budget {
         self.first_row = self.first_row.into_iter().chain(other.first_row).min();
         self.gain += other.gain;
         self.exported += other.exported;
-        self.grip += other.grip;
+        self.falling.merge(other.falling);
+        self.rising.merge(other.rising);
         self.sources += other.sources;
         self.turnover += other.turnover;
         self.at_stake += other.at_stake;
@@ -96,13 +114,28 @@ impl Budget {
         self.most_leaked += other.most_leaked;
     }
 
-    /// What its gain is relative to, where heads are of this size.
-    pub fn scale(&self, head: f64) -> f64 {
-        (self.turnover + self.at_stake + self.grip * head).max(f64::MIN_POSITIVE)
+    /// In the direction that would close it.
+    pub fn grip(&self) -> Grip {
+        if self.gain < 0.0 { self.falling } else { self.rising }
+    }
+
+    /// What a gap in it is relative to, where heads are of this size.
+    pub fn scale(&self, gap: f64, head: f64) -> f64 {
+        self.grip().scale(gap, self.turnover + self.at_stake, head)
+    }
+
+    /// The most that it could pass on. That is negative if it needs water from elsewhere.
+    pub fn spare(&self) -> f64 {
+        self.sources + self.most_given
+    }
+
+    /// The least that it must pass on.
+    pub fn excess(&self) -> f64 {
+        self.sources - self.most_taken
     }
 
     pub fn lopsided(&self) -> Option<Lopsided> {
-        let surplus = (self.sources - self.most_taken).max(0.0).min(self.sources + self.most_given);
+        let surplus = self.excess().max(0.0).min(self.spare());
         (surplus != 0.0).then_some(Lopsided { first_row: self.first_row?, surplus, turnover: self.turnover })
     }
 

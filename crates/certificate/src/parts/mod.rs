@@ -7,8 +7,10 @@
 //! A *pocket* is a part only at these heads: dry cells cut it off. What they let through, to keep the equations regular, is no water.
 
 mod budget;
+mod grip;
 mod pieces;
 mod reading;
+mod spills;
 
 use std::collections::BTreeMap;
 
@@ -33,6 +35,7 @@ struct OfBlock {
     parts: Pieces,
     /// Absent if they are the same.
     pockets: Option<Pieces>,
+    trapped: f64,
     is_tile: bool,
 }
 
@@ -41,6 +44,8 @@ struct OfBlock {
 pub(crate) struct Parts {
     lopsided: Option<Lopsided>,
     overdrawn_pocket: Option<Lopsided>,
+    /// In all.
+    trapped: f64,
     /// What one gains or lacks at these heads, and the [scale](Budget::scale) of that.
     gap: Option<[f64; 2]>,
     pub hangs_under_rivers: bool,
@@ -48,22 +53,33 @@ pub(crate) struct Parts {
 
 impl PartBudgets {
     pub fn of(rows @ Rows { patch, own, .. }: &Rows) -> Self {
-        let Bodies { labels, budgets, shores } = Bodies::of(rows);
+        let Bodies { labels, mut budgets, shores, spills, spilling_out } = Bodies::of(rows);
         let body = |point: u32| labels[point as usize];
-        let lack = |label: usize| budgets[label].overdrawn().map_or(0.0, |it| it.part());
-        let pockets = (!shores.is_empty()).then(|| Pieces::new(patch, body, &budgets, lack));
-
         let mut forest = Forest::new(budgets.len());
         shores.iter().for_each(|&[one, other]| forest.join(one as usize, other as usize));
         let (part_of, parts) = summed(&budgets, forest);
         let furthest = own.iter().fold(NEAR_DATUM, |most, head| most.max(head.abs()));
         let fault = |label: usize| {
             let part = parts[label];
-            let gap = if part.hangs_under_rivers() { 1.0 } else { part.gain.abs() / part.scale(furthest) - USUAL };
+            let gap = if part.hangs_under_rivers() {
+                1.0
+            } else {
+                part.gain.abs() / part.scale(part.gain.abs(), furthest) - USUAL
+            };
             gap.max(part.lopsided().map_or(0.0, |it| it.part()))
         };
-        let parts = Pieces::new(patch, |point| part_of[body(point) as usize], &parts, fault);
-        Self([(patch.block, OfBlock { parts, pockets, is_tile: patch.stored_tile().is_some() })].into())
+        let parts = Pieces::new(patch, |point| part_of[body(point) as usize], &parts, fault, &[], &[]);
+
+        let mut trapped = 0.0;
+        let pockets = (!shores.is_empty()).then(|| {
+            let beyond = patch.neighbours.iter().flat_map(|it| it.imports[0].iter()).map(|&point| body(point));
+            let shared = beyond.chain(spilling_out.iter().copied());
+            trapped = spills::trapped(&spills, &budgets, shared.clone());
+            let spills = spills::traced(&spills, &mut budgets, shared);
+            let lack = |label: usize| budgets[label].overdrawn().map_or(0.0, |it| it.part());
+            Pieces::new(patch, body, &budgets, lack, &spills, &spilling_out)
+        });
+        Self([(patch.block, OfBlock { parts, pockets, trapped, is_tile: patch.stored_tile().is_some() })].into())
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -72,18 +88,23 @@ impl PartBudgets {
 
     /// Once every block is counted. The trickle through sealed cells may leave any part open.
     pub fn judge(&self, residual: &Residual) -> Parts {
-        let mut parts = Pieces::joined(self.0.iter().map(|(&block, it)| (block, &it.parts)));
+        let (mut parts, _) = Pieces::joined(self.0.iter().map(|(&block, it)| (block, &it.parts)));
         if !self.0.values().any(|it| it.is_tile) {
             parts.iter_mut().for_each(|part| part.gain -= part.exported);
         }
         let pockets = self.0.iter().map(|(&block, it)| (block, it.pockets.as_ref().unwrap_or(&it.parts)));
+        let (pockets, spills) = Pieces::joined(pockets);
         let (head, trickle) = (residual.furthest_head(), residual.total_trickle());
-        let rounding = |it: &Budget| residual.sum_of_floors().min(FURTHEST_ASTRAY * head * it.grip);
-        let gap = |it: &Budget| [it.gain.abs() - trickle - rounding(it), it.scale(head)];
+        let rounding = |it: &Budget| residual.sum_of_floors().min(it.grip().yield_over(FURTHEST_ASTRAY * head));
+        let gap = |it: &Budget| {
+            let gap = it.gain.abs() - trickle - rounding(it);
+            [gap, it.scale(gap, head)]
+        };
         let by_part = |one: &Lopsided, other: &Lopsided| one.part().total_cmp(&other.part());
         Parts {
             lopsided: parts.iter().filter_map(Budget::lopsided).max_by(by_part),
-            overdrawn_pocket: Pieces::joined(pockets).iter().filter_map(Budget::overdrawn).max_by(by_part),
+            overdrawn_pocket: spills::overdrawn(&pockets, &spills).into_iter().max_by(by_part),
+            trapped: self.0.values().map(|it| it.trapped).sum(),
             hangs_under_rivers: parts.iter().any(Budget::hangs_under_rivers),
             gap: parts.iter().map(gap).max_by(|[a, b], [c, d]| (a / b).total_cmp(&(c / d))),
         }
@@ -113,6 +134,11 @@ impl Residual {
         self.parts().overdrawn_pocket.filter(|it| it.part() > tolerance.of_a_budget())
     }
 
+    /// The water that enters where dry cells leave it no way out, at these heads.
+    pub fn trapped_water(&self) -> f64 {
+        self.parts().trapped
+    }
+
     /// The least relative tolerance under which every part's budget closes.
     pub fn gap_of_parts(&self) -> f64 {
         self.parts().gap.map_or(0.0, |[gap, scale]| gap / scale)
@@ -120,7 +146,7 @@ impl Residual {
 
     /// For a result of a release that may not have asked for those budgets to close.
     pub fn excusing_gaps(mut self) -> Self {
-        self.outer_flows.iter_mut().for_each(|flows| flows.parts.gap = None);
+        self.outer_flows.iter_mut().for_each(|flows| (flows.parts.gap, flows.islands.open) = (None, None));
         self
     }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use freewheel_model::{BlockId, Patch, inspection::Forest};
 use serde::{Deserialize, Serialize};
 
-use super::budget::Budget;
+use super::{budget::Budget, spills::Spill};
 
 /// Of the groups that lie wholly in one block, it reports only the worst so many.
 const MOST_REPORTED: usize = 64;
@@ -21,21 +21,37 @@ pub(super) struct Pieces {
     budgets: Vec<Budget>,
     /// By neighbour: the own cells next to it, and its cells next to these.
     borders: BTreeMap<BlockId, [Runs; 2]>,
+    spills: Vec<Spill>,
 }
 
 impl Pieces {
     /// `label` gives each point's place among the budgets. Only a group whose `fault` is positive can matter by itself.
-    pub fn new(patch: &Patch, label: impl Fn(u32) -> u32, all: &[Budget], fault: impl Fn(usize) -> f64) -> Self {
+    /// Both ends of the `spills` are reported, and the groups that spill into other blocks.
+    pub fn new(
+        patch: &Patch,
+        label: impl Fn(u32) -> u32,
+        all: &[Budget],
+        fault: impl Fn(usize) -> f64,
+        spills: &[Spill],
+        spilling_out: &[u32],
+    ) -> Self {
         let (mut budgets, mut places) = (Vec::new(), vec![None; all.len()]);
         let beyond = patch.neighbours.iter().flat_map(|it| it.imports[0].iter()).map(|&point| label(point) as usize);
         // A neighbour's row may lead to an own one that does not lead back. Dry ground has many pieces, but with nothing in them.
         let edge = patch.neighbours.iter().flat_map(|it| it.exports[0].iter()).map(|&point| label(point) as usize);
-        for label in beyond.chain(edge.filter(|&label| all[label].most_given > 0.0)) {
-            if places[label].is_none() && all[label].first_row.is_some() {
-                places[label] = Some(budgets.len() as u32);
+        let mut report = |label: usize| {
+            *places[label].get_or_insert_with(|| {
                 budgets.push(all[label]);
-            }
+                budgets.len() as u32 - 1
+            })
+        };
+        let giving =
+            edge.filter(|&label| all[label].most_given > 0.0).chain(spilling_out.iter().map(|&it| it as usize));
+        for label in beyond.chain(giving).filter(|&label| all[label].first_row.is_some()) {
+            report(label);
         }
+        let spills =
+            spills.iter().map(|it| Spill { to: report(it.to as usize), from: report(it.from as usize) }).collect();
         let runs = |points: &[u32]| {
             let place = |&point: &u32| places[label(point) as usize];
             points
@@ -48,14 +64,15 @@ impl Pieces {
         let mut inner = Vec::from_iter((0..all.len()).filter(|&label| places[label].is_none() && fault(label) > 0.0));
         inner.sort_by(|&one, &other| fault(other).total_cmp(&fault(one)));
         budgets.extend(inner.into_iter().take(MOST_REPORTED).map(|label| all[label]));
-        Self { budgets, borders }
+        Self { budgets, borders, spills }
     }
 
-    /// The budgets of the whole groups, from every block's pieces.
-    pub fn joined<'a>(blocks: impl Iterator<Item = (BlockId, &'a Self)>) -> Vec<Budget> {
-        let (mut budgets, mut placed) = (Vec::new(), BTreeMap::new());
+    /// The budgets of the whole groups and the spills between them, from every block's pieces.
+    pub fn joined<'a>(blocks: impl Iterator<Item = (BlockId, &'a Self)>) -> (Vec<Budget>, Vec<Spill>) {
+        let (mut budgets, mut spills, mut placed) = (Vec::new(), Vec::new(), BTreeMap::new());
         for (block, pieces) in blocks {
             placed.insert(block, (budgets.len(), &pieces.borders));
+            spills.extend(pieces.spills.iter().map(|it| [it.to, it.from].map(|piece| budgets.len() + piece as usize)));
             budgets.extend(&pieces.budgets);
         }
         let mut forest = Forest::new(budgets.len());
@@ -66,7 +83,8 @@ impl Pieces {
                 for_each_overlap(ours, theirs, |one, other| forest.join(first + one, their_first + other));
             }
         }
-        summed(&budgets, forest).1
+        let (groups, sums) = summed(&budgets, forest);
+        (sums, spills.into_iter().map(|[to, from]| Spill { to: groups[to], from: groups[from] }).collect())
     }
 }
 

@@ -8,7 +8,7 @@ use freewheel_model::{
     kind::groundwater::{Beyond, Extent, Term},
 };
 
-use super::budget::Budget;
+use super::{budget::Budget, spills::Spill};
 use crate::rows::Rows;
 
 /// Groups of cells that faces under water join.
@@ -18,6 +18,10 @@ pub(super) struct Bodies {
     pub budgets: Vec<Budget>,
     /// The pairs of labels that have any other face between them.
     pub shores: Vec<[u32; 2]>,
+    /// Those by which an own cell could get water, sorted.
+    pub spills: Vec<Spill>,
+    /// The labels that could give some so to another block.
+    pub spilling_out: Vec<u32>,
 }
 
 struct Faces<'a> {
@@ -126,14 +130,22 @@ impl Faces<'_> {
                 budget.add_source(rhs[point]);
             }
         }
-        let mut shores = Vec::new();
-        for (pair, gets) in self.shores {
-            let pair @ [one, other] = pair.map(|point| labels[point as usize]);
-            for (label, gets) in pair.into_iter().zip(gets).filter(|_| one != other) {
-                budgets[label as usize].most_given += if gets { f64::INFINITY } else { 0.0 };
+        let (mut shores, mut spills, mut spilling_out) = (Vec::new(), Vec::new(), Vec::new());
+        for (points, gets) in self.shores {
+            let pair = points.map(|point| labels[point as usize]);
+            if pair[0] == pair[1] {
+                continue;
             }
-            shores.extend((one != other).then_some(pair));
+            shores.push(pair);
+            let is_own = points.map(|point| (point as usize) < self.rows.own.len());
+            match gets.iter().position(|&gets| gets) {
+                Some(to) if is_own[to] => spills.push(Spill { to: pair[to], from: pair[1 - to] }),
+                Some(to) if is_own[1 - to] => spilling_out.push(pair[1 - to]),
+                _ => {}
+            }
         }
-        Bodies { labels, budgets, shores }
+        spills.sort_unstable();
+        spills.dedup();
+        Bodies { labels, budgets, shores, spills, spilling_out }
     }
 }

@@ -1,0 +1,84 @@
+"""Cliffs, ledges and idle drains excuse no part's budget, and condemn none that can close."""
+
+import pytest
+
+import freewheel
+from freewheel import NotCertified
+from small_aquifers import (
+    ISLAND,
+    SIDE,
+    STIFF,
+    WIDE_AND_THIN,
+    Frame,
+    island,
+    plain,
+    under_a_ledge,
+    weakly_held,
+    wells,
+    where,
+    with_a_brook,
+    with_a_crag,
+)
+from test_invariance import heads
+from test_zarr import write
+
+pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
+
+
+@pytest.mark.parametrize("blocks", [1, 9])
+@pytest.mark.parametrize("rate, tolerance", [(2.000001, {}), (2.05, {"atol": 0.1})])
+def test_a_cliff_gives_an_overdrawn_island_no_water(tmp_path, rate, tolerance, blocks):
+    model = with_a_crag(with_a_brook(island()))
+    assert heads(wells(model, (5, 18, 2, -1.9)), tmp_path, blocks=blocks)[20, 20, 0] == pytest.approx(4.1, abs=1e-3)
+    with pytest.raises(NotCertified, match="singular and inconsistent.* more water than can reach it"):
+        heads(wells(model, (5, 18, 2, -rate)), tmp_path, blocks=blocks, **tolerance)
+
+
+@pytest.mark.parametrize("blocks", [1, 4, 9])
+@pytest.mark.parametrize("upstream", [False, True])
+@pytest.mark.parametrize("rates", [[2e-8], [0.7e-8, 0.7e-8]])
+def test_pockets_get_no_more_than_their_ledge_can_spare(tmp_path, rates, upstream, blocks):
+    with pytest.raises(NotCertified, match="is cut off by dry cells"):
+        heads(under_a_ledge(1e-8, *rates, upstream=upstream), tmp_path, blocks=blocks)
+
+
+@pytest.mark.parametrize("attempt", range(8))
+def test_a_pocket_that_faint_rain_can_feed_is_not_called_hopeless(tmp_path, attempt):
+    """Some of these jobs crawl (N647). The false verdict came in the first sweeps."""
+    store = write(Frame(1500.0).of(under_a_ledge(1.2e-8, 1e-8).assign(STIFF)), tmp_path / "m.zarr")
+    try:
+        assert freewheel.solve(store, blocks=9, time_limit_s=3).x.reshape(SIDE, SIDE, 2)[8, 12, 0] > 1505
+    except NotCertified as refusal:
+        assert "time limit" in str(refusal) and "no solution" not in str(refusal)
+
+
+def with_idle_drains(model):
+    """They are at 2 m, and all the island's heads are 0."""
+    return weakly_held(model).assign(drain_elevation=where(model, 2.0, *ISLAND, 0), drain_conductance=1e3)
+
+
+@pytest.mark.parametrize("method", ["tiers", "nonlinear-tiers"])
+@pytest.mark.parametrize("blocks", [1, 4])
+def test_drains_at_their_brink_do_not_hold_a_level_up(tmp_path, blocks, method):
+    model = with_idle_drains(island(convertible=True))
+    guess = heads(model, tmp_path)
+    guess[ISLAND] = 2
+    found = heads(model, tmp_path, method=method, blocks=blocks, rtol=1e-3, x0=guess.ravel())
+    assert found[20, 20, 0] == pytest.approx(0, abs=2e-3)
+
+
+@pytest.mark.xfail(strict=True, raises=NotCertified, reason="N647: the level creeps")
+def test_tiers_brings_wide_thin_cells_down_from_their_drains(tmp_path):
+    model = with_idle_drains(island(convertible=True, **WIDE_AND_THIN))
+    store = write(Frame(1500.0).of(model.assign(recharge=model.recharge / 100)), tmp_path / "m.zarr")
+    found = freewheel.solve(store, method="tiers", time_limit_s=5).x.reshape(SIDE, SIDE, 2)
+    assert found[20, 20, 0] == pytest.approx(1500, abs=2e-3)
+
+
+CENTIMETRES = pytest.param(100.0, marks=pytest.mark.xfail(strict=True, reason="N645: it seems to have run away"))
+
+
+@pytest.mark.parametrize("metre", [1.0, CENTIMETRES])
+def test_a_high_mound_is_certified_in_any_unit(tmp_path, metre):
+    model = plain(recharge=5e-5, **WIDE_AND_THIN)
+    assert heads(model, tmp_path, Frame(metre=metre)).max() == pytest.approx(431.28, abs=1e-3)
