@@ -12,4 +12,5 @@ Tests: `tests/test_rebalancing.py::test_a_long_queue_leaves_a_lost_site_a_few_jo
 
 **Fix.** The coordinator moves 16 jobs at a time to one twin, and 48 in all. Those whose vectors are in reach go first, then those that have been tried least, and then they go by priority and age. So jobs that cannot move do not keep the turns from those that can.
 
-**Cost.** A job may wait for a turn.
+**Cost.** A job may wait for a turn. On four shared cores all 1,000 had moved after 162 s, with 1,001 rescues and a peak of 120 MB, against 643 before.
+With other tests on those cores only 483 had after 211 s, though no request of a bystander failed.
