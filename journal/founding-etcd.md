@@ -13,7 +13,7 @@ And a member that had lost its disk started under its old id while the others we
 | A member that has its `existing` peers tell it their ids | etcd serves no client before it has a majority. It is used for those that come later |
 | **Empty members meet before etcd starts** | They greet each other at their ports for peers, which firewalls and gateways already pass. The first by name among a majority draws the token |
 
-Safety needs no timing: a member starts with one token, so only one can have a majority. The meeting only makes it likely that one does.
+Safety needs no timing: a member starts with one token, so only one can have a majority. It tries its folder first, and starts only once a majority hold its token ([N651](bugs/N651-a-first-start-splits-etcd.md)).
 If a founder dies between hearing the token and writing its folder, while the third is off, the other is left alone with it. Its folder must then be moved away, and has nothing in it.
 
 An empty member that finds an etcd running takes its own place if nobody has started in that. Otherwise it removes and adds itself, once all the others answer, since etcd would refuse the second step without them.

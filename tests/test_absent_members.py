@@ -2,11 +2,13 @@
 
 import shutil
 import signal
+import time
 
 import pytest
 
 from lab import wait_until
-from restored_site import RestoredSite
+from restored_site import LAST_CHANGE_IS_REPLICATED_S, RestoredSite
+from support import BAD_INPUT
 
 A, B, C = (f"etcd --site {site}" for site in "abc")
 NEW_C = f"{C} --replace"
@@ -18,7 +20,7 @@ class ThreeSites(RestoredSite):
     def describe(self, machines):
         text = f'credentials = "keys"\ndata = "data"\nport = {self.port + 2}\netcd_port = {self.port}\n'
         for at, name in enumerate("abc"):
-            hosts = ", ".join(f'{it} = "127.78.0.{ord(it)}"' for it in machines[at::3])
+            hosts = ", ".join(f'{it} = "127.78.0.{ord(it)}"' for it in machines[at::3] if it != "-")
             text += f'[sites.{name}]\netcd = "127.0.0.{at + 1}"\nmachines = {{ {hosts} }}\n'
         self.file.write_text(text)
 
@@ -141,6 +143,55 @@ def test_one_that_misses_a_restore_onto_copies_of_the_others_folders_is_shut_out
         assert sites.turns_the_old_member_away()
         sites.empty("c"), sites.start(NEW_C)
     assert [*jobs, sites.rely_on_c()] == [job["id"] for job in sites.run("jobs", "--near", "c").json()]
+
+
+@pytest.mark.parametrize("machines", ["a--d--g--", "abcdef"], ids=["at its site", "at every site"])
+def test_a_restore_believes_nothing_that_it_read_from_a_member_with_another_history(tmp_path, machines):
+    def is_replicated():
+        return any(b"the-last" in path.read_bytes() for path in tmp_path.glob("data/*/0/catalog"))
+
+    workers = machines.replace("-", "")
+    with ThreeSites(tmp_path) as sites:
+        sites.open(machines, workers)
+        deleted = sites.solve()
+        sites.stop(A, B, C)
+        for site in "bc":
+            shutil.copytree(tmp_path / f"data/etcd-{site}", tmp_path / site)
+        sites.start("etcd")
+        jobs = [sites.solve(), sites.solve()]
+        sites.run("delete", "--job", deleted).json()
+        sites.run("token", "add", "the-last", "--role", "reader").json()
+        wait_until(is_replicated, "the last change to reach a replica")
+        sites.stop(A, B, C), time.sleep(LAST_CHANGE_IS_REPLICATED_S), sites.stop(*workers), sites.empty("bc")
+        for site in "bc":
+            (tmp_path / site).rename(tmp_path / f"data/etcd-{site}")
+        sites.start(B, C)
+        # Each start that is refused lengthens the copies' log, until it has overtaken that of a.
+        for _ in range(15):
+            sites.start(*workers)
+            wait_until(lambda: any(sites.processes[it].poll() for it in workers), "a worker to refuse etcd", 60)
+        sites.stop(*workers), sites.start(A)
+        assert sites.restore(workers).json()["complete"] and sites.jobs() == jobs
+
+
+def test_one_that_cannot_write_to_its_folder_has_no_part_in_founding_etcd(tmp_path):
+    with ThreeSites(tmp_path) as sites:
+        sites.prepare("abcdef")
+        (tmp_path / "data").mkdir(exist_ok=True), (tmp_path / "data/etcd-b").symlink_to(tmp_path / "disk")
+        for other in (A, C):
+            sites.start(other, B)
+            assert sites.processes[B].wait(30) != 0
+        (tmp_path / "disk").mkdir(0o700)
+        sites.start(B, *"abcdef"), sites.await_workers(6)
+
+
+def test_a_cluster_whose_first_site_is_down_is_not_taken_for_silent(tmp_path):
+    with ThreeSites(tmp_path) as sites:
+        sites.open("abcdefgh")
+        job = sites.solve()
+        sites.stop(*"adg"), sites.await_workers(5)
+        assert sites.jobs() == [job]
+        assert "is answering" in sites.refusal("", status=BAD_INPUT) and sites.jobs() == [job]
 
 
 def test_a_restore_does_not_wait_for_a_site_that_was_forgotten(tmp_path):

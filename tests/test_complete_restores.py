@@ -67,6 +67,38 @@ def test_a_needless_restore_that_is_refused_can_be_cancelled_and_then_has_cost_n
     assert site.run("verify", job).json()["verified"]
 
 
+def test_none_can_be_cancelled_once_a_worker_has_shown_that_etcd_was_put_back(site, tmp_path):
+    site.open("abc")
+    site.stop("etcd"), shutil.copytree(site.etcd_folder, tmp_path / "snapshot"), site.start("etcd")
+    job = site.solve()
+    site.lose_etcd(), site.stop("etcd")
+    shutil.rmtree(site.etcd_folder, ignore_errors=True), (tmp_path / "snapshot").rename(site.etcd_folder)
+    site.start("etcd")
+    assert "--cancel" not in site.refusal("ab")
+    assert "etcd lacks" in site.run("restore", "--cancel").json(1)["error"]["message"]
+    # Nor after a later one, to which nobody comes.
+    site.stop(*"ab"), site.refusal("")
+    assert "etcd lacks" in site.run("restore", "--cancel").json(1)["error"]["message"]
+    assert site.restore("abc").json()["complete"] and site.jobs() == [job]
+
+
+def test_a_disk_that_has_replaced_another_counts_in_its_place(site):
+    def is_in_the_catalog(name):
+        label = json.loads((site.folder / f"data/{name}/0/cluster.json").read_text())
+        site.run("backup", backup := site.folder / "backup").json()
+        return b"%d" % int.from_bytes(bytes.fromhex(label["folder"])[:4], "little") in backup.read_bytes()
+
+    site.open("abcd")
+    for name in "cd":
+        wait_until(lambda name=name: is_in_the_catalog(name), "the catalog to list the old folder")
+        site.stop(name), shutil.rmtree(site.folder / "data" / name), site.start(name)
+        wait_until(lambda name=name: "is ready at" in site.log(name), "it to start")
+        wait_until(lambda name=name: is_in_the_catalog(name), "the catalog to list the new folder")
+    job = site.solve()
+    site.lose_etcd()
+    assert site.restore("abcd").json()["complete"] and site.jobs() == [job]
+
+
 def test_the_folder_of_a_drained_slot_does_not_count_for_a_missing_disk(site):
     def has_shrunk():
         site.run("backup", backup := site.folder / "backup").json()

@@ -66,7 +66,7 @@ def test_the_doctor_tells_of_a_detour_and_warns_against_restarting_a_member_that
     other.isolate(other=lead.address)
     assert_finds(cluster, "only through a third worker")
     cluster.etcd.members[2].wipe()
-    assert_finds(cluster, "never restart it: use `freewheel etcd --replace`")
+    assert_finds(cluster, "lost or rolled back, start it on an empty folder")
 
 
 def test_the_doctor_finds_a_crawler_among_workers_that_are_short_of_processors_themselves(cluster):

@@ -43,7 +43,8 @@ pub use memory_store::MemoryStore;
 pub use post::{Class, Freshness, MAX_FRAME_BYTES, pieces_of};
 pub use request::*;
 pub use restore::{
-    Backup, Obstacle, Offer, Restore, RestoredStore, Source, Summary, Survey, cancel_restore, take_part,
+    Backup, Obstacle, Offer, Restore, RestoredStore, Source, Strays, Summary, Survey, Uncancellable, cancel_restore,
+    take_part,
 };
 pub use room::{Pool, Room, name_bytes};
 pub use row_list::RowList;

@@ -7,7 +7,8 @@ use freewheel_node::{
     Credentials,
     etcd::{Member, Records, RestoreOptions, read_backup},
 };
-use freewheel_protocol::{Obstacle, Source, Survey};
+use freewheel_protocol::{Obstacle, Source, Survey, Uncancellable};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 
 use crate::{
@@ -193,9 +194,17 @@ impl Restore {
 async fn cancel(Found { records, local, .. }: Found, output: Output) -> Result {
     let is_open = tokio::sync::Notify::new();
     let cancel = async {
-        let too_late =
-            "a restore has begun to fill etcd, and cannot be cancelled; run `freewheel restore` to finish it";
-        records.cancel_restore().await?.then(|| is_open.notify_one()).ok_or_else(|| Failure::failed(too_late))
+        records.cancel_restore().await?.map(|()| is_open.notify_one()).map_err(|why| {
+            Failure::failed(match why {
+                Uncancellable::HasBegunToFill => {
+                    "a restore has begun to fill etcd, and cannot be cancelled; run `freewheel restore` to finish it"
+                }
+                Uncancellable::Outdated => {
+                    "a worker knows of changes that etcd lacks, so etcd was lost or put back, and the restore cannot be \
+                     cancelled; run `freewheel restore` to finish it"
+                }
+            })
+        })
     };
     match &local {
         Some(local) => local.start_around(cancel, &is_open, &Steps::new("starting")).await?,
@@ -205,8 +214,16 @@ async fn cancel(Found { records, local, .. }: Found, output: Output) -> Result {
     Ok(Exit::Done)
 }
 
-/// A restore stops every worker.
-async fn check_is_silent(address: &Address) -> Result<()> {
+/// A restore stops every worker. Each is asked by itself, since those of a lost site would use up the time.
+async fn check_is_silent(Address { api, credentials, gateways }: &Address) -> Result<()> {
+    const AT_ONCE: usize = 128;
+    let alone = |api: &String| {
+        Ok(Address { api: vec![api.clone()], credentials: credentials.clone(), gateways: gateways.clone() })
+    };
+    stream::iter(api).map(alone).try_for_each_concurrent(AT_ONCE, check_worker_is_silent).await
+}
+
+async fn check_worker_is_silent(address: Address) -> Result<()> {
     let client = address.client()?.with_patience(Duration::ZERO);
     match tokio::time::timeout(SIGN_OF_LIFE, client.models()).await {
         Ok(Ok(models)) if !models.is_empty() => Err(Failure::bad_input(
@@ -242,9 +259,13 @@ fn explain(obstacle: Obstacle) -> Failure {
         Obstacle::MayLose(survey) => Failure::failed(format!(
             "{}. So nothing was restored. Start any that are missing, with their disks mounted, and run this again. If \
              there are no more, add --accept-loss, which forgets them with all that only they hold, and revokes every \
-             named token. The workers that have come wait until then. If etcd was never lost or put back, \
-             `freewheel restore --cancel` lets them go on instead",
-            risk(&survey)
+             named token. The workers that have come wait until then{}",
+            risk(&survey),
+            if survey.source == Source::Store && !survey.lacks_changes() {
+                ". If etcd was never lost or put back, `freewheel restore --cancel` lets them go on instead"
+            } else {
+                ""
+            }
         )),
         Obstacle::BackupHasForked => Failure::failed(
             "the backup has changes that the newest catalog lacks, as when an earlier restore has left them out. The two \

@@ -79,7 +79,7 @@ impl Etcd {
             }
             (Entrance::Joining, replace_member(&credentials, &members, &member, &[]).await?)
         } else if is_new {
-            admit_newcomer(&credentials, &members, &member, |why| display::warn(why)).await?
+            admit_newcomer(&credentials, &members, &member, &folder, |why| display::warn(why)).await?
         } else {
             check_returner(&credentials, &members, &member, &folder).await?;
             (Entrance::Joining, members)

@@ -4,11 +4,14 @@
 //! Each etcd is founded with a random *token*, from which etcd derives its ids. So no member of an earlier one gets in.
 //!
 //! Newcomers greet each other at their ports for peers. The first by name among a majority draws the token, and each passes
-//! it on before it starts. A member starts with only one token, so two can never both have a majority.
+//! it on. Each holds only one token, and starts with it only once a majority hold it. Any other joins their etcd later.
 
 use std::{
-    io,
+    collections::BTreeSet,
+    fs, io,
     net::SocketAddr,
+    os::unix::fs::DirBuilderExt,
+    path::Path,
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -37,11 +40,19 @@ pub async fn admit_newcomer(
     credentials: &Credentials,
     members: &[Member],
     newcomer: &Member,
+    folder: &Path,
     tell: impl Fn(&str),
 ) -> Result<(Entrance, Vec<Member>)> {
+    // Others count on one that has greeted them, so it must be able to start.
+    try_out(folder).trying_to(format_args!("write to {}", folder.display()))?;
+    let address = inside(newcomer.client);
+    drop(TcpListener::bind(address).await.trying_to(format_args!("listen on {address}"))?);
     let address = inside(newcomer.peer);
     let listener = TcpListener::bind(address).await.trying_to(format_args!("listen on {address}"))?;
-    let state = State { own: Greeting { name: newcomer.name.clone(), token: None }, is_outranked: false };
+    let state = State {
+        own: Greeting { name: newcomer.name.clone(), token: None, holders: BTreeSet::new() },
+        is_outranked: false,
+    };
     let meeting = Meeting { credentials: credentials.clone(), state: Arc::new(Mutex::new(state)) };
     tokio::select! {
         never = meeting.listen(&listener) => match never {},
@@ -49,10 +60,19 @@ pub async fn admit_newcomer(
     }
 }
 
+fn try_out(folder: &Path) -> io::Result<()> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    let probe = folder.join(".touch");
+    let written = fs::write(&probe, [0]);
+    written.and(fs::remove_file(probe))
+}
+
 #[derive(Serialize, Deserialize)]
 struct Greeting {
     name: String,
     token: Option<Hash>,
+    /// The members that are known to hold that token.
+    holders: BTreeSet<String>,
 }
 
 struct State {
@@ -78,10 +98,11 @@ impl Meeting {
                 self.state.lock().unwrap().is_outranked = false;
                 let is_a_majority = 1 + self.greet(&others).await > members.len() / 2;
                 let mut state = self.state.lock().unwrap();
-                state.own.token = state.own.token.or((is_a_majority && !state.is_outranked).then(random));
+                if is_a_majority && !state.is_outranked && state.own.token.is_none() {
+                    (state.own.token, state.own.holders) = (Some(random()), [own.name.clone()].into());
+                }
             }
-            let token = self.state.lock().unwrap().own.token;
-            if let Some(token) = token {
+            if let Some(token) = self.token_of_most(members) {
                 self.greet(&others).await;
                 return Ok((Entrance::Founding(token), members.to_vec()));
             }
@@ -115,15 +136,21 @@ impl Meeting {
         }
     }
 
+    fn token_of_most(&self, members: &[Member]) -> Option<Hash> {
+        let state = self.state.lock().unwrap();
+        state.own.token.filter(|_| state.own.holders.len() > members.len() / 2)
+    }
+
     /// Returns how many have answered.
     async fn greet(&self, others: &[&Member]) -> usize {
         let call = |other: &&Member| {
             // The client's address is the one that leads through gateways.
             let (meeting, address) = (self.clone(), (other.client.ip(), other.peer.port()).into());
             timeout(PATIENCE, async move {
-                let stream =
+                let mut stream =
                     transport::dial(&meeting.credentials.dialer(), address, Credentials::server_name()).await?;
-                meeting.exchange(stream).await
+                meeting.speak(&mut stream).await?;
+                meeting.hear(&mut stream).await
             })
         };
         let calls = JoinSet::from_iter(others.iter().map(call)).join_all().await;
@@ -137,20 +164,30 @@ impl Meeting {
                 continue;
             };
             let (meeting, tls) = (self.clone(), TlsAcceptor::from(self.credentials.peer_server()));
-            tokio::spawn(timeout(PATIENCE, async move { meeting.exchange(tls.accept(stream).await?).await }));
+            tokio::spawn(timeout(PATIENCE, async move {
+                let mut stream = tls.accept(stream).await?;
+                // In this order, so that it draws no token after telling one that outranks it that it has none.
+                meeting.hear(&mut stream).await?;
+                meeting.speak(&mut stream).await
+            }));
         }
     }
 
-    /// Both sides do the same.
-    async fn exchange(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+    async fn speak(&self, mut stream: impl AsyncWrite + Unpin) -> io::Result<()> {
         let own = serde_json::to_string(&self.state.lock().unwrap().own)? + "\n";
         stream.write_all(own.as_bytes()).await?;
-        stream.flush().await?;
+        stream.flush().await
+    }
+
+    async fn hear(&self, stream: impl AsyncRead + Unpin) -> io::Result<()> {
         let mut line = String::new();
         BufReader::new(stream.take(LONGEST_GREETING)).read_line(&mut line).await?;
         let (other, mut state) = (serde_json::from_str::<Greeting>(&line)?, self.state.lock().unwrap());
         state.is_outranked |= other.name < state.own.name;
-        state.own.token = state.own.token.or(other.token);
+        let own = &mut state.own;
+        if other.token.is_some_and(|token| *own.token.get_or_insert(token) == token) {
+            own.holders.extend(other.holders.into_iter().chain([own.name.clone()]));
+        }
         Ok(())
     }
 }

@@ -14,8 +14,8 @@ use std::{
 use bytes::Bytes;
 use freewheel_model::Draft;
 use freewheel_protocol::{
-    Backup, Catalog, FolderTag, Obstacle, Offer, Outcome, Registration, Restore, RestoredStore, Summary, Survey,
-    Transaction, WorkerId, Writes, cancel_restore, keys, take_part,
+    Backup, Catalog, FolderTag, Obstacle, Offer, Outcome, Registration, Restore, RestoredStore, Strays, Summary,
+    Survey, Transaction, Uncancellable, WorkerId, Writes, cancel_restore, keys, take_part,
 };
 
 use super::{
@@ -73,8 +73,8 @@ impl RestoredStore for Records {
         tokio::time::sleep(duration).await;
     }
 
-    async fn shut_out_strays(&self, key: &str) {
-        super::strays::remove(&self.gateway, &self.prefix, key).await;
+    async fn shut_out_strays(&self, strays: Strays) -> bool {
+        super::strays::remove(&self.gateway, &self.prefix, strays).await
     }
 
     async fn compact(&self, revision: u64) {
@@ -167,9 +167,11 @@ impl Records {
         Ok(restore.run().await)
     }
 
-    /// Opens etcd as it was before a restore that has not ended. Returns false if that has begun to fill it.
-    pub async fn cancel_restore(&self) -> Result<bool> {
-        let Some(former) = self.identity_before_a_restore().await? else { return Ok(false) };
+    /// Opens etcd as it was before a restore that has not ended.
+    pub async fn cancel_restore(&self) -> Result<Result<(), Uncancellable>> {
+        let Some(former) = self.identity_before_a_restore().await? else {
+            return Ok(Err(Uncancellable::HasBegunToFill));
+        };
         Ok(cancel_restore(self, reopening(former)).await)
     }
 

@@ -3,8 +3,13 @@
 //! Members that were put back from copies of their folders keep their ids, and give out terms and indexes a second time.
 //! One that was not put back takes its own entries for theirs, and etcd never notices that the two differ.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
+use bytes::Bytes;
+use freewheel_protocol::{Strays, keys};
 use serde::de::IgnoredAny;
 use serde_json::json;
 
@@ -16,17 +21,28 @@ use super::{
 /// For a member that was started just after the others.
 const TIME_TO_CATCH_UP: Duration = Duration::from_secs(10);
 
-/// Removes each member that has started in this etcd, and lacks this key as most have it. It must have been written lately.
-pub async fn remove(gateway: &Gateway, prefix: &str, key: &str) {
-    let started = Instant::now();
-    let attempt = async || {
+/// The revision and the value of each key that is compared, by the id of the member that has answered.
+type Answers = BTreeMap<u64, Vec<(u64, Bytes)>>;
+
+/// Removes those that have started in this etcd. The plan must have been written lately. Returns whether there were any.
+pub async fn remove(gateway: &Gateway, prefix: &str, strays: Strays) -> bool {
+    let (started, mut has_found_one) = (Instant::now(), false);
+    let mut attempt = async || {
         let is_due = started.elapsed() >= TIME_TO_CATCH_UP;
         let list: MemberList = gateway.call("cluster/member/list", &json!({}), Repeat::Harmless).await?;
-        let alike = most_that_are_alike(gateway, prefix, key).await;
-        let stray = list.members.iter().find(|it| !it.client_urls.is_empty() && !alike.contains(&it.id));
-        let Some(stray) = stray.filter(|_| is_due && 2 * alike.len() > list.members.len()) else {
-            return Ok(is_due || stray.is_none());
+        let answers = ask_each(gateway, prefix).await;
+        let is_usual = |answer| 2 * answers.values().filter(|&other| other == answer).count() > list.members.len();
+        let is_a_stray = |id| answers.get(id).map_or(strays == Strays::DifferingOrSilent, |answer| !is_usual(answer));
+        let Some(stray) = list.members.iter().find(|it| !it.client_urls.is_empty() && is_a_stray(&it.id)) else {
+            return Ok(true);
         };
+        // Another run may have written its plan between two of the answers.
+        let is_proved =
+            if answers.contains_key(&stray.id) { answers == ask_each(gateway, prefix).await } else { is_due };
+        if !is_proved || !answers.values().any(is_usual) {
+            return Ok(is_due && is_proved);
+        }
+        has_found_one = true;
         let removal = json!({ "ID": stray.id.to_string() });
         gateway.call::<IgnoredAny>("cluster/member/remove", &removal, Repeat::Never).await?;
         Ok::<_, Failure>(false)
@@ -34,19 +50,19 @@ pub async fn remove(gateway: &Gateway, prefix: &str, key: &str) {
     while !attempt().await.inspect_err(|error| tracing::warn!("no answer from etcd: {error}")).unwrap_or(false) {
         tokio::time::sleep(super::JOIN_GAP).await;
     }
+    has_found_one
 }
 
-/// Their ids. Each answers from its own disk.
-async fn most_that_are_alike(gateway: &Gateway, prefix: &str, key: &str) -> Vec<u64> {
-    let read = Txn { success: vec![Operation::get_prefix(&format!("{prefix}{key}"), true, 1)], ..Txn::default() };
-    let mut answers = Vec::new();
+/// Each answers from its own disk, but only once it has caught up.
+async fn ask_each(gateway: &Gateway, prefix: &str) -> Answers {
+    let get = |key| Operation::get_prefix(&format!("{prefix}{key}"), false, 1);
+    let read = Txn { success: [keys::RESTORE_PLAN, keys::LINEAGE].map(get).into(), ..Txn::default() };
+    let mut answers = Answers::new();
     for endpoint in &gateway.endpoints {
         if let Ok(answer) = endpoint.call::<TxnResponse>("kv/txn", &read).await {
             let id = answer.header.member_id;
-            answers.extend(answer.entries(prefix).next().map(|entry| ((entry.revision, entry.value), id)));
+            answers.insert(id, answer.entries(prefix).map(|entry| (entry.revision, entry.value)).collect());
         }
     }
-    answers.sort();
-    let most = answers.chunk_by(|one, other| one.0 == other.0).max_by_key(|alike| alike.len());
-    most.into_iter().flatten().map(|&(_, id)| id).collect()
+    answers
 }

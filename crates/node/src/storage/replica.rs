@@ -25,6 +25,10 @@ pub(super) struct Replica {
     cluster: Hash,
     extent: Option<Extent>,
     is_failing: bool,
+    /// Whether the last write failed for want of room.
+    is_full: bool,
+    /// Stands in for a draft for which the disk has no room. Only what the replica lacks of it is written.
+    draft_in_memory: Option<Backup>,
 }
 
 impl Folder {
@@ -61,7 +65,7 @@ impl Replica {
         let extent = catalog_file::scan(&path, |_| Ok(())).ok().flatten().filter(|extent| extent.cluster == cluster);
         // Its last frame may have been written just before a kill, and never synced.
         let extent = extent.filter(|_| File::open(&path).and_then(|file| file.sync_all()).is_ok());
-        Self { folder: folder.into(), cluster, extent, is_failing: false }
+        Self { folder: folder.into(), cluster, extent, is_failing: false, is_full: false, draft_in_memory: None }
     }
 
     fn news(&self) -> Input {
@@ -77,13 +81,18 @@ impl Replica {
                     self.compact_or_put_off(extent);
                 }
             }),
-            ReplicaWrite::Draft { writes, is_first } => {
-                self.draft(is_first).and_then(|mut draft| draft.write_all(&catalog_file::frame(&writes, None)))
-            }
-            ReplicaWrite::Replace(writes, mark) => self.draft(false).and_then(|draft| {
-                allow_for(2 * draft.metadata()?.len());
-                self.replace(draft, &writes, mark)
-            }),
+            ReplicaWrite::Draft { writes, is_first } => self.add_to_draft(writes, is_first),
+            ReplicaWrite::Replace(writes, mark) => match self.draft_in_memory.take() {
+                Some(mut draft) => {
+                    self.extent.inspect(|extent| allow_for(extent.bytes));
+                    draft.apply(writes);
+                    self.append_difference(draft, mark)
+                }
+                None => self.draft(false).and_then(|draft| {
+                    allow_for(2 * draft.metadata()?.len());
+                    self.replace(draft, &writes, mark)
+                }),
+            },
             ReplicaWrite::Scrub => {
                 self.extent.inspect(|extent| allow_for(extent.bytes));
                 self.scrub()
@@ -102,6 +111,7 @@ impl Replica {
             tracing::warn!("cannot keep a replica of the catalog in {}: {error}", self.folder.display());
         }
         self.is_failing = written.is_err();
+        self.is_full = is_out_of_room(&written);
         self.news()
     }
 
@@ -132,6 +142,40 @@ impl Replica {
         reserve_room(&file);
         file.sync_all()?;
         Ok(*self.extent.insert(Extent { mark, bytes: extent.bytes + frame.len() as u64, ..extent }))
+    }
+
+    fn add_to_draft(&mut self, writes: Writes, is_first: bool) -> io::Result<()> {
+        let can_append = self.extent.is_some_and(|extent| extent.format == crate::format::FORMAT);
+        if is_first {
+            self.draft_in_memory = (self.is_full && can_append).then(Backup::default);
+        }
+        if self.draft_in_memory.is_none() {
+            let written =
+                self.draft(is_first).and_then(|mut draft| draft.write_all(&catalog_file::frame(&writes, None)));
+            if !(is_first && can_append && is_out_of_room(&written)) {
+                return written;
+            }
+            fs::remove_file(self.folder.join(DRAFT)).ok();
+        }
+        self.draft_in_memory.get_or_insert_default().apply(writes);
+        Ok(())
+    }
+
+    /// In one frame, so that the file is of either version, whole.
+    fn append_difference(&mut self, new: Backup, mark: Mark) -> io::Result<()> {
+        let mut old = Backup::default();
+        let found = catalog_file::scan(&self.folder.join(REPLICA), |writes| {
+            old.apply(writes);
+            Ok(())
+        });
+        let end = found.ok().flatten().map(|found| found.bytes);
+        self.extent.take_if(|extent| end != Some(extent.bytes));
+        let gone = old.entries.keys().filter(|&key| !new.entries.contains_key(key));
+        let mut writes = Vec::from_iter(gone.map(|key| (key.clone(), None)));
+        old.apply(writes.clone());
+        let changed = new.entries.into_iter().filter(|(key, value)| old.entries.get(key) != Some(value));
+        writes.extend(changed.map(|(key, value)| (key, Some(value))));
+        self.append(&writes, mark).map(drop)
     }
 
     fn draft(&self, is_new: bool) -> io::Result<File> {
@@ -187,6 +231,10 @@ impl Replica {
     }
 }
 
+fn is_out_of_room(written: &io::Result<()>) -> bool {
+    written.as_ref().is_err_and(|it| matches!(it.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
+}
+
 /// As far as the disk has it, and its file system can.
 fn reserve_room(file: &File) {
     if let Ok(length) = file.metadata().map(|it| it.len()) {
@@ -232,6 +280,22 @@ mod tests {
             assert!(fs::metadata(folder.path().join(REPLICA)).unwrap().len() < 3 << 20);
         }
         assert!(read(folder.path()) == Some(truth));
+    }
+
+    #[test]
+    fn without_room_for_a_draft_it_catches_up_by_what_it_lacks() {
+        let folder = tempfile::tempdir().unwrap();
+        let put = |key: &str, bytes| (format!("catalog/{key}"), Some(Bytes::from(vec![1; bytes])));
+        let (mut replica, mut truth) = (begun(folder.path()), Backup { cluster: CLUSTER, ..Backup::default() });
+        replica.write(ReplicaWrite::Append(vec![put("same", 500_000), put("gone", 1), put("other", 1)], mark(2)), drop);
+        let (page, last) = (vec![put("same", 500_000), put("other", 2)], vec![put("new", 1)]);
+        truth.apply([page.clone(), last.clone()].concat());
+
+        std::os::unix::fs::symlink("/dev/full", folder.path().join(DRAFT)).unwrap();
+        replica.write(ReplicaWrite::Draft { writes: page, is_first: true }, drop);
+        replica.write(ReplicaWrite::Replace(last, mark(9)), drop);
+        let extent = Replica::open(folder.path(), CLUSTER).extent.unwrap();
+        assert!(extent.mark == mark(9) && extent.bytes < 501_000 && read(folder.path()) == Some(truth));
     }
 
     #[test]

@@ -68,7 +68,8 @@ impl Coordinator {
             let site = post.heard(lead.worker)?.site_witnessed.as_ref()?;
             let [then, now] = [site.roster.as_ref(), Some(roster)]
                 .map(|roster| roster.and_then(|it| it.workers_by_site.get(name)).copied().unwrap_or(0));
-            Some(site.workers.saturating_sub(then.saturating_sub(now)))
+            let is_forgotten = then > 0 && now == 0;
+            (!is_forgotten).then(|| site.workers.saturating_sub(then.saturating_sub(now)))
         };
         let has_other_workers =
             numbering.note_roster(roster.workers.max(directory.leads.iter().filter_map(enrolled).sum()));

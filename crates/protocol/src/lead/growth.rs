@@ -58,10 +58,11 @@ impl Growth {
     }
 
     /// While one machine may start alone, a worker that joins at any site can change that. One that returns without a
-    /// restart may have been read between its two writes.
+    /// restart may have been read between its two writes. One that has started since may have another folder.
     pub fn wants_the_roster(&self, members: &Members) -> bool {
         let is_joining = |id| !self.joinings.contains_key(id);
-        self.alone_until.is_none() || self.is_stale(members) || members.alive.keys().any(is_joining)
+        let has_one_started = members.alive.values().any(|member| self.is_older_than(member.incarnation.0));
+        self.alone_until.is_none() || has_one_started || members.alive.keys().any(is_joining)
     }
 
     /// How many confirmations there were when the roster last grew. A disk needs one more to be passed over.

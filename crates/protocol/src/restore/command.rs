@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use freewheel_model::Hash;
 
-use super::{Backup, Offer, PAUSE, Plan, RestoredStore, Source, Stage, Summary, Survey, put_all, read};
+use super::{Backup, Offer, PAUSE, Plan, RestoredStore, Source, Stage, Strays, Summary, Survey, put_all, read};
 use crate::{Change, Leap, Lineage, Numbers, Tombstone, Transaction, Writes, catalog::json, keys};
 
 /// A worker that writes nothing of its replica for this long has stopped, and all begins again.
@@ -50,7 +50,19 @@ pub enum Obstacle {
 
 impl<S: RestoredStore> Restore<'_, S> {
     pub async fn run(self) -> Result<Survey, Obstacle> {
-        let found = read(self.store, &[keys::RESTORE_PLAN, keys::MODELS]).await;
+        loop {
+            match self.attempt().await.transpose() {
+                // A stray that has just returned has another plan.
+                Some(Err(Obstacle::Superseded)) if self.store.shut_out_strays(Strays::Differing).await => {}
+                Some(ended) => return ended,
+                None => {}
+            }
+        }
+    }
+
+    /// `None` if a part of the store has been shut out. All that was read or written may have been that part's alone.
+    async fn attempt(&self) -> Result<Option<Survey>, Obstacle> {
+        let found = read(self.store, &[keys::RESTORE_PLAN, keys::MODELS, keys::OFFERS, keys::LINEAGE]).await;
         let (former, token) = (Plan::among(&found).map(|(plan, _)| plan), self.token);
         let cluster = self.cluster.or(former.and_then(|plan| plan.cluster));
         // A worker with an empty folder founds a cluster in an empty store. That one has nothing to lose.
@@ -61,11 +73,19 @@ impl<S: RestoredStore> Restore<'_, S> {
         }
         let has_written = former.is_some_and(Plan::has_begun_to_fill);
         let is_in_doubt = former.is_some_and(|plan| plan.is_in_doubt && plan.stage != Stage::Done);
-        let mut plan = Plan { token, cluster, stage: Stage::Gathering, has_written, is_in_doubt };
+        let is_outdated = is_known_to_be_outdated(&found);
+        let mut plan = Plan { token, cluster, stage: Stage::Gathering, has_written, is_in_doubt, is_outdated };
         self.replace(former.map(|plan| plan.token), plan, self.closing.clone()).await?;
+        if self.store.shut_out_strays(Strays::Differing).await {
+            return Ok(None);
+        }
         loop {
             self.amend(plan, deletions(&[keys::OFFERS])).await?;
-            let survey = match self.gather(plan, wanted).await {
+            let gathered = self.gather(plan, wanted).await;
+            if self.store.shut_out_strays(Strays::Differing).await {
+                return Ok(None);
+            }
+            let survey = match gathered {
                 Ok(survey) => survey,
                 Err(Obstacle::NoCopy) if occupant.is_some() && !plan.has_written => {
                     return self.withdraw(Plan { is_in_doubt: false, ..plan }).await.and(Err(Obstacle::NothingNewer));
@@ -77,10 +97,12 @@ impl<S: RestoredStore> Restore<'_, S> {
                 Ok(survey) => survey,
                 Err(obstacle) => return self.withdraw(refused).await.and(Err(obstacle)),
             };
-            self.store.shut_out_strays(keys::RESTORE_PLAN).await;
+            if self.store.shut_out_strays(Strays::DifferingOrSilent).await {
+                return Ok(None);
+            }
             (plan.cluster, plan.has_written) = (Some(survey.cluster), true);
             if self.fill(plan, &survey).await? {
-                return self.finish(plan, &survey).await.map(|()| survey);
+                return self.finish(plan, &survey).await.map(|()| Some(survey));
             }
         }
     }
@@ -234,14 +256,24 @@ impl<S: RestoredStore> Restore<'_, S> {
     }
 }
 
+/// Why a restore cannot be cancelled.
+#[derive(Debug)]
+pub enum Uncancellable {
+    HasBegunToFill,
+    /// A worker has offered changes that the store lacks.
+    Outdated,
+}
+
 /// Opens the store as it was before a restore that was refused or interrupted, on the operator's word that it needed none.
-/// Returns false if it is too late for that.
-pub async fn cancel_restore(store: &impl RestoredStore, reopening: Writes) -> bool {
+pub async fn cancel_restore(store: &impl RestoredStore, reopening: Writes) -> Result<(), Uncancellable> {
     loop {
-        let found = Plan::among(&read(store, &[keys::RESTORE_PLAN]).await);
-        let Some((plan, revision)) = found.filter(|(plan, _)| plan.stage != Stage::Done) else { return true };
+        let entries = read(store, &[keys::RESTORE_PLAN, keys::OFFERS, keys::LINEAGE]).await;
+        let found = Plan::among(&entries);
+        let Some((plan, revision)) = found.filter(|(plan, _)| plan.stage != Stage::Done) else { return Ok(()) };
         if plan.has_begun_to_fill() {
-            return false;
+            return Err(Uncancellable::HasBegunToFill);
+        } else if is_known_to_be_outdated(&entries) {
+            return Err(Uncancellable::Outdated);
         }
         // By its token, a run that is still waiting knows that it has been superseded.
         let ended = (keys::RESTORE_PLAN.into(), Some(json(&Plan { token: !plan.token, stage: Stage::Done, ..plan })));
@@ -249,6 +281,15 @@ pub async fn cancel_restore(store: &impl RestoredStore, reopening: Writes) -> bo
         let guard = Some((keys::RESTORE_PLAN.into(), revision));
         super::insist(store, &Transaction { guard, writes, ..Transaction::default() }).await;
     }
+}
+
+/// Whether an offer to the restore that stands, in this run or an earlier one, has shown that the store lacks changes.
+fn is_known_to_be_outdated(entries: &[crate::Entry]) -> bool {
+    let Some((plan, _)) = Plan::among(entries).filter(|(plan, _)| plan.stage != Stage::Done) else { return false };
+    let stored = Vec::from_iter(entries.iter().filter(|entry| entry.key == keys::LINEAGE).cloned());
+    let stored = crate::Catalog::decode(&stored).unwrap_or_default().lineage;
+    let is_ours = |offer: &Offer| plan.cluster.is_none() || offer.cluster == plan.cluster;
+    plan.is_outdated || offers_among(entries).iter().any(|it| is_ours(it) && it.has_its_disk() && !stored.has(it.heard))
 }
 
 fn offers_among(entries: &[crate::Entry]) -> Vec<Offer> {

@@ -18,7 +18,7 @@ mod survey;
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-pub use command::{Obstacle, Restore, cancel_restore};
+pub use command::{Obstacle, Restore, Uncancellable, cancel_restore};
 use freewheel_model::Hash;
 pub use offering::{Offer, take_part};
 use serde::{Deserialize, Serialize};
@@ -37,10 +37,17 @@ pub trait RestoredStore {
     /// `None` if the outcome is unknown.
     fn transact(&self, transaction: &Transaction) -> impl Future<Output = Option<Outcome>>;
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()>;
-    /// Shuts out any part of the store that may have another history of it, since it does not have this key as the rest do.
-    fn shut_out_strays(&self, key: &str) -> impl Future<Output = ()>;
+    /// Shuts out any part of the store that may have another history of it. Returns whether there was one.
+    fn shut_out_strays(&self, strays: Strays) -> impl Future<Output = bool>;
     /// Frees the room of all that was deleted or written over, up to this revision.
     fn compact(&self, revision: u64) -> impl Future<Output = ()>;
+}
+
+/// The parts of a store that do not show the plan and the lineage as most do.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Strays {
+    Differing,
+    DifferingOrSilent,
 }
 
 /// Every entry of a cluster's catalog, at one version: a backup, or a worker's replica.
@@ -93,6 +100,9 @@ struct Plan {
     /// Whether some run has found that the catalog may be out of date. Nor is the store opened as it was then.
     #[serde(default)]
     is_in_doubt: bool,
+    /// Whether the offers to an earlier run have proved that it is. Not even the operator can open the store then.
+    #[serde(default)]
+    is_outdated: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -328,7 +328,9 @@ impl RestoredStore for Link<'_> {
     }
 
     /// This store has no parts.
-    async fn shut_out_strays(&self, _: &str) {}
+    async fn shut_out_strays(&self, _: freewheel_protocol::Strays) -> bool {
+        false
+    }
 
     /// This store keeps no old versions.
     async fn compact(&self, _: u64) {}

@@ -156,7 +156,7 @@ pub fn etcd(examined: &[Examined]) -> Finding {
         let (why, workers) = (troubles.first()?, many(troubles.len() as u64, "worker"));
         Some(format!(
             "{workers} cannot read through {address} ({why}); mend the network, or restart it if its disk is as it left \
-             it. If that is lost or rolled back, never restart it: use `freewheel etcd --replace`"
+             it. If that is lost or rolled back, start it on an empty folder, and it joins anew"
         ))
     };
     let nearest = examined.iter().filter_map(|(_, checkup)| checkup.etcd.first()?.read_s).reduce(f64::max);

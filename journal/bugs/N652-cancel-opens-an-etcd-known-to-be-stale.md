@@ -1,0 +1,15 @@
+# N652 `restore --cancel` opened an etcd that was known to be out of date
+
+Status: fixed
+
+Found by: an independent test.
+
+Tests: `tests/test_complete_restores.py::test_none_can_be_cancelled_once_a_worker_has_shown_that_etcd_was_put_back`
+
+**How it showed.** A worker offered a replica that was newer than etcd. The refusal advised `--cancel`, after which a deleted job and a revoked token were back.
+
+**Cause.** Neither the advice nor the cancellation looked at the offers.
+
+**Fix.** A cancellation is refused if an offer has heard of a change that etcd lacks. A later run notes that in its plan before it clears the offers. The advice is given only if etcd's copy is the best.
+
+**Cost.** None.
