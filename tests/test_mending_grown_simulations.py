@@ -35,9 +35,10 @@ def test_it_begins_anew_without_its_site_only_when_asked(tmp_path):
         for name in [name for name, worker in workers if f"site{worker['site']}" == site]:
             cluster.kill(name)
         wait_until(lambda: any(it["absent"] for it in cluster.run("workers").json()["sites"]), "its absence")
+        api = next(f"https://{it['api']}" for it in cluster.plan["workers"] if f"site{it['site']}" != site)
         store = write(through(range(1, 4), valley()), tmp_path / "days.zarr")
         assert "`freewheel rebalance days`" in refusal(cluster.run("simulate", store).lines[-1])
-        assert [model["id"] for model in cluster.ask("GET", "/v1/models")] == [first["model"]]
+        assert [model["id"] for model in cluster.ask("GET", "/v1/models", api=api)] == [first["model"]]
         cluster.run("rebalance", "days").json()
         last = simulate(cluster, tmp_path, 3)
         assert last["certified"] and last["model"] != first["model"]
