@@ -43,6 +43,10 @@ With the fixes, these were clean: `out-of-reach` 4010, `growing` 4014, `last-rep
 `replacement` 4012 and 4021 and `twins` 4013 met the check's mistakes above. `custody` 4001 and a first `sampler` wanted a model with mixed units to load, which is rightly refused.
 `last-replicas` 4011 gave `restore` a cluster file that listed no workers. It could not see that the cluster answered, so it stopped them all, and then refused. The scenario now lists them.
 
+At `681f096c`, on a machine under a load of over 100, 14 of 16 scenarios were clean, on seeds 27010960 to 27010975. `usurpers` broke T11 ([N654](bugs/N654-a-reader-that-died-unseen-holds-members.md)).
+`lost-racks` broke G36: the `verify` of an adjoint, whose values were read, had no answer in 30 s. That is not traced.
+At `e97dacf5`, 14 of 15 runs were clean, on seeds 27010980 to 27010994. Of its three of `lost-racks`, none broke G36, and one broke T11.
+
 ## Guests in `bench/disasters`
 
 Seed 680474 failed because a guest exits with 1 after a restore, as documented, and the harness took that for a crash. An exit is now excused only with status 1, with the restore as its last words, and if the guest began before that restore was over.

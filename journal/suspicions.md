@@ -74,7 +74,14 @@ The independent tests of `c0bd6c09` left leads, by area, and suspicions from the
 | core, connectors, reports, services, backups, restoring | Their other leads | Not tried |
 | an independent test | Flooding in `freewheel modflow` sometimes ends with 0 and every cell dry, where MODFLOW fails | Not tried |
 | an independent test | Gaps in evapotranspiration mean none | Not tried |
-| an independent test | NetCDF windows of one row, and axes in kilometres, open misplaced in GDAL | Not tried |
+| an independent test | NetCDF windows of one row, and axes in kilometres, open misplaced in GDAL | Shown (N627) |
 | an independent test | One machine that is cut from another site delays crossing by 30 s or more | Not tried |
 | reading | A drain ignores a replica that a restore passed over | Not tried |
 | reading | A twin's simulation cannot add to the old one's store of heads | Not tried since a twin is made only on request |
+| reading | A founder that dies before etcd's first write strands another member; of two members that differ, neither is removed | Not tried |
+| an independent test | Draining one of a site's two machines fails; `restore --cancel` restarts a healthy local cluster; an abandoned replica is written over | Each seen once, and not tried again |
+| an independent test | The epochs `200105` and `UTC+1` give other dates than xarray's; mirrored nights share a `stresses_hash` | Not tried |
+| reading | `forget` leaves a worker expected back; a manifest that is only on a hung disk is not asked for again | Not tried |
+| reading | Storage, supports, fixed heads behind cliffs and shores beyond 256 a block count as endless water | Not tried |
+| an independent test | A projection that is given by code and as `esri_wkt` is lost | Not there (two systems, as GeoTIFF, after N635's fix) |
+| `lost-racks` 27010964 | `verify` of an adjoint hangs after three machines are destroyed | Seen once, and not traced |

@@ -248,6 +248,19 @@ def test_a_killed_readers_hanging_up_does_not_drop_the_one_that_takes_its_place(
         assert paused.returncode == 0 and len(list((tmp_path / "paused").glob("*.npy"))) == 20
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="N654: no worker saw its connection close")
+def test_a_reader_that_died_unseen_holds_nothing(operated, tmp_path):
+    cluster, basin = operated, operated.run("load", "basin:side=16").json()["name"]
+    command = "series", basin, saved(tmp_path / "plan.json", {"scenarios": [{"night": at} for at in range(1, 21)]})
+    # The next command takes the place of only one of them.
+    with held_up(cluster, *command) as one, held_up(cluster, *command) as other:
+        one.stdout.readline(), other.stdout.readline()
+        cluster.stop(*cluster.workers)
+    cluster.up().json()
+    jobs = ids(cluster.run(*command, "--discard"))
+    wait_until(lambda: stored(cluster, basin)[0].isdisjoint(jobs), "the members to go", 10)
+
+
 def test_a_member_that_the_cluster_could_not_observe_goes_once_its_reader_has(cluster, name, tmp_path):
     cluster.run("load", store := write(valley(), tmp_path / "valley.zarr"), "--name", name).json()
     start = cluster.run("submit", name, "--wait").json()["id"]

@@ -43,6 +43,14 @@ def test_any_projection_is_solved_on_and_kept_in_the_results(tmp_path, place, co
             assert found.crs.to_epsg() == code
 
 
+@pytest.mark.parametrize(("code", "model"), [(4301, in_degrees), (28992, valley)])
+def test_a_projection_that_is_given_by_code_and_in_esris_words_is_kept(tmp_path, code, model):
+    stated = model().assign_attrs(crs=f"EPSG:{code}", esri_wkt=CRS.from_epsg(code).to_wkt("WKT1_ESRI"))
+    heads(write(stated, tmp_path / "m.zarr", seal=True), files=[tmp_path / "a.tif"])
+    with rasterio.open(tmp_path / "a.tif") as found:
+        assert found.crs and found.crs.to_epsg() == code
+
+
 @pytest.mark.parametrize("figure", ["+R=6371000", "+ellps=bessel", "+datum=NAD27", "+a=6378388 +rf=297"])
 def test_the_figure_of_the_earth_counts_in_projs_words_and_json(figure):
     words = f"+proj=longlat {figure}"

@@ -58,7 +58,7 @@ def test_a_dead_lead_is_shown_as_dead_until_it_is_forgotten(cluster):
     wait_until(lambda: f'"{lead.name}"' not in metrics() and "is silent" not in doctor(cluster), "it to be forgotten")
 
 
-def test_the_doctor_tells_of_a_detour_and_warns_against_restarting_a_member_that_lost_its_disk(cluster):
+def test_the_doctor_tells_of_a_detour_and_of_a_member_that_lost_its_disk(cluster):
     if cluster.lab.shortcomings:
         pytest.skip("only root can cut a path")
     lead = cluster.leads()[0]
