@@ -85,3 +85,4 @@ The independent tests of `c0bd6c09` left leads, by area, and suspicions from the
 | reading | Storage, supports, fixed heads behind cliffs and shores beyond 256 a block count as endless water | Not tried |
 | an independent test | A projection that is given by code and as `esri_wkt` is lost | Not there (two systems, as GeoTIFF, after N635's fix) |
 | `lost-racks` 27010964 | `verify` of an adjoint hangs after three machines are destroyed | Seen once, and not traced |
+| `--crowd` 96658840 | It fails in the storm, even with 2,000 s, if its users begin 4 ms late | Seen at `e97dacf5`, and not traced |

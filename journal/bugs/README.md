@@ -33,6 +33,14 @@ The store was sealed first, untimed, since `966bbbd4` refuses it as the benchmar
 | Job | 3.97, 3.71, 3.99, 3.81, 3.73 | 4.10, 4.06, 3.86, 3.55, 3.87 |
 | Load | 3.13, 3.38, 2.91, 3.20, 3.30 | 3.58, 3.37, 3.28, 2.96, 3.65 |
 
+At `e97dacf5`, on seed 27010990, only the newer build's store was sealed. A job is about a tenth slower. We did not find the cause; each snapshot now labels an aquifer's parts.
+
+| | `c0bd6c09` | `e97dacf5` |
+| --- | --- | --- |
+| Job | 3.34, 3.37, 3.56 | 3.63, 3.98, 3.71 |
+| Load | 3.28, 3.37, 3.44 | 3.33, 3.22, 3.05 |
+| Next night | 3.27, 3.36, 3.52 | 3.49, 3.64, 3.95 |
+
 ## What the fixes cost the main job
 
 `bench/nightly --seed 27010501`, the basin of 24 million unknowns in the lab, on a quiet machine of 32 cores. The two builds ran in turns, three times each, and every answer was checked.

@@ -77,20 +77,29 @@ pub fn simulate_hollows(seed: u64) -> Result<Statistics, Breach> {
 /// The seed's fleet serves many users at once, in a storm.
 ///
 /// A crowd may have more work than fits in a story. Its limit is then set by the same story's time without the storm.
+/// That varies by half with a millisecond's delay, so it is the median of five.
 pub fn simulate_crowd(seed: u64) -> Result<Statistics, Breach> {
-    let tell = |story, has_faults| {
+    let tell = |story, has_faults, delay_ms| {
         simulate_story(seed, async move |simulation: &Simulation, _: &Client, mut dice: Dice| {
             simulation.limits.set(Limits { story, ..Limits::USUAL });
             let (last_fault, storm) = faults::storm(simulation, dice.fork());
+            if delay_ms > 0 {
+                simulation.sleep(Duration::from_millis(delay_ms)).await;
+            }
             let work = crowd::work(simulation, last_fault, dice);
             if has_faults { try_join(work, storm).await.map(drop) } else { work.await }
         })
     };
-    match tell(Limits::USUAL.story, true) {
+    match tell(Limits::USUAL.story, true, 0) {
         Err(breach) if breach.evidence.starts_with(OVERDUE) => {
-            let in_peace = tell(2 * Limits::USUAL.story, false)?.simulated;
+            let mut times = Vec::new();
+            for delay_ms in 0..5 {
+                times.push(tell(2 * Limits::USUAL.story, false, delay_ms)?.simulated);
+            }
+            times.sort();
+            let in_peace = times[2];
             tracing::info!("RETRIAL with a limit from the {in_peace:.0?} that it takes in peace");
-            let mut statistics = tell(in_peace.mul_f64(Limits::OVER_PEACE).max(Limits::USUAL.story), true)?;
+            let mut statistics = tell(in_peace.mul_f64(Limits::OVER_PEACE).max(Limits::USUAL.story), true, 0)?;
             statistics.counts.insert("crowds given longer".into(), 1);
             Ok(statistics)
         }
