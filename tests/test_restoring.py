@@ -3,13 +3,11 @@
 import json
 import shutil
 import signal
-import time
 
 import pytest
 
 from lab import wait_until
 from operated_cluster import OperatedCluster
-from restored_site import LAST_CHANGE_IS_REPLICATED_S
 from support import BAD_INPUT
 
 
@@ -34,7 +32,6 @@ def files(cluster):
 
 def lose_etcd(cluster):
     cluster.stop("etcd0")
-    time.sleep(LAST_CHANGE_IS_REPLICATED_S)
     shutil.rmtree(cluster.data("etcd0"))
 
 
