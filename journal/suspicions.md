@@ -5,6 +5,9 @@ The independent tests of `c0bd6c09` left leads, by area, and suspicions from the
 | Source | Suspicion | Outcome |
 | --- | --- | --- |
 | suspected J80 | An archived result is unreadable with every block whole | Shown (J80): 24 blocks with planted second versions, and no manifest |
+| services, leads 4 and 5 | The mark of an empty folder, or a filter of `<u1`, has a sound store refused | Shown: N665, N666 |
+| services, lead 6 | MODFLOW's count of bytes wraps round, and cuts an array of 4 to 6 GiB short | Not there, by reading: the columns of such a matrix take 2 to 3 GiB, which is refused |
+| services, lead 7 | A huge `--chunk` passes a server's limit on one PUT | No loss, by reading: the export fails with the server's refusal, and the store is not finished |
 | suspected J7 | A result is called safe after it is not | Not a bug (J7): two of four spare holders were stopped, and the claim was held against the disks. It stood under 0.05 s after SIGKILL, and 0.9 and 1.8 s after SIGSTOP. Not tried with late frames |
 | suspected J75 | Workers with other code for one kind certify together | Shown (J75) by reading, with a unit test of opening a block. Not staged with two builds |
 | suspected J91, W10 | Simulations, and jobs with `--rhs` or long edits, never leave a lost site | Shown (J91): fixed for right-hand sides, open for time steps and long edits of the matrix |

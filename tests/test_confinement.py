@@ -229,20 +229,24 @@ def test_a_chunk_that_is_listed_is_not_absent_whatever_the_server_says_of_it(tmp
     assert outcome.status == BAD_INPUT and "barrier_x" in outcome.stderr
 
 
-def test_the_marks_of_folders_at_an_object_store_are_no_lost_chunks(tmp_path):
+@pytest.mark.parametrize("name", ["k", "drain_elevation"], ids=["over chunks", "over none"])
+def test_the_marks_of_folders_at_an_object_store_are_no_lost_chunks(tmp_path, name):
     with ObjectStore(tmp_path) as store:
-        write(plain(16), tmp_path / "models/model.zarr")
+        nowhere = (model := plain(16)).k * float("nan")
+        model.assign(drain_elevation=nowhere, drain_conductance=nowhere).pipe(write, tmp_path / "models/model.zarr")
+        if name != "k":
+            shutil.rmtree(tmp_path / "models/model.zarr" / name / "c")
         about = "<LastModified>2020-01-01T00:00:00Z</LastModified><Size>0</Size>"
         marks = ["c/", "c/0/", "c/0/0/"]
-        listed = "".join(f"<Contents><Key>model.zarr/k/{it}</Key>{about}</Contents>" for it in marks).encode()
+        listed = "".join(f"<Contents><Key>model.zarr/{name}/{it}</Key>{about}</Contents>" for it in marks).encode()
 
         def with_marks(request):
-            if request.verb == "LIST" and request.key.endswith("/k/"):
+            if request.verb == "LIST" and request.key.endswith(f"/{name}/"):
                 return 200, store.forward(request, b"")[1].replace(b"<Contents>", listed + b"<Contents>", 1)
-            return any(f"{request.key}/".endswith(f"/k/{it}") for it in marks) and (404, b"<Code>NoSuchKey</Code>")
+            return any(f"{request.key}/".endswith(f"/{name}/{it}") for it in marks) and (404, b"<Code>NoSuchKey</Code>")
 
         store.fault = with_marks
-        for command in ("solve", "seal"):
+        for command in ("solve", "seal") if name == "k" else ("seal", "solve"):
             freewheel(command, "s3://models/model.zarr", "--json", **store.environment).json()
 
 

@@ -53,6 +53,10 @@ ENCODINGS = [
     (3, {"filters": [named("bitround", keepbits=12)]}),
     (3, {"filters": [named("quantize", digits=6)]}),
     (3, {"filters": [named("fixedscaleoffset", **SCALED)], "chunks": (6, 4)}),
+    *(
+        (3, {"filters": [named("fixedscaleoffset", **SCALED | {"astype": it})], "chunks": (6, 4)})
+        for it in ("<u1", ">u1")
+    ),
     (3, {"filters": [zarr.codecs.TransposeCodec(order=(1, 0))]}),
 ]
 

@@ -42,8 +42,11 @@ impl Element {
     pub fn of_numpy(name: &str) -> Option<Self> {
         all()
             .into_iter()
-            .find(|(_, short, long)| {
-                *short == name || short[1..] == *name || long.name_v3().is_some_and(|long| long == name)
+            .find(|(element, short, long)| {
+                // A single byte has no order.
+                let orders = if element.size() == 1 { "<=|>" } else { "<=|" };
+                short[1..] == *name.strip_prefix(|it| orders.contains(it)).unwrap_or(name)
+                    || long.name_v3().is_some_and(|long| long == name)
             })
             .map(|(element, ..)| element)
     }

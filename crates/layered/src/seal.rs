@@ -160,19 +160,15 @@ pub(crate) fn files_of(location: &Location, variable: &str) -> Result<BTreeSet<S
     Ok(location.files_under(variable)?.into_iter().filter(|file| file != SEAL_FILE && file != LEFT_OUT_FILE).collect())
 }
 
-/// A chunk that is listed, but not found, is an error. An object store also lists the marks of folders, which are `None`.
+/// A chunk that is listed, but not found, is an error.
 pub(crate) fn hash_of_listed(
     location: &Location,
     variable: &str,
     file: &str,
     listed: &BTreeSet<String>,
 ) -> Result<Option<Hash>> {
-    let depth = |file: &str| file.matches('/').count();
-    let is_chunk = || {
-        file.ends_with(|it: char| it == 'c' || it.is_ascii_digit()) && listed.iter().all(|it| depth(it) <= depth(file))
-    };
     match location.hash(&format!("{variable}/{file}"))? {
-        None if listed.contains(file) && is_chunk() => {
+        None if listed.contains(file) && !is_stray(file) && !is_description(file) => {
             Err(invalid!("{} lists {variable}/{file}, but does not have it; check its storage", location.name))
         }
         hash => Ok(hash),

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use freewheel_model::Result;
 use futures::TryStreamExt;
 use object_store::{
-    BackoffConfig, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion,
+    BackoffConfig, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey},
     path::Path,
 };
@@ -205,8 +205,19 @@ impl Files for Bucket {
     fn files_under(&self, folder: &str) -> io::Result<BTreeSet<String>> {
         self.ask(folder, async |client, folder| {
             let within = |path: Path| Some(path.as_ref().strip_prefix(folder.as_ref())?.strip_prefix('/')?.to_owned());
-            let found: Vec<_> = client.list(Some(&folder)).map_ok(|it| it.location).try_collect().await?;
-            Ok(found.into_iter().filter_map(within).collect())
+            // A folder's mark is listed as an empty object, without its last slash, so nothing has that name.
+            let unless_mark = async |listed: ObjectMeta| {
+                if listed.size > 0 {
+                    return Ok(Some(listed.location));
+                }
+                match client.head(&listed.location).await {
+                    Err(object_store::Error::NotFound { .. }) => Ok(None),
+                    found => found.map(|_| Some(listed.location)),
+                }
+            };
+            let found: Vec<_> =
+                client.list(Some(&folder)).map_ok(unless_mark).try_buffered(super::MOST_AT_ONCE).try_collect().await?;
+            Ok(found.into_iter().flatten().filter_map(within).collect())
         })
     }
 }
