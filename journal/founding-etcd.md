@@ -14,7 +14,7 @@ And a member that had lost its disk started under its old id while the others we
 | **Empty members meet before etcd starts** | They greet each other at their ports for peers, which firewalls and gateways already pass. The first by name among a majority draws the token |
 
 Safety needs no timing: a member starts with one token, so only one can have a majority. It tries its folder first, and starts only once a majority hold its token ([N651](bugs/N651-a-first-start-splits-etcd.md)).
-If a founder dies between hearing the token and writing its folder, while the third is off, the other is left alone with it. Its folder must then be moved away, and has nothing in it.
+It syncs the token before it tells of it, so that its death leaves no other alone with it ([N668](bugs/N668-a-dying-founder-strands-another.md)).
 
 An empty member that finds an etcd running takes its own place if nobody has started in that. Otherwise it removes and adds itself, once all the others answer, since etcd would refuse the second step without them.
 
@@ -24,4 +24,4 @@ A first form asked every member of the file, and so turned away the only true on
 ## What no member can know
 
 Let A and C commit a write that B lacks. A goes down, and C's folder is put back from before the write. B and C then have the bytes that they would have if C had only been down, and must go on, since one site may be lost.
-So a copy that is put back cannot be refused. The workers' lineage catches it, as it does [a snapshot](bugs/X9-confirmation-told-before-it-is-remembered.md).
+A copy of its files is [known by their inodes](bugs/N667-a-copied-member-of-etcd-votes.md). But an image of the whole disk has those too, and cannot be refused. The workers' lineage catches it, as it does [a snapshot](bugs/X9-confirmation-told-before-it-is-remembered.md).

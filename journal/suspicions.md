@@ -48,7 +48,13 @@ The independent tests of `c0bd6c09` left leads, by area, and suspicions from the
 | services, lead 2 | etcd refuses reads once its file is larger than its quota | Not there (quota lowered to 16 KiB on 3.4.23: `jobs`, `backup` and `doctor` answer). Side find, not fixed: in 1 of 2 runs the first submit after the quota was raised again was refused on the old quota (`space.rs`, `keep_up`) |
 | pages J83, W30 | An empty member votes, and elects one that is behind | Shown (N578; `test_an_empty_one_does_not_elect_one_that_is_behind` fails on the earlier build). One rolled-back member was not run |
 | pages J82, W17 | With all disks full, changes are in etcd alone | Shown (N624) |
-| pages J54, journal J4 | Empty workers found a new cluster | Shown (J54; narrowed, still open) |
+| promises CD1, W15, W30 | A member of etcd that is put back from a copy rolls etcd back | Shown (N667). An image of a whole disk cannot be told ([the proof](founding-etcd.md#what-no-member-can-know)) |
+| reading | A founder that dies before etcd's first write strands another member | Shown (N668) |
+| reading | Of two members that differ, neither is removed | Shown (N669) |
+| an independent test | `restore --cancel` restarts a healthy local cluster; an abandoned replica is written over | Shown (N670, N671) |
+| services, lead 2 | The first submit after the quota is raised is refused | Shown (N672) |
+| N574's cost | A refused restore leaves a doubtful etcd closed | Still so. [No rule can open it safely](complete-restores.md#what-a-refusal-leaves): N574's two tests stage the two histories that look alike |
+| pages J54, journal J4 | Empty workers found a new cluster | Shown (J54; still open for a worker with no cluster file) |
 | an independent test | A passed-over replica goes unnamed once its slot is taken over | Not there (process run: `doctor` names it) |
 | reading | Five empty members split over two tokens; two of five cannot be replaced | Not there (8 foundings in random order and timing; one double replacement) |
 | record, "not tried" | Growing simulations at several sites go wrong under kills and pauses | Not there (67 growths at three sites, with `--keep-*`, `--discard`, `--flows`, killed clients, killed and paused workers; every store matched `--here`. The models were small enough to lie at one site) |

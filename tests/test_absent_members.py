@@ -145,33 +145,55 @@ def test_one_that_misses_a_restore_onto_copies_of_the_others_folders_is_shut_out
     assert [*jobs, sites.rely_on_c()] == [job["id"] for job in sites.run("jobs", "--near", "c").json()]
 
 
-@pytest.mark.parametrize("machines", ["a--d--g--", "abcdef"], ids=["at its site", "at every site"])
-def test_a_restore_believes_nothing_that_it_read_from_a_member_with_another_history(tmp_path, machines):
+def give_a_another_history(sites, machines):
+    """Returns the jobs that only its history has right."""
+
     def is_replicated():
         return any(b"the-last" in path.read_bytes() for path in tmp_path.glob("data/*/0/catalog"))
 
-    workers = machines.replace("-", "")
+    tmp_path, workers = sites.folder, machines.replace("-", "")
+    sites.open(machines, workers)
+    deleted = sites.solve()
+    sites.stop(A, B, C)
+    for site in "bc":
+        shutil.copytree(tmp_path / f"data/etcd-{site}", tmp_path / site)
+    sites.start("etcd")
+    jobs = [sites.solve(), sites.solve()]
+    sites.run("delete", "--job", deleted).json()
+    sites.run("token", "add", "the-last", "--role", "reader").json()
+    wait_until(is_replicated, "the last change to reach a replica")
+    sites.stop(A, B, C), time.sleep(LAST_CHANGE_IS_REPLICATED_S), sites.stop(*workers), sites.empty("bc")
+    for site in "bc":
+        (tmp_path / site).rename(tmp_path / f"data/etcd-{site}")
+    sites.start(B, C)
+    # Each start that is refused lengthens the copies' log, until it has overtaken that of a.
+    for _ in range(15):
+        sites.start(*workers)
+        wait_until(lambda: any(sites.processes[it].poll() for it in workers), "a worker to refuse etcd", 60)
+    sites.stop(*workers), sites.start(A)
+    return jobs
+
+
+@pytest.mark.parametrize("machines", ["a--d--g--", "abcdef"], ids=["at its site", "at every site"])
+def test_a_restore_believes_nothing_that_it_read_from_a_member_with_another_history(tmp_path, machines):
     with ThreeSites(tmp_path) as sites:
-        sites.open(machines, workers)
-        deleted = sites.solve()
-        sites.stop(A, B, C)
-        for site in "bc":
-            shutil.copytree(tmp_path / f"data/etcd-{site}", tmp_path / site)
-        sites.start("etcd")
-        jobs = [sites.solve(), sites.solve()]
-        sites.run("delete", "--job", deleted).json()
-        sites.run("token", "add", "the-last", "--role", "reader").json()
-        wait_until(is_replicated, "the last change to reach a replica")
-        sites.stop(A, B, C), time.sleep(LAST_CHANGE_IS_REPLICATED_S), sites.stop(*workers), sites.empty("bc")
-        for site in "bc":
-            (tmp_path / site).rename(tmp_path / f"data/etcd-{site}")
-        sites.start(B, C)
-        # Each start that is refused lengthens the copies' log, until it has overtaken that of a.
-        for _ in range(15):
-            sites.start(*workers)
-            wait_until(lambda: any(sites.processes[it].poll() for it in workers), "a worker to refuse etcd", 60)
-        sites.stop(*workers), sites.start(A)
-        assert sites.restore(workers).json()["complete"] and sites.jobs() == jobs
+        jobs = give_a_another_history(sites, machines)
+        assert sites.restore(machines.replace("-", "")).json()["complete"] and sites.jobs() == jobs
+
+
+def test_nor_does_it_go_on_with_two_members_that_differ(tmp_path):
+    with ThreeSites(tmp_path) as sites:
+        jobs = give_a_another_history(sites, "abcdef")
+        sites.stop(C)
+        if (outcome := sites.restore("abcdef")).status:
+            assert "different histories" in outcome.stdout
+            sites.stop(*sites.processes), sites.empty("abc"), sites.start("etcd")
+            outcome = sites.restore("abcdef")
+        # They may have been brought into line, if one's term happened to be later than the other's.
+        assert outcome.json()["complete"]
+        for site in "ab":
+            assert [job["id"] for job in sites.run("jobs", "--near", site).json()] == jobs
+        assert all(sites.processes[name].poll() is None for name in "abcdef")
 
 
 def test_one_that_cannot_write_to_its_folder_has_no_part_in_founding_etcd(tmp_path):
@@ -200,8 +222,8 @@ def test_a_restore_does_not_wait_for_a_site_that_was_forgotten(tmp_path):
         return b'"workers":4,"doubts"' in backup.read_bytes()
 
     with ThreeSites(tmp_path) as sites:
-        sites.open("abcdef", "abde")
-        sites.start(*"cf"), sites.await_workers(6)
+        sites.open("ab-de-", "abde")
+        sites.describe("abcdef"), sites.start(*"cf"), sites.await_workers(6)
         wait_until(lambda: not counts_four_workers(), "the catalog to count the new site")
         sites.stop(*"cf")
         for name in "fc":

@@ -2,9 +2,7 @@
 
 import json
 import os
-import re
 import shutil
-import ssl
 import subprocess
 from pathlib import Path
 
@@ -257,18 +255,12 @@ def test_empty_workers_on_an_empty_etcd_begin_no_cluster_where_there_has_been_on
     for name in "abcd":
         shutil.rmtree(site.folder / "data" / name)
     (site.folder / "keys/founded").unlink()
-    site.start(*"ab")
+    site.start(*"abcd")
     assert site.jobs() == []
 
 
-def test_with_credentials_of_an_earlier_day_and_no_note_a_cluster_begins_only_with_every_machine(site):
-    def two_days_earlier(found):
-        return b"hour-%d" % (int(found[1]) - 48)
-
+def test_without_the_note_a_cluster_begins_only_with_every_machine(site):
     site.prepare("abc")
-    authority = site.folder / "keys/authority.pem"
-    aged = re.sub(rb"hour-(\d+)", two_days_earlier, ssl.PEM_cert_to_DER_cert(authority.read_text()))
-    authority.write_text(ssl.DER_cert_to_PEM_cert(aged))
     site.start("etcd", *"ab")
     wait_until(lambda: "waiting for c" in site.log("a") + site.log("b"), "them to wait", 60)
     site.start("c"), site.await_workers(3)
@@ -284,16 +276,41 @@ def test_with_credentials_of_an_earlier_day_and_no_note_a_cluster_begins_only_wi
     assert site.jobs() == [job]
 
 
-@pytest.mark.xfail(
-    strict=True, reason="J54: on the day that they were made, nothing tells it from a cluster's first worker"
-)
-def test_nor_does_one_whose_credentials_have_never_been_used(site):
+@pytest.mark.xfail(strict=True, reason="J54: nothing tells it from the first worker of a cluster that has no file")
+def test_nor_does_a_worker_begin_one_that_has_neither_the_note_nor_a_cluster_file(site):
     site.open("abc")
     site.lose_etcd()
-    shutil.rmtree(site.folder / "data/a"), (site.folder / "keys/founded").unlink()
-    site.start("a")
-    wait_until(lambda: site.processes["a"].poll() or "is ready at" in site.log("a"), "it to decide")
-    assert "is ready at" not in site.log("a")
+    (site.folder / "keys/founded").unlink()
+    place = {"data": site.folder / "new", "site": "hall", "credentials": site.folder / "keys"}
+    place |= {"etcd": f"127.0.0.1:{site.port}", "listen": "127.0.0.1:0", "api-listen": "127.0.0.1:0"}
+    with (site.folder / "new.log").open("w") as log:
+        command = [program("freewheel"), "worker", *(f"--{name}={value}" for name, value in place.items())]
+        site.callback(stop, worker := subprocess.Popen(command, stdout=log, stderr=log))
+    wait_until(lambda: worker.poll() or "is ready at" in site.log("new"), "it to decide")
+    assert "is ready at" not in site.log("new")
+
+
+def test_cancelling_no_restore_leaves_a_local_cluster_running(tmp_path):
+    with OperatedCluster(tmp_path, *SIZE) as cluster:
+        before = [cluster.pid(name) for name in ("etcd0", *cluster.workers)]
+        cluster.run("restore", "--cancel").json()
+        assert [cluster.pid(name) for name in ("etcd0", *cluster.workers)] == before
+
+
+def test_what_was_done_on_an_old_copy_of_etcd_is_not_written_over_on_the_true_one(site, tmp_path):
+    site.open("ab")
+    site.stop("b", "etcd"), shutil.copytree(site.etcd_folder, tmp_path / "copy"), site.start("etcd")
+    site.run("token", "add", "true", "--role", "reader").json()
+    site.stop("a", "etcd"), site.etcd_folder.rename(tmp_path / "true"), (tmp_path / "copy").rename(site.etcd_folder)
+    site.start("etcd", "b")
+    site.run("token", "add", "abandoned", "--role", "reader").json()
+    folder = site.folder / "data/b/0"
+    wait_until(lambda: b"abandoned" in (folder / "catalog").read_bytes(), "the replica")
+    site.stop("b", "etcd"), shutil.rmtree(site.etcd_folder), (tmp_path / "true").rename(site.etcd_folder)
+    (folder / "lineage.json").unlink()
+    site.start("etcd", *"ab"), site.solve()
+    (kept,) = folder.glob("catalog.passed-over-*")
+    assert b"abandoned" in kept.read_bytes() and kept.name in site.run("doctor").stdout
 
 
 def test_a_restore_onto_a_snapshot_that_is_nearly_half_full_leaves_room(site, tmp_path, monkeypatch):

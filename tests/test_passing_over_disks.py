@@ -17,12 +17,20 @@ ROSTER_IS_READ_S = 4
 
 
 def sicken_lineage(cluster, name, sicken):
+    """It is the machine's only disk, so nothing can be noted beside the credentials either."""
+
     def has_worked():
         with contextlib.suppress(FileExistsError):
             sicken(draft)
             return True
 
+    def is_blocked():
+        shutil.rmtree(annexes := cluster.authority.with_name("lineages"), ignore_errors=True)
+        annexes.touch()
+        return annexes.is_file()
+
     draft = cluster.data(name) / "lineage.part"
+    wait_until(is_blocked, "the other place to fail")
     wait_until(has_worked, "the last write to end")
     return draft
 
@@ -494,7 +502,9 @@ def test_a_job_that_had_ended_is_served_while_later_changes_wait_for_a_sick_disk
         cluster.run("fetch", kept, "--out", tmp_path / "x.npy", "--patience", 20).json()
 
 
-@pytest.mark.xfail(strict=True, reason="J88: the sick machine could start the cluster alone on a backup")
+@pytest.mark.xfail(
+    strict=True, reason="J88: a machine that can write nothing anywhere could start the cluster alone on a backup"
+)
 def test_a_pair_with_a_sick_disk_confirms_changes_once_it_has_grown(tmp_path):
     with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
         job = solve_and_leave_a_pair(cluster)
@@ -502,6 +512,30 @@ def test_a_pair_with_a_sick_disk_confirms_changes_once_it_has_grown(tmp_path):
         start_and_await(cluster, "worker2")
         await_living_workers(cluster, 3)
         cluster.run("delete", "--job", job, "--patience", 8).json()
+
+
+@pytest.mark.parametrize("grows", [False, True], ids=["a pair", "grown"])
+def test_a_sick_disk_is_passed_over_if_its_machine_has_another_and_still_no_backup_fools_it(tmp_path, grows):
+    with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
+        job = solve_and_leave_a_pair(cluster)
+        wait_until(lambda: cluster.run("doctor").status == 0, "the pair to have all the copies")
+        draft = sicken_once_up_to_date(cluster, "worker1")
+        (annexes := cluster.authority.with_name("lineages")).unlink()
+        cluster.back_up()
+        if grows:
+            start_and_await(cluster, "worker2")
+            await_living_workers(cluster, 3)
+            assert cluster.run("submit", "basin", "--night", 1, "--wait").json()["certified"]
+        cluster.run("delete", "--job", job).json()
+
+        cluster.stop(*cluster.workers)
+        draft.unlink()
+        cluster.restore()
+        assert FORGOTTEN in cluster.refusal("worker1")
+        cluster.restore("true")
+        cluster.up().json()
+        assert job not in [it["id"] for it in cluster.run("jobs").json()]
+        wait_until(lambda: not any(annexes.glob("*.json")), "the mended disk to catch up")
 
 
 def go_on_and_restore(cluster, deleted, sick, start):

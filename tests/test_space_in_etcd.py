@@ -8,6 +8,7 @@ import os
 import time
 import urllib.error
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from lab import wait_until
 from operated_cluster import PREFIX, OperatedCluster, encoded
@@ -100,6 +101,21 @@ def test_the_doctor_says_when_etcd_is_so_full_that_new_work_is_refused(tmp_path,
         add_ballast(cluster, megabytes=20)
         wait_until(lambda: int(cluster.etcd("maintenance/status")["dbSizeInUse"]) > quota / 2, "etcd to count it")
         wait_until(lambda: "half full" in problems(), "the doctor to say so", 30)
+
+
+def test_the_first_job_after_the_quota_is_raised_is_taken(tmp_path, monkeypatch):
+    monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", str(40 << 20))
+    with OperatedCluster(tmp_path, *SMALL) as cluster:
+        cluster.run("load", "basin:side=8", "--name", "basin").json()
+        add_ballast(cluster, megabytes=22)
+        wait_until(lambda: "over half of its quota" in cluster.run("submit", "basin", "--wait").stdout, "a refusal")
+        # Or the measurement that follows the refusal would stand in for the one that is tested.
+        time.sleep(2.5)
+        command = Path(f"/proc/{cluster.pid('etcd0')}/cmdline").read_text().split("\0")[:-1]
+        monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", str(400 << 20))
+        cluster.stop("etcd0"), cluster.spawn("etcd0", command)
+        cluster.run("jobs").json()
+        assert cluster.run("submit", "basin", "--wait").json()["certified"]
 
 
 def fill(cluster):

@@ -233,7 +233,7 @@ impl ClusterFile {
         Ok((member, folder))
     }
 
-    fn etcd_hosts(&self) -> impl Iterator<Item = (&str, &str)> {
+    pub fn etcd_hosts(&self) -> impl Iterator<Item = (&str, &str)> {
         self.sites.iter().filter_map(|(name, site)| Some((&**name, site.etcd.as_deref()?)))
     }
 

@@ -113,6 +113,8 @@ pub enum Input {
     Lost(BlobName),
     /// A lineage with so many confirmations is synced on this worker's disk.
     Remembered(u64),
+    /// The disk is slow to take it, but it is synced in another place, which the worker also reads at its start.
+    RememberedElsewhere(u64),
     /// This is how far the replica of the catalog on its disk goes. Given at its start, and once for each
     /// [`Output::Replicate`]. A worker that is never given any keeps no replica.
     Replicated {

@@ -153,7 +153,7 @@ impl Restore {
         };
         let restore = async { records.restore(&options, &progress).await?.map_err(explain) };
         let survey = match &local {
-            Some(local) => local.start_around(restore, &has_begun, &steps).await?,
+            Some(local) => local.restart_around(restore, &has_begun, &steps).await?,
             None => restore.await?,
         };
         drop(steps);
@@ -271,6 +271,10 @@ fn explain(obstacle: Obstacle) -> Failure {
             "the backup has changes that the newest catalog lacks, as when an earlier restore has left them out. The two \
              cannot be merged, so nothing was restored. To keep the newest, name no backup. To go back to the backup, and \
              lose every change that it lacks, add --prefer-backup and --accept-loss",
+        ),
+        Obstacle::Split => Failure::failed(
+            "etcd's members have different histories, as when only some were put back from copies, and none is that of \
+             most; stop every member, move their folders away, start them empty, and run this again",
         ),
         Obstacle::Superseded => Failure::failed("another `freewheel restore` has taken over from this one"),
     }

@@ -10,7 +10,10 @@ use std::{
 
 use freewheel_node::{
     Credentials,
-    etcd::{Entrance, Member, admit_newcomer, check_returner, check_version, has_run_in, make_room, replace_member},
+    etcd::{
+        Entrance, Member, admit_newcomer, check_returner, check_version, has_run_in, hold_back_a_copy, is_a_copy,
+        make_room, replace_member, stamp_as_the_original,
+    },
     gateways::{Forwarder, inside},
 };
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
@@ -64,6 +67,10 @@ impl Etcd {
         let (member, folder) = file.member(self.site.or(gateways.home).as_deref())?;
         let gateways = file.gateways(Some(&member.name))?;
         let (program, credentials) = (find_etcd()?, Credentials::load(&file.credentials)?.through(&gateways));
+        if !self.replace && has_run_in(&folder) && is_a_copy(&folder) {
+            let (members, all) = (file.known_members()?.0, file.etcd_hosts().count());
+            hold_back_a_copy(&credentials, &members, all, &member, &folder, |why| display::warn(why)).await?;
+        }
         let is_new = !has_run_in(&folder);
         // One that has run before has its peers in its folder.
         let members = if is_new { file.members()? } else { file.known_members()?.0 };
@@ -84,6 +91,9 @@ impl Etcd {
             check_returner(&credentials, &members, &member, &folder).await?;
             (Entrance::Joining, members)
         };
+        if let Err(error) = stamp_as_the_original(&folder) {
+            display::warn(format!("cannot write to {}: {error}", folder.display()));
+        }
         let arguments = member.arguments(&members, &folder, &credentials, entrance);
         let mut etcd = process::Command::new(&program);
         // A proxy for the object store is no way to its peers, nor to its own port.

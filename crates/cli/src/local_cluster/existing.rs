@@ -63,14 +63,30 @@ impl LocalCluster {
     }
 
     /// Starts etcd anew, then the restore, and the workers once that has begun. If it fails, the cluster is left down.
-    pub async fn start_around<T>(
+    pub async fn restart_around<T>(
         &self,
         restore: impl Future<Output = Result<T>>,
         has_begun: &Notify,
         steps: &Steps,
     ) -> Result<T> {
-        let (_alone, address) = (folder::lock(&self.folder).await?, self.address());
+        let _alone = folder::lock(&self.folder).await?;
         self.stop().await?;
+        self.start(restore, has_begun, steps).await
+    }
+
+    /// The same, but whatever is running is left alone.
+    pub async fn start_around<T>(
+        &self,
+        work: impl Future<Output = Result<T>>,
+        has_begun: &Notify,
+        steps: &Steps,
+    ) -> Result<T> {
+        let _alone = folder::lock(&self.folder).await?;
+        self.start(work, has_begun, steps).await
+    }
+
+    async fn start<T>(&self, work: impl Future<Output = Result<T>>, has_begun: &Notify, steps: &Steps) -> Result<T> {
+        let address = self.address();
         check_is_the_only_one(&self.folder, &self.plan).await?;
         let (credentials, mut newcomers) = (folder::credentials(&address.credentials)?, Newcomers(Vec::new()));
         start_etcd(&self.folder, &self.plan, &credentials, &mut newcomers).await?;
@@ -78,7 +94,7 @@ impl LocalCluster {
             has_begun.notified().await;
             start_workers(&self.folder, &self.plan, &address, &mut newcomers).await
         };
-        let (outcome, ()) = tokio::try_join!(restore, workers)?;
+        let (outcome, ()) = tokio::try_join!(work, workers)?;
         wait_for_workers(&address, &self.plan, &newcomers.0, steps).await?;
         newcomers.0.clear();
         address.remember().map(|()| outcome)

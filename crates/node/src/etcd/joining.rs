@@ -38,8 +38,7 @@ impl Etcd {
         let mut txn = Txn { success: vec![Operation::get(&key)], ..Txn::default() };
         let founded = Founded::new(credentials, members, &prefix);
         if expected.is_none() {
-            let is_founded = || async { insist(&gateway, &txn).await.entries(&prefix).next().is_some() };
-            check_members(credentials, members, is_founded).await?;
+            check_members(credentials, members, &gateway, &prefix).await?;
             if !founded.is_noted() {
                 txn = founding(&key);
             }
@@ -70,13 +69,16 @@ impl Etcd {
 ///
 /// Each roll call takes new connections, and a large fleet's can keep the members too busy to answer any in time. So a
 /// worker stops once another has founded the cluster, and pauses longer the slower they are.
-async fn check_members<F: Future<Output = bool>>(
+pub(super) async fn check_members(
     credentials: &Credentials,
     members: &[SocketAddr],
-    is_founded: impl Fn() -> F,
+    gateway: &Gateway,
+    prefix: &str,
 ) -> Result<()> {
+    let look = Txn { success: vec![Operation::get(&format!("{prefix}{}", identity::KEY))], ..Txn::default() };
     for tries in 0_u64.. {
-        let (is_founded, began) = (is_founded().await, std::time::Instant::now());
+        let is_founded = insist(gateway, &look).await.entries(prefix).next().is_some();
+        let began = std::time::Instant::now();
         let absentees = roll_call::absentees(credentials, members).await?;
         let Some(absent) = absentees.first().filter(|_| !is_founded) else { break };
         if tries % 50 == 5 {

@@ -21,6 +21,8 @@ use crate::{Credentials, Error, Result, error::Context, gateways::inside};
 
 /// etcd refuses to change its membership until the others have been connected for five seconds.
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(30);
+/// Where in its folder a member keeps all that it has.
+pub(super) const STATE: &str = "member";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Member {
@@ -102,8 +104,8 @@ pub fn has_run_in(folder: &Path) -> bool {
     files_in(folder, "wal").next().is_some()
 }
 
-fn files_in(folder: &Path, kind: &'static str) -> impl Iterator<Item = PathBuf> {
-    let files = fs::read_dir(folder.join("member").join(kind)).into_iter().flatten().flatten().map(|file| file.path());
+pub(super) fn files_in(folder: &Path, kind: &'static str) -> impl Iterator<Item = PathBuf> {
+    let files = fs::read_dir(folder.join(STATE).join(kind)).into_iter().flatten().flatten().map(|file| file.path());
     files.filter(move |file| file.extension().is_some_and(|it| it == kind))
 }
 

@@ -4,6 +4,7 @@
 //! checks the store's *identity*, a random number that the first worker wrote, so that an etcd which has been emptied is
 //! never taken for a cluster with nothing in it.
 
+mod copied;
 mod fitness;
 mod founded;
 mod gateway;
@@ -32,6 +33,7 @@ use std::{
     time::Duration,
 };
 
+pub use copied::{is_a_copy, stamp_as_the_original};
 pub use fitness::{check_version, holds_a_cluster};
 pub use founded::Founded;
 pub(crate) use founded::await_every_machine;
@@ -43,7 +45,7 @@ pub(crate) use joining::JOIN_GAP;
 use leadership::Leadership;
 pub use member::{Entrance, Member, check_returner, has_run_in, replace_member};
 use messages::{Operation, Txn, TxnResponse};
-pub use newcomer::admit_newcomer;
+pub use newcomer::{admit_newcomer, hold_back_a_copy};
 pub use restoring::{Contents, Records, RestoreOptions, read_backup};
 use space::Upkeep;
 pub(crate) use space::is_half_full;

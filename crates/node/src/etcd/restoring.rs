@@ -73,7 +73,7 @@ impl RestoredStore for Records {
         tokio::time::sleep(duration).await;
     }
 
-    async fn shut_out_strays(&self, strays: Strays) -> bool {
+    async fn shut_out_strays(&self, strays: Strays) -> Result<bool, Obstacle> {
         super::strays::remove(&self.gateway, &self.prefix, strays).await
     }
 

@@ -94,10 +94,7 @@ impl Upkeep {
         if !has_written_much && !known.is_some_and(|space| space.is_short()) {
             return Ok(());
         }
-        let quota_bytes = match known {
-            Some(space) => space.quota_bytes,
-            None => quota(gateway.best()).await?,
-        };
+        let quota_bytes = self.quota(gateway).await?;
         self.note_space(status(gateway.best()).await?.used_bytes, quota_bytes);
         let written_bytes = self.written_bytes.load(Relaxed);
         if has_written_much && self.uncompacted(written_bytes) >= quota_bytes / OVERDUE_PARTS {
@@ -105,6 +102,14 @@ impl Upkeep {
             self.compacted_bytes.fetch_max(written_bytes, Relaxed);
         }
         Ok(())
+    }
+
+    /// Whoever finds the space short may well raise it.
+    async fn quota(&self, gateway: &Gateway) -> Result<u64, Failure> {
+        match self.space().filter(|space| !space.is_short()) {
+            Some(space) => Ok(space.quota_bytes),
+            None => quota(gateway.best()).await,
+        }
     }
 
     fn uncompacted(&self, written_bytes: u64) -> u64 {
@@ -130,11 +135,7 @@ impl Upkeep {
     }
 
     async fn tend(&self, gateway: &Gateway, revision: u64, written_bytes: u64) -> Result<(), Failure> {
-        // Whoever finds the space short may well raise the quota.
-        let quota_bytes = match self.space().filter(|space| !space.is_short()) {
-            Some(space) => space.quota_bytes,
-            None => quota(gateway.best()).await?,
-        };
+        let quota_bytes = self.quota(gateway).await?;
         let was_short = self.space().is_some_and(|space| space.is_short());
         let measure =
             async || Ok(StoreSpace { used_bytes: status(gateway.best()).await?.used_bytes, quota_bytes, was_short });

@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use freewheel_protocol::{Strays, keys};
+use freewheel_protocol::{Obstacle, Strays, keys};
 use serde::de::IgnoredAny;
 use serde_json::json;
 
@@ -25,8 +25,8 @@ const TIME_TO_CATCH_UP: Duration = Duration::from_secs(10);
 type Answers = BTreeMap<u64, Vec<(u64, Bytes)>>;
 
 /// Removes those that have started in this etcd. The plan must have been written lately. Returns whether there were any.
-pub async fn remove(gateway: &Gateway, prefix: &str, strays: Strays) -> bool {
-    let (started, mut has_found_one) = (Instant::now(), false);
+pub async fn remove(gateway: &Gateway, prefix: &str, strays: Strays) -> Result<bool, Obstacle> {
+    let (started, mut has_found_one, mut is_split) = (Instant::now(), false, false);
     let mut attempt = async || {
         let is_due = started.elapsed() >= TIME_TO_CATCH_UP;
         let list: MemberList = gateway.call("cluster/member/list", &json!({}), Repeat::Harmless).await?;
@@ -37,9 +37,9 @@ pub async fn remove(gateway: &Gateway, prefix: &str, strays: Strays) -> bool {
             return Ok(true);
         };
         // Another run may have written its plan between two of the answers.
-        let is_proved =
-            if answers.contains_key(&stray.id) { answers == ask_each(gateway, prefix).await } else { is_due };
+        let is_proved = (is_due || answers.contains_key(&stray.id)) && answers == ask_each(gateway, prefix).await;
         if !is_proved || !answers.values().any(is_usual) {
+            is_split = is_due && is_proved && answers.values().min() != answers.values().max();
             return Ok(is_due && is_proved);
         }
         has_found_one = true;
@@ -50,7 +50,7 @@ pub async fn remove(gateway: &Gateway, prefix: &str, strays: Strays) -> bool {
     while !attempt().await.inspect_err(|error| tracing::warn!("no answer from etcd: {error}")).unwrap_or(false) {
         tokio::time::sleep(super::JOIN_GAP).await;
     }
-    has_found_one
+    if is_split { Err(Obstacle::Split) } else { Ok(has_found_one) }
 }
 
 /// Each answers from its own disk, but only once it has caught up.

@@ -10,7 +10,10 @@ use freewheel_protocol::{
 use crate::{
     Error, Result,
     etcd::{Etcd, JOIN_GAP},
-    storage::{Folder, blobs_in, off_thread, passed_over},
+    storage::{
+        Folder, blobs_in, off_thread,
+        passed_over::{self, Keeping},
+    },
 };
 
 pub async fn check(folder: &Folder, worker: WorkerId, site: &str, etcd: &Etcd) -> Result<()> {
@@ -60,14 +63,18 @@ async fn home_if_not(site: &str, blobs: &[BlobName], etcd: &Etcd) -> Result<Opti
     Ok(elsewhere)
 }
 
-/// A replica with changes that a restore has left out may be their last record, and would soon be written over.
+/// A replica with changes that etcd lacks may be their last record, and would soon be written over.
 pub async fn keep_what_was_passed_over(folder: &Folder, etcd: &Etcd) -> Result<()> {
     let read = Transaction { reads: Summary::KEYS.map(String::from).into(), ..Transaction::default() };
     let catalog = Catalog::decode(&persist(etcd, &read).await?.entries).map_err(Error::StoreUnreadable)?;
-    let Some(stored) = Summary::of(catalog).filter(|stored| !stored.leaps.is_empty()) else { return Ok(()) };
-    let replica = folder.replica_path();
-    // One that is ahead of the lineage shows that etcd was rolled back, and is needed where it is.
-    off_thread(move || passed_over::keep_if(&replica, |mark| stored.lineage.has(mark) && !stored.has(mark))).await
+    let Some(stored) = Summary::of(catalog) else { return Ok(()) };
+    let (replica, accepts_the_store) = (folder.replica_path(), stored.lineage.includes(&folder.lineage()?));
+    let keeping = move |mark| match stored.lineage.has(mark) {
+        true => (!stored.has(mark)).then_some(Keeping::Moved),
+        // etcd was rolled back, and a restore needs it where it is, or else this worker has run on such an etcd.
+        false => accepts_the_store.then_some(Keeping::Copied),
+    };
+    off_thread(move || passed_over::keep(&replica, keeping)).await
 }
 
 /// Compares the folder with the one that the roster has for this worker.

@@ -165,7 +165,7 @@ where
 
 async fn open_services(options: NodeOptions, carriers: Carriers) -> Result<Opened> {
     let NodeOptions { listen, advertise, site, folder, credentials, etcd, prefix, .. } = options.clone();
-    let folder = Folder::open(&folder, credentials.authority(), &site)?;
+    let folder = Folder::open_with_its_annex(&folder, &credentials, &site)?;
     let peers = credentials.among_peers()?;
     // Bound now to fail early, but refusing connections until the worker can answer them.
     let socket = transport::bind(listen).trying_to(format_args!("listen on {listen}"))?;
@@ -173,7 +173,7 @@ async fn open_services(options: NodeOptions, carriers: Carriers) -> Result<Opene
 
     let etcd = loop {
         if folder.store_identity().is_none() {
-            await_every_machine(&options).await;
+            await_every_machine(&options).await?;
         }
         match Etcd::join(&credentials, &etcd, &prefix, folder.store_identity()).await {
             Err(Error::StoreRestored) => {

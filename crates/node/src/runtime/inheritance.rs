@@ -31,7 +31,7 @@ impl Inheritance {
     pub async fn accept(heir: Arc<Folder>, id: WorkerId, options: &NodeOptions, etcd: &Etcd) -> Result<Self> {
         let mut folders = Vec::new();
         for path in options.take_over.iter().filter(|path| path.is_dir()).map(PathBuf::as_path) {
-            let folder = match Folder::open(path, options.credentials.authority(), &options.site) {
+            let folder = match Folder::open_with_its_annex(path, &options.credentials, &options.site) {
                 Err(Error::FolderInUse(_)) => continue,
                 // It has nothing of a worker's.
                 Err(Error::OccupiedFolder(_)) if blobs_in(path)?.is_empty() => continue,
@@ -56,7 +56,7 @@ impl Inheritance {
 
     /// Those that the heir would take over now.
     pub fn folders_in_reach(options: &NodeOptions) -> Vec<Folder> {
-        let open = |path: &PathBuf| Folder::open(path, options.credentials.authority(), &options.site).ok();
+        let open = |path: &PathBuf| Folder::open_with_its_annex(path, &options.credentials, &options.site).ok();
         options.take_over.iter().filter(|path| path.is_dir()).filter_map(open).collect()
     }
 

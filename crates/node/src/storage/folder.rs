@@ -45,6 +45,8 @@ pub struct Folder {
     is_label_due: AtomicBool,
     id: Hash,
     spare: Mutex<Option<Spare>>,
+    /// Where its [annex](super::annex) goes.
+    pub(super) annexes: Option<PathBuf>,
     _lock: Lock,
 }
 
@@ -58,7 +60,7 @@ impl Drop for Lock {
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
-struct SealedLineage {
+pub(super) struct SealedLineage {
     lineage: Lineage,
     seal: Hash,
 }
@@ -114,6 +116,7 @@ impl Folder {
             is_label_due: false.into(),
             id,
             spare: Mutex::default(),
+            annexes: None,
             _lock: Lock(lock),
         })
     }
@@ -160,6 +163,7 @@ impl Folder {
                 removed => removed.trying_to(format_args!("empty {}", self.path.display()))?,
             }
         }
+        self.remove_the_annex();
         let folder = &self.path;
         _ = fs::remove_dir(folder.join(BLOBS)).and_then(|()| fs::remove_file(folder.join(LOCK)));
         _ = fs::remove_dir(folder);
@@ -214,6 +218,7 @@ impl Folder {
             false => {
                 // It may be of a history that has been given up.
                 fs::remove_file(self.path.join(SPARE)).ok();
+                self.remove_the_annex();
                 None
             }
         };
@@ -224,8 +229,14 @@ impl Folder {
         Label::new(FORMAT, self.authority, store, Some(&self.site)).of_folder(Some(self.id))
     }
 
-    /// The last that was remembered. Like a label, one that is damaged counts as none.
+    /// The last that was remembered, here or in the annex. That counts only as a continuation of the folder's own.
     pub fn lineage(&self) -> Result<Lineage> {
+        let own = self.own_lineage()?;
+        Ok(self.annexed_lineage()?.filter(|it| own.confirmations() > 0 && it.includes(&own)).unwrap_or(own))
+    }
+
+    /// Like a label, one that is damaged counts as none.
+    pub(super) fn own_lineage(&self) -> Result<Lineage> {
         let Some(text) = read(&self.path.join(LINEAGE))? else { return Ok(Lineage::default()) };
         let sound = SealedLineage::open(&text).into_iter().chain(self.spare_lineage()?.map(|(_, lineage)| lineage));
         Ok(sound.max_by_key(Lineage::confirmations).unwrap_or_default())
@@ -267,12 +278,12 @@ impl Folder {
 }
 
 impl SealedLineage {
-    fn of(lineage: &Lineage) -> Self {
+    pub fn of(lineage: &Lineage) -> Self {
         Self { seal: seal_of(lineage), lineage: lineage.clone() }
     }
 
     /// `None` if it is damaged.
-    fn open(text: &[u8]) -> Option<Lineage> {
+    pub fn open(text: &[u8]) -> Option<Lineage> {
         let sealed: Self = serde_json::from_slice(text).ok()?;
         (sealed == Self::of(&sealed.lineage)).then_some(sealed.lineage)
     }
@@ -324,7 +335,7 @@ fn write_label(folder: &Path, label: &Label) -> io::Result<()> {
     Ok(())
 }
 
-fn read(path: &Path) -> Result<Option<Vec<u8>>> {
+pub(super) fn read(path: &Path) -> Result<Option<Vec<u8>>> {
     match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         text => text.map(Some).trying_to(format_args!("read {}", path.display())),
@@ -332,7 +343,7 @@ fn read(path: &Path) -> Result<Option<Vec<u8>>> {
 }
 
 /// A crash leaves the old file or the new one, and the new one once this has returned.
-fn replace(path: &Path, contents: &impl Serialize) -> io::Result<()> {
+pub(super) fn replace(path: &Path, contents: &impl Serialize) -> io::Result<()> {
     let draft = path.with_extension("part");
     let mut file = File::create(&draft)?;
     writeln!(file, "{}", serde_json::to_string_pretty(contents)?)?;

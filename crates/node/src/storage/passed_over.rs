@@ -1,4 +1,4 @@
-//! Replicas with changes that a restore has left out. Each stays in its folder as a backup, until an operator removes it.
+//! Replicas with changes that etcd lacks, as after a restore. Each stays in its folder as a backup, until an operator removes it.
 //! Everything here blocks.
 
 use std::{
@@ -12,13 +12,25 @@ use crate::{Result, catalog_file, error::Context};
 
 const NAME: &str = "catalog.passed-over-";
 
-pub fn keep_if(replica: &Path, was_passed_over: impl Fn(Mark) -> bool) -> Result<()> {
-    let extent = catalog_file::scan(replica, |_| Ok(())).ok().flatten();
-    let Some(extent) = extent.filter(|extent| was_passed_over(extent.mark)) else { return Ok(()) };
-    let kept = replica.with_file_name(format!("{NAME}{}", extent.mark.version));
-    let moved = fs::rename(replica, &kept).and_then(|()| File::open(replica.with_file_name("."))?.sync_all());
-    moved.trying_to(format_args!("keep {}", kept.display()))?;
-    tracing::warn!("{} has changes that a restore left out; `freewheel restore` can go back to it", kept.display());
+pub enum Keeping {
+    Moved,
+    Copied,
+}
+
+pub fn keep(replica: &Path, keeping: impl Fn(Mark) -> Option<Keeping>) -> Result<()> {
+    let Some(extent) = catalog_file::scan(replica, |_| Ok(())).ok().flatten() else { return Ok(()) };
+    let (kept, draft) = (format!("{NAME}{}", extent.mark.version), replica.with_file_name(super::replica::DRAFT));
+    let kept = replica.with_file_name(kept);
+    let made = match keeping(extent.mark) {
+        None => return Ok(()),
+        Some(Keeping::Moved) => fs::rename(replica, &kept),
+        Some(Keeping::Copied) => fs::copy(replica, &draft)
+            .and_then(|_| File::open(&draft)?.sync_all())
+            .and_then(|()| fs::rename(&draft, &kept)),
+    };
+    let synced = made.and_then(|()| File::open(replica.with_file_name("."))?.sync_all());
+    synced.trying_to(format_args!("keep {}", kept.display()))?;
+    tracing::warn!("{} has changes that etcd lacks; `freewheel restore` can go back to it", kept.display());
     Ok(())
 }
 

@@ -202,6 +202,7 @@ impl Host {
             Input::Crashed(culprit, why) => {
                 self.defects.note_death(culprit, &format!("on machine {}, {why}", self.machine));
             }
+            Input::RememberedElsewhere(count) => self.shelf.elsewhere = count,
             Input::Remembered(count) => self.shelf.witnessed = count.max(self.shelf.witnessed),
             Input::Unreadable(name) => {
                 let (is_news, bytes) = self.shelf.handle_unreadable(now, name);

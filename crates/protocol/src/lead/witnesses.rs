@@ -3,7 +3,8 @@
 //! A sick disk is not waited for, and after a restart its worker cannot tell what it has missed. So two rules meet: a
 //! client is told only what enough machines have synced, and after a stop of the whole cluster the coordinator
 //! [trusts](crate::coordinator) the store only once one of any such machines must have started, and so accepted it.
-//! A backup from before the roster [grew](super::growth) needs fewer machines, so a disk from that time is waited for.
+//! A backup from before the roster [grew](super::growth) needs fewer machines, so a disk from that time is waited for,
+//! until its worker has the version [elsewhere](crate::Input::RememberedElsewhere).
 //!
 //! The version must also be in the site's [replicas](super::replicas). A site that has been unable to meet all this for a
 //! while is passed over, just as one that is out of reach is, as long as another site meets it.
@@ -131,13 +132,15 @@ impl Lead {
     /// How many confirmations are in the lineage of every disk that is well, and of so many that no restart can miss them all.
     fn synced_enough(&self, is_only_site: bool, post: &Post) -> Witnessing {
         let (mut machines, mut on_well_disks) = (BTreeMap::<_, Vec<_>>::new(), u64::MAX);
-        let mut not_blank = BTreeMap::<_, Vec<_>>::new();
+        let (mut not_blank, mut remembered_by_all) = (BTreeMap::<_, Vec<_>>::new(), u64::MAX);
         for (&id, member) in &self.members.alive {
-            let synced = post.heard(id).and_then(|heard| heard.witnessed).map_or(0, |it| it.synced);
-            let is_needed = self.growth.could_pass_for_its_machine(id, synced);
+            let witnessed = post.heard(id).and_then(|heard| heard.witnessed);
+            let (synced, remembered) = witnessed.map_or((0, 0), |it| (it.synced, it.remembered));
+            remembered_by_all = remembered_by_all.min(remembered);
+            let is_needed = self.growth.could_pass_for_its_machine(id, remembered);
             machines.entry(&member.profile.machine).or_default().push((synced, is_needed));
             // On a backup from before an empty disk came, its worker would join again, and be no majority.
-            let unless_blank = if synced == 0 { u64::MAX } else { synced };
+            let unless_blank = if synced == 0 { u64::MAX } else { remembered };
             not_blank.entry(&member.profile.machine).or_default().push((unless_blank, is_needed));
             if member.profile.trouble.is_none() && self.has_a_prompt_disk(id, post) {
                 on_well_disks = on_well_disks.min(synced);
@@ -158,16 +161,17 @@ impl Lead {
             return Witnessing { awaited: on_awaited_disks, secured };
         }
         let enrolled = self.attendance.roster().map_or(0, |roster| BTreeSet::from_iter(roster.values()).len());
-        let enough = match counts.len() {
+        let on_enough = match counts.len() {
             // One sick machine is not waited for, however many are down.
-            up @ 3.. => enrolled.max(up).div_ceil(2).min(up - 1),
-            up if is_only_site => up,
+            up @ 3.. => counts[enrolled.max(up).div_ceil(2).min(up - 1) - 1],
+            // Either of a pair may start alone, so one disk will do only if both machines remember.
+            up if is_only_site => counts[up - 1].max(counts[0].min(remembered_by_all)),
             // Of a pair one will do where there are other sites, since the other may not then start alone.
-            _ => 1,
+            _ => counts[0],
         };
         // A lone machine may be a bystander already, and not have read the roster that says so.
         let awaited = if enrolled > 1 { on_well_disks } else { on_awaited_disks };
-        Witnessing { awaited, secured: on_awaited_disks.min(counts[enough - 1]) }
+        Witnessing { awaited, secured: on_awaited_disks.min(on_enough) }
     }
 
     /// Whether most of the machines on the roster are present, or one of a pair if there is no other site.

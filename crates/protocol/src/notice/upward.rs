@@ -67,6 +67,8 @@ impl Profile {
 pub(crate) struct Witnessed {
     /// On its disk.
     pub synced: u64,
+    /// There or [elsewhere](crate::Input::RememberedElsewhere). It would refuse a backup with fewer.
+    pub remembered: u64,
     /// From a coordinator that trusted the store, since it started, or 0.
     pub heard: u64,
     /// The first that it has [heard](Self::heard).

@@ -44,6 +44,8 @@ pub enum Obstacle {
     MayLose(Box<Survey>),
     /// The backup and a newer copy each have changes that the other lacks.
     BackupHasForked,
+    /// The store's parts have different histories, and none is that of most.
+    Split,
     /// Another run of the command has begun.
     Superseded,
 }
@@ -53,7 +55,7 @@ impl<S: RestoredStore> Restore<'_, S> {
         loop {
             match self.attempt().await.transpose() {
                 // A stray that has just returned has another plan.
-                Some(Err(Obstacle::Superseded)) if self.store.shut_out_strays(Strays::Differing).await => {}
+                Some(Err(Obstacle::Superseded)) if self.store.shut_out_strays(Strays::Differing).await? => {}
                 Some(ended) => return ended,
                 None => {}
             }
@@ -76,13 +78,13 @@ impl<S: RestoredStore> Restore<'_, S> {
         let is_outdated = is_known_to_be_outdated(&found);
         let mut plan = Plan { token, cluster, stage: Stage::Gathering, has_written, is_in_doubt, is_outdated };
         self.replace(former.map(|plan| plan.token), plan, self.closing.clone()).await?;
-        if self.store.shut_out_strays(Strays::Differing).await {
+        if self.store.shut_out_strays(Strays::Differing).await? {
             return Ok(None);
         }
         loop {
             self.amend(plan, deletions(&[keys::OFFERS])).await?;
             let gathered = self.gather(plan, wanted).await;
-            if self.store.shut_out_strays(Strays::Differing).await {
+            if self.store.shut_out_strays(Strays::Differing).await? {
                 return Ok(None);
             }
             let survey = match gathered {
@@ -97,7 +99,7 @@ impl<S: RestoredStore> Restore<'_, S> {
                 Ok(survey) => survey,
                 Err(obstacle) => return self.withdraw(refused).await.and(Err(obstacle)),
             };
-            if self.store.shut_out_strays(Strays::DifferingOrSilent).await {
+            if self.store.shut_out_strays(Strays::DifferingOrSilent).await? {
                 return Ok(None);
             }
             (plan.cluster, plan.has_written) = (Some(survey.cluster), true);

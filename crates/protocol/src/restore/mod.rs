@@ -38,7 +38,7 @@ pub trait RestoredStore {
     fn transact(&self, transaction: &Transaction) -> impl Future<Output = Option<Outcome>>;
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()>;
     /// Shuts out any part of the store that may have another history of it. Returns whether there was one.
-    fn shut_out_strays(&self, strays: Strays) -> impl Future<Output = bool>;
+    fn shut_out_strays(&self, strays: Strays) -> impl Future<Output = Result<bool, Obstacle>>;
     /// Frees the room of all that was deleted or written over, up to this revision.
     fn compact(&self, revision: u64) -> impl Future<Output = ()>;
 }

@@ -328,8 +328,8 @@ impl RestoredStore for Link<'_> {
     }
 
     /// This store has no parts.
-    async fn shut_out_strays(&self, _: freewheel_protocol::Strays) -> bool {
-        false
+    async fn shut_out_strays(&self, _: freewheel_protocol::Strays) -> Result<bool, freewheel_protocol::Obstacle> {
+        Ok(false)
     }
 
     /// This store keeps no old versions.

@@ -128,8 +128,8 @@ pub fn disks(examined: &[Examined], cluster: Option<&Cluster>) -> Finding {
     let passed_over = examined.iter().flat_map(|(name, checkup)| {
         checkup.passed_over.iter().map(move |file| {
             format!(
-                "{name} has changes that a restore left out, in {file}; to go back to them, stop the workers and give \
-                 that file to `freewheel restore`. To give them up, remove it"
+                "{name} has changes that a restore left out, or that were made on an old copy of etcd, in {file}; \
+                 to go back to them, stop the workers and give that file to `freewheel restore`. To give them up, remove it"
             )
         })
     });

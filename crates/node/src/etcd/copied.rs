@@ -1,0 +1,53 @@
+//! Whether a member's folder is the one in which it last ran, or a copy of it.
+//!
+//! A copy may lack what the member has since voted for and acknowledged. Its bytes cannot show that, but no program can
+//! copy the time at which a file's inode last changed. So the folder has an empty *anchor*, and a *stamp* with that time.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    time::UNIX_EPOCH,
+};
+
+use super::member::{STATE, files_in};
+
+const ANCHOR: &str = "anchor";
+
+pub(super) fn stamp_in(folder: &Path) -> PathBuf {
+    folder.join(STATE).join("stamp")
+}
+
+/// A folder without a stamp is an earlier build's, or its operator has vouched for it.
+pub fn is_a_copy(folder: &Path) -> bool {
+    let Some(stamp) = fs::read_to_string(stamp_in(folder)).ok().filter(|it| it.ends_with('\n')) else { return false };
+    // `rsync` leaves the anchor alone, and gives the log its old time of writing.
+    let log = files_in(folder, "wal").max().and_then(|path| path.metadata().ok());
+    time_of_the_anchor(folder).ok() != Some(stamp) || log.is_some_and(|log| log.ctime() > log.mtime() + 1)
+}
+
+/// For a folder in which the member is about to run.
+pub fn stamp_as_the_original(folder: &Path) -> io::Result<()> {
+    let (state, stamp) = (folder.join(STATE), stamp_in(folder));
+    if time_of_the_anchor(folder).is_ok_and(|time| fs::read_to_string(&stamp).is_ok_and(|it| it == time)) {
+        return Ok(());
+    }
+    freewheel_model::create_folder(&state, 0o700)?;
+    let mut stamp = File::create(stamp)?;
+    stamp.sync_all()?;
+    File::create(state.join(ANCHOR))?.sync_all()?;
+    File::open(state)?.sync_all()?;
+    stamp.write_all(time_of_the_anchor(folder)?.as_bytes()).and_then(|()| stamp.sync_all())
+}
+
+fn time_of_the_anchor(folder: &Path) -> io::Result<String> {
+    folder.join(STATE).join(ANCHOR).metadata().map(|it| format!("{}.{:09}\n", it.ctime(), it.ctime_nsec()))
+}
+
+/// It stays within the folder, which may be a disk of its own. Returns where.
+pub(super) fn set_aside(folder: &Path) -> io::Result<PathBuf> {
+    let aside = folder.join(format!("{STATE}.set-aside-{}", UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()));
+    fs::rename(folder.join(STATE), &aside)?;
+    File::open(folder)?.sync_all().map(|()| aside)
+}

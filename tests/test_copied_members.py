@@ -1,0 +1,87 @@
+"""A member of etcd whose folder was put back from a copy does not vote before it has caught up."""
+
+import os
+import shutil
+
+import pytest
+
+from lab import wait_until
+from test_absent_members import A, B, C, ThreeSites, sites  # noqa: F401
+
+
+def in_place_of(copy, folder):
+    shutil.rmtree(folder), copy.rename(folder)
+
+
+def over_it(copy, folder):
+    shutil.copytree(copy, folder, dirs_exist_ok=True, copy_function=shutil.copyfile)
+
+
+def what_differs(copy, folder):
+    """As `rsync -a` does."""
+
+    def update(source, target):
+        if not os.path.exists(target) or os.stat(source).st_mtime_ns != os.stat(target).st_mtime_ns:
+            shutil.copy2(source, target)
+
+    probe, written = folder.with_name("clock"), max(it.stat().st_mtime for it in copy.rglob("*"))
+    wait_until(lambda: probe.touch() or probe.stat().st_mtime > written + 2, "the copy to be two seconds old")
+    shutil.copytree(copy, folder, dirs_exist_ok=True, copy_function=update)
+
+
+def move_to_another_disk(folder):
+    in_place_of(shutil.copytree(folder, folder.with_name("moved")), folder)
+
+
+@pytest.mark.parametrize("put_back", [in_place_of, over_it, what_differs])
+def test_it_does_not_elect_one_that_is_behind(sites, tmp_path, put_back):  # noqa: F811
+    folder, deleted = tmp_path / "data/etcd-c", sites.solve()
+    sites.stop(B, C, *"cf"), shutil.copytree(folder, tmp_path / "copy"), sites.start(C)
+    sites.run("delete", "--job", deleted).json()
+    sites.stop(*sites.processes), put_back(tmp_path / "copy", folder)
+    sites.start(B, C, *"cf")
+    assert sites.run("status", deleted, "--near", "c", "--patience", 15).status
+    sites.start(A, *"abde")
+    wait_until(lambda: "The copy is kept" in sites.log(C), "it to join anew")
+    assert [sites.rely_on_c()] == sites.jobs()
+
+
+def test_it_catches_up_unaided_while_the_others_run(sites, tmp_path):  # noqa: F811
+    folder = tmp_path / "data/etcd-c"
+    sites.stop(C), shutil.copytree(folder, tmp_path / "copy"), sites.start(C)
+    first = sites.rely_on_c()
+    sites.start(A), sites.stop(C), in_place_of(tmp_path / "copy", folder), sites.start(C)
+    wait_until(lambda: "The copy is kept" in sites.log(C), "it to join anew")
+    assert [first, sites.rely_on_c()] == sites.jobs()
+
+
+def test_folders_may_be_moved_to_other_disks(sites, tmp_path):  # noqa: F811
+    job = sites.solve()
+    sites.stop(A, B, C)
+    for site in "ab":
+        move_to_another_disk(tmp_path / f"data/etcd-{site}")
+    sites.start(A, B)
+    assert sites.jobs() == [job]
+
+    # One alone, while another is down, needs its operator's word.
+    sites.stop(A), move_to_another_disk(tmp_path / "data/etcd-a"), sites.start(A)
+    wait_until(lambda: "member/stamp" in sites.log(A), "it to say what it waits for")
+    sites.stop(A), (tmp_path / "data/etcd-a/member/stamp").unlink(), sites.start(A)
+    assert sites.jobs() == [job]
+    sites.stop(B), sites.start(B)
+    assert sites.jobs() == [job]
+
+
+def test_a_founder_that_dies_before_etcds_first_write_strands_no_other(tmp_path, monkeypatch):
+    (dying := tmp_path / "bin/etcd").parent.mkdir()
+    dying.write_text("#!/bin/sh\nexit 1\n"), dying.chmod(0o755)
+    with ThreeSites(tmp_path) as three:
+        three.prepare("abcdef"), three.start(A)
+        with monkeypatch.context() as patch:
+            patch.setenv("PATH", str(dying.parent), prepend=os.pathsep)
+            three.start(B)
+        assert three.processes[B].wait(60) == 1
+        wait_until((tmp_path / "data/etcd-a/member/wal").exists, "the other to start")
+        three.start(B)
+        wait_until(lambda: "no catalog" in three.run("backup", tmp_path / "backup").stdout, "the two to answer")
+        three.start(C, *"abcdef"), three.await_workers(6)
