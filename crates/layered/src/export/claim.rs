@@ -1,6 +1,6 @@
 //! One writer's hold on a place, from when it is found empty until the store there is finished.
 //!
-//! 1. Rivals race to create one *lock*, which names the winner's *marker*.
+//! 1. Rivals race to create one *lock*, which names the winner's *marker*. A simulation's has its pedigree too.
 //! 2. The marker is written if the place still holds nothing else. Its name has the export's token, by which the same
 //!    command takes the store up again, and a random *nonce*, which no other place of the same name has.
 //! 3. Every later write is [fenced](Location::write_while), so it has no effect once the claim has ended.
@@ -33,7 +33,7 @@ impl Claim {
     /// store that has an `inheritance` for it. The files of its `forerunners`, which are markers, are no rival's.
     pub fn stake(
         store: &str,
-        token: Hash,
+        (token, pedigree): (Hash, Option<String>),
         forerunners: &[String],
         inheritance: impl Fn(&Location) -> Result<Option<Vec<State>>>,
         prepare: impl FnOnce() -> Result<()>,
@@ -45,7 +45,7 @@ impl Claim {
         }
         prepare()?;
         let mut claim = Self { location: Location::create(store)?, token, nonce: random() };
-        claim.location.create_file(LOCK, claim.marker())?;
+        claim.location.create_file(LOCK, pedigree.map_or(claim.marker(), |it| format!("{}\n{it}", claim.marker())))?;
         claim.nonce = claim.lock()?.as_deref().and_then(nonce_of).ok_or_else(|| taken(store))?;
         for (at, state) in inheritance(&claim.location)?.iter().flatten().enumerate() {
             claim.location.write(&claim.file_of(at), json!(state).to_string())?;
@@ -180,8 +180,26 @@ impl Claim {
     }
 
     fn lock(&self) -> Result<Option<String>> {
-        Ok(self.location.read(LOCK)?.map(|marker| String::from_utf8_lossy(&marker).into()))
+        Ok(lock_at(&self.location)?.map(|(marker, _)| marker))
     }
+}
+
+/// The marker that a place's lock names, and any pedigree.
+pub(super) fn lock_at(location: &Location) -> Result<Option<(String, String)>> {
+    Ok(location.read(LOCK)?.map(|lock| {
+        let lock = String::from_utf8_lossy(&lock);
+        let (marker, pedigree) = lock.split_once('\n').unwrap_or((&lock, ""));
+        (marker.into(), pedigree.into())
+    }))
+}
+
+/// The markers of the export that finished the store at a place, if it was stopped before all its files were removed.
+pub(super) fn spent_markers(location: &Location, top: &Listing) -> Result<Vec<String>> {
+    let root = location.read(DESCRIPTION)?.and_then(|root| serde_json::from_slice::<Value>(&root).ok());
+    let token = root.and_then(|root| serde_json::from_value(root["attributes"][TOKEN_ATTRIBUTE].clone()).ok());
+    let Some(start) = token.map(markers_of) else { return Ok(Vec::new()) };
+    let marker = |file: &String| Some(format!("{start}{}", file.strip_prefix(&start)?.split('-').next()?));
+    Ok(top.files.iter().filter_map(marker).collect())
 }
 
 /// A folder that cannot be read is no store that the workers use.
@@ -222,12 +240,13 @@ fn is_free(
             && !file.starts_with(&markers_of(token))
             && !forerunners.iter().any(|marker| file.starts_with(marker))
     };
-    Ok(is_vacant(location, top)? || !top.files.iter().any(is_rivals) && inheritance(location)?.is_some())
+    Ok(is_vacant(location, top, forerunners)? || !top.files.iter().any(is_rivals) && inheritance(location)?.is_some())
 }
 
 /// A listing may lag behind what is there, so the description is also asked for by name.
-fn is_vacant(location: &Location, Listing { folders, files }: &Listing) -> Result<bool> {
-    let is_bare = folders.is_empty() && files.iter().all(|file| file == LOCK || file.starts_with(DRAFT));
+fn is_vacant(location: &Location, Listing { folders, files }: &Listing, forerunners: &[String]) -> Result<bool> {
+    let is_left = |file: &String| file.starts_with(DRAFT) || forerunners.iter().any(|marker| file.starts_with(marker));
+    let is_bare = folders.is_empty() && files.iter().all(|file| file == LOCK || is_left(file));
     Ok(is_bare && location.size(DESCRIPTION)?.is_none())
 }
 

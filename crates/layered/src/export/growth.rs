@@ -6,13 +6,15 @@
 //! An export that stopped half-way is the *forerunner* of the next, which has another token if the simulation has grown or
 //! been mended meanwhile. Its states are inherited too, since their jobs may be gone.
 
+use std::collections::BTreeSet;
+
 use freewheel_model::{Hash, Result};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
 use super::{
     DESCRIPTION, Export, Opened, Record,
-    claim::{Claim, LOCK, markers_of},
+    claim::{Claim, LOCK, lock_at, markers_of, spent_markers},
     split,
     state::{State, file_of},
 };
@@ -66,21 +68,30 @@ impl Export {
 
     /// Their markers.
     pub(super) fn forerunners(&self) -> Result<Vec<String>> {
-        let (mut markers, times) = (Vec::new(), self.times());
-        let Some(lineage) = self.lineage else { return Ok(markers) };
-        let Some(location) = Location::if_present(&self.store)? else { return Ok(markers) };
+        let Some(lineage) = self.lineage else { return Ok(Vec::new()) };
+        let Some(location) = Location::if_present(&self.store)? else { return Ok(Vec::new()) };
+        let (top, times) = (location.top()?, self.times());
+        let mut markers = BTreeSet::from_iter(spent_markers(&location, &top)?);
         // A mend may move the times of steps that were not certified, and so were not written.
         let leads_here = |Pedigree(its, its_times, its_steps)| {
             its == lineage && (leads_to(&its_times, times) || leads_to(&its_steps, &self.steps))
         };
-        for file in location.top()?.files.iter().filter(|file| !file.starts_with(&markers_of(self.token))) {
+        for file in &top.files {
             if let Some(marker) = file.strip_suffix(PEDIGREE)
                 && location.read(file)?.and_then(|it| serde_json::from_slice(&it).ok()).is_some_and(leads_here)
             {
-                markers.push(marker.to_owned());
+                markers.insert(marker.to_owned());
             }
         }
-        Ok(markers)
+        // Of one that was stopped as it began, only the lock tells.
+        let lock = lock_at(&location)?.filter(|(_, pedigree)| serde_json::from_str(pedigree).is_ok_and(leads_here));
+        markers.extend(lock.map(|(marker, _)| marker));
+        Ok(markers.into_iter().filter(|marker| !marker.starts_with(&markers_of(self.token))).collect())
+    }
+
+    pub(super) fn pedigree(&self) -> Option<String> {
+        let When::Along(times) = &self.when else { return None };
+        Some(json!(Pedigree(self.lineage?, times.clone(), self.steps.clone())).to_string())
     }
 
     /// Ends a forerunner's claim. Its states stay until this export has succeeded it.
@@ -88,7 +99,11 @@ impl Export {
         let location = Location::open(&self.store)?;
         location.remove(marker)?;
         location.void_drafts()?;
-        if location.read(LOCK)?.is_some_and(|lock| lock == marker.as_bytes()) {
+        // Without that file it has only copies, and once the lock has gone nothing would say whose they are.
+        if location.size(&format!("{marker}{PEDIGREE}"))?.is_none() {
+            remove_files_of(&location, marker)?;
+        }
+        if lock_at(&location)?.is_some_and(|(locked, _)| locked == marker) {
             location.remove(LOCK)?;
         }
         Ok(())
@@ -96,22 +111,12 @@ impl Export {
 
     /// Lets a claim be a forerunner in its turn, and only then removes what its own have left.
     pub(super) fn succeed(&self, claim: &Claim, forerunners: &[String]) -> Result<()> {
-        let (Some(lineage), When::Along(times)) = (self.lineage, &self.when) else { return Ok(()) };
+        let Some(text) = self.pedigree() else { return Ok(()) };
         let (location, pedigree) = (&claim.location, claim.marker() + PEDIGREE);
-        if location.size(&pedigree)?.is_none()
-            && !location.write_while(
-                &pedigree,
-                json!(Pedigree(lineage, times.clone(), self.steps.clone())).to_string(),
-                || claim.stands(),
-            )?
-        {
+        if location.size(&pedigree)?.is_none() && !location.write_while(&pedigree, text, || claim.stands())? {
             return location.remove(&pedigree);
         }
-        for marker in forerunners {
-            // In the order of their names, the pedigree comes last.
-            location.top()?.files.iter().filter(|it| it.starts_with(marker)).try_for_each(|it| location.remove(it))?;
-        }
-        Ok(())
+        forerunners.iter().try_for_each(|marker| remove_files_of(location, marker))
     }
 
     /// The states that the same simulation has written at this place, if it has begun a store here before it grew.
@@ -121,20 +126,21 @@ impl Export {
             let states = (0..self.states()).map(read).map_while(Result::transpose);
             states.map(|it| Ok(State { is_inherited: true, ..it? })).collect::<Result<Vec<_>>>()
         };
-        // There are several only if one was stopped while it removed another's files.
+        // One that was stopped while states were copied or removed has too few.
         let all = forerunners.iter().map(states_of).collect::<Result<Vec<_>>>()?;
-        if let Some(states) = all.into_iter().max_by_key(Vec::len) {
-            return Ok(Some(states));
-        } else if self.lineage.is_none() || location.size(DESCRIPTION)?.is_none() {
-            return Ok(None);
+        let most = all.into_iter().max_by_key(Vec::len);
+        if self.lineage.is_none() || location.size(DESCRIPTION)?.is_none() {
+            return Ok(most);
         }
+        let Some(finished) = Finished::read(location)? else { return Ok(most.filter(|it| !it.is_empty())) };
         let is_ours = |it: &Finished| {
             Some(it.lineage) == self.lineage
                 && Some(&it.last_time) < self.times().last()
                 && Some(&it.last_time) <= self.times().get(it.states.len().saturating_sub(1))
                 && self.times().starts_with(it.wanted_times.as_ref().unwrap_or(&it.earlier_times))
         };
-        Ok(Finished::read(location)?.filter(is_ours).map(|it| it.states))
+        let most = most.filter(|it| it.len() >= finished.states.len());
+        Ok(most.or(is_ours(&finished).then_some(finished.states)))
     }
 
     /// To be called before a state is written from this vector. The earlier store must not show it as its own.
@@ -158,13 +164,19 @@ impl Export {
                 self.store
             ))
         };
+        let outgrown = Finished::read(&claim.location)?.and_then(|it| {
+            let last = it.states.len().checked_sub(1)?;
+            (Some(&it.last_time) < self.times().get(last)).then_some((last, it.states[last].vector))
+        });
+        // The outgrown state is replaced last, so it may still be there when a forerunner's last is replaced in its turn.
         if let Some(before) = state.checked_sub(1)
-            && !claim.state(before)?.and_then(|it| it.record).is_some_and(|it| it.has(previous))
+            && !claim
+                .state(before)?
+                .is_some_and(|it| outgrown == Some((before, it.vector)) || it.record.is_some_and(|it| it.has(previous)))
         {
             return refuse(before);
         }
-        let is_outgrown = |it: Finished| state + 1 == it.states.len() && Some(&it.last_time) < self.times().get(state);
-        if showing.is_some() && !Finished::read(&claim.location)?.is_some_and(is_outgrown) {
+        if showing.is_some() && outgrown.is_none_or(|(last, _)| last != state) {
             return refuse(state);
         }
         match showing {
@@ -179,6 +191,11 @@ impl Export {
         }
         Ok(Opened::Now)
     }
+}
+
+/// In the order of their names, so the first state comes first, and the pedigree last.
+fn remove_files_of(location: &Location, marker: &str) -> Result<()> {
+    location.top()?.files.iter().filter(|it| it.starts_with(marker)).try_for_each(|it| location.remove(it))
 }
 
 /// Whether the later has all of the earlier, but for a last that may have been kept just for being the last.

@@ -128,7 +128,8 @@ impl Export {
         forerunners.iter().try_for_each(|marker| self.stop(marker))?;
         let inheritance = |place: &_| self.inheritance(place, &forerunners);
         // So that a model's store which has lost its coordinates fails now, and not after all the work.
-        let claim = Claim::stake(&self.store, self.token, &forerunners, inheritance, || self.frame(layout).map(drop))?;
+        let prepare = || self.frame(layout).map(drop);
+        let claim = Claim::stake(&self.store, (self.token, self.pedigree()), &forerunners, inheritance, prepare)?;
         self.record_sites(&claim)?;
         self.succeed(&claim, &forerunners)?;
         Ok(claim.nonce)

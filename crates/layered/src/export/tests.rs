@@ -10,7 +10,7 @@ const MINE: Hash = Hash([1; 32]);
 const THEIRS: Hash = Hash([2; 32]);
 
 fn stake(store: &str, token: Hash) -> Claim {
-    Claim::stake(store, token, &[], |_| Ok(None), || Ok(())).unwrap()
+    Claim::stake(store, (token, None), &[], |_| Ok(None), || Ok(())).unwrap()
 }
 
 fn nothing() -> Record {
@@ -23,7 +23,7 @@ fn a_rival_that_comes_after_the_place_was_found_empty_keeps_it() {
     let (store, nonce) = (folder.path().to_str().unwrap(), Cell::new(0));
     let late = Claim::stake(
         store,
-        MINE,
+        (MINE, None),
         &[],
         |_| Ok(None),
         || {
