@@ -192,11 +192,12 @@ def test_a_right_hand_side_of_zeros_sets_the_guess_aside():
 
 
 def test_a_right_hand_side_of_zeros_does_not_empty_a_closed_part():
-    """Only `atol` can certify an aquifer at rest. Without it, 0 would pass, but is not near the guess."""
+    """0 would pass, but is not near the guess. Only a tolerance that is not named gives way to rounding."""
     a = poisson(7)
     solver, b, guess = freewheel.Solver(a - sparse.diags(np.ravel(a.sum(axis=1)))), np.zeros(49), np.full(49, 20.0)
     with pytest.raises(freewheel.NotCertified):
-        solver.solve(b, x0=guess)
+        solver.solve(b, x0=guess, rtol=1e-8)
+    assert solver.solve(b, x0=guess + np.linspace(-1, 1, 49)).x == pytest.approx(20, abs=1e-12)
     assert solver.solve(b, x0=guess, atol=1e-9).x == pytest.approx(20)
 
 

@@ -82,6 +82,7 @@ class Solver:
         """
         started = time.perf_counter()
         rhs, x = self._vector("b", b), np.zeros(self.unknowns) if x0 is None else self._vector("x0", x0).copy()
+        is_default = rtol is None and not (atol or reduction or max_error)
         if rtol is None:
             rtol = 1e-8 if reduction is None and max_error is None else 0.0
         # To the library a 0 means that nothing was asked.
@@ -93,6 +94,8 @@ class Solver:
         tolerance: dict[str, Any] = {"rtol": rtol, "atol": atol, "reduction": reduction or 0.0}
         options = native.Options(**tolerance, max_error=max_error or 0.0, time_limit_s=time_limit_s or 0.0)
         options.norm, options.route = _number("norm", norm, native.NORMS), _number("method", method, native.ROUTES)
+        if is_default:
+            options.rtol = 0.0
         report = native.Certificate()
 
         def call() -> str | None:
@@ -102,6 +105,8 @@ class Solver:
 
         is_quick = self._columns.size <= QUICK_ENTRIES and not progress
         shortfall = call() if is_quick else _watched(call, options, Descent(progress, rtol or 1e-8), rhs)
+        if is_default and report.rhs_norm == 0 and x.any():
+            tolerance["atol"] = report.rounding_bound + max(report.rounding_bound, report.absolute_residual)
         certificate = None if shortfall else _certificate(report, x.size, norm=norm, max_error=max_error, **tolerance)
         job = Job(
             id=0,

@@ -191,6 +191,17 @@ impl ClosedParts {
         self.singular().flat_map(|part| &part.rows).any(|&(i, _)| x[i] != 0.0)
     }
 
+    /// Makes `x` the solution for `b = 0` that has its levels. A part that does not float is left as it is.
+    pub fn bring_to_rest(&self, x: &mut [f64]) {
+        let guess = x.to_vec();
+        x.fill(0.0);
+        for part in self.singular() {
+            let first = guess[part.rows[0].0];
+            let mean = first + part.sum(|i| guess[i] - first) / part.rows.len() as f64;
+            part.rows.iter().for_each(|&(i, _)| x[i] = if part.floats { mean } else { guess[i] });
+        }
+    }
+
     fn singular(&self) -> impl Iterator<Item = &Part> {
         self.0.iter().filter(|part| !part.seeps)
     }

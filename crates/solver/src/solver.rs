@@ -111,7 +111,7 @@ impl Solver {
         &mut self,
         b: &[f64],
         x: &mut [f64],
-        aim: Aim,
+        mut aim: Aim,
         lead: impl FnOnce(&mut Search, &mut Routes, CsrView) -> (Result<Certificate, Reason>, Option<Route>),
     ) -> Result<Solved, Error> {
         checks::vector("b", b, self.matrix().width)?;
@@ -122,8 +122,11 @@ impl Solver {
         // Such a tolerance allows no residual at all, and a search from a guess would approach 0 for ever.
         let Tolerance { relative, absolute, reduction, .. } = aim.tolerance;
         let needs_zero = relative > 0.0 && absolute == 0.0 && reduction == 0.0 && b.iter().all(|&value| value == 0.0);
-        if needs_zero && !self.closed.has_a_level(x) {
-            x.fill(0.0);
+        if needs_zero {
+            self.closed.bring_to_rest(x);
+        }
+        if needs_zero && aim.tolerance.is_default && self.closed.has_a_level(x) {
+            aim.tolerance.absolute = 2.0 * self.matrix.residual(b, x, |_, _| ()).rounding_bound;
         }
         let mut search = Search::new(&self.matrix, &mut self.closed, b, x, aim, &mut self.workspace);
         let mut hindrance = Reason::Stopped;
