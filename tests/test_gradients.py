@@ -74,15 +74,25 @@ def test_water_that_nothing_holds_has_no_derivatives_and_its_head_no_gradient():
     model = model.assign(recharge=1e-3 * (model.x < 400), active=model.x != 950)
     found = sensitivity.gradient(model, heads=head_at(350)).squeeze()
     assert (found["recharge"][1:4] > 0).all() and np.isnan(found["k"][9])
-    np.testing.assert_allclose(
-        found[["k", "recharge", "pumping"]].isel(x=[4, 5, 6, 7, 8, 10, 11]).to_array(), 0, atol=1e-9
-    )
+    np.testing.assert_allclose(found[["k", "pumping"]].isel(x=[4, 5, 6, 7, 8, 10, 11]).to_array(), 0, atol=1e-9)
+    np.testing.assert_allclose(found["recharge"][[4, 5, 6, 7, 8, 10, 11]], [np.nan] * 2 + [0] * 5, atol=1e-9)
     for x in 50, 550:
         assert abs(sensitivity.gradient(model, heads=head_at(x))["k"]).max() < 1e-9
     with pytest.raises(BadInput, match=r"x 1050\.0 has no gradient, since nothing holds"):
         sensitivity.gradient(model, heads=head_at(1050))
     with pytest.raises(NotCertified), pytest.warns(RuntimeWarning, match="in a hollow"):
         sensitivity.gradient(model, heads=head_at(750))
+
+
+@pytest.mark.parametrize("x", [450, pytest.param(750, marks=pytest.mark.xfail(strict=True, reason="J71: a pond"))])
+def test_more_rain_on_still_ground_is_not_said_to_do_nothing(x):
+    model = strip(9, convertible=1, initial_head=5.0, bottom=("x", [0, 0, 0, 0, 20, 20, 0, 0, 0.0]))
+    dry, wet = (
+        sensitivity.gradient(model.assign(recharge=1e-3 * (model.x < 400) + more * (model.x == x)), heads=head_at(350))
+        for more in (0, 1e-5)
+    )
+    assert wet["objective"] - dry["objective"] > 1e-3
+    assert dry["recharge"].sel(x=x).isnull().all()
 
 
 def test_a_jacobians_rows_make_up_the_gradient_of_a_misfit_and_pests_table_foretells_a_change():

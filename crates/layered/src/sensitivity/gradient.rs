@@ -6,7 +6,7 @@ use freewheel_model::{
     Grid, Hash, Result, Slab, Tile,
     groundwater::{
         Exchange,
-        tile::{Gain, Role},
+        tile::{Adjoint, Gain, Role},
     },
 };
 use serde::{Deserialize, Serialize};
@@ -201,14 +201,18 @@ impl Fields<'_> {
         [row, x, (cell / self.places.len()) as u32]
     }
 
-    /// `cells` are those of the own rows.
+    /// `cells` are those of the own rows. Rain on a dry column would run off by faces that are shut now, so it has no derivative.
     fn by_recharge(&self, aquifer: &Aquifer, cells: &[usize]) -> Vec<f64> {
         let ((tile, withdrawals), mut values) = (self.forward.tile(), vec![0.0; cells.len()]);
         let negative = withdrawals.iter().filter(|it| it.exchange == Exchange::Recharge as u8);
         let negative = Vec::from_iter(negative.map(|it| it.cell as usize));
+        let adjoint = (!tile.tables.is_empty()).then(|| Adjoint::new(tile, withdrawals, &self.heads));
+        let is_dry = |cell| tile.role(cell).is_free() && adjoint.as_ref().is_some_and(|it| it.is_held(cell));
         for (&point, &place) in tile.columns.first_points.iter().zip(&self.places) {
             if let Some(&cell) = cells.get(point as usize) {
-                values[point as usize] = aquifer.area(place) * self.worth(cell, negative.binary_search(&cell).is_ok());
+                let is_withdrawn = negative.binary_search(&cell).is_ok();
+                let worth = if is_dry(cell) && !is_withdrawn { f64::NAN } else { self.worth(cell, is_withdrawn) };
+                values[point as usize] = aquifer.area(place) * worth;
             }
         }
         values
