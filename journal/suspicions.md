@@ -78,6 +78,14 @@ The independent tests of `c0bd6c09` left leads, by area, and suspicions from the
 | series, lead 2 | A store cannot be cut back after a bad time | Still so: refused (see N615) |
 | pages J77 | A late `submit` revives a deleted job | Shown (J77) |
 | an independent test | At one site, a gallery model's result survives only one machine | Not a bug, by reading: a model that can be made again has two copies, and the count includes it |
+| pages J61 | Models of earlier formats keep their faults | Shown (N677: the hollow and the step on `c3f1440b`'s own data; the face and the perched cell by reading). A false amplification from before format 8 stays, by reading: it took a forged submission (N531), and none was staged |
+| reading | Storage, supports, cliffs and shores beyond 256 count as endless water | Shown (N676), but for supports |
+| W28 | Coincident balances, perched water and two bodies have any level | Shown (N678), all three |
+| W12, W31, CD5 | The tolerance and the budget give way by round factors | Not there now: each gives way to its measured bound on rounding, and 1e-4 and 5% only cap that. At 1,500 m under a sea of conductance 1e6 to 1e13, seven certified budgets were open by less than one rounding of the shore's heads. Five stiffer jobs were not certified within 8 s. commands.md now says so |
+| pages J71 | A gradient is a silent 0 on dry ground | Shown (J71: fixed for dry columns, open for ponds) |
+| pages J95 | `verify` trusts a fence's bound | Shown (J95, open) by changing the record |
+| pages J96 | Sound systems are not certified | Shown for `b = 0` in `Solver` (J96). Not there: 8 aquifers wholly at rest, and 4 meshes graded by 1e6, each in four blocks. Rock 1e15 times tighter was not tried |
+| journal J15 | Dry terraces get no bound of 1 mm | Still so on seeds 208, 218, 228 and 238, with no wrong answer. Three end at once and name water that nothing holds, where no such bound exists. Seed 218 stepped down to gauss-seidel and ran out its 40 s; not traced |
 | journal and pages | J5, J6, J8, J9, J10, J11, J12, J13, J14, J15, J16, J17, J18, J19, J20, J21, J22, J23, J24, J25, J26, J27, J28, J29, J30, J31, J59, J68, J69, J71, J72, J73, J79, J84, J86, J89, J94, J95, J96, J97, J98 | Not tried |
 | pages J61 | Models of earlier formats keep their hollows, dropped faces, perched cells, observations and false amplifications | Not tried |
 | core, connectors, reports, services, backups, restoring | Their other leads | Not tried |

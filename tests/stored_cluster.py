@@ -77,6 +77,20 @@ def fill_with_an_observed_hole(cluster, scratch):
     assert cluster.run("series", "holed", scratch / "plan.json").json()["observed"][0] == 0
 
 
+def fill_with_a_step_on_tables(cluster, scratch):
+    """The first cell is fixed at 0, and the last is inactive."""
+    import numpy as np
+
+    (folder := scratch / "tables").mkdir()
+    cells = [[it < 3, 10, -10, 1, 1, 1, 1, 0, np.nan if it else 0, 0] for it in range(4)]
+    faces = [[it, it + 1, 0, 1, 0.5, 0.5, 0] for it in range(2)]
+    np.savez(folder / "aquifer.npz", cells=cells, faces=faces, wells=[[2, 20.0]])
+    cluster.run("load", folder).json()
+    cluster.run("submit", "tables", "--wait").json()
+    (scratch / "plan.json").write_text(json.dumps(STEPS))
+    cluster.run("series", "tables", scratch / "plan.json").json()
+
+
 def record(path, fill=fill, size=SIZE):
     with tempfile.TemporaryDirectory() as scratch, OperatedCluster(Path(scratch), *size) as cluster:
         fill(cluster, Path(scratch))

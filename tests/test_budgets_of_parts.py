@@ -75,10 +75,7 @@ def test_tiers_brings_wide_thin_cells_down_from_their_drains(tmp_path):
     assert found[20, 20, 0] == pytest.approx(1500, abs=2e-3)
 
 
-CENTIMETRES = pytest.param(100.0, marks=pytest.mark.xfail(strict=True, reason="N645: it seems to have run away"))
-
-
-@pytest.mark.parametrize("metre", [1.0, CENTIMETRES])
+@pytest.mark.parametrize("metre", [1.0, 100.0, 1000.0])
 def test_a_high_mound_is_certified_in_any_unit(tmp_path, metre):
     model = plain(recharge=5e-5, **WIDE_AND_THIN)
     assert heads(model, tmp_path, Frame(metre=metre)).max() == pytest.approx(431.28, abs=1e-3)

@@ -137,7 +137,7 @@ def test_there_is_no_survey_where_it_rains_on_every_cell(tmp_path, monkeypatch):
         assert done.status == 0 and ("surveying the levels" in done.stderr) == surveys
 
 
-def test_islands_that_format_4_stored_keep_their_levels_and_its_hollows_are_full(tmp_path):
+def test_islands_that_format_4_stored_keep_their_levels_and_its_hollows_are_not_certified(tmp_path):
     """It stored no initial heads but those of the pins."""
     np.save(guess := tmp_path / "guess.npy", np.full(24 * 24 * 2, 7.0))
     with OperatedCluster(tmp_path, *SIZE) as cluster:
@@ -152,7 +152,9 @@ def test_islands_that_format_4_stored_keep_their_levels_and_its_hollows_are_full
         for name in "confined", "water-table", "drained":
             west, east, _ = islands_of(heads(name, "--x0", guess))
             assert west == pytest.approx(20, abs=1e-6) and east == pytest.approx(14, abs=0.1)
-        assert (heads("hollow").reshape(24, 24)[HOLLOW] == 40).all()
+        assert "load it again" in cluster.run("submit", "hollow", "--wait").json(3)["message"]
+        cluster.run("load", stored(bowl(), tmp_path, "anew"), "--blocks", 2).json()
+        assert (heads("anew").reshape(24, 24)[HOLLOW] == 14).all()
 
 
 @pytest.mark.parametrize("seed", [2, 11])

@@ -142,6 +142,22 @@ def test_a_model_with_no_record_of_its_units_takes_none_until_it_is_loaded_again
     assert night("m/d").json()["certified"]
 
 
+def test_tables_with_a_water_table_that_format_4_assembled_take_no_new_job(cluster, tmp_path):
+    (folder := tmp_path / "tables").mkdir()
+    cells = [[1, 10, 0, 1, 1, 1, 1, 1, fixed, 5] for fixed in (np.nan, 5)]
+    np.savez(folder / "aquifer.npz", cells=cells, faces=[[0, 1, 0, 1, 0.5, 0.5, 0]], wells=[[0, 0.5]])
+    key = f"catalog/model/{cluster.run('load', folder).json()['id']:020}"
+    earlier = cluster.run("submit", "tables", "--key", "earlier", "--wait").json()["id"]
+    cluster.stop(*cluster.workers)
+    cluster.put(key, json.dumps(json.loads(cluster.records()[key]) | {"face_rule": "uncapped"}))
+    cluster.up().json()
+    assert "load it under another name" in refusal(cluster.run("submit", "tables", "--wait").json(2))
+    assert cluster.run("submit", "tables", "--key", "earlier").json()["id"] == earlier
+    assert cluster.run("verify", earlier).json()["verified"]
+    cluster.run("load", folder, "--name", "anew").json()
+    assert cluster.run("submit", "anew", "--wait").json()["certified"]
+
+
 def test_a_result_on_a_model_that_an_earlier_build_derived_from_the_gallery_keeps_its_axes(cluster, tmp_path):
     said = put_back(cluster, FORMAT_2)
     cluster.up().json()
@@ -157,6 +173,16 @@ def test_an_extract_that_stored_an_inactive_cell_as_zero_gives_null_there(cluste
     (stored,) = (json.loads(it)["values"] for key, it in cluster.records().items() if "/extract/" in key)
     cluster.up().json()
     assert stored[0] == 0 and cluster.run("batches", batch["id"]).json()["observed"] == [None, *stored[1:]]
+
+
+def test_so_does_a_time_step_on_tables_whose_rows_list_no_inactive_cells(cluster, tmp_path):
+    """Written by c3f1440b, with `fill_with_a_step_on_tables`."""
+    step = max(job["id"] for job in put_back(cluster, FORMAT_4.with_name("format-4-stepped-tables.zip"))["jobs"])
+    cluster.up().json()
+    (zones := tmp_path / "zones.json").write_text('[{"unknown": [0, 4]}]')
+    cluster.run("fetch", step, "--zones", zones, "--out", tmp_path / "x.npy").json()
+    fixed, *free, inactive = np.load(tmp_path / "x.npy")
+    assert fixed == 0 and min(free) > 0 and np.isnan(inactive)
 
 
 def test_records_from_before_formats_were_numbered_are_refused_if_they_cannot_be_read(cluster):

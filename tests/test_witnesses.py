@@ -1,5 +1,6 @@
 """A bound on the error that one job could prove, or that a refusal names, can be had again, and checked."""
 
+import json
 import re
 from concurrent.futures import ThreadPoolExecutor
 
@@ -7,6 +8,7 @@ import numpy as np
 import pytest
 
 from local_cluster import LocalCluster
+from operated_cluster import OperatedCluster
 from support import NOT_CERTIFIED, aquifer, freewheel, save_system
 
 
@@ -56,3 +58,16 @@ def test_the_error_that_a_refusal_names_can_be_certified():
     advice = re.search(r"an error of (\S+) or more can be certified", solve(1e-7).json(NOT_CERTIFIED)["message"])
     job = solve(advice[1], "--time-limit", 100).lines[-1]
     assert job["certified"], job["message"]
+
+
+@pytest.mark.xfail(strict=True, reason="J95: fences are not kept")
+def test_a_bound_that_its_fences_did_not_prove_fails_to_verify(tmp_path):
+    with OperatedCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
+        cluster.run("load", "wetland:side=8").json()
+        job = cluster.run("submit", "wetland", "--max-error", 1e-3, "--wait").json()["id"]
+        cluster.stop(*cluster.workers)
+        record = json.loads(cluster.records()[key := f"catalog/job/{job:020}"])
+        record["certificate"]["criterion"]["enclosure"]["radius"] /= 1e6
+        cluster.put(key, json.dumps(record))
+        cluster.up().json()
+        assert cluster.run("verify", job).status != 0

@@ -268,11 +268,13 @@ impl Residual {
         self.outer_flows.is_some() && !self.may_have_run_away()
     }
 
-    /// Whether it is of an aquifer, some of whose heads are far beyond all of its levels.
+    /// Whether it is of an aquifer, some of whose heads are far beyond all of its levels, and are no mound or cone. A boundary holds such a one,
+    /// and its budget is open by little, rounding and all, which is so in any unit.
     pub fn may_have_run_away(&self) -> bool {
-        self.outer_flows
-            .and_then(|flows| flows.setting)
-            .is_some_and(|it| self.furthest_head() > BEYOND_LEVELS * it.level.max(LEAST_LEVEL))
+        let Some(OuterFlows { setting: Some(setting), parts, .. }) = self.outer_flows else { return false };
+        let reach = BEYOND_LEVELS * setting.level.max(LEAST_LEVEL);
+        let is_resolved = self.sum_of_floors().max(self.imbalance.abs()) <= OPEN_BUDGET * setting.turnover;
+        self.furthest_head() > reach && !(is_resolved && parts.are_held_beyond(reach))
     }
 }
 

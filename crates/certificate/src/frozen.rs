@@ -159,10 +159,16 @@ impl Frozen {
             Some(tile) => tile.sums(&rows),
             None => (rows.sums(*is_water_balance), is_water_balance.then(|| FlowSums::of(patch, rhs, &self.values))),
         };
-        let Holding { rows: ref held, astray_by, free_row, is_pending } = self.holding;
+        let Holding { rows: ref held, astray_by, free_row, has_free_hollow, is_pending } = self.holding;
         let free_row = free_row.map(|row| patch.ids.at(row as usize));
-        tally.sums.levels =
-            Levels { astray_by, free_row, is_pending, held_norm: rows.norm_of(held), ..tally.sums.levels };
+        tally.sums.levels = Levels {
+            astray_by,
+            free_row,
+            has_free_hollow,
+            is_pending,
+            held_norm: rows.norm_of(held),
+            ..tally.sums.levels
+        };
         for &(row, level) in &self.equations.pins {
             tally.sums.levels.include_pin(patch.diagonal(row), self.values[row] - level);
         }

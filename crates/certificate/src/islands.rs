@@ -57,6 +57,10 @@ impl IslandBudgets {
         all
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn merge(&mut self, other: &Self) {
         other.0.iter().for_each(|(&island, &budget)| self.include(island, budget));
     }

@@ -22,11 +22,14 @@ pub struct Levels {
     pub(crate) has_island: bool,
     /// Some island has no drain, or flows that balance at more than one level.
     pub has_free_island: bool,
+    /// No boundary holds some separate part, and yet the load marked no island, as the first formats did not.
+    pub has_unmarked_island: bool,
     /// Of those with a water table. It tells roughly what the unit of length is.
     pub thickest_cell: f64,
-    /// The next four are from the blocks' [holdings](freewheel_model::groundwater::Holding).
+    /// The next five are from the blocks' [holdings](freewheel_model::groundwater::Holding).
     pub astray_by: f64,
     pub free_row: Option<u64>,
+    pub has_free_hollow: bool,
     pub is_pending: bool,
     /// The 2-norm of the residuals of the rows that are held.
     pub held_norm: f64,
@@ -82,6 +85,7 @@ impl Levels {
         self.astray_by = self.astray_by.max(other.astray_by);
         self.thickest_cell = self.thickest_cell.max(other.thickest_cell);
         self.free_row = self.free_row.into_iter().chain(other.free_row).min();
+        self.has_free_hollow |= other.has_free_hollow;
         self.is_pending |= other.is_pending;
         self.held_norm = self.held_norm.hypot(other.held_norm);
     }

@@ -12,6 +12,7 @@ use freewheel_certificate::{Equations, Frozen};
 use freewheel_layered::Pulse;
 use freewheel_model::{
     BlockId, Hash, Outline, Patch, Slab, StoredRhs, groundwater::InactiveRows, inspection::BlockFindings,
+    kind::groundwater::FaceRule,
 };
 use freewheel_node::MAX_BLOB_BYTES;
 use freewheel_protocol::{BlobName, DatasetId, ModelId, RowList};
@@ -21,7 +22,7 @@ use utoipa_axum::routes;
 
 use super::{Gateway, Routes, Worker};
 use crate::{
-    Error, Result, blocking,
+    Error, ErrorKind, Result, blocking,
     json::{Check, Checked, Extent, GetBlock, GetIds, GetPlaces, GetPositions, Hashed, Place, Runs},
 };
 
@@ -153,9 +154,17 @@ async fn positions(
     let wanted = Slab::<u64>::from_bytes(body).ok_or(Error::invalid("the last row number is cut short"))?;
     let mut inactive = None;
     if let Some(model) = of.aquifer {
-        let (model, rows) = (gateway.numbered_model(ModelId(model)).await?, name(at, of.hash));
+        let (mut model, mut rows) = (gateway.numbered_model(ModelId(model)).await?, name(at, of.hash));
         if rows.block.0 >= model.blocks {
             return Err(Error::invalid(format!("model {} has no block {}", model.id, rows.block)));
+        }
+        // Up to format 4, edited rows did not list their inactive cells.
+        while let Some(derivation) = model.derivation.clone().filter(|_| model.face_rule == FaceRule::Uncapped) {
+            match gateway.model(&derivation.parent.to_string()).await {
+                Err(error) if error.kind == ErrorKind::NotFound => break,
+                parent => model = parent?,
+            }
+            rows = gateway.pinned(model.rows, model.id).await?.blob(rows.block);
         }
         let rhs = gateway.pinned(model.rhs, model.id).await?.blob(rows.block);
         let (rows, rhs) = tokio::try_join!(gateway.blob(rows), gateway.blob(rhs))?;

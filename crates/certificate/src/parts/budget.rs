@@ -27,6 +27,10 @@ pub(super) struct Budget {
     pub most_given: f64,
     /// The part of that which is its boundaries'.
     most_leaked: f64,
+    /// The most that could come over those of its shores which are not reported.
+    pub most_spilt: f64,
+    /// Of its heads, from the datum.
+    pub furthest: f64,
 }
 
 /// A part of an aquifer that no heads can balance.
@@ -40,7 +44,8 @@ pub struct Lopsided {
 
 impl Budget {
     #[inline(always)]
-    pub fn add_source(&mut self, rhs: f64) {
+    pub fn add_cell(&mut self, rhs: f64, head: f64) {
+        self.furthest = self.furthest.max(head.abs());
         (self.gain, self.sources, self.turnover) = (self.gain + rhs, self.sources + rhs, self.turnover + rhs.abs());
     }
 
@@ -62,6 +67,11 @@ impl Budget {
     pub fn add_term(&mut self, term: Term, own: Extent, head: f64) {
         let when = |is_so: bool, amount: f64| if is_so { amount } else { 0.0 };
         let endless = |is_so: bool| when(is_so, f64::INFINITY);
+        // No more comes through a face once its cell is empty.
+        let over_a_cliff = || match own.bottom.is_finite() {
+            true => (-term.outer_loss(own, own.bottom).value()).max(0.0),
+            false => f64::INFINITY,
+        };
         let [grip, most_taken, most_given, at_stake] = match term {
             Term::Boundary { conductance, floor, .. } => {
                 [when(head >= floor, conductance), endless(conductance > 0.0), term.most_given(), 0.0]
@@ -75,15 +85,19 @@ impl Budget {
             }
             Term::Store { extent, elastic, pores, past } => {
                 let grip = elastic + when(head <= extent.bottom + extent.thickness, pores);
-                [grip, endless(elastic + pores > 0.0), past.max(0.0), past.abs()]
+                let room = (pores * extent.thickness - past).max(endless(elastic > 0.0));
+                [grip, room, past.max(0.0), past.abs()]
             }
             Term::Support { conductance, level } => [when(head <= level, conductance), 0.0, 0.0, 0.0],
             Term::Face { beyond: Beyond::Fixed(stage), extent, near, far, .. } => {
                 let conductance = 1.0 / (near / own.thickness + far / extent.thickness);
-                [conductance, f64::INFINITY, endless(stage > extent.bottom.max(own.bottom)), 0.0]
+                [conductance, f64::INFINITY, when(stage > extent.bottom.max(own.bottom), over_a_cliff()), 0.0]
             }
             Term::Upstream { beyond: Beyond::Fixed(stage), extent, conductance } => {
                 [conductance, f64::INFINITY, endless(stage > extent.bottom), 0.0]
+            }
+            Term::Fall { beyond: Beyond::Fixed(_), is_upper: false, fall } if own.bottom < fall.lip => {
+                [fall.conductance, f64::INFINITY, over_a_cliff(), 0.0]
             }
             Term::Fall { beyond: Beyond::Fixed(_), fall, .. } => return self.hold(fall.conductance),
             Term::Cell(_) | Term::Face { .. } | Term::Upstream { .. } | Term::Fall { .. } => return,
@@ -112,6 +126,13 @@ impl Budget {
         self.most_taken += other.most_taken;
         self.most_given += other.most_given;
         self.most_leaked += other.most_leaked;
+        self.most_spilt += other.most_spilt;
+        self.furthest = self.furthest.max(other.furthest);
+    }
+
+    /// Whether no boundary has a lasting hold on it, at these heads.
+    pub fn is_loose(&self) -> bool {
+        self.first_row.is_some() && !self.rising.is_firm()
     }
 
     /// In the direction that would close it.
@@ -126,7 +147,7 @@ impl Budget {
 
     /// The most that it could pass on. That is negative if it needs water from elsewhere.
     pub fn spare(&self) -> f64 {
-        self.sources + self.most_given
+        self.sources + self.most_given + self.most_spilt
     }
 
     /// The least that it must pass on.

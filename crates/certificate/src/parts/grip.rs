@@ -31,6 +31,10 @@ impl Grip {
         self.moment += other.moment;
     }
 
+    pub fn is_firm(&self) -> bool {
+        self.firm > 0.0
+    }
+
     pub fn yield_over(&self, distance: f64) -> f64 {
         self.firm * distance + self.room.min(self.passing_slope() * distance)
     }

@@ -49,11 +49,22 @@ pub(crate) struct Parts {
     /// What one gains or lacks at these heads, and the [scale](Budget::scale) of that.
     gap: Option<[f64; 2]>,
     pub hangs_under_rivers: bool,
+    /// The furthest head from the datum in any that is [loose](Budget::is_loose).
+    pub furthest_loose: Option<f64>,
+}
+
+impl Parts {
+    /// Whether some boundary holds all the water that is further from the datum than this.
+    pub fn are_held_beyond(&self, distance: f64) -> bool {
+        self.furthest_loose.is_none_or(|it| it <= distance)
+            && self.lopsided.or(self.overdrawn_pocket).is_none_or(|it| it.part() <= USUAL)
+            && self.trapped == 0.0
+    }
 }
 
 impl PartBudgets {
     pub fn of(rows @ Rows { patch, own, .. }: &Rows) -> Self {
-        let Bodies { labels, mut budgets, shores, spills, spilling_out } = Bodies::of(rows);
+        let Bodies { labels, mut budgets, shores, spills, spilling_out, feet } = Bodies::of(rows);
         let body = |point: u32| labels[point as usize];
         let mut forest = Forest::new(budgets.len());
         shores.iter().for_each(|&[one, other]| forest.join(one as usize, other as usize));
@@ -66,7 +77,9 @@ impl PartBudgets {
             } else {
                 part.gain.abs() / part.scale(part.gain.abs(), furthest) - USUAL
             };
-            gap.max(part.lopsided().map_or(0.0, |it| it.part()))
+            // A loose part is reported after all that have a fault, the furthest first.
+            let least = if part.is_loose() { f64::MIN_POSITIVE * (1.0 + part.furthest) } else { 0.0 };
+            gap.max(part.lopsided().map_or(least, |it| it.part()))
         };
         let parts = Pieces::new(patch, |point| part_of[body(point) as usize], &parts, fault, &[], &[]);
 
@@ -75,7 +88,8 @@ impl PartBudgets {
             let beyond = patch.neighbours.iter().flat_map(|it| it.imports[0].iter()).map(|&point| body(point));
             let shared = beyond.chain(spilling_out.iter().copied());
             trapped = spills::trapped(&spills, &budgets, shared.clone());
-            let spills = spills::traced(&spills, &mut budgets, shared);
+            let mut spills = spills::traced(&spills, &mut budgets, shared);
+            reading::measure(&mut spills, rows, &labels, &feet);
             let lack = |label: usize| budgets[label].overdrawn().map_or(0.0, |it| it.part());
             Pieces::new(patch, body, &budgets, lack, &spills, &spilling_out)
         });
@@ -106,6 +120,7 @@ impl PartBudgets {
             overdrawn_pocket: spills::overdrawn(&pockets, &spills).into_iter().max_by(by_part),
             trapped: self.0.values().map(|it| it.trapped).sum(),
             hangs_under_rivers: parts.iter().any(Budget::hangs_under_rivers),
+            furthest_loose: parts.iter().filter(|it| it.is_loose()).map(|it| it.furthest).reduce(f64::max),
             gap: parts.iter().map(gap).max_by(|[a, b], [c, d]| (a / b).total_cmp(&(c / d))),
         }
     }

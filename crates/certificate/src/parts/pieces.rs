@@ -45,13 +45,16 @@ impl Pieces {
                 budgets.len() as u32 - 1
             })
         };
-        let giving =
-            edge.filter(|&label| all[label].most_given > 0.0).chain(spilling_out.iter().map(|&it| it as usize));
+        let giving = edge
+            .filter(|&label| all[label].most_given + all[label].most_spilt > 0.0)
+            .chain(spilling_out.iter().map(|&it| it as usize));
         for label in beyond.chain(giving).filter(|&label| all[label].first_row.is_some()) {
             report(label);
         }
-        let spills =
-            spills.iter().map(|it| Spill { to: report(it.to as usize), from: report(it.from as usize) }).collect();
+        let spills = spills
+            .iter()
+            .map(|it| Spill { to: report(it.to as usize), from: report(it.from as usize), ..*it })
+            .collect();
         let runs = |points: &[u32]| {
             let place = |&point: &u32| places[label(point) as usize];
             points
@@ -72,7 +75,7 @@ impl Pieces {
         let (mut budgets, mut spills, mut placed) = (Vec::new(), Vec::new(), BTreeMap::new());
         for (block, pieces) in blocks {
             placed.insert(block, (budgets.len(), &pieces.borders));
-            spills.extend(pieces.spills.iter().map(|it| [it.to, it.from].map(|piece| budgets.len() + piece as usize)));
+            spills.extend(pieces.spills.iter().map(|&it| (budgets.len(), it)));
             budgets.extend(&pieces.budgets);
         }
         let mut forest = Forest::new(budgets.len());
@@ -84,7 +87,11 @@ impl Pieces {
             }
         }
         let (groups, sums) = summed(&budgets, forest);
-        (sums, spills.into_iter().map(|[to, from]| Spill { to: groups[to], from: groups[from] }).collect())
+        let between_groups = |(first, it): (usize, Spill)| {
+            let [to, from] = [it.to, it.from].map(|piece| groups[first + piece as usize]);
+            Spill { to, from, ..it }
+        };
+        (sums, spills.into_iter().map(between_groups).collect())
     }
 }
 

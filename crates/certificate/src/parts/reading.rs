@@ -1,11 +1,13 @@
 //! Reads a block's bodies of water, and their budgets, from its tile or its rows.
 
+use std::collections::BTreeMap;
+
 use freewheel_groundwater::tile::Links;
 use freewheel_model::{
     Equation,
     groundwater::Ties,
     inspection::Forest,
-    kind::groundwater::{Beyond, Extent, Term},
+    kind::groundwater::{Beyond, Extent, Term, Upper},
 };
 
 use super::{budget::Budget, spills::Spill};
@@ -22,6 +24,8 @@ pub(super) struct Bodies {
     pub spills: Vec<Spill>,
     /// The labels that could give some so to another block.
     pub spilling_out: Vec<u32>,
+    /// The own points that are at the foot of a spill, each with the label above it.
+    pub feet: Vec<[u32; 2]>,
 }
 
 struct Faces<'a> {
@@ -61,6 +65,33 @@ impl Bodies {
     }
 }
 
+/// Finds the most that each of these spills could carry, with the heads above it as they are.
+pub(super) fn measure(spills: &mut [Spill], rows: &Rows, labels: &[u32], feet: &[[u32; 2]]) {
+    let mut sums = BTreeMap::from_iter(spills.iter().map(|it| ([it.to, it.from], 0.0)));
+    let (mut equations, mut x) = (rows.patch.equations(), Vec::new());
+    for &[point, from] in feet {
+        let Some(sum) = sums.get_mut(&[labels[point as usize], from]).filter(|sum| **sum < f64::INFINITY) else {
+            continue;
+        };
+        let Equation { columns, nonlinear, .. } = equations.at(point as usize);
+        let own = nonlinear.and_then(|(_, row)| Some((Extent::of(row)?.bottom, row)));
+        let Some((bottom, row)) = own.filter(|(bottom, _)| bottom.is_finite()) else {
+            *sum = f64::INFINITY;
+            continue;
+        };
+        x.clear();
+        x.extend(columns.iter().map(|&column| rows.x(column)));
+        x[row.own] = x[row.own].min(bottom);
+        let is_from_above =
+            |term: &Term| matches!(term.beyond(), Some(Beyond::Entry(it)) if labels[columns[it] as usize] == from);
+        for term in Term::all(row).filter(is_from_above) {
+            let is_capped = !matches!(term, Term::Upstream { .. });
+            *sum += if is_capped { (-term.flow(row, &x).out.value()).max(0.0) } else { f64::INFINITY };
+        }
+    }
+    spills.iter_mut().for_each(|it| it.most = sums[&[it.to, it.from]]);
+}
+
 /// Rows need not agree on the faces between them, so those flows are counted too, from differences of heads.
 fn include_row(budget: &mut Budget, rows: &Rows, head: f64, equation: Equation, x: &mut Vec<f64>) {
     x.clear();
@@ -97,6 +128,14 @@ impl Faces<'_> {
                 {
                     is_side[entry] = true;
                     self.include([point, columns[entry]], [own, extent], matches!(term, Term::Upstream { .. }));
+                } else if let Term::Fall { beyond: Beyond::Entry(entry), is_upper, fall } = term {
+                    let pair @ [_, lower] = if is_upper { [point, columns[entry]] } else { [columns[entry], point] };
+                    is_side[entry] = true;
+                    if fall.upper == Upper::Convertible && self.rows.x(lower) < fall.lip {
+                        self.shores.push((pair, [false, true]));
+                    } else {
+                        self.forest.join(pair[0] as usize, lower as usize);
+                    }
                 }
             }
         }
@@ -127,10 +166,10 @@ impl Faces<'_> {
                 (budget.first_row, seen) = (is_own.then(|| self.rows.patch.ids.at(point)), seen + 1);
             }
             if is_own {
-                budget.add_source(rhs[point]);
+                budget.add_cell(rhs[point], self.rows.own[point]);
             }
         }
-        let (mut shores, mut spills, mut spilling_out) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut shores, mut feet, mut spilling_out) = (Vec::new(), Vec::new(), Vec::new());
         for (points, gets) in self.shores {
             let pair = points.map(|point| labels[point as usize]);
             if pair[0] == pair[1] {
@@ -139,13 +178,17 @@ impl Faces<'_> {
             shores.push(pair);
             let is_own = points.map(|point| (point as usize) < self.rows.own.len());
             match gets.iter().position(|&gets| gets) {
-                Some(to) if is_own[to] => spills.push(Spill { to: pair[to], from: pair[1 - to] }),
+                Some(to) if is_own[to] => feet.push([points[to], pair[1 - to]]),
                 Some(to) if is_own[1 - to] => spilling_out.push(pair[1 - to]),
                 _ => {}
             }
         }
+        feet.sort_unstable();
+        feet.dedup();
+        let mut spills = Vec::from_iter(feet.iter().map(|&[point, from]| [labels[point as usize], from]));
         spills.sort_unstable();
         spills.dedup();
-        Bodies { labels, budgets, shores, spills, spilling_out }
+        let spills = spills.into_iter().map(|[to, from]| Spill { to, from, most: f64::INFINITY }).collect();
+        Bodies { labels, budgets, shores, spills, spilling_out, feet }
     }
 }

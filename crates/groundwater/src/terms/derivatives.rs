@@ -3,6 +3,10 @@
 use super::{Extent, Row, Term, own_extent};
 
 impl Term {
+    pub fn answers_to_the_head_beyond(self, row: Row, x: &[f64]) -> bool {
+        self.derivatives(row, x).is_some_and(|[_, by_beyond]| by_beyond != 0.0)
+    }
+
     /// By the own head and by the head beyond. `None` where they are the slopes.
     pub(super) fn derivatives(self, row: Row, x: &[f64]) -> Option<[f64; 2]> {
         let head = x[row.own];

@@ -1,4 +1,4 @@
-//! The three marks that tell what holds the water in each cell, given heads that solve the equations.
+//! The marks that tell what holds the water in each cell, given heads that solve the equations.
 //!
 //! Each is the least value that can travel to the cell from any other, which a [flood](super::flood) finds. Where water comes to rest
 //! depends on which cells are reached, so that takes a second flood.
@@ -6,12 +6,15 @@
 use std::{cmp::Reverse, collections::BinaryHeap};
 
 use freewheel_model::{
-    Equation, Patch, Slab,
+    Equation, Layout, Patch, Slab,
     groundwater::{FREEBOARD, Ties},
     kind::groundwater::{Beyond, Term},
 };
 
-use super::{Round, Survey};
+use super::{
+    Round, Survey,
+    cliffs::{self, is_under_a_lid},
+};
 
 /// A face with this much water on both sides joins them, though nothing flows. A film that the tolerance leaves on a ridge is thinner.
 const SUBMERGED: f64 = 1e-2;
@@ -19,6 +22,8 @@ const SUBMERGED: f64 = 1e-2;
 const NEAR: f64 = 1e-5;
 const UNMARKED: f64 = f64::INFINITY;
 const HELD: f64 = -1.0;
+const AT_AN_EDGE: f64 = -0.5;
+const UNPUMPED: f64 = Layout::MAX_UNKNOWNS as f64;
 const REACHED: f64 = f64::NEG_INFINITY;
 
 #[derive(Clone, Copy)]
@@ -27,13 +32,16 @@ enum Mark {
     Reached,
     /// Where the cell's water would come to rest from its initial head, with no sources.
     Rest,
-    /// [`HELD`] if a boundary holds the body of water that the cell is in, and otherwise the number of that body's first pumped cell.
+    /// [`HELD`] if a boundary holds the body of water that the cell is in, or else [`AT_AN_EDGE`] if a cliff does. Neither goes down a cliff.
+    Hold,
+    /// The number of a free body's first pumped cell. With no pump, it is that of its first cell [under a lid](is_under_a_lid), plus [`UNPUMPED`].
     Body,
+    /// Minus the number of its last cell whose anchor has carried water.
+    LastAnchor,
 }
 
-const MARKS: [Mark; 3] = [Mark::Reached, Mark::Rest, Mark::Body];
 /// Those of each flood.
-const STAGES: [&[Mark]; 2] = [&[Mark::Reached], &[Mark::Rest, Mark::Body]];
+const STAGES: [&[Mark]; 2] = [&[Mark::Reached, Mark::Hold], &[Mark::Rest, Mark::Body, Mark::LastAnchor]];
 
 pub(super) struct Marks {
     survey: Survey,
@@ -41,9 +49,11 @@ pub(super) struct Marks {
     /// The surveyed head of every point.
     heads: Vec<f64>,
     /// For the own points, and for those beside them what this block offers.
-    marks: Vec<[f64; 3]>,
+    marks: Vec<[f64; 5]>,
+    /// The own points that could have an anchor, each with its number, and the water that one has given it.
+    anchorages: Vec<(u32, f64, f64)>,
     /// For each mark, the own points that have yet to pass it on, the least first (Barnes, Lehman and Mulla 2014).
-    queues: [BinaryHeap<Reverse<(i64, u32)>>; 3],
+    queues: [BinaryHeap<Reverse<(i64, u32)>>; 5],
 }
 
 /// What the marks come to, for a block's own rows.
@@ -58,16 +68,43 @@ pub(super) struct Settings {
     pub astray_by: f64,
     /// The first cell that is anchored, or still and not dry.
     pub free_row: Option<u32>,
+    /// Some such cell is on no island.
+    pub has_free_hollow: bool,
+}
+
+impl Settings {
+    fn note_free_water(&mut self, patch: &Patch, point: usize) {
+        self.free_row.get_or_insert(point as u32);
+        self.has_free_hollow |= !is_on_an_island(patch, point);
+    }
 }
 
 impl Marks {
     pub fn new(patch: &Patch, survey: Survey, rhs: Slab<f64>, heads: Vec<f64>) -> Self {
-        let marks = vec![[UNMARKED; 3]; patch.within[1] as usize];
-        let (mut this, mut rows) = (Self { survey, rhs, heads, marks, queues: Default::default() }, patch.equations());
+        let marks = vec![[UNMARKED; 5]; patch.within[1] as usize];
+        let (mut this, mut rows) =
+            (Self { survey, rhs, heads, marks, anchorages: Vec::new(), queues: Default::default() }, patch.equations());
         let mut x = Vec::new();
         for point in 0..patch.own_rows() {
-            let own = this.own_marks(patch, point, rows.at(point), &mut x);
-            MARKS.into_iter().zip(own).for_each(|(mark, value)| this.lower(patch, mark, point as u32, value));
+            let equation = rows.at(point);
+            let [reached, rest, body] = this.own_marks(patch, point, equation, &mut x);
+            let is_at_an_edge = body != HELD && this.has_cliff(None, equation, &mut x);
+            let hold = match body {
+                HELD => HELD,
+                _ if is_at_an_edge => AT_AN_EDGE,
+                _ => UNMARKED,
+            };
+            if body != HELD && body != UNMARKED {
+                let is_moving = matches!(this.survey.round, Round::Move(_));
+                this.anchorages.push((
+                    point as u32,
+                    body,
+                    if is_moving { this.carried(point, equation, &mut x) } else { 0.0 },
+                ));
+            }
+            for (mark, value) in [(Mark::Reached, reached), (Mark::Rest, rest), (Mark::Hold, hold)] {
+                this.lower(patch, mark, point as u32, value);
+            }
         }
         this
     }
@@ -89,6 +126,9 @@ impl Marks {
     /// Carries every mark as far as it goes within the block.
     pub fn spread(&mut self, patch: &Patch, stage: usize) {
         let (mut rows, mut sills, mut x) = (patch.equations(), Vec::new(), Vec::new());
+        if stage > 0 {
+            self.number_bodies(patch);
+        }
         // A cell that moving water may come to must not be taken for still.
         let metre = self.survey.metre;
         let freeboard = if let Round::Move(stride) = self.survey.round { -2.0 * stride } else { FREEBOARD * metre };
@@ -116,9 +156,19 @@ impl Marks {
                         Mark::Reached if bottoms_at(entry, equation).is_some_and(|[own, _]| head > own + freeboard) => {
                             self.behind_an_inlet(head.min(sill), self.flow_to(entry, equation, &mut x))
                         }
-                        Mark::Body if head.min(beyond) > sill + SUBMERGED * metre => value,
-                        Mark::Body if self.flow_to(entry, equation, &mut x).abs() > self.survey.noise => value,
-                        Mark::Reached | Mark::Body => continue,
+                        Mark::Reached => continue,
+                        Mark::Hold
+                            if beyond - sill <= (head - beyond).max(0.0)
+                                && self.has_cliff(Some(entry), equation, &mut x) =>
+                        {
+                            continue;
+                        }
+                        Mark::Body | Mark::LastAnchor if self.marks[point as usize][Mark::Hold as usize] == HELD => {
+                            continue;
+                        }
+                        _ if head.min(beyond) > sill + SUBMERGED * metre => value,
+                        _ if self.flow_to(entry, equation, &mut x).abs() > self.survey.noise => value,
+                        _ => continue,
                     };
                     if order(offered) == key && (other as usize) < patch.own_rows() {
                         self.marks[other as usize][mark as usize] = offered;
@@ -143,19 +193,19 @@ impl Marks {
     pub fn settings(&self, patch: &Patch) -> Settings {
         let mut settings = Settings { stages: vec![f64::NAN; patch.own_rows()], ..Settings::default() };
         let (mut rows, mut x) = (patch.equations(), Vec::new());
-        for (point, &[reached, rest, body]) in self.marks[..patch.own_rows()].iter().enumerate() {
+        for (point, &[reached, rest, ..]) in self.marks[..patch.own_rows()].iter().enumerate() {
             let head = self.heads[point];
             if reached != REACHED && rest.is_finite() {
                 let rest = rest.max(-reached);
                 settings.still.push((point as u32, rest));
                 let is_anchored = self.survey.anchors_still_cells || is_pin(patch, point);
                 settings.stages[point] = if is_anchored { rest } else { f64::INFINITY };
-                if settings.free_row.is_none() && rest > bottom(rows.at(point)) {
-                    settings.free_row = Some(point as u32);
+                if !settings.has_free_hollow && rest > bottom(rows.at(point)) {
+                    settings.note_free_water(patch, point);
                 }
-            } else if let Some((stage, astray_by)) = self.anchor(patch, point, body, rows.at(point), &mut x) {
+            } else if let Some((stage, astray_by)) = self.anchor(patch, point, rows.at(point), &mut x) {
                 (settings.stages[point], settings.astray_by) = (stage, settings.astray_by.max(astray_by));
-                settings.free_row.get_or_insert(point as u32);
+                settings.note_free_water(patch, point);
             } else if rest.is_finite() && head < rest + SUBMERGED * self.survey.metre {
                 settings.floors.push((point as u32, rest));
             }
@@ -164,22 +214,18 @@ impl Marks {
     }
 
     /// The stage of a cell's anchor if it is to have one, and how far that is from its initial head.
-    fn anchor(
-        &self,
-        patch: &Patch,
-        point: usize,
-        body: f64,
-        equation: Equation,
-        x: &mut Vec<f64>,
-    ) -> Option<(f64, f64)> {
+    fn anchor(&self, patch: &Patch, point: usize, equation: Equation, x: &mut Vec<f64>) -> Option<(f64, f64)> {
+        let [_, _, hold, body, last_anchor] = self.marks[point];
         let (stride, carried) = match self.survey.round {
-            Round::Move(stride) if self.pumped(point, equation, x) > 0.0 && !self.is_held(point, equation) => {
+            Round::Move(stride) if self.may_be_anchored(point, equation, x) && !self.is_held(point, equation) => {
                 (stride, self.carried(point, equation, x))
             }
             _ => (0.0, 0.0),
         };
-        // An anchor that carries water has pushed its body against an outlet, which then seems to hold it.
-        (body == patch.ids.at(point) as f64 || carried != 0.0).then_some(())?;
+        // An anchor that carries water has pushed its body against an outlet, which then seems to hold it. Or two bodies have
+        // become one, which keeps only its first.
+        let is_free = hold != HELD && body != UNMARKED;
+        (if is_free { body % UNPUMPED == patch.ids.at(point) as f64 } else { carried != 0.0 }).then_some(())?;
         let (head, least) = (self.heads[point], Ties::of(equation, self.rhs[point]).least_for_wells);
         let least = terms(equation).fold(least, |least, term| match term {
             Term::Evapotranspiration { surface, depth, .. } if head > surface - depth / 2.0 => least.max(surface),
@@ -193,8 +239,9 @@ impl Marks {
             .max(least);
         // With the water that it carried, the last stage follows from the head.
         let last = head + carried / patch.diagonal(point);
-        let stage = if carried == 0.0 {
-            wanted.clamp(head - stride, head + stride)
+        // If that water came from a later body's anchor, it is that one which must give way.
+        let stage = if carried == 0.0 || is_free && -last_anchor > body {
+            wanted.clamp(last - stride, last + stride)
         } else {
             (last - stride.copysign(carried)).max(least)
         };
@@ -208,7 +255,7 @@ impl Marks {
         let rest = self.initial_head(patch, point).map_or(UNMARKED, |head| head.max(ties.bottom)).min(ties.outlet);
         let is_outlet = |term| match term {
             Term::Boundary { stage, floor, .. } => floor >= stage || self.heads[point] > stage,
-            _ => matches!(term, Term::Support { .. }),
+            _ => matches!(term, Term::Support { .. }) || matches!(term.beyond(), Some(Beyond::Fixed(_))),
         };
         let (drained, pumped) = (self.loss(equation, is_outlet, x).abs(), self.pumped(point, equation, x));
         let (mut asked, mut is_throttled) = (0.0, false);
@@ -217,7 +264,7 @@ impl Marks {
             let taken = equation.nonlinear.map_or(0.0, |(_, row)| term.flow(row, x).out.value());
             (asked, is_throttled) = (asked + rate, is_throttled || taken.min(rate - taken) > noise);
         }
-        let was_anchored = pumped > 0.0 || is_pin(patch, point);
+        let was_anchored = pumped > 0.0 || is_under_a_lid(equation) || is_pin(patch, point);
         let body = if self.is_held(point, equation) || drained > noise || is_throttled {
             HELD
         } else if was_anchored && self.survey.round == Round::Release && self.carried(point, equation, x) != 0.0 {
@@ -225,6 +272,8 @@ impl Marks {
             HELD
         } else if pumped > noise || is_on_an_island(patch, point) && pumped > asked / 2.0 {
             patch.ids.at(point) as f64
+        } else if is_under_a_lid(equation) {
+            patch.ids.at(point) as f64 + UNPUMPED
         } else {
             UNMARKED
         };
@@ -242,6 +291,32 @@ impl Marks {
 
     fn is_held(&self, point: usize, equation: Equation) -> bool {
         self.heads[point] > Ties::of(equation, self.rhs[point]).held_above + NEAR * self.survey.metre
+    }
+
+    /// Whether the flow to an entry, or to any, is [over a cliff](cliffs::is_one).
+    fn has_cliff(&self, to: Option<usize>, equation: Equation, x: &mut Vec<f64>) -> bool {
+        let Some((_, row)) = equation.nonlinear else { return false };
+        self.gather(equation, x);
+        let mut faces = Term::all(row).filter(|term| to.is_none_or(|to| term.beyond() == Some(Beyond::Entry(to))));
+        faces.any(|term| cliffs::is_one(term, row, x, self.survey.noise))
+    }
+
+    /// Once it is known what is held. Water at an edge comes after that below it, unless its own anchor has pushed it there.
+    /// It is still free if it only falls into itself.
+    fn number_bodies(&mut self, patch: &Patch) {
+        for (point, number, carried) in std::mem::take(&mut self.anchorages) {
+            let number = match self.marks[point as usize][Mark::Hold as usize] {
+                HELD => continue,
+                AT_AN_EDGE if carried <= 0.0 => number + 2.0 * UNPUMPED,
+                _ => number,
+            };
+            self.lower(patch, Mark::Body, point, number);
+            self.lower(patch, Mark::LastAnchor, point, if carried == 0.0 { UNMARKED } else { -number });
+        }
+    }
+
+    fn may_be_anchored(&self, point: usize, equation: Equation, x: &mut Vec<f64>) -> bool {
+        is_under_a_lid(equation) || self.pumped(point, equation, x) > 0.0
     }
 
     /// The first mark of a cell that gets this `flow` from water at this `level`, through a face by which none could go back.

@@ -5,6 +5,7 @@
 //! which cells no water reaches, and which bodies of water nothing holds. They anchor those bodies, and show those cells at their
 //! levels whatever the method makes of them.
 
+mod cliffs;
 mod flood;
 mod marks;
 mod surveying;
@@ -183,6 +184,7 @@ impl Unit for Levelled {
             rows: self.held_rows.clone(),
             astray_by: self.settings.astray_by,
             free_row: self.settings.free_row,
+            has_free_hollow: self.settings.has_free_hollow,
             is_pending: self.surveying.is_some(),
         }
     }

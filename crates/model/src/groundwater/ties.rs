@@ -37,7 +37,7 @@ impl Ties {
 
     pub fn of(Equation { entries, nonlinear, .. }: Equation, rhs: f64) -> Self {
         let (mut source, mut has_boundary, mut stores, mut outlet) = (rhs, false, false, f64::INFINITY);
-        let mut lowest_bed = f64::INFINITY;
+        let (mut lowest_bed, mut lifts) = (f64::INFINITY, false);
         let extent = nonlinear.and_then(|(_, row)| Extent::of(row)).unwrap_or(Extent::new(BOTTOMLESS, 1.0));
         if nonlinear.is_none() {
             has_boundary = Self::leak(entries) > 0.0;
@@ -50,9 +50,10 @@ impl Ties {
                 | Term::Store { elastic: 0.0, pores: 0.0, .. } => {}
                 Term::Boundary { stage, floor, .. } if floor >= stage => outlet = outlet.min(stage),
                 Term::Boundary { floor, .. } if floor > BOTTOMLESS => lowest_bed = lowest_bed.min(floor),
-                // Under `PERCHED` a confined cell lifts water at any head, so nothing near it need be level.
-                Term::Boundary { .. } | Term::Fall { fall: Fall { upper: Upper::Confined { .. }, .. }, .. } => {
-                    has_boundary = true;
+                Term::Boundary { .. } => has_boundary = true,
+                // Under `PERCHED` a confined cell lifts water at any head, so nothing near it need be level. But it holds no level.
+                Term::Fall { beyond, fall: Fall { upper: Upper::Confined { .. }, .. }, .. } => {
+                    (lifts, has_boundary) = (true, has_boundary || matches!(beyond, Beyond::Fixed(_)));
                 }
                 Term::Evapotranspiration { surface, depth, .. } => outlet = outlet.min(surface - depth),
                 Term::Well { .. } => outlet = outlet.min(extent.bottom),
@@ -67,7 +68,7 @@ impl Ties {
             }
         }
         let held_above = if has_boundary || stores { BOTTOMLESS } else { lowest_bed };
-        let has_boundary = has_boundary || lowest_bed < f64::INFINITY;
+        let has_boundary = has_boundary || lifts || lowest_bed < f64::INFINITY;
         Self {
             held_above,
             is_stirred: has_boundary || source != 0.0,
@@ -122,6 +123,8 @@ pub struct Holding {
     pub astray_by: f64,
     /// An own row whose water it has set or anchored, since nothing holds it.
     pub free_row: Option<u32>,
+    /// Some such water is on no island.
+    pub has_free_hollow: bool,
     /// It has yet to finish its survey.
     pub is_pending: bool,
 }

@@ -8,6 +8,7 @@
 mod deletions;
 mod delta;
 mod derivation;
+mod early_rows;
 mod index;
 pub mod job_key;
 mod joining;

@@ -107,6 +107,9 @@ pub struct ModelRecord {
     /// Whether that build listed a forcing's wells, which flows by cell need, as those do from format 7.
     #[serde(default)]
     pub has_flows: bool,
+    /// Whether it was made from the stored rows of a model that formats 2 to 4 assembled.
+    #[serde(default)]
+    pub is_from_early_rows: bool,
 }
 
 impl ModelRecord {

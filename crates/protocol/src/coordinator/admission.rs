@@ -27,6 +27,9 @@ impl Coordinator {
         (self.ledger.wanted.check_not_late(&spec.key, spec.replaces, spec.follows))
             .inspect_err(|_| _ = self.drafts.uploads.remove(&spec.key))?;
         self.check_membership(spec)?;
+        if let Some(flaw) = self.ledger.wanted.flaw_of_early_rows(model.id, None) {
+            return Err(Refusal::Invalid(flaw));
+        }
         // The first step of a simulation may start from a copy.
         let is_copied = matches!(spec.guess, Guess::Uploaded(_));
         if spec.rhs.is_of_a_time_step() && (spec.guess == Guess::Zero || is_copied && spec.member.is_none()) {

@@ -22,7 +22,15 @@ impl Coordinator {
         let may_be_answer =
             sighting.is_of_solution && !self.runs.get(&id)?.job.strategy.is_unlevelled(&sighting.residual);
         match self.criterion(id)?.certify(sighting.residual).filter(|_| may_be_answer) {
-            Some(certificate) => self.converge(now, id, sites, certificate),
+            Some(certificate) => {
+                match self.ledger.wanted.flaw_of_early_rows(self.job(id)?.model, Some(&sighting.residual)) {
+                    Some(flaw) => {
+                        self.end(now, id, JobState::NotCertified, Some(flaw));
+                        Some(())
+                    }
+                    None => self.converge(now, id, sites, certificate),
+                }
+            }
             None => self.go_on(now, id, sites, &sighting),
         }
     }

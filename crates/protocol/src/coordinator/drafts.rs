@@ -151,13 +151,13 @@ impl Coordinator {
         let [rows, rhs] =
             [load.rows, load.rhs].map(|dataset| self.receipts(sites, &load.layout, dataset, load.wait.since));
         let (rows, rhs) = (rows?, rhs?);
-        let Load { name, owner, layout, gallery, derivation, units, rows: rows_id, rhs: rhs_id, wait, .. } =
+        let Load { name, owner, layout, gallery, derivation, units, twin_of, rows: rows_id, rhs: rhs_id, wait, .. } =
             self.drafts.loads.remove(&id)?;
         self.drafts.ended_loads.insert(id, (Ok(()), wait.asked_at));
         if !self.ledger.wanted.models.contains_key(&id) {
             let (rows, rhs) = (self.ledger.pin(rows_id, rows), self.ledger.pin(rhs_id, rhs));
             let (unknowns, nonzeros, blocks) = (layout.unknowns, layout.nonzeros, layout.blocks.len() as u32);
-            let record = ModelRecord {
+            let mut record = ModelRecord {
                 units,
                 id,
                 name,
@@ -175,7 +175,12 @@ impl Coordinator {
                 face_rule: FaceRule::Capped,
                 has_tiles: true,
                 has_flows: true,
+                is_from_early_rows: false,
             };
+            // The twin of a layered model is assembled anew, and any other is copied.
+            let catalog = &self.ledger.wanted;
+            let original = twin_of.filter(|_| layout.origin.is_none()).and_then(|it| catalog.models.get(&it));
+            record.is_from_early_rows = catalog.has_early_rows(original.map_or(&record, |it| it));
             self.ledger.edit().models.insert(id, Arc::new(record));
             self.ledger.count_bytes(serde_json::to_vec(&layout).map_or(0, |json| json.len()));
             self.ledger.edit().layouts.insert(id, layout);
