@@ -39,7 +39,7 @@ Going back takes `--prefer-backup` as well as `--accept-loss`. The latter is now
 
 ## What a refusal leaves
 
-The catalog, the workers' folders and etcd's members are as they were. But etcd stays closed if workers have come and some disk has not.
+The catalog, the workers' folders and etcd's members are as they were. But etcd stays closed until every disk has come and shown that it is up to date. The workers then open it themselves.
 No rule can do better. Let two of five machines be away. In one history they confirmed a deletion, and etcd was then put back from before it. In the other nothing was deleted, and the restore was needless.
 etcd and the three disks have the same bytes in both. To open it in the first serves the deleted job ([N574](bugs/N574-a-refusal-opens-an-old-snapshot.md)). Only the operator knows which it is, and says so with `restore --cancel`.
 

@@ -65,6 +65,39 @@ def test_a_needless_restore_that_is_refused_can_be_cancelled_and_then_has_cost_n
     assert site.run("verify", job).json()["verified"]
 
 
+def test_it_needs_no_cancelling_if_the_missing_disks_come(site):
+    site.open("abc")
+    job = site.solve()
+    site.stop(*"abc")
+    site.refusal("ab"), site.start("c")
+    assert site.jobs() == [job]
+    site.stop(*"abc")
+    site.refusal(""), site.start(*"abc")
+    assert site.jobs() == [job]
+
+
+@pytest.mark.parametrize("was_interrupted", [False, True])
+def test_a_refusal_to_which_no_worker_came_does_not_open_an_old_snapshot(site, tmp_path, was_interrupted):
+    site.open("abcde")
+    kept, deleted = site.solve(), site.solve()
+    site.stop(*"abc")
+    site.stop("etcd"), shutil.copytree(site.etcd_folder, tmp_path / "snapshot"), site.start("etcd")
+    site.run("delete", "--job", deleted).json()
+    site.lose_etcd(), site.stop("etcd")
+    shutil.rmtree(site.etcd_folder, ignore_errors=True), (tmp_path / "snapshot").rename(site.etcd_folder)
+    site.start("etcd")
+    if was_interrupted:
+        with subprocess.Popen([program("freewheel"), "restore", "--wait=600", "--cluster", site.file]) as killed:
+            site.callback(stop, killed)
+            wait_until(lambda: site.start("d") or "is being restored" in site.log("d"), "an offer", 60, 0.5)
+            killed.kill()
+        wait_until(lambda: b"restore/offer" in (site.etcd_folder / "member/snap/db").read_bytes(), "etcd to have it")
+        site.stop("d")
+    site.refusal(""), site.start(*"abc")
+    assert site.run("status", deleted, "--patience", 12).status
+    assert site.restore("abcde").json()["complete"] and site.jobs() == [kept]
+
+
 def test_none_can_be_cancelled_once_a_worker_has_shown_that_etcd_was_put_back(site, tmp_path):
     site.open("abc")
     site.stop("etcd"), shutil.copytree(site.etcd_folder, tmp_path / "snapshot"), site.start("etcd")

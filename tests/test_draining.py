@@ -119,6 +119,30 @@ def test_a_drain_that_ends_between_two_requests_is_told_to_the_second(tmp_path, 
         assert leaver.process.wait(60) == 0
 
 
+def test_a_drain_is_told_as_done_although_the_worker_got_sigterm_too(tmp_path, copies):
+    def has_left():
+        nonlocal last_seen
+        asked, roster = time.monotonic(), site.ask("GET", "/v1/workers", api=f"https://{stayer.api}")
+        last_seen = asked if any(it["id"] == leaver.id for it in roster) else last_seen
+        return last_seen != asked
+
+    def drain():
+        with contextlib.suppress(OSError):
+            return site.call("POST", "/v1/drain", api=f"https://{leaver.api}")[0]
+
+    with OneSite(tmp_path, "abc") as site:
+        leaver, stayer, *_ = site.closest_holders(site.solve(), copies)
+        (third,) = set(site.workers) - {leaver, stayer}
+        third.kill()
+        assert drain() == 503
+        last_seen = time.monotonic()
+        leaver.process.terminate(), third.start()
+        wait_until(has_left, "it to have handed over")
+        time.sleep(0.5)  # A client pauses between its tries.
+        assert drain() == 200 or time.monotonic() > last_seen + 3
+        assert leaver.process.wait(60) == 0
+
+
 def test_forgetting_a_worker_warns_while_blocks_have_no_copy_in_reach(tmp_path, copies):
     with OneSite(tmp_path, "abc") as site:
         silent, *losers, last = site.closest_holders(site.solve(), copies)

@@ -1,6 +1,11 @@
 """Work that takes more memory than its estimate is dropped, moved or ended, and nothing else is held to blame."""
 
+import contextlib
+import http.client
+import json
 import os
+import socket
+import ssl
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -78,6 +83,28 @@ def test_on_a_machine_that_is_short_of_memory_only_the_work_that_is_over_its_est
         load_a_hog_and_a_sound_model(lambda *command: cluster.run(*command).json(), tmp_path)
         assert "takes more than was estimated" in cluster.end_of(model="hog", key="hog", method="tiers")["message"]
         assert cluster.end_of(model="sound", key="sound")["certified"] and cluster.deaths == 0
+
+
+def test_slow_readers_hold_only_a_part_of_what_other_workers_have_left(tmp_path):
+    """By the machine's whole memory, each worker would keep all these answers, and ten times as many."""
+    with WatchedCluster(tmp_path) as cluster, contextlib.ExitStack() as readers:
+        cluster.run("load", "basin:side=24").json()
+        job = cluster.end_of(model="basin", key="read")["id"]
+        cluster.prefix = shown_a_machine(tmp_path, 8_000_000, 100_000)
+        cluster.restart()
+        path, zones, answers = f"/v1/jobs/{job}/values", [{"unknown": [0, 4000]}] * 400, []
+        whole = cluster.persist("POST", path, zones)[1]
+        for _ in range(8):
+            tls = ssl.create_default_context(cafile=cluster.authority)
+            reader = http.client.HTTPSConnection(cluster.apis[0].removeprefix("https://"), context=tls, timeout=100)
+            readers.callback(reader.close), reader.connect()
+            reader.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 17)
+            headers = {"Authorization": f"Bearer {cluster.token}", "Content-Type": "application/json"}
+            reader.request("POST", path, json.dumps(zones), headers)
+            answers.append(reader.getresponse())
+        assert answers[0].read() == answers[-1].read() == whole and len(whole) == 8 * 4000 * 400
+        with pytest.raises((http.client.IncompleteRead, OSError)):
+            answers[4].read()
 
 
 def test_a_large_machine_is_not_short_of_memory_while_plenty_is_left(tmp_path):

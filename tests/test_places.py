@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import time
 
 import numpy as np
 import pytest
@@ -167,3 +168,14 @@ def test_a_reader_gets_the_screened_wells_of_a_job_with_a_field(bob, reader, dat
     job = bob.ask("POST", "/v1/jobs", {"model": "valley", way: [change]})["id"]
     bob.run("watch", job).json()
     assert reader.run("heads", job, *SCREEN).json() == bob.run("heads", job, *SCREEN).json()
+
+
+def test_a_field_stays_open_when_another_user_has_used_it_too(cluster, bob, reader, data):
+    ada, field = User(cluster, "alma", "submitter"), str(data / "users/bob/shared.zarr")
+    (3 + 0 * plain(24).k).to_dataset(name="multiplier").to_zarr(field, consolidated=False)
+    submission = {"model": "valley", "changes": [{"variable": "k", "scale": field}]}
+    jobs = [user.run("watch", user.ask("POST", "/v1/jobs", submission)["id"]).json()["id"] for user in (bob, ada)]
+    time.sleep(6)  # Workers remember a store's owners for five seconds.
+    for job in jobs:
+        reader.run("heads", job, *SCREEN).json()
+    ada.ask("POST", "/v1/jobs", submission)

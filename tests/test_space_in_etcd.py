@@ -118,6 +118,13 @@ def test_the_first_job_after_the_quota_is_raised_is_taken(tmp_path, monkeypatch)
         assert cluster.run("submit", "basin", "--wait").json()["certified"]
 
 
+def test_a_quota_that_one_burst_could_fill_is_refused_at_the_start(tmp_path, monkeypatch):
+    with OperatedCluster(tmp_path, *SMALL) as cluster:
+        cluster.run("cluster", "down").json()
+        monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", str(8 << 20))
+        assert str(16 << 20) in cluster.up().json(2)["error"]["message"]
+
+
 def fill(cluster):
     """With old versions of one entry, while no coordinator is there to compact them."""
     with cluster.paused(*cluster.workers), contextlib.suppress(urllib.error.HTTPError):

@@ -119,6 +119,13 @@ def test_a_takeover_that_is_killed_at_any_moment_loses_nothing(site, nights):
     check(site, nights)
 
 
+def test_a_draft_that_a_kill_has_left_does_not_keep_a_folder(site, nights):
+    (site.folder / "data/one/1/lineage.part").touch()
+    for machine in MACHINES:
+        site.start(machine, "worker", "--machine", machine)
+    wait_until(lambda: site.slots("one") == [0], "the folders to be taken over")
+
+
 def test_a_folder_is_left_alone_if_its_worker_runs_or_a_slot_is_named(site, nights):
     site.start("one2", "worker", "--machine", "one", "--slot", 2)
     wait_until(lambda: "is ready" in (site.folder / "one2.log").read_text(), "that worker to start")

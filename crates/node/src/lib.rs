@@ -21,8 +21,8 @@ pub use checkup::Checkup;
 pub use credentials::{Credentials, provider as tls_provider};
 pub use error::{Error, Result};
 pub use runtime::{
-    Guest, GuestOptions, Handle, NodeOptions, memory_limit, start, start_embedded, try_huge_pages, tune_allocator,
-    wake_promptly,
+    Guest, GuestOptions, Handle, NodeOptions, memory_limit, shared_memory_left, start, start_embedded, try_huge_pages,
+    tune_allocator, wake_promptly,
 };
 pub use storage::{MAX_BLOB_BYTES, is_seen_to_be_empty};
 pub use transport::Strangers;

@@ -81,9 +81,10 @@ impl Client {
     pub(super) async fn shares(&self, is_small: bool) -> Result<(Vec<SiteShare>, usize)> {
         let (mut patience, mut awaited, began) = (self.patience(), BTreeSet::new(), Instant::now());
         loop {
-            let Cluster { mut sites, coordinator, .. } = self.cluster().await?;
+            let Cluster { mut sites, coordinator, workers, .. } = self.cluster().await?;
             awaited.extend(sites.iter().filter(|site| !site.reachable).map(|site| site.name.clone()));
             // A lead may report before its members have followed it.
+            awaited.extend(workers.into_iter().filter(|worker| !worker.alive).map(|worker| worker.site));
             let is_coming = |site: &Site| awaited.contains(&site.name) && !site.absent && !can_store(site);
             if !is_small && sites.iter().any(is_coming) && began.elapsed() < LONGEST_WAIT.min(self.patience) {
                 tracing::debug!("waiting for {awaited:?}");

@@ -111,6 +111,7 @@ async fn checkup(
 /// In a task of its own, so that it finishes whether or not anybody waits.
 fn begin_draining(gateway: Arc<Gateway>) -> oneshot::Receiver<freewheel_node::Result<()>> {
     let (tell, told) = oneshot::channel();
+    gateway.was_asked_to_drain.store(true, std::sync::atomic::Ordering::Relaxed);
     tokio::spawn(async move {
         let outcome = gateway.handle.drain().await;
         let is_drained = outcome.is_ok();

@@ -91,6 +91,7 @@ pub(crate) struct Gateway {
     pub(super) watches: super::watch::Watches,
     pub(super) head_start: super::anticipation::HeadStart,
     pub(super) drained: Notify,
+    pub(super) was_asked_to_drain: std::sync::atomic::AtomicBool,
     /// Models, by name and by number. A model may since have been deleted, but its number is never used again.
     pub(super) models: Cache<String, Arc<ModelRecord>>,
     /// Those of models that are being loaded, and so are not in the catalog yet.
@@ -130,6 +131,7 @@ impl Gateway {
             watches: Default::default(),
             head_start: Default::default(),
             drained: Notify::new(),
+            was_asked_to_drain: false.into(),
             models: Cache::new(256),
             offered_layouts: Cache::new(8),
             outlines: Cache::new(16 * threads),

@@ -82,6 +82,13 @@ impl Server {
         }
     }
 
+    /// For a worker that has drained on a signal. A client that asked for that too would take a closed port for a failure.
+    pub async fn linger(&self) {
+        if self.gateway.was_asked_to_drain.load(std::sync::atomic::Ordering::Relaxed) {
+            sleep(super::gateway::PATIENCE).await;
+        }
+    }
+
     async fn accept(&self, listener: TcpListener) {
         let (mut strangers, pauses) = (Strangers::default(), Pauses::watch());
         let dating = middleware::map_request_with_state(pauses.clone(), super::pauses::has_just_arrived);

@@ -1,6 +1,6 @@
 //! Which stores a worker opens for whom. [`Rights`] has the rule, and this gives each piece of work those of its user.
 
-use std::{future::poll_fn, io, ops::ControlFlow, pin::pin, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, future::poll_fn, io, ops::ControlFlow, pin::pin, sync::Arc, time::Duration};
 
 use axum::{
     Extension,
@@ -55,7 +55,7 @@ impl Gateway {
         Rights::Limited { user: (role > Role::Reader).then_some(name), owners_of: Arc::new(owners_of) }
     }
 
-    /// Those of the models that were loaded from this store, or else of a job that took a field from it.
+    /// Those of the models that were loaded from this store, or else of the jobs that took a field from it.
     async fn owners_of(&self, store: &str) -> Result<Vec<Owner>> {
         let (LoadedStores { of_models, owners: known }, now) = (&self.loaded_stores, Instant::now());
         if let Some((_, owners)) = known.get(store).filter(|(at, _)| now < *at + REMEMBERED) {
@@ -75,7 +75,7 @@ impl Gateway {
             }
         }
         if owners.is_empty() {
-            owners.extend(self.owner_of_field(store).await?);
+            owners = self.owners_of_field(store).await?;
         }
         if !owners.is_empty() {
             known.insert(store.into(), (now, owners.clone()));
@@ -83,9 +83,9 @@ impl Gateway {
         Ok(owners)
     }
 
-    /// That of the latest job whose changes name this store.
-    async fn owner_of_field(&self, store: &str) -> Result<Option<Owner>> {
-        let (listing, mut owner) = (self.listing(&[keys::ARCHIVE_INDEX]).await?, None);
+    /// Those of the jobs whose changes name this store. Some may have read it only by another's right.
+    async fn owners_of_field(&self, store: &str) -> Result<Vec<Owner>> {
+        let (listing, mut owners) = (self.listing(&[keys::ARCHIVE_INDEX]).await?, BTreeSet::new());
         let mut ids =
             Vec::from_iter(listing.recent.keys().copied().chain(listing.catalog.archive.jobs().map(|it| it.id)));
         ids.sort_unstable_by(|a, b| b.cmp(a));
@@ -93,10 +93,11 @@ impl Gateway {
             if !job.changes.as_ref().is_some_and(|it| it.paths().contains(store)) {
                 return ControlFlow::Continue(());
             }
-            owner = Some(job.user.as_deref().map(Arc::from));
-            ControlFlow::Break(())
+            owners.insert(job.user.as_deref().map(Arc::from));
+            // The cluster's own token may read anything.
+            if job.user.is_none() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         };
         self.visit_jobs(&listing, &ids, look).await?;
-        Ok(owner)
+        Ok(Vec::from_iter(owners))
     }
 }

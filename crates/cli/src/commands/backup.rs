@@ -259,10 +259,11 @@ fn explain(obstacle: Obstacle) -> Failure {
         Obstacle::MayLose(survey) => Failure::failed(format!(
             "{}. So nothing was restored. Start any that are missing, with their disks mounted, and run this again. If \
              there are no more, add --accept-loss, which forgets them with all that only they hold, and revokes every \
-             named token. The workers that have come wait until then{}",
+             named token. The workers wait until then{}",
             risk(&survey),
             if survey.source == Source::Store && !survey.lacks_changes() {
-                ". If etcd was never lost or put back, `freewheel restore --cancel` lets them go on instead"
+                ". If etcd was never lost or put back, they go on by themselves once all have come, or at once \
+                 after `freewheel restore --cancel`"
             } else {
                 ""
             }

@@ -135,6 +135,7 @@ async fn escort(mut etcd: process::Command, member: &Member, members: &[Member],
 
 /// Looks for etcd on the path, and then where `make tools` puts it.
 pub fn find_etcd() -> Result<PathBuf> {
+    check_quota()?;
     let checkout = env::current_exe().ok().and_then(|program| tools_of_checkout(&program));
     let path = env::var_os("PATH").unwrap_or_default();
     let found = env::split_paths(&path).chain(checkout).map(|folder| folder.join("etcd")).find(|etcd| etcd.is_file());
@@ -147,6 +148,17 @@ pub fn find_etcd() -> Result<PathBuf> {
         .filter_map(|it| it.strip_prefix("etcd Version: "))
         .try_for_each(check_version)?;
     Ok(etcd)
+}
+
+/// One write may have megabytes, so a smaller quota can fill before new work is refused, and nothing can then be deleted.
+fn check_quota() -> Result<()> {
+    const LEAST_BYTES: u64 = 16 << 20;
+    match env::var("ETCD_QUOTA_BACKEND_BYTES").ok().and_then(|text| text.parse().ok()) {
+        Some(bytes @ 1..LEAST_BYTES) => Err(Failure::bad_input(format!(
+            "ETCD_QUOTA_BACKEND_BYTES is {bytes}, which a few requests could fill; make it {LEAST_BYTES} or more, or unset it"
+        ))),
+        _ => Ok(()),
+    }
 }
 
 /// Only if the program lies in a checkout's `target`, and the tools are its owner's. Three folders above an installed

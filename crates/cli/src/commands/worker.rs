@@ -315,10 +315,15 @@ impl Worker {
         output.notice(&ready, || {
             format!("Worker {} is ready at {}, with its API at {}\n", config.id, config.site, config.api)
         });
+        let drain = terminated.then(async |_| {
+            let drained = worker.drain_for_now().await;
+            server.linger().await;
+            drained
+        });
         tokio::select! {
             biased;
             error = worker.failed() => Err(error.into()),
-            drained = terminated.then(|_| worker.drain_for_now()) => Ok(drained.map(|()| Exit::Done)?),
+            drained = drain => Ok(drained.map(|()| Exit::Done)?),
             () = server.serve(listener) => Ok(Exit::Done),
             () = out_of_time => Err(too_late(worker.obstacle_to_draining().await)),
         }

@@ -42,11 +42,14 @@ pub(crate) async fn await_every_machine(options: &NodeOptions) -> Result<()> {
                 let came =
                     BTreeSet::from_iter(outcome.entries.iter().filter_map(|it| it.key.strip_prefix(EMPTY_MACHINES)));
                 let Some(absent) = all_machines.iter().find(|it| !came.contains(it.as_str())) else { break };
-                tracing::warn!(
-                    "waiting for {absent}: etcd and this worker's folder are empty, and a new cluster begins only once \
+                // Machines seldom start in the same moment.
+                if tries > 1 {
+                    tracing::warn!(
+                        "waiting for {absent}: etcd and this worker's folder are empty, and a new cluster begins only once \
                      every machine of the cluster file has started empty. Start it, or take it out of the file and restart \
                      this worker. If etcd was lost, run `freewheel restore` instead"
-                );
+                    );
+                }
             }
             Err(error) if is_reporting => tracing::warn!("waiting for etcd: {error}"),
             _ => {}

@@ -194,7 +194,7 @@ impl Records {
         others: &[Folder],
     ) -> Result<()> {
         tracing::warn!(
-            "etcd is being restored; this worker starts once `freewheel restore` has ended. If that was interrupted, run it again"
+            "etcd is being restored; this worker starts once `freewheel restore` has ended. If that was interrupted or refused, run it again"
         );
         let NodeOptions { site, machine, api, .. } = options.clone();
         let read = |folder: &Folder, is_wanted: fn(&str) -> bool| {

@@ -138,6 +138,11 @@ impl Allowance {
     }
 }
 
+/// The least that is left of any memory which this worker may share with others.
+pub fn shared_memory_left() -> Option<u64> {
+    ALLOWANCE.get()?.commons.iter().filter_map(Commons::left_bytes).min()
+}
+
 /// Whether the process may take so much more.
 pub fn has_room(bytes: u64) -> bool {
     can_meet(Need::Filled(bytes))

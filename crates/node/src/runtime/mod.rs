@@ -25,6 +25,7 @@ mod speed;
 mod vitals;
 mod witnessing;
 
+pub use allowance::shared_memory_left;
 pub use cluster::{NodeOptions, start};
 pub use embedded::start_embedded;
 pub use guest::{Guest, GuestOptions};

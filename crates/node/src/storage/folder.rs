@@ -19,7 +19,13 @@ use freewheel_model::Hash;
 use freewheel_protocol::{FolderRecord, Lineage};
 use serde::{Deserialize, Serialize};
 
-use super::{blobs_in, disk::file_name, label::Label, replica, spare::Spare};
+use super::{
+    blobs_in,
+    disk::{DRAFT, file_name},
+    label::Label,
+    replica,
+    spare::Spare,
+};
 use crate::{
     Error, Result,
     credentials::random,
@@ -152,7 +158,8 @@ impl Folder {
     /// Removes what a worker keeps here, and the folder if that is all. The label goes after all that it describes.
     pub fn dissolve(self, notes: &[&str]) -> Result<()> {
         let blobs = blobs_in(&self.path)?.into_iter().map(|name| Path::new(BLOBS).join(file_name(name)));
-        for file in blobs.chain(
+        let drafts = [LINEAGE, LABEL].map(|name| Path::new(name).with_extension(DRAFT));
+        for file in blobs.chain(drafts).chain(
             notes
                 .iter()
                 .chain(&[replica::DRAFT, replica::REPLICA, SPARE, LINEAGE, REPLACEMENT, LABEL])
@@ -344,7 +351,7 @@ pub(super) fn read(path: &Path) -> Result<Option<Vec<u8>>> {
 
 /// A crash leaves the old file or the new one, and the new one once this has returned.
 pub(super) fn replace(path: &Path, contents: &impl Serialize) -> io::Result<()> {
-    let draft = path.with_extension("part");
+    let draft = path.with_extension(DRAFT);
     let mut file = File::create(&draft)?;
     writeln!(file, "{}", serde_json::to_string_pretty(contents)?)?;
     file.sync_all()?;

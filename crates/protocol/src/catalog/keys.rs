@@ -69,6 +69,7 @@ pub(crate) const RETURNING: &str = "returning/";
 pub(crate) const ROSTER: [&str; 3] = [WORKERS, SITES, RETURNING];
 /// How far a [restore](crate::Restore) has got, what each worker has offered to it, and a sign that an upload goes on.
 pub const RESTORE_PLAN: &str = "restore/plan";
+pub const RESTORE_CLEARANCE: &str = "restore/clearance";
 pub(crate) const OFFERS: &str = "restore/offer/";
 pub(crate) const RESTORE_PROGRESS: &str = "restore/progress";
 

@@ -4,7 +4,10 @@ use std::{collections::BTreeSet, time::Duration};
 
 use freewheel_model::Hash;
 
-use super::{Backup, Offer, PAUSE, Plan, RestoredStore, Source, Stage, Strays, Summary, Survey, put_all, read};
+use super::{
+    Backup, Offer, PAUSE, Plan, RestoredStore, Source, Stage, Strays, Summary, Survey, clearance::Clearance, put_all,
+    read,
+};
 use crate::{Change, Leap, Lineage, Numbers, Tombstone, Transaction, Writes, catalog::json, keys};
 
 /// A worker that writes nothing of its replica for this long has stopped, and all begins again.
@@ -90,14 +93,18 @@ impl<S: RestoredStore> Restore<'_, S> {
             let survey = match gathered {
                 Ok(survey) => survey,
                 Err(Obstacle::NoCopy) if occupant.is_some() && !plan.has_written => {
-                    return self.withdraw(Plan { is_in_doubt: false, ..plan }).await.and(Err(Obstacle::NothingNewer));
+                    return self
+                        .withdraw(Plan { is_in_doubt: false, is_outdated: false, ..plan }, false)
+                        .await
+                        .and(Err(Obstacle::NothingNewer));
                 }
-                Err(obstacle) => return self.withdraw(plan).await.and(Err(obstacle)),
+                Err(obstacle) => return self.withdraw(plan, false).await.and(Err(obstacle)),
             };
             let refused = Plan { is_in_doubt: is_in_doubt || survey.casts_doubt_on_the_store(), ..plan };
+            let may_be_cleared = survey.is_the_store_the_latest() && !is_outdated;
             let survey = match self.approve(survey) {
                 Ok(survey) => survey,
-                Err(obstacle) => return self.withdraw(refused).await.and(Err(obstacle)),
+                Err(obstacle) => return self.withdraw(refused, may_be_cleared).await.and(Err(obstacle)),
             };
             if self.store.shut_out_strays(Strays::DifferingOrSilent).await? {
                 return Ok(None);
@@ -121,9 +128,11 @@ impl<S: RestoredStore> Restore<'_, S> {
 
     /// Opens the store as it was. An empty one stays closed once a cluster's worker has come, since that would only stop,
     /// and workers with empty folders could begin another cluster. So does one that is in doubt, which they would serve.
-    async fn withdraw(&self, plan: Plan) -> Result<(), Obstacle> {
-        if plan.is_in_doubt && plan.cluster.is_some() && !plan.has_written && self.reopening.is_some() {
-            return self.amend(plan, Writes::new()).await.map(drop);
+    async fn withdraw(&self, plan: Plan, may_be_cleared: bool) -> Result<(), Obstacle> {
+        let is_suspect = (plan.is_in_doubt || plan.is_outdated) && plan.cluster.is_some() && !plan.has_written;
+        if let Some(reopening) = self.reopening.clone().filter(|_| is_suspect) {
+            let clearance = may_be_cleared.then(|| json(&Clearance { machines: self.machines.clone(), reopening }));
+            return self.amend(plan, vec![(keys::RESTORE_CLEARANCE.into(), clearance)]).await.map(drop);
         }
         let offers = offers_among(&read(self.store, &[keys::OFFERS]).await);
         let is_awaited = plan.cluster.is_none() && offers.iter().any(|offer| offer.cluster.is_some());
@@ -294,11 +303,11 @@ fn is_known_to_be_outdated(entries: &[crate::Entry]) -> bool {
     plan.is_outdated || offers_among(entries).iter().any(|it| is_ours(it) && it.has_its_disk() && !stored.has(it.heard))
 }
 
-fn offers_among(entries: &[crate::Entry]) -> Vec<Offer> {
+pub(super) fn offers_among(entries: &[crate::Entry]) -> Vec<Offer> {
     let offers = entries.iter().filter(|entry| entry.key.starts_with(keys::OFFERS));
     offers.filter_map(|entry| serde_json::from_slice(&entry.value).ok()).collect()
 }
 
-fn deletions(prefixes: &[&str]) -> Writes {
+pub(super) fn deletions(prefixes: &[&str]) -> Writes {
     prefixes.iter().map(|&prefix| (prefix.into(), None)).collect()
 }

@@ -5,12 +5,14 @@
 //! 1. The command writes a [`Plan`]. No worker registers while that stands. Each [offers](take_part) what its disk knows.
 //! 2. The command [surveys](Survey) the offers. Unless told to accept a loss, it goes on only if they show that no client
 //!    was told of a later version than the best that it can have. If it does not go on, it opens the store as it was,
-//!    unless the workers that wait would then serve a catalog that may be out of date. Only the operator can say that it is not.
+//!    unless the workers that wait would then serve a catalog that may be out of date. Only the operator can say that it is not,
+//!    or [all the disks together](clearance).
 //! 3. It empties the catalog, and has that version written.
 //! 4. It gives the catalog a [lineage](crate::Lineage::after_a_restore) that every worker accepts, and ends the plan.
 //!
 //! Every write is guarded by the plan's revision. So any step may be repeated, and a late write does nothing.
 
+mod clearance;
 mod command;
 mod offering;
 mod survey;

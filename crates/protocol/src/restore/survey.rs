@@ -156,11 +156,14 @@ impl Survey {
         !self.lacks_changes() && self.has_every_disk()
     }
 
-    /// Whether workers have come, and have not shown that the store has all that any worker knows.
+    /// Whether the store has all that any copy or any worker that has come knows.
+    pub(super) fn is_the_store_the_latest(&self) -> bool {
+        self.source == Source::Store && self.offers.iter().all(|offer| self.best.lineage.has(offer.heard))
+    }
+
+    /// Whether some disk knows more than the store, or has not come to say.
     pub(super) fn casts_doubt_on_the_store(&self) -> bool {
-        let is_latest =
-            self.source == Source::Store && self.offers.iter().all(|offer| self.best.lineage.has(offer.heard));
-        self.offers.iter().any(Offer::has_its_disk) && !(is_latest && self.has_every_disk())
+        !(self.is_the_store_the_latest() && self.has_every_disk())
     }
 
     fn are_all_there(&self, counts: fn(&Offer) -> bool) -> bool {

@@ -2,6 +2,8 @@
 //!
 //! An answer that finds room in one half of the budget stays there however slowly it is read, so slow clients make
 //! progress. Any other goes in the second half, where it displaces the oldest, so quick clients get past slow ones.
+//!
+//! Several workers may have their budgets in the same memory, so each shrinks with what is left of that.
 
 use std::{
     collections::VecDeque,
@@ -14,6 +16,8 @@ use crate::{Error, Result};
 
 /// What is handed to the connection at a time. It is a copy, so that the rest can be dropped.
 const CHUNK_BYTES: usize = 32 << 10;
+/// For each half. Those that stay cannot give way later, so they must leave most of it.
+const PARTS_OF_WHAT_IS_LEFT: u64 = 16;
 
 /// What is left to send. It is `None` once it has been displaced.
 type Rest = Mutex<Option<Bytes>>;
@@ -40,21 +44,27 @@ impl Answers {
         Self { half_bytes: budget_bytes / 2, halves: Mutex::default() }
     }
 
+    fn half_bytes(&self) -> usize {
+        let share = freewheel_node::shared_memory_left().map(|left| (left / PARTS_OF_WHAT_IS_LEFT) as usize);
+        self.half_bytes.min(share.unwrap_or(usize::MAX))
+    }
+
     /// The size of an answer that displaces few others.
     pub fn most_bytes(&self) -> usize {
-        self.half_bytes / 8
+        self.half_bytes() / 8
     }
 
     /// The size of the largest answer that could not be displaced.
     pub fn safe_bytes(&self) -> usize {
-        self.half_bytes.saturating_sub(lock(&self.halves)[0].held_bytes())
+        self.half_bytes().saturating_sub(lock(&self.halves)[0].held_bytes())
     }
 
     /// The answer's chunks. If it is displaced, an error comes in place of the rest.
     pub fn hold(&self, answer: Bytes) -> impl Iterator<Item = Result<Bytes>> + use<> {
         let (length, rest) = (answer.len(), Arc::new(Mutex::new(Some(answer))));
+        let half_bytes = self.half_bytes();
         let [safe, passing] = &mut *lock(&self.halves);
-        let has_room = |held_bytes| held_bytes == 0 || held_bytes + length <= self.half_bytes;
+        let has_room = |held_bytes| held_bytes == 0 || held_bytes + length <= half_bytes;
         if has_room(safe.held_bytes()) {
             safe.0.push_back((length, Arc::downgrade(&rest)));
         } else {
