@@ -17,6 +17,7 @@
 //! MODFLOW keeps its state in globals, works in the current folder, and ends the process on bad input. So a process can run
 //! only one simulation, and should do nothing else.
 
+mod floods;
 mod import;
 mod interruption;
 mod library;

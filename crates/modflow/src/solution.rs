@@ -6,7 +6,7 @@ use freewheel_solver::{
     Aim, Correct, Criterion, Csr, Error, Norm, Reason, Residual, Shortfall, Solver, Tolerance, Unbalanced,
 };
 
-use crate::{Closure, Result, Solves, library::Variables};
+use crate::{Closure, Result, Solves, floods::Floods, library::Variables};
 
 /// Heads that have run away, as those of a rained-on island do, have a floor as high as you like, and would seem to have
 /// converged on it. So a floor counts only if it resolves each unknown to this, or to the closure, when its neighbours are held.
@@ -15,10 +15,6 @@ const COARSEST_FLOOR: f64 = 1e-6;
 /// level. So that rounding must also move the whole solution by no more than this, or the closure. The estimate of it is some
 /// ten times too high.
 const GREATEST_DRIFT: f64 = 1e-3;
-
-/// How far an island that can only gain water is raised, so that its outlets are on in the next outer iteration. MODFLOW's own
-/// solver runs away upwards there, and spends all its inner iterations on the whole model meanwhile (journal/routes.md).
-const RISE: f64 = 1e4;
 
 /// An island that gains or loses this part of its flows has no solution, even if each cell's share is under `INNER_RCLOSE`,
 /// as all flows are in metres and seconds.
@@ -60,6 +56,7 @@ pub(crate) struct Solution {
     was_too_stiff: bool,
     /// The largest rounding of a row when MODFLOW's own solver was first given a system. It may have run away since.
     rounding_when_handed_back: Option<f64>,
+    floods: Floods,
 }
 
 impl Solution {
@@ -103,6 +100,7 @@ impl Solution {
             unknowns_when_lost,
             was_too_stiff,
             rounding_when_handed_back: None,
+            floods: Floods::default(),
         })
     }
 
@@ -110,10 +108,10 @@ impl Solution {
     pub fn solve(&mut self, mut elsewhere: Option<Correct>) -> bool {
         let started = Instant::now();
         self.read();
-        let start = self.is_strict.then(|| self.x.clone());
+        let start = (self.is_strict || !self.floods.is_empty()).then(|| self.x.clone());
         let mut flooded = Vec::new();
-        let outcome = self.prepare().and_then(|cells| {
-            flooded = cells;
+        let outcome = self.prepare().and_then(|islands| {
+            flooded = islands;
             self.certify(elsewhere.as_mut().map(|correct| &mut **correct as _))
         });
         (self.solves.solves, self.is_in_doubt) = (self.solves.solves + 1, false);
@@ -127,8 +125,12 @@ impl Solution {
             .as_ref()
             .err()
             .is_none_or(|it| matches!(it, Error::NotCertified(it) if it.reason == Reason::Rounding));
-        if has_ended && !flooded.is_empty() {
-            flooded.into_iter().for_each(|cell| self.x[cell] += RISE);
+        let is_moved = has_ended && {
+            let is_flooded = !flooded.is_empty();
+            self.floods.shift(flooded, &mut self.x);
+            start.as_ref().is_some_and(|start| self.floods.catch(start, &mut self.x)) || is_flooded
+        };
+        if is_moved {
             self.write();
             (self.solves.flooded, self.is_in_doubt, self.was_needless) = (self.solves.flooded + 1, true, false);
             self.solves.solve_s += started.elapsed().as_secs_f64();
@@ -184,13 +186,14 @@ impl Solution {
 
     pub fn end_time_step(&mut self) {
         let has_dried = self.unknowns_when_lost.take().is_some_and(|then| self.unknowns() < then);
+        let has_dried = std::mem::take(&mut self.floods).has_lost_one(self.status()) || has_dried;
         let is_in_doubt = std::mem::take(&mut self.is_in_doubt) | std::mem::take(&mut self.was_too_stiff);
         self.solves.uncertified_steps += u64::from(is_in_doubt || has_dried);
     }
 
     /// Gives the solver the system. Islands that gain water while all their outlets are off leave it with no solution, so
-    /// their gains are taken out, and their cells returned.
-    fn prepare(&mut self) -> std::result::Result<Vec<usize>, Error> {
+    /// their gains are taken out, and they are returned. So are those that lose water since they were raised.
+    fn prepare(&mut self) -> std::result::Result<Vec<Unbalanced>, Error> {
         match &mut self.solver {
             Some(solver) => solver.set_values(&self.matrix.values)?,
             None => self.solver = Some(Solver::new(self.matrix.clone())?),
@@ -200,9 +203,9 @@ impl Solution {
         };
         let residual = solver.residual(&self.b, &self.x)?;
         let islands = self.unbalanced_islands(residual.largest_rounding);
-        let cells = Vec::from_iter(islands.iter().flat_map(|island| island.rows.iter().copied()));
+        let falls = |island: &Unbalanced| island.gain < 0.0 && !self.floods.has(island);
         // Only MODFLOW can say which cells a falling level would dry, and heads that have run away are beyond any flood.
-        if islands.iter().any(|island| island.gain < 0.0 || !island.floats || self.has_run_away(residual)) {
+        if islands.iter().any(|island| falls(island) || !island.floats || self.has_run_away(residual)) {
             return Err(Error::NotCertified(Box::new(Shortfall {
                 reason: Reason::Stalled,
                 residual,
@@ -210,10 +213,10 @@ impl Solution {
                 steps: 0,
             })));
         }
-        for Unbalanced { rows, gain, .. } in islands {
+        for Unbalanced { rows, gain, .. } in &islands {
             rows.iter().for_each(|&row| self.b[row] -= gain / rows.len() as f64);
         }
-        Ok(cells)
+        Ok(islands)
     }
 
     /// Those that leave the system with no solution, by more than this `rounding` in each row.
@@ -294,10 +297,13 @@ impl Solution {
         diagonals.get(diagonals.len() / 2).is_some_and(|median| residual.largest_rounding > allowed(median))
     }
 
-    fn unknowns(&self) -> usize {
+    fn status(&self) -> &[i32] {
         // SAFETY: the array has this length, and MODFLOW is waiting for us.
-        let status = unsafe { slice::from_raw_parts(self.arrays.status.as_ptr(), self.x.len()) };
-        status.iter().filter(|&&status| status > 0).count()
+        unsafe { slice::from_raw_parts(self.arrays.status.as_ptr(), self.x.len()) }
+    }
+
+    fn unknowns(&self) -> usize {
+        self.status().iter().filter(|&&status| status > 0).count()
     }
 
     fn tolerance(&self) -> Tolerance {
