@@ -305,6 +305,11 @@ def simulate(
     """
     keep = None if keep is None else list(keep)
     start = start.job if isinstance(start, State) else start
+    start = int(start) if isinstance(start, np.integer) else start
+    if isinstance(start, bool) or not isinstance(start, Job | int | str | os.PathLike | None):
+        raise BadInput(
+            f"start must be one state, a job or its number, or the path of a store of heads, and not a {type(start).__name__}"
+        )
     lines = _simulate(
         cluster._run,
         os.fspath(store),

@@ -1,5 +1,6 @@
 """Nonlinear problems. Either goes wherever a matrix `A` does: `freewheel.solve(problem)` or `cluster.load(name, problem)`."""
 
+import warnings
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -52,6 +53,14 @@ class DecisionProcess:
             raise BadInput(
                 f"transitions has the shape {given.shape}, but must be states by actions by states, which is {meant}; "
                 "of one matrix for each action, take `np.stack(matrices, axis=1)`"
+            )
+        if given.shape == meant and meant[0] == meant[1] > 1:
+            warnings.warn(
+                "with as many actions as states, the shape of transitions does not show their order. They are taken as "
+                "states by actions by states; of one matrix for each action, take `np.stack(matrices, axis=1)`. "
+                "To say that the order is right, give `transitions.reshape(-1, states)`",
+                RuntimeWarning,
+                stacklevel=2,
             )
         return sparse.csr_matrix(arrays.matrix(given.reshape(-1, given.shape[-1]), "transitions"))
 

@@ -6,10 +6,14 @@
 docs/series.md describes the edits, and docs/ensembles.md the changes to a layered model and what can be observed.
 """
 
+import contextlib
 import json
 import os
-from collections.abc import Mapping, Sequence
+import shutil
+import tempfile
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, TypedDict, Unpack
 
 import numpy as np
@@ -97,7 +101,7 @@ class Options(JobOptions, total=False):
     """Whether to bring each whole result back. The default is to, unless there is a `cluster` or `observe`."""
     # Off by default: see `Keeping::discard` in crates/cli/src/commands/options/keeping.rs.
     discard: bool
-    """Whether the cluster deletes each job once it has been read."""
+    """Whether the cluster deletes each job once it has been read. An error then names a folder with those so far."""
     table: str | os.PathLike[str]
     """A CSV file that gets a row for each member."""
     progress: bool
@@ -202,7 +206,8 @@ def _run(model: Model | Matrix, series: dict[str, Any], options: Options, detach
     if isinstance(start, Job):
         start = cluster._number(start) if cluster else start.id
     lines: list[Any] = []
-    with temporary_files() as files, Count(options.get("progress"), kind, len(series[kind])) as count:
+    results = _folder_for_results(lines, bool(cluster and options.get("discard")))
+    with results as out, temporary_files() as files, Count(options.get("progress"), kind, len(series[kind])) as count:
         source, form = (cluster._name(model), {}) if cluster else files.problem(model)
         (cluster._run if cluster else command.run)(
             "series",
@@ -211,7 +216,7 @@ def _run(model: Model | Matrix, series: dict[str, Any], options: Options, detach
             here=not cluster,
             rhs=files.vector("b", options.get("b")),
             from_job=start,
-            out=files.folder / "out" if options.get("fetch", not (cluster or observe)) else None,
+            out=out if options.get("fetch", not (cluster or observe)) else None,
             discard=options.get("discard"),
             table=options.get("table"),
             detach=detach,
@@ -220,6 +225,23 @@ def _run(model: Model | Matrix, series: dict[str, Any], options: Options, detach
             **form,
         )
         return [line | {"x": np.load(line["out"]) if line.get("out") else None} for line in lines]
+
+
+@contextlib.contextmanager
+def _folder_for_results(lines: list[Any], are_discarded: bool) -> Iterator[Path]:
+    """If the call fails, it has the only copy of what the cluster has discarded, and so it stays."""
+    folder, stays = Path(tempfile.mkdtemp(prefix="freewheel-results-")), False
+    try:
+        yield folder
+    except BaseException as error:
+        if stays := are_discarded and (bool(lines) or any(folder.iterdir())):
+            error.add_note(f"The results so far, which the cluster may have discarded, are in {folder}")
+            with contextlib.suppress(OSError):
+                (folder / "members.jsonl").write_text("".join(f"{json.dumps(line)}\n" for line in lines))
+        raise
+    finally:
+        if not stays:
+            shutil.rmtree(folder)
 
 
 def _outcomes(lines: list[Any]) -> dict[str, Outcome]:

@@ -30,7 +30,7 @@ class Grid:
         self.kind, self.shape = self._dis.kind, self._dis.shape(*SIZES[self._dis.kind])
         self.layer = Layout(math.prod(self.shape[1:] or self.shape), (self.shape[-1],))
         """How one layer's values are read. DISU is all one layer."""
-        self._arrays = self._read_arrays()
+        self.arrays = self._read_arrays()
         self.aquifer = self._read_aquifer()
         self.start, self.icelltype = self._read("strt"), self._read("icelltype")
         self.aquifer.require(np.isfinite(self.start), "must have a finite STRT")
@@ -77,12 +77,12 @@ class Grid:
         return found
 
     def _given(self, name: str) -> NDArray[Any]:
-        if name not in self._arrays:
+        if name not in self.arrays:
             raise BadInput(f"the model has no {name.upper()}")
-        return self._arrays[name]
+        return self.arrays[name]
 
     def _read(self, name: str, default: Vector | float | None = None) -> Vector:
-        if name not in self._arrays and default is not None:
+        if name not in self.arrays and default is not None:
             return np.broadcast_to(default, math.prod(self.shape))
         return layer_last(self._given(name).astype(np.float64).reshape(self.shape))
 

@@ -18,7 +18,7 @@ from ..errors import BadInput
 from ..extras import needing
 from ..groundwater import Aquifer, Flow, Solver, State
 from ..records import ShortWell, Vector
-from . import islands, objects, versions
+from . import islands, misreading, objects, versions
 from .drying import DRY_HEAD
 from .grid import Grid
 from .periods import Periods
@@ -112,6 +112,8 @@ def solve(
     with contextlib.nullcontext(Folder(given)) if isinstance(given, Path) else objects.written(given) as folder:
         grid = Grid(files := read(folder))
         periods = Periods(files, grid)
+    if not isinstance(given, Path):
+        misreading.check(given, grid, periods)
     aquifer, heads, time = grid.aquifer, grid.start, 0.0
     may_lose_cells = aquifer.formulation != "newton" and (aquifer.active & aquifer.convertible).any()
     follower = Follower(files, grid, solver) if may_lose_cells and not own_equations else None

@@ -45,17 +45,27 @@ class Periods:
             it: _read_lists(it, grid) for it in simulation.packages if it.kind in (*support.BOUNDARIES, "hfb")
         }
 
+    def given(self) -> dict[str, dict[int, Any]]:
+        """Each list and array as it was read, by its name and then by period."""
+        tables = {
+            f"the rows of {it.filename}": {at: np.hstack(rows) for at, rows in given.items()}
+            for it, given in self._lists.items()
+        }
+        return tables | {
+            f"{name.upper()} of {it.filename}": given[name] for it, given in self._arrays.items() for name in given
+        }
+
     def is_transient(self, period: int) -> bool:
-        return bool(_latest(self._storage, period))
+        return bool(latest(self._storage, period))
 
     def stresses(self, period: int, wet: Mask) -> Stresses:
         """Periods are asked for in order, each with the cells that MODFLOW has in its equations as the period begins."""
         found = Stresses(np.full(self._grid.start.size, np.nan))
         for package, given in self._lists.items():
-            if (rows := _latest(given, period)) is not None and len(rows.ids):
+            if (rows := latest(given, period)) is not None and len(rows.ids):
                 _add_list(found, package, rows, self._grid)
         for package, arrays in self._arrays.items():
-            values = {name: _latest(arrays[name], period) for name in COLUMNS[package.kind][1].split()}
+            values = {name: latest(arrays[name], period) for name in COLUMNS[package.kind][1].split()}
             _add_arrays(found, package, self._place_arrays(package, period, wet), values, self._grid, period)
         return found
 
@@ -72,7 +82,7 @@ class Periods:
         return cells
 
 
-def _latest(given: Mapping[int, T], period: int) -> T | None:
+def latest(given: Mapping[int, T], period: int) -> T | None:
     return given.get(max((earlier for earlier in given if earlier <= period), default=-1))
 
 
