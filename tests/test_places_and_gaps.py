@@ -143,15 +143,29 @@ def test_a_first_line_that_may_be_pandas_heading_is_not_taken_for_a_link(tmp_pat
     assert freewheel.solve(freewheel.PageRank(file)).x[1] == pytest.approx(1)
 
 
-RING = pytest.param([(1, 2), (2, 0)], marks=pytest.mark.xfail(strict=True, reason="N588: a ring has the same bytes"))
-
-
 @pytest.mark.parametrize(
     "options", [{"sep": " "}, {"encoding": "utf-8-sig"}, {"encoding": "utf-16", "quoting": 1}], ids=str
 )
 @pytest.mark.parametrize(
-    "links", [[(0, 2), (1, 0), (2, 0)], [(1, 2), (2, 3)], [(1, 0), (2, 1)], [(2, 0), (1, 2)], RING], ids=str
+    "links", [[(0, 2), (1, 0), (2, 0)], [(1, 2), (2, 3)], [(1, 0), (2, 1)], [(2, 0), (1, 2)]], ids=str
 )
 def test_nor_is_it_with_spaces_or_a_mark(tmp_path, options, links):
     pd.DataFrame(links).to_csv(file := tmp_path / "links.txt", index=False, **options)
+    assert "from,to" in refusal("solve", file, "--pagerank")
+
+
+SAME_BYTES = pytest.mark.xfail(strict=True, reason="N588: a ring has the same bytes")
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"encoding": "utf-16", "quoting": 1},
+        pytest.param({"sep": " "}, marks=SAME_BYTES),
+        pytest.param({"encoding": "utf-8-sig"}, marks=SAME_BYTES),
+    ],
+    ids=str,
+)
+def test_nor_is_it_where_it_would_close_a_ring(tmp_path, options):
+    pd.DataFrame([(1, 2), (2, 0)]).to_csv(file := tmp_path / "links.txt", index=False, **options)
     assert "from,to" in refusal("solve", file, "--pagerank")

@@ -4,7 +4,7 @@ Status: open
 
 Found by: a review of the fix of J56.
 
-Tests: `tests/test_places_and_gaps.py::test_nor_is_it_with_spaces_or_a_mark`
+Tests: `tests/test_places_and_gaps.py::test_nor_is_it_where_it_would_close_a_ring`
 
 **How it shows.** pandas saves the links `1 2` and `2 0` with spaces or a byte-order mark, under its heading `0 1`. They are solved as a ring of three.
 
@@ -12,3 +12,5 @@ Tests: `tests/test_places_and_gaps.py::test_nor_is_it_with_spaces_or_a_mark`
 
 **Tried.** No reader can serve both. The line is now a link only if the rest are sorted, lead to page 0 but not on from it, and lead from page 1 but not to it.
 The heading of columns that were picked from a wider table, such as `1,2`, cannot be told from a link at all.
+
+**A second attempt.** A spreadsheet puts no number in quotes, so `"0","1"` is now always refused. With spaces or a mark alone, one file has two right readings. To refuse it would undo U14, whose ring has just those bytes.

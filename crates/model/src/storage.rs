@@ -37,12 +37,14 @@ pub(crate) fn read_file(path: &Path) -> Result<Bytes> {
         return Err(Error::io(path)(io::Error::other("this is not an ordinary file")));
     }
     await_earlier_writes(&file, &before);
+    let had_a_writer = has_a_writer(&file);
     let mut copy = Scratch::<u8>::new(before.len() as usize)?;
     let read = parallel::try_map(parallel::all_cores(), copy.chunks_mut(PIECE_BYTES).enumerate(), |(piece, bytes)| {
         file.read_exact_at(bytes, (piece * PIECE_BYTES) as u64).map_err(Error::io(path))
     });
     let version = |it: &Metadata| (it.len(), it.mtime(), it.mtime_nsec());
-    if version(&before) != version(&file.metadata().map_err(Error::io(path))?) {
+    let has_changed = had_a_writer && read.is_ok() && changes_soon(&file, &copy).map_err(Error::io(path))?;
+    if has_changed || version(&before) != version(&file.metadata().map_err(Error::io(path))?) {
         return Err(was_written(path));
     }
     read.map(|_| copy.freeze().bytes)
@@ -73,6 +75,40 @@ fn await_earlier_writes(file: &File, about: &Metadata) {
     // Unlike a read, this waits for the lock that a write holds.
     #[cfg(target_os = "linux")]
     let _ = rustix::fs::seek(file, rustix::fs::SeekFrom::Data(0));
+}
+
+/// Whether some process is known to have it open or mapped for writing. Linux then grants no lease.
+#[cfg(target_os = "linux")]
+fn has_a_writer(file: &File) -> bool {
+    const F_SETSIG: libc::c_int = 10;
+    // SAFETY: each of these commands takes one integer, and the file is open.
+    let set =
+        |command, to: libc::c_int| unsafe { libc::fcntl(std::os::fd::AsRawFd::as_raw_fd(file), command, to) == 0 };
+    // A writer that comes during the lease has a signal sent to us, and the usual one would end the process.
+    if set(F_SETSIG, libc::SIGURG) && set(libc::F_SETLEASE, libc::F_RDLCK) {
+        set(libc::F_SETLEASE, libc::F_UNLCK);
+        return false;
+    }
+    io::Error::last_os_error().kind() == ErrorKind::WouldBlock
+}
+
+#[cfg(not(target_os = "linux"))]
+fn has_a_writer(_: &File) -> bool {
+    false
+}
+
+/// Many a writer keeps a finished file open, so it is only watched for a while. Writes to a mapping do not set the file's time.
+fn changes_soon(file: &File, copy: &[u8]) -> io::Result<bool> {
+    const WATCH: Duration = Duration::from_secs(1);
+    std::thread::sleep(WATCH);
+    let (mut buffer, mut at) = (vec![0; 1 << 20], 0);
+    loop {
+        match file.read_at(&mut buffer, at as u64)? {
+            0 => return Ok(at != copy.len()),
+            count if copy[at..].starts_with(&buffer[..count]) => at += count,
+            _ => return Ok(true),
+        }
+    }
 }
 
 /// Maps a temporary file of our own.

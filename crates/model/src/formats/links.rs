@@ -71,6 +71,7 @@ fn parse(text: &[u8], threads: usize) -> Result<Numbers> {
 
 /// pandas calls columns that have no names `0` and `1`. Only if asked does it write spaces or a spreadsheet's byte-order mark. With
 /// those the line is a link if the rest, in order, leave its very gap: they lead to page 0 but not on, and from page 1 but not to it.
+/// A spreadsheet puts no number in quotes.
 fn check_first_line(text: &[u8], is_marked: bool) -> Result<()> {
     let first = filled_lines(text).next().filter(|&(start, line)| start == 0 && two_words(line) == Some([b"0", b"1"]));
     let Some((_, first)) = first else { return Ok(()) };
@@ -78,7 +79,7 @@ fn check_first_line(text: &[u8], is_marked: bool) -> Result<()> {
     let ends_at = |page| [0, 1].map(|end| rest().any(|link| link[end] == page));
     let fills_a_gap = || rest().is_sorted() && [0, 1].map(ends_at) == [[false, true], [true, false]];
     ensure!(
-        (is_marked || first.contains(&b' ')) && fills_a_gap(),
+        (is_marked || first.contains(&b' ')) && !first.contains(&b'"') && fills_a_gap(),
         "line 1 may be a link from page 0 to page 1, or the heading that pandas gives columns with no names; if it is a \
          link, put the line `from,to` above it, and if not, put that in its place"
     );
