@@ -170,6 +170,30 @@ def test_a_request_that_reaches_the_object_store_late_leaves_no_trace(bucket, tm
     assert contents(bucket.folder) == before
 
 
+@pytest.mark.parametrize("condition", ["If-None-Match", "If-Match"])
+def test_nor_does_it_change_a_value_if_its_writer_is_gone(bucket, tmp_path, monkeypatch, condition):
+    def is_late(request):
+        return request.key == "results/heads.zarr/head/c/0/2/2" and condition in request.headers
+
+    def forward(request, body):
+        answer = ObjectStore.forward(bucket.server, request, body)
+        arrivals.append(is_late(request))
+        return answer
+
+    (first, second), arrivals = two_models(tmp_path), []
+    monkeypatch.setattr(bucket.server, "forward", forward)
+    bucket.server.hold_from(is_late)
+    with bucket.exporting(first, 8) as late:
+        assert bucket.server.is_holding.wait(60)
+        late.kill()
+    shutil.rmtree(bucket.folder)
+    bucket.export(second).json()
+    before = opened(bucket.folder)
+    bucket.server.release()
+    wait_until(lambda: any(arrivals), "the late request")
+    assert xr.open_zarr(bucket.folder, chunks=None).identical(before)
+
+
 @pytest.mark.parametrize("is_sealed", [True, False], ids=["sealed", "unsealed"])
 def test_what_another_model_left_unfinished_is_not_taken_up(place, tmp_path, is_sealed):
     faulty = transient(plain(24), [5, 15])

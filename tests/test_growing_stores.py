@@ -1,6 +1,7 @@
 """A finished store of heads goes on opening whatever later run fails on it, and no other simulation writes over it."""
 
 import json
+import shutil
 
 import numpy as np
 import pytest
@@ -64,6 +65,23 @@ def test_a_store_opens_wherever_its_growth_stops(simulate, tmp_path, obstacle, l
     assert_has(out, *left)
     simulate(WHOLE, 6, *every[:2]).json()
     assert_has(out, [1, 3, 5])
+    assert freewheel("seal", out, "--check").status == 0
+
+
+@pytest.mark.filterwarnings("ignore::zarr.errors.ZarrUserWarning")
+@pytest.mark.parametrize(("keep", "kept"), [((), range(6)), (("--keep-last",), [5])])
+def test_a_variable_that_xarray_has_added_is_refused_before_anything_changes(
+    cluster, name, simulate, tmp_path, keep, kept
+):
+    out = tmp_path / "heads.zarr"
+    simulate(WHOLE, 3, *keep).json()
+    (25 - xr.open_zarr(out, chunks=None)["head"]).rename("drawdown").to_zarr(out, mode="a")
+    before = contents(out), cluster.ask("GET", f"/v1/simulations/{name}")
+    assert "has drawdown" in refusal(simulate(WHOLE, 6, *keep).json(BAD_INPUT))
+    assert (contents(out), cluster.ask("GET", f"/v1/simulations/{name}")) == before
+    shutil.rmtree(out / "drawdown")
+    simulate(WHOLE, 6, *keep).json()
+    assert_has(out, kept)
     assert freewheel("seal", out, "--check").status == 0
 
 

@@ -137,6 +137,10 @@ impl Seal {
         hash_without_strays(&self.files)
     }
 
+    pub fn lists(&self, variable: &str) -> bool {
+        self.variables.contains(variable)
+    }
+
     pub fn files(&self) -> BTreeSet<String> {
         self.files.keys().cloned().collect()
     }

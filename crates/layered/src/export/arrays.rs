@@ -51,6 +51,15 @@ pub(super) fn raster(variable: Variable, dimensions: &[&str], shape: &[u32], chu
 
 /// A chunk's file, unless it holds only the fill value. `zarrs` would write it neither durably nor to an object store.
 pub(super) fn encode(variable: Variable, values: Vec<f64>) -> Result<Option<Bytes>> {
+    encode_with(variable, values, CodecOptions::default())
+}
+
+/// The file of a chunk that holds only the fill value.
+pub(super) fn encode_blank(variable: Variable, values: Vec<f64>) -> Result<Option<Bytes>> {
+    encode_with(variable, values, CodecOptions::default().with_store_empty_chunks(true))
+}
+
+fn encode_with(variable: Variable, values: Vec<f64>, options: CodecOptions) -> Result<Option<Bytes>> {
     let shape = [values.len() as u32];
     let bytes = match variable {
         Variable::Dry => values.iter().map(|&flag| flag as u8).collect(),
@@ -59,11 +68,7 @@ pub(super) fn encode(variable: Variable, values: Vec<f64>) -> Result<Option<Byte
     let encode = || -> Result<_, Box<dyn std::error::Error>> {
         let (memory, description) = (Arc::new(MemoryStore::new()), raster(variable, &["cell"], &shape, &shape));
         let array = Array::new_with_metadata(memory.clone(), "/", serde_json::from_value(description)?)?;
-        array.store_chunk_opt(
-            &[0],
-            ArrayBytes::from(&bytes[..]),
-            &CodecOptions::default().with_concurrent_target(1),
-        )?;
+        array.store_chunk_opt(&[0], ArrayBytes::from(&bytes[..]), &options.with_concurrent_target(1))?;
         Ok(memory.get(&array.chunk_key(&[0]))?)
     };
     encode().map_err(|why| invalid!("cannot encode a chunk: {why}"))

@@ -117,20 +117,32 @@ impl Claim {
 
     /// Writes a file of a variable, and returns its hash.
     pub fn write(&self, variable: &str, file: &str, bytes: impl Into<Bytes>) -> Result<Hash> {
-        self.write_while(variable, file, bytes.into(), || self.stands())
+        self.write_while(variable, file, bytes.into(), None, || self.stands())
     }
 
-    /// The same, on a condition that cannot hold unless the claim stands.
+    /// The same, on a condition that cannot hold unless the claim stands. A chunk's `blank` reads as if there were no file.
     pub fn write_while(
         &self,
         variable: &str,
         file: &str,
         bytes: Bytes,
+        blank: Option<Bytes>,
         holds: impl Fn() -> Result<bool>,
     ) -> Result<Hash> {
         let (path, hash) = (format!("{variable}/{file}"), Hash::of(&bytes));
-        if self.location.write_while(&path, bytes, holds)? {
+        let is_written = match &blank {
+            Some(blank) => self.location.write_over_blank(&path, [blank.clone(), bytes], holds)?,
+            None => self.location.write_while(&path, bytes, holds)?,
+        };
+        if is_written {
             return Ok(hash);
+        }
+        if let Some(blank) = blank {
+            // While a claim stands, it may be another writer's.
+            self.take_back(&path, Hash::of(&blank), || {
+                Ok(self.lock()?.is_some()
+                    || Seal::read(&self.location, variable)?.is_some_and(|it| it.files().contains(file)))
+            })?;
         }
         self.take_back(&path, hash, || match Seal::read(&self.location, variable)? {
             Some(seal) if file != SEAL_FILE => Ok(seal.check(variable, file, Some(hash)).is_ok()),

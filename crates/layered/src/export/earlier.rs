@@ -8,7 +8,11 @@ use freewheel_model::Result;
 use serde_json::Value;
 
 use super::{DESCRIPTION, WRITES_AT_ONCE, claim::Claim};
-use crate::{location::side_by_side, results::Variable};
+use crate::{
+    location::side_by_side,
+    results::{Label, Variable},
+    seal::Seal,
+};
 
 /// Zarr may name a chunk `c.0` as well as `c/0`, so a variable's folder has room for a copy.
 const ASIDE: &str = ".";
@@ -24,6 +28,14 @@ impl Claim {
     pub(super) fn earlier(&self) -> Result<Option<Earlier<'_>>> {
         let earlier = |text: Bytes| Some(Earlier { claim: self, root: serde_json::from_slice(&text).ok()?, text });
         Ok(self.location.read(DESCRIPTION)?.and_then(earlier).filter(|it| !self.has_written(&it.root)))
+    }
+
+    /// A folder that no export has put here. The seals tell, since xarray lists what a user adds in the description of the whole.
+    /// An export that `has_begun` may have made any variable of its own.
+    pub(super) fn stray_variable(&self, has_begun: bool) -> Result<Option<String>> {
+        let Some(seal) = Seal::read(&self.location, "time")? else { return Ok(None) };
+        let is_own = |name: &str| Variable::stored_as(name).is_some() || Label::is_named(name);
+        Ok(self.location.top()?.folders.into_iter().find(|name| !(is_own(name) && (has_begun || seal.lists(name)))))
     }
 
     /// To be called once the store is finished.
@@ -44,17 +56,17 @@ impl Earlier<'_> {
         self.root["consolidated_metadata"]["metadata"]["time"]["shape"][0].as_u64().unwrap_or(0) as usize
     }
 
-    pub fn has(&self, variable: &str) -> bool {
-        self.root["consolidated_metadata"]["metadata"].get(variable).is_some()
-    }
-
     /// Makes it show only so many states, and none of the files that finishing the store writes again.
     pub fn set_aside(self, states: usize) -> Result<()> {
         let (shown, Self { claim, text, mut root }) = (self.states(), self);
         // If another worker has done this meanwhile, these writes have no effect.
         let is_as_found = || Ok(claim.stands()? && claim.location.read(DESCRIPTION)?.as_ref() == Some(&text));
         let write = |(file, bytes): &(String, Bytes)| claim.location.write_while(file, bytes.clone(), is_as_found);
-        let mut descriptions = Vec::new();
+        let (mut descriptions, folders) = (Vec::new(), claim.location.top()?.folders);
+        // A variable that a user has added and removed again is still listed.
+        if let Some(listed) = root["consolidated_metadata"]["metadata"].as_object_mut() {
+            listed.retain(|name, _| folders.contains(name));
+        }
         for (name, array) in root["consolidated_metadata"]["metadata"].as_object_mut().into_iter().flatten() {
             let dimensions = array["dimension_names"].as_array().cloned().unwrap_or_default();
             let time = dimensions.iter().position(|it| it == "time").and_then(|axis| array["shape"].get_mut(axis));

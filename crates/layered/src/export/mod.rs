@@ -33,7 +33,7 @@ pub use state::Record;
 
 use crate::{
     invalid,
-    location::{Location, side_by_side},
+    location::{Location, is_at_object_store, side_by_side},
     memory,
     results::{Content, Frame, Label, Piece, Timetable, Variable, WellFlows, When},
     seal::{SEAL_FILE, Seal, files_of},
@@ -110,14 +110,15 @@ impl Export {
         Location::check_may_create(&self.store)?;
         let ((is_finished, _), forerunners) = (self.survey()?, self.forerunners()?);
         let inheritance = |place: &_| self.inheritance(place, &forerunners);
-        if !is_finished
-            && Claim::unless_taken(&self.store, self.token, &forerunners, inheritance)?.is_none()
-            && forerunners.is_empty()
-            && let Some(claim) = Claim::find(&self.store, self.token)?
-            && let Some(earlier) = claim.earlier()?
-            && let Some(stray) = claim.location.top()?.folders.iter().find(|name| !earlier.has(name))
+        if is_finished {
+            return Ok(());
+        }
+        let has_begun = Claim::unless_taken(&self.store, self.token, &forerunners, inheritance)?.is_some()
+            || !forerunners.is_empty();
+        if let Some(claim) = Claim::find(&self.store, self.token)?
+            && let Some(stray) = claim.stray_variable(has_begun)?
         {
-            return Err(self.has_a_stray(stray));
+            return Err(self.has_a_stray(&stray));
         }
         Ok(())
     }
@@ -390,8 +391,8 @@ impl Writer {
                 it * CHUNK_SYSTEMS
                     ..(it * CHUNK_SYSTEMS).saturating_add(count(variable).min(CHUNK_SYSTEMS.into()) as u16)
             });
-            let Some(bytes) = arrays::encode(variable, Piece::paint(pieces, variable, systems, &canvas, layers))?
-            else {
+            let paint = |pieces| Piece::paint(pieces, variable, systems.clone(), &canvas, layers);
+            let Some(bytes) = arrays::encode(variable, paint(pieces))? else {
                 continue;
             };
             let leading = [
@@ -401,11 +402,14 @@ impl Writer {
             ];
             let indices = leading.into_iter().flatten().chain([top, left].map(|at| at / export.chunk));
             let file = indices.fold("c".to_owned(), |file, index| format!("{file}/{index}"));
-            files.push((variable.name(), file, bytes));
+            let blank =
+                if is_at_object_store(&export.store) { arrays::encode_blank(variable, paint(&[]))? } else { None };
+            files.push((variable.name(), file, bytes, blank));
         }
         // Each write is mostly a wait, for two syncs or for an object store.
-        let write = |(name, file, bytes): &(&str, String, Bytes)| {
-            let hash = claim.write_while(name, file, bytes.clone(), || claim.is_writing(*state, *vector))?;
+        let write = |(name, file, bytes, blank): &(&str, String, Bytes, Option<Bytes>)| {
+            let hash =
+                claim.write_while(name, file, bytes.clone(), blank.clone(), || claim.is_writing(*state, *vector))?;
             Ok((format!("{name}/{file}"), hash))
         };
         side_by_side(&files, WRITES_AT_ONCE, write).into_iter().collect()

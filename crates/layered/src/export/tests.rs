@@ -40,7 +40,7 @@ fn a_writer_that_sleeps_after_it_has_seen_its_claim_writes_nothing_in_the_next_s
     let folder = tempfile::tempdir().unwrap();
     let store = folder.path().to_str().unwrap();
     let late = stake(store, MINE);
-    let written = late.write_while(HEAD, "c/0", "late".into(), || {
+    let written = late.write_while(HEAD, "c/0", "late".into(), None, || {
         let stands = late.stands()?;
         if stands {
             fs::read_dir(store).unwrap().for_each(|file| fs::remove_file(file.unwrap().path()).unwrap());
@@ -57,7 +57,7 @@ fn a_state_is_taken_over_and_its_earlier_writers_are_fenced_off() {
     let folder = tempfile::tempdir().unwrap();
     let (claim, [earlier, later]) = (stake(folder.path().to_str().unwrap(), MINE), [Hash([3; 32]), Hash([4; 32])]);
     assert!(claim.open_state(0, earlier).unwrap());
-    let written = claim.write_while(HEAD, "c/0", "earlier".into(), || {
+    let written = claim.write_while(HEAD, "c/0", "earlier".into(), None, || {
         let is_writing = claim.is_writing(0, earlier)?;
         assert!(claim.open_state(0, later)?);
         Ok(is_writing)

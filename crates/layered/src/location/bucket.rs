@@ -21,9 +21,9 @@ use object_store::{
 use tokio::runtime::{Builder, Handle};
 
 use super::{
-    Files, Holds, Listing, MOST_TRIES,
+    DRAFT, Files, Holds, Listing, MOST_TRIES,
     answers::{Vetting, code_in, takes_no_conditions},
-    contended, if_present,
+    contended, if_present, random,
 };
 use crate::{Occupation, Pulse, invalid};
 
@@ -39,8 +39,12 @@ pub fn use_s3_endpoint(url: String) {
     ENDPOINT.get_or_init(|| url);
 }
 
+/// Whether a server obeys the conditions of a write, once that has been tried.
+type Obeys = Arc<OnceLock<bool>>;
+
 pub(super) struct Bucket {
     client: Arc<AmazonS3>,
+    obeys: Obeys,
     prefix: Path,
 }
 
@@ -60,11 +64,12 @@ impl Bucket {
 
     pub fn new((bucket, prefix): (&str, Path)) -> Result<Self> {
         // A store is opened for each batch of blocks, so the connections and any temporary credentials outlive it.
-        static CLIENTS: Mutex<BTreeMap<String, Arc<AmazonS3>>> = Mutex::new(BTreeMap::new());
+        static CLIENTS: Mutex<BTreeMap<String, (Arc<AmazonS3>, Obeys)>> = Mutex::new(BTreeMap::new());
         let mut clients = CLIENTS.lock().expect("no holder panics");
-        let client = clients.get(bucket).cloned().map_or_else(|| connect(bucket).map(Arc::new), Ok)?;
-        clients.insert(bucket.into(), client.clone());
-        Ok(Self { client, prefix })
+        let connected = || connect(bucket).map(|client| (client.into(), Obeys::default()));
+        let (client, obeys) = clients.get(bucket).cloned().map_or_else(connected, Ok)?;
+        clients.insert(bucket.into(), (client.clone(), obeys.clone()));
+        Ok(Self { client, obeys, prefix })
     }
 
     /// Waits for a request about one path. It runs on a thread of its own, so that any other may wait.
@@ -98,6 +103,29 @@ impl Bucket {
             Err(NotImplemented { .. }) => client.put(&path, bytes.into()).await.map(|_| true),
             put => put.map(|_| true),
         })
+    }
+
+    /// Some servers ignore one condition or both. There a late blank would take the place of a good chunk.
+    fn obeys_conditions(&self) -> io::Result<bool> {
+        static TRIAL: Mutex<()> = Mutex::new(());
+        // Others wait for the first trial. If that fails, they do not each wait for a dead server in turn.
+        let turn = TRIAL.try_lock();
+        if turn.is_err() && self.obeys.get().is_none() {
+            let _awaiting = Pulse::occupy(Occupation::Awaiting);
+            drop(TRIAL.lock());
+        }
+        if let Some(&obeys) = self.obeys.get() {
+            return Ok(obeys);
+        }
+        let file = format!("{DRAFT}{:016x}", random());
+        let put = |mode| self.put(&file, "trial".into(), mode);
+        let [_, creates_twice] = [put(PutMode::Create)?, put(PutMode::Create)?];
+        let unchanged = self.version(&file)?.map_or(PutMode::Overwrite, |(_, mode)| mode);
+        let replaces = put(unchanged.clone())?;
+        self.remove(&file)?;
+        let replaces_nothing = put(unchanged).unwrap_or(true);
+        self.remove(&file)?;
+        Ok(*self.obeys.get_or_init(|| replaces && !creates_twice && !replaces_nothing))
     }
 
     /// What an object holds, and the condition that it still does.
@@ -184,6 +212,28 @@ impl Files for Bucket {
         }
         // Some servers and gateways never find an object unchanged.
         Err(if has_changed { contended() } else { takes_no_conditions() })
+    }
+
+    /// A request to create may arrive at any later time, so only the blank is sent so.
+    fn write_over_blank(&self, file: &str, [blank, bytes]: [Bytes; 2], holds: Holds) -> io::Result<bool> {
+        if !self.obeys_conditions()? {
+            return self.write_while(file, bytes, holds);
+        }
+        let mut found: Option<(Bytes, PutMode)> = None;
+        for _ in 0..MOST_TRIES {
+            match found {
+                _ if !holds()? => return Ok(false),
+                None => _ = self.put(file, blank.clone(), PutMode::Create)?,
+                Some((there, _)) if there == bytes => return Ok(true),
+                Some((_, unchanged)) => {
+                    if self.put(file, bytes.clone(), unchanged)? {
+                        return holds();
+                    }
+                }
+            }
+            found = self.version(file)?;
+        }
+        Err(contended())
     }
 
     fn void_drafts(&self) -> io::Result<()> {

@@ -53,9 +53,16 @@ trait Files: Send + Sync {
     fn size(&self, file: &str) -> io::Result<Option<u64>>;
     fn create(&self, file: &str, bytes: Bytes) -> io::Result<()>;
     fn write_while(&self, file: &str, bytes: Bytes, holds: Holds) -> io::Result<bool>;
+    fn write_over_blank(&self, file: &str, [_, bytes]: [Bytes; 2], holds: Holds) -> io::Result<bool> {
+        self.write_while(file, bytes, holds)
+    }
     fn void_drafts(&self) -> io::Result<()>;
     fn remove(&self, file: &str) -> io::Result<()>;
     fn top(&self) -> io::Result<Listing>;
+    /// Only a file system has folders that outlast their files.
+    fn has_folder(&self, _folder: &str) -> io::Result<bool> {
+        Ok(false)
+    }
     /// The paths of all files in a folder and below it, from that folder.
     fn files_under(&self, folder: &str) -> io::Result<BTreeSet<String>>;
 }
@@ -167,6 +174,12 @@ impl Location {
         self.at(file, |files| files.write_while(file, bytes.into(), &|| holds().map_err(io::Error::other)))
     }
 
+    /// The same for a blank and the bytes that are meant. Where there is no such file, a write that comes too late leaves at most the blank.
+    pub fn write_over_blank(&self, file: &str, both: [Bytes; 2], holds: impl Fn() -> Result<bool>) -> Result<bool> {
+        self.check_is_writable()?;
+        self.at(file, |files| files.write_over_blank(file, both, &|| holds().map_err(io::Error::other)))
+    }
+
     /// Makes every write that is under way ask again whether it may.
     pub fn void_drafts(&self) -> Result<()> {
         self.check_is_writable()?;
@@ -180,6 +193,10 @@ impl Location {
 
     pub fn top(&self) -> Result<Listing> {
         self.files.top().map_err(|cause| Error::Io { path: self.name.as_str().into(), cause })
+    }
+
+    pub fn has_folder(&self, folder: &str) -> Result<bool> {
+        self.at(folder, |files| files.has_folder(folder))
     }
 
     pub fn files_under(&self, folder: &str) -> Result<BTreeSet<String>> {

@@ -271,6 +271,12 @@ impl Frame {
 impl Label {
     pub const BY_WELL: &str = "flow_by_well";
 
+    /// Whether a store of results may have one by this name.
+    pub fn is_named(name: &str) -> bool {
+        ["layer", "y", "dy", "x", "dx", "time", "well", PROJECTION, Self::BY_WELL].contains(&name)
+            || crate::boundaries::KINDS.iter().any(|kind| kind.dimension == name)
+    }
+
     fn new(
         name: &'static str,
         dimension: Option<&'static str>,
