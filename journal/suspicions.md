@@ -21,6 +21,17 @@ The independent tests of `c0bd6c09` left leads, by area, and suspicions from the
 | copies, lead 4 | A drain counts machines and not racks | Not there now: the scene `a_drain_leaves_a_result_on_as_many_machines_and_racks` |
 | copies, lead 5 | `off_site_mbit = 0` has readable results called lost | Shown (N560) |
 | copies, lead 6 | Renamed racks | Not there: six workers were regrouped under eight results, some archived. Once `rack` was shown, the files agreed, and all were read without one rack |
+| an independent test | Mirrored nights share a `stresses_hash`; the epochs `200105` and `UTC+1` | Shown (N659, N660) |
+| an independent test | A gap in evapotranspiration is solved as a value | Not there: NaN in its surface or depth, and a lost chunk of any of the three, were refused. NaN in the rate gave the heads of none, which is its documented meaning, as for a river's stage |
+| an independent test | Flooding ends with 0 and every cell dry | Shown (N658) |
+| pages J68, J69, J72 | FloPy's misreading, a late chunk at an object store, and a file that is being written | Shown (J68, J69, J72). By reading, a MODFLOW list that is cut at a line's end is a valid list |
+| pages J73 | Transitions in the other order | Not a bug (J73): both orders are valid, and a warning now says so |
+| record, lead 2 | An added variable is refused only after the discards | Shown (N663) |
+| connectors, lead 1 | Two barriers on one face, which a later period removes | Not there: `mf6` 6.2.1 keeps one for good, 7.9 m from us. With one row it removes it, and has our heads to 1e-10 |
+| connectors, lead 2 | Short steps after a long spin-up | Shown (N664) |
+| connectors, lead 3 | `import` anchors no island if the steady periods differ | Not there (3 models: `import`, `modflow.solve` and `freewheel modflow` were all equally far from `mf6`, to 0.02 m. That was up to 0.8 m, with uneven initial heads on an island whose level nothing holds) |
+| connectors, lead 4 | Transport of tiny concentrations differs from `mf6` | Not there: at 1e-9 and 1e-25 we were within 1e-10 of the scaled solution, and `mf6` 3% and 96% off |
+| connectors, lead 5 | `REWET` gives other heads under `freewheel modflow` | Not shown (12 models: both failed to converge on 11, and agreed to 2e-9 on one) |
 | copies, lead 6 | Gateways, short disks at a site of spares alone, large archives | Not tried |
 | sharing, lead 1 | A model is deleted under another's job on an edited copy | Not there now: `test_a_model_is_not_deleted_from_under_anothers_job_on_an_edited_copy` covers it. Not run again |
 | sharing, lead 4 | `POST /v1/frames` takes a path from a reader | Not there: a reader got a loaded store's frame, and was refused one that was not loaded |

@@ -128,10 +128,14 @@ def test_a_lost_chunk_of_one_value_or_of_one_for_each_layer_is_refused(tmp_path,
         layered.solve(without_the_chunk_of(name, SMALL[name], tmp_path / "m.zarr", zarr_format=version))
 
 
+@pytest.mark.parametrize(("name", "value"), [("convertible", True), ("bottom", -20)])
+def test_a_lost_chunk_of_flags_by_layer_is_known_by_its_folder(tmp_path, name, value):
+    with pytest.raises(BadInput, match=f"{name} lacks its chunk"):
+        layered.solve(without_the_chunk_of(name, ("layer", [value]), tmp_path / "m.zarr"))
+
+
 @pytest.mark.xfail(strict=True, reason="N586: the files are those that xarray writes for convertible=False")
-@pytest.mark.parametrize(
-    ("name", "value"), [("convertible", True), ("convertible", ("layer", [True])), ("bottom", -20)]
-)
+@pytest.mark.parametrize(("name", "value"), [("convertible", True), ("bottom", -20)])
 def test_a_lost_chunk_of_a_single_flag_is_refused(tmp_path, name, value):
     with pytest.raises(BadInput, match=f"{name} lacks its chunk"):
         layered.solve(without_the_chunk_of(name, value, tmp_path / "m.zarr"))

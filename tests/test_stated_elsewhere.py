@@ -92,8 +92,8 @@ def test_plain_numbers_beside_durations_are_in_the_unit_of_k(tmp_path):
     )
     for model in (bounded, dated(np.array([276, 300]) * hours, start_time=10.5)):
         assert heads(model) == after(1, 2) and heads(write(model, tmp_path / "m.zarr")) == after(1, 2)
-    with pytest.raises(BadInput, match="start_time is 20200101"):
-        layered.solve(dated([1.0, 2.0], start_time=20200101))
+    with pytest.raises(BadInput, match="start_time is 3650"):
+        layered.solve(dated([1.0, 2.0], start_time=3650))
 
 
 def test_a_remark_that_changes_nothing_is_taken():

@@ -11,3 +11,6 @@ Tests: `tests/test_stated.py::test_a_lost_chunk_of_a_single_flag_is_refused`
 **Cause.** What is left is, byte for byte, what xarray writes by default for `convertible=False`.
 
 **Tried.** No reader can tell the two apart. To refuse both is one line in `Variable::may_lack_chunks`, but refuses the commonest way to write a confined model. A seal shows the loss.
+
+**A second attempt.** In Zarr 3 the chunk of a list is `c/0`, and a writer that leaves it out makes no folder `c`. So flags and whole numbers by layer or by well are now refused if that folder is there without its chunk
+(`test_a_lost_chunk_of_flags_by_layer_is_known_by_its_folder`). A list that was set to 0 in place leaves that folder too, and now needs a seal. A single value, Zarr 2 and object stores have no such folder.

@@ -12,6 +12,6 @@ Tests: `tests/test_stated_elsewhere.py::test_constants_for_which_xarray_writes_n
 
 **Fix.** A constant whose fill value is 0 may lack its chunk. Those words count only where a rate is stated as a plain length.
 
-**Left so.** Sorted links that begin `0 1`, `0 2` have the bytes of pandas' heading, and an unknown EPSG code has no known unit. Both refusals name their cure. That of a `start_time` after the first time now names it.
+**Left so.** Sorted links that begin `0 1`, `0 2` are, byte for byte, what pandas writes with spaces for the links from `0 2` on. To read them would bring N587's wrong ranks back, so they are refused with the one line that settles it. N661 and N662 have since fixed EPSG:9311 and `start_time=20200101`.
 
 **Cost.** [N586](N586-a-lost-flag-reads-as-false.md) now takes in whole numbers, and flags by layer.

@@ -27,7 +27,7 @@ with needing("xarray"):
     import zarr
 
 GRID = ("y", "x", "layer", "time")
-ALIASES = {"lat": "y", "latitude": "y", "lon": "x", "longitude": "x"}
+ALIASES = {"lat": "y", "latitude": "y", "lon": "x", "longitude": "x", "Y": "y", "X": "x"}
 NAMES = re.compile(r"(well|observation)(_name)?|(river|drain|general_head)_system")
 PACKING = {"scale_factor": 1.0, "add_offset": 0.0}
 MOST_COMPARED = 50_000_000

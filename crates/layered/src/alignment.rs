@@ -5,10 +5,13 @@ use std::{ops::Range, sync::Arc};
 use freewheel_model::{Layout, Origin, Result, StatedUnits};
 
 use crate::{
+    Aquifer,
     axis::coordinate,
     boundaries::KINDS,
+    invalid,
     plan::{self, Plan},
     store::Store,
+    variables::is_known,
 };
 
 /// For each of the model's places along an axis, where a store has it. `None` if that is the same.
@@ -54,6 +57,21 @@ impl Order {
     }
 }
 
+/// An axis with no coordinate goes by position, so any other label along it must be the model's, in the model's order.
+fn check_other_labels(night: &Store, origin: &Origin, axis: &str) -> Result<()> {
+    let Some(count) = night.length(axis).filter(|&count| count > 1 && night.get(axis).is_none()) else { return Ok(()) };
+    for name in night.variables().filter(|it| it.dimensions == [axis] && !is_known(&it.name)).map(|it| &it.name) {
+        let model = origin.variables.contains_key(name).then(|| Aquifer::store_of(origin)).transpose()?;
+        if model.is_none_or(|it| it.names(name, axis, count).ok() != night.names(name, axis, count).ok()) {
+            return Err(invalid!(
+                "the night has no coordinate {axis}, and its {name} is not the model's; rename that to {axis}, or drop it if \
+                 the order is the model's"
+            ));
+        }
+    }
+    Ok(())
+}
+
 /// Returns the night's plan, which is the model's if it can be. `of_model` reads that, and is called only if the night's own will not do.
 pub(crate) fn align(
     night: &mut Store,
@@ -69,6 +87,9 @@ pub(crate) fn align(
         if night.get(axis).and_then(|names| names.length(axis)) == Some(wanted.len() as u64) {
             night.reorder(axis, Order::matching(&night.names(axis, axis, wanted.len() as u64)?, wanted));
         }
+    }
+    for axis in ["layer"].into_iter().chain(KINDS.iter().map(|kind| kind.dimension)) {
+        check_other_labels(night, origin, axis)?;
     }
     let stored = ["y", "x"].map(|axis| (axis, coordinate(night, axis).unwrap_or_default()));
     let rises = |centres: &[f64]| centres.first() <= centres.last();

@@ -24,7 +24,7 @@ use crate::{
     invalid, memory,
     plan::{self, Plan},
     store::{Chunk, Field, Store, Variable, wide},
-    times::Times,
+    times::{Times, check_epochs},
     units,
     variables::{OF_CELLS, axes_of, check_mask, check_variables, is_boundary, is_of_the_aquifer, is_stress},
     wells::Well,
@@ -77,6 +77,7 @@ impl Aquifer {
     pub fn open(path: &str) -> Result<Self> {
         let store = Store::open(path, None)?;
         units::check(&store, &StatedUnits::default(), false)?;
+        check_epochs(&store)?;
         let aquifer = Self::of(store)?;
         fitting::check(&aquifer.store)?;
         for it in aquifer.observations()? {
@@ -99,7 +100,7 @@ impl Aquifer {
         aquifer.ok_or_else(|| invalid!("the model's grid has changed since it was loaded"))
     }
 
-    fn store_of(origin: &Origin) -> Result<Store> {
+    pub(crate) fn store_of(origin: &Origin) -> Result<Store> {
         Store::open(&origin.store, Some(origin.variables.keys().cloned().collect()))
     }
 

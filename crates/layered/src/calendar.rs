@@ -88,6 +88,19 @@ impl Calendar {
     }
 }
 
+/// How to write a time that other programs take for another than [`Calendar::parse`] does.
+pub(crate) fn ambiguity(text: &str) -> Option<&'static str> {
+    let text = text.trim().to_uppercase();
+    let offset = ["UTC", "GMT"].into_iter().find_map(|name| Some(text.split_once(name)?.1.trim_start()));
+    if text.bytes().take_while(u8::is_ascii_digit).count() == 6 {
+        Some("six digits may be a year and a month, or a whole date; write it as 2001-05-31")
+    } else if offset.is_some_and(|it| it.starts_with(['+', '-']) && it.contains(|it| ('1'..='9').contains(&it))) {
+        Some("an offset after UTC or GMT may count east or west; write one to the east as +01:00, with no name")
+    } else {
+        None
+    }
+}
+
 /// The date that a text in capitals begins with, and the rest. As in xarray, it may lack its day, its month or its separators, have
 /// the name of its month, or end with its year. But `01/02/2020` may be meant either way, and is none.
 fn leading_date(text: &str) -> Option<(Date, &str)> {

@@ -41,7 +41,8 @@ const MOST_CHUNKS: u64 = 1 << 26;
 const MOST_UNOPENED: usize = 16;
 
 /// Other names for the dimensions, in a store that has no `y` and no `x`.
-const ALIASES: [(&str, &str); 4] = [("lat", "y"), ("latitude", "y"), ("lon", "x"), ("longitude", "x")];
+pub(crate) const ALIASES: [(&str, &str); 6] =
+    [("lat", "y"), ("latitude", "y"), ("lon", "x"), ("longitude", "x"), ("Y", "y"), ("X", "x")];
 
 /// Stands for the name of a dimension that has one place, and is passed over.
 const SQUEEZED: &str = "\0";
@@ -374,7 +375,7 @@ impl Variable {
         let folder = self.array.storage();
         if folder.seals.is_empty()
             && !values.is_empty()
-            && !self.may_lack_chunks()
+            && (!self.may_lack_chunks() || self.has_had_its_one_chunk()?)
             && let Some(gap) = self.chunks(axes)?.find(|chunk| folder.was_absent(&self.name, &chunk.file))
         {
             return Err(perhaps_lost(&self.name, &gap));
@@ -404,6 +405,17 @@ impl Variable {
             || self.is_scalar() && !is_known(&self.name) && self.name != "multiplier"
             || self.dimensions == [self.name.as_str()]
             || is_needed_where_used(&self.name) && fill.is_some_and(f64::is_nan)
+    }
+
+    /// A writer that leaves out the only chunk of a list of flags or whole numbers makes no folder for it.
+    fn has_had_its_one_chunk(&self) -> Result<bool> {
+        let folder = self.array.storage();
+        let is_one_list = matches!(self.array.shape(), &[length] if length <= self.chunk_values() as u64);
+        Ok(is_one_list
+            && is_known(&self.name)
+            && folder.was_absent(&self.name, "c/0")
+            && self.holds_integers()
+            && folder.location.has_folder(&format!("{}/c", self.name))?)
     }
 
     /// All of a variable that varies along one dimension at most.

@@ -14,7 +14,8 @@ use crate::{
     boundaries::KINDS,
     fitting, invalid,
     results::Timetable,
-    variables::{is_boundary, is_of_the_aquifer, is_stress},
+    store::ALIASES,
+    variables::{OF_CELLS, is_boundary, is_of_the_aquifer, is_stress},
     wells::Well,
 };
 
@@ -166,9 +167,14 @@ impl Stresses {
         self.store.readings()
     }
 
-    /// One hash for the recharge, the wells and the `replaced` boundaries among a store's variables.
+    /// One hash for the recharge, the wells and the `replaced` boundaries among a store's variables, with the coordinates that place them.
     pub fn hash(found: &BTreeMap<String, Hash>, replaced: &[String]) -> Hash {
-        let stresses = found.iter().filter(|(name, _)| is_stress(name) || replaced.contains(name));
+        let places = |name: &str| {
+            OF_CELLS.contains(&name)
+                || ALIASES.iter().any(|it| it.0 == name)
+                || KINDS.iter().any(|it| it.dimension == name)
+        };
+        let stresses = found.iter().filter(|(name, _)| is_stress(name) || places(name) || replaced.contains(name));
         Hash::of_list(&Vec::from_iter(stresses.flat_map(|(name, &hash)| [Hash::of(name.as_bytes()), hash])))
     }
 

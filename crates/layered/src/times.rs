@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     axis::coordinate,
-    calendar::{Calendar, DAY},
+    calendar::{Calendar, DAY, ambiguity},
     invalid,
     store::{Store, Variable},
     units,
@@ -118,6 +118,25 @@ impl Clock {
     }
 }
 
+/// Refuses an epoch that programs read in different ways. A model that is stored keeps the dates that it has.
+pub(crate) fn check_epochs(store: &Store) -> Result<()> {
+    let Some(time) = store.get("time").filter(|it| !it.is_scalar() && units::is_dated(it)) else { return Ok(()) };
+    for variable in [Some(time), store.get(time.text("bounds")), store.get("start_time")].into_iter().flatten() {
+        let (name, units) = (&variable.name, variable.text("units"));
+        if let Some(why) = units.to_lowercase().split_once("since").and_then(|(_, epoch)| ambiguity(epoch)) {
+            return Err(invalid!("{name} is in {units:?}, but {why}"));
+        }
+    }
+    Ok(())
+}
+
+/// Whether a `start_time` such as 20200101 only says on which date the times are 0, of which this is the `first`.
+fn is_a_date_in_digits(start: &Variable, first: f64) -> bool {
+    let is_date =
+        |it: f64| (1e7..1e8).contains(&it) && it.fract() == 0.0 && Calendar::Standard.parse(&it.to_string()).is_some();
+    first < 1e7 && start.text("units").is_empty() && start.list("", 1).is_ok_and(|it| is_date(it[0]))
+}
+
 /// The seconds in the unit that durations are saved in.
 fn tick_of(durations: &Variable) -> Result<f64> {
     let (name, unit) = (&durations.name, durations.text("units"));
@@ -183,7 +202,9 @@ impl Times {
             }
             let edges = edges(bounds, ends.len())?;
             ends = edges[1..].iter().map(|end| end - edges[0]).collect();
-        } else if let Some(start) = store.get("start_time").filter(|it| !units::is_dated(it) && it.holds_numbers()) {
+        } else if let Some(start) = store.get("start_time").filter(|it| !units::is_dated(it) && it.holds_numbers())
+            && !is_a_date_in_digits(start, ends[0])
+        {
             let [own, usual] = [start, time].map(|it| units::seconds_in(it.text("units")));
             let start = match (start.list("", 1)?[0], own, usual) {
                 (ticks, Some(own), Some(usual)) if units::is_duration(start) => convert(ticks, own, usual),

@@ -12,15 +12,21 @@ use crate::{
     measure::{self, LENGTH, Powers, Sizes, TIME},
     projection::{Axes, Projection},
     store::{Store, Variable},
+    times::Times,
     variables::is_known,
 };
 
 /// What the units of an axis in angles mention.
 const ANGLES: [&str; 4] = ["deg", "°", "radian", "arc"];
 
+/// The attributes of an imported store that have its units of length and of time. On a variable they would pass to
+/// whatever is made in its likeness.
+pub(crate) const OF_MODFLOW: [&str; 2] = ["modflow_length_units", "modflow_time_units"];
+
 /// `of_model` are the units of the stored model, if this store is a night for one, which may be `in_degrees` though the night does not say so.
 pub(crate) fn check(store: &Store, of_model: &StatedUnits, in_degrees: bool) -> Result<()> {
-    store.variables().filter(is_read).try_for_each(|variable| check_is_understood(variable, store, in_degrees))?;
+    all_read(store).try_for_each(|variable| check_is_understood(variable, store, in_degrees))?;
+    all_read(store).try_for_each(|variable| check_is_no_total(variable, store))?;
     check_projections(store)?;
     for [axis, other] in [["y", "x"], ["x", "y"]].into_iter().filter(|[axis, _]| is_angle(store, axis)) {
         let units = store.require(axis)?.text("units").to_lowercase();
@@ -34,7 +40,7 @@ pub(crate) fn check(store: &Store, of_model: &StatedUnits, in_degrees: bool) -> 
         }
     }
     stated(store, of_model)?;
-    match Vec::from_iter(store.variables().filter(is_read).filter(|it| time_of(it).is_some()))[..] {
+    match Vec::from_iter(all_read(store).filter(|it| time_of(it).is_some()))[..] {
         [time] if time.name == "time" => check_is_no_duration(store, time),
         _ => Ok(()),
     }
@@ -42,10 +48,19 @@ pub(crate) fn check(store: &Store, of_model: &StatedUnits, in_degrees: bool) -> 
 
 /// The one unit of each kind that the store and the model state.
 pub(crate) fn stated(store: &Store, of_model: &StatedUnits) -> Result<StatedUnits> {
-    let read = || store.variables().filter(is_read);
+    let read = || all_read(store);
+    let [length, time] = [0, 1].map(|kind| {
+        let text = store.attributes.get(OF_MODFLOW[kind])?.as_str()?;
+        let size = measure::sizes(text, [LENGTH, TIME][kind])?[kind]?;
+        Some(StatedUnit { size, statement: format!("attribute {} is {text:?}", OF_MODFLOW[kind]) })
+    });
     let stated = StatedUnits {
-        length: agreed(of_model.length.as_ref(), read().filter_map(length_of).chain(length_of_map(store)), "length")?,
-        time: agreed(of_model.time.as_ref(), read().filter_map(time_of), "time")?,
+        length: agreed(
+            of_model.length.as_ref(),
+            read().filter_map(length_of).chain(length_of_map(store)).chain(length),
+            "length",
+        )?,
+        time: agreed(of_model.time.as_ref(), read().filter_map(time_of).chain(time), "time")?,
         are_unrecorded: false,
     };
     match stated.time.as_ref().or(stated.length.as_ref()).filter(|_| of_model.are_unrecorded) {
@@ -71,8 +86,16 @@ pub(crate) fn check_is_a_factor(variable: &Variable) -> Result<()> {
     Ok(())
 }
 
-fn is_read(it: &&Variable) -> bool {
-    is_known(&it.name) || ["y", "x", "time"].iter().any(|axis| it.dimensions == [*axis] && it.name == *axis)
+/// The variables whose units count.
+fn all_read(store: &Store) -> impl Iterator<Item = &Variable> {
+    store.variables().filter(move |it| {
+        let is_axis = |axis: &str| {
+            it.dimensions == [axis]
+                && it.name.eq_ignore_ascii_case(axis)
+                && store.get(axis).is_some_and(|own| own.name == it.name)
+        };
+        is_known(&it.name) || ["y", "x", "time"].into_iter().any(is_axis)
+    })
 }
 
 /// What a variable measures, with an example of a unit. Flags, counts, fractions, dates and durations have none.
@@ -92,7 +115,34 @@ fn quantity(variable: &Variable) -> Option<(Powers, &'static str)> {
 }
 
 fn sizes(variable: &Variable) -> Option<Sizes> {
-    measure::sizes(variable.text("units"), quantity(variable)?.0)
+    measure::sizes(unit_of(variable), quantity(variable)?.0)
+}
+
+/// CF calls it `units`, and others `unit` or `Units`.
+fn unit_of(variable: &Variable) -> &str {
+    let keys =
+        variable.array.attributes().keys().filter(|key| ["unit", "units"].contains(&key.to_lowercase().as_str()));
+    ["units"]
+        .into_iter()
+        .chain(keys.map(String::as_str))
+        .map(|key| variable.text(key))
+        .find(|it| !it.is_empty())
+        .unwrap_or_default()
+}
+
+/// By CF, a plain length that is summed over time is the total of its step. That is a rate only if each step is one unit long.
+fn check_is_no_total(variable: &Variable, store: &Store) -> Result<()> {
+    let is_total = quantity(variable).is_some_and(|([_, time], _)| time < 0)
+        && time_of(variable).is_none()
+        && variable.text("cell_methods").replace(' ', "").contains("time:sum");
+    let is_a_rate = |times: Times| times.durations.iter().all(|it| (it - 1.0).abs() < 1e-9);
+    if is_total && !(variable.length("time").is_some() && Times::read(store).is_ok_and(is_a_rate)) {
+        return Err(invalid!(
+            "by its cell_methods {} is a sum over time; give it for each unit of time, with units such as \"m/d\"",
+            variable.name
+        ));
+    }
+    Ok(())
 }
 
 fn length_of(variable: &Variable) -> Option<StatedUnit> {
@@ -105,7 +155,7 @@ fn time_of(variable: &Variable) -> Option<StatedUnit> {
 
 /// It goes into the model's record, which must stay small.
 fn statement(variable: &Variable) -> String {
-    format!("{} is in {:?}", variable.name, String::from_iter(variable.text("units").chars().take(80)))
+    format!("{} is in {:?}", variable.name, String::from_iter(unit_of(variable).chars().take(80)))
 }
 
 fn check_is_understood(variable: &Variable, store: &Store, in_degrees: bool) -> Result<()> {
@@ -154,7 +204,7 @@ fn length_of_map(store: &Store) -> Option<StatedUnit> {
 fn check_projections(store: &Store) -> Result<()> {
     // A night or a field has the cells of its model, whatever their unit.
     let is_a_model = store.get("top").is_some();
-    let has_a_length = store.variables().filter(is_read).any(|it| length_of(it).is_some());
+    let has_a_length = all_read(store).any(|it| length_of(it).is_some());
     let is_in_doubt =
         |axis: &&str| is_left_to_the_map(store, axis) && (is_a_model && has_a_length || could_be_degrees(store, axis));
     let is_settled = Projection::all(store).any(|map| map.axes() != Axes::Unknown) || is_angle(store, "y");
@@ -225,7 +275,7 @@ fn could_be_degrees(store: &Store, axis: &str) -> bool {
 
 pub(crate) fn is_angle(store: &Store, name: &str) -> bool {
     let Some(axis) = store.get(name).filter(|axis| length_of(axis).is_none()) else { return false };
-    let is_named_so = axis.name != name
+    let is_named_so = !axis.name.eq_ignore_ascii_case(name)
         || ["standard_name", "long_name"].into_iter().any(|key| says(axis, key, &["latitude", "longitude"]));
     let is_mapped_so = || Projection::all(store).any(|map| map.axes() == Axes::Degrees);
     // Names and projections outlive a conversion by hand, so they count only for numbers that could be degrees.

@@ -10,7 +10,7 @@ use zarrs::{
 };
 
 use super::{DESCRIPTION, arrays::array};
-use crate::{fitting, invalid, location::Location, store::Store};
+use crate::{fitting, invalid, location::Location, store::Store, units::OF_MODFLOW};
 
 /// The cells of a chunk along `y` and along `x`: about those of a block's window.
 const CHUNK_SIDE: u32 = 256;
@@ -21,9 +21,17 @@ pub struct ModelWriter {
 }
 
 impl ModelWriter {
-    /// Takes the size of each dimension, and the variables other than the dimensions that are coordinates.
-    pub fn create(store: &str, sizes: &[(&str, usize)], coordinates: &[&str]) -> Result<Self> {
-        let (location, attributes) = (Location::create(store)?, json!({ "coordinates": coordinates.join(" ") }));
+    /// Takes the size of each dimension, the other variables that are coordinates, and MODFLOW's units of length and time.
+    pub fn create(
+        store: &str,
+        sizes: &[(&str, usize)],
+        coordinates: &[&str],
+        units: [Option<&str>; 2],
+    ) -> Result<Self> {
+        let (location, mut attributes) = (Location::create(store)?, json!({ "coordinates": coordinates.join(" ") }));
+        for (key, unit) in OF_MODFLOW.into_iter().zip(units).filter(|(_, unit)| unit.is_some()) {
+            attributes[key] = json!(unit);
+        }
         location.write(
             DESCRIPTION,
             json!({ "zarr_format": 3, "node_type": "group", "attributes": attributes }).to_string(),

@@ -98,7 +98,9 @@ impl History {
                 }
                 first_heads.clone_from(&ground.initial_head);
             }
-            history.times.push(time - history.spin_up_until.unwrap_or(0.0));
+            // After a long spin-up, MODFLOW's clock has too few digits left for short steps.
+            let since_spin_up = history.times.last().unwrap_or(&0.0) + model.variables.value::<f64>("TDIS/DELT")?;
+            history.times.push(if history.spin_up_until.is_some() { since_spin_up } else { time });
             history.is_transient.push(!is_steady);
         }
         if !history.has_storage() && has_one_state {

@@ -122,7 +122,7 @@ pub fn import(library: &Library, folder: &Path, store: &Path, own_equations: boo
     confinement::check()?;
 
     if ground.is_layered {
-        store::write(&store, |draft| store::write_variables(draft, &ground, storage, &history, &packages))?;
+        store::write(&store, |draft| store::write_variables(draft, model, &ground, storage, &history, &packages))?;
     } else {
         let (tables, is_matched) =
             mesh::tables(model, &ground, &history.changes[0].1, history.solved.as_deref(), &mut refusals)?;

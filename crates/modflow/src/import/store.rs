@@ -10,7 +10,7 @@ use freewheel_layered::{ModelWriter, seal};
 use freewheel_model::sync_name;
 
 use super::{
-    Ground, History,
+    Ground, History, Model,
     ground::Storage,
     stresses::{Kind, Package},
 };
@@ -33,6 +33,7 @@ pub(super) fn write(path: &Path, fill: impl FnOnce(&str) -> freewheel_model::Res
 
 pub(super) fn write_variables(
     path: &str,
+    model: Model,
     ground: &Ground,
     storage: Option<Storage>,
     history: &History,
@@ -54,7 +55,7 @@ pub(super) fn write_variables(
         |systems: &[Kind]| systems[0].system().filter(|_| systems.len() > 1).map(|(dimension, _)| dimension);
     let mut sizes = vec![("layer", layers), ("y", rows), ("x", columns), ("well", wells.len()), ("time", times.len())];
     sizes.extend(groups.iter().filter_map(|systems| Some((dimension(systems)?, systems.len()))));
-    let store = ModelWriter::create(path, &sizes, &["dy", "dx"])?;
+    let store = ModelWriter::create(path, &sizes, &["dy", "dx"], units(model))?;
 
     store.write("layer", &["layer"], &Vec::from_iter((1..=layers).map(|layer| layer as f64)))?;
     for (axis, [centres, widths]) in [("y", &ground.y), ("x", &ground.x)] {
@@ -133,6 +134,16 @@ pub(super) fn write_variables(
         store.mark_as_fitted()?;
     }
     seal(path).map(drop)
+}
+
+/// `LENGTH_UNITS` and `TIME_UNITS`, where they are given.
+fn units(model: Model) -> [Option<&'static str>; 2] {
+    let named = |code: i32, names: &[&'static str]| names.get(usize::try_from(code - 1).ok()?).copied();
+    let time = model.variables.value("TDIS/ITMUNI").unwrap_or(0);
+    [
+        named(model.integer("DIS/LENUNI"), &["feet", "meters", "centimeters"]),
+        named(time, &["seconds", "minutes", "hours", "days", "years"]),
+    ]
 }
 
 /// From nodes to the first `length` cells: those of all layers, or of one layer for the whole of each column.
