@@ -55,3 +55,12 @@ A guest that had crashed used to be lent again unseen. That is now a breach.
 ## What is still held only by tests
 
 Dates and shortfalls of a job; MODFLOW, PETSc and object stores; projections and checksums; upgrades; short disks and rot in the catalog's replicas; a gap in a batch's table; floods by one user; names that stop resolving.
+
+## Runs on `95704dc2`
+
+An independent test ran 21 of the scenarios that had been run least, on seeds 27011001 to 27011021. Nineteen were clean.
+
+| Run | Broke | Cause |
+| --- | --- | --- |
+| `coordinators` 27011012 | S1: one list had seven jobs running on a model | Probably that a list of jobs mixed records of different moments, which the same test showed with no fault |
+| `power-cuts` 27011007 | G32: after three blackouts in a row, every worker got EIO from its label | The lab's. A mount namespace that another process makes keeps the shut-down file system alive, and mounting its file again gives that one. `unshare --mount sleep 30` beside a cut gave the same error. The lab now mounts a copy then |

@@ -39,6 +39,11 @@ class MainsLab(Lab):
     def _reboot(self, machine):
         machine.kill()
         wait_until(lambda: _succeeds("umount", machine.data), f"the disk of {machine} to be let go")
+        # Any mount namespace that was made meanwhile keeps the dead file system, and mounting its file again gives that one.
+        image = self._image(machine)
+        if subprocess.check_output(["losetup", "--associated", image]):
+            subprocess.run(["cp", "--sparse=always", image, copy := image.with_suffix(".copy")], check=True)
+            copy.replace(image)
         self._mount(machine)
 
     def _machine(self, *description):
