@@ -10,7 +10,7 @@ import pytest
 
 from host_site import stop
 from lab import wait_until
-from lab.build import program
+from lab.build import ROOT, program
 from operated_cluster import OperatedCluster
 from restored_site import RestoredSite
 from stored_cluster import SIZE, put_back
@@ -161,6 +161,22 @@ def test_nor_does_all_of_an_old_roster_and_what_the_late_know_can_be_brought_bac
     site.stop(*"abcde")
     site.restore("abcde", kept, "--prefer-backup", "--accept-loss").json()
     assert site.jobs() == [old, job] and site.run("verify", job).json()["verified"]
+
+
+@pytest.mark.parametrize("failures", [1, 1000])
+def test_what_a_late_machine_knows_is_kept_although_its_disk_gives_errors(site, tmp_path, monkeypatch, failures):
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", tmp_path / "open.so", ROOT / "tests/failing_open.c"], check=True)
+    site.open("abc")
+    site.stop(*"ab")
+    site.run("token", "add", "only-c-knows", "--role", "reader").json()
+    site.lose_etcd()
+    site.restore("ab", "--accept-loss").json()
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(tmp_path / "open.so")), patch.setenv("FAILURES", str(failures))
+        site.start("c")
+    site.await_workers(3)
+    (kept,) = site.folder.glob("data/c/0/catalog.passed-over-*")
+    assert b"only-c-knows" in kept.read_bytes()
 
 
 def test_a_backup_that_a_restore_has_left_out_is_neither_passed_over_nor_written_over(site, tmp_path):

@@ -14,6 +14,7 @@ Tests: `tests/test_copied_members.py::test_it_does_not_elect_one_that_is_behind`
 A member with a copy does not start. Once the others work without it, it sets the copy aside and joins anew. If most members have copies, etcd was put back or moved as a whole, and they start.
 
 **What no rule can do.** A disk that is rolled back beneath its file system has the old times too: [the design](../founding-etcd.md#what-no-member-can-know) shows that it cannot be refused. For that, and for an etcd that is put back as a whole, there is [the workers' lineage](X9-confirmation-told-before-it-is-remembered.md).
+Copies of most members could also be kept closed until every disk has come, as after a refused restore. That was not built, so W15's stale answers remain for them.
 
 **Cost.** A folder that was moved to another disk, or given to `chown -R`, passes for a copy. Its member joins anew, or waits if the others have no majority, until its operator removes the stamp.
 A folder has no stamp until this build has started on it. The members of a local cluster have none.

@@ -55,6 +55,15 @@ pub fn scan(path: &Path, mut visit: impl FnMut(Writes) -> io::Result<()>) -> io:
     Ok(extent)
 }
 
+/// For a file that may be about to be replaced, so an error of reading is tried again. `None` if there is no such file either.
+pub fn extent_of(path: &Path) -> io::Result<Option<Extent>> {
+    let attempt = || match scan(path, |_| Ok(())) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        scanned => scanned,
+    };
+    attempt().or_else(|_| attempt()).or_else(|_| attempt())
+}
+
 /// The entries whose keys are wanted.
 pub fn read(path: &Path, is_wanted: impl Fn(&str) -> bool) -> io::Result<Option<Backup>> {
     let mut backup = Backup::default();

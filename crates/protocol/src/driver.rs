@@ -264,6 +264,8 @@ pub struct Transaction {
     pub otherwise: Vec<String>,
     /// Reads may be answered by the nearest member alone, as of any revision no older than the last that this worker saw.
     pub may_lag: bool,
+    /// `reads` are of this earlier revision, in a store that keeps those. The outcome is unknown once that has been compacted.
+    pub as_of: Option<u64>,
 }
 
 impl Transaction {

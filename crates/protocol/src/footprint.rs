@@ -17,7 +17,9 @@ const FOLDED_COLUMN_BYTES: f64 = 240.0;
 /// A cell under the tiers of a grid, which expand nothing: its tile and its vectors, and each of the slots that a frame has for it.
 const CELL_BYTES: f64 = 65.0;
 const SLOT_BYTES: f64 = 55.0;
-/// So much more if it is nonlinear, and for each column of such cells.
+/// What a column takes is slight beside its cells, unless it has only one (journal/bugs/J6-admission-counts-too-little.md).
+const ONLY_LAYER_BYTES: f64 = 40.0;
+/// So much more for a cell that is nonlinear, and for each column of such cells.
 const NONLINEAR_BYTES: f64 = 20.0;
 const TANGENT_COLUMN_BYTES: f64 = 160.0;
 /// With no confined layer beneath it, water thins to sheets that take local solves.
@@ -95,7 +97,9 @@ impl<'a> Footprint<'a> {
                 let of_bodies = RAGGED_BYTES * f64::from(ragged_part).clamp(0.0, 1.0).powi(3);
                 in_frames(grid) + NONLINEAR_BYTES + of_column / f64::from(grid.layers) + of_bodies
             }
-            (Method::GridTiers, Some(grid)) if nonlinear.is_none() => in_frames(grid),
+            (Method::GridTiers, Some(grid)) if nonlinear.is_none() => {
+                in_frames(grid) + if grid.layers == 1 && origin.is_some() { ONLY_LAYER_BYTES } else { 0.0 }
+            }
             _ => self.row_bytes() + self.entries_per_row * working_bytes(method),
         };
         (rows * bytes) as u64

@@ -50,6 +50,7 @@ pub(super) struct Listing {
     pub catalog: Catalog,
     /// The jobs that are not archived, each with the revision of its record.
     pub recent: BTreeMap<JobId, u64>,
+    revision: u64,
 }
 
 impl Default for Listings {
@@ -64,9 +65,10 @@ impl Gateway {
     /// Its catalog has the records with these prefixes.
     pub(super) async fn listing(&self, prefixes: &[&str]) -> Result<Listing> {
         let prefixes = prefixes.iter().map(ToString::to_string).collect();
-        let (catalog, jobs) = self.handle.read_and_list(prefixes, Some(keys::JOBS), PATIENCE).await.map_err(unread)?;
+        let (catalog, jobs, revision) =
+            self.handle.read_and_list(prefixes, Some(keys::JOBS), PATIENCE).await.map_err(unread)?;
         let recent = jobs.iter().filter_map(|it| Some((JobId(it.key[keys::JOBS.len()..].parse().ok()?), it.revision)));
-        Ok(Listing { catalog, recent: recent.collect() })
+        Ok(Listing { catalog, recent: recent.collect(), revision })
     }
 
     /// Shows every job that is not archived, the oldest first.
@@ -78,7 +80,7 @@ impl Gateway {
         self.visit_jobs(listing, &Vec::from_iter(listing.recent.keys().copied()), each).await
     }
 
-    /// Shows these jobs in turn, each no older than the listing. Any that has been deleted since is left out.
+    /// Shows these jobs in turn, as they were at the listing.
     pub(super) async fn visit_jobs(
         &self,
         listing: &Listing,
@@ -99,7 +101,11 @@ impl Gateway {
                 let places =
                     |&id: &JobId| version(id).map(|_| keys::job(id)).into_iter().chain([keys::archived_job(id)]);
                 let wanted = Vec::from_iter(unknown.flat_map(places));
-                let records = if wanted.is_empty() { BTreeMap::new() } else { self.read_together(wanted).await?.jobs };
+                let records = if wanted.is_empty() {
+                    BTreeMap::new()
+                } else {
+                    self.handle.read_as_of(wanted, listing.revision, PATIENCE).await.map_err(unread)?.jobs
+                };
                 at_once = FIRST_READ.max(Page::next_limit(records.values().map(json_bytes)) as usize);
                 for (id, record) in records {
                     let job = Arc::new(Job::from(&*record));

@@ -40,6 +40,8 @@ pub enum Operation {
         serializable: bool,
         limit: u32,
         keys_only: bool,
+        /// 0 for the latest.
+        revision: u64,
         /// Whether what the limit leaves out is to be [read afterwards](super::paging).
         #[serde(skip)]
         reads_on: bool,
@@ -58,6 +60,7 @@ impl Operation {
             serializable: false,
             limit: 0,
             keys_only: false,
+            revision: 0,
             reads_on: false,
         }
     }
@@ -70,6 +73,7 @@ impl Operation {
             serializable,
             limit,
             keys_only: false,
+            revision: 0,
             reads_on: true,
         }
     }
@@ -77,7 +81,7 @@ impl Operation {
     /// The same without the values.
     pub fn list(prefix: &str, serializable: bool) -> Self {
         let (key, range_end) = (prefix.into(), Base64::beyond(prefix));
-        Self::Range { key, range_end, serializable, limit: Page::LONGEST, keys_only: true, reads_on: true }
+        Self::Range { key, range_end, serializable, limit: Page::LONGEST, keys_only: true, revision: 0, reads_on: true }
     }
 
     /// The first `limit` entries with this prefix, beginning at the key `from`.
@@ -88,8 +92,16 @@ impl Operation {
             serializable,
             limit,
             keys_only: false,
+            revision: 0,
             reads_on: false,
         }
+    }
+
+    pub fn at_revision(mut self, earlier: Option<u64>) -> Self {
+        if let Self::Range { revision, .. } = &mut self {
+            *revision = earlier.unwrap_or(0);
+        }
+        self
     }
 
     pub fn put(key: &str, value: Bytes) -> Self {

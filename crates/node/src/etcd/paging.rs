@@ -16,8 +16,9 @@ impl Gateway {
         let mut response: TxnResponse = self.call("kv/txn", txn, repeat).await?;
         let operations = if response.succeeded { &txn.success } else { &txn.failure };
         for (operation, answer) in operations.iter().zip(&mut response.responses) {
-            if let Operation::Range { range_end, keys_only, reads_on: true, .. } = operation {
-                self.read_on(&mut answer.response_range, range_end, *keys_only, response.header.revision).await?;
+            if let Operation::Range { range_end, keys_only, revision, reads_on: true, .. } = operation {
+                let revision = if *revision > 0 { *revision } else { response.header.revision };
+                self.read_on(&mut answer.response_range, range_end, *keys_only, revision).await?;
             }
         }
         Ok(response)

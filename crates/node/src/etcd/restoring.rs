@@ -108,7 +108,8 @@ impl Records {
             return Err(Error::Invalid(format!("etcd has no catalog under this prefix, {advice}")));
         };
         // A backup that is made every night must not put an etcd that was rolled back in the place of the last good one.
-        let former = path.is_file().then(|| catalog_file::scan(path, |_| Ok(())).ok()).flatten().flatten();
+        let former = if path.is_file() { catalog_file::extent_of(path) } else { Ok(None) };
+        let former = former.trying_to(format_args!("read {}, which may be a better backup", path.display()))?;
         if former.is_some_and(|former| former.cluster != backup.cluster || !summary.has(former.mark)) {
             return Err(Error::Invalid(format!(
                 "{} is a backup of another cluster, or has changes that etcd has forgotten, so it was kept; name another file",

@@ -112,6 +112,7 @@ async fn etcd_behaves_as_the_store_that_the_simulator_uses() {
         let guard = [current, current, 0, current + 1][step % 4];
         let value = if step == 60 { Some(large.clone()) } else { values[step % 3].clone() };
         let transaction = |base| Transaction {
+            as_of: None,
             listed: (step % 2 == 0).then_some("k/"),
             may_lag: false,
             page: None,

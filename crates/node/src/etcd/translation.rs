@@ -9,9 +9,9 @@ use super::{
 
 /// With an identity, it holds only in a store which has that one. If it does not hold, the first entry that it reads is the store's own.
 pub fn translate(prefix: &str, identity: Option<Identity>, transaction: &Transaction) -> Txn {
-    let Transaction { guard, writes, reads, page, listed, otherwise, may_lag } = transaction;
+    let Transaction { guard, writes, reads, page, listed, otherwise, may_lag, as_of } = transaction;
     let full = |key: &str| format!("{prefix}{key}");
-    let read = |prefix: &String| Operation::get_prefix(&full(prefix), *may_lag, Page::FIRST);
+    let read = |prefix: &String| Operation::get_prefix(&full(prefix), *may_lag, Page::FIRST).at_revision(*as_of);
     let write = |(key, value): &(String, Option<_>)| match value.clone() {
         Some(value) => Operation::put(&full(key), value),
         None => Operation::delete(&full(key)),

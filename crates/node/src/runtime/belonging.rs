@@ -68,11 +68,16 @@ pub async fn keep_what_was_passed_over(folder: &Folder, etcd: &Etcd) -> Result<(
     let read = Transaction { reads: Summary::KEYS.map(String::from).into(), ..Transaction::default() };
     let catalog = Catalog::decode(&persist(etcd, &read).await?.entries).map_err(Error::StoreUnreadable)?;
     let Some(stored) = Summary::of(catalog) else { return Ok(()) };
-    let (replica, accepts_the_store) = (folder.replica_path(), stored.lineage.includes(&folder.lineage()?));
-    let keeping = move |mark| match stored.lineage.has(mark) {
-        true => (!stored.has(mark)).then_some(Keeping::Moved),
+    let (replica, heard) = (folder.replica_path(), folder.lineage()?.mark());
+    let keeping = move |mark| match mark {
+        Some(mark) if stored.lineage.has(mark) => (!stored.has(mark)).then_some(Keeping::Moved),
         // etcd was rolled back, and a restore needs it where it is, or else this worker has run on such an etcd.
-        false => accepts_the_store.then_some(Keeping::Copied),
+        Some(_) => stored.lineage.has(heard).then_some(Keeping::Copied),
+        // It goes about as far as the folder's lineage, unless that has been lost.
+        None => {
+            let may_know_more = heard.version == 0 || stored.leaps.iter().any(|leap| heard.version < leap.to);
+            (may_know_more && stored.lineage.has(heard)).then_some(Keeping::Moved)
+        }
     };
     off_thread(move || passed_over::keep(&replica, keeping)).await
 }

@@ -123,18 +123,18 @@ impl Handle {
         Ok(self.read_and_list(prefixes, None, patience).await?.0)
     }
 
-    /// The same, and also the entries with the prefix `listed`, without their values.
+    /// The same, and also the entries with the prefix `listed`, without their values, and the revision.
     pub async fn read_and_list(
         &self,
         prefixes: Vec<String>,
         listed: Option<&'static str>,
         patience: Duration,
-    ) -> Result<(Catalog, Vec<Entry>), Refusal> {
+    ) -> Result<(Catalog, Vec<Entry>, u64), Refusal> {
         let (shelf, deadline) = (&self.0.services.shelf, Instant::now() + patience);
         let (known, is_a_list) = (shelf.lineage(), listed.is_some());
         let reads = [&prefixes[..], &[keys::LINEAGE.into()]].concat();
         let read = self.read_catalog(Transaction { reads, listed, ..Transaction::default() });
-        let (catalog, listed) = timeout_at(deadline, read).await.unwrap_or(Err(Refusal::Unavailable))?;
+        let (catalog, listed, revision) = timeout_at(deadline, read).await.unwrap_or(Err(Refusal::Unavailable))?;
         if !catalog.lineage.includes(&known) || shelf.remember(catalog.lineage.clone()).is_err() {
             self.0.commands.send(Command::Fail(Error::StoreRolledBack)).ok();
             return Err(Refusal::Unavailable);
@@ -143,7 +143,18 @@ impl Handle {
         timeout_at(deadline, self.await_witnesses(version))
             .await
             .unwrap_or(Err(Refusal::Unwitnessed))
-            .map(|()| (catalog, listed))
+            .map(|()| (catalog, listed, revision))
+    }
+
+    /// More records, as they were at the revision of such a read.
+    pub async fn read_as_of(
+        &self,
+        prefixes: Vec<String>,
+        revision: u64,
+        patience: Duration,
+    ) -> Result<Catalog, Refusal> {
+        let read = self.read_catalog(Transaction { reads: prefixes, as_of: Some(revision), ..Transaction::default() });
+        Ok(timeout(patience, read).await.unwrap_or(Err(Refusal::Unavailable))?.0)
     }
 
     /// The same as the nearest member of etcd has them, which may be out of date but takes no trip between sites.
@@ -151,11 +162,12 @@ impl Handle {
         Ok(self.read_catalog(Transaction { reads: prefixes, may_lag: true, ..Transaction::default() }).await?.0)
     }
 
-    async fn read_catalog(&self, read: Transaction) -> Result<(Catalog, Vec<Entry>), Refusal> {
+    async fn read_catalog(&self, read: Transaction) -> Result<(Catalog, Vec<Entry>, u64), Refusal> {
         let prefix = read.listed;
         let is_listed = |entry: &Entry| prefix.is_some_and(|prefix| entry.key.starts_with(prefix));
-        let (listed, whole): (Vec<_>, Vec<_>) = self.transact(read).await?.entries.into_iter().partition(is_listed);
-        Ok((Catalog::decode(&whole).map_err(|error| Refusal::Storage(error.to_string()))?, listed))
+        let Outcome { entries, revision, .. } = self.transact(read).await?;
+        let (listed, whole): (Vec<_>, Vec<_>) = entries.into_iter().partition(is_listed);
+        Ok((Catalog::decode(&whole).map_err(|error| Refusal::Storage(error.to_string()))?, listed, revision))
     }
 
     /// The workers that belong to the cluster, read linearizably.

@@ -36,7 +36,7 @@ impl Folder {
         }
         File::open(&to).and_then(|folder| folder.sync_all()).trying_to(format_args!("write to {}", to.display()))?;
         let [from, to] = [other, self].map(Self::replica_path);
-        let version = |path| catalog_file::scan(path, |_| Ok(())).ok().flatten().map(|extent| extent.mark.version);
+        let version = |path| catalog_file::extent_of(path).ok().flatten().map(|extent| extent.mark.version);
         if version(&from) > version(&to) {
             let taken = put(&from, &to).and_then(|()| File::open(self.path())?.sync_all());
             taken.trying_to(format_args!("take over {}", from.display()))?;

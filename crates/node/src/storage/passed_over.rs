@@ -17,11 +17,18 @@ pub enum Keeping {
     Copied,
 }
 
-pub fn keep(replica: &Path, keeping: impl Fn(Mark) -> Option<Keeping>) -> Result<()> {
-    let Some(extent) = catalog_file::scan(replica, |_| Ok(())).ok().flatten() else { return Ok(()) };
-    let (kept, draft) = (format!("{NAME}{}", extent.mark.version), replica.with_file_name(super::replica::DRAFT));
-    let kept = replica.with_file_name(kept);
-    let made = match keeping(extent.mark) {
+/// `keeping` is told where the replica ends, unless it cannot be read.
+pub fn keep(replica: &Path, keeping: impl Fn(Option<Mark>) -> Option<Keeping>) -> Result<()> {
+    let (version, keeping) = match catalog_file::extent_of(replica) {
+        Ok(None) => return Ok(()),
+        Ok(Some(extent)) => (extent.mark.version.to_string(), keeping(Some(extent.mark))),
+        Err(error) => {
+            tracing::warn!("cannot read {}: {error}", replica.display());
+            (format!("unread-{:.8}", crate::credentials::random()), keeping(None))
+        }
+    };
+    let [kept, draft] = [&format!("{NAME}{version}"), super::replica::DRAFT].map(|name| replica.with_file_name(name));
+    let made = match keeping {
         None => return Ok(()),
         Some(Keeping::Moved) => fs::rename(replica, &kept),
         Some(Keeping::Copied) => fs::copy(replica, &draft)
