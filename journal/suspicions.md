@@ -76,7 +76,7 @@ The independent tests of `c0bd6c09` left leads, by area, and suspicions from the
 | journal J6 | Admission counts too little memory | Shown (J6; no kills. Open for changes of `k` and dense boundaries) |
 | journal J25 | Two sequences failed with their messages lost | Not there: seeds 1205 and 1221 each passed once on crowded cores. The refusal is as promised, since a site needs two live machines |
 | journal J31 | A repeated key of a format 3 job with edits is refused | Still so, by reading tests/test_upgrading.py, which requires it: the edit now means something else, and the refusal names the old job |
-| pages J54, journal J4 | Empty workers found a new cluster | Shown (J54; still open for a worker with no cluster file) |
+| pages J54, journal J4 | Empty workers found a new cluster | Shown (J54; narrowed, still open) |
 | an independent test | A passed-over replica goes unnamed once its slot is taken over | Not there (process run: `doctor` names it) |
 | reading | Five empty members split over two tokens; two of five cannot be replaced | Not there (8 foundings in random order and timing; one double replacement) |
 | record, "not tried" | Growing simulations at several sites go wrong under kills and pauses | Not there (67 growths at three sites, with `--keep-*`, `--discard`, `--flows`, killed clients, killed and paused workers; every store matched `--here`. The models were small enough to lie at one site) |

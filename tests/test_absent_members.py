@@ -222,8 +222,8 @@ def test_a_restore_does_not_wait_for_a_site_that_was_forgotten(tmp_path):
         return b'"workers":4,"doubts"' in backup.read_bytes()
 
     with ThreeSites(tmp_path) as sites:
-        sites.open("ab-de-", "abde")
-        sites.describe("abcdef"), sites.start(*"cf"), sites.await_workers(6)
+        sites.open("abcdef", "abde")
+        sites.start(*"cf"), sites.await_workers(6)
         wait_until(lambda: not counts_four_workers(), "the catalog to count the new site")
         sites.stop(*"cf")
         for name in "fc":

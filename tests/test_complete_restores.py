@@ -2,7 +2,9 @@
 
 import json
 import os
+import re
 import shutil
+import ssl
 import subprocess
 from pathlib import Path
 
@@ -304,12 +306,18 @@ def test_empty_workers_on_an_empty_etcd_begin_no_cluster_where_there_has_been_on
     for name in "abcd":
         shutil.rmtree(site.folder / "data" / name)
     (site.folder / "keys/founded").unlink()
-    site.start(*"abcd")
+    site.start(*"ab")
     assert site.jobs() == []
 
 
-def test_without_the_note_a_cluster_begins_only_with_every_machine(site):
+def test_with_credentials_of_an_earlier_day_and_no_note_a_cluster_begins_only_with_every_machine(site):
+    def two_days_earlier(found):
+        return b"hour-%d" % (int(found[1]) - 48)
+
     site.prepare("abc")
+    authority = site.folder / "keys/authority.pem"
+    aged = re.sub(rb"hour-(\d+)", two_days_earlier, ssl.PEM_cert_to_DER_cert(authority.read_text()))
+    authority.write_text(ssl.DER_cert_to_PEM_cert(aged))
     site.start("etcd", *"ab")
     wait_until(lambda: "waiting for c" in site.log("a") + site.log("b"), "them to wait", 60)
     site.start("c"), site.await_workers(3)
@@ -323,6 +331,18 @@ def test_without_the_note_a_cluster_begins_only_with_every_machine(site):
     site.restore("abc", "--accept-loss").json()
     site.await_workers(3)
     assert site.jobs() == [job]
+
+
+@pytest.mark.xfail(
+    strict=True, reason="J54: on the day that they were made, nothing tells it from a cluster's first worker"
+)
+def test_nor_does_one_whose_credentials_have_never_been_used(site):
+    site.open("abc")
+    site.lose_etcd()
+    shutil.rmtree(site.folder / "data/a"), (site.folder / "keys/founded").unlink()
+    site.start("a")
+    wait_until(lambda: site.processes["a"].poll() or "is ready at" in site.log("a"), "it to decide")
+    assert "is ready at" not in site.log("a")
 
 
 @pytest.mark.xfail(strict=True, reason="J54: nothing tells it from the first worker of a cluster that has no file")

@@ -3,8 +3,8 @@
 //! An empty worker and an empty etcd look the same on a cluster's first day and after both have lost their disks. Only the
 //! credentials outlast that. Without the note the two would begin a new cluster, and deny all that the other machines hold.
 //!
-//! Credentials that are read-only, or were copied before their first use, have no note. So the lack of one proves nothing,
-//! and a cluster begins only once every machine has come with an empty folder.
+//! Credentials that are read-only, or were copied before their first use, have no note. So after their first day the lack of
+//! one proves nothing, and a cluster begins only once every machine has come with an empty folder.
 
 use std::{
     collections::BTreeSet,
@@ -27,7 +27,7 @@ const EMPTY_MACHINES: &str = "empty/";
 pub(crate) async fn await_every_machine(options: &NodeOptions) -> Result<()> {
     let NodeOptions { credentials, etcd, prefix, machine, all_machines, .. } = options;
     let records = Records::new(credentials, etcd, prefix);
-    if all_machines.is_empty() || Founded::new(credentials, etcd, &records.prefix).is_noted() {
+    if credentials.are_fresh || all_machines.is_empty() || Founded::new(credentials, etcd, &records.prefix).is_noted() {
         return Ok(());
     }
     check_members(credentials, etcd, &records.gateway, &records.prefix).await?;
