@@ -1,5 +1,6 @@
 """A member of etcd whose folder was put back from a copy does not vote before it has caught up."""
 
+import contextlib
 import os
 import shutil
 
@@ -22,7 +23,7 @@ def what_differs(copy, folder):
 
     def update(source, target):
         if not os.path.exists(target) or os.stat(source).st_mtime_ns != os.stat(target).st_mtime_ns:
-            shutil.copy2(source, target)
+            os.replace(shutil.copy2(source, f"{target}.new"), target)
 
     probe, written = folder.with_name("clock"), max(it.stat().st_mtime for it in copy.rglob("*"))
     wait_until(lambda: probe.touch() or probe.stat().st_mtime > written + 2, "the copy to be two seconds old")
@@ -70,6 +71,38 @@ def test_folders_may_be_moved_to_other_disks(sites, tmp_path):  # noqa: F811
     assert sites.jobs() == [job]
     sites.stop(B), sites.start(B)
     assert sites.jobs() == [job]
+
+
+def test_a_change_of_owner_makes_no_copy(sites, tmp_path):  # noqa: F811
+    job = sites.solve()
+    sites.stop(A, B, C)
+    for path in (tmp_path / "data/etcd-a").rglob("*"):
+        os.chown(path, os.geteuid(), -1)
+    sites.start(A, B)
+    assert sites.jobs() == [job]
+
+
+def test_two_of_five_that_were_moved_do_not_wait_for_each_other(tmp_path):
+    others = [f"etcd --site {site}" for site in "de"]
+    with ThreeSites(tmp_path) as five:
+        five.prepare("abcdef"), shutil.rmtree(tmp_path / "keys")
+        with five.file.open("a") as file:
+            file.writelines(f'[sites.{it}]\netcd = "127.0.0.{at}"\nmachines = {{}}\n' for at, it in enumerate("de", 4))
+        five.run("authority").json()
+        five.start("etcd", *others, *"abcdef"), five.await_workers(6)
+        five.stop(*others)
+        for site in "de":
+            move_to_another_disk(tmp_path / f"data/etcd-{site}")
+        stamps = {path: path.read_text() for path in tmp_path.glob("data/etcd-[de]/member/stamp")}
+
+        def have_started():
+            with contextlib.suppress(FileNotFoundError):
+                return all(path.read_text() != old and path.with_name("wal").exists() for path, old in stamps.items())
+
+        five.start(*others)
+        wait_until(have_started, "both to start")
+        five.stop(A, B)
+        five.run("load", "basin:side=20").json()
 
 
 def test_a_founder_that_dies_before_etcds_first_write_strands_no_other(tmp_path, monkeypatch):

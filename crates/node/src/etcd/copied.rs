@@ -1,14 +1,13 @@
 //! Whether a member's folder is the one in which it last ran, or a copy of it.
 //!
 //! A copy may lack what the member has since voted for and acknowledged. Its bytes cannot show that, but no program can
-//! copy the time at which a file's inode last changed. So the folder has an empty *anchor*, and a *stamp* with that time.
+//! copy the time at which a file was created. So the folder has an empty *anchor*, and a *stamp* with that time.
 
 use std::{
     fs::{self, File},
     io::{self, Write},
-    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    time::UNIX_EPOCH,
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use super::member::{STATE, files_in};
@@ -22,9 +21,11 @@ pub(super) fn stamp_in(folder: &Path) -> PathBuf {
 /// A folder without a stamp is an earlier build's, or its operator has vouched for it.
 pub fn is_a_copy(folder: &Path) -> bool {
     let Some(stamp) = fs::read_to_string(stamp_in(folder)).ok().filter(|it| it.ends_with('\n')) else { return false };
-    // `rsync` leaves the anchor alone, and gives the log its old time of writing.
+    // `rsync` leaves the anchor alone, and gives a new log its old time of writing.
     let log = files_in(folder, "wal").max().and_then(|path| path.metadata().ok());
-    time_of_the_anchor(folder).ok() != Some(stamp) || log.is_some_and(|log| log.ctime() > log.mtime() + 1)
+    time_of_the_anchor(folder).ok() != Some(stamp)
+        || log.and_then(|log| log.created().ok()?.duration_since(log.modified().ok()?).ok())
+            > Some(Duration::from_secs(1))
 }
 
 /// For a folder in which the member is about to run.
@@ -41,8 +42,11 @@ pub fn stamp_as_the_original(folder: &Path) -> io::Result<()> {
     stamp.write_all(time_of_the_anchor(folder)?.as_bytes()).and_then(|()| stamp.sync_all())
 }
 
+/// Of its creation and its writing. That of its inode's last change would take `chown` for a copy.
 fn time_of_the_anchor(folder: &Path) -> io::Result<String> {
-    folder.join(STATE).join(ANCHOR).metadata().map(|it| format!("{}.{:09}\n", it.ctime(), it.ctime_nsec()))
+    let anchor = folder.join(STATE).join(ANCHOR).metadata()?;
+    let nanoseconds = |time: SystemTime| time.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
+    Ok(format!("{} {}\n", anchor.created().map_or(0, nanoseconds), nanoseconds(anchor.modified()?)))
 }
 
 /// It stays within the folder, which may be a disk of its own. Returns where.

@@ -104,6 +104,11 @@ pub async fn hold_back_a_copy(
         () = most_have_copies => return Ok(()),
         () = the_others_work => {}
     }
+    // etcd adds no member while another is down, so two that were set aside would wait for each other. It follows their leader.
+    let clients = Vec::from_iter(others.iter().map(|member| member.client));
+    if all > 3 && roll_call::call(credentials, &clients).await.len() < all - 1 {
+        return Ok(());
+    }
     // It may be the others that have lost their folders, and this the last copy.
     super::check_returner(credentials, members, own, folder).await?;
     let aside = copied::set_aside(folder).trying_to(format_args!("write to {}", folder.display()))?;
