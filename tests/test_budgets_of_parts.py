@@ -52,6 +52,20 @@ def test_a_pocket_that_faint_rain_can_feed_is_not_called_hopeless(tmp_path, atte
         assert "time limit" in str(refusal) and "no solution" not in str(refusal)
 
 
+@pytest.mark.parametrize("datum, guess", [(1500.0, 3), (1500.0, -4), (0.0, 3)])
+@pytest.mark.parametrize("rain, blocks", [(0, 1), (0, 4), (0.03, 1)])
+def test_a_pond_behind_a_ridge_closes_its_own_budget(tmp_path, rain, datum, guess, blocks):
+    """Any rain falls on the ridge's near side, and runs down to the pond."""
+    model = weakly_held(plain(convertible=True, **WIDE_AND_THIN))
+    ridge = where(model, 200.0, columns=12, otherwise=0) + where(model, 300.0, columns=11, otherwise=0)
+    recharge = where(model, 2e-6, columns=slice(11), otherwise=0) + where(model, rain / 5000**2, 9, 12, otherwise=0)
+    model = wells(
+        model.assign(top=model.top + ridge, bottom=model.bottom + ridge, recharge=recharge), (5, 18, 2, -0.02)
+    )
+    found = heads(model, tmp_path, Frame(datum), blocks=blocks, x0=[datum + guess] * (2 * SIDE**2))
+    assert found[20, 20, 0] == pytest.approx((rain - 0.02) / 0.01, abs=3e-3)
+
+
 def with_idle_drains(model):
     """They are at 2 m, and all the island's heads are 0."""
     return weakly_held(model).assign(drain_elevation=where(model, 2.0, *ISLAND, 0), drain_conductance=1e3)

@@ -20,7 +20,7 @@ pub(super) struct Budget {
     /// The sum of what it gets and gives at any head, and the sum of the sizes of that.
     sources: f64,
     turnover: f64,
-    /// What its wells in water tables ask, and what its water tables held before the step.
+    /// What its wells in water tables ask, what its water tables held before the step, and what crosses its shores.
     at_stake: f64,
     /// The most that all else could take from it, and give it.
     most_taken: f64,
@@ -29,6 +29,8 @@ pub(super) struct Budget {
     most_leaked: f64,
     /// The most that could come over those of its shores which are not reported.
     pub most_spilt: f64,
+    /// Some boundary answers to its level, at these heads.
+    pub is_held: bool,
     /// Of its heads, from the datum.
     pub furthest: f64,
 }
@@ -49,9 +51,15 @@ impl Budget {
         (self.gain, self.sources, self.turnover) = (self.gain + rhs, self.sources + rhs, self.turnover + rhs.abs());
     }
 
+    /// Over a shore.
+    pub fn add_loss(&mut self, loss: f64) {
+        (self.gain, self.at_stake) = (self.gain - loss, self.at_stake + loss.abs());
+    }
+
     /// Takes in a boundary that gives and takes without limit, but not its flow.
     pub fn hold(&mut self, conductance: f64) {
         self.add_grip(conductance, [f64::INFINITY; 2]);
+        self.is_held = true;
         (self.most_taken, self.most_given) = (f64::INFINITY, f64::INFINITY);
     }
 
@@ -110,6 +118,7 @@ impl Budget {
             _ => [f64::INFINITY; 2],
         };
         self.add_grip(grip, reach);
+        self.is_held |= grip > 0.0 && matches!(term, Term::Boundary { .. }) && !own.is_sealed(head);
         self.merge(Self { most_taken, most_given, most_leaked, at_stake, ..Self::default() });
     }
 
@@ -127,6 +136,7 @@ impl Budget {
         self.most_given += other.most_given;
         self.most_leaked += other.most_leaked;
         self.most_spilt += other.most_spilt;
+        self.is_held |= other.is_held;
         self.furthest = self.furthest.max(other.furthest);
     }
 

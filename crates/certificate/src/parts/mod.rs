@@ -5,6 +5,7 @@
 //! equations, so it does not matter what a load knew of them.
 //!
 //! A *pocket* is a part only at these heads: dry cells cut it off. What they let through, to keep the equations regular, is no water.
+//! One that a boundary holds must balance too, with what crosses its shores.
 
 mod budget;
 mod grip;
@@ -22,7 +23,7 @@ use pieces::{Pieces, summed};
 use reading::Bodies;
 use serde::{Deserialize, Serialize};
 
-use crate::{Demand, Quantity, Residual, Size, Tolerance, rows::Rows, tolerance::USUAL};
+use crate::{Demand, Norm, Quantity, Residual, Size, Tolerance, rows::Rows, tolerance::USUAL};
 
 /// The rows' rounding excuses no level that is off by more than this part of the heads. That is a millimetre at 1,000 m.
 const FURTHEST_ASTRAY: f64 = 1e-6;
@@ -64,19 +65,16 @@ impl Parts {
 
 impl PartBudgets {
     pub fn of(rows @ Rows { patch, own, .. }: &Rows) -> Self {
-        let Bodies { labels, mut budgets, shores, spills, spilling_out, feet } = Bodies::of(rows);
+        let Bodies { labels, mut budgets, shores, spills, spilling_out, feet, crossings } = Bodies::of(rows);
         let body = |point: u32| labels[point as usize];
         let mut forest = Forest::new(budgets.len());
         shores.iter().for_each(|&[one, other]| forest.join(one as usize, other as usize));
         let (part_of, parts) = summed(&budgets, forest);
         let furthest = own.iter().fold(NEAR_DATUM, |most, head| most.max(head.abs()));
+        let open = |it: Budget| it.gain.abs() / it.scale(it.gain.abs(), furthest) - USUAL;
         let fault = |label: usize| {
             let part = parts[label];
-            let gap = if part.hangs_under_rivers() {
-                1.0
-            } else {
-                part.gain.abs() / part.scale(part.gain.abs(), furthest) - USUAL
-            };
+            let gap = if part.hangs_under_rivers() { 1.0 } else { open(part) };
             // A loose part is reported after all that have a fault, the furthest first.
             let least = if part.is_loose() { f64::MIN_POSITIVE * (1.0 + part.furthest) } else { 0.0 };
             gap.max(part.lopsided().map_or(least, |it| it.part()))
@@ -84,13 +82,24 @@ impl PartBudgets {
         let parts = Pieces::new(patch, |point| part_of[body(point) as usize], &parts, fault, &[], &[]);
 
         let mut trapped = 0.0;
-        let pockets = (!shores.is_empty()).then(|| {
+        let pockets = (!crossings.is_empty()).then(|| {
             let beyond = patch.neighbours.iter().flat_map(|it| it.imports[0].iter()).map(|&point| body(point));
             let shared = beyond.chain(spilling_out.iter().copied());
             trapped = spills::trapped(&spills, &budgets, shared.clone());
+            // Rows have counted the flows between their cells already.
+            if patch.stored_tile().is_some() {
+                let mut may_be_held = Vec::from_iter(budgets.iter().map(|it| it.is_held));
+                shared.clone().for_each(|label| may_be_held[label as usize] = true);
+                let counts = |&[point, _]: &[u32; 2]| (point as usize) < own.len() && may_be_held[body(point) as usize];
+                let pairs = crossings.iter().flat_map(|&[one, other]| [[one, other], [other, one]]);
+                reading::count_shores(pairs.filter(counts), rows, &labels, &mut budgets);
+            }
             let mut spills = spills::traced(&spills, &mut budgets, shared);
             reading::measure(&mut spills, rows, &labels, &feet);
-            let lack = |label: usize| budgets[label].overdrawn().map_or(0.0, |it| it.part());
+            let lack = |label: usize| {
+                let pocket = budgets[label];
+                pocket.overdrawn().map_or(0.0, |it| it.part()).max(if pocket.is_held { open(pocket) } else { 0.0 })
+            };
             Pieces::new(patch, body, &budgets, lack, &spills, &spilling_out)
         });
         Self([(patch.block, OfBlock { parts, pockets, trapped, is_tile: patch.stored_tile().is_some() })].into())
@@ -103,17 +112,22 @@ impl PartBudgets {
     /// Once every block is counted. The trickle through sealed cells may leave any part open.
     pub fn judge(&self, residual: &Residual) -> Parts {
         let (mut parts, _) = Pieces::joined(self.0.iter().map(|(&block, it)| (block, &it.parts)));
-        if !self.0.values().any(|it| it.is_tile) {
-            parts.iter_mut().for_each(|part| part.gain -= part.exported);
-        }
         let pockets = self.0.iter().map(|(&block, it)| (block, it.pockets.as_ref().unwrap_or(&it.parts)));
-        let (pockets, spills) = Pieces::joined(pockets);
+        let (mut pockets, spills) = Pieces::joined(pockets);
+        if !self.0.values().any(|it| it.is_tile) {
+            parts.iter_mut().chain(&mut pockets).for_each(|it| it.gain -= it.exported);
+        }
         let (head, trickle) = (residual.furthest_head(), residual.total_trickle());
         let rounding = |it: &Budget| residual.sum_of_floors().min(it.grip().yield_over(FURTHEST_ASTRAY * head));
         let gap = |it: &Budget| {
             let gap = it.gain.abs() - trickle - rounding(it);
             [gap, it.scale(gap, head)]
         };
+        // A boundary at its brink has no grip, so a trace over a shore would never pass. The whole model's tolerance is then enough.
+        let gaps_of_pockets = pockets.iter().filter(|it| it.is_held).map(|it| {
+            let [gap, scale] = gap(it);
+            [gap, if it.grip().is_firm() { scale } else { scale.max(residual.scale(Norm::Two)) }]
+        });
         let by_part = |one: &Lopsided, other: &Lopsided| one.part().total_cmp(&other.part());
         Parts {
             lopsided: parts.iter().filter_map(Budget::lopsided).max_by(by_part),
@@ -121,7 +135,7 @@ impl PartBudgets {
             trapped: self.0.values().map(|it| it.trapped).sum(),
             hangs_under_rivers: parts.iter().any(Budget::hangs_under_rivers),
             furthest_loose: parts.iter().filter(|it| it.is_loose()).map(|it| it.furthest).reduce(f64::max),
-            gap: parts.iter().map(gap).max_by(|[a, b], [c, d]| (a / b).total_cmp(&(c / d))),
+            gap: parts.iter().map(gap).chain(gaps_of_pockets).max_by(|[a, b], [c, d]| (a / b).total_cmp(&(c / d))),
         }
     }
 }

@@ -26,6 +26,8 @@ pub(super) struct Bodies {
     pub spilling_out: Vec<u32>,
     /// The own points that are at the foot of a spill, each with the label above it.
     pub feet: Vec<[u32; 2]>,
+    /// The points on either side of each shore that leads out of its group or out of the block.
+    pub crossings: Vec<[u32; 2]>,
 }
 
 struct Faces<'a> {
@@ -90,6 +92,19 @@ pub(super) fn measure(spills: &mut [Spill], rows: &Rows, labels: &[u32], feet: &
         }
     }
     spills.iter_mut().for_each(|it| it.most = sums[&[it.to, it.from]]);
+}
+
+/// Adds what crosses some shores, each from an own point to another, to the gains of the own points' bodies.
+pub(super) fn count_shores(pairs: impl Iterator<Item = [u32; 2]>, rows: &Rows, labels: &[u32], budgets: &mut [Budget]) {
+    let (mut equations, mut x) = (rows.patch.equations(), Vec::new());
+    for [point, other] in pairs {
+        let Equation { columns, nonlinear: Some((_, row)), .. } = equations.at(point as usize) else { continue };
+        x.clear();
+        x.extend(columns.iter().map(|&column| rows.x(column)));
+        let faces =
+            Term::all(row).filter(|term| matches!(term.beyond(), Some(Beyond::Entry(it)) if columns[it] == other));
+        budgets[labels[point as usize] as usize].add_loss(faces.map(|term| term.flow(row, &x).out.value()).sum());
+    }
 }
 
 /// Rows need not agree on the faces between them, so those flows are counted too, from differences of heads.
@@ -170,13 +185,15 @@ impl Faces<'_> {
             }
         }
         let (mut shores, mut feet, mut spilling_out) = (Vec::new(), Vec::new(), Vec::new());
+        let mut crossings = Vec::new();
         for (points, gets) in self.shores {
             let pair = points.map(|point| labels[point as usize]);
+            let is_own = points.map(|point| (point as usize) < self.rows.own.len());
+            crossings.extend((pair[0] != pair[1] || is_own[0] != is_own[1]).then_some(points));
             if pair[0] == pair[1] {
                 continue;
             }
             shores.push(pair);
-            let is_own = points.map(|point| (point as usize) < self.rows.own.len());
             match gets.iter().position(|&gets| gets) {
                 Some(to) if is_own[to] => feet.push([points[to], pair[1 - to]]),
                 Some(to) if is_own[1 - to] => spilling_out.push(pair[1 - to]),
@@ -189,6 +206,6 @@ impl Faces<'_> {
         spills.sort_unstable();
         spills.dedup();
         let spills = spills.into_iter().map(|[to, from]| Spill { to, from, most: f64::INFINITY }).collect();
-        Bodies { labels, budgets, shores, spills, spilling_out, feet }
+        Bodies { labels, budgets, shores, spills, spilling_out, feet, crossings }
     }
 }
