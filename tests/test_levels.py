@@ -182,3 +182,9 @@ def test_tables_of_such_slopes_are_cut_to_suit_the_default_method(tmp_path, seed
     tables = save_tables(draw(seed), tmp_path / "tables", cells_of(draw(seed), "initial_head"), None)
     job = command("solve", tables, "--blocks", blocks, "--time-limit", 120, "--json").json()
     assert job["certified"] and job["method"] == "nonlinear-tiers"
+
+
+@pytest.mark.xfail(strict=True, reason="N703: they differ by metres")
+def test_four_runs_of_one_random_aquifer_agree():
+    outcome = trial(9053, time_limit_s=10, most_runs=4)
+    assert outcome.spread < 1e-3 and not outcome.missed
