@@ -110,6 +110,19 @@ The independent tests of `c0bd6c09` left leads, by area, and suspicions from the
 | pages J95 | `verify` trusts a fence's bound | Shown (J95, open) by changing the record |
 | pages J96 | Sound systems are not certified | Shown for `b = 0` in `Solver` (J96). Not there: 8 aquifers wholly at rest, and 4 meshes graded by 1e6, each in four blocks. Rock 1e15 times tighter was not tried |
 | journal J15 | Dry terraces get no bound of 1 mm | Still so on seeds 208, 218, 228 and 238, with no wrong answer. Three end at once and name water that nothing holds, where no such bound exists. Seed 218 stepped down to gauss-seidel and ran out its 40 s; not traced |
+| journal J8 | `drain` after gateways are removed | Shown (J8), with a change of address for the change of id |
+| journal J11 | A block with two versions and no manifest never crosses | Shown (J11) with planted files. Seed 5001098 is clean |
+| journal J13 | A job on an older format's model stays paused after a load | Not there: `test_a_job_whose_rows_are_lost_moves_to_the_twin` passes. Not run with islands; by reading, `are_twins` compares no rows of an outdated model |
+| journal J24 | Files with higher numbers hold up a drain | Shown (J24) with planted files |
+| journal J27 | Files of an unfinished twin outlive all models | Not there: `rebalance` was killed at its first file, the model deleted, and every file went |
+| pages J79 | Unmounted disks' results are called lost | Shown (J79) |
+| pages J84 | Two workers on one host count as two machines | Shown (J84) for containers |
+| reading | A drain ignores a passed-over replica | Shown (N685) |
+| an independent test | A drain of one of two machines fails | It must, but it also stopped the site (N686) |
+| reading | A forgotten worker is expected back | Shown (N687) |
+| reading | A manifest on a hung disk is not asked for again | N688, by reading and in the simulator |
+| reading | CP2 fails for models with two copies | Shown (N684). The promise and that code were the same at `c0bd6c09` |
+| `lost-racks` 27010964 | `verify` of an adjoint is silent | Not repeated, and not traced: that seed was clean again. With an adjoint's rows gone everywhere and three machines destroyed, rebuilt or forgotten, `verify` failed in 0.1 s |
 | journal and pages | J5, J6, J8, J9, J10, J11, J12, J13, J14, J15, J16, J17, J18, J19, J20, J21, J22, J23, J24, J25, J26, J27, J28, J29, J30, J31, J59, J68, J69, J71, J72, J73, J79, J84, J86, J89, J94, J95, J96, J97, J98 | Not tried |
 | pages J61 | Models of earlier formats keep their hollows, dropped faces, perched cells, observations and false amplifications | Not tried |
 | core, connectors, reports, services, backups, restoring | Their other leads | Not tried |

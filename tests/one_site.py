@@ -62,7 +62,7 @@ def pause(workers):
 
 
 def take_away(blobs, losers):
-    """Kills these workers. The first loses its disk, and the others only these blobs, since a model has two copies."""
+    """Kills these workers. The first loses its disk, and the others only these blobs, so that the model stays whole."""
     pause(losers)
     losers[0].wipe()
     for loser in losers[1:]:

@@ -82,3 +82,37 @@ def test_a_worker_with_a_new_disk_is_drained_once_the_archived_result_that_was_l
         assert site.run("drain", leaver.machine, "--patience", 5).status != 0
         site.run("delete", "--job", job["id"]).json()
         assert leaver.process.wait(60) == 0
+
+
+def test_a_result_is_not_called_lost_until_the_disks_that_are_not_mounted_are_forgotten(tmp_path, copies):
+    def loss():
+        return site.run("status", job["id"], "--live").json().get("loss") or {}
+
+    def refusal():
+        return site.run("fetch", job["id"], "--out", tmp_path / "x.npy").json(1)["error"]["message"]
+
+    def restart(change):
+        pause(holders)
+        for worker in holders:
+            worker.kill(), change(worker)
+        site.start(*holders)
+
+    with OneSite(tmp_path, "abcd") as site:
+        job = site.solve()
+        *holders, _ = site.closest_holders(job, copies)
+        restart(lambda worker: worker.data.rename(worker.data.with_name("away")))
+        told = wait_until(lambda: "mounted" in (it := loss()).get("message", "") and it, "every worker to answer")
+        assert not told["for_good"] and "delete" not in told["message"] and "lost" not in refusal()
+        assert {*told["without_their_disks"]} == {worker.id for worker in holders}
+
+        for worker in holders:
+            assert not loss()["for_good"]
+            wait_until(lambda worker=worker: site.run("forget", worker.machine).status == 0, "its disk to be given up")
+        wait_until(lambda: loss().get("for_good"), "the loss to be final")
+        assert "is lost" in refusal() and len(site.ask("GET", "/v1/workers")) == 4
+        restart(lambda _: None)
+        wait_until(lambda: loss().get("for_good"), "it to stay so")
+
+        restart(lambda worker: (worker.wipe(), worker.data.with_name("away").rename(worker.data)))
+        wait_until(lambda: not loss(), "the blocks to be found")
+        assert site.verifies(job)

@@ -2,6 +2,7 @@
 
 import inspect
 import re
+import shutil
 import subprocess
 
 import numpy as np
@@ -195,3 +196,18 @@ def test_python_has_every_option_of_the_command(command, functions, otherwise):
     of_the_connection = {"json", "cluster", "near", "api", "credentials", "patience"}
     assert len(flags) > 15
     assert flags - {it.removesuffix("_s") for it in taken} - of_the_connection <= set(otherwise.split())
+
+
+def test_a_batch_is_observed_anew_once_the_table_of_observations_has_changed(connected, tmp_path):
+    def observed():
+        observe = [{"table": "observations"}]
+        return series.batch(tmp_path.name, {"base": {}}, observe=observe, cluster=connected).observed.values.ravel()
+
+    places = {"observation_x": [250.0, 850], "observation_y": [350.0, 650], "observation_layer": [1, 1]}
+    model = valley().drop_dims("observation", errors="ignore")
+    model = model.assign({name: ("observation", values) for name, values in places.items()})
+    connected.load(tmp_path.name, store := write(model, tmp_path / "valley.zarr"))
+    before = observed()
+    shutil.rmtree(store), write(model.isel(observation=[1, 0]), store)
+    assert abs(before[0] - before[1]) > 1e-3
+    np.testing.assert_allclose(observed(), before[::-1], atol=1e-5)

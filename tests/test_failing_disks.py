@@ -68,7 +68,7 @@ def test_the_last_of_three_copies_outlives_errors_of_reading_and_holds_up_a_drai
         job, (keeper, *losers) = site.solve(), site.workers
         last = set().union(*(worker.blobs(job["snapshot"]) for worker in site.workers))
         wait_until(lambda: site.fewest_copies(last) == 3, "the third copies")
-        # The model has only two copies, so the others lose nothing but the result.
+        # The model is to stay whole, so the others lose nothing but the result.
         for loser in losers:
             loser.kill()
             for blob in loser.blobs(job["snapshot"]):

@@ -90,6 +90,8 @@ def test_every_copy_is_in_place_again_once_all_that_the_doctor_calls_lost_is_men
         job = strand(cluster, cluster.run("submit", "basin", "--wait", "--max-error", 1e-3).json(), 1, copies)
         cluster.destroy(cluster.at(1))
         cluster.run("cluster", "up").json()
+        wait_until(lambda: any(it["without_their_disks"] for it in cluster.ask("GET", "/v1/losses")), "the new disks")
+        cluster.run("forget", "site1").json()
         wait_until(lambda: lost() == {None, job}, "the model and the result to be called lost")
         load()
         wait_until(lambda: lost() == {job}, "the model to be whole")

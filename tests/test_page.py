@@ -16,8 +16,9 @@ COLOURS = """canvas => {
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     with pytest.MonkeyPatch.context() as patch:
-        # A job that lost both holders of a block would otherwise get it from the other site, and not pause.
+        # A job that lost both holders of a block would otherwise get it from a spare, and not pause.
         patch.setenv("FREEWHEEL_OFF_SITE_MBIT", "0")
+        patch.setenv("FREEWHEEL_NO_THIRD_COPIES", "true")
         with LocalCluster(tmp_path_factory.mktemp("home"), "--sites", 2, "--workers", 6) as cluster:
             cluster.run("load", "basin:side=96", "--name", "<b>basin</b>", "--blocks", 12).json()
             yield cluster

@@ -168,7 +168,8 @@ def test_last_is_a_job_that_has_moved_even_once_its_first_model_is_deleted(tmp_p
         assert cluster.run("submit", "basin", "--from-job", "last", "--wait").json()["from_job"] == moved["id"]
 
 
-def test_a_simulation_that_has_grown_begins_anew_on_its_twin(tmp_path):
+@pytest.mark.parametrize("has_crossed", [False, True])
+def test_a_simulation_that_has_grown_is_solved_on_its_twin(tmp_path, has_crossed):
     whole = through([1, 2, 3, 4], valley())
     with Sites(tmp_path, "--sites=3", "--workers=6") as cluster:
 
@@ -178,7 +179,14 @@ def test_a_simulation_that_has_grown_begins_anew_on_its_twin(tmp_path):
         simulate(whole.isel(time=slice(2))).json()
         cluster.await_spares([job := simulate(whole.isel(time=slice(3))).json()])
         layout = cluster.ask("GET", f"/v1/models/{job['model']}/layout")
-        cluster.destroy(cluster.at(int(layout["sites"][layout["blocks"][0]["site"]].removeprefix("site"))))
+        site = int(layout["sites"][layout["blocks"][0]["site"]].removeprefix("site"))
+        if not has_crossed:
+            cluster.stop(*cluster.workers)
+            for path in cluster.folder.glob(f"*/data/blobs/{job['snapshot']}-*"):
+                path.unlink()
+            for name in {*cluster.workers} - {*cluster.at(site)}:
+                cluster.start(name)
+        cluster.destroy(cluster.at(site))
         wait_until(lambda: any(site["absent"] for site in cluster.run("workers").json()["sites"]), "its absence")
         twin = cluster.run("rebalance", "days").json()["id"]
         assert "its k has changed" in refusal(simulate(whole.assign(k=6.0)).lines[-1])
@@ -187,7 +195,6 @@ def test_a_simulation_that_has_grown_begins_anew_on_its_twin(tmp_path):
         assert heads(cluster, last)[6 * 12 + 8] == pytest.approx(true_head(whole))
 
 
-@pytest.mark.xfail(strict=True, raises=Breach, reason="J91: a simulation is tied to the sites of its first model")
 def test_a_simulation_goes_on_from_the_spares_of_its_last_heads(tmp_path):
     whole = through([1, 2, 3], valley())
     with Sites(tmp_path, "--sites=3", "--workers=6") as cluster:
@@ -198,8 +205,43 @@ def test_a_simulation_goes_on_from_the_spares_of_its_last_heads(tmp_path):
         wait_until(lambda: any(site["absent"] for site in cluster.run("workers").json()["sites"]), "its absence")
         cluster.run("rebalance", "days").json()
         last = cluster.run("simulate", write_anew(whole, tmp_path / "days.zarr")).json()
+        assert last["from_job"] == job["id"]
+
+
+@pytest.mark.parametrize("afterwards", ["forgotten", "rebuilt"])
+def test_a_daily_store_of_heads_grows_on_without_a_site(tmp_path, afterwards):
+    whole, out = transient(plain(300), [30, 60, 90, 120, 150]), tmp_path / "heads.zarr"
+    with Sites(tmp_path, "--sites=3", "--workers=6") as cluster:
+
+        def simulate(steps):
+            store = write_anew(whole.isel(time=slice(steps)), tmp_path / "days.zarr")
+            last = cluster.run("simulate", store, "--out", out, "--discard").json()
+            assert cluster.run("verify", last["id"]).json()["verified"]
+            return last
+
+        cluster.await_spares([before := simulate(2)])
+        cluster.destroy(cluster.at(2))
+        wait_until(lambda: any(site["absent"] for site in cluster.run("workers").json()["sites"]), "its absence")
+        twin = cluster.run("rebalance", "days").json()["id"]
+        without = simulate(4)
+        assert without["model"] == twin and cluster.ask("GET", "/v1/simulations/days")["certified"][1] == before["id"]
+        cluster.run(*(["forget", "site2"] if afterwards == "forgotten" else ["cluster", "up"])).json()
+        assert simulate(5)["from_job"] == without["id"]
+        cluster.run("simulate", tmp_path / "days.zarr", "--name", "whole", "--out", tmp_path / "whole.zarr").json()
+        np.testing.assert_allclose(xr.open_zarr(out)["head"], xr.open_zarr(tmp_path / "whole.zarr")["head"], atol=1e-4)
+
+
+@pytest.mark.xfail(strict=True, raises=Breach, reason="J91: a step that is under way stays with its site")
+def test_a_simulation_moves_in_the_middle_of_a_step(tmp_path):
+    with Sites(tmp_path, "--sites=3", "--workers=6") as cluster:
+        endless = "--method", "gauss-seidel", "--rtol", 1e-30, "--status-share", 0, "--detach"
+        cluster.run("simulate", write_anew(transient(plain(300), [30, 60]), tmp_path / "days.zarr"), *endless).json()
+        wait_until(lambda: cluster.ask("GET", "/v1/jobs"), "its first step")
+        cluster.destroy(cluster.at(2))
+        wait_until(lambda: any(site["absent"] for site in cluster.run("workers").json()["sites"]), "its absence")
+        twin = cluster.run("rebalance", "days").json()["id"]
         with promised():
-            assert last["from_job"] == job["id"]
+            wait_until(lambda: twin in {job["model"] for job in cluster.ask("GET", "/v1/jobs")}, "it to move", 15)
 
 
 def test_a_simulation_grows_on_after_a_rebalance(tmp_path):

@@ -1,8 +1,10 @@
 """A result goes only when nobody needs it and what replaces it is as safe, and retention counts like with like."""
 
+import http.client
 import json
 import os
 import signal
+import ssl
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -248,7 +250,39 @@ def test_a_killed_readers_hanging_up_does_not_drop_the_one_that_takes_its_place(
         assert paused.returncode == 0 and len(list((tmp_path / "paused").glob("*.npy"))) == 20
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="N654: no worker saw its connection close")
+def begin_with_a_reader_elsewhere(cluster, tmp_path):
+    """Gives the command, its model, and the path and the body with which a reader on another machine joins it."""
+    basin = cluster.run("load", "basin:side=16").json()["name"]
+    command = "series", basin, saved(tmp_path / "plan.json", {"scenarios": [{"night": 1}, {"night": 2}]})
+    path = f"/v1/series/{cluster.run(*command, '--detach').json()['id']}/collecting"
+    return command, basin, path, {"reader": 7, "from": 0}
+
+
+def test_a_reader_whose_hanging_up_overtakes_its_joining_holds_nothing(operated, tmp_path):
+    def is_reading():
+        return json.loads(operated.records()[f"catalog/series/{int(path.split('/')[3]):020}"]).get("readers")
+
+    command, basin, path, joining = begin_with_a_reader_elsewhere(operated, tmp_path)
+    context = ssl.create_default_context(cafile=operated.authority)
+    connection = http.client.HTTPSConnection(operated.apis[0].removeprefix("https://"), context=context)
+    headers = {"Authorization": f"Bearer {operated.token}", "Content-Type": "application/json"}
+    connection.request("POST", path, json.dumps(joining | {"lingers": True}), headers)
+    wait_until(is_reading, "it to join")
+    connection.close()
+    wait_until(lambda: not is_reading(), "it to be seen off")
+    operated.ask("POST", path, joining)
+    jobs = ids(operated.run(*command, "--discard"))
+    wait_until(lambda: stored(operated, basin)[0].isdisjoint(jobs), "the members to go")
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="N654: nobody can tell it from one that is paused")
+def test_a_reader_that_died_unseen_on_another_machine_holds_nothing(operated, tmp_path):
+    command, basin, path, joining = begin_with_a_reader_elsewhere(operated, tmp_path)
+    operated.ask("POST", path, joining)
+    jobs = ids(operated.run(*command, "--discard"))
+    wait_until(lambda: stored(operated, basin)[0].isdisjoint(jobs), "the members to go", 10)
+
+
 def test_a_reader_that_died_unseen_holds_nothing(operated, tmp_path):
     cluster, basin = operated, operated.run("load", "basin:side=16").json()["name"]
     command = "series", basin, saved(tmp_path / "plan.json", {"scenarios": [{"night": at} for at in range(1, 21)]})

@@ -11,6 +11,7 @@ import xarray as xr
 
 import freewheel
 from lab import wait_until
+from open_bugs import Breach, promised
 from operated_cluster import OperatedCluster
 from support import aquifer, save_system
 from support import freewheel as run_plainly
@@ -266,3 +267,44 @@ def test_a_lost_manifest_is_found_again_among_other_versions_of_its_blocks(tmp_p
             shutil.copy(path, path.with_name(f"{job['snapshot']}-{path.name.split('-', 1)[1]}"))
         cluster.up().json()
         assert cluster.fetched(job) == before
+
+
+@pytest.mark.parametrize(("sites", "machines"), [(1, 2), (2, 3)])
+def test_a_result_on_a_model_that_workers_made_survives_as_many_machines_as_any(tmp_path, sites, machines):
+    with Sites(tmp_path, f"--sites={sites}", f"--workers={3 * sites}") as cluster:
+        cluster.run("load", "basin:side=40", "--blocks", 6).json()
+        cluster.run("load", write(archipelago(96), tmp_path / "isles.zarr"), "--blocks", 6).json()
+        jobs = [cluster.run("submit", name, "--wait").json() for name in ("basin", "isles")]
+        before = [cluster.fetched(job) for job in jobs]
+        wait_until(lambda: all(cluster.survives(job).get("machines") == machines for job in jobs), "the spares")
+        cluster.destroy(sorted(cluster.holders(jobs[1]["model"] + 1)[0])[:machines])
+        assert [cluster.fetched(job) for job in jobs] == before
+
+
+UNREAD = pytest.mark.xfail(strict=True, raises=Breach, reason="J11: only a reader can tell which version counts")
+
+
+@pytest.mark.parametrize("is_read", [True, pytest.param(False, marks=UNREAD)])
+def test_a_block_with_two_versions_crosses_though_its_manifest_was_lost(tmp_path, is_read):
+    def files(job, block):
+        return [*cluster.folder.glob(f"*/data/blobs/{job['snapshot']}-{block}-*")]
+
+    def is_in_etcd():
+        return any("manifest" in key and key.endswith(str(job["snapshot"])) for key in cluster.records())
+
+    with Sites(tmp_path, "--sites=2", "--workers=6") as cluster:
+        cluster.restart(lambda _: {"off-site-mbit": 0})
+        cluster.run("load", "basin:side=30", "--blocks", 1).json()
+        job, other, *_ = [cluster.run("submit", "basin", "--night", night, "--wait").json() for night in range(8)]
+        wait_until(lambda: not is_in_etcd(), "its manifest to be filed")
+        before = cluster.fetched(job)
+        cluster.stop(*cluster.workers)
+        rival = files(other, 0)[0]
+        shutil.copy(rival, rival.with_name(f"{job['snapshot']}-{rival.name.split('-', 1)[1]}"))
+        for path in files(job, MANIFEST):
+            path.unlink()
+        cluster.up().json()
+        cluster.await_spares([other])
+        assert not is_read or cluster.fetched(job) == before
+        with promised():
+            wait_until(lambda: cluster.survives(job).get("site"), "it to cross", 90 if is_read else 10)

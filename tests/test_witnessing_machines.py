@@ -102,6 +102,8 @@ def test_a_worker_that_drains_hands_over_what_an_accepted_backup_lacks(tmp_path)
 
         held = files("worker1")
         assert any(name.startswith(f"{job['snapshot']}-") for name in held)
+        for replica in cluster.data("worker1").glob("catalog.passed-over-*"):
+            replica.rename(tmp_path / replica.name)
         cluster.run("drain", "worker1").json()
         assert leaver.wait(60) == 0 and held <= files("worker2") & files("worker3")
 

@@ -4,15 +4,18 @@ Status: open
 
 Found by: an independent reading of the manual.
 
-Tests: `tests/test_rebalancing.py::test_a_simulation_goes_on_from_the_spares_of_its_last_heads`, `tests/test_rebalancing.py::test_jobs_whose_requests_are_not_kept_move_with_the_spares_of_their_right_hand_sides`
+Tests: `tests/test_rebalancing.py::test_a_simulation_moves_in_the_middle_of_a_step`, `tests/test_rebalancing.py::test_a_simulation_goes_on_from_the_spares_of_its_last_heads`, `tests/test_rebalancing.py::test_a_daily_store_of_heads_grows_on_without_a_site`, `tests/test_rebalancing.py::test_jobs_whose_requests_are_not_kept_move_with_the_spares_of_their_right_hand_sides`
 
-**How it shows.** Once a site is lost, a simulation must begin anew, even if its last heads have spares at the other sites. A job with `--rhs`, or with over 16 KiB of edits, waited for a person too.
+**How it showed.** Once a site was lost, a simulation had to begin anew, even if its last heads had spares at the other sites. A job with `--rhs`, or with over 16 KiB of edits, waited for a person too.
 
-**Cause.** A job moved only if the cluster had its request, to make its right-hand side again. That of an unfinished job had no spares. A chain is tied to the sites of its first model.
+**Cause.** A job moved only if the cluster had its request, to make its right-hand side again. That of an unfinished job had no spares. A chain was tied to the sites of its first model.
 
 **Fixed in part.** Such a job's right-hand side now gets spares at other sites, and is copied from them to the twin. It costs the links that vector, which a result would have sent later anyway.
 
+A simulation with no step under way, such as one that grows daily, goes on. Its record stays with its first model, so its store of heads still grows. The attempt moves to the twin as a batch does, and its first step copies the last heads. A later attempt goes back in the same way if the site has returned.
+
 **What is left.**
-- Time steps. Nothing was built. A simulation's record, readers and exports all go by one model, and would have to span two. And while it runs, its last heads have seldom crossed, so it would have to take back certified steps.
-- A job with over 16 KiB of edits, some of them to the matrix. Its edited model has no twin until its submission is repeated.
+- A step that is under way. Its job would need another key, and so another attempt, which ends every command that follows the simulation. Cancelling first does the same by hand. And while it runs, its last heads have seldom crossed, so it would have to take back certified steps.
+- Time steps in a batch, and those of `simulate --send`. Nothing was built.
+- A job with over 16 KiB of edits, some of them to the matrix. Its edited model has no twin until its submission is repeated. Nothing was built.
 - A right-hand side that had not crossed. Its only copies were at the lost site.

@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: an independent review of growing simulations.
 
-Tests: `tests/test_rebalancing.py::test_a_simulation_that_has_grown_begins_anew_on_its_twin`
+Tests: `tests/test_rebalancing.py::test_a_simulation_that_has_grown_is_solved_on_its_twin`
 
 **How it showed.** A simulation grew, a site was lost, and `rebalance` gave its model a twin. `simulate` then refused the store as "other data", for good.
 

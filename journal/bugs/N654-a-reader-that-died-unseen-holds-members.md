@@ -4,10 +4,12 @@ Status: open
 
 Found by: [the check of the promises](../audit.md).
 
-Tests: `tests/test_retention.py::test_a_reader_that_died_unseen_holds_nothing`
+Tests: `tests/test_retention.py::test_a_reader_that_died_unseen_on_another_machine_holds_nothing`, `tests/test_retention.py::test_a_reader_that_died_unseen_holds_nothing`, `tests/test_retention.py::test_a_reader_whose_hanging_up_overtakes_its_joining_holds_nothing`
 
-**How it shows.** `usurpers` 27010975 and `lost-racks` 27010982 broke T11. An ensemble with `--discard` was killed twice and then succeeded, and its jobs were still there at the end of the run. Nothing is lost.
+**How it showed.** `usurpers` 27010975 and `lost-racks` 27010982 broke T11. An ensemble with `--discard` was killed twice and then succeeded, and its jobs were still there at the end of the run. Nothing is lost.
 
-**Cause.** A dead reader is waited for ten minutes unless a worker sees its connection close. In the first run a worker died in the same instant. The second is not traced: a hanging up may overtake the reader's own joining.
+**Cause.** A dead reader is waited for ten minutes unless a worker sees its connection close. In the first run a worker died in the same instant. And a request that arrived after the hanging up made it a reader again.
 
-**Tried.** N583's fix covers a death that is seen. A shorter silence would take its members from a reader that is only paused.
+**Fixed in part.** A command that discards drops every reader of its own machine whose name the kernel has freed. A worker that saw a hanging up tells of it again 5 and 30 s later.
+
+**What is left.** A reader on another machine that dies unseen. All that the cluster hears of it is what it hears of one that is paused or cut off, and a shorter silence would take that one's members.

@@ -104,7 +104,7 @@ def what_is_out_of_reach_is_neither_safe_nor_lost(j: Judge) -> None:
         j.check("CP18", not entry["is_released"], f"at {entry['t1']:.0f} s a drain gave 0, with etcd lost")
     safe = {it["job"] for ruin in j.h.of("destruction") for it in ruin["results"] if it["site_with_equations"]}
     for entry in (it for it in granted(j, "losses") if it.get("is_a_site_off")):
-        lost = sorted(safe & {it["job"] for it in entry["answer"] if it["for_good"]})
+        lost = sorted(safe & {it["job"] for it in entry["answer"] if it["for_good"] or it.get("without_their_disks")})
         j.check("CP19", not lost, f"the jobs {lost} were called lost while a site with their spares was off")
 
 

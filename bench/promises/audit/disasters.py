@@ -220,7 +220,8 @@ def start_afresh(run):
         users.post("cancel", f"/v1/jobs/{job['id']}/cancel", job=job["id"], seconds=20)
     rec.side_by_side(lambda model: users.load(model, seconds=20, user=users.owner[model]), users.owner, 3)
     rebalance(run, users.owner)
-    for job in {it["job"] for it in rec.get("losses", "/v1/losses", 30, is_final=True) if it["for_good"]} - {None}:
+    losses = rec.get("losses", "/v1/losses", 30, is_final=True)
+    for job in {it["job"] for it in losses if it["for_good"] or it.get("without_their_disks")} - {None}:
         users.delete("delete", f"/v1/jobs/{job}", job=job, seconds=20, is_lost=True)
     rec.stopping.clear()
 

@@ -529,7 +529,8 @@ class Judge:
         destroyed_at, whole_at = h.when("fault", kind="a site's disks are destroyed"), h.when("whole-again")
         for entry in h.of("losses"):
             if entry["outcome"] == "ok" and not (destroyed_at < entry["t1"] and entry["t0"] < whole_at + 10):
-                lost = [(it["job"], it["model"], it["blocks"]) for it in entry["answer"] if it["for_good"]]
+                lost = [it for it in entry["answer"] if it["for_good"] or it.get("without_their_disks")]
+                lost = [(it["job"], it["model"], it["blocks"]) for it in lost]
                 self.check("O6", not lost, f"these were called lost for good (job, model, blocks): {lost[:4]}")
 
     # Requests

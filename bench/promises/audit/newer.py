@@ -231,7 +231,8 @@ def what_is_said_to_survive_does(j):
                 is_same = fetch["outcome"] == "ok" and vector_of(fetch) == h.results[result["job"]]
                 j.check(promise, is_same, lambda: f"{result}, and then {brief(fetch)}")
                 if final and ruin["loss"] == "site":
-                    lost = [it for it in final["answer"] if it["job"] == result["job"] and it["for_good"]]
+                    lost = [it for it in final["answer"] if it["job"] == result["job"]]
+                    lost = [it for it in lost if it["for_good"] or it.get("without_their_disks")]
                     j.check("CP13", not lost, f"{result}, and once the site was back: {lost}")
             if verify and not is_deleted(verify):
                 j.check(

@@ -112,7 +112,8 @@ class Stage:
             losses = []
             with suppress(OSError):
                 status, body = self.cluster.client.request("GET", "/v1/losses", timeout=LOSSES_SECONDS)
-                losses = [loss for loss in json.loads(body) if loss["for_good"]] if status == 200 else []
+                losses = json.loads(body) if status == 200 else []
+            losses = [loss for loss in losses if loss["for_good"] or loss.get("without_their_disks")]
             self._lost_for_good = sum(len(loss["blocks"]) * (1 if loss["job"] else 2) for loss in losses)
 
     def kill(self, *machines):

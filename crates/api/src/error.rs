@@ -75,19 +75,25 @@ impl Error {
         Self::new(ErrorKind::Unavailable, message)
     }
 
-    pub(crate) fn lost(BlobName { dataset, block, .. }: BlobName) -> Self {
+    pub(crate) fn lost(BlobName { dataset, block, .. }: BlobName, may_be_unmounted: bool) -> Self {
         let what = if block == Dataset::MANIFEST { "the manifest".into() } else { format!("block {block}") };
-        let message = format!(
-            "{what} of dataset {dataset} is lost: no worker has a sound copy. Mount any disk \
-             that is away. Otherwise, if it is of a result, solve that job again; if it is of a model, load that \
-             again under the same name"
-        );
+        let message = match may_be_unmounted {
+            true => format!(
+                "{what} of dataset {dataset} is on no disk that is mounted: some workers have started with other data \
+                 folders than they had. See `freewheel doctor`"
+            ),
+            false => format!(
+                "{what} of dataset {dataset} is lost: no worker has a sound copy. If it is of a result, solve that job \
+                 again; if it is of a model, load that again under the same name"
+            ),
+        };
         Self::new(ErrorKind::Storage, message)
     }
 
     /// Whether it is such a [loss](Self::lost), and not a full disk.
     pub(crate) fn is_of_a_loss(&self) -> bool {
-        self.kind == ErrorKind::Storage && self.message.contains(" is lost: ")
+        self.kind == ErrorKind::Storage
+            && [" is lost: ", " is on no disk that is mounted: "].iter().any(|it| self.message.contains(it))
     }
 
     /// Whether a dataset is gone for good, and is not just missing at the worker that was asked.

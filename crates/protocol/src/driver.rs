@@ -275,6 +275,13 @@ impl Transaction {
         Self { writes: entries.chain([(keys::DEPARTURE.into(), Some(Bytes::new()))]).collect(), ..Self::default() }
     }
 
+    /// The same for one that may have [left for now](Self::leaving_for_now) already.
+    pub fn forgetting_for_good(worker: WorkerId) -> Self {
+        let mut forgetting = Self::forgetting([worker]);
+        forgetting.writes.push((keys::returning(worker), None));
+        forgetting
+    }
+
     /// Takes a worker of this site off the roster, and has its lead expect it back.
     pub fn leaving_for_now(worker: WorkerId, site: &str) -> Self {
         let mut leaving = Self::forgetting([worker]);

@@ -461,6 +461,8 @@ pub struct Loss {
     pub blocks: Vec<BlockId>,
     /// For some of them, no worker that is down had a copy either, so waiting will not help.
     pub is_for_good: bool,
+    /// The oldest of the datasets that they may be of.
+    pub dataset: DatasetId,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -57,6 +57,7 @@ pub struct SeriesNews {
     pub members: Vec<Option<Member>>,
     /// Nobody is collecting it, and some members have yet to be deleted.
     pub is_tidying: bool,
+    pub readers: Vec<u64>,
 }
 
 /// No two chores have the same.

@@ -53,14 +53,24 @@ impl Bookmark {
 /// A number that no other reader has while the socket is open. That only holds a name, which the kernel frees when its
 /// process dies. So the next reader on this machine takes the place of one that was killed, and need not wait for its silence.
 fn take_number(series: u64) -> io::Result<(u64, UnixDatagram)> {
+    let hold = |(number, name)| Some((number, UnixDatagram::bind_addr(&name).ok()?));
+    numbers(series)?.find_map(hold).ok_or(io::ErrorKind::AddrInUse.into())
+}
+
+/// All that a reader on this machine can have, each with the name that holds it.
+fn numbers(series: u64) -> io::Result<impl Iterator<Item = (u64, SocketAddr)>> {
     let (boot, space) = (fs::read_to_string("/proc/sys/kernel/random/boot_id")?, fs::read_link("/proc/self/ns/net")?);
-    let hold = |place| {
+    Ok((0..MOST_READERS).filter_map(move |place| {
         let name = format!("freewheel reader {place} of series {series}");
-        let socket = UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(&name).ok()?).ok()?;
         let hash = Hash::of(format!("{boot} {space:?} {name}").as_bytes());
-        Some((u64::from_le_bytes(hash.0.as_chunks().0[0]), socket))
-    };
-    (0..MOST_READERS).find_map(hold).ok_or(io::ErrorKind::AddrInUse.into())
+        Some((u64::from_le_bytes(hash.0.as_chunks().0[0]), SocketAddr::from_abstract_name(&name).ok()?))
+    }))
+}
+
+/// Whether a reader that has joined a series ran on this machine, and no longer holds its name.
+fn has_died(series: u64, reader: u64) -> bool {
+    let mut numbers = numbers(series).into_iter().flatten();
+    numbers.any(|(number, name)| number as u32 == reader as u32 && UnixDatagram::bind_addr(&name).is_ok())
 }
 
 impl Client {
@@ -104,10 +114,17 @@ impl Client {
             self.say_collecting(series, reader, None).await?;
             let members = Call::get(format!("/v1/series/{series}/members"));
             let members = members.query(MembersWanted { attempt: 0, from: u32::MAX });
-            while discards && self.ask::<Members>(members.clone()).await?.is_tidying {
-                tokio::time::sleep(PAUSE).await;
+            if !discards {
+                return Ok::<_, Error>(());
             }
-            Ok::<_, Error>(())
+            loop {
+                let Members { is_tidying, readers, .. } = self.ask(members.clone()).await?;
+                match readers.into_iter().find(|&other| has_died(series, other)) {
+                    Some(dead) => self.say_collecting(series, dead, None).await?,
+                    None if is_tidying => tokio::time::sleep(PAUSE).await,
+                    None => return Ok(()),
+                }
+            }
         };
         _ = timeout(if outcome.is_ok() { TIME_TO_TIDY } else { TIME_TO_LEAVE }, leave).await;
         outcome

@@ -218,8 +218,9 @@ impl Holders {
         loop {
             let places = self.places_near(block, stale).await?;
             let holders = self.holders(block, &places, whom);
-            if holders.is_empty() && places.iter().any(|place| place.block == block.0 && place.lost) {
-                return Err(Error::lost(self.pinned.blob(block)));
+            if let Some(place) = places.iter().find(|place| holders.is_empty() && place.block == block.0 && place.lost)
+            {
+                return Err(Error::lost(self.pinned.blob(block), place.may_be_unmounted));
             }
             match self.ask_once(&holders, call, accept.clone()).await {
                 Ok(answer) => return Ok(answer),

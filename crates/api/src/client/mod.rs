@@ -270,6 +270,11 @@ impl Client {
         self.delete(format!("/v1/workers/{}", escaped(worker))).await
     }
 
+    /// Gives up the data folders that a worker had before its present one.
+    pub async fn forget_former_folders(&self, worker: &str) -> Result<()> {
+        self.delete(format!("/v1/workers/{}/former-folders", escaped(worker))).await
+    }
+
     /// Deletes something that was there a moment ago. If it is not now, an earlier try took effect.
     async fn delete(&self, path: String) -> Result<()> {
         match self.ask(Call::new(Method::DELETE, path)).await {

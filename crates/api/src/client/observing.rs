@@ -5,7 +5,10 @@ use std::{
     sync::Arc,
 };
 
-use freewheel_layered::results::{Content, Frame, Gains, Variable, Zones};
+use freewheel_layered::{
+    Borehole, Opening,
+    results::{Content, Frame, Gains, Variable, Zones},
+};
 use freewheel_model::{Hash, Layout, Tile};
 use futures::future::OptionFuture;
 
@@ -63,9 +66,12 @@ impl Client {
                     (zones.len(), None)
                 }
                 Observation::Well(well) => (1, aquifer().unknown_at(&well.borehole()?)?),
-                Observation::Table(_) => match aquifer().length_of("observation") {
+                Observation::Table(table) => match aquifer().length_of("observation") {
                     0 => return Err(Error::invalid("the model has no table of observations")),
-                    rows => (rows as usize, None),
+                    rows => {
+                        table.hash = Some(hash_of_table(layout, table.hash).await?);
+                        (rows as usize, None)
+                    }
                 },
                 Observation::Flow(flow) => match origin(layout).and(flow.within(layout))?.0 {
                     Reach::Zones(path, zones) => {
@@ -112,6 +118,20 @@ impl Client {
     }
 }
 
+/// Of the store's table of observations as it is now, which no load pins.
+async fn hash_of_table(layout: &Layout, pinned: Option<Hash>) -> Result<Hash> {
+    let aquifer = reopen_grid(origin(layout)?).await?;
+    let row = |Borehole { y, x, opening, .. }| match opening {
+        Opening::Layer(layer) => [y, x, layer, f64::INFINITY],
+        Opening::Screen { top, bottom } => [y, x, top, bottom],
+    };
+    let rows = blocking(move || Ok(aquifer.observations()?)).await?.into_iter().flat_map(row);
+    let hash = Hash::of(&Vec::from_iter(rows.flat_map(f64::to_le_bytes)));
+    let changed =
+        || Error::invalid("the table of observations has changed since its series was begun; run the series again");
+    Some(hash).filter(|&hash| pinned.is_none_or(|it| it == hash)).ok_or_else(changed)
+}
+
 fn packed(singles: &mut Vec<u64>) -> Option<Observation> {
     (!singles.is_empty()).then(|| Observation::Cells(Cells::of(&std::mem::take(singles))))
 }
@@ -144,7 +164,12 @@ impl Reader {
                 }
                 Observation::Cells(packed) => values.extend(cells.by_ref().take(packed.zones()?.len())),
                 Observation::Well(_) => values.extend(wells.next()),
-                Observation::Table(_) => values.extend(&table),
+                Observation::Table(pinned) => {
+                    if pinned.hash.is_some() {
+                        hash_of_table(&self.layout, pinned.hash).await?;
+                    }
+                    values.extend(&table)
+                }
                 Observation::Flow(_) => values.extend(flows.next().into_iter().flatten().map(Some)),
             }
             if values.len() > MOST_VALUES {

@@ -12,7 +12,10 @@ use super::{
 };
 use crate::{
     Error, ErrorKind, Result,
-    json::{BeginLoad, BeginUpload, Copied, Model, Pinned, Place, Recipe, Simulation, Uploading, Which},
+    json::{
+        BeginLoad, BeginUpload, Copied, GetPlaces, Model, Pinned, Place, Recipe, Simulation, SimulationState,
+        StoredVector, Uploading, Which,
+    },
 };
 
 /// A site whose share is within this part of what its speed calls for is left as it is.
@@ -106,12 +109,17 @@ impl Client {
     }
 
     /// A simulation goes on with the model on which it began, though that has been rebalanced into the `newest`, unless
-    /// something that its next step needs is lost or out of reach.
-    pub(crate) async fn twin_to_simulate(&self, newest: Model) -> Result<Model> {
+    /// something that its next step needs is lost or out of reach. Without a site, the coordinator has the twin take its steps.
+    pub(crate) async fn twin_to_simulate(&self, newest: Model, is_sent: bool) -> Result<Model> {
         let former = async {
             let simulation: Simulation =
                 self.ask(Call::get(format!("/v1/simulations/{}", escaped(&newest.name)))).await?;
-            if simulation.model == newest.id || !self.can_go_on(&simulation).await? {
+            let goes_on = simulation.model != newest.id
+                && match self.is_in_reach(simulation.model).await? {
+                    true => self.can_go_on(&simulation).await?,
+                    false => !is_sent && self.can_move(&simulation).await?,
+                };
+            if !goes_on {
                 return Ok(None);
             }
             self.model(&simulation.model.to_string()).await.map(Some)
@@ -124,24 +132,67 @@ impl Client {
         }
     }
 
-    async fn can_go_on(&self, Simulation { model, certified, .. }: &Simulation) -> Result<bool> {
-        let (layout, cluster) = tokio::try_join!(self.layout(*model), self.cluster())?;
+    pub(super) async fn is_in_reach(&self, model: u64) -> Result<bool> {
+        let (layout, cluster) = tokio::try_join!(self.layout(model), self.cluster())?;
         let is_well = |site| cluster.sites.iter().any(|it| it.name == site && !it.absent && it.trouble.is_none());
-        if !layout.distinct_sites().into_iter().all(is_well) {
-            return Ok(false);
-        }
-        let mut needed = vec![self.ask::<Pinned>(Call::get(format!("/v1/models/{model}/rows"))).await?.dataset];
+        Ok(layout.distinct_sites().into_iter().all(is_well))
+    }
+
+    async fn can_go_on(&self, Simulation { model, certified, .. }: &Simulation) -> Result<bool> {
+        let rows: Pinned = self.ask(Call::get(format!("/v1/models/{model}/rows"))).await?;
+        let mut needed = vec![(rows.dataset, self.layout(*model).await?)];
         if let Some(&job) = certified.last() {
-            needed.push(self.reader(job, Which::default()).await?.values.pinned().dataset);
+            let heads = self.reader(job, Which::default()).await?;
+            needed.push((heads.values.pinned().dataset, heads.layout.clone()));
         }
-        for site in layout.distinct_sites() {
-            for &dataset in &needed {
-                if self.ask::<Vec<Place>>(places_call(dataset, site)).await?.iter().any(|place| place.lost) {
-                    return Ok(false);
-                }
+        for (dataset, layout) in needed {
+            if self.places_anywhere(dataset, &layout).await?.iter().any(|place| place.lost) {
+                return Ok(false);
             }
         }
         Ok(true)
+    }
+
+    /// Whether no step is under way at a site that is absent, and the others have all that its kept steps are read with.
+    async fn can_move(&self, Simulation { model, moved_to, state, certified, .. }: &Simulation) -> Result<bool> {
+        if *state == SimulationState::Running {
+            return self.is_in_reach(moved_to.unwrap_or(*model)).await;
+        } else if certified.is_empty() {
+            return Ok(false);
+        }
+        let (steps, mut patience) = (BTreeSet::from_iter(certified.iter().copied()), self.patience());
+        while self.survival(None).await?.results.iter().any(|it| !it.counted && steps.contains(&it.job)) {
+            patience
+                .endure(Error::unavailable("the sites have yet to count their copies of the earlier steps"))
+                .await?;
+        }
+        if self.losses().await?.iter().any(|loss| loss.job.is_some_and(|job| steps.contains(&job))) {
+            return Ok(false);
+        }
+        let rows: Pinned = self.ask(Call::get(format!("/v1/models/{model}/rows"))).await?;
+        let (mut needed, layout) = (vec![rows.dataset], self.layout(*model).await?);
+        match self.ask::<StoredVector>(Call::get(format!("/v1/jobs/{}/vector", certified[0]))).await {
+            Err(Error { kind: ErrorKind::NotFound, .. }) => {}
+            first => needed.push(first?.rhs.dataset),
+        }
+        for dataset in needed {
+            if self.places_anywhere(dataset, &layout).await?.iter().any(|place| place.copies.is_empty()) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Where each block can be read, at its own site or at another.
+    async fn places_anywhere(&self, dataset: u64, layout: &Layout) -> Result<Vec<Place>> {
+        let mut all = Vec::new();
+        for site in layout.distinct_sites() {
+            let own = BTreeSet::from_iter(layout.blocks_at(site).map(|block| block.0));
+            let places: Vec<Place> =
+                self.ask(places_call(dataset, site).query(GetPlaces { anywhere: Some(true) })).await?;
+            all.extend(places.into_iter().filter(|place| own.contains(&place.block)));
+        }
+        Ok(all)
     }
 
     /// Copies a job's result to where this model has the same blocks, as the guess that goes with a key.

@@ -125,8 +125,14 @@ impl Client {
             }
             loaded => (loaded?, None),
         };
-        let first = if steps > 0 { self.twin_to_simulate(first).await? } else { first };
-        let layout = self.layout(first.id).await?;
+        let newest = first.id;
+        let first =
+            if steps > 0 { self.twin_to_simulate(first, model.read_by == ReadBy::Client).await? } else { first };
+        let mut layout = self.layout(first.id).await?;
+        if first.id != newest && !self.is_in_reach(first.id).await? {
+            let Layout { sites, blocks, .. } = Layout::clone(&*self.layout(newest).await?);
+            layout = Layout { sites, blocks, ..Layout::clone(&layout) }.into();
+        }
         plan.survey = match is_other {
             _ if steps == 0 => None,
             Some(error)

@@ -28,6 +28,9 @@ pub enum Observation {
 #[serde(deny_unknown_fields)]
 pub struct Table {
     table: TableName,
+    /// Of its rows. It is filled in when a series is begun.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hash: Option<Hash>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -33,6 +33,9 @@ pub struct Members {
     pub members: Vec<Option<BatchMember>>,
     /// Nobody is collecting it, and some discarded members have yet to be deleted.
     pub is_tidying: bool,
+    /// Those that have said that they are collecting.
+    #[serde(default)]
+    pub readers: Vec<u64>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize, IntoParams)]
@@ -242,9 +245,9 @@ impl BatchPlan {
 }
 
 impl From<SeriesNews> for Members {
-    fn from(SeriesNews { attempt, state, note, members, is_tidying }: SeriesNews) -> Self {
+    fn from(SeriesNews { attempt, state, note, members, is_tidying, readers }: SeriesNews) -> Self {
         let members = members.into_iter().map(|member| member.map(Into::into)).collect();
-        Self { attempt, state: state.into(), obstacle: note.as_deref().map(error_in), members, is_tidying }
+        Self { attempt, state: state.into(), obstacle: note.as_deref().map(error_in), members, is_tidying, readers }
     }
 }
 

@@ -66,6 +66,9 @@ pub struct Simulation {
     /// Its number among the cluster's series.
     pub id: u64,
     pub model: u64,
+    /// The twin of that model on which this attempt takes its steps, since a site is away.
+    #[serde(default)]
+    pub moved_to: Option<u64>,
     pub name: String,
     pub plan: Plan,
     pub state: SimulationState,
@@ -178,6 +181,7 @@ impl Simulation {
         Ok(Self {
             id: series.id.0,
             model: model.id.0,
+            moved_to: series.moved_to.map(|twin| twin.0),
             name: model.name.clone(),
             plan,
             state,

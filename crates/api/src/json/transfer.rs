@@ -224,6 +224,9 @@ pub struct Place {
     pub copies: Vec<Holder>,
     /// No sound copy is left, not even on a worker that is down.
     pub lost: bool,
+    /// It is `lost` to every worker, but one of them had another data folder before.
+    #[serde(default)]
+    pub may_be_unmounted: bool,
     /// Its only copies are on sick disks, which may never give them back. Whoever is uploading it should send it again.
     pub stuck: bool,
 }
@@ -353,6 +356,7 @@ impl From<Location> for Place {
             mirror,
             copies: copies.collect(),
             lost: is_lost,
+            may_be_unmounted: false,
             stuck: is_stuck,
         }
     }

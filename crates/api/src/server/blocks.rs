@@ -74,7 +74,10 @@ async fn places(
         Some(true) => gateway.readable_locations(&site, DatasetId(dataset)).await?,
         _ => gateway.locations(&site, DatasetId(dataset)).await?,
     };
-    Ok(Json(locations.into_iter().map(Place::from).collect()))
+    let may_be_unmounted =
+        locations.iter().any(|it| it.is_lost) && gateway.may_be_unmounted(DatasetId(dataset)).await?;
+    let places = locations.into_iter().map(Place::from);
+    Ok(Json(places.map(|place| Place { may_be_unmounted: may_be_unmounted && place.lost, ..place }).collect()))
 }
 
 /// One block from this worker's disk, or part of one, if the whole has this hash.

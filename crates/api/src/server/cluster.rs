@@ -1,6 +1,11 @@
 //! Routes about the cluster, and about the worker that answers.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    net::SocketAddr,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use axum::{
     Extension, Json,
@@ -40,6 +45,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(drain))
         .routes(routes!(roster))
         .routes(routes!(forget))
+        .routes(routes!(forget_former_folders))
         .routes(routes!(description))
 }
 
@@ -81,7 +87,9 @@ pub(super) async fn survey(gateway: &Gateway) -> Result<Cluster> {
 /// The models and results that have blocks without a copy. A copy that has rotted counts until it is read or scrubbed.
 #[utoipa::path(get, path = "/v1/losses", tag = "cluster", responses((status = 200, body = Vec<Loss>)))]
 async fn losses(State(gateway): Worker) -> Result<Json<Vec<Loss>>> {
-    Ok(Json(gateway.losses().await?.into_iter().map(Loss::from).collect()))
+    let losses = gateway.losses().await?;
+    let roster = if losses.iter().any(|loss| loss.is_for_good) { gateway.roster().await? } else { Vec::new() };
+    Ok(Json(losses.into_iter().map(|loss| Loss::new(loss, &roster)).collect()))
 }
 
 /// What each certified result would survive now, and what has yet to be copied off its site.
@@ -106,6 +114,14 @@ async fn checkup(
 ) -> Result<Json<Checkup>> {
     let peers = peers.split_terminator(',').map(address_of_worker).collect::<Result<Vec<_>>>()?;
     Ok(Json(freewheel_node::Checkup::of(&gateway.handle, &options, &peers).await.into()))
+}
+
+/// A leaver takes no data, so a site that it can never leave could store nothing until it was restarted.
+async fn would_drain_in_vain(gateway: &Gateway) -> bool {
+    let (own, roster) = (gateway.handle.config(), timeout(PATIENCE / 2, gateway.handle.roster_nearby()).await);
+    let Ok(Ok(roster)) = roster else { return false };
+    let others = roster.iter().filter(|it| it.site == own.site && it.machine != own.machine);
+    BTreeSet::from_iter(others.map(|it| &it.machine)).len() < own.copies && gateway.handle.has_any_blob()
 }
 
 /// In a task of its own, so that it finishes whether or not anybody waits.
@@ -140,6 +156,11 @@ async fn drain(
         return Err(Error::conflict(format!("worker {own} answers where {other} did")));
     }
     client.log(format_args!("asks to drain worker {own}"));
+    if !gateway.was_asked_to_drain.load(Relaxed) && would_drain_in_vain(&gateway).await {
+        return Err(Error::unavailable(
+            "it has not begun to drain, since its site needs two other machines to take its data",
+        ));
+    }
     match timeout(PATIENCE, begin_draining(gateway.clone())).await {
         Ok(Ok(drained)) => drained.map(Json).map_err(|error| Error::new(ErrorKind::Storage, error)),
         _ => {
@@ -159,8 +180,8 @@ async fn drain(
 /// Every worker that has not been drained or forgotten, whether or not it is running. A linearizable read.
 #[utoipa::path(get, path = "/v1/workers", tag = "cluster", responses((status = 200, body = Vec<Enrolled>)))]
 async fn roster(State(gateway): Worker) -> Result<Json<Vec<Enrolled>>> {
-    let roster = timeout(PATIENCE, gateway.handle.roster()).await.unwrap_or(Err(Refusal::Unavailable))?;
-    Ok(Json(roster.into_iter().map(Enrolled::from).collect()))
+    let roster = timeout(PATIENCE, gateway.handle.dated_roster(false)).await.unwrap_or(Err(Refusal::Unavailable))?;
+    Ok(Json(Enrolled::all(&roster)))
 }
 
 /// Takes a worker that is gone for good off the roster, so that it is no longer shown as silent.
@@ -174,6 +195,19 @@ async fn forget(
     let worker = WorkerId::at(address_of_worker(&id)?);
     client.log(format_args!("asks to forget worker {worker}"));
     Ok(Json(gateway.handle.forget(worker).await?))
+}
+
+/// Gives up the data folders that a worker had before its present one, so that what only they had is called lost.
+#[utoipa::path(delete, path = "/v1/workers/{worker}/former-folders", tag = "cluster", params(("worker" = String, Path)),
+    responses((status = 200, description = "Forgotten")))]
+async fn forget_former_folders(
+    State(gateway): Worker,
+    Extension(client): Extension<Client>,
+    Path(id): Path<String>,
+) -> Result<Json<()>> {
+    let worker = WorkerId::at(address_of_worker(&id)?);
+    client.log(format_args!("asks to forget the former folders of worker {worker}"));
+    Ok(Json(gateway.handle.forget_former_folders(worker).await?))
 }
 
 fn address_of_worker(id: &str) -> Result<SocketAddr> {

@@ -100,6 +100,6 @@ impl Gateway {
     pub(super) async fn blob_from_anywhere(&self, name: BlobName) -> Result<Bytes> {
         let location = self.find(None, name.dataset).await?.locations.remove(&name.block);
         let location = location.ok_or(Error::unavailable("no site in reach has a copy"))?;
-        if location.is_lost { Err(Error::lost(name)) } else { self.blob_from(location, name).await }
+        if location.is_lost { Err(self.lack_of(name).await) } else { self.blob_from(location, name).await }
     }
 }

@@ -1,11 +1,14 @@
-//! What is lost with a whole site. No lead is left to say so, and only the roster tells that none will come.
+//! What only the roster tells of a loss: that a whole site is gone, or that a disk may only be unmounted.
 
 use std::{collections::BTreeSet, time::Duration};
 
-use freewheel_protocol::{DatasetId, JobId, Location, Loss, Reply, Request};
+use freewheel_protocol::{BlobName, DatasetId, JobId, Location, Loss, Refusal, Registration, Reply, Request};
 use tokio::time::{sleep, timeout};
 
-use super::{Gateway, gateway::ask};
+use super::{
+    Gateway,
+    gateway::{PATIENCE, ask},
+};
 use crate::{Error, ErrorKind, Result, json::Survival};
 
 pub(super) const ROSTER_PATIENCE: Duration = Duration::from_millis(500);
@@ -20,6 +23,20 @@ impl Gateway {
 
     pub(super) async fn survival(&self, job: Option<JobId>) -> Result<Survival> {
         ask!(self, Request::Safety(job), Reply::Safety(safety) => safety.into())
+    }
+
+    pub(super) async fn roster(&self) -> Result<Vec<Registration>> {
+        Ok(timeout(PATIENCE, self.handle.roster()).await.unwrap_or(Err(Refusal::Unavailable))?)
+    }
+
+    /// Whether some worker has started without a folder that could have blobs of this dataset.
+    pub(super) async fn may_be_unmounted(&self, dataset: DatasetId) -> Result<bool> {
+        Ok(self.roster().await?.iter().any(|worker| worker.folder.may_have_left(dataset)))
+    }
+
+    /// What to tell the reader of a blob that every worker lacks.
+    pub(super) async fn lack_of(&self, name: BlobName) -> Error {
+        self.may_be_unmounted(name.dataset).await.map_or_else(|error| error, |may_be| Error::lost(name, may_be))
     }
 
     pub(super) async fn enrolled_sites(&self) -> Option<Vec<String>> {

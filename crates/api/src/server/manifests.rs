@@ -40,7 +40,15 @@ impl Gateway {
         };
         let bytes = match fetched {
             Ok(bytes) => bytes,
-            Err(error) => return self.manifest_from_names(dataset, &layout).await?.ok_or(error),
+            Err(error) => {
+                let manifest = self.manifest_from_names(dataset, &layout).await?.ok_or(error.clone())?;
+                // Only a reader has its hash, and the leads need it to tell a block's versions apart.
+                if error.is_of_a_loss() {
+                    let (handle, bytes) = (self.handle.clone(), Dataset::encode_manifest(&manifest));
+                    tokio::spawn(async move { handle.save(dataset.manifest_blob(), bytes, None).await });
+                }
+                return Ok(manifest);
+            }
         };
         dataset.decode_manifest(&bytes).ok_or_else(|| Error::unavailable("a worker gave the wrong manifest"))
     }
@@ -55,7 +63,7 @@ impl Gateway {
             for location in locations.into_iter().filter(|location| is_its(location.block)) {
                 if location.is_lost {
                     let hash = Hash::default();
-                    return Err(Error::lost(BlobName { dataset: dataset.id, block: location.block, hash }));
+                    return Err(self.lack_of(BlobName { dataset: dataset.id, block: location.block, hash }).await);
                 }
                 let versions = BTreeSet::from_iter(location.copies.iter().map(|&(hash, _)| hash));
                 hashes.insert(location.block, Vec::from_iter(versions));

@@ -101,6 +101,7 @@ const SUBMITTERS: &[&str] = &[
 const OPERATORS: &[&str] = &[
     "DELETE /v1/unclaimed",
     "DELETE /v1/workers/{worker}",
+    "DELETE /v1/workers/{worker}/former-folders",
     "GET /v1/checkup",
     "POST /v1/drain",
     "GET /v1/tokens",

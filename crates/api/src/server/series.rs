@@ -28,6 +28,8 @@ const LONGEST_WAIT: Duration = Duration::from_secs(2);
 const LINGERING: Duration = Duration::from_secs(4);
 /// Long enough for another coordinator to take over.
 const TIME_TO_SEE_OFF: Duration = Duration::from_secs(60);
+/// What a dead reader had sent through another worker may arrive after its hanging up, and make it a reader again.
+const PAUSES_BEFORE_SEEING_OFF: [Duration; 3] = [Duration::ZERO, Duration::from_secs(5), Duration::from_secs(25)];
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -68,7 +70,13 @@ async fn collecting(
         tokio::spawn(async move {
             // A request is dropped when its connection is closed, as the kernel does for a process that has died.
             if is_answered.await.is_err() {
-                _ = timeout(TIME_TO_SEE_OFF, see_off(&gateway, &client, series, reader)).await;
+                for pause in PAUSES_BEFORE_SEEING_OFF {
+                    sleep(pause).await;
+                    // One that has gone on speaking for so long is alive.
+                    if timeout(TIME_TO_SEE_OFF, see_off(&gateway, &client, series, reader)).await.is_err() {
+                        break;
+                    }
+                }
             }
         });
     }

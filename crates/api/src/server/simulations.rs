@@ -45,7 +45,9 @@ async fn start(
     let catalog = gateway.read_together(vec![keys::MODELS.into(), keys::SERIES.into()]);
     let (mut model, catalog) = tokio::try_join!(gateway.model(&plan.each.model), catalog)?;
     if plan.each.model == model.name && simulation_in(&catalog, &model).is_none() {
-        model = gateway.numbered_model(ModelId(client.twin_to_simulate((&*model).into()).await?.id)).await?;
+        model = gateway
+            .numbered_model(ModelId(client.twin_to_simulate((&*model).into(), plan.sent.is_some()).await?.id))
+            .await?;
     }
     gateway.check_same_model(&plan.each.model, &model, follows).await?;
     plan.each.model = model.id.to_string();

@@ -1,6 +1,6 @@
 //! An operator's commands.
 
-use std::{net::IpAddr, path::PathBuf};
+use std::{collections::BTreeSet, net::IpAddr, path::PathBuf};
 
 use freewheel_node::Credentials;
 use serde_json::json;
@@ -140,7 +140,8 @@ Examples:
   freewheel forget node17
   freewheel forget south
 
-No data is deleted, and a worker that returns is welcomed back. One that is drained is forgotten unasked.")]
+No data is deleted, and a worker that returns is welcomed back. One that is drained is forgotten unasked.
+Of one that runs on a new disk while blocks are missing, only the former disk is forgotten.")]
 pub struct Forget {
     /// A site's name, a machine's, or one worker's address
     workers: String,
@@ -152,18 +153,25 @@ impl Forget {
     pub async fn run(self, output: Output) -> Result {
         let client = self.connection.client()?;
         let mut workers = client.cluster().await?.workers;
-        workers.retain(|worker| !worker.alive && [&worker.site, &worker.machine, &worker.id].contains(&&self.workers));
+        let losses = client.losses().await.unwrap_or_default();
+        let without_their_disks = BTreeSet::from_iter(losses.iter().flat_map(|loss| &loss.without_their_disks));
+        workers.retain(|worker| [&worker.site, &worker.machine, &worker.id].contains(&&self.workers));
+        workers.retain(|worker| !worker.alive || without_their_disks.contains(&worker.id));
         if workers.is_empty() {
             return Err(Failure::bad_input(format!("no silent worker is {}; see `freewheel workers`", self.workers)));
         }
-        let is_any_missing = client.losses().await.is_ok_and(|losses| losses.iter().any(|loss| !loss.for_good));
+        let is_any_missing = losses.iter().any(|loss| !loss.for_good);
         let warning = is_any_missing.then_some(
             "some blocks have no copy in reach, and these workers may have the last; keep their disks, and see `freewheel doctor`",
         );
         warning.into_iter().for_each(display::warn);
         let forgotten: Vec<_> = workers.iter().map(|worker| &worker.id).collect();
-        for batch in forgotten.chunks(FORGOTTEN_AT_ONCE) {
-            futures::future::try_join_all(batch.iter().map(|worker| client.forget(worker))).await?;
+        for batch in workers.chunks(FORGOTTEN_AT_ONCE) {
+            let forgetting = batch.iter().map(async |worker| match worker.alive {
+                true => client.forget_former_folders(&worker.id).await,
+                false => client.forget(&worker.id).await,
+            });
+            futures::future::try_join_all(forgetting).await?;
         }
         let text = || display::done(format!("Forgot {}.", display::many(forgotten.len() as u64, "worker")));
         output.result(&json!({ "forgotten": forgotten, "warning": warning }), text);

@@ -247,6 +247,7 @@ impl Worker {
             advertise,
             site,
             machine,
+            is_named_after_its_host: self.machine.is_none() && all_machines.is_empty(),
             all_machines,
             rack: self.rack.or(rack).unwrap_or_default(),
             api: format!("https://{api}"),

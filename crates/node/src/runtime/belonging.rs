@@ -63,6 +63,22 @@ async fn home_if_not(site: &str, blobs: &[BlobName], etcd: &Etcd) -> Result<Opti
     Ok(elsewhere)
 }
 
+/// Containers on one machine have host names of their own, and would keep all copies of a block on its disk.
+/// A worker that has joined before is let in, since it may have the last copy of something.
+pub async fn check_host_name(folder: &Folder, site: &str, name: &str, etcd: &Etcd) -> Result<()> {
+    let Ok(boot) = std::fs::read_to_string("/proc/sys/kernel/random/boot_id") else { return Ok(()) };
+    let key = format!("{}{site}/{}", keys::KERNELS, boot.trim());
+    let (guard, writes) = (Some((key.clone(), 0)), vec![(key.clone(), Some(name.to_owned().into()))]);
+    let claim = persist(etcd, &Transaction { guard, writes, otherwise: vec![key], ..Transaction::default() }).await?;
+    match claim.entries.iter().find(|first| first.value != name && folder.store_identity().is_none()) {
+        None => Ok(()),
+        Some(first) => Err(Error::Invalid(format!(
+            "the hosts {name} and {0} share a kernel, and must not count as two machines; give --machine {0}",
+            String::from_utf8_lossy(&first.value)
+        ))),
+    }
+}
+
 /// A replica with changes that etcd lacks may be their last record, and would soon be written over.
 pub async fn keep_what_was_passed_over(folder: &Folder, etcd: &Etcd) -> Result<()> {
     let read = Transaction { reads: Summary::KEYS.map(String::from).into(), ..Transaction::default() };
@@ -95,7 +111,8 @@ pub async fn record_of(folder: &Folder, worker: WorkerId, etcd: &Etcd) -> Result
             );
             let numbers = read(etcd, keys::NUMBERS.into()).await?;
             let catalog = Catalog::decode(&numbers.entries).map_err(Error::StoreUnreadable)?;
-            return Ok(FolderRecord { id: Some(folder.id()), replaced_at: catalog.reserved_below(numbers.revision) });
+            let replaced_at = catalog.reserved_below(numbers.revision);
+            return Ok(FolderRecord { id: Some(folder.id()), replaced_at, are_former_ones_forgotten: false });
         }
     }
     Ok(FolderRecord { id: Some(folder.id()), ..former.unwrap_or_default() })

@@ -38,6 +38,8 @@ pub struct NodeOptions {
     pub advertise: Option<SocketAddr>,
     pub site: String,
     pub machine: String,
+    /// Nobody has named its machine, so it goes by its host's name.
+    pub is_named_after_its_host: bool,
     /// Those of the cluster file, if there is one.
     pub all_machines: Vec<String>,
     /// Empty if it has no name.
@@ -187,6 +189,9 @@ async fn open_services(options: NodeOptions, carriers: Carriers) -> Result<Opene
         }
     };
     belonging::check(&folder, id, &site, &etcd).await?;
+    if options.is_named_after_its_host {
+        belonging::check_host_name(&folder, &site, &options.machine, &etcd).await?;
+    }
     belonging::keep_what_was_passed_over(&folder, &etcd).await?;
     let mut record = belonging::record_of(&folder, id, &etcd).await?;
     let (inbox, identity) = (Inbox::new(), etcd.identity());
@@ -205,5 +210,5 @@ async fn open_services(options: NodeOptions, carriers: Carriers) -> Result<Opene
     transport.listen(socket, &peers).trying_to(format_args!("listen on {listen}"))?;
     let (etcd, store) = (etcd.clone(), Store::Etcd(etcd));
     tokio::spawn(async move { inheritance.settle(id, record, &etcd).await.map_err(|error| tracing::warn!("{error}")) });
-    Ok((id, record, Services { shelf, transport: Some(transport), store }, inbox))
+    Ok((id, record, Services { shelf, transport: Some(transport), store, taken_over: options.take_over }, inbox))
 }

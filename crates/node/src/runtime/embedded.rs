@@ -50,6 +50,6 @@ pub fn start_embedded(threads: usize) -> Result<Handle> {
         remembers_since: None,
     };
     let shelf = Arc::new(Shelf::in_memory(inbox.senders.completions.clone()));
-    let services = Services { shelf, transport: None, store: Store::Memory(Arc::default()) };
+    let services = Services { shelf, transport: None, store: Store::Memory(Arc::default()), taken_over: Vec::new() };
     launch(ProtocolThread::spawn(threads)?, config, services, inbox, None)
 }

@@ -86,6 +86,7 @@ impl Guest {
         let path = folder.path().to_owned();
         // A guest never leads, so most of a worker's settings mean nothing to it.
         let settings = NodeOptions {
+            is_named_after_its_host: false,
             all_machines: Vec::new(),
             listen,
             advertise: Some(id.0),
@@ -115,7 +116,12 @@ impl Guest {
             let transport =
                 Transport::new(id, &site, cluster, &credentials, shelf.clone(), inbox.senders.frames.clone(), carriers);
             transport.listen(socket, &credentials).trying_to(format_args!("listen on {listen}"))?;
-            let services = Services { shelf, transport: Some(transport), store: Store::Memory(Arc::default()) };
+            let services = Services {
+                shelf,
+                transport: Some(transport),
+                store: Store::Memory(Arc::default()),
+                taken_over: Vec::new(),
+            };
             Ok((id, Default::default(), services, inbox))
         };
         let worker = set_going(settings, guest_of, open).await?;

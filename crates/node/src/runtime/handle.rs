@@ -63,6 +63,10 @@ impl Handle {
         self.0.services.shelf.row_list(rows)
     }
 
+    pub fn has_any_blob(&self) -> bool {
+        self.0.services.shelf.holds_any()
+    }
+
     pub fn config(&self) -> &Config {
         &self.0.config
     }
@@ -181,14 +185,32 @@ impl Handle {
     }
 
     async fn read_roster(&self, may_lag: bool) -> Result<Vec<Registration>, Refusal> {
+        Ok(self.dated_roster(may_lag).await?.into_iter().map(|(_, worker)| worker).collect())
+    }
+
+    /// With the revision of each entry.
+    pub async fn dated_roster(&self, may_lag: bool) -> Result<Vec<(u64, Registration)>, Refusal> {
         let read = Transaction { reads: vec![keys::WORKERS.into()], may_lag, ..Transaction::default() };
         let entries = self.transact(read).await?.entries;
-        Ok(entries.iter().filter_map(|entry| serde_json::from_slice(&entry.value).ok()).collect())
+        Ok(entries.iter().filter_map(|it| Some((it.revision, serde_json::from_slice(&it.value).ok()?))).collect())
     }
 
     /// Takes a worker off the roster, so that nobody misses it. It is put back if it ever returns.
     pub async fn forget(&self, worker: WorkerId) -> Result<(), Refusal> {
-        self.transact(Transaction::forgetting([worker])).await.map(drop)
+        self.transact(Transaction::forgetting_for_good(worker)).await.map(drop)
+    }
+
+    /// Notes that the data folders which a worker had before its present one will not come back.
+    pub async fn forget_former_folders(&self, worker: WorkerId) -> Result<(), Refusal> {
+        let key = keys::worker(worker);
+        let read = self.transact(Transaction { reads: vec![key.clone()], ..Transaction::default() }).await?;
+        let Some(entry) = read.entries.iter().find(|entry| entry.key == key) else { return Ok(()) };
+        let Ok(mut registration) = serde_json::from_slice::<Registration>(&entry.value) else { return Ok(()) };
+        registration.folder.are_former_ones_forgotten = true;
+        let value = serde_json::to_vec(&registration).expect("it has a JSON form");
+        let (guard, writes) = (Some((key.clone(), entry.revision)), vec![(key, Some(value.into()))]);
+        let write = self.transact(Transaction { guard, writes, ..Transaction::default() }).await?;
+        if write.held { Ok(()) } else { Err(Refusal::Unavailable) }
     }
 
     pub(super) async fn transact(&self, transaction: Transaction) -> Result<Outcome, Refusal> {
@@ -250,6 +272,7 @@ impl Handle {
     /// Hands over all work and data. Succeeds only once its lead has seen all that it holds on two other machines, and it
     /// is off the roster. Restarts, restores and the verdict of loss would all wait for a disk that is still on that.
     pub async fn drain(&self) -> Result<()> {
+        self.check_for_a_replica_passed_over().await?;
         self.leave(Transaction::forgetting([self.config().id])).await
     }
 
@@ -293,7 +316,18 @@ impl Handle {
         {
             checked.map_err(|error| Error::NotDrained(error.to_string()))?;
         }
-        Ok(())
+        self.check_for_a_replica_passed_over().await
+    }
+
+    /// No other worker takes such a file, which may be the last record of changes that were confirmed.
+    async fn check_for_a_replica_passed_over(&self) -> Result<()> {
+        let (shelf, taken_over) = (self.0.services.shelf.clone(), self.0.services.taken_over.clone());
+        let search = self.0.thread.runtime.spawn(async move { shelf.replica_passed_over(taken_over).await });
+        let Ok(Ok(Some(file))) = timeout(FOLDER_PATIENCE, search).await else { return Ok(()) };
+        Err(Error::NotDrained(format!(
+            "{} has changes that a restore left out; move it to another machine, or remove it",
+            file.display()
+        )))
     }
 
     /// Returns only if the worker has had to stop, and says why.

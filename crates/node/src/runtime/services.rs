@@ -13,6 +13,8 @@ pub struct Services {
     /// A worker that is embedded has no peers.
     pub transport: Option<Arc<Transport>>,
     pub store: Store,
+    /// The folders of its machine's earlier workers.
+    pub taken_over: Vec<std::path::PathBuf>,
 }
 
 impl Services {

@@ -152,7 +152,8 @@ impl Folder {
     /// Nothing then says when it took another's place, or that a new one has not.
     pub fn record_without_a_roster(&self) -> FolderRecord {
         let is_the_first = self.label.is_some() && matches!(self.path.join(REPLACEMENT).try_exists(), Ok(false));
-        FolderRecord { id: Some(self.id), replaced_at: if is_the_first { 0 } else { u64::MAX } }
+        let replaced_at = if is_the_first { 0 } else { u64::MAX };
+        FolderRecord { id: Some(self.id), replaced_at, are_former_ones_forgotten: false }
     }
 
     /// Removes what a worker keeps here, and the folder if that is all. The label goes after all that it describes.

@@ -25,6 +25,7 @@ mod writer;
 
 use std::{
     collections::BTreeMap,
+    path::PathBuf,
     sync::{Arc, Mutex, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -112,6 +113,10 @@ impl Shelf {
 
     pub fn holds(&self, name: &BlobName) -> bool {
         self.held.lock().unwrap().get(name).is_some()
+    }
+
+    pub fn holds_any(&self) -> bool {
+        self.held.lock().unwrap().names().next().is_some()
     }
 
     /// The [list](RowList) of these rows, if it is here.
@@ -278,6 +283,12 @@ impl Shelf {
             Some(false) => Err(Error::FolderReplaced(disk.folder.path().into())),
             Some(true) | None => Ok(()),
         }
+    }
+
+    pub async fn replica_passed_over(&self, mut other_folders: Vec<PathBuf>) -> Option<PathBuf> {
+        let disk = self.disk.as_ref()?;
+        other_folders.push(disk.folder.path().into());
+        disk.run(move |_| other_folders.iter().find_map(|folder| passed_over::kept_in(folder).pop())).await
     }
 
     /// Tells the worker if there is no sound copy, or if there is one again.

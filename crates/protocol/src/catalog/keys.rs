@@ -65,6 +65,8 @@ pub(crate) const VISIT: &str = "visit";
 pub(crate) const SITES: &str = "site/";
 /// The site of each worker that has lately left the roster on SIGTERM, and may only be rebooting.
 pub(crate) const RETURNING: &str = "returning/";
+/// For each running kernel, the host name that its first worker took for its machine's.
+pub const KERNELS: &str = "kernel/";
 /// What tells how the roster has grown, together with the seats, and who may come back to it.
 pub(crate) const ROSTER: [&str; 3] = [WORKERS, SITES, RETURNING];
 /// How far a [restore](crate::Restore) has got, what each worker has offered to it, and a sign that an upload goes on.

@@ -40,7 +40,7 @@ impl Dataset {
         BlobName { dataset: self.id, block: Self::MANIFEST, hash: self.hash }
     }
 
-    pub(crate) fn encode_manifest(manifest: &Manifest) -> Bytes {
+    pub fn encode_manifest(manifest: &Manifest) -> Bytes {
         manifest.iter().flat_map(|hash| hash.0).collect()
     }
 
@@ -71,6 +71,16 @@ pub struct FolderRecord {
     pub id: Option<Hash>,
     /// Its former folders may have blobs of the datasets with lower numbers than this.
     pub replaced_at: u64,
+    /// An operator has said that those are gone for good.
+    #[serde(default)]
+    pub are_former_ones_forgotten: bool,
+}
+
+impl FolderRecord {
+    /// Whether a disk that may only be unmounted could have blobs of this dataset.
+    pub fn may_have_left(&self, dataset: DatasetId) -> bool {
+        dataset.0 < self.replaced_at && !self.are_former_ones_forgotten
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -262,7 +262,8 @@ impl SeriesRecord {
         let members = self.members.iter().copied().skip(from as usize).take(MOST_NEWS);
         let members = members.take_while(|it| state != SeriesState::Running || it.is_some_and(is_final)).collect();
         let is_tidying = self.readers.is_empty() && self.released().next().is_some();
-        SeriesNews { attempt: self.spec.attempt, state, note: self.note.clone(), members, is_tidying }
+        let readers = self.readers.iter().copied().collect();
+        SeriesNews { attempt: self.spec.attempt, state, note: self.note.clone(), members, is_tidying, readers }
     }
 
     /// The members that wait to be deleted, with their places.

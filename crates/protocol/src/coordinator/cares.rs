@@ -82,8 +82,10 @@ impl Cares {
 
     fn add_model(&mut self, catalog: &Catalog, model: &ModelRecord, elsewhere: Option<&Rank>) {
         let has_a_store = || catalog.layouts.get(&model.id).is_some_and(|layout| layout.origin.is_some());
-        let is_irreplaceable = model.gallery.is_none() && model.derivation.is_none() && !has_a_store();
+        let was_sent = model.gallery.is_none() && model.derivation.is_none() && !has_a_store();
         let rank = self.models.get(&model.id).into_iter().chain(elsewhere).min().copied().unwrap_or(Rank::Input);
+        // A result cannot be read without its model, whose store may have changed since.
+        let is_irreplaceable = was_sent || rank < Rank::Input;
         for dataset in model.datasets() {
             // The bounds that a witness has proved stay true without it.
             let (is_rows, is_missed) = (dataset == model.rows, Some(dataset) != model.witness);

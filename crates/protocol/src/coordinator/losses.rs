@@ -44,9 +44,7 @@ impl Coordinator {
             // A job's block is named once.
             let told = losses.last().filter(|last: &&Loss| job.is_some() && last.job == job);
             told.iter().flat_map(|loss| &loss.blocks).for_each(|block| _ = blocks.remove(block));
-            if blocks.is_empty() || datasets.is_empty() {
-                return;
-            }
+            let Some(&dataset) = datasets.iter().min().filter(|_| !blocks.is_empty()) else { return };
             let has_other_sites = sites.0.len() > 1;
             let is_whole = has_other_sites && reckoning.are_whole(model, datasets) == Some(true);
             // A model's blocks are of no use to a job until they are at its own sites.
@@ -65,7 +63,14 @@ impl Coordinator {
                 have_all_answered && is_nowhere && !is_whole && (*is_forgotten || sites.has_lost(layout, datasets));
             named += blocks.len();
             let is_of_evidence = job.is_some() && result.is_none();
-            losses.push(Loss { model, job, is_of_evidence, blocks: blocks.into_iter().collect(), is_for_good });
+            losses.push(Loss {
+                model,
+                job,
+                is_of_evidence,
+                blocks: blocks.into_iter().collect(),
+                is_for_good,
+                dataset,
+            });
         };
         catalog.models.values().for_each(|it| note(it.id, None, &[it.rows.id, it.rhs.id]));
         for certified in results(catalog).rev() {

@@ -18,7 +18,10 @@ use super::{
     plan::{Plan, ROUTINE_COPY},
 };
 use crate::{
-    BlobName, Dataset, DatasetId, ModelId, RowList, Time, WorkerId, keepers::Keepers, notice::Orders, post::Post,
+    BlobName, Dataset, DatasetId, ModelId, RowList, Time, WorkerId,
+    keepers::Keepers,
+    notice::{Orders, numbered},
+    post::Post,
 };
 
 /// A replica is usually made again sooner.
@@ -50,6 +53,13 @@ impl Lead {
         let mut handover = Handover::default();
         for (&dataset, order) in &orders.datasets {
             self.hand_over(dataset, Some(order.model), orders, post, plan, &mut handover);
+        }
+        // Orders say nothing of a dataset that is newer than they are. If it is of another history, no later ones will.
+        let files =
+            self.leaving.keys().filter_map(|&id| post.holdings_of(id)).flat_map(|it| [&it.blobs, &it.unreadable]);
+        let newer = files.flat_map(|files| numbered(files, orders.live.horizon..u64::MAX)).map(|name| name.dataset);
+        for dataset in BTreeSet::from_iter(newer.filter(|_| orders.live.is_trusted())) {
+            self.hand_over(dataset, None, orders, post, plan, &mut handover);
         }
         handover
     }
@@ -132,9 +142,8 @@ impl Lead {
         let Some(holdings) = post.holdings_of(worker).filter(|_| self.leaving.contains_key(&worker)) else {
             return false;
         };
-        // Orders say nothing of a dataset that is newer than they are.
         let are_all_accounted_for = |newest: DatasetId| {
-            newest.0 < orders.live.horizon
+            (newest.0 < orders.live.horizon || orders.live.is_trusted() && holdings.scope.from <= orders.live.horizon)
                 && self.curator.archive.edition >= orders.archive_edition
                 && self.curator.has_seen_up_to(newest)
         };

@@ -13,7 +13,7 @@ pub(crate) struct Care {
     /// Its own, or in the archive perhaps another that is cut alike.
     pub model: ModelId,
     pub rank: Rank,
-    /// It cannot be made again from a store or the gallery, and so gets a third copy at its site.
+    /// A result depends on it, or it cannot be made again from a store or the gallery. So it gets a third copy at its site.
     pub is_irreplaceable: bool,
     pub is_rows: bool,
     /// Its loss would be [reported](crate::Loss), so no disk that may have its last copy is let go.

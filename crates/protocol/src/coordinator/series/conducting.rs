@@ -6,8 +6,8 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use crate::{
-    Chore, ChoreFailure, ChoreId, ChoreOutcome, ChoreWork, Conduct, Gravity, JobId, JobState, Keep, Making, Member,
-    MemberInput, Membership, ModelId, Refusal, Reply, SeriesId, SeriesRecord, SeriesSpec, SeriesState, Time,
+    Catalog, Chore, ChoreFailure, ChoreId, ChoreOutcome, ChoreWork, Conduct, Gravity, JobId, JobState, Keep, Making,
+    Member, MemberInput, Membership, ModelId, Refusal, Reply, SeriesId, SeriesRecord, SeriesSpec, SeriesState, Time,
     coordinator::{Coordinator, queue::PLACES_PER_SERIES, requests::Answer},
 };
 
@@ -187,9 +187,12 @@ impl Coordinator {
                 return Verdict::Running(None);
             }
             MemberInput::Member(before) => match (series.member(before).filter(Member::is_certified), conduct.making) {
-                // Only a submission can bring a result back from the archive.
+                // Only a submission can bring a result back from the archive, or from a twin's sites.
                 (before, Making::Ahead) => {
-                    before.map(|it| it.job).filter(|it| !self.ledger.wanted.jobs.contains_key(it))
+                    let Catalog { jobs, layouts, .. } = &self.ledger.wanted;
+                    let is_here =
+                        |model| model == series.model() || layouts[&model].is_cut_like(&layouts[&series.model()]);
+                    before.map(|it| it.job).filter(|it| !jobs.get(it).is_some_and(|job| is_here(job.model)))
                 }
                 (Some(before), _) => Some(before.job),
                 (None, _) => return Verdict::Running(None),

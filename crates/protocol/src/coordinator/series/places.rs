@@ -6,7 +6,7 @@
 use crate::{
     Guess, JobId, JobRecord, JobSpec, JobState, Member, MemberInput, Membership, Refusal, SeriesRecord, SeriesSpec,
     SeriesState,
-    coordinator::{Coordinator, sites::Sites},
+    coordinator::{Coordinator, sites::Sites, survival::Reckoning},
 };
 
 impl Coordinator {
@@ -24,6 +24,13 @@ impl Coordinator {
         let absent = |series: &SeriesRecord| sites.away(self.ledger.wanted.layouts.get(&series.model())?);
         for (series, site) in Vec::from_iter(running.filter_map(|it| Some((it.clone(), absent(it)?.to_owned())))) {
             let SeriesRecord { id, spec, .. } = &*series;
+            if let Some(twin) = self.refuge(series.model(), sites).filter(|_| self.is_between_steps(&series, sites)) {
+                if self.ledger.has_room() {
+                    self.drafts.give_up(|draft| draft.record.member.is_some_and(|member| member.series == *id));
+                    self.edit_series(*id).moved_to = Some(twin);
+                }
+                continue;
+            }
             let remedy = if (spec.is_chain || spec.steps() > 1) && spec.is_batch() {
                 "cancel this batch, load the model again under the same name, and run the steps on that from a new start".into()
             } else if spec.is_chain {
@@ -57,6 +64,22 @@ impl Coordinator {
         }
     }
 
+    /// Whether it is a simulation with no step under way, whose last heads are all in reach. The next step copies them.
+    fn is_between_steps(&self, series: &SeriesRecord, sites: &Sites) -> bool {
+        let is_whole = |step: Member| {
+            let archived = || self.ledger.wanted.archive.get(step.job).map(|job| (job.model, job.result));
+            let (model, result) =
+                self.job(step.job).map(|job| (job.model, job.result.map(|it| it.id))).or_else(archived)?;
+            Reckoning::new(self, sites).are_whole(model, &[result?])
+        };
+        let mut steps = series.members.iter().flatten().copied();
+        series.spec.is_chain
+            && !series.spec.is_batch()
+            && !series.spec.needs_its_client()
+            && steps.clone().all(|step| step.is_certified())
+            && steps.next_back().is_none_or(|last| is_whole(last) == Some(true))
+    }
+
     /// Refuses a job that does not fit the place that it asks for.
     pub(in crate::coordinator) fn check_membership(&self, spec: &JobSpec) -> Result<(), Refusal> {
         let follows = matches!(spec.guess, Guess::Predecessor);
@@ -81,7 +104,7 @@ impl Coordinator {
             Err(Refusal::Invalid("each step of a chain, and no other member, starts from the result before it".into()))
         } else if self.model(spec.model)?.source() != self.model(record.model())?.source() {
             Err(Refusal::Invalid(format!("model {} does not stem from that of {}", spec.model, record.title())))
-        } else if series.is_chain && !layouts[&spec.model].is_cut_like(&layouts[&series.model]) {
+        } else if series.is_chain && !layouts[&spec.model].is_cut_like(&layouts[&record.model()]) {
             Err(Refusal::Invalid(format!("model {} is cut otherwise than {}", spec.model, series.name)))
         } else {
             Ok(())

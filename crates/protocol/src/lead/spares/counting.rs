@@ -80,7 +80,7 @@ impl<'a> Scene<'a> {
     /// Has a filed manifest read, which tells a block from the versions that takeovers left beside it. Returns false while
     /// that is awaited.
     pub(super) fn recall(&self, dataset: DatasetId, recalls: &mut BTreeSet<BlobName>) -> bool {
-        let filed = self.lead.census.versions(dataset, Dataset::MANIFEST).first().map(|&(name, _)| name);
+        let filed = self.readable_versions(dataset, Dataset::MANIFEST).first().copied();
         let needed = filed.filter(|_| !self.post.library.manifests.contains_key(&dataset));
         recalls.extend(needed);
         needed.is_none() || self.manifest(dataset).is_some()
@@ -130,7 +130,7 @@ impl<'a> Scene<'a> {
         self.versions(dataset, block).into_iter().filter(|&name| self.is_readable(name)).collect()
     }
 
-    fn is_readable(&self, name: BlobName) -> bool {
+    pub(super) fn is_readable(&self, name: BlobName) -> bool {
         let hung = &self.lead.members.hung;
         hung.is_empty() || self.lead.census.holders(name).any(|it| !hung.contains(&it))
     }
@@ -211,7 +211,7 @@ impl<'a> Scene<'a> {
         if account.lacks_row_lists {
             needs.lacking = unlisted;
         }
-        if is_filed && self.lead.census.versions(dataset, Dataset::MANIFEST).is_empty() {
+        if is_filed && self.readable_versions(dataset, Dataset::MANIFEST).is_empty() {
             needs.lacking.push(Dataset::MANIFEST);
         }
         account.is_complete &= needs.lacking.is_empty();

@@ -92,6 +92,9 @@ impl Scene<'_> {
         if !(self.can_count(dataset) && self.recall(dataset, recalls)) {
             return Stock::Unknown;
         }
-        if let [name] = self.versions(dataset, block)[..] { Stock::Has(name) } else { Stock::None }
+        match self.versions(dataset, block)[..] {
+            [name] if self.is_readable(name) => Stock::Has(name),
+            _ => Stock::None,
+        }
     }
 }

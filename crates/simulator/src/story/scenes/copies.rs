@@ -282,6 +282,28 @@ fn spares_on_a_disk_that_hangs_cross_again() {
 }
 
 #[test]
+fn so_does_a_manifest_of_which_that_disk_has_its_sites_only_copy() {
+    play(0..4, &[3, 4], async |simulation, client, _| {
+        let (name, sites) = ("cube:side=4,seed=1", simulation.world().fleet.shares());
+        let cube = crate::Problem::from_gallery(name, name.parse().expect("it is in the gallery"), 8, &sites[..1]);
+        let (cube, mut jobs) = (Rc::new(cube), Vec::new());
+        for night in 0..8 {
+            jobs.push(see_certified(client, submit(client, &order(&night.to_string(), &cube)).await?).await?);
+        }
+        simulation.sleep(A_WHILE).await;
+        let manifest = jobs[0].result.expect("it is certified").manifest_blob();
+        let keepers = || Vec::from_iter(holders(simulation, manifest).into_iter().filter(|it| it.0 >= 3));
+        let sick = keepers();
+        assert!(!sick.is_empty(), "the manifest has not crossed");
+        sick.iter().for_each(|&node| simulation.world()[node].disk.reads_hang = true);
+        simulation.sleep(SCRUB_INTERVAL + 3 * A_WHILE).await;
+        assert!(keepers().len() > sick.len(), "it is only on {sick:?}");
+        sick.iter().for_each(|&node| simulation.world()[node].disk.reads_hang = false);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_model_whose_spares_are_on_a_disk_that_hangs_is_not_called_lost() {
     play(0..4, &[4, 2], async |simulation, client, _| {
         let cube = problem(simulation, "cube:side=4,seed=1", 12);
@@ -335,7 +357,8 @@ fn a_right_hand_side_that_has_rotted_everywhere_is_called_lost() {
         holders(simulation, name).into_iter().for_each(|node| _ = simulation.world()[node].disk.rotten.insert(name));
         simulation.sleep(A_WHILE).await;
         let (model, blocks) = (job.model, vec![name.block]);
-        let loss = Loss { model, job: Some(job.id), is_of_evidence: true, blocks, is_for_good: true };
+        let loss =
+            Loss { model, job: Some(job.id), is_of_evidence: true, blocks, is_for_good: true, dataset: name.dataset };
         assert_eq!(losses(client).await?, [loss]);
         assert_eq!(client.cluster().await?.sites[0].short_of_copies, 1);
         Ok(())

@@ -1,0 +1,69 @@
+"""Drains of machines with a past: other ids, files of another history, and replicas that a restore left out."""
+
+import shutil
+import signal
+
+from lab import wait_until
+from one_site import OneSite
+from operated_cluster import OperatedCluster
+
+
+def test_files_of_another_history_with_higher_numbers_are_handed_over(tmp_path):
+    with OneSite(tmp_path, "abc") as site:
+        job = site.solve()
+        leaver, *_, blobs = site.closest_holders(job, 3)
+        leaver.kill()
+        later = {blob: f"{job['snapshot'] + 10**12}-{blob.split('-', 1)[1]}" for blob in blobs}
+        for blob, name in later.items():
+            shutil.copy(leaver.data / "blobs" / blob, leaver.data / "blobs" / name)
+        site.start(leaver)
+        site.run("drain", leaver.machine).json()
+        assert site.fewest_copies(later.values(), without=[leaver]) == 2
+
+
+def test_a_worker_is_not_drained_while_it_has_a_replica_that_a_restore_passed_over(tmp_path):
+    with OneSite(tmp_path, "abc") as site:
+        site.solve()
+        leaver = site.workers[-1]
+        site.run("backup", kept := leaver.data / "catalog.passed-over-7").json()
+        assert kept.name in site.run("drain", "c").json(1)["error"]["message"]
+        assert not any(worker["draining"] for worker in site.view()["workers"])
+        leaver.process.terminate()
+        assert leaver.process.wait(60) == 1 and kept.name in leaver.log()
+        site.start(leaver)
+        kept.unlink()
+        site.run("drain", "c").json()
+        assert leaver.process.wait(60) == 0
+
+
+def test_a_machine_is_drained_after_its_worker_has_got_another_id(tmp_path):
+    """As it does when its site's last gateway is taken away."""
+    with OperatedCluster(tmp_path, "--sites=1", "--workers=3") as cluster:
+        cluster.run("load", "basin:side=40").json()
+        job = cluster.run("submit", "basin", "--wait").json()
+        cluster.stop("worker2")
+        worker = cluster.start("worker2", listen="127.0.0.1:0")
+        wait_until(lambda: "is ready at" in cluster.log("worker2"), "it to start")
+        wait_until(lambda: len(cluster.ask("GET", "/v1/workers")) == 4, "it to be on the roster")
+        cluster.run("drain", "worker2").json()
+        assert worker.wait(60) == 0 and len(cluster.ask("GET", "/v1/workers")) == 2
+        assert cluster.run("verify", job["id"]).json()["verified"]
+
+
+def test_a_worker_that_is_forgotten_after_sigterm_is_not_expected_back(tmp_path):
+    def is_expected():
+        return any(key.startswith("returning/") for key in cluster.records())
+
+    with OperatedCluster(tmp_path, "--sites=1", "--workers=3") as cluster:
+        cluster.kill("worker2", signal.SIGTERM)
+        wait_until(lambda: not cluster.is_running("worker2"), "it to leave")
+        assert is_expected()
+        cluster.ask("DELETE", f"/v1/workers/{cluster.plan['workers'][2]['listen']}")
+        assert not is_expected()
+
+
+def test_a_site_of_two_machines_goes_on_working_after_a_drain_has_failed(tmp_path):
+    with OneSite(tmp_path, "ab") as site:
+        site.solve()
+        assert "needs two other machines" in site.run("drain", "b", "--patience", 2).json(1)["error"]["message"]
+        assert site.verifies(site.run("submit", "basin", "--night", 1, "--wait").json())
