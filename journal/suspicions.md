@@ -48,7 +48,6 @@ The independent tests of `c0bd6c09` left leads, by area, and suspicions from the
 | pages J87 | Another user's data folder is used, and a group's cluster folder trusted | Shown (J87) |
 | core README, lead 2 | `--max-error` with a nonlinear island goes down to gauss-seidel | Not there since N537 (a drained island in 4 blocks ends in 0.9 s by nonlinear-tiers; N537's tests pass) |
 | core README, lead 1 | a block may begin a survey's run without its heads | Not there in 24 `--hollows` seeds, but possible by reading, so host/schedule.rs now waits; no test of its own |
-| journal.md J3 | fourteen seeds never end | no hang shown, but not settled: 5 ended clean (one took 416 s), 9 were cut off at 240 s under load. In replays of 2730042635 and 2740013246, 12 jobs reached gauss-seidel and ended. That of `--chain` 2740022264 was still in it after 34 simulated s, when stopped |
 | W23, CD15 | a hopeless gauss-seidel job runs for ever | Shown (N622), by reading and N57's test; no real job was run |
 | W28 | a well that takes just what a river leaks has any level | Shown (N623) |
 | backups, lead 1 | An emptied etcd has the old ids, so an old member may win | Shown (N578) |
@@ -123,6 +122,20 @@ The independent tests of `c0bd6c09` left leads, by area, and suspicions from the
 | reading | A manifest on a hung disk is not asked for again | N688, by reading and in the simulator |
 | reading | CP2 fails for models with two copies | Shown (N684). The promise and that code were the same at `c0bd6c09` |
 | `lost-racks` 27010964 | `verify` of an adjoint is silent | Not repeated, and not traced: that seed was clean again. With an adjoint's rows gone everywhere and three machines destroyed, rebuilt or forgotten, `verify` failed in 0.1 s |
+| `--crowd` 96658840 | It fails if its users begin 4 ms late | Shown: N693 |
+| journal J3 | Fourteen seeds never end | Not settled. At `95704dc2`, with 20 minutes each, 11 were clean. `--chain` 2740022264 and 2730053940 were cut off in `gauss-seidel`, at 2.7e-9 and 8.4e-8. `--chain` 2730016203 **fails**: in a retrial, a job at 3e-10 started afresh by `gauss-seidel`, and was gaining a digit in 130 s when the story's 400 s ran out. By reading, its heads were taken to have run away |
+| journal J5 | The forecast's miniature is not certified | Not settled: it needs more than the 7 GB that it was given |
+| journal J9, J30 | An aquifer in rock 1e15 times tighter, at two sites; PageRank at one scattered site | Not run |
+| journal J10 | Default jobs are not certified in time | Not there: `bench/one-answer` from 9000 to about 9072, four runs each, where only named methods ran out of 20 s; 40 deltas and coasts from 30000, of up to 300,000 cells. At 9053 certified runs differed (N703) |
+| journal J16 | A gradient on `delta` may hang | Not there at a million cells, seed 4914: it steps down to `plain` and takes 10 s. Nothing larger was run |
+| journal J17 | A large hollow drains for ever | Not there: 250,000 cells with a rainless hollow of 40,000 took 119 sweeps |
+| journal J18 | A run that dwells steps down | Not there: none of `bench/regional` 81000 to 81200, of up to 50,000 cells, did |
+| journal J19 | Small aquifers run out of time | Not there: none of about 1,900 from 20000 did. Eight ended by themselves, not certified; whether they have answers is not known |
+| journal J20 | Awkward matrices go on for ever | Not run. By reading, the last method must gain 1% in 1,000 rounds, so they are only slow |
+| journal J26 | A hung disk makes a job step down | Not there in one run of `bench/nightly --side 300 --sicken hung-sync` at a load near 100. The disk was not the coordinator's |
+| journal J28, J29 | Sound workers are set aside; a job waits for its slowest | No hang, in one such run each: 12 workers of three threads on five cores, with none moved; one worker slowed from the start, whose units were moved |
+| pages J94 | A paused block stops `krylov` | No hang: its units were taken over after 1.5 s, and the job was certified |
+| pages J89 | Some jobs never end | Shown: N696, and J89, which is open. Named `gauss-seidel` is N622. A `delta` of six million cells in two blocks was certified unaided; 24 million was not run |
 | journal and pages | J5, J6, J8, J9, J10, J11, J12, J13, J14, J15, J16, J17, J18, J19, J20, J21, J22, J23, J24, J25, J26, J27, J28, J29, J30, J31, J59, J68, J69, J71, J72, J73, J79, J84, J86, J89, J94, J95, J96, J97, J98 | Not tried |
 | pages J61 | Models of earlier formats keep their hollows, dropped faces, perched cells, observations and false amplifications | Not tried |
 | core, connectors, reports, services, backups, restoring | Their other leads | Not tried |
@@ -139,4 +152,3 @@ The independent tests of `c0bd6c09` left leads, by area, and suspicions from the
 | reading | Storage, supports, fixed heads behind cliffs and shores beyond 256 a block count as endless water | Not tried |
 | an independent test | A projection that is given by code and as `esri_wkt` is lost | Not there (two systems, as GeoTIFF, after N635's fix) |
 | `lost-racks` 27010964 | `verify` of an adjoint hangs after three machines are destroyed | Seen once, and not traced |
-| `--crowd` 96658840 | It fails in the storm, even with 2,000 s, if its users begin 4 ms late | Seen at `e97dacf5`, and not traced |

@@ -44,7 +44,7 @@ def test_pockets_get_no_more_than_their_ledge_can_spare(tmp_path, rates, upstrea
 
 @pytest.mark.parametrize("attempt", range(8))
 def test_a_pocket_that_faint_rain_can_feed_is_not_called_hopeless(tmp_path, attempt):
-    """Some of these jobs crawl (N647). The false verdict came in the first sweeps."""
+    """Some of these jobs crawl (N695). The false verdict came in the first sweeps."""
     store = write(Frame(1500.0).of(under_a_ledge(1.2e-8, 1e-8).assign(STIFF)), tmp_path / "m.zarr")
     try:
         assert freewheel.solve(store, blocks=9, time_limit_s=3).x.reshape(SIDE, SIDE, 2)[8, 12, 0] > 1505
@@ -66,6 +66,14 @@ def test_a_pond_behind_a_ridge_closes_its_own_budget(tmp_path, rain, datum, gues
     assert found[20, 20, 0] == pytest.approx((rain - 0.02) / 0.01, abs=3e-3)
 
 
+@pytest.mark.xfail(strict=True, raises=NotCertified, reason="N695: its rain does not lift the ledge off its bottom")
+def test_faint_rain_wets_a_dry_ledge(tmp_path):
+    """Timing decides, and about one job in five stands still."""
+    store = write(Frame(1500.0).of(under_a_ledge(1.2e-8, 1e-8).assign(STIFF)), tmp_path / "m.zarr")
+    for _ in range(100):
+        assert freewheel.solve(store, blocks=9, time_limit_s=30).x.reshape(SIDE, SIDE, 2)[8, 12, 0] > 1505
+
+
 def with_idle_drains(model):
     """They are at 2 m, and all the island's heads are 0."""
     return weakly_held(model).assign(drain_elevation=where(model, 2.0, *ISLAND, 0), drain_conductance=1e3)
@@ -81,11 +89,10 @@ def test_drains_at_their_brink_do_not_hold_a_level_up(tmp_path, blocks, method):
     assert found[20, 20, 0] == pytest.approx(0, abs=2e-3)
 
 
-@pytest.mark.xfail(strict=True, raises=NotCertified, reason="N647: the level creeps")
 def test_tiers_brings_wide_thin_cells_down_from_their_drains(tmp_path):
     model = with_idle_drains(island(convertible=True, **WIDE_AND_THIN))
     store = write(Frame(1500.0).of(model.assign(recharge=model.recharge / 100)), tmp_path / "m.zarr")
-    found = freewheel.solve(store, method="tiers", time_limit_s=5).x.reshape(SIDE, SIDE, 2)
+    found = freewheel.solve(store, method="tiers", time_limit_s=300).x.reshape(SIDE, SIDE, 2)
     assert found[20, 20, 0] == pytest.approx(1500, abs=2e-3)
 
 

@@ -18,7 +18,7 @@ In `--crowd` 96662020 a job that names `plain` outlasts its user's minute, and i
 A story that takes under 320 s in peace, and a job that takes under 48 s, are judged just as before. Nothing that hangs is excused. What is given up is that a crowd which is slow even in peace fails only from 800 s.
 
 **The yardstick was one noisy run.** The seed failed again at `e97dacf5`, with about 480 s in the storm and 377 s in peace. With its users 0 to 7 ms late it took 377, 431, 645, 467, 549, 480, 420 and 482 s in peace,
-and 483, 418, 447, 416, 473, 630 and 525 s in the storm, so the faults cost nothing that shows. At 4 ms the storm failed, which is among [the suspicions](../suspicions.md).
+and 483, 418, 447, 416, 473, 630 and 525 s in the storm, so the faults cost nothing that shows. At 4 ms the storm failed, which was [a defect of the system](N693-a-fence-waits-for-a-lucky-step.md).
 The time in peace is now the median of five. The seed, the storm and the factor are the same.
 
 **Cost.** An overdue seed is run seven times.

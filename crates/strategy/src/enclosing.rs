@@ -23,6 +23,8 @@ const ROUGHNESS: f64 = 32.0;
 const LENIENCE: f64 = 1.3;
 /// After so many of them, a fence is sought twice as far out.
 const UNLUCKY_DRAWS: u32 = 10;
+/// The same round a job's first centre. If its fences then stand too far apart, it has another try.
+const FEW_UNLUCKY_DRAWS: u32 = 1;
 
 const SEEKING_FENCES: &str = "began to solve for a fence on each side of the answer, which bound its error";
 
@@ -142,8 +144,10 @@ impl<V: Copy + PartialEq> Strategy<V> {
         }
         let verdict = self.supervise(trial, &[demand], from_scratch(trial));
         // The centre's residual was a lucky draw, and the floor is too high for a fence so near.
+        let is_last_try = self.chances.needs_finest_centre || self.chances.free_row.is_some();
+        let draws = if is_last_try { UNLUCKY_DRAWS } else { FEW_UNLUCKY_DRAWS };
         let is_unlucky =
-            self.is_draw(sighting) && self.newton.futile_steps >= UNLUCKY_DRAWS && hopeless::has_met_the_floor(trial);
+            self.is_draw(sighting) && self.newton.futile_steps >= draws && hopeless::has_met_the_floor(trial);
         let is_failing = verdict != Verdict::CarryOn || trial.meets(demand) || self.newton.is_on_its_last_step();
         match sighting.clearance {
             Some(clearance) => self.handle_clearance(clearance),

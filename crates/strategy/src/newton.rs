@@ -4,7 +4,7 @@
 //! called and stored. If that is not certified, it is the next run's guess. So each step has a report of the true
 //! residual, and is a checkpoint.
 
-use freewheel_certificate::Residual;
+use freewheel_certificate::{Demand, Quantity, Residual};
 use freewheel_iteration::Method;
 
 use crate::{Live, Next, Purpose, Sighting, Strategy, hopeless::has_met_the_floor, supervisor::Verdict};
@@ -36,6 +36,9 @@ pub(crate) struct Newton {
     /// The norm after the latest stride, and the steps since.
     stride_norm: f64,
     pub steps_since_stride: u32,
+    /// Whether only an open budget kept the last step's end from passing, and the gap that such a step must beat.
+    awaits_budget: bool,
+    least_gap: f64,
     /// The largest live residual of this step.
     peak: f64,
     /// Whether its linear method has stalled, and whether the last step's did.
@@ -63,6 +66,16 @@ impl<V: Copy + PartialEq> Strategy<V> {
 
     fn is_last_of_step(&self, sighting: &Sighting) -> bool {
         self.is_linearised() && sighting.purpose == Purpose::Finish
+    }
+
+    /// A level that is faintly held may close its budget step by step, under the rounding of the other rows.
+    pub(crate) fn note_budget(&mut self, sighting @ Sighting { residual, .. }: &Sighting, demands: &[Demand]) {
+        if self.ends_step(sighting) {
+            let mut missed = demands.iter().filter(|demand| !residual.meets(**demand));
+            let gap =
+                missed.try_fold(0.0, |gap, it| (it.on == Quantity::Imbalance).then_some(it.size.computed.max(gap)));
+            self.newton.note_gap(gap.filter(|&gap| gap > 0.0));
+        }
     }
 
     /// Follows the verdict on a vector, unless that is the end of a step.
@@ -116,6 +129,8 @@ impl Default for Newton {
             futile_steps: 0,
             stride_norm: f64::INFINITY,
             steps_since_stride: 0,
+            awaits_budget: false,
+            least_gap: f64::INFINITY,
             peak: 0.0,
             has_stalled: false,
             had_stalled: false,
@@ -137,7 +152,9 @@ impl Newton {
 
     fn has_stepped(&mut self, live: Live, origin_norm: f64) -> bool {
         self.peak = self.peak.max(live.residual);
-        let enough = (FORCING * self.peak).max(SURELY_ENOUGH * origin_norm);
+        // Such an origin's residual may be all rounding, and the step could only stall in going so far below it.
+        let surely_enough = if self.awaits_budget { FORCING } else { SURELY_ENOUGH };
+        let enough = (FORCING * self.peak).max(surely_enough * origin_norm);
         self.has_stalled || live.rounds >= LEAST_ROUNDS && live.residual <= enough
     }
 
@@ -149,6 +166,13 @@ impl Newton {
     fn goes_on(&mut self) -> bool {
         self.had_stalled = self.has_stalled;
         self.futile_steps < PATIENCE
+    }
+
+    fn note_gap(&mut self, gap: Option<f64>) {
+        self.awaits_budget = gap.is_some();
+        if let Some(gap) = gap.filter(|&gap| gap < PROGRESS * self.least_gap) {
+            (self.least_gap, self.futile_steps) = (gap, 0);
+        }
     }
 
     /// Notes the norm of a true residual.

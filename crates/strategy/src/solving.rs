@@ -82,6 +82,8 @@ impl<V: Copy + PartialEq> Strategy<V> {
         }
         if role == Role::Centre {
             self.begin_enclosing(&residual)
+        } else if let Some(why) = self.hopeless_despite_faults(&residual) {
+            self.give_up(why)
         } else if self.needs_exact_zero() && self.live.has_guess && self.guess().is_none() {
             self.restart(false)
         } else if self.turns_to_tailoring(&verdict, &residual, &demands) {
@@ -90,6 +92,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
             self.follow(Verdict::Rough)
         } else {
             let verdict = self.spare_for_tailoring(verdict, &residual);
+            self.note_budget(sighting, &demands);
             self.follow_step(verdict, sighting)
         }
     }

@@ -79,6 +79,11 @@ pub fn simulate_hollows(seed: u64) -> Result<Statistics, Breach> {
 /// A crowd may have more work than fits in a story. Its limit is then set by the same story's time without the storm.
 /// That varies by half with a millisecond's delay, so it is the median of five.
 pub fn simulate_crowd(seed: u64) -> Result<Statistics, Breach> {
+    simulate_late_crowd(seed, 0)
+}
+
+/// The same, with users who begin so many milliseconds into the storm.
+pub fn simulate_late_crowd(seed: u64, late_ms: u64) -> Result<Statistics, Breach> {
     let tell = |story, has_faults, delay_ms| {
         simulate_story(seed, async move |simulation: &Simulation, _: &Client, mut dice: Dice| {
             simulation.limits.set(Limits { story, ..Limits::USUAL });
@@ -90,7 +95,7 @@ pub fn simulate_crowd(seed: u64) -> Result<Statistics, Breach> {
             if has_faults { try_join(work, storm).await.map(drop) } else { work.await }
         })
     };
-    match tell(Limits::USUAL.story, true, 0) {
+    match tell(Limits::USUAL.story, true, late_ms) {
         Err(breach) if breach.evidence.starts_with(OVERDUE) => {
             let mut times = Vec::new();
             for delay_ms in 0..5 {
@@ -99,7 +104,7 @@ pub fn simulate_crowd(seed: u64) -> Result<Statistics, Breach> {
             times.sort();
             let in_peace = times[2];
             tracing::info!("RETRIAL with a limit from the {in_peace:.0?} that it takes in peace");
-            let mut statistics = tell(in_peace.mul_f64(Limits::OVER_PEACE).max(Limits::USUAL.story), true, 0)?;
+            let mut statistics = tell(in_peace.mul_f64(Limits::OVER_PEACE).max(Limits::USUAL.story), true, late_ms)?;
             statistics.counts.insert("crowds given longer".into(), 1);
             Ok(statistics)
         }

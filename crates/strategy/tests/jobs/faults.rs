@@ -7,7 +7,7 @@ use freewheel_model::Hash;
 use freewheel_strategy::{Aim, Findings, Next, Purpose, Sighting, Subject};
 use serde_json::json;
 
-use crate::job::{AGAIN, Job, ROUNDING, dominance, residual};
+use crate::job::{AGAIN, Job, ROUNDING, dominance, gives_up, residual};
 
 const WETLAND: &str = "wetland:side=100";
 
@@ -194,4 +194,29 @@ fn gauss_seidel_on_a_dominant_matrix_is_given_up_soon_only_if_it_does_not_move_a
         matches!(job.runs((0..600).map(|snapshot| gain.powi(snapshot))), Next::GiveUp(_))
     };
     assert_eq!([0.99999, 1.0].map(is_given_up), [false, true]);
+}
+
+/// How a job ends that loses a worker before each of a thousand snapshots with this norm, if it does.
+fn ending_among_faults(model: &str, relative: f64, norm: f64) -> Next {
+    let mut job = Job::new(model, Tolerance::relative(relative));
+    let mut decisions = (0..1000).map(|_| {
+        lose_a_worker(&mut job);
+        job.shows(residual(norm), Purpose::Checkpoint)
+    });
+    decisions.find(|next| matches!(next, Next::GiveUp(_))).unwrap_or(Next::CarryOn)
+}
+
+#[test]
+fn a_tolerance_far_below_rounding_ends_a_job_though_faults_keep_coming() {
+    for model in ["basin:side=100", WETLAND] {
+        assert!(gives_up(ending_among_faults(model, ROUNDING / 10.0, ROUNDING), "rounding in float64"));
+        assert_eq!(ending_among_faults(model, ROUNDING / 1.5, ROUNDING), Next::CarryOn);
+        assert_eq!(ending_among_faults(model, ROUNDING / 10.0, 1e-3), Next::CarryOn);
+    }
+}
+
+#[test] // J89
+#[should_panic(expected = "it goes on")]
+fn a_job_that_stalls_ends_though_faults_keep_coming() {
+    assert_ne!(ending_among_faults("basin:side=100", 1e-8, 1e-3), Next::CarryOn, "it goes on");
 }

@@ -2,9 +2,9 @@
 
 use freewheel_certificate::Tolerance;
 use freewheel_iteration::Method;
-use freewheel_strategy::{Findings, Live, Next};
+use freewheel_strategy::{Aim, Findings, Live, Next, Purpose};
 
-use crate::job::{AGAIN, Job, ROUNDING, gives_up};
+use crate::job::{AGAIN, Job, ROUNDING, gives_up, residual};
 
 const NEXT_STEP: Next = Next::Begin { set_up_anew: true };
 
@@ -127,4 +127,27 @@ fn the_last_method_keeps_its_patience_once_it_has_nearly_met_the_tolerance() {
         }
     }
     assert!(rounds > 1000, "{rounds}");
+}
+
+#[test]
+fn the_last_method_does_not_start_afresh_from_a_high_floor() {
+    let mut stiff = residual(ROUNDING);
+    stiff.outer_flows =
+        serde_json::from_value(serde_json::json!({"norm": 1e3 * ROUNDING, "largest": 1e3 * ROUNDING})).unwrap();
+    let mut job = Job::new("wetland:side=100", Tolerance::relative(1.5e-3));
+    let ending = (0..1000).map(|_| job.shows(stiff, Purpose::Finish)).find(|next| matches!(next, Next::GiveUp(_)));
+    assert!(gives_up(ending.unwrap(), "gauss-seidel method stalled") && !job.has_said("afresh"));
+}
+
+#[test]
+fn a_first_fence_that_only_luck_would_find_is_soon_sought_further_out() {
+    let tolerance = Tolerance::of(None, None, None, None, Some(0.5));
+    let mut job = Job::resumed("wetland:side=100", tolerance, Some(Method::Tiers), Findings::default());
+    let shift = |job: &Job| match job.strategy.stage().aim {
+        Aim::Fence { fence, .. } => Some(fence.shift),
+        _ => None,
+    };
+    let first = (0..20).find_map(|_| (job.steps_to(ROUNDING), shift(&job)).1).unwrap();
+    (0..3).for_each(|_| _ = job.steps_to(5.0 * ROUNDING));
+    assert_eq!(shift(&job), Some(2.0 * first));
 }
