@@ -39,3 +39,12 @@ def test_so_is_a_map_whose_axes_have_another_unit_than_its_projection(tmp_path, 
         with rasterio.open(name) as raster:
             corner = rasterio.warp.transform(raster.crs, crs, [raster.bounds.left], [raster.bounds.bottom])
         assert np.ravel(corner) == pytest.approx([1e5, 4e5], abs=0.01)
+
+
+@pytest.mark.parametrize("names", [{}, {"grid_mapping_name": "transverse_mercator"}], ids=["none", "by CF's names"])
+def test_a_single_row_is_in_its_place_with_no_well_known_text(tmp_path, names):
+    model = valley().assign_coords({"crs": ((), 0, names)} if names else {})
+    heads = layered.solve(model, files=tmp_path / "line.nc", y=(500, 600), flows=True)["head"][0]
+    with rasterio.open(f"netcdf:{tmp_path}/line.nc:head") as raster:
+        assert raster.bounds == (0, 500, 100 * model.sizes["x"], 600)
+        np.testing.assert_allclose(raster.read(1), heads.values)

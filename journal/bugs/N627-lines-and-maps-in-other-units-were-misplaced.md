@@ -12,6 +12,6 @@ Tests: `tests/test_placed_maps.py::test_a_single_row_or_column_is_in_its_place`,
 
 **Fix.** The projection of a line of even cells has a `GeoTransform`. One in another unit is written anew in that of the axes, without its code. To state `units` on the axes was tried first, and GDAL 3.10 ignores them.
 
-**A limit.** GDAL reads a `GeoTransform` only beside well-known text, so it cannot place a NetCDF line of a model with no projection. A GeoTIFF of it is placed.
+**A limit.** GDAL reads a `GeoTransform` only beside well-known text, so it cannot place a NetCDF line of a model with no projection. A GeoTIFF of it is placed. N700 lifted this.
 
 **Cost.** None.

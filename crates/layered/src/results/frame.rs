@@ -237,6 +237,19 @@ impl Frame {
         labels
     }
 
+    /// GDAL reads a line's transform only beside well-known text, though that may be empty. Other readers fail on an empty
+    /// one, but only GDAL finds it under a name in capitals.
+    pub(super) fn for_netcdf(&self) -> Self {
+        let mut frame = self.clone();
+        if self.widths.is_some() && self.transform_of_a_line().is_some() {
+            let projection = frame.projection.get_or_insert_default();
+            if !projection.contains_key("crs_wkt") && !projection.contains_key("spatial_ref") {
+                projection.insert("SPATIAL_REF".into(), "".into());
+            }
+        }
+        frame
+    }
+
     /// GDAL cannot place a single row or column by its centres. It then takes the cells in the order in which they are stored.
     fn transform_of_a_line(&self) -> Option<String> {
         let along = |axis: usize| {

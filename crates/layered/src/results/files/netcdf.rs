@@ -98,6 +98,7 @@ fn write_with(
     records: impl FnOnce(Put) -> io::Result<()>,
 ) -> io::Result<()> {
     let mut header = Header(DataSet::new());
+    let frame = &frame.for_netcdf();
     let mut labels = frame.labels(variables, when, wells);
     labels.extend(Label::places_of(wells));
     labels.iter().try_for_each(|label| header.add_label(label))?;
