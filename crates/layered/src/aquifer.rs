@@ -21,7 +21,7 @@ use crate::{
     boundaries::KINDS,
     fitting,
     globe::{Globe, WGS_84},
-    invalid, memory,
+    invalid, map_origin, memory,
     plan::{self, Plan},
     store::{Chunk, Field, Store, Variable, wide},
     times::{Times, check_epochs},
@@ -76,6 +76,7 @@ pub struct Summary {
 impl Aquifer {
     pub fn open(path: &str) -> Result<Self> {
         let store = Store::open(path, None)?;
+        store.check_lengths(|_| true)?;
         units::check(&store, &StatedUnits::default(), false)?;
         check_epochs(&store)?;
         let aquifer = Self::of(store)?;
@@ -154,6 +155,8 @@ impl Aquifer {
     /// A store of which only the stresses will be read, for the model with this origin.
     pub(crate) fn open_stresses(path: &str, layout: &Layout, origin: &Origin, units: &StatedUnits) -> Result<Self> {
         let mut store = Store::open(path, None)?;
+        store.check_lengths(|_| true)?;
+        map_origin::check(&store, || Self::store_of(origin).ok())?;
         store.squeeze();
         check_variables(&store, true)?;
         if let Some(variable) =

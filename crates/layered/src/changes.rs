@@ -223,6 +223,8 @@ impl Aquifer {
             (Store::open(path, None)?, if adjustment.operation == Operation::Scale { "multiplier" } else { changed });
         let variable = store.get(name).ok_or_else(|| invalid!("{path} needs a variable {name}"))?;
         variable.check_axes(axes_of(changed))?;
+        store.check_lengths(|_| true)?;
+        crate::map_origin::check(&store, || Some(&self.store))?;
         if adjustment.operation == Operation::Scale {
             units::check_is_a_factor(variable)?;
         }

@@ -38,6 +38,7 @@ mod history;
 mod intake;
 mod inventory;
 mod location;
+mod map_origin;
 mod measure;
 mod memory;
 mod names;

@@ -53,7 +53,11 @@ pub(crate) struct Projection {
 impl Projection {
     /// All that a store or any of its variables states.
     pub fn all(store: &Store) -> impl Iterator<Item = Self> {
-        store.all_attributes().flatten().filter_map(|(key, value)| match key.to_lowercase().as_str() {
+        store.all_attributes().flat_map(Self::among)
+    }
+
+    pub fn among(attributes: &Map<String, Value>) -> impl Iterator<Item = Self> {
+        attributes.iter().filter_map(|(key, value)| match key.to_lowercase().as_str() {
             key if KEYS.contains(&key) => Self::of(value),
             // That of a climate is a year.
             "projection" if value.is_number() || value.as_str().is_some_and(|it| it.parse::<f64>().is_ok()) => None,

@@ -31,6 +31,8 @@ impl SavedHeads {
                 return Err(invalid!("the head in {path} does not have the model's coordinate {axis}"));
             }
         }
+        store.check_lengths(|dimension| dimension != "time")?;
+        crate::map_origin::check(&store, || Some(&aquifer.store))?;
         units::check_length(head, &aquifer.store)?;
         let certified =
             store.attributes.get("certified").map(|it| it.as_array().and_then(|all| all.last()).unwrap_or(it));

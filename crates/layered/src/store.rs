@@ -192,6 +192,24 @@ impl Store {
         names.filter_map(|name| self.get(name)?.length(dimension)).max()
     }
 
+    /// Refuses variables that disagree on the length of a dimension, as xarray does. Nothing says which places they share.
+    pub fn check_lengths(&self, matters: impl Fn(&str) -> bool) -> Result<()> {
+        let mut first = BTreeMap::new();
+        for Variable { name, dimensions, array, .. } in self.variables() {
+            for (dimension, &length) in dimensions.iter().zip(array.shape()).filter(|(it, _)| matters(it)) {
+                let coordinate = self.get(dimension).and_then(|it| Some((&it.name, it.length(dimension)?)));
+                let (other, wanted) = *first.entry(dimension).or_insert(coordinate.unwrap_or((name, length)));
+                if length != wanted {
+                    let how = if length < wanted { "shorter" } else { "longer" };
+                    return Err(invalid!(
+                        "{name} is {how} along {dimension} than the variable {other}: it has {length} places, and that has {wanted}"
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Passes over each dimension with one place along which a night's variable may not vary, such as `time` or a raster's `band`.
     pub fn squeeze(&mut self) {
         for Variable { name, dimensions, array, .. } in self.variables.values_mut() {
