@@ -96,6 +96,11 @@ impl Error {
             && [" is lost: ", " is on no disk that is mounted: "].iter().any(|it| self.message.contains(it))
     }
 
+    /// Whether an upload was given up because too many of a site's machines are down. It can be begun again once one is back.
+    pub(crate) fn is_for_want_of_machines(&self) -> bool {
+        self.kind == ErrorKind::Storage && self.message.contains(" usable machines, and data must be on ")
+    }
+
     /// Whether a dataset is gone for good, and is not just missing at the worker that was asked.
     pub(crate) fn is_of_a_deletion(&self) -> bool {
         self.kind == ErrorKind::NotFound && self.message.ends_with(&Refusal::Deleted.to_string())

@@ -97,6 +97,7 @@ impl Client {
                 Err(error) if is_new && error.kind == ErrorKind::Conflict => {
                     self.begin_again(&mut restarts, error).await?
                 }
+                Err(error) if error.is_for_want_of_machines() => self.begin_again(&mut restarts, error).await?,
                 Err(error) if is_new && error.kind == ErrorKind::Storage && self.has_sickened(&sites).await? => {
                     self.begin_again(&mut restarts, error).await?
                 }

@@ -211,7 +211,13 @@ impl Client {
         let (mut jobs, mut saved, mut unsaved, mut missed) = (Vec::new(), None, Vec::new(), Vec::new());
         for step in 0..steps {
             if plan.sent.is_some() && step >= simulation.certified.len() {
-                self.send_step(first, simulation, step as u32, jobs.last().copied().or(plan.each.from_job)).await?;
+                let (past, mut restarts) = (jobs.last().copied().or(plan.each.from_job), None);
+                while let Err(error) = self.send_step(first, simulation, step as u32, past).await {
+                    if !error.is_for_want_of_machines() {
+                        return Err(error.into());
+                    }
+                    self.begin_again(&mut restarts, error).await?;
+                }
             }
             let member = follower.next().await.map_err(|error| match error.kind {
                 ErrorKind::NotFound => Error::conflict(format!("the simulation of {name} has given way to another")),

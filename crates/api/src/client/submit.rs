@@ -93,7 +93,9 @@ impl Client {
                 Err(error) => Err(error),
             };
             match outcome {
-                Err(error) if error.kind == ErrorKind::UploadExpired => self.begin_again(&mut restarts, error).await?,
+                Err(error) if error.kind == ErrorKind::UploadExpired || error.is_for_want_of_machines() => {
+                    self.begin_again(&mut restarts, error).await?
+                }
                 // A worker may have died with the only copy of a block that we sent.
                 Err(error) if error.kind == ErrorKind::Storage && may_resend => may_resend = false,
                 outcome => return outcome,
