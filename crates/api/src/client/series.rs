@@ -46,6 +46,11 @@ pub struct SeriesRun {
 }
 
 impl SeriesRun {
+    /// Those of its members.
+    pub fn names(&self) -> impl Iterator<Item = String> {
+        (0..self.plan.members.len() as u32 * self.plan.steps.unwrap_or(1)).map(|index| self.plan.name_of(index))
+    }
+
     /// What to tell the user once it is known where the series started.
     pub fn warning_of_start(&self, start: Option<u64>) -> Option<String> {
         let (origin, (newest, single)) = start.zip(self.newest).filter(|(origin, it)| it.0 > *origin)?;

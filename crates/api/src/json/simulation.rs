@@ -150,6 +150,12 @@ impl Plan {
         first_steps(self) == first_steps(other)
     }
 
+    /// Without the options that say only how soon its steps are solved, and not what they must come to.
+    pub fn without_pace(&self) -> Self {
+        let Submission { priority, time_limit_s, status_share, .. } = Submission::default();
+        Self { each: Submission { priority, time_limit_s, status_share, ..self.each.clone() }, ..self.clone() }
+    }
+
     /// Whether a step is kept even if it is not the last.
     pub(crate) fn asks_for(&self, step: u32) -> bool {
         self.keep.as_ref().is_none_or(|keep| keep.contains(&step))

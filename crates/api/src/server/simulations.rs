@@ -81,14 +81,18 @@ async fn start(
     let from_job = gateway.start_in_own_blocks(&plan, &layout, old).await?;
 
     let earlier = old.and_then(|old| Some((old, Simulation::of(old, &model).ok()?.plan)));
-    let same = earlier.filter(|(old, its)| old.spec.length as usize <= steps && plan.continues(its, old.spec.length));
+    let only_way_on = earlier.as_ref().and_then(|(old, its)| only_way_on(old, its));
+    let same = earlier.filter(|(old, its)| {
+        old.spec.length as usize <= steps && plan.without_pace().continues(&its.without_pace(), old.spec.length)
+    });
+    let has_same_pace = same.as_ref().is_some_and(|(old, its)| plan.continues(its, old.spec.length));
     let first_dropped = same.as_ref().and_then(|(old, its)| {
         let last = Some(old.spec.length - 1).filter(|&last| last as usize + 1 < steps);
         Inputs::of(old).and_then(|it| it.first_dropped).or(last.filter(|&it| its.asks_for(it) && !plan.asks_for(it)))
     });
     let inputs = inputs.map(|inputs| inputs.with_first_dropped(first_dropped));
     let (same, plan) = (same.map(|(old, _)| old), SeriesPlan::Simulation(plan));
-    if old.is_some_and(|old| same.is_none() && old.state == SeriesState::Running && !old.spec.needs_its_client()) {
+    if old.is_some_and(|old| !has_same_pace && old.state == SeriesState::Running && !old.spec.needs_its_client()) {
         return Err(Error::conflict(format!(
             "{} is being simulated with other options; cancel that first",
             model.name
@@ -98,9 +102,17 @@ async fn start(
     if old.is_some_and(|old| same.is_none() && !old.spec.needs_its_client()) {
         Box::pin(client.rehearse_past(&plan.member(0, from_job), &layout)).await?;
     }
+    if let Some(job) = only_way_on.filter(|_| same.is_none()) {
+        return Err(Error::conflict(format!(
+            "{} has been simulated with other options, and steps of that have been discarded, so what it wrote could never \
+             grow again. Choose another name, or give it up by deleting its last job, {job}",
+            model.name
+        )));
+    }
     // An earlier format wrote the same plan in other words.
-    let text =
-        same.filter(|old| old.spec.length as usize == steps).map_or_else(|| plan.text(), |old| old.spec.plan.clone());
+    let text = same
+        .filter(|old| has_same_pace && old.spec.length as usize == steps)
+        .map_or_else(|| plan.text(), |old| old.spec.plan.clone());
     let mut spec = SeriesSpec::new(name, model.id, text, steps as u32, true, plan.conduct(!gateway.is_served()));
     spec.inputs = inputs.map(|inputs| serde_json::json!(inputs).to_string()).unwrap_or_default();
     let (again, extends) = (again.into_iter().map(JobId).collect(), same.map(|old| (old.id, old.spec.length)));
@@ -109,6 +121,13 @@ async fn start(
     // It may have joined an attempt that another request has just begun, on a revision of the store.
     survey.map(|survey| checked_inputs(&survey, &model, &layout, Some(&begun), Vec::new())).transpose()?;
     Simulation::of(&begun, &model).map(Json)
+}
+
+/// The job from which a simulation can go on, if steps that it was to keep have been deleted.
+fn only_way_on(series: &SeriesRecord, plan: &Plan) -> Option<u64> {
+    let has_discarded = series.certified().zip(0..).any(|(member, step)| member.is_deleted && plan.asks_for(step));
+    let latest = series.certified().last().filter(|it| !it.is_deleted)?;
+    (has_discarded && !series.spec.needs_its_client()).then_some(latest.job.0)
 }
 
 fn is_mended_while_sent(survey: &Survey, model: &ModelRecord, layout: &Layout, series: &Arc<SeriesRecord>) -> bool {

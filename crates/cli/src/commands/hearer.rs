@@ -83,7 +83,7 @@ impl<'a> Hearer<'a> {
                     Err(why) => (refusal, self.exit) = (Some(why), Exit::NotCertified),
                 }
                 if out.is_some() && keeping.discard && !self.client.is_embedded() {
-                    keeping.sign(name, job, vector_hash(job))?;
+                    keeping.sign(name, job, vector_hash(job), None)?;
                 }
             }
             // An earlier run has written its file, or else another has just discarded it.

@@ -179,11 +179,27 @@ impl Simulate {
         prepared.first.warning.iter().for_each(|warning| steps.aside(|| display::warn(warning)));
         let warnings = Vec::from_iter(model.summary.warning().into_iter().chain(prepared.first.warning.clone()));
         let (mut heard, known) = (Vec::new(), RefCell::new(vec![KnownAs::Unknown; times.len().max(1)]));
+        // What is written is known by its plan, which up to format 9 included its pace.
+        let (mut plan, as_given) = (plan.without_pace(), plan);
         if let Some(store) = &destination {
-            client.check_store(&prepared, store, time_slot(&prepared, &plan, &timetable, 0, &[])).await?;
+            let check =
+                |plan: &Plan| client.check_store(&prepared, store, time_slot(&prepared, plan, &timetable, 0, &[]));
+            match check(&plan).await {
+                Err(error) if !error.is_passing() && json!(plan) != json!(as_given) => {
+                    check(&as_given).await?;
+                    plan = as_given.clone();
+                }
+                outcome => outcome?,
+            }
         }
+        let identity = json!([content(&prepared.layout, &plan), prepared.plan.stores]);
+        let identity = Some(Hash::of(identity.to_string().as_bytes()));
+        let kept = Vec::from_iter((0..times.len().max(1)).filter(|&step| plan.keeps(step, times.len())));
+        let has_file = |step: &usize| self.keeping.file(&step.to_string()).is_some_and(|it| it.exists());
+        let had_files = Vec::from_iter(kept.iter().copied().filter(has_file));
+        self.keeping.check_may_write(had_files.iter().map(usize::to_string), identity)?;
         let mut postponed = None;
-        let states = (0..times.len().max(1)).filter(|&step| plan.keeps(step, times.len())).count();
+        let states = kept.len();
         let hear = async |step: usize, job: &Job| {
             if job.timetable.as_ref().is_some_and(|own| !timetable.includes(own)) {
                 return Err(Failure::bad_input(
@@ -223,6 +239,10 @@ impl Simulate {
                 if model.origin.variables.contains_key("observation_x") {
                     state.observations = Some(client.observed_heads(job.id, model.read_by).await?);
                 }
+                // Another simulation may be writing there at this very time.
+                if had_files.binary_search(&step).is_err() && has_file(&step) {
+                    self.keeping.check_may_write([step.to_string()], identity)?;
+                }
                 state.out = match &destination {
                     Some(store) => {
                         known.borrow_mut()[step] = KnownAs::Vector(reader.hash());
@@ -233,7 +253,7 @@ impl Simulate {
                     None => self.keeping.save(&step.to_string(), &reader).await?,
                 };
                 if destination.is_none() && !self.here && !times.is_empty() {
-                    self.keeping.sign(&step.to_string(), job, content(reader.layout(), &plan))?;
+                    self.keeping.sign(&step.to_string(), job, content(reader.layout(), &plan), identity)?;
                 }
             }
             if let Some(files) = files.take_if(|_| job.certified && heard.len() == states) {
@@ -260,7 +280,8 @@ impl Simulate {
         let can_spare = |step: usize, job: u64, layout: &Layout| {
             known.borrow_mut()[step] = KnownAs::Job(job);
             writing.files.is_none()
-                && (destination.is_some() || has_saved(&step.to_string(), job, content(layout, &plan)))
+                && (destination.is_some()
+                    || [&plan, &as_given].iter().any(|it| has_saved(&step.to_string(), job, content(layout, it))))
         };
         client.simulate(&prepared, self.keeping.afterwards(self.here), can_spare, hear).await?;
         let kept = (0..heard.last().copied().unwrap_or(0)).filter(|&step| plan.keeps(step, times.len()));

@@ -1,6 +1,6 @@
 //! What becomes of each result, where one command runs many jobs.
 
-use std::{fs::File, path::PathBuf};
+use std::{collections::BTreeMap, fs::File, path::PathBuf};
 
 use freewheel_api::{Afterwards, Progress, Reader, json::Job};
 use freewheel_layered::is_at_object_store;
@@ -31,6 +31,9 @@ struct Receipt {
     /// Tells the job from any of another cluster, which may have the same number.
     content: Hash,
     file: Hash,
+    /// The simulation whose `--discard` makes this file the only copy. Up to format 9 it was not recorded.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    discarded_by: Option<Hash>,
 }
 
 impl Keeping {
@@ -63,10 +66,10 @@ impl Keeping {
 
     /// Notes in the folder that the file which was just saved under this name is this job's. `content` is of its heads, or of
     /// all that they follow from.
-    pub fn sign(&self, name: &str, job: &Job, content: Hash) -> Result<()> {
+    pub fn sign(&self, name: &str, job: &Job, content: Hash, simulation: Option<Hash>) -> Result<()> {
         let Some((path, receipts)) = self.file(name).zip(self.receipts()) else { return Ok(()) };
         let file = File::open(&path).and_then(Hash::of_stream).trying_to(format_args!("read {}", path.display()))?;
-        let receipt = Receipt { job: job.id, content, file };
+        let receipt = Receipt { job: job.id, content, file, discarded_by: simulation.filter(|_| self.discard) };
         let add = |mut file: File| {
             // The line is begun, and not ended, so that it stands apart from one that was torn.
             std::io::Write::write_all(&mut file, format!("\n{}", serde_json::json!(receipt)).as_bytes())?;
@@ -78,15 +81,39 @@ impl Keeping {
 
     /// Tells whether the folder has a job's result under some name, as it was signed for. So it does if there is no folder.
     pub fn has_saved(&self) -> impl Fn(&str, u64, Hash) -> bool {
-        let lines = self.receipts().and_then(|path| std::fs::read(path).ok()).unwrap_or_default();
-        let receipts =
-            lines.split(|&byte| byte == b'\n').filter_map(|line| serde_json::from_slice::<Receipt>(line).ok());
-        let files = std::collections::BTreeMap::from_iter(receipts.map(|it| ((it.job, it.content), it.file)));
+        let files = BTreeMap::from_iter(self.read_receipts().into_iter().map(|it| ((it.job, it.content), it.file)));
         move |name, job, content| {
             let Some(path) = self.file(name) else { return true };
             let is_intact = |&file: &Hash| File::open(path).and_then(Hash::of_stream).is_ok_and(|it| it == file);
             files.get(&(job, content)).is_some_and(is_intact)
         }
+    }
+
+    /// Refuses to write under these names if that would replace the only copy of a step of any other simulation than this.
+    pub fn check_may_write(&self, names: impl IntoIterator<Item = String>, simulation: Option<Hash>) -> Result<()> {
+        let receipts = self.read_receipts();
+        let discarders = BTreeMap::from_iter(receipts.iter().filter_map(|it| Some((it.content, it.discarded_by?))));
+        let owner = |it: &Receipt| (it.file, it.discarded_by.or(discarders.get(&it.content).copied()));
+        let mut others = BTreeMap::from_iter(receipts.iter().map(owner));
+        others.retain(|_, owner| owner.is_some() && *owner != simulation);
+        for path in names.into_iter().filter_map(|name| self.file(&name)).filter(|it| !others.is_empty() && it.exists())
+        {
+            let file =
+                File::open(&path).and_then(Hash::of_stream).trying_to(format_args!("read {}", path.display()))?;
+            if others.contains_key(&file) {
+                return Err(Failure::bad_input(format!(
+                    "{} is from another simulation, which has discarded its steps, so it is not written over; remove those \
+                     files, or give another folder",
+                    path.display()
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    fn read_receipts(&self) -> Vec<Receipt> {
+        let lines = self.receipts().and_then(|path| std::fs::read(path).ok()).unwrap_or_default();
+        lines.split(|&byte| byte == b'\n').filter_map(|line| serde_json::from_slice(line).ok()).collect()
     }
 
     /// Lines of JSON that are only ever added to.

@@ -22,7 +22,8 @@ impl Coordinator {
         let is_extended = |it: &SeriesRecord| {
             request.extends == Some((it.id, it.spec.length))
                 && (it.spec.model, it.spec.is_chain, it.spec.is_batch()) == (spec.model, true, spec.is_batch())
-                && it.spec.length < spec.length
+                // A simulation may also go on at another pace.
+                && (it.spec.length < spec.length || it.spec.length == spec.length && !spec.is_batch())
         };
         let same = former.as_deref().filter(|it| it.spec.is_same_work(&spec) || is_extended(it));
         let Search::Found(is_outdated) = self.has_outlived_its_origin(request, asker, same) else { return Ok(None) };
@@ -69,7 +70,7 @@ impl Coordinator {
             self.give_up_name(former, is_outdated);
         }
         // A request for the shorter chain that comes late must not take its name back.
-        if let Some(shorter) = same.filter(|same| same.spec.length < spec.length) {
+        if let Some(shorter) = same.filter(|same| !same.spec.is_same_work(&spec)) {
             self.note_change(Change::SeriesUndone(&shorter.spec));
         }
         let (state, is_awaited) = (SeriesState::Running, request.is_awaited);
